@@ -1,0 +1,54 @@
+package io.pinlog.core.replica;
+
+import io.pinlog.raft.Configuration;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+
+/**
+ * The local replica of one group.
+ *
+ * <p>Every method may be called from any thread and does not block. Futures fail with {@link
+ * ReplicaException}. They complete on the event loop or on the group's executor, so their callbacks
+ * must not block.
+ *
+ * @param <R> the result of a command
+ */
+public interface Replica<R> {
+  /**
+   * Replicates {@code command} (at most 32 MiB) and yields the local state machine's result.
+   * Commands proposed by one thread are appended in call order.
+   */
+  CompletableFuture<R> proposeCommand(byte[] command);
+
+  /**
+   * On the leader, completes once the local state machine has applied everything that was committed
+   * before this call, and yields that index. A read of the state machine is then linearizable.
+   */
+  CompletableFuture<Long> awaitReadBarrier();
+
+  ReplicaStatus getStatus();
+
+  /**
+   * Calls {@code listener} on the event loop with the current status, and then whenever a field
+   * other than the three indexes changes.
+   */
+  void addStatusListener(Consumer<ReplicaStatus> listener);
+
+  /** Completes once the voter {@code nodeId} leads. */
+  CompletableFuture<ReplicaStatus> transferLeadership(long nodeId);
+
+  /**
+   * Adds a learner, whose node must open an empty replica. Like the other membership changes, it is
+   * idempotent, runs on the leader, and yields the committed configuration.
+   */
+  CompletableFuture<Configuration> addLearner(long nodeId);
+
+  /** Makes a learner a voter. Fails with {@code NOT_READY} until it is healthy and caught up. */
+  CompletableFuture<Configuration> promoteLearner(long nodeId);
+
+  /** Removes a voter or a learner. To remove the leader, transfer leadership first. */
+  CompletableFuture<Configuration> removeMember(long nodeId);
+
+  /** Reports corrupt state. The replica becomes recovering and imports a peer's state. */
+  void reportCorruption(CorruptDataException cause);
+}

@@ -1,0 +1,36 @@
+package io.pinlog.core.replica;
+
+import io.pinlog.raft.Configuration;
+import io.pinlog.raft.Role;
+import java.util.List;
+
+/**
+ * A replica's view of its group. Indexes may be one tick old.
+ *
+ * @param leaderId 0 if unknown
+ * @param recovering whether this incarnation has yet to apply its {@code Recovered} entry
+ * @param leaderReady whether this replica leads and has applied an entry of its own term
+ * @param configuration the latest configuration, empty until the replica has received state
+ * @param configurationCommitted whether {@code configuration} is known to be committed
+ * @param awaitedVoters the voters whose missing replies prevent a quorum; empty if there is one
+ * @param caughtUpMembers on the leader, the members that are healthy, responsive and close to the
+ *     end of the log, itself included; empty elsewhere
+ */
+public record ReplicaStatus(
+    int groupId,
+    Role role,
+    long leaderId,
+    long term,
+    boolean recovering,
+    boolean leaderReady,
+    Configuration configuration,
+    boolean configurationCommitted,
+    long lastIndex,
+    long commitIndex,
+    long appliedIndex,
+    List<Long> awaitedVoters,
+    List<Long> caughtUpMembers) {
+  public boolean isLeader() {
+    return role == Role.LEADER;
+  }
+}
