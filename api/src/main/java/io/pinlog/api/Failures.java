@@ -1,0 +1,26 @@
+package io.pinlog.api;
+
+import io.pinlog.api.v1.ErrorCode;
+import io.pinlog.api.v1.Failure;
+import io.pinlog.api.v1.Response;
+
+/** Creates and classifies failures without the cost of an exception. */
+public final class Failures {
+  private Failures() {}
+
+  public static Failure createFailure(ErrorCode code, String message) {
+    return Failure.newBuilder().setCode(code).setMessage(message).build();
+  }
+
+  public static Response createResponse(ErrorCode code, String message) {
+    return Response.newBuilder().setFailure(createFailure(code, message)).build();
+  }
+
+  /** Returns whether the same request, unchanged, can succeed later. */
+  public static boolean isRetryable(ErrorCode code) {
+    return switch (code) {
+      case OVERLOADED, UNAVAILABLE, NOT_LEADER, NOT_CUT_OVER, DISK_FULL -> true;
+      default -> false;
+    };
+  }
+}

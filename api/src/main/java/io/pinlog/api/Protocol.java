@@ -1,0 +1,30 @@
+package io.pinlog.api;
+
+/** Constants and size limits on which every process must agree. */
+public final class Protocol {
+  /** The {@code format_version} of request batches, on the wire and in the log. */
+  public static final int FORMAT_VERSION = 1;
+
+  public static final int METADATA_GROUP_ID = 0;
+
+  public static final String DEFAULT_ADDRESS = "127.0.0.1:7400";
+
+  /**
+   * The prefix of the metadata key that reserves a stream type. Its value is the UTF-8 name of the
+   * type's application, or empty for a type that is used without the workflow SDK.
+   */
+  public static final String STREAM_TYPE_KEY_PREFIX = "stream-type/";
+
+  public static final int MAX_EVENT_BYTES = 4 << 20;
+
+  /** All records of one append, with their decisions. */
+  public static final int MAX_APPEND_BYTES = 16 << 20;
+
+  public static final int MAX_MESSAGE_BYTES = 32 << 20;
+  public static final int MAX_RELEASE_BYTES = 512 << 20;
+  public static final int MAX_NAME_LENGTH = 128;
+  public static final int MAX_KEY_LENGTH = 1024;
+  public static final int MAX_REQUEST_ID_LENGTH = 256;
+
+  private Protocol() {}
+}

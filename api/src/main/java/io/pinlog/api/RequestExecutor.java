@@ -1,0 +1,16 @@
+package io.pinlog.api;
+
+import io.pinlog.api.v1.Request;
+import io.pinlog.api.v1.Response;
+import java.util.concurrent.CompletableFuture;
+
+/** Delivers requests to their targets. Implementations are thread-safe and do not block. */
+@FunctionalInterface
+public interface RequestExecutor {
+  /**
+   * Executes one request; a failure completes the future with a {@link PinlogException}. Concurrent
+   * requests may execute in any order, and a request may execute more than once. The future may
+   * complete on an I/O thread, so callbacks must not block.
+   */
+  CompletableFuture<Response> execute(Request request);
+}

@@ -1,0 +1,27 @@
+package io.pinlog.api;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.pinlog.api.v1.SlotRange;
+
+/** Maps streams to slots, the unit of placement and ownership. */
+public final class Slots {
+  public static final int COUNT = 1 << 14;
+  public static final SlotRange ALL = createRange(0, COUNT);
+
+  private Slots() {}
+
+  /** Returns the first 14 bits of the SHA-256 of the UTF-8 stream ID. */
+  public static int computeSlot(String streamId) {
+    byte[] hash = Hashes.createSha256().digest(streamId.getBytes(UTF_8));
+    return ((hash[0] & 0xff) << 6) | ((hash[1] & 0xff) >>> 2);
+  }
+
+  public static SlotRange createRange(int start, int end) {
+    return SlotRange.newBuilder().setStart(start).setEnd(end).build();
+  }
+
+  public static boolean containsSlot(SlotRange range, int slot) {
+    return range.getStart() <= slot && slot < range.getEnd();
+  }
+}
