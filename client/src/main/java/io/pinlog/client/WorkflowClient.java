@@ -1,0 +1,78 @@
+package io.pinlog.client;
+
+import io.pinlog.api.RequestExecutor;
+import io.pinlog.api.Slots;
+import io.pinlog.api.v1.CancelWorkflowRequest;
+import io.pinlog.api.v1.GetWorkflowRequest;
+import io.pinlog.api.v1.GetWorkflowResponse;
+import io.pinlog.api.v1.Payload;
+import io.pinlog.api.v1.Request;
+import io.pinlog.api.v1.Response;
+import io.pinlog.api.v1.SignalRequest;
+import io.pinlog.api.v1.SignalResponse;
+import io.pinlog.api.v1.UnparkWorkflowRequest;
+import io.pinlog.api.v1.WorkflowRequest;
+import io.pinlog.api.v1.WorkflowResponse;
+import java.util.concurrent.CompletableFuture;
+
+/** Signals, queries, cancels and unparks workflows. It is thread-safe and does not block. */
+public final class WorkflowClient {
+  private final RequestExecutor executor;
+
+  public WorkflowClient(RequestExecutor executor) {
+    this.executor = executor;
+  }
+
+  /**
+   * Applies a signal at most once per {@code requestId}; a retry gets the original response. A
+   * start signal creates the workflow.
+   */
+  public CompletableFuture<SignalResponse> sendSignal(
+      String streamId, String requestId, Payload payload) {
+    return sendSignal(
+        SignalRequest.newBuilder()
+            .setStreamId(streamId)
+            .setRequestId(requestId)
+            .setPayload(payload)
+            .build());
+  }
+
+  public CompletableFuture<SignalResponse> sendSignal(SignalRequest signal) {
+    return execute(signal.getStreamId(), WorkflowRequest.newBuilder().setSignal(signal))
+        .thenApply(WorkflowResponse::getSignal);
+  }
+
+  /** Returns the head and state of a workflow. The read is linearizable. */
+  public CompletableFuture<GetWorkflowResponse> getWorkflow(String streamId) {
+    var request = GetWorkflowRequest.newBuilder().setStreamId(streamId);
+    return execute(streamId, WorkflowRequest.newBuilder().setGet(request))
+        .thenApply(WorkflowResponse::getWorkflow);
+  }
+
+  /** Closes a workflow, parked or not, without running its logic. */
+  public CompletableFuture<SignalResponse> cancelWorkflow(
+      String streamId, String requestId, String reason) {
+    var request =
+        CancelWorkflowRequest.newBuilder()
+            .setStreamId(streamId)
+            .setRequestId(requestId)
+            .setReason(reason);
+    return execute(streamId, WorkflowRequest.newBuilder().setCancel(request))
+        .thenApply(WorkflowResponse::getSignal);
+  }
+
+  /** Resumes a parked workflow, or fails with {@code STREAM_PARKED} if it still cannot replay. */
+  public CompletableFuture<GetWorkflowResponse> unparkWorkflow(String streamId) {
+    var request = UnparkWorkflowRequest.newBuilder().setStreamId(streamId);
+    return execute(streamId, WorkflowRequest.newBuilder().setUnpark(request))
+        .thenApply(WorkflowResponse::getWorkflow);
+  }
+
+  private CompletableFuture<WorkflowResponse> execute(
+      String streamId, WorkflowRequest.Builder request) {
+    return executor
+        .execute(
+            Request.newBuilder().setSlot(Slots.computeSlot(streamId)).setWorkflow(request).build())
+        .thenApply(Response::getWorkflow);
+  }
+}

@@ -1,0 +1,160 @@
+package io.pinlog.worker;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import io.grpc.Grpc;
+import io.grpc.InsecureChannelCredentials;
+import io.grpc.ManagedChannel;
+import io.grpc.stub.ClientCallStreamObserver;
+import io.grpc.stub.StreamObserver;
+import io.pinlog.api.Protocol;
+import io.pinlog.api.v1.Assignment;
+import io.pinlog.api.v1.Request;
+import io.pinlog.api.v1.Response;
+import io.pinlog.api.v1.ResponseBatch;
+import io.pinlog.api.v1.StoreMessage;
+import io.pinlog.api.v1.WorkerLinkServiceGrpc;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.LinkedBlockingQueue;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Keeps the worker attached to its node: requests come in, responses and heartbeats go out. */
+final class NodeLink implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(NodeLink.class);
+  private static final long HEARTBEAT_INTERVAL_MS = 50;
+  private static final long RECONNECT_DELAY_MS = 100;
+  private static final int MAX_BATCH_BYTES = 1 << 20;
+  private static final int MAX_QUEUED_RESPONSES = 1 << 20;
+
+  /** Receives the node's messages, in order, on an I/O thread. */
+  interface Listener {
+    void onAssignment(Assignment assignment);
+
+    /** Returns a future that always completes normally. */
+    CompletableFuture<Response> onRequest(Request request);
+  }
+
+  private final String nodeAddress;
+  private final Listener listener;
+  private final ManagedChannel channel;
+  // A platform thread, so that busy workflow logic cannot delay heartbeats.
+  private final Thread sender =
+      Thread.ofPlatform().name("worker-link").daemon().unstarted(this::runSessions);
+
+  NodeLink(String nodeAddress, Listener listener) {
+    this.nodeAddress = nodeAddress;
+    this.listener = listener;
+    this.channel =
+        Grpc.newChannelBuilder(nodeAddress, InsecureChannelCredentials.create())
+            .directExecutor()
+            .disableRetry()
+            .maxInboundMessageSize(Protocol.MAX_MESSAGE_BYTES)
+            .build();
+  }
+
+  void start() {
+    sender.start();
+  }
+
+  @Override
+  public void close() {
+    sender.interrupt();
+    channel.shutdownNow();
+  }
+
+  private void runSessions() {
+    try {
+      while (!channel.isShutdown()) {
+        try {
+          new Session().sendResponses();
+        } catch (RuntimeException | OutOfMemoryError e) {
+          LOG.warn("The link to node {} failed", nodeAddress, e);
+        }
+        Thread.sleep(RECONNECT_DELAY_MS);
+        channel.resetConnectBackoff();
+      }
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    }
+  }
+
+  /** One Attach call. Call IDs are local to it, so its responses never reach a later session. */
+  private final class Session implements StreamObserver<StoreMessage> {
+    private final BlockingQueue<Response> responses =
+        new LinkedBlockingQueue<>(MAX_QUEUED_RESPONSES);
+    private volatile boolean ended;
+    private volatile boolean attached;
+
+    void sendResponses() throws InterruptedException {
+      var outbound =
+          (ClientCallStreamObserver<ResponseBatch>)
+              WorkerLinkServiceGrpc.newStub(channel).attach(this);
+      try {
+        while (!ended) {
+          if (outbound.isReady()) {
+            outbound.onNext(collectBatch());
+          } else {
+            Thread.sleep(1);
+          }
+        }
+      } finally {
+        detach();
+        outbound.cancel("The worker is detaching", null);
+      }
+    }
+
+    private ResponseBatch collectBatch() throws InterruptedException {
+      ResponseBatch.Builder batch = ResponseBatch.newBuilder();
+      int byteCount = 0;
+      Response response = responses.poll(HEARTBEAT_INTERVAL_MS, MILLISECONDS);
+      while (response != null) {
+        batch.addResponses(response);
+        byteCount += response.getSerializedSize();
+        response = byteCount < MAX_BATCH_BYTES ? responses.poll() : null;
+      }
+      return batch.build();
+    }
+
+    private synchronized void detach() {
+      ended = true;
+      listener.onAssignment(Assignment.getDefaultInstance());
+    }
+
+    @Override
+    public synchronized void onNext(StoreMessage message) {
+      if (ended) {
+        return;
+      }
+      attached = true;
+      if (message.hasAssignment()) {
+        listener.onAssignment(message.getAssignment());
+      }
+      for (Request request : message.getRequests().getRequestsList()) {
+        long callId = request.getCallId();
+        listener.onRequest(request).thenAccept(response -> enqueueResponse(callId, response));
+      }
+    }
+
+    private void enqueueResponse(long callId, Response response) {
+      if (!responses.offer(response.toBuilder().setCallId(callId).build())) {
+        // The node fails the outstanding calls of a detached worker, and their clients retry.
+        ended = true;
+      }
+    }
+
+    @Override
+    public void onError(Throwable error) {
+      if (attached && !channel.isShutdown()) {
+        LOG.warn("Detached from node {}: {}", nodeAddress, error.toString());
+      }
+      ended = true;
+    }
+
+    @Override
+    public void onCompleted() {
+      ended = true;
+    }
+  }
+}

@@ -1,0 +1,13 @@
+package io.pinlog.worker;
+
+import io.pinlog.worker.extension.WorkerContext;
+import io.pinlog.worker.extension.WorkerExtension;
+import java.util.List;
+import java.util.function.Function;
+
+/** Lists the extensions that every worker runs. */
+final class WorkerExtensions {
+  static final List<Function<WorkerContext, WorkerExtension>> FACTORIES = List.of();
+
+  private WorkerExtensions() {}
+}

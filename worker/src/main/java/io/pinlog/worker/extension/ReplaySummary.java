@@ -1,0 +1,15 @@
+package io.pinlog.worker.extension;
+
+import io.pinlog.api.v1.Snapshot;
+import io.pinlog.api.v1.StreamHead;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The outcome of a replay in which every digest matched.
+ *
+ * @param head the head up to which the stream was replayed
+ * @param recordCount the number of records that were executed
+ * @param snapshot the state at {@code head}; null unless it was requested, the last segment was
+ *     replayed and the stored snapshot is older
+ */
+public record ReplaySummary(StreamHead head, long recordCount, @Nullable Snapshot snapshot) {}

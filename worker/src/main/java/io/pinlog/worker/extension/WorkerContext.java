@@ -1,0 +1,71 @@
+package io.pinlog.worker.extension;
+
+import com.google.protobuf.ByteString;
+import io.pinlog.api.RequestExecutor;
+import io.pinlog.api.v1.Assignment;
+import io.pinlog.api.v1.Pin;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Set;
+import java.util.function.BiPredicate;
+import java.util.function.Function;
+
+/**
+ * What the runtime offers to extensions. Every method is thread-safe and reports failures as {@code
+ * PinlogException}. Methods other than getters block, so call them from a virtual thread.
+ */
+public interface WorkerContext {
+  /** Returns the routing client of the cluster. */
+  RequestExecutor getExecutor();
+
+  /** Returns the owner name of this process incarnation. */
+  String getOwner();
+
+  Assignment getAssignment();
+
+  /** Returns what this worker last acquired in the partitions that are assigned to it. */
+  List<OwnedApplication> getOwnedApplications();
+
+  /**
+   * Waits until this worker owns the application in the partition at {@code minGeneration} or
+   * later. Fails with {@code NOT_LEADER} or {@code UNAVAILABLE}.
+   */
+  OwnedApplication awaitOwnership(int groupId, String application, long minGeneration);
+
+  /** Returns the local path of a release's JAR, which is downloaded if necessary. */
+  Path fetchRelease(ByteString release);
+
+  /**
+   * Replays a stream read-only from position 0 and compares every digest. Fails with {@code
+   * DIGEST_MISMATCH}, {@code UNKNOWN_VERSION} or {@code LOGIC_FAILED} if a release cannot reproduce
+   * the history; any other code says nothing about the release.
+   *
+   * @param releaseByPin the release that replays each segment; an empty result skips the segment
+   */
+  ReplaySummary verifyStream(String streamId, Function<Pin, ByteString> releaseByPin);
+
+  /**
+   * Like {@link #verifyStream}, but starts at the release's own snapshot, skips the segments under
+   * earlier pins, and returns a new snapshot for the caller to store.
+   */
+  ReplaySummary prepareStream(String streamId, ByteString release);
+
+  /**
+   * Rehydrates under {@code release} the cached streams of the partition whose type and pin match
+   * {@code filter}, and keeps those instances current, so that a handoff to the release finds them
+   * in memory. Returns when they are loaded.
+   */
+  void warmStreams(int groupId, ByteString release, BiPredicate<String, Pin> filter);
+
+  /** Drops the instances that {@link #warmStreams} created, after an aborted takeover. */
+  void cancelWarming(ByteString release);
+
+  /**
+   * Appends a {@code MIGRATED} record to an open stream that this worker owns, between its steps.
+   * Returns false if the stream is closed or is not on one of {@code sourceVersions}.
+   *
+   * @param dryRun runs the migration function, but stores nothing
+   */
+  boolean migrateStream(
+      String streamId, Set<Integer> sourceVersions, int targetVersion, boolean dryRun);
+}
