@@ -1,0 +1,103 @@
+package io.pinlog.api;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.pinlog.api.v1.Decision;
+import io.pinlog.api.v1.DecisionKind;
+import io.pinlog.api.v1.RecordKind;
+import io.pinlog.api.v1.StreamRecordOrBuilder;
+import io.pinlog.api.v1.StreamStatus;
+import io.pinlog.api.v1.Task;
+
+/**
+ * Derives a stream's pending tasks and status from its records. Closing a stream deletes its
+ * timers. Its effects and outgoing signals still run, and their outcomes are still appended.
+ */
+public final class Tasks {
+  /** Starts the request IDs that Pinlog generates. A client's request ID must not. */
+  public static final String RESERVED_REQUEST_ID_PREFIX = "pinlog:";
+
+  public static final String TIMER_ID_PREFIX = "timer:";
+
+  /** Receives the changes to one stream's pending tasks, in the order in which they apply. */
+  public interface Listener {
+    /** Adds a task, or replaces the one with the same ID. */
+    void putTask(Task task);
+
+    /** Deletes a task, if it exists. */
+    void deleteTask(String taskId);
+
+    /** Deletes every task whose ID starts with {@link #TIMER_ID_PREFIX}. */
+    void deleteTimers();
+  }
+
+  private Tasks() {}
+
+  /** Reports the task changes of {@code record}, whose position must be set. */
+  public static void deriveChanges(
+      String streamId, StreamRecordOrBuilder record, Listener listener) {
+    if (!record.getTaskId().isEmpty()) {
+      listener.deleteTask(record.getTaskId());
+    }
+    for (int index = 0; index < record.getDecisionsCount(); index++) {
+      Decision decision = record.getDecisions(index);
+      switch (decision.getKind()) {
+        case START_TIMER, SCHEDULE_EFFECT, SEND_SIGNAL ->
+            listener.putTask(createTask(streamId, record.getPosition(), index, decision));
+        case CANCEL_TIMER -> listener.deleteTask(TIMER_ID_PREFIX + decision.getName());
+        default -> {}
+      }
+    }
+    if (deriveStatus(StreamStatus.STREAM_OPEN, record) != StreamStatus.STREAM_OPEN) {
+      listener.deleteTimers();
+    }
+  }
+
+  /** Returns the status after {@code record}. A closed stream never changes its status. */
+  public static StreamStatus deriveStatus(StreamStatus status, StreamRecordOrBuilder record) {
+    if (status != StreamStatus.STREAM_OPEN) {
+      return status;
+    }
+    if (record.getKind() == RecordKind.CANCELLED) {
+      return StreamStatus.STREAM_CANCELLED;
+    }
+    for (int index = 0; index < record.getDecisionsCount(); index++) {
+      if (record.getDecisions(index).getKind() == DecisionKind.COMPLETE_WORKFLOW) {
+        return StreamStatus.STREAM_COMPLETED;
+      }
+    }
+    return status;
+  }
+
+  /** Returns whether a closed stream accepts a record of this kind. */
+  public static boolean isAllowedAfterClose(RecordKind kind) {
+    return kind == RecordKind.EFFECT_FINISHED || kind == RecordKind.SIGNAL_SENT;
+  }
+
+  /** Returns the request ID of the record that finishes {@code task}. */
+  public static String createRequestId(Task task) {
+    return RESERVED_REQUEST_ID_PREFIX + task.getPosition() + ":" + task.getTaskId();
+  }
+
+  /** Returns an effect's idempotency key, or the request ID with which a signal is delivered. */
+  public static String createIdempotencyKey(Task task) {
+    byte[] identity = (task.getStreamId() + "\n" + createRequestId(task)).getBytes(UTF_8);
+    return Hashes.formatHex(Hashes.computeSha256(identity).substring(0, 16));
+  }
+
+  private static Task createTask(String streamId, long position, int index, Decision decision) {
+    String taskId =
+        switch (decision.getKind()) {
+          case START_TIMER -> TIMER_ID_PREFIX + decision.getName();
+          case SCHEDULE_EFFECT -> "effect:" + position + ":" + index;
+          default -> "signal:" + position + ":" + index;
+        };
+    return Task.newBuilder()
+        .setStreamId(streamId)
+        .setTaskId(taskId)
+        .setPosition(position)
+        .setDueTimeMs(decision.getDueTimeMs())
+        .setDecision(decision)
+        .build();
+  }
+}
