@@ -1,0 +1,54 @@
+package io.pinlog.client;
+
+import io.pinlog.api.PinlogException;
+import io.pinlog.api.v1.ErrorCode;
+import io.pinlog.api.v1.Failure;
+import io.pinlog.api.v1.Request;
+import io.pinlog.api.v1.Response;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** One request across all its attempts. One thread at a time owns the mutable fields. */
+final class Call {
+  final Request request;
+  final CompletableFuture<Response> future = new CompletableFuture<>();
+  final long startNanos = System.nanoTime();
+  private final long timeoutNanos;
+
+  /** The route of the current attempt; null for a single attempt on a given node. */
+  @Nullable GroupRoute route;
+
+  int retryCount;
+  int redirectCount;
+  private @Nullable Failure lastFailure;
+  private boolean outcomeUnknown;
+
+  Call(Request request, Duration timeout) {
+    this.request = request;
+    this.timeoutNanos = timeout.toNanos();
+  }
+
+  void recordFailure(Failure failure) {
+    lastFailure = failure;
+    outcomeUnknown |= failure.getCode() == ErrorCode.UNAVAILABLE;
+  }
+
+  boolean isExpired(long nowNanos) {
+    return nowNanos - startNanos >= timeoutNanos;
+  }
+
+  /** Fails with {@code OVERLOADED} only if no attempt can have executed. */
+  void failWithTimeout(String detail) {
+    Failure failure = lastFailure;
+    boolean refused =
+        !outcomeUnknown && failure != null && failure.getCode() == ErrorCode.OVERLOADED;
+    future.completeExceptionally(
+        new PinlogException(
+            refused ? ErrorCode.OVERLOADED : ErrorCode.UNAVAILABLE,
+            "Request timed out after %d ms: %s"
+                .formatted(
+                    (System.nanoTime() - startNanos) / 1_000_000,
+                    failure == null ? detail : failure.getMessage())));
+  }
+}

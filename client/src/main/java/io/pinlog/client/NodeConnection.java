@@ -1,0 +1,292 @@
+package io.pinlog.client;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import com.google.common.base.Throwables;
+import io.grpc.ManagedChannel;
+import io.grpc.Status;
+import io.grpc.stub.ClientCallStreamObserver;
+import io.grpc.stub.ClientResponseObserver;
+import io.netty.channel.EventLoop;
+import io.netty.channel.socket.nio.NioSocketChannel;
+import io.pinlog.api.Failures;
+import io.pinlog.api.PinlogException;
+import io.pinlog.api.Protocol;
+import io.pinlog.api.v1.ErrorCode;
+import io.pinlog.api.v1.ExchangeServiceGrpc;
+import io.pinlog.api.v1.Failure;
+import io.pinlog.api.v1.RequestBatch;
+import io.pinlog.api.v1.Response;
+import io.pinlog.api.v1.ResponseBatch;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The Exchange stream to one node, opened on demand. All state belongs to one event loop.
+ *
+ * <p>A paused or partitioned node leaves its connection open, so a node that owes a response is
+ * pinged with an empty batch. If it stays silent, its calls are routed again. Silence is counted in
+ * ticks instead of elapsed time, so that a pause of this process is not attributed to the node.
+ */
+final class NodeConnection {
+  private static final int TICK_MS = 50;
+  private static final int PING_TICKS = 2;
+  private static final int UNRESPONSIVE_TICKS = 10;
+  private static final int RECONNECT_TICKS = 200;
+  private static final int EXPIRY_TICKS = 4;
+
+  private final String address;
+  private final EventLoop loop;
+  private final Router router;
+  private final MessageBatcher<Call> batcher;
+  private final Map<Long, Call> sentCalls = new HashMap<>();
+
+  /** Calls that were sent here and then routed again. A late result still completes them. */
+  private final Map<Long, Call> reroutedCalls = new HashMap<>();
+
+  private volatile boolean responsive = true;
+  private volatile String lastError;
+  private @Nullable Stream stream;
+  private long nextCallId;
+  private long tickCount;
+  private int silentTicks;
+  private boolean tickScheduled;
+  private boolean probeRequested;
+  private boolean closed;
+
+  NodeConnection(String address, EventLoop loop, Router router) {
+    Addresses.parseAddress(address);
+    this.address = address;
+    this.loop = loop;
+    this.router = router;
+    this.lastError = describeSilence();
+    this.batcher =
+        new MessageBatcher<>(
+            loop, call -> call.request.getSerializedSize(), this::prepareStream, this::sendBatch);
+  }
+
+  /** Returns false from a connection failure or a missed ping until the node answers again. */
+  boolean isResponsive() {
+    return responsive;
+  }
+
+  String getLastError() {
+    return lastError;
+  }
+
+  void sendCall(Call call) {
+    batcher.addItem(call);
+  }
+
+  /** Checks at the next tick whether an unresponsive node has come back. */
+  void requestProbe() {
+    loop.execute(
+        () -> {
+          probeRequested = true;
+          scheduleTick();
+        });
+  }
+
+  /** Fails all calls, and returns the channel, if any, whose termination the caller awaits. */
+  CompletableFuture<List<ManagedChannel>> closeConnection() {
+    return CompletableFuture.supplyAsync(
+        () -> {
+          closed = true;
+          List<ManagedChannel> channels = stream == null ? List.of() : List.of(stream.channel);
+          closeStream(Router.CLOSED_FAILURE);
+          return channels;
+        },
+        loop);
+  }
+
+  private boolean prepareStream() {
+    if (closed) {
+      closeStream(Router.CLOSED_FAILURE);
+      return false;
+    }
+    scheduleTick();
+    if (stream == null) {
+      silentTicks = 0;
+      stream = new Stream();
+    }
+    return stream.getSender().isReady();
+  }
+
+  private void sendBatch(List<Call> calls) {
+    RequestBatch.Builder batch =
+        RequestBatch.newBuilder().setFormatVersion(Protocol.FORMAT_VERSION);
+    for (Call call : calls) {
+      if (!call.future.isDone()) {
+        sentCalls.put(++nextCallId, call);
+        batch.addRequests(call.request.toBuilder().setCallId(nextCallId));
+      }
+    }
+    requireNonNull(stream).getSender().onNext(batch.build());
+  }
+
+  private void receiveBatch(ResponseBatch batch) {
+    silentTicks = 0;
+    responsive = true;
+    for (Response response : batch.getResponsesList()) {
+      Call call = sentCalls.remove(response.getCallId());
+      if (call != null) {
+        router.handleResponse(call, this, response);
+        continue;
+      }
+      Call rerouted = reroutedCalls.remove(response.getCallId());
+      if (rerouted != null && !response.hasFailure()) {
+        rerouted.future.complete(response);
+      } else if (rerouted != null && !Failures.isRetryable(response.getFailure().getCode())) {
+        rerouted.future.completeExceptionally(new PinlogException(response.getFailure()));
+      }
+    }
+  }
+
+  private void scheduleTick() {
+    if (!tickScheduled && !closed) {
+      tickScheduled = true;
+      loop.schedule(this::runTick, TICK_MS, MILLISECONDS);
+    }
+  }
+
+  private void runTick() {
+    tickScheduled = false;
+    boolean probing = probeRequested && !responsive;
+    probeRequested = false;
+    if (closed || (sentCalls.isEmpty() && batcher.isEmpty() && !probing)) {
+      return;
+    }
+    prepareStream();
+    silentTicks++;
+    if (silentTicks >= PING_TICKS || probing) {
+      requireNonNull(stream).sendPing();
+    }
+    if (silentTicks >= RECONNECT_TICKS) {
+      // TCP retransmission backs off far beyond the end of a long partition.
+      closeStream(createSilenceFailure());
+    } else if (silentTicks >= UNRESPONSIVE_TICKS) {
+      rerouteCalls();
+    }
+    if (++tickCount % EXPIRY_TICKS == 0) {
+      expireCalls();
+    }
+  }
+
+  private void rerouteCalls() {
+    List<Call> calls = batcher.removeItems(call -> call.route != null);
+    sentCalls.forEach(
+        (callId, call) -> {
+          if (call.route != null) {
+            reroutedCalls.put(callId, call);
+            calls.add(call);
+          }
+        });
+    sentCalls.values().removeIf(call -> call.route != null);
+    failAttempts(calls, createSilenceFailure());
+  }
+
+  private void expireCalls() {
+    long nowNanos = System.nanoTime();
+    List<Call> calls = batcher.removeItems(call -> call.isExpired(nowNanos));
+    sentCalls.values().removeIf(call -> call.isExpired(nowNanos) && calls.add(call));
+    reroutedCalls.values().removeIf(call -> call.future.isDone());
+    for (Call call : calls) {
+      call.recordFailure(createSilenceFailure());
+      call.failWithTimeout(describeSilence());
+    }
+  }
+
+  private void closeStream(Failure failure) {
+    if (stream != null) {
+      stream.channel.shutdownNow();
+      stream = null;
+    }
+    List<Call> calls = new ArrayList<>(sentCalls.values());
+    calls.addAll(batcher.removeItems(call -> true));
+    sentCalls.clear();
+    reroutedCalls.clear();
+    failAttempts(calls, failure);
+  }
+
+  private void failAttempts(List<Call> calls, Failure failure) {
+    lastError = failure.getMessage();
+    responsive = false;
+    calls.forEach(call -> router.handleFailure(call, this, failure));
+  }
+
+  private Failure createSilenceFailure() {
+    return Failures.createFailure(ErrorCode.UNAVAILABLE, describeSilence());
+  }
+
+  private String describeSilence() {
+    return "Node " + address + " did not respond";
+  }
+
+  /** Each stream has its own channel, which avoids gRPC's reconnect backoff of a second or more. */
+  private final class Stream implements ClientResponseObserver<RequestBatch, ResponseBatch> {
+    final ManagedChannel channel;
+    private @Nullable ClientCallStreamObserver<RequestBatch> sender;
+    private boolean pingOutstanding;
+
+    Stream() {
+      channel =
+          Addresses.createChannelBuilder(address)
+              .eventLoopGroup(loop)
+              .channelType(NioSocketChannel.class)
+              .executor(loop)
+              .build();
+      ExchangeServiceGrpc.newStub(channel).exchange(this);
+    }
+
+    ClientCallStreamObserver<RequestBatch> getSender() {
+      return requireNonNull(sender);
+    }
+
+    void sendPing() {
+      if (!pingOutstanding) {
+        pingOutstanding = true;
+        sendBatch(List.of());
+      }
+    }
+
+    @Override
+    public void beforeStart(ClientCallStreamObserver<RequestBatch> requestStream) {
+      sender = requestStream;
+      requestStream.setOnReadyHandler(batcher::scheduleFlush);
+    }
+
+    @Override
+    public void onNext(ResponseBatch batch) {
+      if (equals(stream)) {
+        pingOutstanding = false;
+        receiveBatch(batch);
+      }
+    }
+
+    @Override
+    public void onError(Throwable error) {
+      if (equals(stream)) {
+        ErrorCode code =
+            switch (Status.fromThrowable(error).getCode()) {
+              case UNAUTHENTICATED -> ErrorCode.UNAUTHENTICATED;
+              case PERMISSION_DENIED -> ErrorCode.PERMISSION_DENIED;
+              default -> ErrorCode.UNAVAILABLE;
+            };
+        String cause = Throwables.getRootCause(error).getMessage();
+        closeStream(
+            Failures.createFailure(
+                code, "Connection to node %s failed: %s".formatted(address, cause)));
+      }
+    }
+
+    @Override
+    public void onCompleted() {
+      onError(Status.UNAVAILABLE.withDescription("The node closed the stream").asException());
+    }
+  }
+}

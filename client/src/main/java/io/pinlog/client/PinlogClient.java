@@ -1,0 +1,197 @@
+package io.pinlog.client;
+
+import static com.google.common.base.Preconditions.checkArgument;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import io.grpc.ManagedChannel;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.nio.NioIoHandler;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import io.pinlog.api.PinlogException;
+import io.pinlog.api.RequestExecutor;
+import io.pinlog.api.Slots;
+import io.pinlog.api.v1.ClusterMap;
+import io.pinlog.api.v1.ErrorCode;
+import io.pinlog.api.v1.Request;
+import io.pinlog.api.v1.Response;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
+
+/**
+ * A connection to a cluster. It routes each request to the leader of its group, batches the
+ * requests for each node, and retries {@code NOT_LEADER}, {@code UNAVAILABLE} and {@code
+ * OVERLOADED} until the request's timeout.
+ *
+ * <p>A client is thread-safe, and one per process is enough. Only {@link #close} blocks. Futures
+ * complete on the client's I/O threads, so their callbacks must not block.
+ */
+public final class PinlogClient implements RequestExecutor, AutoCloseable {
+  private final EventLoopGroup loops;
+  private final Router router;
+  private final Duration requestTimeout;
+  private final int maxInFlightRequests;
+  private final AtomicInteger inFlightCount = new AtomicInteger();
+  private final AtomicBoolean closed = new AtomicBoolean();
+
+  private PinlogClient(Builder builder) {
+    loops =
+        new MultiThreadIoEventLoopGroup(
+            builder.ioThreadCount,
+            new DefaultThreadFactory("pinlog-client", true),
+            NioIoHandler.newFactory());
+    router = new Router(builder.addresses, loops, builder.connectTimeout);
+    requestTimeout = builder.requestTimeout;
+    maxInFlightRequests = builder.maxInFlightRequests;
+  }
+
+  /** Creates a client from a comma-separated list of any nodes. Connections open on first use. */
+  public static PinlogClient connect(String addresses) {
+    return newBuilder(addresses).build();
+  }
+
+  public static Builder newBuilder(String addresses) {
+    return new Builder(addresses);
+  }
+
+  /** Executes {@code request} on its target's leader, or on any node if it has no target. */
+  @Override
+  public CompletableFuture<Response> execute(Request request) {
+    return execute(request, requestTimeout);
+  }
+
+  public CompletableFuture<Response> execute(Request request, Duration timeout) {
+    return startCall(request, timeout, router::routeCall);
+  }
+
+  /** Returns a view of this client whose requests have the given timeout. */
+  public RequestExecutor withTimeout(Duration timeout) {
+    return request -> execute(request, timeout);
+  }
+
+  /** Sends {@code request} once to the node at {@code address}, without routing or retries. */
+  public CompletableFuture<Response> executeOnNode(String address, Request request) {
+    return executeOnNode(address, request, requestTimeout);
+  }
+
+  public CompletableFuture<Response> executeOnNode(
+      String address, Request request, Duration timeout) {
+    return startCall(request, timeout, call -> router.getConnection(address).sendCall(call));
+  }
+
+  /** Fetches the cluster map from any node, and updates the routes from it. */
+  public CompletableFuture<ClusterMap> getClusterMap() {
+    return closed.get()
+        ? CompletableFuture.failedFuture(new PinlogException(Router.CLOSED_FAILURE))
+        : router.fetchClusterMap(requestTimeout);
+  }
+
+  /** Fails pending requests with {@code UNAVAILABLE}. Must not be called from a callback. */
+  @Override
+  public void close() {
+    if (closed.getAndSet(true)) {
+      return;
+    }
+    try {
+      for (ManagedChannel channel : router.closeConnections()) {
+        channel.awaitTermination(1, SECONDS);
+      }
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    } finally {
+      loops.shutdownGracefully(0, 1, SECONDS);
+    }
+  }
+
+  private CompletableFuture<Response> startCall(
+      Request request, Duration timeout, Consumer<Call> sender) {
+    Call call = new Call(request, timeout);
+    int requestCount = inFlightCount.incrementAndGet();
+    call.future.whenComplete((response, error) -> inFlightCount.decrementAndGet());
+    try {
+      checkRequest(request, requestCount);
+      if (!closed.get()) {
+        sender.accept(call);
+      }
+      // Checked after sending, because a concurrent close may not have seen the call.
+      if (closed.get()) {
+        Router.failClosedCall(call);
+      }
+    } catch (PinlogException e) {
+      call.future.completeExceptionally(e);
+    } catch (RejectedExecutionException e) {
+      Router.failClosedCall(call);
+    }
+    return call.future;
+  }
+
+  private void checkRequest(Request request, int requestCount) {
+    if (requestCount > maxInFlightRequests) {
+      throw new PinlogException(
+          ErrorCode.OVERLOADED,
+          "The client has reached maxInFlightRequests (%d)".formatted(maxInFlightRequests));
+    }
+    if (request.getSerializedSize() > MessageBatcher.MAX_ITEM_BYTES) {
+      throw new PinlogException(
+          ErrorCode.LIMIT_EXCEEDED,
+          "Expected a request of at most %d bytes, found %d"
+              .formatted(MessageBatcher.MAX_ITEM_BYTES, request.getSerializedSize()));
+    }
+    if (!Slots.containsSlot(Slots.ALL, request.getSlot())) {
+      throw new PinlogException(
+          ErrorCode.INVALID_ARGUMENT,
+          "Expected a slot in 0..%d, found %d".formatted(Slots.COUNT - 1, request.getSlot()));
+    }
+  }
+
+  /** The options of a client. */
+  public static final class Builder {
+    private final List<String> addresses;
+    private Duration requestTimeout = Duration.ofSeconds(30);
+    private Duration connectTimeout = Duration.ofSeconds(10);
+    private int maxInFlightRequests = 1 << 20;
+    private int ioThreadCount = Math.min(4, (Runtime.getRuntime().availableProcessors() + 3) / 4);
+
+    private Builder(String addresses) {
+      this.addresses = Addresses.splitAddresses(addresses);
+      if (this.addresses.isEmpty()) {
+        throw new PinlogException(
+            ErrorCode.INVALID_ARGUMENT, "Expected at least one HOST:PORT address, found none");
+      }
+    }
+
+    /** Sets how long a request may take, including its retries. The default is 30 s. */
+    public Builder setRequestTimeout(Duration timeout) {
+      requestTimeout = timeout;
+      return this;
+    }
+
+    /** Sets how long a request may take before any node has ever answered. The default is 10 s. */
+    public Builder setConnectTimeout(Duration timeout) {
+      connectTimeout = timeout;
+      return this;
+    }
+
+    /** Sets the number of pending requests above which new ones fail with {@code OVERLOADED}. */
+    public Builder setMaxInFlightRequests(int count) {
+      checkArgument(count > 0, "Expected a positive maxInFlightRequests, found %s", count);
+      maxInFlightRequests = count;
+      return this;
+    }
+
+    public Builder setIoThreadCount(int count) {
+      checkArgument(count > 0, "Expected a positive ioThreadCount, found %s", count);
+      ioThreadCount = count;
+      return this;
+    }
+
+    public PinlogClient build() {
+      return new PinlogClient(this);
+    }
+  }
+}

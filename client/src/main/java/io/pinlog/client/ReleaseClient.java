@@ -1,0 +1,197 @@
+package io.pinlog.client;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.delayedExecutor;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import com.google.protobuf.ByteString;
+import io.pinlog.api.Hashes;
+import io.pinlog.api.PinlogException;
+import io.pinlog.api.v1.BlobRequest;
+import io.pinlog.api.v1.BlobResponse;
+import io.pinlog.api.v1.ClusterMap;
+import io.pinlog.api.v1.Empty;
+import io.pinlog.api.v1.ErrorCode;
+import io.pinlog.api.v1.FetchBlobRequest;
+import io.pinlog.api.v1.GroupInfo;
+import io.pinlog.api.v1.NodeInfo;
+import io.pinlog.api.v1.ReadChunkRequest;
+import io.pinlog.api.v1.Request;
+import io.pinlog.api.v1.Response;
+import io.pinlog.api.v1.WriteChunkRequest;
+import java.time.Duration;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** Transfers release JARs, which are identified by their SHA-256. Thread-safe. */
+public final class ReleaseClient {
+  public static final int CHUNK_BYTES = 1 << 20;
+
+  private static final int MAX_ATTEMPT_COUNT = 5;
+  private static final int RETRY_DELAY_MS = 500;
+  private static final Duration CHUNK_TIMEOUT = Duration.ofSeconds(15);
+  private static final Duration FETCH_TIMEOUT = Duration.ofMinutes(2);
+
+  private final PinlogClient client;
+
+  public ReleaseClient(PinlogClient client) {
+    this.client = client;
+  }
+
+  /** Stores {@code jar} on one node and returns its SHA-256. {@code jar} must not be modified. */
+  public CompletableFuture<ByteString> uploadRelease(byte[] jar) {
+    ByteString release = Hashes.computeSha256(jar);
+    Request statusRequest =
+        createRequest(release, BlobRequest.newBuilder().setGetStatus(Empty.getDefaultInstance()));
+    return retryOperation(
+            () ->
+                client
+                    .execute(statusRequest)
+                    .thenCompose(
+                        status ->
+                            writeChunks(
+                                status, release, jar, ThreadLocalRandom.current().nextLong(), 0)),
+            1)
+        .thenApply(response -> release);
+  }
+
+  /** Returns the verified JAR. The answering node fetches it from a peer if necessary. */
+  public CompletableFuture<byte[]> downloadRelease(ByteString release) {
+    return retryOperation(
+        () -> readChunks(release, ByteString.EMPTY).thenApplyAsync(jar -> verifyJar(release, jar)),
+        1);
+  }
+
+  /**
+   * Copies an uploaded JAR to every node. Completes when a majority of each group has synced it.
+   */
+  public CompletableFuture<@Nullable Void> replicateRelease(ByteString release) {
+    return retryOperation(
+            () ->
+                client
+                    .execute(createFetchRequest(release, ""), FETCH_TIMEOUT)
+                    .thenCompose(
+                        source ->
+                            client
+                                .getClusterMap()
+                                .thenCompose(map -> copyToNodes(release, source.getBlob(), map))),
+            1)
+        .<@Nullable Void>thenApply(map -> null);
+  }
+
+  private CompletableFuture<Response> writeChunks(
+      Response previous, ByteString release, byte[] jar, long uploadId, int offset) {
+    if (previous.getBlob().getStored()) {
+      return completedFuture(previous);
+    }
+    int length = Math.min(CHUNK_BYTES, jar.length - offset);
+    WriteChunkRequest.Builder chunk =
+        WriteChunkRequest.newBuilder()
+            .setUploadId(uploadId)
+            .setOffset(offset)
+            .setTotalSize(jar.length)
+            .setData(ByteString.copyFrom(jar, offset, length));
+    Request request = createRequest(release, BlobRequest.newBuilder().setWriteChunk(chunk));
+    return client
+        .executeOnNode(previous.getBlob().getAddress(), request, CHUNK_TIMEOUT)
+        .thenCompose(response -> writeChunks(response, release, jar, uploadId, offset + length));
+  }
+
+  private CompletableFuture<ByteString> readChunks(ByteString release, ByteString prefix) {
+    ReadChunkRequest.Builder chunk = ReadChunkRequest.newBuilder().setOffset(prefix.size());
+    return client
+        .execute(createRequest(release, BlobRequest.newBuilder().setReadChunk(chunk)))
+        .thenCompose(
+            response -> {
+              ByteString jar = prefix.concat(response.getBlob().getData());
+              return jar.size() >= response.getBlob().getTotalSize()
+                  ? completedFuture(jar)
+                  : readChunks(release, jar);
+            });
+  }
+
+  private static byte[] verifyJar(ByteString release, ByteString jar) {
+    byte[] bytes = jar.toByteArray();
+    ByteString hash = Hashes.computeSha256(bytes);
+    if (!hash.equals(release)) {
+      throw new PinlogException(
+          ErrorCode.UNAVAILABLE,
+          "Expected a download with SHA-256 %s, found %s"
+              .formatted(Hashes.formatHex(release), Hashes.formatHex(hash)));
+    }
+    return bytes;
+  }
+
+  private CompletableFuture<ClusterMap> copyToNodes(
+      ByteString release, BlobResponse source, ClusterMap map) {
+    if (map.getGroupsCount() == 0) {
+      throw new PinlogException(ErrorCode.UNAVAILABLE, "The cluster is not initialized");
+    }
+    Request request = createFetchRequest(release, source.getAddress());
+    CompletableFuture<ClusterMap> result = new CompletableFuture<>();
+    Set<Long> holderIds = ConcurrentHashMap.newKeySet();
+    AtomicInteger remainingCount = new AtomicInteger(map.getNodesCount());
+    AtomicReference<String> lastError = new AtomicReference<>("");
+    for (NodeInfo node : map.getNodesList()) {
+      client
+          .executeOnNode(node.getAddress(), request, FETCH_TIMEOUT)
+          .whenComplete(
+              (response, error) -> {
+                if (error == null) {
+                  // A node that lost its disk has a new ID at the same address.
+                  holderIds.add(response.getBlob().getNodeId());
+                } else {
+                  lastError.set(PinlogException.from(error).getFailure().getMessage());
+                }
+                boolean last = remainingCount.decrementAndGet() == 0;
+                if (map.getGroupsList().stream().allMatch(group -> hasMajority(group, holderIds))) {
+                  result.complete(map);
+                } else if (last) {
+                  result.completeExceptionally(
+                      new PinlogException(
+                          ErrorCode.UNAVAILABLE,
+                          "Release %s did not reach a majority of every group: %s"
+                              .formatted(Hashes.formatHex(release), lastError.get())));
+                }
+              });
+    }
+    return result;
+  }
+
+  private static boolean hasMajority(GroupInfo group, Set<Long> holderIds) {
+    long holderCount = group.getReplicaNodeIdsList().stream().filter(holderIds::contains).count();
+    return holderCount > group.getReplicaNodeIdsCount() / 2;
+  }
+
+  private static <T> CompletableFuture<T> retryOperation(
+      Supplier<CompletableFuture<T>> operation, int attempt) {
+    return operation
+        .get()
+        .exceptionallyCompose(
+            error -> {
+              PinlogException failure = PinlogException.from(error);
+              if (!failure.isRetryable() || attempt == MAX_ATTEMPT_COUNT) {
+                throw failure;
+              }
+              return completedFuture(attempt + 1)
+                  .thenComposeAsync(
+                      next -> retryOperation(operation, next),
+                      delayedExecutor(RETRY_DELAY_MS, MILLISECONDS));
+            });
+  }
+
+  private static Request createFetchRequest(ByteString release, String sourceAddress) {
+    FetchBlobRequest.Builder fetch = FetchBlobRequest.newBuilder().setSourceAddress(sourceAddress);
+    return createRequest(release, BlobRequest.newBuilder().setFetch(fetch));
+  }
+
+  private static Request createRequest(ByteString release, BlobRequest.Builder operation) {
+    return Request.newBuilder().setBlob(operation.setRelease(release)).build();
+  }
+}
