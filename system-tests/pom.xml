@@ -26,4 +26,21 @@
       <scope>test</scope>
     </dependency>
   </dependencies>
+  <build>
+    <plugins>
+      <plugin>
+        <artifactId>maven-jar-plugin</artifactId>
+        <configuration>
+          <skipIfEmpty>true</skipIfEmpty>
+        </configuration>
+      </plugin>
+      <plugin>
+        <artifactId>maven-surefire-plugin</artifactId>
+        <configuration>
+          <!-- One cluster for every five cores, and at least one. -->
+          <forkCount>0.2C</forkCount>
+        </configuration>
+      </plugin>
+    </plugins>
+  </build>
 </project>

@@ -1,0 +1,54 @@
+package io.pinlog.cli;
+
+import io.pinlog.api.Protocol;
+import io.pinlog.client.PinlogClient;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Option;
+
+/** A command that talks to a cluster. Results go to standard output, progress to standard error. */
+public abstract class ClientCommand implements Callable<Integer> {
+  @Option(
+      names = "--address",
+      paramLabel = "HOST:PORT",
+      defaultValue = "${env:PINLOG_ADDRESS:-" + Protocol.DEFAULT_ADDRESS + "}",
+      description =
+          "Nodes to contact, comma-separated. Default: PINLOG_ADDRESS, or "
+              + Protocol.DEFAULT_ADDRESS
+              + ".")
+  private String address = Protocol.DEFAULT_ADDRESS;
+
+  @Option(names = "--json", description = "Print the result as JSON.")
+  private boolean json;
+
+  /** Runs the command. It fails by throwing, normally a {@code PinlogException}. */
+  protected abstract void runCommand(PinlogClient client) throws Exception;
+
+  @Override
+  public final Integer call() throws Exception {
+    try (PinlogClient client = PinlogClient.connect(address)) {
+      runCommand(client);
+    }
+    return 0;
+  }
+
+  protected final String getAddress() {
+    return address;
+  }
+
+  protected final boolean isJson() {
+    return json;
+  }
+
+  /** Prints {@code jsonValue} with {@code --json}, and {@code text} otherwise. */
+  protected final void printResult(Object jsonValue, String text) {
+    if (json) {
+      JsonOutput.printJson(jsonValue);
+    } else {
+      System.out.println(text);
+    }
+  }
+
+  protected final void printProgress(String message) {
+    System.err.println(message);
+  }
+}

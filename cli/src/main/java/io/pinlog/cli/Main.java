@@ -1,0 +1,75 @@
+package io.pinlog.cli;
+
+import io.pinlog.api.PinlogException;
+import io.pinlog.api.v1.ErrorCode;
+import java.io.UncheckedIOException;
+import java.nio.file.FileSystemException;
+import java.nio.file.NoSuchFileException;
+import java.util.Comparator;
+import java.util.ServiceLoader;
+import org.slf4j.LoggerFactory;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.ParseResult;
+import picocli.CommandLine.ScopeType;
+
+/** The {@code pinlog} command. It exits with 0 on success, 1 on failure and 2 on a usage error. */
+@Command(
+    name = "pinlog",
+    description = "A replicated event store for long-running workflows.",
+    mixinStandardHelpOptions = true,
+    versionProvider = Main.VersionProvider.class,
+    scope = ScopeType.INHERIT)
+public final class Main {
+  private Main() {}
+
+  public static void main(String[] arguments) {
+    System.exit(createCommandLine().execute(arguments));
+  }
+
+  public static CommandLine createCommandLine() {
+    CommandLine commandLine = new CommandLine(new Main());
+    ServiceLoader.load(TopLevelCommand.class).stream()
+        .map(provider -> new CommandLine(provider.get()))
+        .sorted(Comparator.comparing(CommandLine::getCommandName))
+        .forEach(commandLine::addSubcommand);
+    return commandLine
+        .setExpandAtFiles(false)
+        .setCaseInsensitiveEnumValuesAllowed(true)
+        .setExecutionExceptionHandler(Main::reportFailure);
+  }
+
+  private static int reportFailure(Exception error, CommandLine command, ParseResult parsed) {
+    PinlogException failure = classifyFailure(error);
+    if (failure.getCode() == ErrorCode.INTERNAL) {
+      LoggerFactory.getLogger(Main.class).error("Command failed", error);
+    }
+    if (command.getParseResult().hasMatchedOption("--json")) {
+      JsonOutput.printJson(
+          new FailureJson(
+              failure.getCode(), failure.getFailure().getMessage(), failure.isRetryable()));
+    }
+    System.err.println(failure.getCode() + ": " + failure.getMessage());
+    return 1;
+  }
+
+  private static PinlogException classifyFailure(Throwable error) {
+    return switch (error) {
+      case UncheckedIOException e when e.getCause() instanceof FileSystemException cause ->
+          classifyFailure(cause);
+      case NoSuchFileException e ->
+          new PinlogException(ErrorCode.NOT_FOUND, "File " + e.getFile() + " does not exist");
+      case FileSystemException e -> new PinlogException(ErrorCode.INVALID_ARGUMENT, e.toString());
+      default -> PinlogException.from(error);
+    };
+  }
+
+  record FailureJson(ErrorCode code, String message, boolean retryable) {}
+
+  static final class VersionProvider implements CommandLine.IVersionProvider {
+    @Override
+    public String[] getVersion() {
+      return new String[] {"pinlog " + Main.class.getPackage().getImplementationVersion()};
+    }
+  }
+}

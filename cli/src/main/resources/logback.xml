@@ -1,0 +1,12 @@
+<configuration>
+  <appender name="stderr" class="ch.qos.logback.core.ConsoleAppender">
+    <target>System.err</target>
+    <encoder>
+      <pattern>%date{yyyy-MM-dd'T'HH:mm:ss.SSSX,UTC} %-5level %logger{0}: %message%n</pattern>
+    </encoder>
+  </appender>
+  <logger name="io.pinlog" level="${PINLOG_LOG_LEVEL:-INFO}"/>
+  <root level="WARN">
+    <appender-ref ref="stderr"/>
+  </root>
+</configuration>

@@ -1,0 +1,18 @@
+# Sourced by scripts that run the checkout's build. Expects repository_root.
+
+# Builds every module unless the last build is newer than all sources. Prints to standard error.
+build_if_needed() (
+  cd "$repository_root"
+  mkdir -p target
+  exec 9>target/build.lock
+  flock 9
+  if [ -f target/build.stamp ] && [ -d cli/target/lib ] && [ -z "$(find . \
+    \( -name target -o -name .git -o -name dist \) -prune -o \
+    \( -path '*/src/*' -o -name pom.xml \) -newer target/build.stamp -print -quit)" ]; then
+    return
+  fi
+  echo "Building Pinlog..." >&2
+  touch target/build.started
+  scripts/mvn --quiet --threads 1C -Dmaven.test.skip=true package >&2
+  mv target/build.started target/build.stamp
+)
