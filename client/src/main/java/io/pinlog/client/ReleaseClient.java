@@ -19,6 +19,10 @@ import io.pinlog.api.v1.ReadChunkRequest;
 import io.pinlog.api.v1.Request;
 import io.pinlog.api.v1.Response;
 import io.pinlog.api.v1.WriteChunkRequest;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -66,6 +70,19 @@ public final class ReleaseClient {
     return retryOperation(
         () -> readChunks(release, ByteString.EMPTY).thenApplyAsync(jar -> verifyJar(release, jar)),
         1);
+  }
+
+  /** Writes the verified JAR to {@code target}, replacing any file there, and returns it. */
+  public CompletableFuture<Path> downloadRelease(ByteString release, Path target) {
+    return downloadRelease(release)
+        .thenApplyAsync(
+            jar -> {
+              try {
+                return Files.write(target, jar);
+              } catch (IOException e) {
+                throw new UncheckedIOException(e);
+              }
+            });
   }
 
   /**
