@@ -1,0 +1,46 @@
+package io.pinlog.api;
+
+import io.pinlog.api.v1.ClusterMap;
+import io.pinlog.api.v1.GroupInfo;
+import io.pinlog.api.v1.NodeInfo;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
+
+/** Lookups in a cluster map. */
+public final class ClusterMaps {
+  private ClusterMaps() {}
+
+  public static String formatNodeId(long nodeId) {
+    return HexFormat.of().toHexDigits(nodeId);
+  }
+
+  /** Returns the node's ID and, if the map has it, its address. */
+  public static String describeNode(ClusterMap map, long nodeId) {
+    return formatNodeId(nodeId)
+        + findNode(map, nodeId).map(node -> " (" + node.getAddress() + ")").orElse("");
+  }
+
+  public static Optional<NodeInfo> findNode(ClusterMap map, long nodeId) {
+    return map.getNodesList().stream().filter(node -> node.getNodeId() == nodeId).findFirst();
+  }
+
+  public static Optional<GroupInfo> findGroup(ClusterMap map, int groupId) {
+    return map.getGroupsList().stream().filter(group -> group.getGroupId() == groupId).findFirst();
+  }
+
+  /** Returns the group's assigned replicas, then its retiring ones. */
+  public static List<Long> listHostIds(GroupInfo group) {
+    return Stream.concat(
+            group.getReplicaNodeIdsList().stream(), group.getRetiringNodeIdsList().stream())
+        .toList();
+  }
+
+  /** Returns the groups in which the node has an assigned or a retiring replica. */
+  public static List<GroupInfo> listHostedGroups(ClusterMap map, long nodeId) {
+    return map.getGroupsList().stream()
+        .filter(group -> listHostIds(group).contains(nodeId))
+        .toList();
+  }
+}

@@ -1,0 +1,112 @@
+package io.pinlog.client;
+
+import io.pinlog.api.Protocol;
+import io.pinlog.api.RequestExecutor;
+import io.pinlog.api.v1.ClusterMap;
+import io.pinlog.api.v1.ClusterMapUpdate;
+import io.pinlog.api.v1.ClusterRequest;
+import io.pinlog.api.v1.ClusterResponse;
+import io.pinlog.api.v1.ClusterStatus;
+import io.pinlog.api.v1.DrainNode;
+import io.pinlog.api.v1.Empty;
+import io.pinlog.api.v1.GroupInfo;
+import io.pinlog.api.v1.InitializeCluster;
+import io.pinlog.api.v1.NodeStatus;
+import io.pinlog.api.v1.RemoveNode;
+import io.pinlog.api.v1.Request;
+import io.pinlog.api.v1.Response;
+import java.util.Comparator;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/** Cluster administration. Thread-safe and non-blocking; every operation is idempotent. */
+public final class ClusterClient {
+  private final RequestExecutor executor;
+
+  public ClusterClient(RequestExecutor executor) {
+    this.executor = executor;
+  }
+
+  /** Initializes the cluster with the default replication factor and partition count. */
+  public CompletableFuture<ClusterMap> initializeCluster() {
+    return initializeCluster(0, 0);
+  }
+
+  /**
+   * Creates a cluster of the answering node and its seed nodes, or returns the existing one. Fails
+   * with {@code UNAVAILABLE} while a seed node is unreachable. 0 selects a parameter's default.
+   */
+  public CompletableFuture<ClusterMap> initializeCluster(
+      int replicationFactor, int partitionCount) {
+    return execute(
+            ClusterRequest.newBuilder()
+                .setInitializeCluster(
+                    InitializeCluster.newBuilder()
+                        .setReplicationFactor(replicationFactor)
+                        .setPartitionCount(partitionCount)))
+        .thenApply(ClusterResponse::getClusterMap);
+  }
+
+  /** Returns the answering node's cached map. */
+  public CompletableFuture<ClusterMap> getClusterMap() {
+    return execute(ClusterRequest.newBuilder().setGetClusterMap(Empty.getDefaultInstance()))
+        .thenApply(ClusterResponse::getClusterMap);
+  }
+
+  /** Returns every group except the metadata group, in slot order. */
+  public CompletableFuture<List<GroupInfo>> listPartitions() {
+    return getClusterMap()
+        .thenApply(
+            map ->
+                map.getGroupsList().stream()
+                    .filter(group -> group.getGroupId() != Protocol.METADATA_GROUP_ID)
+                    .sorted(Comparator.comparingInt(group -> group.getSlots().getStart()))
+                    .toList());
+  }
+
+  /** Returns the status of every node and group. Needs no quorum. */
+  public CompletableFuture<ClusterStatus> getStatus() {
+    return execute(ClusterRequest.newBuilder().setGetClusterStatus(Empty.getDefaultInstance()))
+        .thenApply(ClusterResponse::getClusterStatus);
+  }
+
+  /** Returns the status of the answering node only. */
+  public CompletableFuture<NodeStatus> getNodeStatus() {
+    return execute(ClusterRequest.newBuilder().setGetNodeStatus(Empty.getDefaultInstance()))
+        .thenApply(ClusterResponse::getNodeStatus);
+  }
+
+  /** Starts or cancels a drain. Leaderships and replicas move after the future completes. */
+  public CompletableFuture<ClusterMap> setDraining(long nodeId, boolean draining) {
+    return updateMap(
+        ClusterMapUpdate.newBuilder()
+            .setDrainNode(DrainNode.newBuilder().setNodeId(nodeId).setCancel(!draining)));
+  }
+
+  /** Removes a drained node. Fails with {@code CONFLICT} while it holds a replica. */
+  public CompletableFuture<ClusterMap> removeNode(long nodeId) {
+    return updateMap(
+        ClusterMapUpdate.newBuilder().setRemoveNode(RemoveNode.newBuilder().setNodeId(nodeId)));
+  }
+
+  /** Tells the other nodes to stop waiting for a node whose data is lost, then removes it. */
+  public CompletableFuture<ClusterMap> removeLostNode(long nodeId) {
+    return execute(ClusterRequest.newBuilder().setDeclareLost(nodeId))
+        .thenCompose(
+            response ->
+                updateMap(
+                    ClusterMapUpdate.newBuilder()
+                        .setRemoveNode(RemoveNode.newBuilder().setNodeId(nodeId).setLost(true))));
+  }
+
+  private CompletableFuture<ClusterMap> updateMap(ClusterMapUpdate.Builder update) {
+    return execute(ClusterRequest.newBuilder().setUpdateMap(update))
+        .thenApply(ClusterResponse::getClusterMap);
+  }
+
+  private CompletableFuture<ClusterResponse> execute(ClusterRequest.Builder request) {
+    return executor
+        .execute(Request.newBuilder().setCluster(request).build())
+        .thenApply(Response::getCluster);
+  }
+}

@@ -1,0 +1,76 @@
+package io.pinlog.server.cluster;
+
+import com.google.protobuf.ByteString;
+import io.netty.channel.ChannelPipeline;
+import io.pinlog.api.v1.ClusterMap;
+import io.pinlog.api.v1.ClusterRequest;
+import io.pinlog.api.v1.LedGroup;
+import io.pinlog.api.v1.NodeStatus;
+import io.pinlog.api.v1.Response;
+import java.io.IOException;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A node's replicas and its cluster membership. Thread-safe; only {@link #open}, {@link
+ * #handOffLeadership} and {@link #close} block.
+ */
+public interface ClusterNode extends AutoCloseable {
+  /** Locks and recovers the data directory, and starts the replicas. The caller owns the port. */
+  @SuppressWarnings("DoNotCallSuggester")
+  static ClusterNode open(ClusterNodeConfig config) throws IOException {
+    throw new IOException("Cannot open " + config.dataDirectory() + ": no node runtime");
+  }
+
+  long getNodeId();
+
+  /**
+   * Appends the peer protocol's handlers to an accepted, active connection. They must receive every
+   * byte, including the leading {@code PLOG}.
+   */
+  void initializePeerPipeline(ChannelPipeline pipeline);
+
+  @Nullable LocalGroup findGroup(int groupId);
+
+  @Nullable LocalGroup findGroupBySlot(int slot);
+
+  /** The future never fails: an error is a failure response. */
+  CompletableFuture<Response> handleRequest(ClusterRequest request);
+
+  /** Returns the groups, including the metadata group, in which this node is a serving leader. */
+  List<LedGroup> getLedGroups();
+
+  /**
+   * Calls {@code listener} with the led groups, now and after each change, one call at a time. A
+   * change of a configuration index is reported before the response of the command that caused it.
+   * The listener must not block.
+   */
+  void addLedGroupsListener(Consumer<List<LedGroup>> listener);
+
+  /** An ineligible node transfers its leaderships to eligible peers. Initially eligible. */
+  void setLeadershipEligible(boolean eligible);
+
+  /** Returns whether every assigned replica is a recovered voter that knows its leader. */
+  boolean isReady();
+
+  /** Returns the state of each replica and, if the node is not ready, the reason. */
+  NodeStatus getNodeStatus();
+
+  /** Returns the cached map with the leaders of local groups; version 0 before initialization. */
+  ClusterMap getClusterMap();
+
+  /** Returns the releases that the local replicas reference. */
+  Set<ByteString> getReferencedReleases();
+
+  /**
+   * Starts a graceful shutdown: reports the node as not ready, and waits a few seconds at most for
+   * peers to take over its leaderships. Call it while the port is still open.
+   */
+  void handOffLeadership();
+
+  @Override
+  void close();
+}

@@ -1,0 +1,27 @@
+package io.pinlog.server.cluster;
+
+import io.pinlog.api.v1.Request;
+import io.pinlog.api.v1.Response;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * This node's replica of one group. Thread-safe and non-blocking.
+ *
+ * <p>Futures never fail: they yield one response per request, in order and without a call ID, and
+ * an error is a failure response. Their callbacks must not block.
+ */
+public interface LocalGroup {
+  int getGroupId();
+
+  boolean isLeader();
+
+  /** Replicates and applies validated commands in order. Concurrent calls share log entries. */
+  CompletableFuture<List<Response>> executeCommands(List<Request> commands);
+
+  /** Answers queries after a linearizable read barrier, which concurrent calls share. */
+  CompletableFuture<List<Response>> executeQueries(List<Request> queries);
+
+  /** Returns a {@code NOT_LEADER} failure with the leader's address, if that is known. */
+  Response createNotLeaderResponse();
+}
