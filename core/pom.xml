@@ -18,5 +18,10 @@
       <groupId>io.pinlog</groupId>
       <artifactId>pinlog-raft</artifactId>
     </dependency>
+    <dependency>
+      <groupId>org.pcollections</groupId>
+      <artifactId>pcollections</artifactId>
+      <version>5.0.0</version>
+    </dependency>
   </dependencies>
 </project>

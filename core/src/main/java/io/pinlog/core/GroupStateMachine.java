@@ -1,0 +1,30 @@
+package io.pinlog.core;
+
+import com.google.protobuf.ByteString;
+import io.pinlog.api.v1.Request;
+import io.pinlog.api.v1.Response;
+import io.pinlog.core.replica.CorruptDataException;
+import io.pinlog.core.replica.StateMachine;
+import java.util.List;
+import java.util.Set;
+
+/**
+ * A state machine whose log entries are serialized {@code RequestBatch} messages. The result of an
+ * entry has one response per command, in order. A refused command is a failure response.
+ *
+ * <p>The methods declared here are thread-safe, and see an entry after {@link #finishBatch}.
+ */
+public interface GroupStateMachine extends StateMachine<List<Response>> {
+  /**
+   * Answers a query from a consistent view, concurrently with apply. Blocks on disk reads.
+   *
+   * @throws CorruptDataException which the caller must report to the replica
+   */
+  Response executeQuery(Request query);
+
+  /** Returns the log index of the last change that the group's worker must read, or 0. */
+  long getConfigurationIndex();
+
+  /** Returns the SHA-256 of every release that the replica's node must hold. */
+  Set<ByteString> getReferencedReleases();
+}

@@ -1,0 +1,204 @@
+package io.pinlog.core;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
+import io.pinlog.api.Failures;
+import io.pinlog.api.PinlogException;
+import io.pinlog.api.Protocol;
+import io.pinlog.api.v1.ErrorCode;
+import io.pinlog.api.v1.Request;
+import io.pinlog.api.v1.RequestBatch;
+import io.pinlog.api.v1.Response;
+import io.pinlog.core.history.HistoryStore;
+import io.pinlog.core.history.HistoryTransaction;
+import io.pinlog.core.history.HistoryView;
+import io.pinlog.core.replica.CorruptDataException;
+import io.pinlog.core.replica.StateExport;
+import io.pinlog.core.replica.StateImport;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decodes batches, manages transactions and transfers state for a state machine whose state is in a
+ * {@link HistoryStore}. The caller closes the store.
+ */
+public abstract class HistoryStateMachine implements GroupStateMachine {
+  /** A transaction spans a batch of entries, unless it grows beyond this size. */
+  private static final long MAX_TRANSACTION_BYTES = 4 << 20;
+
+  private final HistoryStore store;
+  private @Nullable HistoryTransaction transaction;
+  private long appliedIndex;
+  private ByteString descriptor;
+
+  /** Set while the transaction holds part of an entry, and so must never commit. */
+  private @Nullable RuntimeException storageFailure;
+
+  protected HistoryStateMachine(HistoryStore store) {
+    this.store = store;
+    this.appliedIndex = store.getAppliedIndex();
+    this.descriptor = store.getDescriptor();
+  }
+
+  /**
+   * Applies one command of the entry at {@code index}. An exception undoes the command's writes and
+   * becomes its response. A returned failure keeps the writes.
+   */
+  protected abstract Response applyRequest(
+      HistoryTransaction transaction, long index, Request command);
+
+  /** Answers a query on any thread. An exception becomes the response. */
+  protected abstract Response answerQuery(HistoryView view, Request query);
+
+  /** Called after a transaction has become visible to queries. */
+  protected void onCommit() {}
+
+  /** Called after an import or a deletion has replaced the state, which invalidates every cache. */
+  protected void onStateReplaced(HistoryView view) {}
+
+  @Override
+  public final List<Response> applyCommand(long index, byte[] command) {
+    List<Request> requests = decodeBatch(index, command);
+    HistoryTransaction current = getTransaction();
+    List<Response> responses = new ArrayList<>(requests.size());
+    for (Request request : requests) {
+      current.setSavepoint();
+      try {
+        responses.add(applyRequest(current, index, request));
+      } catch (CorruptDataException | UncheckedIOException e) {
+        // Storage errors are local to this replica, so they must not decide a replicated result.
+        storageFailure = e;
+        throw e;
+      } catch (RuntimeException e) {
+        current.rollbackToSavepoint();
+        responses.add(PinlogException.from(e).toResponse());
+      }
+    }
+    appliedIndex = index;
+    if (current.getSizeBytes() > MAX_TRANSACTION_BYTES) {
+      finishBatch();
+    }
+    return responses;
+  }
+
+  @Override
+  public final void applyDescriptor(long index, byte[] newDescriptor) {
+    appliedIndex = index;
+    descriptor = ByteString.copyFrom(newDescriptor);
+  }
+
+  @Override
+  public final void finishBatch() {
+    if (appliedIndex != store.getAppliedIndex()) {
+      getTransaction().commit(appliedIndex, descriptor);
+      transaction = null;
+      onCommit();
+    }
+  }
+
+  @Override
+  public final Response executeQuery(Request query) {
+    try (HistoryView view = store.openView()) {
+      return answerQuery(view, query);
+    } catch (CorruptDataException e) {
+      throw e;
+    } catch (UncheckedIOException e) {
+      return Failures.createResponse(ErrorCode.UNAVAILABLE, "The replica is unreadable: " + e);
+    } catch (RuntimeException e) {
+      return PinlogException.from(e).toResponse();
+    }
+  }
+
+  @Override
+  public final long getAppliedIndex() {
+    return appliedIndex;
+  }
+
+  @Override
+  public final byte[] getDescriptor() {
+    return descriptor.toByteArray();
+  }
+
+  @Override
+  public final long getDurableIndex() {
+    return store.getDurableIndex();
+  }
+
+  @Override
+  public final void requestFlush() {
+    finishBatch();
+    store.requestFlush();
+  }
+
+  @Override
+  public final StateExport exportState() {
+    finishBatch();
+    return store.exportState();
+  }
+
+  @Override
+  public final StateImport importState(long index, byte[] newDescriptor) {
+    StateImport stateImport = store.importState(index, ByteString.copyFrom(newDescriptor));
+    return new StateImport() {
+      @Override
+      public void writeChunk(byte[] chunk) {
+        stateImport.writeChunk(chunk);
+      }
+
+      @Override
+      public void commitImport() {
+        stateImport.commitImport();
+        reloadState();
+      }
+
+      @Override
+      public void abortImport() {
+        stateImport.abortImport();
+      }
+    };
+  }
+
+  @Override
+  public final void deleteState() {
+    store.deleteState();
+    reloadState();
+  }
+
+  private void reloadState() {
+    transaction = null;
+    storageFailure = null;
+    appliedIndex = store.getAppliedIndex();
+    descriptor = store.getDescriptor();
+    try (HistoryView view = store.openView()) {
+      onStateReplaced(view);
+    }
+  }
+
+  private HistoryTransaction getTransaction() {
+    if (storageFailure != null) {
+      throw storageFailure;
+    }
+    if (transaction == null) {
+      transaction = store.beginTransaction();
+    }
+    return transaction;
+  }
+
+  /** Stops the node on an unreadable entry: skipping it could make this replica diverge. */
+  private static List<Request> decodeBatch(long index, byte[] command) {
+    RequestBatch batch;
+    try {
+      batch = RequestBatch.parseFrom(command);
+    } catch (InvalidProtocolBufferException e) {
+      throw new IllegalStateException("Log entry " + index + " is not a RequestBatch", e);
+    }
+    if (batch.getFormatVersion() != Protocol.FORMAT_VERSION) {
+      throw new IllegalStateException(
+          "Log entry %d: expected format version %d, found %d"
+              .formatted(index, Protocol.FORMAT_VERSION, batch.getFormatVersion()));
+    }
+    return batch.getRequestsList();
+  }
+}

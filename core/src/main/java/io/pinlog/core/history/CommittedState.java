@@ -1,0 +1,36 @@
+package io.pinlog.core.history;
+
+import com.google.protobuf.ByteString;
+import java.util.function.BiPredicate;
+import org.jspecify.annotations.Nullable;
+
+/** The state at one commit, shared by the store and its open views. */
+final class CommittedState implements KeyValueReader {
+  final long appliedIndex;
+  final ByteString descriptor;
+  final QueueCache queueCache;
+  final ReferenceCount references;
+  private final KeyValueDatabase.Snapshot snapshot;
+
+  CommittedState(
+      KeyValueDatabase.Snapshot snapshot,
+      QueueCache queueCache,
+      long appliedIndex,
+      ByteString descriptor) {
+    this.snapshot = snapshot;
+    this.queueCache = queueCache;
+    this.appliedIndex = appliedIndex;
+    this.descriptor = descriptor;
+    this.references = new ReferenceCount(snapshot::close);
+  }
+
+  @Override
+  public byte @Nullable [] getValue(byte[] key) {
+    return snapshot.getValue(key);
+  }
+
+  @Override
+  public boolean scanRange(byte[] startKey, byte[] endKey, BiPredicate<byte[], byte[]> visitor) {
+    return queueCache.scanRange(snapshot, startKey, endKey, visitor);
+  }
+}

@@ -1,0 +1,48 @@
+package io.pinlog.core.history;
+
+import com.google.protobuf.ByteString;
+import io.pinlog.core.replica.CorruptDataException;
+import io.pinlog.core.replica.StateExport;
+import io.pinlog.core.replica.StateImport;
+import java.io.UncheckedIOException;
+
+/**
+ * The state of one replica: streams, their records, and ordered key-value tables.
+ *
+ * <p>{@link #openView} is thread-safe. All other calls must be serialized. Every operation may
+ * block, and may throw {@link CorruptDataException} or {@link UncheckedIOException}. After a crash,
+ * the state is that of some commit at or after the durable index.
+ */
+public interface HistoryStore extends AutoCloseable {
+  /** Starts the only open transaction. One that is never committed has no effect. */
+  HistoryTransaction beginTransaction();
+
+  /** Opens a view of the last commit. */
+  HistoryView openView();
+
+  /** Returns the index of the last commit, or 0 for an empty store. */
+  long getAppliedIndex();
+
+  ByteString getDescriptor();
+
+  /** Returns an applied index that survives a power failure. */
+  long getDurableIndex();
+
+  /** Starts making the last commit durable. */
+  void requestFlush();
+
+  /** Opens the last commit as chunks for {@link #importState}. */
+  StateExport exportState();
+
+  /** Starts an atomic replacement of the state, which is unchanged until the import commits. */
+  StateImport importState(long appliedIndex, ByteString descriptor);
+
+  /** Atomically and durably empties the store. It must still be closed. */
+  default void deleteState() {
+    importState(0, ByteString.EMPTY).commitImport();
+  }
+
+  /** Releases the store. Open views stay valid. */
+  @Override
+  void close();
+}

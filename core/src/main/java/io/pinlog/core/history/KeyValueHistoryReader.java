@@ -1,0 +1,103 @@
+package io.pinlog.core.history;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
+import io.pinlog.api.v1.StoredStream;
+import io.pinlog.api.v1.StreamHead;
+import io.pinlog.api.v1.StreamRecord;
+import io.pinlog.core.replica.CorruptDataException;
+import java.util.Arrays;
+import java.util.function.BiPredicate;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/** Decodes streams, records and tables from a key-value source. */
+abstract class KeyValueHistoryReader implements HistoryReader {
+  final KeyValueReader source;
+
+  KeyValueHistoryReader(KeyValueReader source) {
+    this.source = source;
+  }
+
+  @Override
+  public @Nullable ByteString getValue(Table table, ByteString key) {
+    return readValue(KeyLayout.createKey(table.id(), key));
+  }
+
+  @Override
+  public boolean scanRange(
+      Table table,
+      ByteString startKey,
+      @Nullable ByteString endKey,
+      BiPredicate<ByteString, ByteString> visitor) {
+    return scanTable(table.id(), startKey, endKey, visitor);
+  }
+
+  @Override
+  public StoredStream getStream(StreamKey stream) {
+    ByteString value = readValue(KeyLayout.createKey(KeyLayout.STREAMS, stream.toBytes()));
+    return value == null
+        ? StoredStream.newBuilder()
+            .setHead(StreamHead.newBuilder().setStreamId(stream.getStreamId()))
+            .build()
+        : StoredMessages.parseMessage(StoredStream.parser(), value);
+  }
+
+  @Override
+  public boolean scanStreams(
+      ByteString startKey, @Nullable ByteString endKey, Predicate<StoredStream> visitor) {
+    return scanTable(
+        KeyLayout.STREAMS,
+        startKey,
+        endKey,
+        (key, value) -> {
+          StoredStream stream = StoredMessages.parseMessage(StoredStream.parser(), value);
+          return stream.getHead().getNextPosition() == 0 || visitor.test(stream);
+        });
+  }
+
+  @Override
+  public StreamRecord getRecord(StreamKey stream, long position) {
+    ByteString value = readValue(KeyLayout.createRecordKey(stream, position));
+    if (value == null) {
+      throw new CorruptDataException(
+          "Stream %s: expected a record at position %d, found none".formatted(stream, position));
+    }
+    return StoredMessages.parseMessage(StreamRecord.parser(), value);
+  }
+
+  @Override
+  public boolean scanRecords(StreamKey stream, long fromPosition, Predicate<StreamRecord> visitor) {
+    return scanTable(
+        KeyLayout.RECORDS,
+        stream.startKey().addLong(fromPosition).build(),
+        Keys.getPrefixEnd(stream.toBytes()),
+        (key, value) -> visitor.test(StoredMessages.parseMessage(StreamRecord.parser(), value)));
+  }
+
+  @Override
+  public @Nullable StreamRecord findRecord(StreamKey stream, String requestId) {
+    ByteString position = readValue(KeyLayout.createRequestIdKey(stream, requestId));
+    return position == null ? null : getRecord(stream, Keys.decodeLong(position, 0));
+  }
+
+  final boolean scanTable(
+      int tableId,
+      ByteString startKey,
+      @Nullable ByteString endKey,
+      BiPredicate<ByteString, ByteString> visitor) {
+    byte[] start = KeyLayout.createKey(tableId, startKey);
+    byte[] end = KeyLayout.createEndKey(tableId, endKey);
+    return Arrays.compareUnsigned(start, end) >= 0
+        || source.scanRange(
+            start,
+            end,
+            (key, value) ->
+                visitor.test(KeyLayout.removeTableId(key), UnsafeByteOperations.unsafeWrap(value)));
+  }
+
+  private @Nullable ByteString readValue(byte[] key) {
+    byte[] value = source.getValue(key);
+    return value == null ? null : UnsafeByteOperations.unsafeWrap(value);
+  }
+}

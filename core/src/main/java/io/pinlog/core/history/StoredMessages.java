@@ -1,0 +1,21 @@
+package io.pinlog.core.history;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
+import com.google.protobuf.Parser;
+import io.pinlog.core.replica.CorruptDataException;
+
+/** Parses stored protobuf messages. */
+public final class StoredMessages {
+  private StoredMessages() {}
+
+  /** Throws {@link CorruptDataException} if {@code value} is malformed. */
+  public static <T> T parseMessage(Parser<T> parser, ByteString value) {
+    try {
+      return parser.parseFrom(value);
+    } catch (InvalidProtocolBufferException e) {
+      throw new CorruptDataException(
+          "A stored value of " + value.size() + " bytes is malformed", e);
+    }
+  }
+}
