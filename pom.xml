@@ -137,6 +137,7 @@
           <redirectTestOutputToFile>true</redirectTestOutputToFile>
           <systemPropertyVariables>
             <pinlog.root>${maven.multiModuleProjectDirectory}</pinlog.root>
+            <pinlog.examples>${maven.multiModuleProjectDirectory}/examples/target/releases</pinlog.examples>
           </systemPropertyVariables>
         </configuration>
       </plugin>

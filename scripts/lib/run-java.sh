@@ -10,5 +10,5 @@ run_java() {
   [[ $(locale charmap 2>/dev/null) == UTF-8 ]] || export LC_ALL=C.UTF-8
   exec "$JAVA_HOME/bin/java" -Xmx2g --enable-native-access=ALL-UNNAMED \
     --sun-misc-unsafe-memory-access=allow -Dpinlog.examples="$examples_directory" \
-    "${java_options[@]}" -cp "$class_path" "$@"
+    -Dpinlog.class.path="$class_path" "${java_options[@]}" -cp "$class_path" "$@"
 }

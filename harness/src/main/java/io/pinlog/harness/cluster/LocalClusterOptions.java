@@ -1,0 +1,77 @@
+package io.pinlog.harness.cluster;
+
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.UnaryOperator;
+
+/** How to start the nodes of a {@link LocalCluster}. */
+public final class LocalClusterOptions {
+  final Path directory;
+  final List<String> commandPrefix = new ArrayList<>();
+  final List<String> javaOptions = new ArrayList<>(List.of("-Xmx1g"));
+  final List<String> nodeArguments = new ArrayList<>();
+  final Map<String, String> environment = new HashMap<>();
+  int nodeCount = 3;
+  int basePort;
+  int partitionCount;
+  int replicaCount;
+  UnaryOperator<String> advertisedAddressMapper = UnaryOperator.identity();
+
+  public LocalClusterOptions(Path directory) {
+    this.directory = directory.toAbsolutePath().normalize();
+  }
+
+  public LocalClusterOptions setNodeCount(int nodeCount) {
+    this.nodeCount = nodeCount;
+    return this;
+  }
+
+  /** Node {@code i} listens on {@code basePort + i}. With 0, the default, on a free port. */
+  public LocalClusterOptions setBasePort(int basePort) {
+    this.basePort = basePort;
+    return this;
+  }
+
+  /** With 0, the default, the cluster chooses. */
+  public LocalClusterOptions setPartitionCount(int partitionCount) {
+    this.partitionCount = partitionCount;
+    return this;
+  }
+
+  /** With 0, the default, the cluster chooses. */
+  public LocalClusterOptions setReplicaCount(int replicaCount) {
+    this.replicaCount = replicaCount;
+    return this;
+  }
+
+  /** Maps each node's listen address, once, to the address it advertises, such as a proxy's. */
+  public LocalClusterOptions setAdvertisedAddressMapper(UnaryOperator<String> mapper) {
+    this.advertisedAddressMapper = mapper;
+    return this;
+  }
+
+  /** Runs each node under a command that executes it in the same process, such as taskset. */
+  public LocalClusterOptions addCommandPrefix(String... words) {
+    commandPrefix.addAll(List.of(words));
+    return this;
+  }
+
+  public LocalClusterOptions addJavaOptions(String... options) {
+    javaOptions.addAll(List.of(options));
+    return this;
+  }
+
+  /** Adds arguments of {@code pinlog node}. */
+  public LocalClusterOptions addNodeArguments(String... arguments) {
+    nodeArguments.addAll(List.of(arguments));
+    return this;
+  }
+
+  public LocalClusterOptions putEnvironmentVariable(String name, String value) {
+    environment.put(name, value);
+    return this;
+  }
+}
