@@ -1,0 +1,152 @@
+package io.pinlog.core.replica;
+
+import io.pinlog.core.replica.RequestQueue.Proposal;
+import io.pinlog.raft.Checkpoint;
+import io.pinlog.raft.Entry;
+import io.pinlog.raft.EntryType;
+import io.pinlog.raft.RaftLog;
+import io.pinlog.raft.RaftNode;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Feeds committed entries to the state machine, one batch at a time, and compacts the log. */
+final class Applier<R> {
+  /** A batch may take this many times longer than a slow fsync before leadership moves. */
+  private static final long STALL_FACTOR = 4;
+
+  /** A command entry has no checkpoint. */
+  private record Step<R>(
+      Entry entry, @Nullable Checkpoint checkpoint, @Nullable Proposal<R> proposal) {}
+
+  private final Group group;
+  private final RaftNode node;
+  private final StateMachine<R> stateMachine;
+  private final RequestQueue<R> requests;
+  private boolean reading;
+  private boolean applying;
+  private boolean compacting;
+  private long batchStartMillis;
+
+  Applier(Group group, StateMachine<R> stateMachine, RequestQueue<R> requests) {
+    this.group = group;
+    this.stateMachine = stateMachine;
+    this.requests = requests;
+    node = group.node;
+  }
+
+  void applyCommittedEntries() {
+    group.applyStalled =
+        applying
+            && group.host.timeMillis - batchStartMillis
+                > STALL_FACTOR * group.host.options.slowDiskMillis();
+    RaftLog log = group.log;
+    long firstIndex = group.dispatchedIndex + 1;
+    if (reading || applying || firstIndex > log.getCommitIndex() || !isStateUsable()) {
+      return;
+    }
+    if (firstIndex >= log.getFirstCachedIndex()) {
+      dispatchBatch(
+          log.getCachedEntries(
+              firstIndex, log.getCommitIndex(), group.host.options.raft().maxBatchBytes()));
+      return;
+    }
+    reading = true;
+    group.readEntries(
+        firstIndex,
+        Math.min(log.getCommitIndex(), log.getFirstCachedIndex() - 1),
+        entries -> {
+          reading = false;
+          if (isStateUsable()
+              && log.isCurrentRange(group.dispatchedIndex + 1, entries)
+              && entries.getLast().index() <= log.getCommitIndex()) {
+            dispatchBatch(entries);
+          }
+        });
+  }
+
+  /** Compacts toward {@code targetIndex}, as far as the state machine is durable. */
+  void compactLog(long targetIndex) {
+    long index = Math.min(targetIndex, node.getAppliedIndex());
+    if (compacting || !isStateUsable() || index <= group.log.getCheckpoint().index()) {
+      return;
+    }
+    compacting = true;
+    group.runOnExecutor(
+        () -> {
+          try {
+            if (stateMachine.getDurableIndex() < index) {
+              stateMachine.requestFlush();
+            }
+            long durableIndex = Math.min(index, stateMachine.getDurableIndex());
+            group.runOnLoop(() -> discardEntries(durableIndex));
+          } finally {
+            group.runOnLoop(() -> compacting = false);
+          }
+        });
+  }
+
+  private void discardEntries(long durableIndex) {
+    if (isStateUsable() && durableIndex > group.log.getCheckpoint().index()) {
+      node.compactLog(durableIndex);
+      group.publishEvent(ReplicaEvent.Kind.LOG_COMPACTED, "up to index " + durableIndex);
+    }
+  }
+
+  private boolean isStateUsable() {
+    return !group.importing && !node.isStateRequired();
+  }
+
+  private void dispatchBatch(List<Entry> entries) {
+    List<Step<R>> steps = new ArrayList<>(entries.size());
+    for (Entry entry : entries) {
+      Checkpoint checkpoint =
+          entry.type() == EntryType.COMMAND ? null : group.log.createCheckpoint(entry.index());
+      steps.add(new Step<>(entry, checkpoint, requests.takeProposal(entry)));
+    }
+    applying = true;
+    batchStartMillis = group.host.timeMillis;
+    group.dispatchedIndex = entries.getLast().index();
+    group.runOnExecutor(
+        () -> {
+          try {
+            applyBatch(steps);
+            group.runOnLoop(
+                () -> {
+                  applying = false;
+                  node.onEntriesApplied(entries);
+                });
+          } catch (CorruptDataException e) {
+            group.runOnLoop(
+                () -> {
+                  applying = false;
+                  group.onStateCorrupt(e);
+                });
+            for (Step<R> step : steps) {
+              if (step.proposal() != null) {
+                requests.abandonProposal(step.proposal());
+              }
+            }
+          }
+        });
+  }
+
+  /** Runs on the group's executor. */
+  private void applyBatch(List<Step<R>> steps) {
+    List<Runnable> completions = new ArrayList<>();
+    for (Step<R> step : steps) {
+      Entry entry = step.entry();
+      if (step.checkpoint() != null) {
+        stateMachine.applyDescriptor(entry.index(), step.checkpoint().toBytes());
+        continue;
+      }
+      R result = stateMachine.applyCommand(entry.index(), entry.data());
+      Proposal<R> proposal = step.proposal();
+      if (proposal != null) {
+        completions.add(() -> proposal.future.complete(result));
+      }
+    }
+    stateMachine.finishBatch();
+    completions.forEach(Runnable::run);
+  }
+}

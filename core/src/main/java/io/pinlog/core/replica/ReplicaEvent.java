@@ -1,0 +1,18 @@
+package io.pinlog.core.replica;
+
+/** A recovery or maintenance step of one replica, for logs and metrics. */
+public record ReplicaEvent(int groupId, Kind kind, String detail) {
+  /** What happened. */
+  public enum Kind {
+    LOG_COMPACTED,
+    /** At open, the state machine was ahead of the log. */
+    LOG_BEHIND_STATE,
+    /** At open, the state machine was behind the first entry of the log. */
+    STATE_BEHIND_LOG,
+    LOG_CORRUPT,
+    STATE_CORRUPT,
+    EXPORT_STARTED,
+    IMPORT_COMPLETED,
+    IMPORT_ABORTED
+  }
+}

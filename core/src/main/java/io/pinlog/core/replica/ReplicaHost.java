@@ -1,0 +1,319 @@
+package io.pinlog.core.replica;
+
+import io.pinlog.core.replica.FrameCodec.GroupMessage;
+import io.pinlog.core.replica.ReplicaEvent.Kind;
+import io.pinlog.raft.Checkpoint;
+import io.pinlog.raft.Configuration;
+import io.pinlog.raft.HardState;
+import io.pinlog.raft.LogMetadata;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Drives all Raft groups of a node over one write-ahead log and one transport.
+ *
+ * <p>Every method must be called on the event loop, and none blocks. Input only marks groups; a
+ * flush that the host queues on the loop then sends one frame per peer and starts one fsync.
+ */
+public final class ReplicaHost {
+  /** Leadership is avoided for this many times the slow-disk threshold after a slow fsync. */
+  private static final long SLOW_DISK_PENALTY_FACTOR = 4;
+
+  private final HostContext context;
+  private final ReplicaOptions options;
+  private final WriteAheadLog log;
+  private final Map<Integer, RecoveredGroup> unopenedGroups;
+  private final Set<Integer> recoveredGroupIds;
+  private final Map<Integer, HostedReplica<?>> replicas = new LinkedHashMap<>();
+  private final Map<Integer, Deletion> deletions = new LinkedHashMap<>();
+  private final List<Runnable> syncCallbacks = new ArrayList<>();
+  private long lastClockMillis;
+  private long compactionMillis;
+  private boolean syncing;
+  private long syncStartMillis;
+  private boolean stopped;
+
+  private record Deletion(Group group, CompletableFuture<@Nullable Void> future) {}
+
+  public ReplicaHost(long nodeId, ReplicaOptions options, HostEnvironment environment) {
+    if (nodeId == 0) {
+      throw new IllegalArgumentException("nodeId must not be 0");
+    }
+    this.options = options;
+    log = environment.log();
+    unopenedGroups = new HashMap<>(log.getRecoveredGroups());
+    recoveredGroupIds = Collections.unmodifiableSet(new TreeSet<>(unopenedGroups.keySet()));
+    lastClockMillis = environment.clockMillis().getAsLong();
+    context = new HostContext(nodeId, options, environment, this::flushEffects);
+  }
+
+  /** Returns the groups found in the log at start. Open each one, or it prevents log truncation. */
+  public Set<Integer> getRecoveredGroupIds() {
+    return recoveredGroupIds;
+  }
+
+  /**
+   * Opens an initial member of a new group, unless the node has state for it. All initial members
+   * must pass the same {@code configuration}. Never call this for a group that the node has
+   * deleted: the replica would vote in an obsolete configuration.
+   *
+   * @param executor runs the state machine; the host submits one task per group at a time
+   */
+  public <R> Replica<R> bootstrapReplica(
+      int groupId, Configuration configuration, StateMachine<R> stateMachine, Executor executor) {
+    if (stopped || replicas.containsKey(groupId) || deletions.containsKey(groupId)) {
+      throw new IllegalStateException(
+          "Group " + groupId + " is open or being deleted, or the host is stopped");
+    }
+    Group group =
+        new Group(
+            groupId,
+            context,
+            reconcileLog(groupId, configuration, stateMachine),
+            stateMachine,
+            executor);
+    HostedReplica<R> replica = new HostedReplica<>(group, stateMachine);
+    replicas.put(groupId, replica);
+    context.unsyncedGroups.add(group);
+    context.requestFlush(group);
+    return replica;
+  }
+
+  /** Opens the node's replica of a group, or an empty one that waits for a leader's state. */
+  public <R> Replica<R> openReplica(int groupId, StateMachine<R> stateMachine, Executor executor) {
+    return bootstrapReplica(groupId, Configuration.EMPTY, stateMachine, executor);
+  }
+
+  /** Durably deletes an open replica. Call it only after the node's removal has committed. */
+  public CompletableFuture<@Nullable Void> deleteReplica(int groupId) {
+    HostedReplica<?> replica = replicas.remove(groupId);
+    if (replica == null) {
+      Deletion deletion = deletions.get(groupId);
+      return deletion != null
+          ? deletion.future()
+          : CompletableFuture.<@Nullable Void>failedFuture(
+              new IllegalStateException("Group " + groupId + " is not open"));
+    }
+    Group group = replica.group;
+    CompletableFuture<@Nullable Void> future = new CompletableFuture<>();
+    deletions.put(groupId, new Deletion(group, future));
+    replica.closeReplica();
+    // The log goes last: a state without its log would reopen as a voter that forgot entries.
+    group.runOnExecutor(
+        () -> {
+          group.stateMachine.deleteState();
+          context.runOnLoop(() -> deleteLog(groupId, future));
+        });
+    return future;
+  }
+
+  /** Acts on timeouts. Call it every 10 to 20 ms. */
+  public void tick() {
+    context.runGuarded(
+        () -> {
+          advanceTime();
+          long cachedBytes = 0;
+          for (HostedReplica<?> replica : List.copyOf(replicas.values())) {
+            if (!replica.group.isClosed()) {
+              replica.group.node.onTick();
+              replica.flushEffects();
+              cachedBytes += replica.group.log.getCachedBytes();
+            }
+          }
+          if (cachedBytes > options.maxCacheBytes()) {
+            replicas
+                .values()
+                .forEach(
+                    replica ->
+                        replica.group.node.evictEntries(options.maxCacheBytes() / replicas.size()));
+          }
+          maybeCompactLogs();
+          flushEffects();
+        });
+  }
+
+  /**
+   * Handles a frame from {@link Transport#sendFrame}, without retaining {@code frame}.
+   *
+   * @throws IllegalArgumentException if the frame is malformed or has an unknown version
+   */
+  public void receiveFrame(long peerId, ByteBuffer frame) {
+    List<GroupMessage> messages = FrameCodec.decodeFrame(frame);
+    context.runGuarded(
+        () -> {
+          for (GroupMessage message : messages) {
+            HostedReplica<?> replica = replicas.get(message.groupId());
+            if (replica != null) {
+              replica.onMessage(peerId, message.message());
+              context.requestFlush(replica.group);
+            }
+          }
+        });
+  }
+
+  /** Excludes a node from "all voters" in every group, until this host stops. */
+  public void declareLost(long nodeId) {
+    context.lostNodeIds.add(nodeId);
+  }
+
+  /** While set, the node campaigns late and transfers its leaderships to caught-up voters. */
+  public void setLeadershipAvoided(boolean avoided) {
+    context.leadershipAvoided = avoided;
+  }
+
+  /** Calls {@code listener} on the event loop for every later event. */
+  public void addEventListener(Consumer<ReplicaEvent> listener) {
+    context.eventListeners.add(listener);
+  }
+
+  public List<ReplicaStatus> getStatuses() {
+    return replicas.values().stream().map(HostedReplica::getStatus).toList();
+  }
+
+  /** Closes all replicas. The future completes once no state machine is in use. */
+  public CompletableFuture<@Nullable Void> stopReplicas() {
+    stopped = true;
+    List<HostedReplica<?>> closing = List.copyOf(replicas.values());
+    replicas.clear();
+    closing.forEach(HostedReplica::closeReplica);
+    CompletableFuture<@Nullable Void> result = new CompletableFuture<>();
+    Stream<Group> groups =
+        Stream.concat(
+            closing.stream().map(replica -> replica.group),
+            deletions.values().stream().map(Deletion::group));
+    CompletableFuture.allOf(groups.map(Group::awaitExecutor).toArray(CompletableFuture<?>[]::new))
+        .whenComplete((_, _) -> result.complete(null));
+    return result;
+  }
+
+  /** Makes the log contain the state machine's applied index, unless that precedes the log. */
+  private RecoveredGroup reconcileLog(
+      int groupId, Configuration initialConfiguration, StateMachine<?> stateMachine) {
+    RecoveredGroup recovered = unopenedGroups.remove(groupId);
+    HardState hardState = recovered == null ? HardState.INITIAL : recovered.hardState();
+    long appliedIndex = stateMachine.getAppliedIndex();
+    Checkpoint applied = new Checkpoint(0, 0, initialConfiguration);
+    if (appliedIndex > 0) {
+      // The term and the configuration change only at entries that store a descriptor.
+      Checkpoint descriptor = Checkpoint.fromBytes(stateMachine.getDescriptor());
+      applied = new Checkpoint(appliedIndex, descriptor.term(), descriptor.configuration());
+    }
+    if (recovered != null) {
+      LogMetadata metadata = recovered.log();
+      if (metadata.containsEntry(appliedIndex, applied.term())) {
+        return recovered;
+      }
+      String detail =
+          "applied index %d, log from %d to %d"
+              .formatted(appliedIndex, metadata.getCheckpoint().index(), metadata.getLastIndex());
+      if (appliedIndex < metadata.getCheckpoint().index()) {
+        context.publishEvent(groupId, Kind.STATE_BEHIND_LOG, detail);
+        return recovered;
+      }
+      context.publishEvent(groupId, Kind.LOG_BEHIND_STATE, detail);
+    }
+    log.resetLog(groupId, applied);
+    return new RecoveredGroup(hardState, new LogMetadata(applied));
+  }
+
+  private void deleteLog(int groupId, CompletableFuture<@Nullable Void> future) {
+    if (!stopped) {
+      log.deleteGroup(groupId);
+      syncCallbacks.add(
+          () -> {
+            deletions.remove(groupId);
+            future.complete(null);
+          });
+      context.scheduleFlush();
+    }
+  }
+
+  /** A pause or a clock jump counts as one heartbeat: the peers' messages may still be unread. */
+  private void advanceTime() {
+    long clockMillis = context.environment.clockMillis().getAsLong();
+    context.timeMillis +=
+        Math.clamp(clockMillis - lastClockMillis, 0, options.raft().heartbeatMillis());
+    lastClockMillis = clockMillis;
+    if (syncing && context.timeMillis - syncStartMillis > options.slowDiskMillis()) {
+      context.slowDiskUntilMillis =
+          context.timeMillis + SLOW_DISK_PENALTY_FACTOR * options.slowDiskMillis();
+    }
+  }
+
+  private void maybeCompactLogs() {
+    if (!stopped && context.timeMillis - compactionMillis >= options.compactionIntervalMillis()) {
+      compactionMillis = context.timeMillis;
+      new TreeMap<>(log.getCompactionTargets())
+          .forEach(
+              (groupId, index) -> {
+                HostedReplica<?> replica = replicas.get(groupId);
+                if (replica != null) {
+                  replica.compactLog(index);
+                }
+              });
+    }
+  }
+
+  private void flushEffects() {
+    for (Group group : drainCollection(context.unflushedGroups)) {
+      HostedReplica<?> replica = replicas.get(group.groupId);
+      if (replica != null) {
+        replica.flushEffects();
+      }
+    }
+    maybeStartSync();
+    context.outbox.sendFrames();
+  }
+
+  private void maybeStartSync() {
+    if (syncing || stopped || (context.unsyncedGroups.isEmpty() && syncCallbacks.isEmpty())) {
+      return;
+    }
+    syncing = true;
+    syncStartMillis = context.timeMillis;
+    List<Group> groups = drainCollection(context.unsyncedGroups);
+    List<Runnable> callbacks = drainCollection(syncCallbacks);
+    groups.forEach(group -> group.node.beginSync());
+    log.syncWrites()
+        .whenComplete(
+            (_, error) -> {
+              if (error == null) {
+                context.runOnLoop(() -> completeSync(groups, callbacks));
+              } else {
+                context.reportFatalError(error);
+              }
+            });
+  }
+
+  private void completeSync(List<Group> groups, List<Runnable> callbacks) {
+    syncing = false;
+    for (Group group : groups) {
+      if (!group.isClosed()) {
+        group.node.completeSync();
+        context.unflushedGroups.add(group);
+      }
+    }
+    callbacks.forEach(Runnable::run);
+    flushEffects();
+  }
+
+  private static <T> List<T> drainCollection(Collection<T> collection) {
+    List<T> elements = new ArrayList<>(collection);
+    collection.clear();
+    return elements;
+  }
+}

@@ -1,0 +1,37 @@
+package io.pinlog.core.replica;
+
+import io.pinlog.raft.RaftOptions;
+
+/**
+ * Timeouts and limits of a {@link ReplicaHost}.
+ *
+ * @param maxCacheBytes the size of all entry caches above which entries still in use are evicted
+ * @param maxPendingBytes the size of all incomplete proposals and reads at which more are refused;
+ *     one group may use a quarter of it
+ * @param maxStateTransfers the number of states that the node exports at the same time
+ * @param stateTransferTimeoutMillis a transfer without progress for this long is aborted
+ * @param slowDiskMillis an fsync that takes this long moves leadership off the node
+ * @param compactionIntervalMillis how often the log's compaction targets are polled
+ */
+public record ReplicaOptions(
+    RaftOptions raft,
+    long maxCacheBytes,
+    long maxPendingBytes,
+    int maxStateTransfers,
+    int stateTransferTimeoutMillis,
+    int slowDiskMillis,
+    int compactionIntervalMillis) {
+  public static final ReplicaOptions DEFAULT =
+      new ReplicaOptions(RaftOptions.DEFAULT, 64L << 20, 64L << 20, 4, 20_000, 1_500, 1_000);
+
+  public ReplicaOptions withRaft(RaftOptions newRaft) {
+    return new ReplicaOptions(
+        newRaft,
+        maxCacheBytes,
+        maxPendingBytes,
+        maxStateTransfers,
+        stateTransferTimeoutMillis,
+        slowDiskMillis,
+        compactionIntervalMillis);
+  }
+}

@@ -1,0 +1,98 @@
+package io.pinlog.raft;
+
+import io.pinlog.raft.Message.VoteRequest;
+import java.util.HashMap;
+import java.util.Map;
+
+/** Collects pre-votes, which change no state, or votes. */
+final class Candidate implements Requester {
+  private final RaftContext context;
+  private final boolean preVote;
+
+  /** The health with which each voter granted its vote in this round. */
+  private final Map<Long, Health> grants = new HashMap<>();
+
+  private long round;
+  private long deadlineMillis;
+  private long resendMillis;
+
+  Candidate(RaftContext context, boolean preVote) {
+    this.context = context;
+    this.preVote = preVote;
+    deadlineMillis = context.getTimeMillis() + context.drawElectionTimeout();
+  }
+
+  @Override
+  public Role getRole() {
+    return preVote ? Role.PRE_CANDIDATE : Role.CANDIDATE;
+  }
+
+  @Override
+  public long getRound() {
+    return round;
+  }
+
+  @Override
+  public void startRound() {
+    round = context.environment.getRandom().nextLong();
+    grants.clear();
+    grants.put(context.nodeId, context.getHealth());
+    sendRequests();
+    countVotes();
+  }
+
+  @Override
+  public void onTick() {
+    long now = context.getTimeMillis();
+    if (!context.isHardStateDurable()) {
+      // The requests have not been sent yet.
+      deadlineMillis = now + context.drawElectionTimeout();
+    } else if (now >= deadlineMillis) {
+      context.becomeCandidate(/* preVote= */ true);
+    } else if (now >= resendMillis) {
+      sendRequests();
+    }
+  }
+
+  void onVoteResponse(long voterId, Health health, boolean granted) {
+    if (granted) {
+      grants.put(voterId, health);
+      countVotes();
+    } else if (!preVote) {
+      // The vote is probably split, so retry well before the election timeout.
+      int heartbeatMillis = context.options.heartbeatMillis();
+      long delayMillis =
+          context.environment.getRandom().nextInt(heartbeatMillis / 2, 3 * heartbeatMillis);
+      deadlineMillis = Math.min(deadlineMillis, context.getTimeMillis() + delayMillis);
+    }
+  }
+
+  /** Asks recovering voters again, because they may have become healthy. */
+  private void sendRequests() {
+    resendMillis = context.getTimeMillis() + context.options.heartbeatMillis();
+    LogMetadata log = context.log.getMetadata();
+    for (long voter : log.getConfiguration().voters()) {
+      if (voter != context.nodeId && grants.get(voter) != Health.HEALTHY) {
+        context.sendMessage(
+            voter, round, new VoteRequest(preVote, log.getLastIndex(), log.getLastTerm()));
+      }
+    }
+  }
+
+  private void countVotes() {
+    long quorumValue =
+        Quorum.computeValue(
+            context.log.getConfiguration().voters(),
+            voter -> grants.containsKey(voter) ? 1 : 0,
+            voter -> grants.get(voter) == Health.HEALTHY,
+            context.environment::isDeclaredLost);
+    if (quorumValue == 0) {
+      return;
+    }
+    if (preVote) {
+      context.becomeCandidate(/* preVote= */ false);
+    } else {
+      context.becomeLeader();
+    }
+  }
+}

@@ -1,0 +1,138 @@
+package io.pinlog.raft;
+
+import io.pinlog.raft.Message.AppendRequest;
+import io.pinlog.raft.Message.AppendResponse;
+import java.util.List;
+
+/** Accepts entries from the leader, and acknowledges them once they are durable. */
+final class Follower implements RoleState {
+  private final RaftContext context;
+  private final RaftLog log;
+  private long leaderId;
+  private long leaderContactMillis;
+  private long electionDeadlineMillis;
+
+  /** The sequence and round of the newest request. */
+  private long sequence;
+
+  private long round;
+
+  /** The log equals the leader's up to this index. -1 until a request was accepted. */
+  private long verifiedIndex = -1;
+
+  private long acknowledgedIndex = -1;
+  private boolean responseDue;
+
+  Follower(RaftContext context) {
+    this.context = context;
+    log = context.log;
+    resetElectionTimer();
+  }
+
+  @Override
+  public Role getRole() {
+    return Role.FOLLOWER;
+  }
+
+  long getLeaderId() {
+    return leaderId;
+  }
+
+  /** Expires one heartbeat before any election timeout, so the first pre-vote can succeed. */
+  boolean hasActiveLeader() {
+    return leaderId != 0
+        && context.getTimeMillis() - leaderContactMillis
+            < context.options.minElectionMillis() - context.options.heartbeatMillis();
+  }
+
+  void resetElectionTimer() {
+    scheduleElection(context.drawElectionTimeout());
+  }
+
+  void scheduleElection(long delayMillis) {
+    electionDeadlineMillis = context.getTimeMillis() + delayMillis;
+  }
+
+  @Override
+  public void onTick() {
+    if (context.getTimeMillis() >= electionDeadlineMillis) {
+      leaderId = 0;
+      maybeCampaign(/* preVote= */ true);
+    }
+  }
+
+  void maybeCampaign(boolean preVote) {
+    if (log.getConfiguration().isVoter(context.nodeId)) {
+      context.becomeCandidate(preVote);
+    }
+  }
+
+  void onAppendRequest(long senderId, long requestRound, AppendRequest request) {
+    leaderId = senderId;
+    leaderContactMillis = context.getTimeMillis();
+    resetElectionTimer();
+    if (request.sequence() > sequence) {
+      sequence = request.sequence();
+      round = requestRound;
+    }
+    if (context.getHealth() == Health.EMPTY
+        || !matchesLog(request.previousIndex(), request.previousTerm())) {
+      sendResponse(
+          requestRound, false, request.sequence(), findRetryIndex(request.previousIndex()));
+      return;
+    }
+    List<Entry> entries = request.entries();
+    for (int i = 0; i < entries.size(); i++) {
+      if (!matchesLog(entries.get(i).index(), entries.get(i).term())) {
+        log.appendEntries(entries.subList(i, entries.size()));
+        break;
+      }
+    }
+    verifiedIndex = Math.max(verifiedIndex, request.previousIndex() + entries.size());
+    log.advanceCommitIndex(Math.min(request.commitIndex(), verifiedIndex));
+    // A heartbeat is answered without waiting for a sync, so a slow disk causes no election.
+    responseDue |= entries.isEmpty();
+  }
+
+  @Override
+  public void flushMessages() {
+    long matchIndex = Math.min(verifiedIndex, log.getDurableIndex());
+    if (leaderId != 0 && (responseDue || matchIndex > acknowledgedIndex)) {
+      responseDue = false;
+      acknowledgedIndex = matchIndex;
+      sendResponse(round, true, sequence, matchIndex);
+    }
+  }
+
+  /** Compacted entries are committed, so they match every current leader's log. */
+  private boolean matchesLog(long index, long term) {
+    return index < log.getCheckpoint().index() || log.getMetadata().containsEntry(index, term);
+  }
+
+  /** Skips the whole conflicting term, so a rewind takes one round trip per term. */
+  private long findRetryIndex(long rejectedIndex) {
+    if (rejectedIndex > log.getLastIndex() || context.getHealth() == Health.EMPTY) {
+      return log.getLastIndex();
+    }
+    if (rejectedIndex <= log.getCommitIndex()) {
+      throw new IllegalStateException(
+          "Entry %d of leader %d conflicts with the log committed up to index %d"
+              .formatted(rejectedIndex, leaderId, log.getCommitIndex()));
+    }
+    return Math.max(log.getCommitIndex(), log.getMetadata().getTermStartIndex(rejectedIndex) - 1);
+  }
+
+  private void sendResponse(
+      long responseRound, boolean accepted, long responseSequence, long index) {
+    context.sendMessage(
+        leaderId,
+        responseRound,
+        new AppendResponse(
+            accepted,
+            responseSequence,
+            index,
+            context.appliedIndex,
+            context.requiredStateIndex,
+            context.isLeadershipAvoided()));
+  }
+}

@@ -1,0 +1,398 @@
+package io.pinlog.raft;
+
+import static java.util.Objects.requireNonNull;
+
+import io.pinlog.raft.Message.AppendRequest;
+import io.pinlog.raft.Message.AppendResponse;
+import io.pinlog.raft.Message.TimeoutNow;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.function.ToLongFunction;
+import org.jspecify.annotations.Nullable;
+
+/** The leader of one term: replication, commitment, reads, membership and leadership transfer. */
+public final class Leader implements Requester {
+  private final RaftContext context;
+  private final RaftOptions options;
+  private final RaftLog log;
+  private final List<Progress> followers = new ArrayList<>();
+  private final long termStartIndex;
+  private long round;
+  private long lastSentSequence = 1;
+  private long heartbeatPeriod;
+  private long quorumContactMillis;
+  private long transferTargetId;
+  private long transferDeadlineMillis;
+  private boolean timeoutNowDue;
+
+  /** A follower is caught up if it has applied this index, a commit index of the recent past. */
+  private long catchUpIndex;
+
+  private long nextCatchUpIndex;
+  private long catchUpRotationMillis;
+
+  Leader(RaftContext context) {
+    this.context = context;
+    options = context.options;
+    log = context.log;
+    termStartIndex = log.getLastIndex() + 1;
+    quorumContactMillis = context.getTimeMillis();
+    catchUpIndex = log.getCommitIndex();
+    nextCatchUpIndex = catchUpIndex;
+  }
+
+  void startTerm() {
+    updateFollowers();
+    startRound();
+    appendEntry(EntryType.NO_OP, new byte[0]);
+    if (context.recovering) {
+      appendEntry(
+          EntryType.RECOVERED, RaftContext.encodeIncarnation(context.nodeId, context.nonce));
+    }
+  }
+
+  @Override
+  public Role getRole() {
+    return Role.LEADER;
+  }
+
+  @Override
+  public long getRound() {
+    return round;
+  }
+
+  @Override
+  public void startRound() {
+    round = context.environment.getRandom().nextLong();
+    followers.forEach(Progress::discardResponses);
+  }
+
+  /** Returns whether every entry of earlier terms has been applied. */
+  public boolean isReady() {
+    return context.appliedIndex >= termStartIndex;
+  }
+
+  /** Appends a non-empty list of commands and returns the index of the first. */
+  public long appendCommands(List<byte[]> commands) {
+    long firstIndex = log.getLastIndex() + 1;
+    List<Entry> entries = new ArrayList<>(commands.size());
+    for (byte[] command : commands) {
+      entries.add(
+          new Entry(firstIndex + entries.size(), context.getTerm(), EntryType.COMMAND, command));
+    }
+    log.appendEntries(entries);
+    return firstIndex;
+  }
+
+  /**
+   * Returns an index at or above that of every entry committed so far, if this node still leads.
+   */
+  public long getReadIndex() {
+    return Math.max(log.getCommitIndex(), termStartIndex);
+  }
+
+  /**
+   * Starts confirming that this node still leads. It is confirmed once {@link
+   * #getConfirmedSequence} reaches the returned value.
+   */
+  public long requestConfirmation() {
+    followers.forEach(follower -> follower.heartbeatDue = true);
+    return lastSentSequence + 1;
+  }
+
+  public long getConfirmedSequence() {
+    return computeQuorumValue(
+        log.getConfiguration(), Long.MAX_VALUE, follower -> follower.acknowledgedSequence);
+  }
+
+  /** Returns whether the member is healthy, responsive and close to the end of the log. */
+  public boolean isCaughtUp(long nodeId) {
+    Progress follower = findFollower(nodeId);
+    return follower == null
+        ? nodeId == context.nodeId && !context.recovering
+        : follower.healthy && isReplicating(follower);
+  }
+
+  /** Returns why {@code target}, which changes one member, cannot be appended now, or null. */
+  public @Nullable String checkConfigurationChange(Configuration target) {
+    if (log.getCommitIndex() < termStartIndex) {
+      return "the leader has not committed an entry in term " + context.getTerm();
+    }
+    if (!log.isConfigurationCommitted() || transferTargetId != 0) {
+      return "a membership change or a leadership transfer is in progress";
+    }
+    for (long voter : target.voters()) {
+      if (!log.getConfiguration().isVoter(voter) && !isCaughtUp(voter)) {
+        return "learner " + voter + " is not yet healthy and caught up";
+      }
+    }
+    if (computeQuorumValue(target, 1, follower -> isResponsive(follower) ? 1 : 0) == 0) {
+      return "the responsive voters of " + target.voters() + " are not a quorum";
+    }
+    return null;
+  }
+
+  /** Appends a configuration that passed {@link #checkConfigurationChange}. */
+  public void appendConfiguration(Configuration target) {
+    appendEntry(EntryType.CONFIGURATION, target.toBytes());
+    updateFollowers();
+  }
+
+  /** Returns the target of the transfer in progress, or 0. Append no commands during a transfer. */
+  public long getTransferTargetId() {
+    return transferTargetId;
+  }
+
+  public void startTransfer(long voterId) {
+    transferTargetId = voterId;
+    transferDeadlineMillis = context.getTimeMillis() + options.minElectionMillis();
+    timeoutNowDue = true;
+  }
+
+  @Override
+  public void onTick() {
+    long now = context.getTimeMillis();
+    // Periods are aligned to the clock, so the heartbeats of all groups share a frame.
+    long period = now / options.heartbeatMillis();
+    if (period == heartbeatPeriod) {
+      return;
+    }
+    heartbeatPeriod = period;
+    quorumContactMillis =
+        Math.max(
+            quorumContactMillis,
+            computeQuorumValue(log.getConfiguration(), now, follower -> follower.responseMillis));
+    if (now - quorumContactMillis > options.maxElectionMillis()) {
+      context.becomeFollower();
+      return;
+    }
+    followers.forEach(follower -> follower.heartbeatDue = true);
+    if (now >= catchUpRotationMillis) {
+      catchUpRotationMillis = now + options.minElectionMillis() / 2;
+      catchUpIndex = nextCatchUpIndex;
+      nextCatchUpIndex = log.getCommitIndex();
+    }
+    timeoutNowDue = true;
+    if (now >= transferDeadlineMillis) {
+      transferTargetId = 0;
+    }
+    // The interval between attempts lets commands through if transfers keep failing.
+    if (context.isLeadershipAvoided()
+        && now >= transferDeadlineMillis + options.maxElectionMillis()) {
+      followers.stream()
+          .filter(this::isSuccessor)
+          .max(Comparator.comparingLong(follower -> follower.matchIndex))
+          .ifPresent(follower -> startTransfer(follower.peerId));
+    }
+  }
+
+  @Override
+  public void flushMessages() {
+    for (Progress follower : followers) {
+      if (follower.nextIndex <= log.getCheckpoint().index()) {
+        follower.startProbing(log.getCheckpoint().index(), lastSentSequence);
+      }
+      sendEntries(follower);
+      if (follower.heartbeatDue) {
+        follower.heartbeatDue = false;
+        sendRequest(follower, List.of());
+      }
+      if (follower.peerId == transferTargetId
+          && timeoutNowDue
+          && follower.matchIndex == log.getLastIndex()) {
+        timeoutNowDue = false;
+        context.sendMessage(follower.peerId, round, new TimeoutNow());
+      }
+    }
+  }
+
+  /** Handles a response to the current round. */
+  void onAppendResponse(long peerId, Message message, AppendResponse response) {
+    Progress follower = findFollower(peerId);
+    if (follower == null) {
+      return;
+    }
+    if (message.health() != Health.EMPTY) {
+      follower.responseMillis = context.getTimeMillis();
+      follower.acknowledgedSequence = Math.max(follower.acknowledgedSequence, response.sequence());
+    }
+    follower.healthy |= message.health() == Health.HEALTHY;
+    follower.appliedIndex = response.appliedIndex();
+    follower.leadershipAvoided = response.leadershipAvoided();
+    follower.stateRequired = response.requiredStateIndex() > 0;
+    if (!follower.healthy) {
+      maybeAppendRecovered(follower, message.nonce());
+    }
+    boolean afterRewind = response.sequence() > follower.rewindSequence;
+    if (response.accepted()) {
+      follower.acknowledgeEntries(response.index());
+      follower.probing &= !afterRewind;
+      maybeCommit();
+    } else if (afterRewind) {
+      long checkpointIndex = log.getCheckpoint().index();
+      if (follower.probing && follower.nextIndex <= checkpointIndex + 1) {
+        follower.stateRequired = true;
+      } else {
+        follower.startProbing(
+            Math.max(response.index(), Math.max(follower.matchIndex, checkpointIndex)),
+            lastSentSequence);
+      }
+    }
+    // An empty replica may have voted before it was deleted. A state that includes its Recovered
+    // entry is newer than the deletion, so it cannot revive an obsolete configuration.
+    long minStateIndex =
+        message.health() == Health.EMPTY ? follower.recoveredIndex : response.requiredStateIndex();
+    if (follower.stateRequired
+        && context.requiredStateIndex == 0
+        && context.appliedIndex >= minStateIndex) {
+      context.environment.requestStateTransfer(peerId);
+    }
+  }
+
+  void onEntriesLoaded(long peerId, List<Entry> entries) {
+    Progress follower = findFollower(peerId);
+    if (follower != null && follower.loadingEntries) {
+      follower.loadingEntries = false;
+      if (!follower.probing && log.isCurrentRange(follower.nextIndex, entries)) {
+        sendRequest(follower, entries);
+      }
+    }
+  }
+
+  void maybeCommit() {
+    long index =
+        computeQuorumValue(
+            log.getConfiguration(), log.getDurableIndex(), follower -> follower.matchIndex);
+    if (index >= termStartIndex && index > log.getCommitIndex()) {
+      log.advanceCommitIndex(index);
+      // Healthy followers learn the commit index with the next request.
+      followers.forEach(
+          follower ->
+              follower.heartbeatDue |=
+                  !follower.healthy && !follower.probing && isResponsive(follower));
+    }
+  }
+
+  /** Returns the index up to which no responsive follower needs entries from the cache. */
+  long getSentIndex() {
+    long index = log.getLastIndex();
+    for (Progress follower : followers) {
+      if (isResponsive(follower) && follower.nextIndex >= log.getFirstCachedIndex()) {
+        index = Math.min(index, follower.nextIndex - 1);
+      }
+    }
+    return index;
+  }
+
+  /** Appends again if the follower skipped the previous entry by importing a state. */
+  private void maybeAppendRecovered(Progress follower, long nonce) {
+    if (follower.recoveredNonce != nonce || follower.appliedIndex >= follower.recoveredIndex) {
+      follower.recoveredNonce = nonce;
+      appendEntry(EntryType.RECOVERED, RaftContext.encodeIncarnation(follower.peerId, nonce));
+      follower.recoveredIndex = log.getLastIndex();
+    }
+  }
+
+  private void sendEntries(Progress follower) {
+    if (follower.probing || follower.nextIndex > log.getLastIndex()) {
+      return;
+    }
+    // A learner cannot campaign, so it must never have a newer log than every voter.
+    long lastIndex =
+        log.getConfiguration().isVoter(follower.peerId) ? log.getLastIndex() : log.getCommitIndex();
+    while (follower.nextIndex <= lastIndex
+        && !follower.loadingEntries
+        && follower.getInFlightBytes() < options.maxInFlightBytes()
+        && context.environment.isWritable(follower.peerId)) {
+      if (follower.nextIndex >= log.getFirstCachedIndex()) {
+        sendRequest(
+            follower, log.getCachedEntries(follower.nextIndex, lastIndex, options.maxBatchBytes()));
+      } else {
+        follower.loadingEntries = true;
+        context.environment.loadEntries(
+            follower.peerId,
+            follower.nextIndex,
+            Math.min(lastIndex, log.getFirstCachedIndex() - 1));
+      }
+    }
+  }
+
+  private void sendRequest(Progress follower, List<Entry> entries) {
+    long previousIndex = follower.nextIndex - 1;
+    context.sendMessage(
+        follower.peerId,
+        round,
+        new AppendRequest(
+            ++lastSentSequence,
+            previousIndex,
+            log.getMetadata().getTerm(previousIndex),
+            log.getCommitIndex(),
+            entries));
+    if (!entries.isEmpty()) {
+      follower.recordSentEntries(entries);
+    }
+  }
+
+  private void appendEntry(EntryType type, byte[] data) {
+    log.appendEntries(List.of(new Entry(log.getLastIndex() + 1, context.getTerm(), type, data)));
+  }
+
+  private void updateFollowers() {
+    List<Long> members = log.getConfiguration().getMembers();
+    followers.removeIf(follower -> !members.contains(follower.peerId));
+    context.peerNonces.keySet().retainAll(members);
+    for (long member : members) {
+      if (member != context.nodeId && findFollower(member) == null) {
+        Progress follower = new Progress(member, log.getLastIndex() + 1);
+        follower.heartbeatDue = true;
+        followers.add(follower);
+      }
+    }
+  }
+
+  /** A leader without state accepts a recovering successor, since it may be unable to commit. */
+  private boolean isSuccessor(Progress follower) {
+    return log.getConfiguration().isVoter(follower.peerId)
+        && !follower.leadershipAvoided
+        && (context.requiredStateIndex > 0
+            ? isResponsive(follower) && !follower.probing
+            : isCaughtUp(follower.peerId));
+  }
+
+  private boolean isReplicating(Progress follower) {
+    return isResponsive(follower)
+        && !follower.probing
+        && !follower.stateRequired
+        && follower.appliedIndex >= catchUpIndex;
+  }
+
+  private boolean isResponsive(Progress follower) {
+    return follower.responseMillis > 0
+        && context.getTimeMillis() - follower.responseMillis < options.minElectionMillis();
+  }
+
+  private long computeQuorumValue(
+      Configuration configuration, long ownValue, ToLongFunction<Progress> followerValue) {
+    return Quorum.computeValue(
+        configuration.voters(),
+        voter ->
+            voter == context.nodeId
+                ? ownValue
+                : followerValue.applyAsLong(requireNonNull(findFollower(voter))),
+        voter ->
+            voter == context.nodeId
+                ? !context.recovering
+                : requireNonNull(findFollower(voter)).healthy,
+        context.environment::isDeclaredLost);
+  }
+
+  private @Nullable Progress findFollower(long nodeId) {
+    for (Progress follower : followers) {
+      if (follower.peerId == nodeId) {
+        return follower;
+      }
+    }
+    return null;
+  }
+}

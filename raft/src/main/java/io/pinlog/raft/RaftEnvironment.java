@@ -1,0 +1,38 @@
+package io.pinlog.raft;
+
+import java.util.List;
+import java.util.random.RandomGenerator;
+
+/** The inputs and effects of a {@link RaftNode}. No method may block or call back into the node. */
+public interface RaftEnvironment {
+  /** Returns a positive, monotonic time. Safety does not depend on it. */
+  long getTimeMillis();
+
+  RandomGenerator getRandom();
+
+  boolean isDeclaredLost(long nodeId);
+
+  boolean isLeadershipAvoided();
+
+  /** Returns whether entries may be sent to the peer now. */
+  boolean isWritable(long peerId);
+
+  /** Sends immediately: the node itself withholds a message until its preconditions are durable. */
+  void sendMessage(long peerId, Message message);
+
+  /** Like the other writes, is buffered in call order until {@link RaftNode#beginSync}. */
+  void saveHardState(HardState hardState);
+
+  /** Replaces any entries at and after the first index. */
+  void appendEntries(List<Entry> entries);
+
+  void compactLog(Checkpoint checkpoint);
+
+  void resetLog(Checkpoint checkpoint);
+
+  /** Starts reading a prefix of this durable range, for {@link RaftNode#onEntriesLoaded}. */
+  void loadEntries(long peerId, long firstIndex, long lastIndex);
+
+  /** Asks to transfer the applied state to the peer. Repeats for as long as the peer needs it. */
+  void requestStateTransfer(long peerId);
+}

@@ -1,0 +1,31 @@
+package io.pinlog.raft;
+
+/**
+ * Timeouts and flow-control limits of one group.
+ *
+ * @param maxBatchBytes an append request or a log read ends with the entry that reaches this size
+ * @param maxInFlightBytes the leader stops sending to a follower at this many unacknowledged bytes
+ */
+public record RaftOptions(
+    int heartbeatMillis,
+    int minElectionMillis,
+    int maxElectionMillis,
+    int maxBatchBytes,
+    int maxInFlightBytes) {
+  public static final RaftOptions DEFAULT = new RaftOptions(100, 600, 900, 1 << 20, 4 << 20);
+
+  public RaftOptions {
+    if (heartbeatMillis <= 0
+        || minElectionMillis <= 2 * heartbeatMillis
+        || maxElectionMillis <= minElectionMillis) {
+      throw new IllegalArgumentException(
+          "Expected 0 < 2 * heartbeatMillis < minElectionMillis < maxElectionMillis, found %d, %d and %d"
+              .formatted(heartbeatMillis, minElectionMillis, maxElectionMillis));
+    }
+    if (maxBatchBytes <= 0 || maxInFlightBytes <= 0) {
+      throw new IllegalArgumentException(
+          "Expected positive maxBatchBytes and maxInFlightBytes, found %d and %d"
+              .formatted(maxBatchBytes, maxInFlightBytes));
+    }
+  }
+}
