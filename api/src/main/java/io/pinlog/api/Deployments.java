@@ -1,0 +1,97 @@
+package io.pinlog.api;
+
+import com.google.protobuf.ByteString;
+import io.pinlog.api.v1.Deployment;
+import io.pinlog.api.v1.StreamTypeDeployment;
+import io.pinlog.api.v1.VersionAssignment;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** Lookups in a {@link Deployment}. */
+public final class Deployments {
+  private Deployments() {}
+
+  public static @Nullable StreamTypeDeployment findStreamType(
+      Deployment deployment, String streamType) {
+    for (StreamTypeDeployment candidate : deployment.getStreamTypesList()) {
+      if (candidate.getStreamType().equals(streamType)) {
+        return candidate;
+      }
+    }
+    return null;
+  }
+
+  /** Returns the releases that execute steps of a version, or null if the version is not served. */
+  public static @Nullable VersionAssignment findAssignment(
+      Deployment deployment, String streamType, int logicVersion) {
+    StreamTypeDeployment type = findStreamType(deployment, streamType);
+    return type == null ? null : findAssignment(type, logicVersion);
+  }
+
+  public static @Nullable VersionAssignment findAssignment(
+      StreamTypeDeployment type, int logicVersion) {
+    return searchAssignments(type.getVersionsList(), logicVersion);
+  }
+
+  /** Like {@link #findAssignment}, but also finds a suspended version. */
+  public static @Nullable VersionAssignment findReplayAssignment(
+      Deployment deployment, String streamType, int logicVersion) {
+    StreamTypeDeployment type = findStreamType(deployment, streamType);
+    if (type == null) {
+      return null;
+    }
+    VersionAssignment served = findAssignment(type, logicVersion);
+    return served != null
+        ? served
+        : searchAssignments(type.getSuspendedVersionsList(), logicVersion);
+  }
+
+  /** Returns the logic version on which a new stream in {@code slot} starts. */
+  public static int getStartVersion(StreamTypeDeployment type, int slot) {
+    return slot * 100L < (long) type.getRampPercent() * Slots.COUNT
+        ? type.getRampVersion()
+        : type.getStartVersion();
+  }
+
+  /** Returns the assignment of a new stream in {@code slot}, or null if the type has none. */
+  public static @Nullable VersionAssignment findStartAssignment(
+      Deployment deployment, String streamType, int slot) {
+    StreamTypeDeployment type = findStreamType(deployment, streamType);
+    return type == null ? null : findAssignment(type, getStartVersion(type, slot));
+  }
+
+  /** Returns every release that a node needs in order to run or replay {@code deployment}. */
+  public static Set<ByteString> getReferencedReleases(Deployment deployment) {
+    Set<ByteString> releases = new LinkedHashSet<>();
+    releases.add(deployment.getCurrentRelease());
+    for (StreamTypeDeployment type : deployment.getStreamTypesList()) {
+      for (VersionAssignment assignment : type.getVersionsList()) {
+        releases.add(assignment.getRelease());
+        releases.add(assignment.getShadowRelease());
+      }
+      type.getSuspendedVersionsList().forEach(assignment -> releases.add(assignment.getRelease()));
+    }
+    releases.remove(ByteString.EMPTY);
+    return releases;
+  }
+
+  private static @Nullable VersionAssignment searchAssignments(
+      List<VersionAssignment> sortedAssignments, int logicVersion) {
+    int low = 0;
+    int high = sortedAssignments.size() - 1;
+    while (low <= high) {
+      int middle = (low + high) >>> 1;
+      VersionAssignment assignment = sortedAssignments.get(middle);
+      if (assignment.getLogicVersion() == logicVersion) {
+        return assignment;
+      } else if (assignment.getLogicVersion() < logicVersion) {
+        low = middle + 1;
+      } else {
+        high = middle - 1;
+      }
+    }
+    return null;
+  }
+}
