@@ -1,0 +1,189 @@
+package io.pinlog.server.http;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.fasterxml.jackson.databind.util.RawValue;
+import com.google.protobuf.ByteString;
+import com.google.protobuf.Descriptors.FieldDescriptor;
+import com.google.protobuf.Message;
+import io.pinlog.api.ClusterMaps;
+import io.pinlog.api.Failures;
+import io.pinlog.api.Hashes;
+import io.pinlog.api.PinlogException;
+import io.pinlog.api.v1.Decision;
+import io.pinlog.api.v1.Failure;
+import io.pinlog.api.v1.GetWorkflowResponse;
+import io.pinlog.api.v1.Payload;
+import io.pinlog.api.v1.ReadStreamResponse;
+import io.pinlog.api.v1.SignalResponse;
+import io.pinlog.api.v1.StreamChange;
+import io.pinlog.api.v1.StreamHead;
+import io.pinlog.api.v1.StreamRecord;
+import java.util.Base64;
+import java.util.List;
+import java.util.function.Function;
+
+/** The JSON forms that the HTTP API and the command line share. */
+public final class ApiJson {
+  private static final JsonNodeFactory NODES = JsonNodeFactory.instance;
+
+  private ApiJson() {}
+
+  /** Validates that {@code json} is one JSON value, and returns it as payload data. */
+  public static ByteString parseData(ByteString json) {
+    return ByteString.copyFromUtf8(JsonText.parseDocument(json, JsonText::readRawValue));
+  }
+
+  public static ObjectNode formatSignal(SignalResponse response) {
+    return formatMessage(response);
+  }
+
+  public static ObjectNode formatWorkflow(GetWorkflowResponse response) {
+    ObjectNode json = formatHead(response.getHead());
+    return response.getState().isEmpty()
+        ? json.putNull("state")
+        : putData(json, "state", response.getState());
+  }
+
+  /** Formats a head. Its {@code position} is that of the last record. */
+  public static ObjectNode formatHead(StreamHead head) {
+    ObjectNode json =
+        NODES
+            .objectNode()
+            .put("streamId", head.getStreamId())
+            .put("status", formatStatus(head))
+            .put("position", head.getNextPosition() - 1)
+            .put("logicVersion", head.getPin().getLogicVersion())
+            .put("schemaVersion", head.getPin().getSchemaVersion());
+    json.set("digest", formatHash(head.getDigest()));
+    if (head.hasParking()) {
+      json.set("parking", formatMessage(head.getParking()));
+    }
+    return json;
+  }
+
+  /** Returns {@code OPEN}, {@code PARKED}, {@code COMPLETED} or {@code CANCELLED}. */
+  public static String formatStatus(StreamHead head) {
+    return head.hasParking() ? "PARKED" : head.getStatus().name().replace("STREAM_", "");
+  }
+
+  public static ObjectNode formatRecordPage(ReadStreamResponse page) {
+    ObjectNode json = NODES.objectNode();
+    json.set("records", formatList(page.getRecordsList(), ApiJson::formatRecord));
+    return page.hasNext() ? json.put("next", page.getNext()) : json.putNull("next");
+  }
+
+  public static ObjectNode formatChange(StreamChange change) {
+    ObjectNode json = NODES.objectNode().put("streamId", change.getStreamId());
+    return json.setAll(formatRecord(change.getRecord()));
+  }
+
+  public static ObjectNode formatRecord(StreamRecord record) {
+    ObjectNode json =
+        NODES
+            .objectNode()
+            .put("position", record.getPosition())
+            .put("epoch", record.getEpoch())
+            .put("logIndex", record.getLogIndex());
+    json.set("release", formatHash(record.getRelease()));
+    json.put("requestId", record.getRequestId())
+        .put("kind", record.getKind().name())
+        .put("timeMs", record.getTimeMs());
+    json.setAll(formatPayload(record.getPayload()));
+    json.set("decisions", formatList(record.getDecisionsList(), ApiJson::formatDecision));
+    json.set("digest", formatHash(record.getDigest()));
+    if (record.hasDeliveredPayload()) {
+      json.set("delivered", formatPayload(record.getDeliveredPayload()));
+    }
+    if (record.hasPin()) {
+      json.set("pin", formatMessage(record.getPin()));
+    }
+    return record.getTaskId().isEmpty() ? json : json.put("taskId", record.getTaskId());
+  }
+
+  /** Formats a payload with {@code data} if it is JSON, and with {@code dataBase64} otherwise. */
+  public static ObjectNode formatPayload(Payload payload) {
+    ObjectNode json =
+        NODES
+            .objectNode()
+            .put("type", payload.getType())
+            .put("schemaVersion", payload.getSchemaVersion());
+    return putData(json, "data", payload.getData());
+  }
+
+  public static ObjectNode formatFailure(Failure failure) {
+    ObjectNode json =
+        NODES
+            .objectNode()
+            .put("code", failure.getCode().name())
+            .put("message", failure.getMessage())
+            .put("retryable", Failures.isRetryable(failure.getCode()));
+    return failure.getReason().isEmpty() ? json : json.put("reason", failure.getReason());
+  }
+
+  /**
+   * Formats any message by its fields. Unlike protobuf's own mapping, 64-bit integers are numbers,
+   * and bytes and node IDs ({@code fixed64}) are hexadecimal, or null if they are empty or 0.
+   */
+  public static ObjectNode formatMessage(Message message) {
+    ObjectNode json = NODES.objectNode();
+    for (FieldDescriptor field : message.getDescriptorForType().getFields()) {
+      if (!field.hasPresence() || message.hasField(field)) {
+        json.set(field.getJsonName(), formatValue(field, message.getField(field)));
+      }
+    }
+    return json;
+  }
+
+  public static <T> ArrayNode formatList(List<T> items, Function<T, ? extends JsonNode> formatter) {
+    ArrayNode array = NODES.arrayNode(items.size());
+    items.forEach(item -> array.add(formatter.apply(item)));
+    return array;
+  }
+
+  private static JsonNode formatValue(FieldDescriptor field, Object value) {
+    return switch (value) {
+      case List<?> items -> formatList(items, item -> formatValue(field, item));
+      case Payload payload -> formatPayload(payload);
+      case Decision decision -> formatDecision(decision);
+      case StreamRecord record -> formatRecord(record);
+      case Message message -> formatMessage(message);
+      case ByteString bytes -> formatHash(bytes);
+      case Long nodeId when field.getType() == FieldDescriptor.Type.FIXED64 ->
+          nodeId == 0 ? NODES.nullNode() : NODES.textNode(ClusterMaps.formatNodeId(nodeId));
+      case Long number -> NODES.numberNode(number);
+      case Integer number -> NODES.numberNode(number);
+      case Number number -> NODES.numberNode(number.doubleValue());
+      case Boolean flag -> NODES.booleanNode(flag);
+      default -> NODES.textNode(value.toString());
+    };
+  }
+
+  private static ObjectNode formatDecision(Decision decision) {
+    ObjectNode json = NODES.objectNode().put("kind", decision.getKind().name());
+    if (!decision.getName().isEmpty()) {
+      json.put("name", decision.getName());
+    }
+    if (decision.getDueTimeMs() != 0) {
+      json.put("dueTimeMs", decision.getDueTimeMs());
+    }
+    return decision.hasPayload() ? json.setAll(formatPayload(decision.getPayload())) : json;
+  }
+
+  private static JsonNode formatHash(ByteString hash) {
+    return hash.isEmpty() ? NODES.nullNode() : NODES.textNode(Hashes.formatHex(hash));
+  }
+
+  private static ObjectNode putData(ObjectNode json, String name, ByteString data) {
+    try {
+      // In valid JSON a line break is whitespace. Replacing it keeps each record on one line.
+      String text = JsonText.parseDocument(data, JsonText::readRawValue);
+      return json.putRawValue(name, new RawValue(text.replace('\n', ' ').replace('\r', ' ')));
+    } catch (PinlogException e) {
+      return json.putNull(name)
+          .put(name + "Base64", Base64.getEncoder().encodeToString(data.toByteArray()));
+    }
+  }
+}
