@@ -1,0 +1,255 @@
+package io.pinlog.harness.cluster;
+
+import static io.pinlog.client.Futures.await;
+
+import io.pinlog.api.ClusterMaps;
+import io.pinlog.api.PinlogException;
+import io.pinlog.api.v1.ClusterStatus;
+import io.pinlog.api.v1.ErrorCode;
+import io.pinlog.api.v1.NodeStatus;
+import io.pinlog.client.Addresses;
+import io.pinlog.client.ClusterClient;
+import io.pinlog.client.PinlogClient;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.function.BooleanSupplier;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+
+/**
+ * A cluster of node processes on this machine. Unless {@link #detach} is called, the nodes are
+ * killed on close and when this process exits. Methods block.
+ */
+public final class LocalCluster implements AutoCloseable {
+  private static final Duration READY_TIMEOUT = Duration.ofMinutes(3);
+  private static final Duration STATUS_TIMEOUT = Duration.ofSeconds(2);
+  private static final String HOST = "127.0.0.1";
+
+  private final Path directory;
+  private final List<LocalNode> nodes;
+  private final Thread shutdownHook = new Thread(this::killNodes);
+
+  private LocalCluster(Path directory, List<LocalNode> nodes) {
+    this.directory = directory;
+    this.nodes = nodes;
+  }
+
+  /** Creates a cluster, or restarts the one in the directory, and returns when it is ready. */
+  public static LocalCluster start(LocalClusterOptions options) {
+    List<LocalNode> nodes =
+        ClusterFile.existsIn(options.directory)
+            ? loadNodes(options.directory, options.environment)
+            : createNodes(options);
+    if (nodes.size() != options.nodeCount) {
+      throw new PinlogException(
+          ErrorCode.CONFLICT,
+          "Directory %s: expected a cluster of %d nodes, found one of %d"
+              .formatted(options.directory, options.nodeCount, nodes.size()));
+    }
+    List<LocalNode> stoppedNodes = nodes.stream().filter(node -> !node.isRunning()).toList();
+    stoppedNodes.forEach(LocalCluster::checkPortIsFree);
+    // A failed start kills only the nodes that it started.
+    LocalCluster startedPart = new LocalCluster(options.directory, stoppedNodes);
+    LocalCluster cluster = new LocalCluster(options.directory, nodes);
+    Runtime.getRuntime().addShutdownHook(startedPart.shutdownHook);
+    try (PinlogClient client = cluster.connectClient()) {
+      stoppedNodes.forEach(LocalNode::start);
+      cluster.waitForNodes(nodes, "listen", () -> nodes.stream().allMatch(LocalNode::isLive));
+      await(
+          new ClusterClient(client.withTimeout(READY_TIMEOUT))
+              .initializeCluster(options.replicaCount, options.partitionCount));
+      cluster.waitUntilHealthy();
+      cluster.writeClusterFile(client);
+    } catch (RuntimeException e) {
+      startedPart.close();
+      throw e;
+    }
+    Runtime.getRuntime().addShutdownHook(cluster.shutdownHook);
+    startedPart.detach();
+    return cluster;
+  }
+
+  /** Stops the cluster in {@code directory}, and returns the count of nodes that were running. */
+  public static int stopCluster(Path directory) {
+    List<LocalNode> runningNodes =
+        loadNodes(directory, Map.of()).stream().filter(LocalNode::isRunning).toList();
+    try (ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
+      runningNodes.forEach(node -> executor.execute(node::stop));
+    }
+    return runningNodes.size();
+  }
+
+  public Path getDirectory() {
+    return directory;
+  }
+
+  public List<LocalNode> getNodes() {
+    return nodes;
+  }
+
+  public LocalNode getNode(int index) {
+    return nodes.get(index);
+  }
+
+  /** Returns every node's address, comma-separated. */
+  public String getAddresses() {
+    return nodes.stream().map(LocalNode::getAddress).collect(Collectors.joining(","));
+  }
+
+  public PinlogClient connectClient() {
+    return PinlogClient.connect(getAddresses());
+  }
+
+  /** Waits until every node is ready, every replica has recovered and the leaders are balanced. */
+  public void waitUntilHealthy() {
+    try (PinlogClient client = connectClient()) {
+      waitForNodes(
+          nodes.stream().filter(LocalNode::isRunning).toList(),
+          "become healthy",
+          () -> {
+            ClusterStatus status =
+                await(new ClusterClient(client.withTimeout(READY_TIMEOUT)).getStatus());
+            return status.getHealthy() && status.getBalanced();
+          });
+    }
+  }
+
+  /** Returns the node that is serving as the leader of the group, if one responds. */
+  public Optional<LocalNode> findLeader(int groupId) {
+    try (PinlogClient client = connectClient()) {
+      return nodes.stream().filter(node -> isServing(client, node, groupId)).findFirst();
+    }
+  }
+
+  /** Leaves the nodes running after this process exits. */
+  public void detach() {
+    Runtime.getRuntime().removeShutdownHook(shutdownHook);
+  }
+
+  @Override
+  public void close() {
+    killNodes();
+    detach();
+  }
+
+  private void killNodes() {
+    nodes.forEach(LocalNode::kill);
+  }
+
+  private void waitForNodes(List<LocalNode> runningNodes, String goal, BooleanSupplier condition) {
+    BooleanSupplier checkedCondition =
+        () -> {
+          for (LocalNode node : runningNodes) {
+            if (!node.isRunning()) {
+              throw new PinlogException(
+                  ErrorCode.UNAVAILABLE,
+                  "Node %s exited. The end of %s:\n%s"
+                      .formatted(node.getAddress(), node.getLogFile(), node.readLogTail(30)));
+            }
+          }
+          return condition.getAsBoolean();
+        };
+    if (!Polling.waitUntil(checkedCondition, READY_TIMEOUT)) {
+      throw new PinlogException(
+          ErrorCode.UNAVAILABLE,
+          "The nodes did not %s within %d s. Their logs are in %s"
+              .formatted(goal, READY_TIMEOUT.toSeconds(), directory));
+    }
+  }
+
+  private void writeClusterFile(PinlogClient client) {
+    List<ClusterFile.Node> entries = new ArrayList<>();
+    for (LocalNode node : nodes) {
+      entries.add(
+          new ClusterFile.Node(
+              ClusterMaps.formatNodeId(
+                  getNodeStatus(client, node, READY_TIMEOUT).getNode().getNodeId()),
+              node.getAddress(),
+              node.getAddress(),
+              node.findStoreProcess().orElseThrow().pid(),
+              node.getDataDirectory().toString(),
+              node.getCommand()));
+    }
+    new ClusterFile(entries).writeTo(directory);
+  }
+
+  private static boolean isServing(PinlogClient client, LocalNode node, int groupId) {
+    try {
+      return getNodeStatus(client, node, STATUS_TIMEOUT).getReplicasList().stream()
+          .anyMatch(replica -> replica.getGroupId() == groupId && replica.getServing());
+    } catch (PinlogException e) {
+      return false;
+    }
+  }
+
+  private static NodeStatus getNodeStatus(PinlogClient client, LocalNode node, Duration timeout) {
+    return await(
+        new ClusterClient(request -> client.executeOnNode(node.getAddress(), request, timeout))
+            .getNodeStatus());
+  }
+
+  private static void checkPortIsFree(LocalNode node) {
+    if (!FreePorts.isFree(Addresses.parseAddress(node.getAddress()).getPort())) {
+      throw new PinlogException(
+          ErrorCode.CONFLICT,
+          "Address %s is in use. Free it, or choose another --base-port"
+              .formatted(node.getAddress()));
+    }
+  }
+
+  private static List<LocalNode> loadNodes(Path directory, Map<String, String> environment) {
+    List<LocalNode> nodes =
+        ClusterFile.readFrom(directory).nodes().stream()
+            .map(
+                node ->
+                    new LocalNode(
+                        node.address(), Path.of(node.dataDirectory()), node.command(), environment))
+            .toList();
+    nodes.forEach(LocalNode::attachToRunningStore);
+    return nodes;
+  }
+
+  private static List<LocalNode> createNodes(LocalClusterOptions options) {
+    if (options.nodeCount < 1) {
+      throw new PinlogException(
+          ErrorCode.INVALID_ARGUMENT,
+          "Expected a node count of at least 1, found " + options.nodeCount);
+    }
+    try {
+      Files.createDirectories(options.directory);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    List<String> addresses =
+        IntStream.range(0, options.nodeCount)
+            .map(
+                index -> options.basePort == 0 ? FreePorts.reservePort() : options.basePort + index)
+            .mapToObj(port -> HOST + ":" + port)
+            .toList();
+    List<String> advertisedAddresses =
+        addresses.stream().map(options.advertisedAddressMapper).toList();
+    List<LocalNode> nodes = new ArrayList<>();
+    for (int index = 0; index < addresses.size(); index++) {
+      Path dataDirectory = options.directory.resolve("node-" + (index + 1));
+      List<String> arguments =
+          new ArrayList<>(List.of("node", "--data-dir", dataDirectory.toString()));
+      arguments.addAll(List.of("--listen", addresses.get(index)));
+      arguments.addAll(List.of("--advertise", advertisedAddresses.get(index)));
+      arguments.addAll(List.of("--join", String.join(",", advertisedAddresses)));
+      arguments.addAll(options.nodeArguments);
+      List<String> command = new ArrayList<>(options.commandPrefix);
+      command.addAll(Processes.createPinlogCommand(options.javaOptions, arguments));
+      nodes.add(new LocalNode(addresses.get(index), dataDirectory, command, options.environment));
+    }
+    return List.copyOf(nodes);
+  }
+}
