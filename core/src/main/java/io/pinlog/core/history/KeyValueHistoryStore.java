@@ -103,7 +103,11 @@ public class KeyValueHistoryStore implements HistoryStore {
     if (last != null) {
       state = null;
       last.references.release();
-      database.close();
+      if (last.appliedIndex == 0) {
+        database.deleteDatabase();
+      } else {
+        database.close();
+      }
     }
   }
 

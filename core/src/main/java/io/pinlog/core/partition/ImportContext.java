@@ -40,6 +40,9 @@ public interface ImportContext {
    */
   void appendImportedRecord(StreamKey stream, long epoch, StreamRecord record);
 
+  /** Sets the configuration index to the log index, as fencing and activation also do. */
+  void raiseConfigurationIndex();
+
   /** Parks the stream, unless it has no records. */
   void parkStream(StreamKey stream, Parking parking);
 }

@@ -1,0 +1,258 @@
+package io.pinlog.api;
+
+import io.pinlog.api.v1.AppendRequest;
+import io.pinlog.api.v1.Decision;
+import io.pinlog.api.v1.DecisionKind;
+import io.pinlog.api.v1.Deployment;
+import io.pinlog.api.v1.HandoffRequest;
+import io.pinlog.api.v1.KeyValue;
+import io.pinlog.api.v1.Payload;
+import io.pinlog.api.v1.RecordKind;
+import io.pinlog.api.v1.Request;
+import io.pinlog.api.v1.Snapshot;
+import io.pinlog.api.v1.StoreCommand;
+import io.pinlog.api.v1.StoreQuery;
+import io.pinlog.api.v1.StreamRecord;
+import io.pinlog.api.v1.StreamTypeDeployment;
+import io.pinlog.api.v1.SubscriptionCursor;
+import io.pinlog.api.v1.VersionAssignment;
+import io.pinlog.api.v1.WriteValuesRequest;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+
+/**
+ * The checks of a store request that need no state. The server runs them before it proposes a
+ * command, and the state machine again. Failures are {@link PinlogException}s with the code {@code
+ * INVALID_ARGUMENT} or {@code LIMIT_EXCEEDED}.
+ */
+public final class RequestValidator {
+  /** Leaves room for the largest record in the same response. */
+  public static final int MAX_SNAPSHOT_BYTES = 14 << 20;
+
+  private static final int MAX_COMMAND_BYTES = Protocol.MAX_MESSAGE_BYTES - (1 << 20);
+  private static final int MAX_DEPLOYMENT_BYTES = 4 << 20;
+  private static final int MAX_VALUE_KEY_BYTES = 8 << 10;
+  private static final int MAX_PARKING_REASON_LENGTH = 64 << 10;
+
+  private RequestValidator() {}
+
+  /** Validates the target of any request, and the operation of a store request. */
+  public static void validateRequest(Request request) {
+    if (request.hasSlot()) {
+      new FieldChecker("Request", "target")
+          .checkRange("slot", request.getSlot(), 0, Slots.COUNT - 1);
+    }
+    if (request.hasStoreCommand()) {
+      validateCommand(request.getStoreCommand());
+    } else if (request.hasStoreQuery()) {
+      validateQuery(request.getStoreQuery());
+    }
+  }
+
+  private static void validateCommand(StoreCommand command) {
+    FieldChecker checker = new FieldChecker("Store", "command");
+    switch (command.getOperationCase()) {
+      case APPEND -> validateAppend(command.getAppend());
+      case HANDOFF -> validateHandoff(command.getHandoff());
+      case INSTALL_DEPLOYMENT -> validateDeployment(command.getInstallDeployment().getDeployment());
+      case DECLARE_STREAM_TYPE ->
+          StreamIds.validateName("stream type", command.getDeclareStreamType().getStreamType());
+      case SET_PARKING ->
+          validateStream(command.getSetParking().getStreamId())
+              .checkLimit(
+                  "characters in reason",
+                  command.getSetParking().getParking().getReason().length(),
+                  MAX_PARKING_REASON_LENGTH);
+      case PUT_SNAPSHOTS ->
+          command.getPutSnapshots().getSnapshotsList().forEach(RequestValidator::validateSnapshot);
+      case WRITE_VALUES -> validateWriteValues(command.getWriteValues());
+      case OPERATION_NOT_SET -> throw checker.createException("a known operation", "none");
+    }
+    checker.checkLimit("bytes", command.getSerializedSize(), MAX_COMMAND_BYTES);
+  }
+
+  private static void validateQuery(StoreQuery query) {
+    FieldChecker checker = new FieldChecker("Store", "query");
+    switch (query.getOperationCase()) {
+      case READ_STREAM ->
+          validateStream(query.getReadStream().getStreamId())
+              .checkNotNegative("from_position", query.getReadStream().getFromPosition());
+      case LOAD_STREAM -> StreamIds.validateStreamId(query.getLoadStream().getStreamId());
+      case FIND_RECORD ->
+          validateStream(query.getFindRecord().getStreamId())
+              .checkText(
+                  "request_id",
+                  query.getFindRecord().getRequestId(),
+                  Protocol.MAX_REQUEST_ID_LENGTH);
+      case LIST_STREAMS -> {
+        if (query.getListStreams().hasSlots()) {
+          checker.checkSlots(query.getListStreams().getSlots());
+        }
+      }
+      case READ_VALUES ->
+          validateEntries(query.getReadValues().getTable(), query.getReadValues().getKeysList());
+      case READ_CHANGES -> {
+        SubscriptionCursor cursor = query.getReadChanges().getCursor();
+        checker.checkNotNegative("low_index", cursor.getLowIndex());
+        if (cursor.hasSlots()) {
+          checker.checkSlots(cursor.getSlots());
+        }
+      }
+      case LIST_DUE_TASKS, GET_PARTITION_STATE -> {}
+      case OPERATION_NOT_SET -> throw checker.createException("a known operation", "none");
+    }
+  }
+
+  private static FieldChecker validateStream(String streamId) {
+    StreamIds.validateStreamId(streamId);
+    return new FieldChecker("Stream", streamId);
+  }
+
+  private static void validateAppend(AppendRequest append) {
+    FieldChecker checker = validateStream(append.getStreamId());
+    checker.checkNotNegative("epoch", append.getEpoch());
+    checker.checkNotNegative("expected_position", append.getExpectedPosition());
+    if (append.getRecordsCount() == 0) {
+      throw checker.createException("at least one record", "none");
+    }
+    Set<String> requestIds = new HashSet<>();
+    for (StreamRecord record : append.getRecordsList()) {
+      checker.checkText("request_id", record.getRequestId(), Protocol.MAX_REQUEST_ID_LENGTH);
+      if (append.getRecordsCount() > 1 && !requestIds.add(record.getRequestId())) {
+        throw checker.createException("distinct request IDs", record.getRequestId() + " twice");
+      }
+      validateRecord(append.getStreamId(), record);
+    }
+    checker.checkLimit(
+        "bytes in one append", append.getSerializedSize(), Protocol.MAX_APPEND_BYTES);
+  }
+
+  /** Validates the fields of a record that is about to be stored. */
+  public static void validateRecord(String streamId, StreamRecord record) {
+    FieldChecker checker = new FieldChecker("Stream", streamId);
+    RecordKind kind = record.getKind();
+    if (kind == RecordKind.UNRECOGNIZED) {
+      throw checker.createException("a known record kind", record.getKindValue());
+    }
+    checker.checkLimit(
+        "characters in request_id", record.getRequestId().length(), Protocol.MAX_REQUEST_ID_LENGTH);
+    checker.checkOptionalHash("release", record.getRelease());
+    checker.checkOptionalHash("digest", record.getDigest());
+    checker.checkNotNegative("pin.logic_version", record.getPin().getLogicVersion());
+    checker.checkNotNegative("pin.schema_version", record.getPin().getSchemaVersion());
+    // The payload of a migration is a state, which may be larger than an event.
+    validatePayload(
+        checker,
+        record.getPayload(),
+        kind == RecordKind.MIGRATED ? Protocol.MAX_APPEND_BYTES : Protocol.MAX_EVENT_BYTES);
+    validatePayload(checker, record.getDeliveredPayload(), Protocol.MAX_EVENT_BYTES);
+    for (Decision decision : record.getDecisionsList()) {
+      if (decision.getKind() == DecisionKind.UNRECOGNIZED
+          || decision.getKind() == DecisionKind.DECISION_KIND_UNSPECIFIED) {
+        throw checker.createException("a known decision kind", decision.getKindValue());
+      }
+      checker.checkLimit(
+          "characters in a decision name",
+          decision.getName().length(),
+          Protocol.MAX_NAME_LENGTH + 1 + Protocol.MAX_KEY_LENGTH);
+      validatePayload(checker, decision.getPayload(), Protocol.MAX_EVENT_BYTES);
+    }
+    if (kind == RecordKind.EVENT || kind == RecordKind.IMPORTED) {
+      checker.checkText("payload type", record.getPayload().getType(), Protocol.MAX_KEY_LENGTH);
+      if (!record.getRelease().isEmpty() || record.getDecisionsCount() > 0) {
+        throw checker.createException(
+            "no release and no decisions in a record of kind " + kind, "some");
+      }
+    }
+    boolean finishesTask = kind == RecordKind.TIMER_FIRED || Tasks.isAllowedAfterClose(kind);
+    if (finishesTask) {
+      checker.checkText("task_id", record.getTaskId(), Protocol.MAX_KEY_LENGTH);
+    } else if (!record.getTaskId().isEmpty()) {
+      throw checker.createException("no task_id in a record of kind " + kind, record.getTaskId());
+    }
+    checker.checkLimit(
+        "bytes in one record", record.getSerializedSize(), Protocol.MAX_APPEND_BYTES);
+  }
+
+  private static void validatePayload(FieldChecker checker, Payload payload, int maxBytes) {
+    checker.checkLimit(
+        "characters in a payload type", payload.getType().length(), Protocol.MAX_KEY_LENGTH);
+    checker.checkNotNegative("schema_version", payload.getSchemaVersion());
+    checker.checkLimit("bytes in one event", payload.getData().size(), maxBytes);
+  }
+
+  private static void validateHandoff(HandoffRequest handoff) {
+    FieldChecker checker = new FieldChecker("Handoff", "request");
+    switch (handoff.getScopeCase()) {
+      case APPLICATION -> StreamIds.validateName("application", handoff.getApplication());
+      case STREAM_TYPE -> StreamIds.validateName("stream type", handoff.getStreamType());
+      case STREAM_ID -> StreamIds.validateStreamId(handoff.getStreamId());
+      case SCOPE_NOT_SET -> throw checker.createException("a scope", "none");
+    }
+    checker.checkText("request_id", handoff.getRequestId(), Protocol.MAX_KEY_LENGTH);
+    checker.checkText("new_owner", handoff.getNewOwner(), Protocol.MAX_REQUEST_ID_LENGTH);
+    checker.checkNotNegative("expected_epoch", handoff.getExpectedEpoch());
+    checker.checkRange(
+        "generation", handoff.getGeneration(), 0, handoff.hasApplication() ? Long.MAX_VALUE : 0);
+    if (handoff.hasSlots()) {
+      checker.checkSlots(handoff.getSlots());
+    }
+  }
+
+  private static void validateDeployment(Deployment deployment) {
+    StreamIds.validateName("application", deployment.getApplication());
+    FieldChecker checker = new FieldChecker("Deployment of", deployment.getApplication());
+    checker.checkRange("generation", deployment.getGeneration(), 1, Long.MAX_VALUE);
+    checker.checkLimit("bytes", deployment.getSerializedSize(), MAX_DEPLOYMENT_BYTES);
+    checker.checkOptionalHash("current_release", deployment.getCurrentRelease());
+    Set<String> streamTypes = new HashSet<>();
+    for (StreamTypeDeployment type : deployment.getStreamTypesList()) {
+      StreamIds.validateName("stream type", type.getStreamType());
+      if (!streamTypes.add(type.getStreamType())) {
+        throw checker.createException("distinct stream types", type.getStreamType() + " twice");
+      }
+      Set<Integer> logicVersions = new HashSet<>();
+      for (VersionAssignment version : type.getVersionsList()) {
+        checker.checkHash("release", version.getRelease());
+        checker.checkOptionalHash("shadow_release", version.getShadowRelease());
+        if (!logicVersions.add(version.getLogicVersion())) {
+          throw checker.createException(
+              "distinct logic versions", version.getLogicVersion() + " twice");
+        }
+      }
+    }
+  }
+
+  private static void validateSnapshot(Snapshot snapshot) {
+    FieldChecker checker = validateStream(snapshot.getStreamId());
+    checker.checkHash("snapshot release", snapshot.getRelease());
+    checker.checkNotNegative("snapshot position", snapshot.getPosition());
+    checker.checkLimit("bytes in one snapshot", snapshot.getSerializedSize(), MAX_SNAPSHOT_BYTES);
+    int checksum = Hashes.computeCrc32c(snapshot.getState());
+    if (snapshot.getChecksum() != checksum) {
+      throw checker.createException("snapshot checksum " + checksum, snapshot.getChecksum());
+    }
+  }
+
+  private static void validateWriteValues(WriteValuesRequest write) {
+    StreamIds.validateName("application", write.getApplication());
+    new FieldChecker("Application", write.getApplication())
+        .checkText("owner", write.getOwner(), Protocol.MAX_REQUEST_ID_LENGTH);
+    validateEntries(write.getTable(), write.getExpectedEntriesList());
+    validateEntries(write.getTable(), write.getEntriesList());
+  }
+
+  private static void validateEntries(String table, List<KeyValue> entries) {
+    FieldChecker checker = new FieldChecker("Table", table);
+    checker.checkText("table", table, Protocol.MAX_KEY_LENGTH);
+    if (table.indexOf(0) >= 0) {
+      throw checker.createException("a name without NUL", "one at index " + table.indexOf(0));
+    }
+    for (KeyValue entry : entries) {
+      checker.checkRange("slot", entry.getSlot(), 0, Slots.COUNT - 1);
+      checker.checkLimit("bytes in a key", entry.getKey().size(), MAX_VALUE_KEY_BYTES);
+      checker.checkLimit("bytes in a value", entry.getValue().size(), Protocol.MAX_APPEND_BYTES);
+    }
+  }
+}

@@ -1,0 +1,299 @@
+package io.pinlog.client;
+
+import com.google.protobuf.ByteString;
+import io.pinlog.api.PinlogException;
+import io.pinlog.api.RequestExecutor;
+import io.pinlog.api.Slots;
+import io.pinlog.api.StreamIds;
+import io.pinlog.api.v1.AppendRequest;
+import io.pinlog.api.v1.AppendResponse;
+import io.pinlog.api.v1.DeclareStreamTypeRequest;
+import io.pinlog.api.v1.Deployment;
+import io.pinlog.api.v1.Empty;
+import io.pinlog.api.v1.ErrorCode;
+import io.pinlog.api.v1.FindRecordRequest;
+import io.pinlog.api.v1.FindRecordResponse;
+import io.pinlog.api.v1.GroupInfo;
+import io.pinlog.api.v1.HandoffRequest;
+import io.pinlog.api.v1.HandoffResponse;
+import io.pinlog.api.v1.InstallDeploymentRequest;
+import io.pinlog.api.v1.ListDueTasksRequest;
+import io.pinlog.api.v1.ListDueTasksResponse;
+import io.pinlog.api.v1.ListStreamsRequest;
+import io.pinlog.api.v1.ListStreamsResponse;
+import io.pinlog.api.v1.LoadStreamRequest;
+import io.pinlog.api.v1.LoadStreamResponse;
+import io.pinlog.api.v1.PartitionState;
+import io.pinlog.api.v1.PutSnapshotsRequest;
+import io.pinlog.api.v1.ReadChangesRequest;
+import io.pinlog.api.v1.ReadChangesResponse;
+import io.pinlog.api.v1.ReadStreamRequest;
+import io.pinlog.api.v1.ReadStreamResponse;
+import io.pinlog.api.v1.ReadValuesRequest;
+import io.pinlog.api.v1.ReadValuesResponse;
+import io.pinlog.api.v1.Request;
+import io.pinlog.api.v1.SetParkingRequest;
+import io.pinlog.api.v1.SlotRange;
+import io.pinlog.api.v1.Snapshot;
+import io.pinlog.api.v1.StoreCommand;
+import io.pinlog.api.v1.StoreQuery;
+import io.pinlog.api.v1.StoreResponse;
+import io.pinlog.api.v1.StreamHead;
+import io.pinlog.api.v1.StreamRecord;
+import io.pinlog.api.v1.WriteValuesRequest;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+
+/**
+ * Appends to and reads streams, and changes their ownership. Thread-safe. Methods that return a
+ * future do not block; a returned {@link Stream} blocks its consumer while it fetches a page.
+ * store.proto specifies each operation.
+ */
+public final class StoreClient {
+  private final RequestExecutor executor;
+
+  public StoreClient(RequestExecutor executor) {
+    this.executor = executor;
+  }
+
+  public CompletableFuture<AppendResponse> appendRecords(AppendRequest request) {
+    return executeCommand(
+        targetStream(request.getStreamId()),
+        StoreCommand.newBuilder().setAppend(request),
+        StoreResponse::getAppend);
+  }
+
+  /** Makes {@code owner} the only writer of one stream, and returns its epoch. */
+  public CompletableFuture<Long> acquireStream(String streamId, String owner) {
+    return new OwnershipClient(executor).acquireStream(streamId, owner);
+  }
+
+  /** Makes {@code owner} the only writer of every stream of a type, one partition at a time. */
+  public CompletableFuture<StreamTypeEpochs> acquireStreamType(String streamType, String owner) {
+    return new OwnershipClient(executor).acquireStreamType(streamType, owner);
+  }
+
+  /** Reserves a stream type for use without the workflow SDK. Handoffs call this when needed. */
+  public CompletableFuture<Empty> declareStreamType(String streamType) {
+    return new OwnershipClient(executor).declareStreamType(streamType);
+  }
+
+  /** Executes a handoff that names a stream or a slot range. */
+  public CompletableFuture<HandoffResponse> handOff(HandoffRequest request) {
+    if (!request.hasStreamId() && !request.hasSlots()) {
+      return CompletableFuture.failedFuture(
+          new PinlogException(
+              ErrorCode.INVALID_ARGUMENT,
+              "Expected stream_id or slots in a handoff without a group ID, found neither"));
+    }
+    return executeHandoff(
+        request.hasStreamId()
+            ? targetStream(request.getStreamId())
+            : targetSlot(request.getSlots().getStart()),
+        request);
+  }
+
+  public CompletableFuture<HandoffResponse> handOff(int groupId, HandoffRequest request) {
+    return executeHandoff(targetGroup(groupId), request);
+  }
+
+  public CompletableFuture<Empty> installDeployment(int groupId, Deployment deployment) {
+    return executeCommand(
+        targetGroup(groupId),
+        StoreCommand.newBuilder()
+            .setInstallDeployment(InstallDeploymentRequest.newBuilder().setDeployment(deployment)));
+  }
+
+  public CompletableFuture<Empty> setParking(SetParkingRequest request) {
+    return executeCommand(
+        targetStream(request.getStreamId()), StoreCommand.newBuilder().setSetParking(request));
+  }
+
+  /** Stores snapshots whose streams all lie in one partition. */
+  public CompletableFuture<Empty> putSnapshots(List<Snapshot> snapshots) {
+    if (snapshots.isEmpty()) {
+      return CompletableFuture.completedFuture(Empty.getDefaultInstance());
+    }
+    return executeCommand(
+        targetStream(snapshots.get(0).getStreamId()),
+        StoreCommand.newBuilder()
+            .setPutSnapshots(PutSnapshotsRequest.newBuilder().addAllSnapshots(snapshots)));
+  }
+
+  public CompletableFuture<Empty> writeValues(int groupId, WriteValuesRequest request) {
+    return executeCommand(targetGroup(groupId), StoreCommand.newBuilder().setWriteValues(request));
+  }
+
+  public CompletableFuture<ReadStreamResponse> readStream(String streamId, long fromPosition) {
+    return readStream(
+        ReadStreamRequest.newBuilder().setStreamId(streamId).setFromPosition(fromPosition).build());
+  }
+
+  public CompletableFuture<ReadStreamResponse> readStream(ReadStreamRequest request) {
+    return executeQuery(
+        targetStream(request.getStreamId()),
+        StoreQuery.newBuilder().setReadStream(request),
+        StoreResponse::getReadStream);
+  }
+
+  public CompletableFuture<LoadStreamResponse> loadStream(LoadStreamRequest request) {
+    return executeQuery(
+        targetStream(request.getStreamId()),
+        StoreQuery.newBuilder().setLoadStream(request),
+        StoreResponse::getLoadStream);
+  }
+
+  /** Returns a stream's ownership, and its head if it exists. */
+  public CompletableFuture<LoadStreamResponse> loadHead(String streamId) {
+    return loadStream(
+        LoadStreamRequest.newBuilder().setStreamId(streamId).setHeadOnly(true).build());
+  }
+
+  public CompletableFuture<FindRecordResponse> findRecord(FindRecordRequest request) {
+    return executeQuery(
+        targetStream(request.getStreamId()),
+        StoreQuery.newBuilder().setFindRecord(request),
+        StoreResponse::getFindRecord);
+  }
+
+  public CompletableFuture<ListStreamsResponse> listStreams(
+      int groupId, ListStreamsRequest request) {
+    return executeQuery(
+        targetGroup(groupId),
+        StoreQuery.newBuilder().setListStreams(request),
+        StoreResponse::getListStreams);
+  }
+
+  public CompletableFuture<ListDueTasksResponse> listDueTasks(
+      int groupId, ListDueTasksRequest request) {
+    return executeQuery(
+        targetGroup(groupId),
+        StoreQuery.newBuilder().setListDueTasks(request),
+        StoreResponse::getListDueTasks);
+  }
+
+  public CompletableFuture<ReadValuesResponse> readValues(int groupId, ReadValuesRequest request) {
+    return executeQuery(
+        targetGroup(groupId),
+        StoreQuery.newBuilder().setReadValues(request),
+        StoreResponse::getReadValues);
+  }
+
+  /** Reads one page of a cursor whose slots lie in one partition. See {@link Subscription}. */
+  public CompletableFuture<ReadChangesResponse> readChanges(ReadChangesRequest request) {
+    return executeQuery(
+        targetSlot(request.getCursor().getSlots().getStart()),
+        StoreQuery.newBuilder().setReadChanges(request),
+        StoreResponse::getReadChanges);
+  }
+
+  public CompletableFuture<PartitionState> getPartitionState(int groupId) {
+    return executeQuery(
+        targetGroup(groupId),
+        StoreQuery.newBuilder().setGetPartitionState(Empty.getDefaultInstance()),
+        StoreResponse::getPartitionState);
+  }
+
+  /** Returns the records from {@code fromPosition} to the end of the stream. */
+  public Stream<StreamRecord> scanRecords(String streamId, long fromPosition) {
+    return PageIterator.streamItems(
+        readStream(streamId, fromPosition),
+        page -> page.hasNext() ? readStream(streamId, page.getNext()) : null,
+        ReadStreamResponse::getRecordsList);
+  }
+
+  /** Returns the matching heads of every partition, in slot order. Each page is read atomically. */
+  public Stream<StreamHead> scanStreams(ListStreamsRequest filter) {
+    SlotRange slots = filter.hasSlots() ? filter.getSlots() : Slots.ALL;
+    Queue<GroupInfo> partitions =
+        new ArrayDeque<>(Futures.await(new ClusterClient(executor).listPartitions()));
+    partitions.removeIf(
+        group ->
+            group.getSlots().getEnd() <= slots.getStart()
+                || group.getSlots().getStart() >= slots.getEnd());
+    if (partitions.isEmpty()) {
+      return Stream.empty();
+    }
+    Function<ByteString, CompletableFuture<ListStreamsResponse>> readPage =
+        cursor ->
+            listStreams(
+                partitions.element().getGroupId(), filter.toBuilder().setCursor(cursor).build());
+    return PageIterator.streamItems(
+        readPage.apply(ByteString.EMPTY),
+        page -> {
+          if (page.getCursor().isEmpty()) {
+            partitions.remove();
+          }
+          return partitions.isEmpty() ? null : readPage.apply(page.getCursor());
+        },
+        ListStreamsResponse::getHeadsList);
+  }
+
+  CompletableFuture<Empty> declareOnPartition(int groupId, String streamType) {
+    return executeCommand(
+        targetGroup(groupId),
+        StoreCommand.newBuilder()
+            .setDeclareStreamType(DeclareStreamTypeRequest.newBuilder().setStreamType(streamType)));
+  }
+
+  private CompletableFuture<HandoffResponse> executeHandoff(
+      Request.Builder target, HandoffRequest request) {
+    Supplier<CompletableFuture<HandoffResponse>> attempt =
+        () ->
+            executeCommand(
+                target, StoreCommand.newBuilder().setHandoff(request), StoreResponse::getHandoff);
+    return attempt
+        .get()
+        .exceptionallyCompose(
+            error -> {
+              if (request.hasApplication()
+                  || PinlogException.from(error).getCode() != ErrorCode.NOT_FOUND) {
+                return CompletableFuture.failedFuture(error);
+              }
+              String streamType =
+                  request.hasStreamId()
+                      ? StreamIds.getType(request.getStreamId())
+                      : request.getStreamType();
+              return declareStreamType(streamType).thenCompose(declared -> attempt.get());
+            });
+  }
+
+  private CompletableFuture<Empty> executeCommand(
+      Request.Builder target, StoreCommand.Builder command) {
+    return executeCommand(target, command, response -> Empty.getDefaultInstance());
+  }
+
+  private <T> CompletableFuture<T> executeCommand(
+      Request.Builder target, StoreCommand.Builder command, Function<StoreResponse, T> getResult) {
+    return executeRequest(target.setStoreCommand(command), getResult);
+  }
+
+  private <T> CompletableFuture<T> executeQuery(
+      Request.Builder target, StoreQuery.Builder query, Function<StoreResponse, T> getResult) {
+    return executeRequest(target.setStoreQuery(query), getResult);
+  }
+
+  private <T> CompletableFuture<T> executeRequest(
+      Request.Builder request, Function<StoreResponse, T> getResult) {
+    return executor
+        .execute(request.build())
+        .thenApply(response -> getResult.apply(response.getStore()));
+  }
+
+  private static Request.Builder targetStream(String streamId) {
+    return targetSlot(Slots.computeSlot(streamId));
+  }
+
+  private static Request.Builder targetSlot(int slot) {
+    return Request.newBuilder().setSlot(slot);
+  }
+
+  private static Request.Builder targetGroup(int groupId) {
+    return Request.newBuilder().setGroupId(groupId);
+  }
+}

@@ -1,0 +1,195 @@
+package io.pinlog.client;
+
+import io.pinlog.api.PinlogException;
+import io.pinlog.api.Protocol;
+import io.pinlog.api.RequestExecutor;
+import io.pinlog.api.Slots;
+import io.pinlog.api.StreamIds;
+import io.pinlog.api.v1.ErrorCode;
+import io.pinlog.api.v1.GroupInfo;
+import io.pinlog.api.v1.ReadChangesRequest;
+import io.pinlog.api.v1.ReadChangesResponse;
+import io.pinlog.api.v1.SlotRange;
+import io.pinlog.api.v1.StreamChange;
+import io.pinlog.api.v1.SubscriptionCheckpoint;
+import io.pinlog.api.v1.SubscriptionCursor;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.PriorityQueue;
+import java.util.Queue;
+import java.util.concurrent.ArrayBlockingQueue;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Reads the records of the whole cluster exactly once, each stream's in order. The cluster keeps no
+ * state for a subscription: to resume one, store {@link #getCheckpoint} together with the effects
+ * of the records polled so far. Not thread-safe.
+ *
+ * <p>Partitions are read independently, so an unavailable one does not delay the others.
+ */
+public final class Subscription {
+  /** Bounds the fetched pages that have not been polled. */
+  private static final int MAX_PENDING_COUNT = 64;
+
+  private static final Duration MIN_IDLE_DELAY = Duration.ofMillis(5);
+  private static final Duration MAX_IDLE_DELAY = Duration.ofMillis(200);
+
+  /** Every record in {@code slots} with a log index up to {@code logIndex} has been polled. */
+  public record Watermark(SlotRange slots, long logIndex) {}
+
+  private record Page(Partition partition, CompletableFuture<ReadChangesResponse> response) {}
+
+  private static final class Partition {
+    SubscriptionCursor cursor;
+    boolean caughtUp;
+    long idleDelayNanos;
+    long nextReadNanos = System.nanoTime();
+
+    Partition(SubscriptionCursor cursor) {
+      this.cursor = cursor;
+    }
+  }
+
+  private final StoreClient store;
+  private final List<String> streamTypes;
+  private final List<Partition> partitions = new ArrayList<>();
+  private final Queue<Partition> idlePartitions =
+      new PriorityQueue<>((left, right) -> Long.signum(left.nextReadNanos - right.nextReadNanos));
+  private final BlockingQueue<Page> completedPages = new ArrayBlockingQueue<>(MAX_PENDING_COUNT);
+
+  private Subscription(RequestExecutor executor, SubscriptionCheckpoint checkpoint) {
+    store = new StoreClient(executor);
+    streamTypes = checkpoint.getStreamTypesList();
+    List<GroupInfo> groups = Futures.await(new ClusterClient(executor).listPartitions());
+    int coveredSlotCount = 0;
+    for (SubscriptionCursor cursor : checkpoint.getCursorsList()) {
+      // A split continues its parent's log indexes, so a cursor is valid for each part of its
+      // slots.
+      for (GroupInfo group : groups) {
+        int start = Math.max(cursor.getSlots().getStart(), group.getSlots().getStart());
+        int end = Math.min(cursor.getSlots().getEnd(), group.getSlots().getEnd());
+        if (start == coveredSlotCount && start < end) {
+          partitions.add(
+              new Partition(cursor.toBuilder().setSlots(Slots.createRange(start, end)).build()));
+          coveredSlotCount = end;
+        }
+      }
+    }
+    if (coveredSlotCount != Slots.COUNT) {
+      throw new PinlogException(
+          ErrorCode.INVALID_ARGUMENT,
+          "Expected a subscription cursor and a partition for slot "
+              + coveredSlotCount
+              + ", found none");
+    }
+    idlePartitions.addAll(partitions);
+  }
+
+  /** Starts at the first record. An empty {@code streamTypes} selects every type. Blocks. */
+  public static Subscription open(RequestExecutor executor, List<String> streamTypes) {
+    return resume(
+        executor,
+        SubscriptionCheckpoint.newBuilder()
+            .setFormatVersion(Protocol.FORMAT_VERSION)
+            .addAllStreamTypes(streamTypes)
+            .addCursors(SubscriptionCursor.newBuilder().setSlots(Slots.ALL))
+            .build());
+  }
+
+  /** Continues after the last record polled before {@code checkpoint} was taken. Blocks. */
+  public static Subscription resume(RequestExecutor executor, SubscriptionCheckpoint checkpoint) {
+    if (checkpoint.getFormatVersion() != Protocol.FORMAT_VERSION) {
+      throw new PinlogException(
+          ErrorCode.INVALID_ARGUMENT,
+          "Expected subscription checkpoint format version %d, found %d"
+              .formatted(Protocol.FORMAT_VERSION, checkpoint.getFormatVersion()));
+    }
+    checkpoint
+        .getStreamTypesList()
+        .forEach(streamType -> StreamIds.validateName("stream type", streamType));
+    return new Subscription(executor, checkpoint);
+  }
+
+  /**
+   * Returns the next records of one partition, or an empty list if none arrive within {@code
+   * timeout}. After a {@link PinlogException}, polling again continues without loss.
+   */
+  public List<StreamChange> pollChanges(Duration timeout) throws InterruptedException {
+    long deadlineNanos = System.nanoTime() + timeout.toNanos();
+    do {
+      long waitNanos = Math.min(startReads(), deadlineNanos - System.nanoTime());
+      Page page = completedPages.poll(waitNanos, TimeUnit.NANOSECONDS);
+      List<StreamChange> changes = page == null ? List.of() : consumePage(page);
+      if (!changes.isEmpty()) {
+        startReads();
+        return changes;
+      }
+    } while (deadlineNanos - System.nanoTime() > 0);
+    return List.of();
+  }
+
+  /** Returns whether each partition's last consumed page reached that partition's last record. */
+  public boolean isCaughtUp() {
+    return partitions.stream().allMatch(partition -> partition.caughtUp);
+  }
+
+  /** Returns one watermark per partition, in slot order. */
+  public List<Watermark> getWatermarks() {
+    return partitions.stream()
+        .map(
+            partition -> new Watermark(partition.cursor.getSlots(), partition.cursor.getLowIndex()))
+        .toList();
+  }
+
+  public SubscriptionCheckpoint getCheckpoint() {
+    return SubscriptionCheckpoint.newBuilder()
+        .setFormatVersion(Protocol.FORMAT_VERSION)
+        .addAllStreamTypes(streamTypes)
+        .addAllCursors(partitions.stream().map(partition -> partition.cursor).toList())
+        .build();
+  }
+
+  /** Starts the reads that are due, and returns the nanoseconds until the next one is. */
+  private long startReads() {
+    while (!idlePartitions.isEmpty()
+        && partitions.size() - idlePartitions.size() < MAX_PENDING_COUNT) {
+      long delayNanos = idlePartitions.element().nextReadNanos - System.nanoTime();
+      if (delayNanos > 0) {
+        return delayNanos;
+      }
+      Partition partition = idlePartitions.remove();
+      CompletableFuture<ReadChangesResponse> response =
+          store.readChanges(
+              ReadChangesRequest.newBuilder()
+                  .setCursor(partition.cursor)
+                  .addAllStreamTypes(streamTypes)
+                  .build());
+      response.whenComplete((result, error) -> completedPages.add(new Page(partition, response)));
+    }
+    return Long.MAX_VALUE;
+  }
+
+  private List<StreamChange> consumePage(Page page) {
+    Partition partition = page.partition();
+    partition.idleDelayNanos =
+        Math.min(
+            MAX_IDLE_DELAY.toNanos(),
+            Math.max(MIN_IDLE_DELAY.toNanos(), 2 * partition.idleDelayNanos));
+    partition.caughtUp = false;
+    try {
+      ReadChangesResponse response = Futures.await(page.response());
+      partition.cursor = response.getCursor();
+      partition.caughtUp = response.getCaughtUp();
+      if (!response.getCaughtUp() || response.getChangesCount() > 0) {
+        partition.idleDelayNanos = 0;
+      }
+      return response.getChangesList();
+    } finally {
+      partition.nextReadNanos = System.nanoTime() + partition.idleDelayNanos;
+      idlePartitions.add(partition);
+    }
+  }
+}

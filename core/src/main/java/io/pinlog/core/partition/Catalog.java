@@ -1,0 +1,180 @@
+package io.pinlog.core.partition;
+
+import static io.pinlog.core.partition.Refusals.createRefusal;
+
+import com.google.protobuf.ByteString;
+import io.pinlog.api.Slots;
+import io.pinlog.api.StreamIds;
+import io.pinlog.api.v1.ApplicationOwnership;
+import io.pinlog.api.v1.Deployment;
+import io.pinlog.api.v1.ErrorCode;
+import io.pinlog.api.v1.ImportFence;
+import io.pinlog.api.v1.Ownership;
+import io.pinlog.api.v1.Pin;
+import io.pinlog.api.v1.RangeOwnership;
+import io.pinlog.api.v1.SlotRange;
+import io.pinlog.api.v1.StoredCatalog;
+import io.pinlog.api.v1.StoredStream;
+import io.pinlog.api.v1.StreamTypeBinding;
+import io.pinlog.api.v1.StreamTypeDeployment;
+import io.pinlog.api.v1.VersionAssignment;
+import io.pinlog.core.history.HistoryReader;
+import io.pinlog.core.history.HistoryTransaction;
+import io.pinlog.core.history.Keys;
+import io.pinlog.core.history.StreamKey;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Set;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** An immutable, indexed copy of the partition's ownership, deployments and import fences. */
+final class Catalog {
+  static final Catalog EMPTY = new Catalog(StoredCatalog.getDefaultInstance());
+
+  private static final ByteString CONTENT_KEY = ByteString.copyFromUtf8("content");
+  private static final ByteString REVISION_KEY = ByteString.copyFromUtf8("revision");
+
+  private record VersionKey(String streamType, long generation, int logicVersion) {}
+
+  /** Buckets with the same prefix and width never overlap. */
+  private record BucketLayout(String streamIdPrefix, int slotCount) {}
+
+  private final StoredCatalog stored;
+  private final Map<String, ApplicationOwnership> applications = new HashMap<>();
+  private final Map<String, ApplicationOwnership> applicationsByType = new HashMap<>();
+  private final Map<String, List<RangeOwnership>> rangesByType = new HashMap<>();
+  private final Map<VersionKey, ByteString> servingReleases = new HashMap<>();
+  private final Set<ByteString> referencedReleases = new HashSet<>();
+  private final Map<BucketLayout, NavigableMap<Integer, ImportFence>> fences =
+      new LinkedHashMap<>();
+
+  private Catalog(StoredCatalog stored) {
+    this.stored = stored;
+    for (ApplicationOwnership application : stored.getApplicationsList()) {
+      applications.put(application.getApplication(), application);
+      application.getDeploymentsList().forEach(this::indexDeployment);
+    }
+    referencedReleases.remove(ByteString.EMPTY);
+    for (StreamTypeBinding binding : stored.getBindingsList()) {
+      ApplicationOwnership application = getApplication(binding.getApplication());
+      applicationsByType.put(binding.getStreamType(), application);
+      rangesByType.put(binding.getStreamType(), application.getRangesList());
+    }
+    stored
+        .getStreamTypesList()
+        .forEach(type -> rangesByType.put(type.getStreamType(), type.getRangesList()));
+    for (ImportFence fence : stored.getImportFencesList()) {
+      SlotRange slots = fence.getSlots();
+      fences
+          .computeIfAbsent(
+              new BucketLayout(fence.getStreamIdPrefix(), slots.getEnd() - slots.getStart()),
+              layout -> new TreeMap<>())
+          .put(slots.getStart(), fence);
+    }
+  }
+
+  /** Returns the catalog that {@code reader} sees, which is {@code cached} if revisions match. */
+  static Catalog loadCatalog(HistoryReader reader, Catalog cached) {
+    ByteString revision = reader.getValue(Tables.CATALOG, REVISION_KEY);
+    if (revision != null && Keys.decodeLong(revision, 0) == cached.stored.getRevision()) {
+      return cached;
+    }
+    StoredCatalog stored = reader.getMessage(Tables.CATALOG, CONTENT_KEY, StoredCatalog.parser());
+    return stored == null ? EMPTY : new Catalog(stored);
+  }
+
+  /** Stores {@code content} as the next revision. */
+  static Catalog saveCatalog(HistoryTransaction transaction, StoredCatalog.Builder content) {
+    StoredCatalog stored = content.setRevision(content.getRevision() + 1).build();
+    transaction.putValue(Tables.CATALOG, CONTENT_KEY, stored.toByteString());
+    transaction.putValue(Tables.CATALOG, REVISION_KEY, Keys.encodeLong(stored.getRevision()));
+    return new Catalog(stored);
+  }
+
+  StoredCatalog getStored() {
+    return stored;
+  }
+
+  Set<ByteString> getReferencedReleases() {
+    return Collections.unmodifiableSet(referencedReleases);
+  }
+
+  ApplicationOwnership getApplication(String name) {
+    ApplicationOwnership application = applications.get(name);
+    if (application == null) {
+      throw createRefusal(
+          ErrorCode.NOT_FOUND,
+          "Application %s: expected an installed deployment, found none",
+          name);
+    }
+    return application;
+  }
+
+  @Nullable ApplicationOwnership findApplicationOfType(String streamType) {
+    return applicationsByType.get(streamType);
+  }
+
+  boolean containsStreamType(String streamType) {
+    return rangesByType.containsKey(streamType);
+  }
+
+  @Nullable ByteString findServingRelease(String streamType, long generation, Pin pin) {
+    return servingReleases.get(new VersionKey(streamType, generation, pin.getLogicVersion()));
+  }
+
+  WriteAccess getWriteAccess(StreamKey stream, StoredStream state) {
+    List<RangeOwnership> ranges = rangesByType.get(StreamIds.getType(stream.getStreamId()));
+    Ownership range =
+        ranges == null
+            ? Ownership.getDefaultInstance()
+            : OwnershipRanges.getOwnership(ranges, stream.getSlot());
+    List<ImportFence> streamFences = findFences(stream);
+    Ownership own = state.getOwnership();
+    long epoch = own.getEpoch();
+    for (ImportFence fence : streamFences) {
+      epoch = Math.max(epoch, fence.getActivationEpoch());
+    }
+    if (epoch <= range.getEpoch()) {
+      return new WriteAccess(range, 0, streamFences);
+    }
+    boolean handedOff = epoch == own.getEpoch() && !own.getOwner().isEmpty();
+    return new WriteAccess(
+        handedOff ? own : range.toBuilder().setEpoch(epoch).build(), epoch, streamFences);
+  }
+
+  private List<ImportFence> findFences(StreamKey stream) {
+    List<ImportFence> found = new ArrayList<>();
+    fences.forEach(
+        (layout, buckets) -> {
+          if (stream.getStreamId().startsWith(layout.streamIdPrefix())) {
+            Map.Entry<Integer, ImportFence> bucket = buckets.floorEntry(stream.getSlot());
+            if (bucket != null
+                && Slots.containsSlot(bucket.getValue().getSlots(), stream.getSlot())) {
+              found.add(bucket.getValue());
+            }
+          }
+        });
+    return found;
+  }
+
+  private void indexDeployment(Deployment deployment) {
+    referencedReleases.add(deployment.getCurrentRelease());
+    for (StreamTypeDeployment type : deployment.getStreamTypesList()) {
+      for (VersionAssignment version : type.getVersionsList()) {
+        servingReleases.put(
+            new VersionKey(
+                type.getStreamType(), deployment.getGeneration(), version.getLogicVersion()),
+            version.getRelease());
+        referencedReleases.add(version.getRelease());
+        referencedReleases.add(version.getShadowRelease());
+      }
+    }
+  }
+}

@@ -1,0 +1,209 @@
+package io.pinlog.core.partition;
+
+import static io.pinlog.core.partition.Refusals.createRefusal;
+
+import com.google.protobuf.ByteString;
+import io.pinlog.api.StreamIds;
+import io.pinlog.api.v1.ApplicationOwnership;
+import io.pinlog.api.v1.Deployment;
+import io.pinlog.api.v1.ErrorCode;
+import io.pinlog.api.v1.HandoffRequest;
+import io.pinlog.api.v1.Ownership;
+import io.pinlog.api.v1.RangeOwnership;
+import io.pinlog.api.v1.SlotRange;
+import io.pinlog.api.v1.StoredHandoff;
+import io.pinlog.api.v1.StoredStream;
+import io.pinlog.api.v1.StreamTypeOwnership;
+import io.pinlog.core.history.KeyBuilder;
+import io.pinlog.core.history.StreamKey;
+import java.util.List;
+
+/** Applies one compare-and-set of ownership. */
+final class Handoff {
+  private final CommandContext context;
+  private final HandoffRequest request;
+  private final Ownership newOwnership;
+
+  Handoff(CommandContext context, HandoffRequest request) {
+    this.context = context;
+    this.request = request;
+    this.newOwnership =
+        Ownership.newBuilder()
+            .setEpoch(context.logIndex)
+            .setOwner(request.getNewOwner())
+            .setGeneration(request.getGeneration())
+            .build();
+  }
+
+  /** Returns the new epoch, or the original one if the request has been applied before. */
+  long handOffStream(StreamKey stream) {
+    return applyOnce(
+        stream.getSlot(),
+        () -> {
+          checkDeclared(StreamIds.getType(stream.getStreamId()));
+          StoredStream state = context.transaction.getStream(stream);
+          WriteAccess access = context.getCatalog().getWriteAccess(stream, state);
+          access.checkCutOver(stream);
+          context.raiseStreamEpoch(stream, access.ownership().getEpoch());
+          checkExpectedEpoch(access.ownership().getEpoch());
+          context.transaction.putStream(
+              stream, state.toBuilder().setOwnership(newOwnership).build());
+        });
+  }
+
+  /** Returns the new epoch, or the original one if the request has been applied before. */
+  long handOffSlots() {
+    SlotRange slots = request.hasSlots() ? request.getSlots() : context.slots;
+    Refusals.checkSlots(context.slots, slots);
+    return applyOnce(
+        slots.getStart(),
+        request.hasApplication()
+            ? () -> handOffApplication(slots)
+            : () -> handOffStreamType(slots));
+  }
+
+  private long applyOnce(int slot, Runnable change) {
+    ByteString key =
+        new KeyBuilder()
+            .addSlot(slot)
+            .addInt(request.getScopeCase().getNumber())
+            .addString(getScopeName())
+            .addString(request.getRequestId())
+            .build();
+    HandoffRequest identity = request.toBuilder().clearExpectedEpoch().build();
+    StoredHandoff original =
+        context.transaction.getMessage(Tables.HANDOFFS, key, StoredHandoff.parser());
+    if (original == null) {
+      change.run();
+      context.transaction.putValue(
+          Tables.HANDOFFS,
+          key,
+          StoredHandoff.newBuilder()
+              .setRequest(identity)
+              .setEpoch(context.logIndex)
+              .build()
+              .toByteString());
+      return context.logIndex;
+    }
+    if (!original.getRequest().equals(identity)) {
+      throw createRefusal(
+          ErrorCode.CONFLICT,
+          "%s: expected request ID %s to repeat the handoff to %s at epoch %d, found a different handoff",
+          describeScope(),
+          request.getRequestId(),
+          original.getRequest().getNewOwner(),
+          original.getEpoch());
+    }
+    return original.getEpoch();
+  }
+
+  private void handOffApplication(SlotRange slots) {
+    String name = request.getApplication();
+    Catalog current = context.getCatalog();
+    for (String streamType : context.raisedStreamTypes) {
+      ApplicationOwnership application = current.findApplicationOfType(streamType);
+      if (application != null && application.getApplication().equals(name)) {
+        throw context.createSharedEpochRefusal(describeScope());
+      }
+    }
+    List<RangeOwnership> ranges = assignSlots(current.getApplication(name).getRangesList(), slots);
+    List<Long> generations =
+        current.getApplication(name).getDeploymentsList().stream()
+            .map(Deployment::getGeneration)
+            .toList();
+    if (!generations.contains(request.getGeneration())) {
+      throw createRefusal(
+          ErrorCode.CONFLICT,
+          "%s: expected one of the installed generations %s, found %d",
+          describeScope(),
+          generations,
+          request.getGeneration());
+    }
+    context.updateCatalog(
+        catalog ->
+            Declarations.removeUnusedDeployments(
+                Declarations.findApplication(catalog, name)
+                    .orElseThrow()
+                    .clearRanges()
+                    .addAllRanges(ranges)));
+  }
+
+  private void handOffStreamType(SlotRange slots) {
+    String streamType = request.getStreamType();
+    checkDeclared(streamType);
+    if (context.raisedStreamTypes.contains(streamType)) {
+      throw context.createSharedEpochRefusal(describeScope());
+    }
+    context.updateCatalog(
+        catalog -> {
+          for (StreamTypeOwnership.Builder type : catalog.getStreamTypesBuilderList()) {
+            if (type.getStreamType().equals(streamType)) {
+              List<RangeOwnership> ranges = assignSlots(type.getRangesList(), slots);
+              type.clearRanges().addAllRanges(ranges);
+            }
+          }
+        });
+  }
+
+  private List<RangeOwnership> assignSlots(List<RangeOwnership> ranges, SlotRange slots) {
+    long epoch = 0;
+    long generation = 0;
+    for (RangeOwnership range : ranges) {
+      Ownership ownership = range.getOwnership();
+      boolean overlapping = OwnershipRanges.overlapsSlots(range, slots);
+      // Disjoint ranges may share an epoch only if they also share the owner and generation.
+      if (ownership.getEpoch() == context.logIndex
+          && (overlapping || !ownership.equals(newOwnership))) {
+        throw context.createSharedEpochRefusal(describeScope());
+      }
+      if (overlapping) {
+        epoch = Math.max(epoch, ownership.getEpoch());
+        generation = Math.max(generation, ownership.getGeneration());
+      }
+    }
+    checkExpectedEpoch(epoch);
+    if (request.getGeneration() < generation) {
+      throw createRefusal(
+          ErrorCode.CONFLICT,
+          "%s: expected generation %d or higher, found %d",
+          describeScope(),
+          generation,
+          request.getGeneration());
+    }
+    return OwnershipRanges.assignSlots(ranges, slots, newOwnership);
+  }
+
+  private void checkExpectedEpoch(long currentEpoch) {
+    if (request.getExpectedEpoch() != currentEpoch) {
+      throw createRefusal(
+          ErrorCode.CONFLICT,
+          "%s: the handoff expected epoch %d, found %d",
+          describeScope(),
+          request.getExpectedEpoch(),
+          currentEpoch);
+    }
+  }
+
+  private void checkDeclared(String streamType) {
+    Declarations.checkNoApplication(context.getCatalog(), streamType);
+    if (!context.getCatalog().containsStreamType(streamType)) {
+      throw createRefusal(
+          ErrorCode.NOT_FOUND,
+          "%s: expected a declared stream type, found %s",
+          describeScope(),
+          streamType);
+    }
+  }
+
+  private String getScopeName() {
+    return request.getApplication() + request.getStreamType() + request.getStreamId();
+  }
+
+  private String describeScope() {
+    return switch (request.getScopeCase()) {
+      case APPLICATION -> "Application " + getScopeName();
+      case STREAM_TYPE -> "Stream type " + getScopeName();
+      default -> "Stream " + getScopeName();
+    };
+  }
+}

@@ -1,0 +1,237 @@
+package io.pinlog.core.partition;
+
+import static io.pinlog.core.partition.Refusals.createRefusal;
+import static java.util.Objects.requireNonNull;
+
+import com.google.protobuf.ByteString;
+import io.pinlog.api.RequestValidator;
+import io.pinlog.api.Slots;
+import io.pinlog.api.v1.ErrorCode;
+import io.pinlog.api.v1.HandoffRequest;
+import io.pinlog.api.v1.HandoffResponse;
+import io.pinlog.api.v1.PartitionState;
+import io.pinlog.api.v1.Request;
+import io.pinlog.api.v1.Response;
+import io.pinlog.api.v1.SlotRange;
+import io.pinlog.api.v1.StoreCommand;
+import io.pinlog.api.v1.StoreQuery;
+import io.pinlog.api.v1.StoreResponse;
+import io.pinlog.api.v1.StoredCatalog;
+import io.pinlog.core.HistoryStateMachine;
+import io.pinlog.core.history.HistoryStore;
+import io.pinlog.core.history.HistoryTransaction;
+import io.pinlog.core.history.HistoryView;
+import io.pinlog.core.history.StreamKey;
+import io.pinlog.core.replica.CorruptDataException;
+import java.util.HashSet;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** Validates and routes the commands and queries of one partition. */
+public final class PartitionStateMachine extends HistoryStateMachine {
+  private final SlotRange slots;
+  private final @Nullable ImportHandler importHandler;
+
+  /** Belongs to the log entry at {@code entryIndex}. */
+  private final Set<String> raisedStreamTypes = new HashSet<>();
+
+  private long entryIndex;
+
+  /** Includes the open transaction. Null if the stored catalog was unreadable. */
+  private @Nullable Catalog appliedCatalog;
+
+  private volatile Catalog committedCatalog = Catalog.EMPTY;
+
+  /** The caller closes {@code store}. */
+  public PartitionStateMachine(HistoryStore store, SlotRange slots) {
+    this(store, slots, null);
+  }
+
+  public PartitionStateMachine(
+      HistoryStore store, SlotRange slots, @Nullable ImportHandler importHandler) {
+    super(store);
+    this.slots = slots;
+    this.importHandler = importHandler;
+    try (HistoryView view = store.openView()) {
+      onStateReplaced(view);
+    } catch (CorruptDataException e) {
+      // The first command reads the catalog again, and its exception starts the repair.
+      appliedCatalog = null;
+    }
+  }
+
+  @Override
+  public long getConfigurationIndex() {
+    return committedCatalog.getStored().getConfigurationIndex();
+  }
+
+  @Override
+  public Set<ByteString> getReferencedReleases() {
+    return committedCatalog.getReferencedReleases();
+  }
+
+  @Override
+  protected Response applyRequest(HistoryTransaction transaction, long index, Request request) {
+    if (index != entryIndex) {
+      entryIndex = index;
+      raisedStreamTypes.clear();
+    }
+    Catalog catalog =
+        appliedCatalog == null ? Catalog.loadCatalog(transaction, Catalog.EMPTY) : appliedCatalog;
+    validateRequest(request);
+    CommandContext context =
+        new CommandContext(transaction, index, slots, raisedStreamTypes, catalog);
+    Response response =
+        switch (request.getOperationCase()) {
+          case STORE_COMMAND -> applyStoreCommand(context, request);
+          case IMPORT_COMMAND ->
+              requireNonNull(importHandler)
+                  .applyCommand(new PartitionImportContext(context), request.getImportCommand());
+          default ->
+              throw createRefusal(
+                  ErrorCode.INVALID_ARGUMENT,
+                  "Expected a partition command, found %s",
+                  request.getOperationCase());
+        };
+    appliedCatalog = context.getCatalog();
+    return response;
+  }
+
+  @Override
+  protected Response answerQuery(HistoryView view, Request request) {
+    validateRequest(request);
+    return switch (request.getOperationCase()) {
+      case STORE_QUERY -> Response.newBuilder().setStore(answerStoreQuery(view, request)).build();
+      case IMPORT_QUERY ->
+          requireNonNull(importHandler).executeQuery(view, slots, request.getImportQuery());
+      default ->
+          throw createRefusal(
+              ErrorCode.INVALID_ARGUMENT,
+              "Expected a partition query, found %s",
+              request.getOperationCase());
+    };
+  }
+
+  @Override
+  protected void onCommit() {
+    if (appliedCatalog != null) {
+      committedCatalog = appliedCatalog;
+    }
+  }
+
+  @Override
+  protected void onStateReplaced(HistoryView view) {
+    entryIndex = 0;
+    appliedCatalog = Catalog.loadCatalog(view, Catalog.EMPTY);
+    committedCatalog = appliedCatalog;
+  }
+
+  private Response applyStoreCommand(CommandContext context, Request request) {
+    StoreCommand command = request.getStoreCommand();
+    StoreResponse.Builder response = StoreResponse.newBuilder();
+    switch (command.getOperationCase()) {
+      case APPEND -> {
+        return new StreamCommands(
+                context, resolveStream(request, command.getAppend().getStreamId()))
+            .appendRecords(command.getAppend());
+      }
+      case HANDOFF -> {
+        HandoffRequest scope = command.getHandoff();
+        Handoff handoff = new Handoff(context, scope);
+        long epoch =
+            scope.hasStreamId()
+                ? handoff.handOffStream(resolveStream(request, scope.getStreamId()))
+                : handoff.handOffSlots();
+        response.setHandoff(HandoffResponse.newBuilder().setEpoch(epoch));
+      }
+      case INSTALL_DEPLOYMENT ->
+          Declarations.installDeployment(context, command.getInstallDeployment().getDeployment());
+      case DECLARE_STREAM_TYPE ->
+          Declarations.declareStreamType(context, command.getDeclareStreamType().getStreamType());
+      case SET_PARKING ->
+          new StreamCommands(context, resolveStream(request, command.getSetParking().getStreamId()))
+              .setParking(command.getSetParking());
+      case PUT_SNAPSHOTS ->
+          command
+              .getPutSnapshots()
+              .getSnapshotsList()
+              .forEach(snapshot -> Snapshots.putSnapshot(context, snapshot));
+      case WRITE_VALUES -> Values.writeValues(context, command.getWriteValues());
+      case OPERATION_NOT_SET ->
+          throw new IllegalStateException("A command without an operation passed validation");
+    }
+    return Response.newBuilder().setStore(response).build();
+  }
+
+  private StoreResponse.Builder answerStoreQuery(HistoryView view, Request request) {
+    StoreQuery query = request.getStoreQuery();
+    StoreResponse.Builder response = StoreResponse.newBuilder();
+    return switch (query.getOperationCase()) {
+      case READ_STREAM ->
+          response.setReadStream(
+              new StreamQueries(view, resolveStream(request, query.getReadStream().getStreamId()))
+                  .readStream(query.getReadStream()));
+      case LOAD_STREAM ->
+          response.setLoadStream(
+              new StreamQueries(view, resolveStream(request, query.getLoadStream().getStreamId()))
+                  .loadStream(loadCatalog(view), query.getLoadStream()));
+      case FIND_RECORD ->
+          response.setFindRecord(
+              new StreamQueries(view, resolveStream(request, query.getFindRecord().getStreamId()))
+                  .findRecord(loadCatalog(view), query.getFindRecord().getRequestId()));
+      case LIST_STREAMS ->
+          response.setListStreams(new StreamListing(query.getListStreams()).readPage(view));
+      case LIST_DUE_TASKS ->
+          response.setListDueTasks(PendingTasks.listDueTasks(view, query.getListDueTasks()));
+      case READ_VALUES ->
+          response.setReadValues(Values.readValues(view, slots, query.getReadValues()));
+      case READ_CHANGES ->
+          response.setReadChanges(Subscriptions.readChanges(view, slots, query.getReadChanges()));
+      case GET_PARTITION_STATE -> response.setPartitionState(getPartitionState(view));
+      case OPERATION_NOT_SET ->
+          throw new IllegalStateException("A query without an operation passed validation");
+    };
+  }
+
+  private PartitionState getPartitionState(HistoryView view) {
+    StoredCatalog catalog = loadCatalog(view).getStored();
+    return PartitionState.newBuilder()
+        .setSlots(slots)
+        .setAppliedIndex(view.getAppliedIndex())
+        .addAllApplications(catalog.getApplicationsList())
+        .addAllStreamTypes(catalog.getStreamTypesList())
+        .addAllVersionCounts(Statistics.listVersionCounts(view))
+        .setStaleAppendCount(Statistics.getStaleAppendCount(view))
+        .build();
+  }
+
+  private Catalog loadCatalog(HistoryView view) {
+    return Catalog.loadCatalog(view, committedCatalog);
+  }
+
+  private void validateRequest(Request request) {
+    RequestValidator.validateRequest(request);
+    if (request.hasSlot() && !Slots.containsSlot(slots, request.getSlot())) {
+      throw createRefusal(
+          ErrorCode.NOT_LEADER,
+          "Expected a target slot in the partition's range [%d, %d), found %d",
+          slots.getStart(),
+          slots.getEnd(),
+          request.getSlot());
+    }
+  }
+
+  private StreamKey resolveStream(Request request, String streamId) {
+    StreamKey stream = new StreamKey(streamId);
+    if (request.hasSlot() && request.getSlot() != stream.getSlot()) {
+      throw createRefusal(
+          ErrorCode.INVALID_ARGUMENT,
+          "Stream %s: expected target slot %d, found %d",
+          streamId,
+          stream.getSlot(),
+          request.getSlot());
+    }
+    Refusals.checkStream(slots, stream);
+    return stream;
+  }
+}

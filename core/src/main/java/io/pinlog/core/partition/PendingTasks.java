@@ -1,0 +1,131 @@
+package io.pinlog.core.partition;
+
+import com.google.protobuf.ByteString;
+import io.pinlog.api.Hashes;
+import io.pinlog.api.Tasks;
+import io.pinlog.api.v1.ListDueTasksRequest;
+import io.pinlog.api.v1.ListDueTasksResponse;
+import io.pinlog.api.v1.Task;
+import io.pinlog.core.history.HistoryTransaction;
+import io.pinlog.core.history.HistoryView;
+import io.pinlog.core.history.Keys;
+import io.pinlog.core.history.StoredMessages;
+import io.pinlog.core.history.StreamKey;
+import io.pinlog.core.replica.CorruptDataException;
+import java.util.function.Consumer;
+
+/**
+ * One stream's pending tasks. A task is in the due index exactly while its stream is not parked, so
+ * parked tasks cost a scan nothing. Tasks are never added to a parked stream.
+ */
+final class PendingTasks implements Tasks.Listener {
+  private final HistoryTransaction transaction;
+  private final StreamKey stream;
+  private long taskCount;
+
+  PendingTasks(HistoryTransaction transaction, StreamKey stream, long taskCount) {
+    this.transaction = transaction;
+    this.stream = stream;
+    this.taskCount = taskCount;
+  }
+
+  static ListDueTasksResponse listDueTasks(HistoryView view, ListDueTasksRequest request) {
+    ListDueTasksResponse.Builder response = ListDueTasksResponse.newBuilder();
+    PageLimit limit = new PageLimit(request.getMaxTaskCount());
+    ByteString startKey =
+        request.getCursor().isEmpty() && request.hasMinDueTimeMs()
+            ? Keys.encodeLong(request.getMinDueTimeMs())
+            : request.getCursor();
+    view.scanRange(
+        Tables.DUE_TASKS,
+        startKey,
+        Keys.getPrefixEnd(Keys.encodeLong(request.getMaxDueTimeMs())),
+        (dueKey, empty) -> {
+          Task task = view.getMessage(Tables.TASKS, dueKey.substring(Long.BYTES), Task.parser());
+          if (task == null) {
+            throw new CorruptDataException(
+                "Expected a task for the due index key "
+                    + Hashes.formatHex(dueKey)
+                    + ", found none");
+          }
+          if (!limit.tryAdd(task)) {
+            response.setCursor(dueKey);
+            return false;
+          }
+          response.addTasks(task);
+          return true;
+        });
+    return response.build();
+  }
+
+  long getTaskCount() {
+    return taskCount;
+  }
+
+  boolean containsTask(String taskId) {
+    return transaction.getValue(Tables.TASKS, createTaskKey(taskId)) != null;
+  }
+
+  @Override
+  public void putTask(Task task) {
+    deleteTask(task.getTaskId());
+    transaction.putValue(Tables.TASKS, createTaskKey(task.getTaskId()), task.toByteString());
+    scheduleTask(task);
+    taskCount++;
+  }
+
+  @Override
+  public void deleteTask(String taskId) {
+    Task task =
+        taskCount == 0
+            ? null
+            : transaction.getMessage(Tables.TASKS, createTaskKey(taskId), Task.parser());
+    if (task != null) {
+      removeTask(task);
+    }
+  }
+
+  @Override
+  public void deleteTimers() {
+    visitTasks(Tasks.TIMER_ID_PREFIX, this::removeTask);
+  }
+
+  /** Adds every task to the due index, or removes every task from it. */
+  void setScheduled(boolean scheduled) {
+    visitTasks("", scheduled ? this::scheduleTask : this::unscheduleTask);
+  }
+
+  private void removeTask(Task task) {
+    transaction.deleteValue(Tables.TASKS, createTaskKey(task.getTaskId()));
+    unscheduleTask(task);
+    taskCount--;
+  }
+
+  private void scheduleTask(Task task) {
+    transaction.putValue(Tables.DUE_TASKS, createDueKey(task), ByteString.EMPTY);
+  }
+
+  private void unscheduleTask(Task task) {
+    transaction.deleteValue(Tables.DUE_TASKS, createDueKey(task));
+  }
+
+  private void visitTasks(String taskIdPrefix, Consumer<Task> visitor) {
+    if (taskCount > 0) {
+      transaction.scanPrefix(
+          Tables.TASKS,
+          createTaskKey(taskIdPrefix),
+          (key, value) -> {
+            visitor.accept(StoredMessages.parseMessage(Task.parser(), value));
+            return true;
+          });
+    }
+  }
+
+  private ByteString createTaskKey(String taskId) {
+    return stream.toBytes().concat(ByteString.copyFromUtf8(taskId));
+  }
+
+  private ByteString createDueKey(Task task) {
+    return Keys.encodeLong(task.getDueTimeMs()).concat(createTaskKey(task.getTaskId()));
+  }
+}

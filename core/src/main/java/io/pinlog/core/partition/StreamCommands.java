@@ -1,0 +1,180 @@
+package io.pinlog.core.partition;
+
+import static io.pinlog.core.partition.Refusals.createRefusal;
+
+import com.google.protobuf.ByteString;
+import io.pinlog.api.Hashes;
+import io.pinlog.api.PinlogException;
+import io.pinlog.api.StreamIds;
+import io.pinlog.api.Tasks;
+import io.pinlog.api.v1.AppendRequest;
+import io.pinlog.api.v1.AppendResponse;
+import io.pinlog.api.v1.ErrorCode;
+import io.pinlog.api.v1.Pin;
+import io.pinlog.api.v1.RecordKind;
+import io.pinlog.api.v1.Response;
+import io.pinlog.api.v1.SetParkingRequest;
+import io.pinlog.api.v1.StoreResponse;
+import io.pinlog.api.v1.StoredStream;
+import io.pinlog.api.v1.StreamRecord;
+import io.pinlog.api.v1.StreamStatus;
+import io.pinlog.core.history.StreamKey;
+import org.jspecify.annotations.Nullable;
+
+/** Checks and applies the commands that need a stream's current epoch and position. */
+final class StreamCommands {
+  private final CommandContext context;
+  private final StreamKey stream;
+  private final String streamType;
+  private final StreamWriter writer;
+  private final WriteAccess access;
+
+  StreamCommands(CommandContext context, StreamKey stream) {
+    StoredStream state = context.transaction.getStream(stream);
+    this.context = context;
+    this.stream = stream;
+    this.streamType = StreamIds.getType(stream.getStreamId());
+    this.writer = new StreamWriter(context, stream, state);
+    this.access = context.getCatalog().getWriteAccess(stream, state);
+  }
+
+  Response appendRecords(AppendRequest request) {
+    StreamRecord first = request.getRecords(0);
+    StreamRecord original = findStoredRecord(first);
+    if (original != null) {
+      return createResponse(original, /* duplicate= */ true);
+    }
+    access.checkCutOver(stream);
+    if (!access.isCurrentEpoch(request.getEpoch())) {
+      Statistics.countStaleAppend(context.transaction);
+      return Response.newBuilder()
+          .setFailure(access.createStaleEpochFailure(stream, request.getEpoch()))
+          .build();
+    }
+    checkPosition(request.getExpectedPosition());
+    if (writer.getHead().hasParking()) {
+      if (first.getKind() != RecordKind.CANCELLED && first.getKind() != RecordKind.MIGRATED) {
+        throw createRefusal(
+            ErrorCode.STREAM_PARKED,
+            "Stream %s is parked: %s",
+            stream,
+            writer.getHead().getParking().getReason());
+      }
+      writer.setParking(null);
+    }
+    StreamRecord firstStored = appendRecord(first, request.getEpoch());
+    long epoch = firstStored.getEpoch();
+    for (int index = 1; index < request.getRecordsCount(); index++) {
+      StreamRecord record = request.getRecords(index);
+      StreamRecord duplicate = findStoredRecord(record);
+      if (duplicate != null) {
+        throw createRefusal(
+            ErrorCode.CONFLICT,
+            "Stream %s: expected a new request ID in record %d of the append, found %s, which is stored at position %d",
+            stream,
+            index,
+            record.getRequestId(),
+            duplicate.getPosition());
+      }
+      epoch = appendRecord(record, epoch).getEpoch();
+    }
+    writer.saveStream();
+    PartitionImportContext.markAppended(context, access.fences());
+    return createResponse(firstStored, /* duplicate= */ false);
+  }
+
+  void setParking(SetParkingRequest request) {
+    access.checkCutOver(stream);
+    if (!access.isCurrentEpoch(request.getEpoch())) {
+      throw new PinlogException(access.createStaleEpochFailure(stream, request.getEpoch()));
+    }
+    if (writer.getHead().getNextPosition() == 0) {
+      throw createRefusal(ErrorCode.NOT_FOUND, "Stream %s does not exist", stream);
+    }
+    checkPosition(request.getExpectedPosition());
+    writer.setParking(request.hasParking() ? request.getParking() : null);
+    writer.saveStream();
+  }
+
+  private @Nullable StreamRecord findStoredRecord(StreamRecord record) {
+    return writer.getHead().getNextPosition() == 0
+        ? null
+        : context.transaction.findRecord(stream, record.getRequestId());
+  }
+
+  private void checkPosition(long expectedPosition) {
+    long nextPosition = writer.getHead().getNextPosition();
+    if (expectedPosition != nextPosition) {
+      throw createRefusal(
+          ErrorCode.WRONG_POSITION,
+          "Stream %s: the request expected next position %d, found %d",
+          stream,
+          expectedPosition,
+          nextPosition);
+    }
+  }
+
+  private StreamRecord appendRecord(StreamRecord record, long epoch) {
+    RecordKind kind = record.getKind();
+    boolean workflow = context.getCatalog().findApplicationOfType(streamType) != null;
+    if (kind == RecordKind.IMPORTED || workflow == (kind == RecordKind.EVENT)) {
+      throw createRefusal(
+          ErrorCode.INVALID_ARGUMENT,
+          "Stream %s: expected %s, found a record of kind %s",
+          stream,
+          workflow ? "a workflow step" : "an event",
+          kind);
+    }
+    StreamStatus status = writer.getHead().getStatus();
+    if (status != StreamStatus.STREAM_OPEN
+        && !(Tasks.isAllowedAfterClose(kind) && record.getDecisionsCount() == 0)) {
+      throw createRefusal(
+          ErrorCode.CONFLICT, "Stream %s: expected status STREAM_OPEN, found %s", stream, status);
+    }
+    if (workflow) {
+      checkRelease(record);
+    }
+    if (kind == RecordKind.MIGRATED) {
+      context.raiseStreamEpoch(stream, epoch);
+      return writer.appendRecord(record, context.logIndex);
+    }
+    return writer.appendRecord(record, epoch);
+  }
+
+  private void checkRelease(StreamRecord record) {
+    if (record.getKind() == RecordKind.CANCELLED && record.getRelease().isEmpty()) {
+      // A cancellation runs no logic, so it is possible when no release can serve the stream.
+      return;
+    }
+    Pin pin = writer.resolvePin(record);
+    long generation = access.ownership().getGeneration();
+    ByteString release = context.getCatalog().findServingRelease(streamType, generation, pin);
+    if (release == null) {
+      throw createRefusal(
+          ErrorCode.UNKNOWN_VERSION,
+          "Stream %s: expected a release for logic version %d in generation %d, found none",
+          stream,
+          pin.getLogicVersion(),
+          generation);
+    }
+    if (!release.equals(record.getRelease())) {
+      throw createRefusal(
+          ErrorCode.CONFLICT,
+          "Stream %s: expected release %s for logic version %d, found \"%s\"",
+          stream,
+          Hashes.formatHex(release),
+          pin.getLogicVersion(),
+          Hashes.formatHex(record.getRelease()));
+    }
+  }
+
+  private static Response createResponse(StreamRecord first, boolean duplicate) {
+    AppendResponse.Builder append =
+        AppendResponse.newBuilder()
+            .setPosition(first.getPosition())
+            .setEpoch(first.getEpoch())
+            .setLogIndex(first.getLogIndex())
+            .setDuplicate(duplicate);
+    return Response.newBuilder().setStore(StoreResponse.newBuilder().setAppend(append)).build();
+  }
+}

@@ -1,0 +1,18 @@
+package io.pinlog.core.partition;
+
+import io.pinlog.core.history.Table;
+
+/** The partition's tables. docs/formats/store.md lists their keys and values. */
+final class Tables {
+  static final Table DUE_TASKS = Table.QUEUE;
+  static final Table TASKS = new Table(17);
+  static final Table SNAPSHOTS = new Table(18);
+  static final Table VALUES = new Table(19);
+  static final Table CATALOG = new Table(20);
+  static final Table HANDOFFS = new Table(21);
+  static final Table PREVIOUS_PINS = new Table(22);
+  static final Table VERSION_COUNTS = new Table(23);
+  static final Table COUNTERS = new Table(24);
+
+  private Tables() {}
+}
