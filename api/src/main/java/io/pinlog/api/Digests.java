@@ -18,8 +18,6 @@ public final class Digests {
   /** The {@code engine_version} of new pins, and the only one that exists. */
   public static final int ENGINE_VERSION = 1;
 
-  private static final ThreadLocal<Encoder> ENCODER = ThreadLocal.withInitial(Encoder::new);
-
   private Digests() {}
 
   /**
@@ -27,8 +25,7 @@ public final class Digests {
    * position 0). Position, epoch, log index, release and request ID do not affect the result.
    */
   public static ByteString computeDigest(ByteString previousDigest, StreamRecordOrBuilder record) {
-    Encoder encoder = ENCODER.get();
-    encoder.reset();
+    Encoder encoder = new Encoder();
     encoder.writeInt(ENGINE_VERSION);
     encoder.writeBytes(previousDigest);
     encoder.writeInt(record.getKindValue());
@@ -57,12 +54,7 @@ public final class Digests {
   /** Buffers the encoding, so that a typical record is hashed in one call. */
   private static final class Encoder {
     private final MessageDigest sha256 = Hashes.createSha256();
-    private final ByteBuffer buffer = ByteBuffer.allocate(2048);
-
-    void reset() {
-      sha256.reset();
-      buffer.clear();
-    }
+    private final ByteBuffer buffer = ByteBuffer.allocate(1024);
 
     void writePresence(boolean present) {
       reserveBytes(1).put((byte) (present ? 1 : 0));

@@ -85,6 +85,11 @@ public final class Tasks {
     return Hashes.formatHex(Hashes.computeSha256(identity).substring(0, 16));
   }
 
+  /** Returns the index, within its record, of the decision behind an effect or signal task. */
+  public static int parseDecisionIndex(String taskId) {
+    return Integer.parseInt(taskId, taskId.lastIndexOf(':') + 1, taskId.length(), 10);
+  }
+
   private static Task createTask(String streamId, long position, int index, Decision decision) {
     String taskId =
         switch (decision.getKind()) {

@@ -1,0 +1,53 @@
+package io.pinlog.engine;
+
+import io.pinlog.api.PinlogException;
+import io.pinlog.api.v1.ErrorCode;
+import java.lang.annotation.Annotation;
+import java.lang.reflect.Method;
+import java.lang.reflect.Modifier;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+
+/** An upcaster, downcaster or migration: a static method with one parameter. */
+record Converter(Method method) {
+  /** Returns the annotated methods of {@code classes}, in an order that every JVM agrees on. */
+  static List<Converter> findConverters(
+      List<Class<?>> classes, Class<? extends Annotation> annotation) {
+    List<Converter> converters = new ArrayList<>();
+    for (Class<?> type : classes) {
+      for (Method method : type.getDeclaredMethods()) {
+        if (method.isAnnotationPresent(annotation)) {
+          Converter converter = new Converter(method);
+          UserCode.checkDeclaration(
+              Modifier.isStatic(method.getModifiers())
+                  && method.getParameterCount() == 1
+                  && method.getReturnType() != void.class,
+              "@%s %s must be static, take one parameter and return a value"
+                  .formatted(annotation.getSimpleName(), converter));
+          method.setAccessible(true);
+          converters.add(converter);
+        }
+      }
+    }
+    converters.sort(Comparator.comparing(converter -> converter.method().toString()));
+    return converters;
+  }
+
+  Class<?> getSourceClass() {
+    return method.getParameterTypes()[0];
+  }
+
+  Object convertValue(Object source) throws ReflectiveOperationException {
+    Object result = method.invoke(null, source);
+    if (result == null) {
+      throw new PinlogException(ErrorCode.LOGIC_FAILED, this + " returned null");
+    }
+    return result;
+  }
+
+  @Override
+  public String toString() {
+    return method.getDeclaringClass().getSimpleName() + "." + method.getName();
+  }
+}

@@ -1,0 +1,207 @@
+package io.pinlog.engine;
+
+import io.pinlog.api.PinlogException;
+import io.pinlog.api.StreamIds;
+import io.pinlog.api.Tasks;
+import io.pinlog.api.v1.EffectManifest;
+import io.pinlog.api.v1.ErrorCode;
+import io.pinlog.api.v1.Payload;
+import io.pinlog.api.v1.Task;
+import io.pinlog.engine.json.Codecs;
+import io.pinlog.engine.json.JsonException;
+import io.pinlog.engine.json.PayloadCodec;
+import io.pinlog.sdk.Effect;
+import io.pinlog.sdk.EffectContext;
+import io.pinlog.sdk.EffectHandler;
+import io.pinlog.sdk.NonRetryableException;
+import io.pinlog.sdk.Secrets;
+import io.pinlog.sdk.Upcaster;
+import java.lang.reflect.Constructor;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** An effect handler and its policy, which the caller enforces. Thread-safe. */
+public final class EffectDefinition {
+  private final Codecs codecs;
+  private final Effect policy;
+  private final Constructor<?> constructor;
+  private final PayloadReader requestReader;
+  private final List<PayloadCodec> resultCodecs;
+
+  /** Guards {@link #handler}. Waiting for it must end when an attempt times out. */
+  private final ReentrantLock lock = new ReentrantLock();
+
+  private @Nullable EffectHandler<Object, Object> handler;
+
+  EffectDefinition(Codecs codecs, Class<?> type, Effect policy) {
+    this.codecs = codecs;
+    this.policy = policy;
+    StreamIds.validateName("effect name", policy.name());
+    StreamIds.validateName("stream type", policy.type());
+    UserCode.checkDeclaration(
+        policy.timeoutMs() > 0
+            && policy.maxAttempts() > 0
+            && policy.maxConcurrency() > 0
+            && policy.initialBackoffMs() >= 0
+            && policy.maxBackoffMs() >= 0,
+        "expected a positive timeoutMs, maxAttempts and maxConcurrency and no negative backoff, found "
+            + policy);
+    constructor = UserCode.findConstructor(type);
+    List<Converter> upcasters = Converter.findConverters(List.of(type), Upcaster.class);
+    requestReader =
+        new PayloadReader(
+            codecs,
+            codecs.listEventCodecs(codecs.resolveTypeArgument(type, EffectHandler.class, 0)),
+            upcasters,
+            codecs::getEventCodec);
+    resultCodecs = codecs.listEventCodecs(codecs.resolveTypeArgument(type, EffectHandler.class, 1));
+  }
+
+  public String getName() {
+    return policy.name();
+  }
+
+  public Duration getTimeout() {
+    return Duration.ofMillis(policy.timeoutMs());
+  }
+
+  public int getMaxAttempts() {
+    return policy.maxAttempts();
+  }
+
+  public int getMaxConcurrency() {
+    return policy.maxConcurrency();
+  }
+
+  /** Returns the delay after the failure of {@code attempt}, which counts from 1. */
+  public Duration computeBackoff(int attempt) {
+    long delayMs = (long) Math.scalb((double) policy.initialBackoffMs(), attempt - 1);
+    return Duration.ofMillis(Math.min(delayMs, policy.maxBackoffMs()));
+  }
+
+  public boolean canReadRequest(Payload request) {
+    return requestReader.canReadPayload(request);
+  }
+
+  /** Runs one attempt, opening the handler first if needed. It blocks while the handler does. */
+  public @Nullable Payload runEffect(
+      Task task, int attempt, Function<String, Optional<String>> secrets) throws Exception {
+    Object request = readRequest(task);
+    Object result;
+    try (ClassLoaderScope unused = new ClassLoaderScope(constructor)) {
+      result = openHandler(secrets::apply).runEffect(request, new Attempt(task, attempt, secrets));
+    }
+    try {
+      return result == null ? null : codecs.encodeEvent(result);
+    } catch (JsonException e) {
+      throw new NonRetryableException(
+          "Effect " + getName() + " returned an invalid result: " + e.getMessage(), e);
+    }
+  }
+
+  /** Uses a handler that is not open, because opening it may be what failed. */
+  public @Nullable Payload createFailureEvent(Task task, String message) {
+    return UserCode.callLogic(
+            () ->
+                Optional.ofNullable(createHandler().createFailureEvent(readRequest(task), message))
+                    .map(codecs::encodeEvent))
+        .orElse(null);
+  }
+
+  private Object readRequest(Task task) {
+    List<Object> requests =
+        UserCode.callLogic(() -> requestReader.readPayload(task.getDecision().getPayload()));
+    if (requests.size() != 1) {
+      throw new PinlogException(
+          ErrorCode.LOGIC_FAILED,
+          "Stream %s: expected one request for effect %s from the upcasters, found %s"
+              .formatted(task.getStreamId(), getName(), requests.size()));
+    }
+    return requests.get(0);
+  }
+
+  @SuppressWarnings("unchecked") // The reader produces only the handler's own request type.
+  private EffectHandler<Object, Object> createHandler() throws ReflectiveOperationException {
+    return (EffectHandler<Object, Object>) constructor.newInstance();
+  }
+
+  private EffectHandler<Object, Object> openHandler(Secrets secrets) throws Exception {
+    lock.lockInterruptibly();
+    try {
+      if (handler == null) {
+        EffectHandler<Object, Object> created = createHandler();
+        created.open(secrets);
+        handler = created;
+      }
+      return handler;
+    } finally {
+      lock.unlock();
+    }
+  }
+
+  void closeHandler() {
+    lock.lock();
+    try (ClassLoaderScope unused = new ClassLoaderScope(constructor)) {
+      if (handler != null) {
+        handler.close();
+      }
+    } catch (Exception | LinkageError e) {
+      System.getLogger(EffectDefinition.class.getName())
+          .log(System.Logger.Level.WARNING, "Closing effect handler " + getName() + " failed", e);
+    } finally {
+      handler = null;
+      lock.unlock();
+    }
+  }
+
+  EffectManifest createManifest() {
+    return EffectManifest.newBuilder()
+        .setName(getName())
+        .setStreamType(policy.type())
+        .addAllRequests(requestReader.describeSchemas())
+        .addAllResults(resultCodecs.stream().map(PayloadCodec::describeSchema).toList())
+        .build();
+  }
+
+  /** Sets the context class loader, through which libraries find their services. */
+  private static final class ClassLoaderScope implements AutoCloseable {
+    private final @Nullable ClassLoader previous = Thread.currentThread().getContextClassLoader();
+
+    ClassLoaderScope(Constructor<?> handlerConstructor) {
+      Thread.currentThread()
+          .setContextClassLoader(handlerConstructor.getDeclaringClass().getClassLoader());
+    }
+
+    @Override
+    public void close() {
+      Thread.currentThread().setContextClassLoader(previous);
+    }
+  }
+
+  private record Attempt(Task task, int number, Function<String, Optional<String>> secrets)
+      implements EffectContext {
+    @Override
+    public String getStreamId() {
+      return task.getStreamId();
+    }
+
+    @Override
+    public String getIdempotencyKey() {
+      return Tasks.createIdempotencyKey(task);
+    }
+
+    @Override
+    public int getAttempt() {
+      return number;
+    }
+
+    @Override
+    public Optional<String> findSecret(String name) {
+      return secrets.apply(name);
+    }
+  }
+}

@@ -1,0 +1,351 @@
+package io.pinlog.engine;
+
+import com.google.protobuf.ByteString;
+import io.pinlog.api.Digests;
+import io.pinlog.api.Hashes;
+import io.pinlog.api.PinlogException;
+import io.pinlog.api.Protocol;
+import io.pinlog.api.Tasks;
+import io.pinlog.api.v1.Decision;
+import io.pinlog.api.v1.DecisionKind;
+import io.pinlog.api.v1.ErrorCode;
+import io.pinlog.api.v1.Payload;
+import io.pinlog.api.v1.PendingTask;
+import io.pinlog.api.v1.Pin;
+import io.pinlog.api.v1.RecordKind;
+import io.pinlog.api.v1.StreamRecord;
+import io.pinlog.api.v1.StreamRecordOrBuilder;
+import io.pinlog.api.v1.StreamStatus;
+import io.pinlog.api.v1.Task;
+import io.pinlog.engine.json.Codec;
+import io.pinlog.sdk.ImportLogic;
+import io.pinlog.sdk.Logic;
+import io.pinlog.sdk.RowChange;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The mutable working copy of a {@link WorkflowInstance}, for one step or one page of replay. Live
+ * execution and replay share {@link #runLogic}. After an exception the object is discarded.
+ */
+final class Execution implements Tasks.Listener {
+  /** Leaves room for the fields that the append request and the store add. */
+  private static final int MAX_RECORD_BYTES = Protocol.MAX_APPEND_BYTES - (16 << 10);
+
+  private final String streamId;
+  private long position;
+  private ByteString digest;
+  private Pin pin;
+  private StreamStatus status;
+  private boolean importing;
+  private Map<String, PendingTask> tasks;
+  private @Nullable WorkflowDefinition definition;
+  private @Nullable Object state;
+
+  // Tasks and state are shared with the original instance until their first modification.
+  private boolean ownsTasks;
+  private boolean ownsState;
+
+  Execution(
+      StreamProgress progress, @Nullable WorkflowDefinition definition, @Nullable Object state) {
+    streamId = progress.streamId();
+    position = progress.nextPosition();
+    digest = progress.digest();
+    pin = progress.pin();
+    status = progress.status();
+    importing = progress.importing();
+    tasks = progress.tasks();
+    this.definition = definition;
+    this.state = state;
+  }
+
+  WorkflowInstance createInstance() {
+    return new WorkflowInstance(
+        new StreamProgress(
+            streamId, position, digest, pin, status, importing, tasks.isEmpty() ? Map.of() : tasks),
+        definition,
+        state);
+  }
+
+  StreamRecord executeInput(StreamRecord input) throws ReflectiveOperationException {
+    RecordKind kind = input.getKind();
+    checkAdmissible(kind);
+    boolean isExpected =
+        switch (kind) {
+          case SIGNAL -> !importing;
+          case IMPORT_COMPLETED -> importing;
+          case IMPORTED -> importing || position == 0;
+          case TIMER_FIRED, EFFECT_FINISHED, SIGNAL_SENT -> tasks.containsKey(input.getTaskId());
+          case CANCELLED -> true;
+          case EVENT, MIGRATED, UNRECOGNIZED -> false;
+        };
+    if (!isExpected) {
+      throw new PinlogException(
+          ErrorCode.CONFLICT,
+          "expected %s, found %s %s"
+              .formatted(
+                  importing ? "IMPORT_COMPLETED" : "a signal or the outcome of a pending task",
+                  kind,
+                  input.getTaskId()));
+    }
+    StreamRecord.Builder record =
+        input.toBuilder().clearDecisions().addAllDecisions(runLogic(input, true));
+    return finishRecord(position == 0 ? record.setPin(pin) : record.clearPin());
+  }
+
+  StreamRecord executeMigration(
+      WorkflowDefinition target, Pin targetPin, String requestId, long timeMs)
+      throws ReflectiveOperationException {
+    checkAdmissible(RecordKind.MIGRATED);
+    for (PendingTask task : tasks.values()) {
+      if (task.getTaskId().startsWith(Tasks.TIMER_ID_PREFIX)
+          && target.getEventReader().findCodec(task.getPayloadType(), task.getSchemaVersion())
+              == null) {
+        throw new PinlogException(
+            ErrorCode.UNKNOWN_VERSION,
+            "logic version %s cannot read %s (schema version %s) of the pending %s"
+                .formatted(
+                    targetPin.getLogicVersion(),
+                    task.getPayloadType(),
+                    task.getSchemaVersion(),
+                    task.getTaskId()));
+      }
+    }
+    ByteString oldState = requireDefinition(definition, pin).getStateCodec().encodeJson(state);
+    StreamRecord.Builder record =
+        StreamRecord.newBuilder()
+            .setKind(RecordKind.MIGRATED)
+            .setRequestId(requestId)
+            .setTimeMs(timeMs)
+            .setPin(targetPin)
+            .setPayload(target.migrateState(pin.getLogicVersion(), oldState));
+    startSegment(record, target);
+    Snapshots.checkRoundTrip(target.getStateCodec(), record.getPayload().getData());
+    return finishRecord(record);
+  }
+
+  private void checkAdmissible(RecordKind kind) {
+    if (position == 0 && kind != RecordKind.SIGNAL && kind != RecordKind.IMPORTED) {
+      throw new PinlogException(ErrorCode.NOT_FOUND, "the workflow does not exist");
+    }
+    if (status != StreamStatus.STREAM_OPEN && !Tasks.isAllowedAfterClose(kind)) {
+      throw StepContext.createRejection(
+          "WORKFLOW_CLOSED", "expected an open workflow, found " + status);
+    }
+  }
+
+  private StreamRecord finishRecord(StreamRecord.Builder builder) {
+    if (definition != null && builder.getKind() != RecordKind.IMPORTED) {
+      builder.setRelease(definition.getRelease().getId());
+    }
+    StreamRecord record =
+        builder.setPosition(position).setDigest(Digests.computeDigest(digest, builder)).build();
+    StepContext.checkSize(
+        "a payload",
+        Math.max(
+            record.getPayload().getData().size(), record.getDeliveredPayload().getData().size()),
+        Protocol.MAX_EVENT_BYTES);
+    StepContext.checkSize("a record", record.getSerializedSize(), MAX_RECORD_BYTES);
+    advancePast(record);
+    return record;
+  }
+
+  /** Replays one record. If it carries a pin, {@code next} is the definition for that pin. */
+  Execution replayRecord(StreamRecord record, @Nullable WorkflowDefinition next)
+      throws ReflectiveOperationException {
+    if (record.getPosition() != position) {
+      throw new PinlogException(
+          ErrorCode.WRONG_POSITION, "expected the record at position " + position);
+    }
+    if (position == 0 || record.hasPin()) {
+      checkEngineVersion(record.getPin());
+    }
+    ByteString computedDigest = Digests.computeDigest(digest, record);
+    if (!computedDigest.equals(record.getDigest())) {
+      throw new PinlogException(
+          ErrorCode.DIGEST_MISMATCH,
+          "expected the stored digest %s, found that the stored content gives %s"
+              .formatted(Hashes.formatHex(record.getDigest()), Hashes.formatHex(computedDigest)));
+    }
+    try {
+      if (record.hasPin()) {
+        startSegment(record, next);
+      }
+      if (definition != null) {
+        Mismatches.checkDecisions(record, runLogic(record, false));
+      }
+    } catch (PinlogException e) {
+      throw Mismatches.convertReplayFailure(record, e);
+    }
+    advancePast(record);
+    return this;
+  }
+
+  private static void checkEngineVersion(Pin pin) {
+    if (pin.getEngineVersion() != Digests.ENGINE_VERSION) {
+      throw new PinlogException(
+          ErrorCode.UNKNOWN_VERSION,
+          "expected engine version "
+              + Digests.ENGINE_VERSION
+              + ", found "
+              + pin.getEngineVersion());
+    }
+  }
+
+  private void startSegment(StreamRecordOrBuilder record, @Nullable WorkflowDefinition next)
+      throws ReflectiveOperationException {
+    pin = record.getPin();
+    definition = next;
+    state = null;
+    if (next != null) {
+      next.checkPin(streamId, pin);
+      if (record.getKind() == RecordKind.MIGRATED) {
+        setState(next, next.readMigratedState(record.getPayload()));
+      }
+    }
+  }
+
+  private void advancePast(StreamRecord record) {
+    Tasks.deriveChanges(streamId, record, this);
+    status = Tasks.deriveStatus(status, record);
+    importing =
+        record.getKind() == RecordKind.IMPORTED
+            || (importing && record.getKind() != RecordKind.IMPORT_COMPLETED);
+    digest = record.getDigest();
+    position++;
+  }
+
+  /** Applies a record's input to the state, and returns the decisions. */
+  private List<Decision> runLogic(StreamRecord record, boolean isLive)
+      throws ReflectiveOperationException {
+    return switch (record.getKind()) {
+      case SIGNAL -> applyEvents(record, isLive);
+      case TIMER_FIRED -> applyEvents(record, false);
+      case EFFECT_FINISHED ->
+          record.hasPayload() && status == StreamStatus.STREAM_OPEN
+              ? applyEvents(record, false)
+              : List.of();
+      case IMPORTED, IMPORT_COMPLETED -> applyImport(record);
+      case SIGNAL_SENT, MIGRATED, CANCELLED -> List.of();
+      case EVENT, UNRECOGNIZED ->
+          throw new PinlogException(
+              ErrorCode.UNKNOWN_VERSION,
+              "expected a workflow record, found record kind " + record.getKindValue());
+    };
+  }
+
+  private List<Decision> applyEvents(StreamRecord record, boolean isNewSignal)
+      throws ReflectiveOperationException {
+    WorkflowDefinition workflow = requireDefinition(definition, pin);
+    Payload payload = Inputs.getDeliveredPayload(record);
+    List<Object> events = workflow.getEventReader().readPayload(payload);
+    if (isNewSignal) {
+      WorkflowDefinition.checkSignalClass(workflow.getEventReader().getCodec(payload).type());
+      events.forEach(event -> WorkflowDefinition.checkSignalClass(event.getClass()));
+      if (position == 0) {
+        workflow.checkStartSignal(payload, events);
+      }
+    }
+    Logic<Object, Object> logic = workflow.createLogic();
+    StepContext context = new StepContext(workflow, streamId, position, record.getTimeMs());
+    for (int index = 0; index < events.size() && !context.isCompleted(); index++) {
+      setState(
+          workflow, logic.applyEvent(acquireState(workflow, logic), events.get(index), context));
+    }
+    return context.finishDecisions();
+  }
+
+  private List<Decision> applyImport(StreamRecord record) throws ReflectiveOperationException {
+    WorkflowDefinition workflow = requireDefinition(definition, pin);
+    if (!(workflow.createLogic() instanceof ImportLogic<Object, Object> logic)) {
+      throw new PinlogException(
+          ErrorCode.UNKNOWN_VERSION,
+          "found imported records, but logic version "
+              + pin.getLogicVersion()
+              + " does not implement ImportLogic");
+    }
+    if (record.getKind() == RecordKind.IMPORTED) {
+      for (RowChange change : RowChanges.parsePayload(record.getPayload())) {
+        setState(workflow, logic.applyRowChange(acquireState(workflow, logic), change));
+      }
+      return List.of();
+    }
+    StepContext context = new StepContext(workflow, streamId, position, record.getTimeMs());
+    setState(workflow, logic.completeImport(acquireState(workflow, logic), context));
+    return context.finishDecisions();
+  }
+
+  /** Returns a state that the logic may modify. */
+  @SuppressWarnings("NullAway") // Logic without an initial state receives null for its first event.
+  private Object acquireState(WorkflowDefinition workflow, Logic<Object, Object> logic) {
+    if (state == null || !ownsState) {
+      state =
+          workflow
+              .getStateCodec()
+              .normalizeValue(state == null ? logic.createInitialState() : state, null);
+      ownsState = true;
+    }
+    return state;
+  }
+
+  private void setState(WorkflowDefinition workflow, @Nullable Object next) {
+    if (next == null) {
+      throw new PinlogException(
+          ErrorCode.LOGIC_FAILED, "expected the logic to return a state, found null");
+    }
+    Codec codec = workflow.getStateCodec();
+    state =
+        codec.isImmutable()
+            ? next
+            : codec.normalizeValue(next, Collections.newSetFromMap(new IdentityHashMap<>(4)));
+  }
+
+  static WorkflowDefinition requireDefinition(@Nullable WorkflowDefinition definition, Pin pin) {
+    if (definition == null) {
+      throw new PinlogException(
+          ErrorCode.UNKNOWN_VERSION,
+          "expected a release for logic version " + pin.getLogicVersion() + ", found none");
+    }
+    return definition;
+  }
+
+  @Override
+  public void putTask(Task task) {
+    Payload payload = task.getDecision().getPayload();
+    acquireTasks()
+        .put(
+            task.getTaskId(),
+            PendingTask.newBuilder()
+                .setTaskId(task.getTaskId())
+                .setPosition(task.getPosition())
+                .setSignalTarget(
+                    task.getDecision().getKind() == DecisionKind.SEND_SIGNAL
+                        ? task.getDecision().getName()
+                        : "")
+                .setPayloadType(payload.getType())
+                .setSchemaVersion(payload.getSchemaVersion())
+                .build());
+  }
+
+  @Override
+  public void deleteTask(String taskId) {
+    acquireTasks().remove(taskId);
+  }
+
+  @Override
+  public void deleteTimers() {
+    acquireTasks().keySet().removeIf(taskId -> taskId.startsWith(Tasks.TIMER_ID_PREFIX));
+  }
+
+  private Map<String, PendingTask> acquireTasks() {
+    if (!ownsTasks) {
+      tasks = new HashMap<>(tasks);
+      ownsTasks = true;
+    }
+    return tasks;
+  }
+}

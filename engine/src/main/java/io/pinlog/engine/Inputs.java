@@ -1,0 +1,93 @@
+package io.pinlog.engine;
+
+import io.pinlog.api.Tasks;
+import io.pinlog.api.v1.Failure;
+import io.pinlog.api.v1.Payload;
+import io.pinlog.api.v1.RecordKind;
+import io.pinlog.api.v1.StreamRecord;
+import io.pinlog.api.v1.Task;
+import io.pinlog.engine.json.JsonValueCodec;
+import io.pinlog.sdk.JsonValue;
+import io.pinlog.sdk.RowChange;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** Creates the inputs of {@link WorkflowInstance#executeInput}: records without decisions. */
+public final class Inputs {
+  public static final String IMPORT_COMPLETED_REQUEST_ID =
+      Tasks.RESERVED_REQUEST_ID_PREFIX + "import-completed";
+
+  private Inputs() {}
+
+  public static StreamRecord createSignal(String requestId, Payload payload, long timeMs) {
+    return createInput(RecordKind.SIGNAL, requestId, timeMs).setPayload(payload).build();
+  }
+
+  public static StreamRecord createTimerFired(Task task, long timeMs) {
+    return createOutcome(RecordKind.TIMER_FIRED, task, task.getDecision().getPayload(), timeMs);
+  }
+
+  /** Without a {@code result}, the record finishes the task and does not reach the logic. */
+  public static StreamRecord createEffectFinished(
+      Task task, @Nullable Payload result, long timeMs) {
+    return createOutcome(RecordKind.EFFECT_FINISHED, task, result, timeMs);
+  }
+
+  /** Records that the receiver accepted the signal or, with {@code failure}, refused it. */
+  public static StreamRecord createSignalSent(Task task, @Nullable Failure failure, long timeMs) {
+    Payload outcome =
+        failure == null
+            ? createPayload("SignalDelivered", Map.of())
+            : createPayload(
+                "SignalFailed",
+                Map.of(
+                    "code",
+                    JsonValue.of(failure.getCode().name()),
+                    "message",
+                    JsonValue.of(failure.getMessage())));
+    return createOutcome(RecordKind.SIGNAL_SENT, task, outcome, timeMs);
+  }
+
+  public static StreamRecord createImportCompleted(long timeMs) {
+    return createInput(RecordKind.IMPORT_COMPLETED, IMPORT_COMPLETED_REQUEST_ID, timeMs)
+        .setPayload(createPayload("ImportCompleted", Map.of()))
+        .build();
+  }
+
+  public static StreamRecord createCancellation(String requestId, String reason, long timeMs) {
+    return createInput(RecordKind.CANCELLED, requestId, timeMs)
+        .setPayload(createPayload("Cancelled", Map.of("reason", JsonValue.of(reason))))
+        .build();
+  }
+
+  /** Creates a record like those of the importer, for tests of a legacy mapping. */
+  public static StreamRecord createImported(RowChange change, long timeMs) {
+    return createInput(RecordKind.IMPORTED, "", timeMs)
+        .setPayload(RowChanges.createPayload(change))
+        .build();
+  }
+
+  /** Returns the payload that the logic receives: the downcast one, if there is one. */
+  public static Payload getDeliveredPayload(StreamRecord record) {
+    return record.hasDeliveredPayload() ? record.getDeliveredPayload() : record.getPayload();
+  }
+
+  private static StreamRecord createOutcome(
+      RecordKind kind, Task task, @Nullable Payload payload, long timeMs) {
+    StreamRecord.Builder input =
+        createInput(kind, Tasks.createRequestId(task), timeMs).setTaskId(task.getTaskId());
+    return (payload == null ? input : input.setPayload(payload)).build();
+  }
+
+  private static StreamRecord.Builder createInput(RecordKind kind, String requestId, long timeMs) {
+    return StreamRecord.newBuilder().setKind(kind).setRequestId(requestId).setTimeMs(timeMs);
+  }
+
+  static Payload createPayload(String type, Map<String, JsonValue> fields) {
+    return Payload.newBuilder()
+        .setType(type)
+        .setSchemaVersion(1)
+        .setData(JsonValueCodec.INSTANCE.encodeJson(JsonValue.of(fields)))
+        .build();
+  }
+}

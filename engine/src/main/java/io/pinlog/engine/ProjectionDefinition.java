@@ -1,0 +1,220 @@
+package io.pinlog.engine;
+
+import static java.util.Objects.requireNonNull;
+
+import com.fasterxml.jackson.databind.JavaType;
+import com.google.protobuf.ByteString;
+import io.pinlog.api.PinlogException;
+import io.pinlog.api.Protocol;
+import io.pinlog.api.StreamIds;
+import io.pinlog.api.v1.Decision;
+import io.pinlog.api.v1.DecisionKind;
+import io.pinlog.api.v1.ErrorCode;
+import io.pinlog.api.v1.Payload;
+import io.pinlog.api.v1.ProjectionManifest;
+import io.pinlog.api.v1.StreamRecord;
+import io.pinlog.engine.json.Codec;
+import io.pinlog.engine.json.Codecs;
+import io.pinlog.engine.json.PayloadCodec;
+import io.pinlog.sdk.Projection;
+import io.pinlog.sdk.Projector;
+import io.pinlog.sdk.RecordInfo;
+import io.pinlog.sdk.Rows;
+import io.pinlog.sdk.Upcaster;
+import java.lang.reflect.Constructor;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/** A projection, as one release implements it. Thread-safe. */
+public final class ProjectionDefinition {
+  private final Codecs codecs;
+  private final ProjectionManifest manifest;
+  private final Constructor<?> constructor;
+  private final JavaType eventType;
+  private final JavaType rowType;
+  private final Codec rowCodec;
+  private final Set<String> eventNames;
+  private final List<Converter> upcasters;
+  private final PayloadReader reader;
+
+  /** Reads with the upcasters of the projector's class and those of {@code workflow}. */
+  ProjectionDefinition(
+      Codecs codecs, Class<?> type, Projection annotation, @Nullable WorkflowDefinition workflow) {
+    this.codecs = codecs;
+    StreamIds.validateName("projection name", annotation.name());
+    StreamIds.validateName("stream type", annotation.type());
+    UserCode.checkDeclaration(
+        annotation.version() >= 1,
+        "expected a version of at least 1, found " + annotation.version());
+    manifest =
+        ProjectionManifest.newBuilder()
+            .setName(annotation.name())
+            .setStreamType(annotation.type())
+            .setVersion(annotation.version())
+            .build();
+    constructor = UserCode.findConstructor(type);
+    eventType = codecs.resolveTypeArgument(type, Projector.class, 0);
+    rowType = codecs.resolveTypeArgument(type, Projector.class, 1);
+    rowCodec = codecs.getStateCodec(rowType);
+    List<PayloadCodec> targets = new ArrayList<>(codecs.listEventCodecs(eventType));
+    eventNames = targets.stream().map(PayloadCodec::name).collect(Collectors.toSet());
+    upcasters = new ArrayList<>(Converter.findConverters(List.of(type), Upcaster.class));
+    if (workflow != null) {
+      targets.addAll(workflow.getEventCodecs());
+      upcasters.addAll(workflow.getUpcasters());
+    }
+    reader = new PayloadReader(codecs, targets, upcasters, codecs::getEventCodec);
+  }
+
+  public ProjectionManifest getManifest() {
+    return manifest;
+  }
+
+  /** Returns the classes that the engine calls or instantiates by reflection, projector first. */
+  public List<Class<?>> getRootClasses() {
+    Set<Class<?>> classes = new LinkedHashSet<>();
+    classes.add(constructor.getDeclaringClass());
+    codecs.collectClasses(rowType, classes);
+    reader
+        .listCodecs()
+        .forEach(codec -> codecs.collectClasses(codecs.resolveType(codec.type()), classes));
+    upcasters.forEach(upcaster -> classes.add(upcaster.method().getDeclaringClass()));
+    return List.copyOf(classes);
+  }
+
+  /**
+   * Applies a record's input and then its emitted events. If it throws, it has written nothing. An
+   * exception from {@code store} propagates unchanged.
+   */
+  public void applyRecord(String streamId, StreamRecord record, RowStore store) {
+    BufferedRows rows = new BufferedRows(store);
+    try {
+      UserCode.callLogic(() -> projectRecord(streamId, record, rows));
+    } catch (PinlogException e) {
+      rows.rethrowStoreFailure();
+      throw UserCode.addLocation(streamId, record.getPosition(), e);
+    }
+    rows.rethrowStoreFailure();
+    rows.changes.forEach(
+        (key, row) ->
+            row.ifPresentOrElse(json -> store.putRow(key, json), () -> store.deleteRow(key)));
+  }
+
+  public ByteString mergeRows(ByteString left, ByteString right) {
+    return UserCode.callLogic(
+        () -> rowCodec.encodeJson(createProjector().mergeRows(decodeRow(left), decodeRow(right))));
+  }
+
+  private BufferedRows projectRecord(String streamId, StreamRecord record, BufferedRows rows)
+      throws ReflectiveOperationException {
+    Projector<Object, Object> projector = createProjector();
+    RecordInfo info =
+        new RecordInfo(streamId, record.getPosition(), Instant.ofEpochMilli(record.getTimeMs()));
+    List<Payload> payloads = new ArrayList<>();
+    switch (record.getKind()) {
+      case SIGNAL, TIMER_FIRED, EFFECT_FINISHED, EVENT ->
+          payloads.add(Inputs.getDeliveredPayload(record));
+      case IMPORTED ->
+          RowChanges.parsePayload(record.getPayload())
+              .forEach(change -> projector.applyRowChange(change, info, rows));
+      case SIGNAL_SENT, IMPORT_COMPLETED, MIGRATED, CANCELLED -> {}
+      case UNRECOGNIZED ->
+          throw new PinlogException(
+              ErrorCode.UNKNOWN_VERSION, "unknown record kind " + record.getKindValue());
+    }
+    for (Decision decision : record.getDecisionsList()) {
+      if (decision.getKind() == DecisionKind.EMIT_EVENT) {
+        payloads.add(decision.getPayload());
+      }
+    }
+    for (Payload payload : payloads) {
+      // A subscribed name with an unknown schema version fails in the reader; it is not skipped.
+      if (eventNames.contains(payload.getType())
+          || (reader.canReadPayload(payload) && reader.needsUpcasting(payload))) {
+        for (Object event : reader.readPayload(payload)) {
+          if (eventType.getRawClass().isInstance(event)) {
+            projector.applyEvent(event, info, rows);
+          }
+        }
+      }
+    }
+    return rows;
+  }
+
+  @SuppressWarnings("unchecked") // The codecs produce only the projector's own type arguments.
+  private Projector<Object, Object> createProjector() {
+    return (Projector<Object, Object>) UserCode.<Object>callLogic(() -> constructor.newInstance());
+  }
+
+  private Object decodeRow(ByteString json) {
+    return requireNonNull(rowCodec.decodeJson(json));
+  }
+
+  private final class BufferedRows implements Rows<Object> {
+    private final RowStore store;
+
+    /** An empty value is a deletion. */
+    private final Map<String, Optional<ByteString>> changes = new LinkedHashMap<>();
+
+    private @Nullable RuntimeException storeFailure;
+
+    BufferedRows(RowStore store) {
+      this.store = store;
+    }
+
+    @Override
+    public Optional<Object> findRow(String key) {
+      return readJson(checkKey(key)).map(json -> decodeRow(json));
+    }
+
+    private Optional<ByteString> readJson(String key) {
+      try {
+        return changes.containsKey(key) ? changes.get(key) : Optional.ofNullable(store.getRow(key));
+      } catch (RuntimeException e) {
+        storeFailure = e;
+        throw e;
+      }
+    }
+
+    void rethrowStoreFailure() {
+      if (storeFailure != null) {
+        throw storeFailure;
+      }
+    }
+
+    @Override
+    public void putRow(String key, Object row) {
+      ByteString json = rowCodec.encodeJson(requireNonNull(row, "row"));
+      StepContext.checkSize("a row", json.size(), Protocol.MAX_EVENT_BYTES);
+      changes.put(checkKey(key), Optional.of(json));
+    }
+
+    @Override
+    public void mergeRow(String key, Object row) {
+      Optional<Object> existing = findRow(key);
+      putRow(key, existing.isPresent() ? createProjector().mergeRows(existing.get(), row) : row);
+    }
+
+    @Override
+    public void deleteRow(String key) {
+      changes.put(checkKey(key), Optional.empty());
+    }
+
+    private static String checkKey(String key) {
+      if (key.length() > Protocol.MAX_KEY_LENGTH) {
+        throw new IllegalArgumentException(
+            "Expected a row key of at most %s characters, found %s"
+                .formatted(Protocol.MAX_KEY_LENGTH, key.length()));
+      }
+      return key;
+    }
+  }
+}

@@ -1,0 +1,171 @@
+package io.pinlog.engine;
+
+import io.pinlog.api.PinlogException;
+import io.pinlog.api.Protocol;
+import io.pinlog.api.StreamIds;
+import io.pinlog.api.v1.Decision;
+import io.pinlog.api.v1.DecisionKind;
+import io.pinlog.api.v1.ErrorCode;
+import io.pinlog.api.v1.Failure;
+import io.pinlog.api.v1.Payload;
+import io.pinlog.sdk.Context;
+import io.pinlog.sdk.SeededRandom;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
+
+/** The context of one step. Each event is encoded at once, so later mutation cannot affect it. */
+final class StepContext implements Context {
+  private final WorkflowDefinition definition;
+  private final String streamId;
+  private final long position;
+  private final long timeMs;
+  private final List<Decision> decisions = new ArrayList<>();
+  private long decisionBytes;
+  private boolean completed;
+  private @Nullable StepRandom idGenerator;
+  private @Nullable StepRandom random;
+
+  StepContext(WorkflowDefinition definition, String streamId, long position, long timeMs) {
+    this.definition = definition;
+    this.streamId = streamId;
+    this.position = position;
+    this.timeMs = timeMs;
+  }
+
+  @Override
+  public String getStreamId() {
+    return streamId;
+  }
+
+  @Override
+  public String getKey() {
+    return StreamIds.getKey(streamId);
+  }
+
+  @Override
+  public Instant getTime() {
+    return Instant.ofEpochMilli(timeMs);
+  }
+
+  @Override
+  public UUID createId() {
+    if (idGenerator == null) {
+      idGenerator = new StepRandom(StepRandom.ID_DOMAIN, streamId, position, timeMs);
+    }
+    return idGenerator.nextUuid();
+  }
+
+  @Override
+  public SeededRandom getRandom() {
+    if (random == null) {
+      random = new StepRandom(StepRandom.RANDOM_DOMAIN, streamId, position, timeMs);
+    }
+    return random;
+  }
+
+  @Override
+  public void emitEvent(Object event) {
+    addDecision(DecisionKind.EMIT_EVENT, "", event, 0);
+  }
+
+  @Override
+  public void startTimer(String name, Instant dueTime, Object event) {
+    checkArgument(() -> StreamIds.validateName("timer name", name));
+    if (!definition.getEventReader().canReadClass(event.getClass())) {
+      throw new IllegalArgumentException(
+          "Timer %s: expected an event of this logic, found %s"
+              .formatted(name, event.getClass().getName()));
+    }
+    // The store orders tasks by a due time that is not negative.
+    addDecision(DecisionKind.START_TIMER, name, event, Math.max(0, dueTime.toEpochMilli()));
+  }
+
+  @Override
+  public void cancelTimer(String name) {
+    checkArgument(() -> StreamIds.validateName("timer name", name));
+    addDecision(Decision.newBuilder().setKind(DecisionKind.CANCEL_TIMER).setName(name).build());
+  }
+
+  @Override
+  public void scheduleEffect(String handlerName, Object request) {
+    checkArgument(() -> StreamIds.validateName("effect name", handlerName));
+    addDecision(DecisionKind.SCHEDULE_EFFECT, handlerName, request, timeMs);
+  }
+
+  @Override
+  public void sendSignal(String targetStreamId, Object event) {
+    checkArgument(() -> StreamIds.validateStreamId(targetStreamId));
+    addDecision(DecisionKind.SEND_SIGNAL, targetStreamId, event, timeMs);
+  }
+
+  @Override
+  public <S> S completeWorkflow(S finalState) {
+    completed = true;
+    return finalState;
+  }
+
+  @Override
+  public RuntimeException rejectSignal(String reason) {
+    String boundedReason = "%.1000s".formatted(reason);
+    return createRejection(boundedReason, "the workflow rejected the input: " + boundedReason);
+  }
+
+  boolean isCompleted() {
+    return completed;
+  }
+
+  /** Returns the decisions in call order, except that completion is always last. */
+  List<Decision> finishDecisions() {
+    if (completed) {
+      addDecision(Decision.newBuilder().setKind(DecisionKind.COMPLETE_WORKFLOW).build());
+    }
+    return decisions;
+  }
+
+  private void addDecision(DecisionKind kind, String name, Object event, long dueTimeMs) {
+    Payload payload = definition.getCodecs().encodeEvent(event);
+    checkSize("an event", payload.getData().size(), Protocol.MAX_EVENT_BYTES);
+    addDecision(
+        Decision.newBuilder()
+            .setKind(kind)
+            .setName(name)
+            .setPayload(payload)
+            .setDueTimeMs(dueTimeMs)
+            .build());
+  }
+
+  private void addDecision(Decision decision) {
+    decisionBytes += decision.getSerializedSize();
+    checkSize("decisions", decisionBytes, Protocol.MAX_APPEND_BYTES);
+    decisions.add(decision);
+  }
+
+  /** An invalid argument from the logic is its own failure, not that of the signal's sender. */
+  private static void checkArgument(Runnable validation) {
+    try {
+      validation.run();
+    } catch (PinlogException e) {
+      throw new IllegalArgumentException(e.getMessage(), e);
+    }
+  }
+
+  static void checkSize(String description, long byteCount, int maxBytes) {
+    if (byteCount > maxBytes) {
+      throw new PinlogException(
+          ErrorCode.LIMIT_EXCEEDED,
+          "expected %s of at most %s bytes, found %s".formatted(description, maxBytes, byteCount));
+    }
+  }
+
+  static PinlogException createRejection(String reason, String message) {
+    return new PinlogException(
+        Failure.newBuilder()
+            .setCode(ErrorCode.REJECTED)
+            .setReason(reason)
+            .setMessage(message)
+            .build());
+  }
+}

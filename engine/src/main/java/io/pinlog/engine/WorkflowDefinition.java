@@ -1,0 +1,286 @@
+package io.pinlog.engine;
+
+import static java.util.Objects.requireNonNull;
+
+import com.fasterxml.jackson.databind.JavaType;
+import com.google.protobuf.ByteString;
+import io.pinlog.api.Digests;
+import io.pinlog.api.PinlogException;
+import io.pinlog.api.StreamIds;
+import io.pinlog.api.v1.ErrorCode;
+import io.pinlog.api.v1.LogicManifest;
+import io.pinlog.api.v1.Payload;
+import io.pinlog.api.v1.Pin;
+import io.pinlog.engine.json.Codec;
+import io.pinlog.engine.json.Codecs;
+import io.pinlog.engine.json.PayloadCodec;
+import io.pinlog.sdk.Internal;
+import io.pinlog.sdk.Logic;
+import io.pinlog.sdk.Migration;
+import io.pinlog.sdk.Upcaster;
+import io.pinlog.sdk.Workflow;
+import java.lang.reflect.Constructor;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Stream;
+
+/** One logic version of a stream type, as one release implements it. Thread-safe. */
+public final class WorkflowDefinition {
+  private record MigrationRange(int from, int through, Codec source, Converter converter) {}
+
+  private final Release release;
+  private final Codecs codecs;
+  private final String streamType;
+  private final Pin pin;
+  private final Constructor<?> constructor;
+  private final List<Class<?>> converterClasses;
+  private final List<Class<?>> startClasses;
+  private final JavaType stateType;
+  private final PayloadCodec stateCodec;
+  private final List<PayloadCodec> eventCodecs;
+  private final List<Converter> upcasters;
+  private final PayloadReader eventReader;
+  private final PayloadReader stateReader;
+  private final Downcasters downcasters;
+  private final List<MigrationRange> migrations = new ArrayList<>();
+
+  WorkflowDefinition(Release release, Codecs codecs, Class<?> logicClass, Workflow annotation) {
+    this.release = release;
+    this.codecs = codecs;
+    streamType = annotation.type();
+    StreamIds.validateName("stream type", streamType);
+    if (!annotation.application().isEmpty()) {
+      StreamIds.validateName("application name", annotation.application());
+    }
+    UserCode.checkDeclaration(
+        annotation.version() >= 1,
+        "expected a logic version of at least 1, found " + annotation.version());
+    constructor = UserCode.findConstructor(logicClass);
+    converterClasses =
+        Stream.concat(Stream.<Class<?>>of(logicClass), Stream.of(annotation.converters()))
+            .distinct()
+            .toList();
+    startClasses = List.of(annotation.startsOn());
+    stateType = codecs.resolveTypeArgument(logicClass, Logic.class, 0);
+    stateCodec = createStateCodec(codecs, stateType);
+    eventCodecs = codecs.listEventCodecs(codecs.resolveTypeArgument(logicClass, Logic.class, 1));
+    upcasters = Converter.findConverters(converterClasses, Upcaster.class);
+    eventReader = new PayloadReader(codecs, eventCodecs, upcasters, codecs::getEventCodec);
+    stateReader =
+        new PayloadReader(
+            codecs,
+            List.of(stateCodec),
+            upcasters,
+            type -> createStateCodec(codecs, codecs.resolveType(type)));
+    downcasters = new Downcasters(codecs, converterClasses);
+    pin =
+        Pin.newBuilder()
+            .setLogicVersion(annotation.version())
+            .setSchemaVersion(
+                eventReader.listCodecs().stream().mapToInt(PayloadCodec::version).max().orElse(1))
+            .setEngineVersion(Digests.ENGINE_VERSION)
+            .build();
+    Converter.findConverters(converterClasses, Migration.class).forEach(this::addMigration);
+    checkDeclarations();
+  }
+
+  private static PayloadCodec createStateCodec(Codecs codecs, JavaType type) {
+    return Codecs.createPayloadCodec(type.getRawClass(), codecs.getStateCodec(type));
+  }
+
+  private void addMigration(Converter converter) {
+    Migration annotation = requireNonNull(converter.method().getAnnotation(Migration.class));
+    int from = annotation.from();
+    int through = annotation.through() == 0 ? from : annotation.through();
+    UserCode.checkDeclaration(
+        stateCodec.type().isAssignableFrom(converter.method().getReturnType()),
+        "@Migration " + converter + " must return " + stateCodec.type().getName());
+    UserCode.checkDeclaration(
+        from <= through
+            && migrations.stream()
+                .noneMatch(other -> other.from() <= through && from <= other.through()),
+        "@Migration " + converter + " has a version range that is empty or overlaps another");
+    Codec source =
+        codecs.getStateCodec(codecs.resolveType(converter.method().getGenericParameterTypes()[0]));
+    migrations.add(new MigrationRange(from, through, source, converter));
+  }
+
+  private void checkDeclarations() {
+    for (Class<?> startClass : startClasses) {
+      UserCode.checkDeclaration(
+          eventCodecs.stream().anyMatch(codec -> startClass.isAssignableFrom(codec.type())),
+          "startsOn names " + startClass.getName() + ", which is not an event of the logic");
+    }
+    for (Converter upcaster : upcasters) {
+      Class<?> source = upcaster.getSourceClass();
+      UserCode.checkDeclaration(
+          eventReader.canReadClass(source) || stateReader.canReadClass(source),
+          "the return type of @Upcaster " + upcaster + " does not lead to an event of the logic");
+    }
+  }
+
+  public Release getRelease() {
+    return release;
+  }
+
+  public String getStreamType() {
+    return streamType;
+  }
+
+  /** Returns the pin of new streams. Its schema version is the highest among the events. */
+  public Pin getPin() {
+    return pin;
+  }
+
+  public WorkflowInstance createInstance(String streamId) {
+    return createInstance(streamId, pin);
+  }
+
+  /** Returns a workflow without records, whose first record will carry {@code startPin}. */
+  public WorkflowInstance createInstance(String streamId, Pin startPin) {
+    checkPin(streamId, startPin);
+    return new WorkflowInstance(StreamProgress.createEmpty(streamId, startPin), this, null);
+  }
+
+  /** Returns whether the payload's name and schema version are known. */
+  public boolean canReadPayload(Payload payload) {
+    return eventReader.canReadPayload(payload);
+  }
+
+  /** Returns the events that the logic receives for a stored input. */
+  public List<Payload> upcastPayload(Payload payload) {
+    return UserCode.callLogic(
+        () -> eventReader.readPayload(payload).stream().map(codecs::encodeEvent).toList());
+  }
+
+  /** Returns the classes that the engine calls or instantiates by reflection, logic first. */
+  public List<Class<?>> getRootClasses() {
+    Set<Class<?>> classes = new LinkedHashSet<>();
+    codecs.collectClasses(stateType, classes);
+    List<Class<?>> decodedClasses = new ArrayList<>(downcasters.listSourceClasses());
+    eventReader.listCodecs().forEach(codec -> decodedClasses.add(codec.type()));
+    stateReader.listCodecs().forEach(codec -> decodedClasses.add(codec.type()));
+    migrations.forEach(migration -> decodedClasses.add(migration.converter().getSourceClass()));
+    decodedClasses.forEach(type -> codecs.collectClasses(codecs.resolveType(type), classes));
+    return Stream.concat(converterClasses.stream(), classes.stream()).distinct().toList();
+  }
+
+  LogicManifest createManifest() {
+    return LogicManifest.newBuilder()
+        .setStreamType(streamType)
+        .setLogicVersion(pin.getLogicVersion())
+        .setSchemaVersion(pin.getSchemaVersion())
+        .addAllEvents(eventReader.describeSchemas())
+        .addAllDowncasters(downcasters.createManifests())
+        .build();
+  }
+
+  boolean supportsPin(Pin other) {
+    return other.getLogicVersion() == pin.getLogicVersion()
+        && other.getSchemaVersion() <= pin.getSchemaVersion()
+        && other.getEngineVersion() == pin.getEngineVersion();
+  }
+
+  void checkPin(String streamId, Pin other) {
+    if (!supportsPin(other) || !StreamIds.getType(streamId).equals(streamType)) {
+      throw new PinlogException(
+          ErrorCode.UNKNOWN_VERSION,
+          "release %s expected %s with %s, found %s with %s"
+              .formatted(release, streamType, formatPin(pin), streamId, formatPin(other)));
+    }
+  }
+
+  private static String formatPin(Pin pin) {
+    return "logic version %s, schema version %s, engine version %s"
+        .formatted(pin.getLogicVersion(), pin.getSchemaVersion(), pin.getEngineVersion());
+  }
+
+  static void checkSignalClass(Class<?> type) {
+    if (type.isAnnotationPresent(Internal.class)) {
+      throw new PinlogException(
+          ErrorCode.INVALID_ARGUMENT,
+          "expected a signal, found the @Internal event " + type.getSimpleName());
+    }
+  }
+
+  void checkStartSignal(Payload payload, List<Object> events) {
+    if (events.isEmpty()
+        || startClasses.stream().noneMatch(type -> type.isInstance(events.get(0)))) {
+      List<String> names =
+          eventCodecs.stream()
+              .filter(
+                  codec ->
+                      startClasses.stream().anyMatch(type -> type.isAssignableFrom(codec.type())))
+              .map(PayloadCodec::name)
+              .toList();
+      throw new PinlogException(
+          ErrorCode.NOT_FOUND,
+          "the workflow does not exist; expected a start signal in %s, found %s"
+              .formatted(names, payload.getType()));
+    }
+  }
+
+  /** Returns the payload of a {@code MIGRATED} record. */
+  Payload migrateState(int fromVersion, ByteString stateJson) throws ReflectiveOperationException {
+    for (MigrationRange migration : migrations) {
+      if (migration.from() <= fromVersion && fromVersion <= migration.through()) {
+        Object oldState = requireNonNull(migration.source().decodeJson(stateJson));
+        return stateCodec.encodePayload(migration.converter().convertValue(oldState));
+      }
+    }
+    throw new PinlogException(
+        ErrorCode.UNKNOWN_VERSION,
+        "expected a @Migration from version %s in version %s of %s, found none"
+            .formatted(fromVersion, pin.getLogicVersion(), streamType));
+  }
+
+  Object readMigratedState(Payload payload) throws ReflectiveOperationException {
+    List<Object> states = stateReader.readPayload(payload);
+    if (states.size() != 1) {
+      throw new PinlogException(
+          ErrorCode.LOGIC_FAILED, "expected one state from the upcasters, found " + states.size());
+    }
+    return states.get(0);
+  }
+
+  /** Each step gets its own instance, so that no field can carry data outside the state. */
+  @SuppressWarnings("unchecked") // The codecs produce only the logic's own type arguments.
+  Logic<Object, Object> createLogic() throws ReflectiveOperationException {
+    return (Logic<Object, Object>) constructor.newInstance();
+  }
+
+  @SuppressWarnings("ReferenceEquality") // The state itself is encoded with its declared type.
+  ByteString encodeView(Object state) throws ReflectiveOperationException {
+    Object copy = requireNonNull(getStateCodec().normalizeValue(state, null));
+    Object view = createLogic().createView(copy);
+    Codec codec =
+        view == copy ? getStateCodec() : codecs.getStateCodec(codecs.resolveType(view.getClass()));
+    return codec.encodeJson(view);
+  }
+
+  Codecs getCodecs() {
+    return codecs;
+  }
+
+  Codec getStateCodec() {
+    return stateCodec.codec();
+  }
+
+  PayloadReader getEventReader() {
+    return eventReader;
+  }
+
+  List<PayloadCodec> getEventCodecs() {
+    return eventCodecs;
+  }
+
+  List<Converter> getUpcasters() {
+    return upcasters;
+  }
+
+  Downcasters getDowncasters() {
+    return downcasters;
+  }
+}

@@ -1,0 +1,160 @@
+package io.pinlog.engine;
+
+import com.google.protobuf.ByteString;
+import io.pinlog.api.PinlogException;
+import io.pinlog.api.Tasks;
+import io.pinlog.api.v1.PendingTask;
+import io.pinlog.api.v1.Pin;
+import io.pinlog.api.v1.Snapshot;
+import io.pinlog.api.v1.StreamRecord;
+import io.pinlog.api.v1.StreamStatus;
+import io.pinlog.api.v1.Task;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A workflow after some prefix of its history. It is an immutable value: executing or replaying
+ * returns a new instance, so an uncommitted step is discarded by dropping its result. Thread-safe.
+ * Interrupting the calling thread aborts the logic with {@code LOGIC_FAILED}.
+ */
+public final class WorkflowInstance {
+  private final StreamProgress progress;
+  private final @Nullable WorkflowDefinition definition;
+
+  /** Normalized, and never passed to the release's code without a copy. */
+  private final @Nullable Object state;
+
+  WorkflowInstance(
+      StreamProgress progress, @Nullable WorkflowDefinition definition, @Nullable Object state) {
+    this.progress = progress;
+    this.definition = definition;
+    this.state = state;
+  }
+
+  /** Returns the instance from which a history replays. */
+  public static WorkflowInstance createEmpty(String streamId) {
+    return new WorkflowInstance(
+        StreamProgress.createEmpty(streamId, Pin.getDefaultInstance()), null, null);
+  }
+
+  /** Executes one of {@link Inputs}. A stored record is also a valid input. */
+  public StepResult executeInput(StreamRecord input) {
+    return executeStep(execution -> execution.executeInput(input));
+  }
+
+  /** Converts the state with a migration of {@code target}. Pending tasks carry over. */
+  public StepResult migrateTo(WorkflowDefinition target, String requestId, long timeMs) {
+    return migrateTo(target, target.getPin(), requestId, timeMs);
+  }
+
+  /** Migrates to {@code pin}, whose schema version may be lower than the target's own. */
+  public StepResult migrateTo(WorkflowDefinition target, Pin pin, String requestId, long timeMs) {
+    return executeStep(execution -> execution.executeMigration(target, pin, requestId, timeMs));
+  }
+
+  private interface Step {
+    StreamRecord createRecord(Execution execution) throws ReflectiveOperationException;
+  }
+
+  private StepResult executeStep(Step step) {
+    Execution execution = new Execution(progress, definition, state);
+    try {
+      StreamRecord record = UserCode.callLogic(() -> step.createRecord(execution));
+      return new StepResult.Accepted(record, execution.createInstance());
+    } catch (PinlogException e) {
+      return new StepResult.Refused(
+          UserCode.addLocation(getStreamId(), getNextPosition(), e).getFailure());
+    }
+  }
+
+  /**
+   * Replays the next records of the history, and verifies their decisions and digests. Throws
+   * {@code DIGEST_MISMATCH}, {@code UNKNOWN_VERSION} or {@code LOGIC_FAILED}. A mutable state is
+   * copied once per call, so pass whole pages.
+   */
+  public WorkflowInstance replayRecords(List<StreamRecord> records, WorkflowResolver resolver) {
+    Execution execution = new Execution(progress, definition, state);
+    for (StreamRecord record : records) {
+      try {
+        // Outside callLogic: a failure to fetch a release is not a failure of the logic.
+        WorkflowDefinition next =
+            record.hasPin() ? resolver.resolveWorkflow(record.getPin()) : null;
+        UserCode.callLogic(() -> execution.replayRecord(record, next));
+      } catch (PinlogException e) {
+        throw UserCode.addLocation(getStreamId(), record.getPosition(), e);
+      }
+    }
+    return execution.createInstance();
+  }
+
+  /** Returns false if the task has finished, or its timer was cancelled or restarted. */
+  public boolean isTaskPending(Task task) {
+    PendingTask pending = progress.tasks().get(task.getTaskId());
+    return pending != null && pending.getPosition() == task.getPosition();
+  }
+
+  /** Returns whether an earlier signal to the receiver of this signal task is still pending. */
+  public boolean hasEarlierSignal(Task task) {
+    int index = Tasks.parseDecisionIndex(task.getTaskId());
+    return progress.tasks().values().stream()
+        .filter(other -> other.getSignalTarget().equals(task.getDecision().getName()))
+        .anyMatch(
+            other ->
+                other.getPosition() < task.getPosition()
+                    || (other.getPosition() == task.getPosition()
+                        && Tasks.parseDecisionIndex(other.getTaskId()) < index));
+  }
+
+  /** Returns whether {@link Inputs#createImportCompleted} must precede the next signal. */
+  public boolean needsImportCompleted() {
+    return progress.importing() && progress.status() == StreamStatus.STREAM_OPEN;
+  }
+
+  /** Returns the logic's view of the state, as canonical JSON. */
+  public ByteString getStateJson() {
+    try {
+      WorkflowDefinition workflow = getDefinition();
+      Object current = state;
+      return current == null
+          ? ByteString.copyFromUtf8("null")
+          : UserCode.callLogic(() -> workflow.encodeView(current));
+    } catch (PinlogException e) {
+      throw UserCode.addLocation(getStreamId(), getNextPosition() - 1, e);
+    }
+  }
+
+  /** Throws {@code LOGIC_FAILED} if the state does not survive encoding and decoding. */
+  public Snapshot createSnapshot() {
+    return Snapshots.createSnapshot(progress, getDefinition(), state);
+  }
+
+  public String getStreamId() {
+    return progress.streamId();
+  }
+
+  public long getNextPosition() {
+    return progress.nextPosition();
+  }
+
+  public ByteString getDigest() {
+    return progress.digest();
+  }
+
+  public Pin getPin() {
+    return progress.pin();
+  }
+
+  public StreamStatus getStatus() {
+    return progress.status();
+  }
+
+  /** Returns false if there are no records, or the resolver skipped the last segment. */
+  public boolean hasDefinition() {
+    return definition != null;
+  }
+
+  /** Throws {@code UNKNOWN_VERSION} unless {@link #hasDefinition}. */
+  public WorkflowDefinition getDefinition() {
+    return Execution.requireDefinition(definition, progress.pin());
+  }
+}

@@ -1,0 +1,36 @@
+package io.pinlog.engine.json;
+
+import com.fasterxml.jackson.core.JsonParser;
+import com.fasterxml.jackson.core.JsonToken;
+import java.io.IOException;
+import java.util.Base64;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** A byte array, as a Base64 string. */
+final class BytesCodec extends Codec {
+  @Override
+  Object readValue(JsonParser parser) throws IOException {
+    if (!parser.hasToken(JsonToken.VALUE_STRING)) {
+      throw JsonException.createMismatch("a Base64 string", parser);
+    }
+    return parser.getBinaryValue();
+  }
+
+  @Override
+  void writeValue(@Nullable Object value, JsonWriter writer) {
+    writer.writeString(Base64.getEncoder().encodeToString((byte[]) requireValue(value)));
+  }
+
+  @Override
+  public Object normalizeValue(@Nullable Object value, @Nullable Set<Object> reused) {
+    byte[] bytes = (byte[]) requireValue(value);
+    return reused != null && reused.add(bytes) ? bytes : bytes.clone();
+  }
+
+  @Override
+  String describeShape(List<Codec> ancestors) {
+    return "base64";
+  }
+}

@@ -1,0 +1,85 @@
+package io.pinlog.engine.json;
+
+import com.fasterxml.jackson.core.JsonParser;
+import com.fasterxml.jackson.core.JsonToken;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+
+/** A {@link List}, or a {@link Set} in the order of its elements, as a JSON array. */
+final class CollectionCodec extends Codec {
+  private final Codec element;
+  private final boolean isSet;
+  private final Comparator<@Nullable Object> order;
+
+  CollectionCodec(Codec element, boolean isSet) {
+    this.element = element;
+    this.isSet = isSet;
+    this.order = new ValueOrder(element);
+  }
+
+  @Override
+  Object readValue(JsonParser parser) throws IOException {
+    if (!parser.hasToken(JsonToken.START_ARRAY)) {
+      throw JsonException.createMismatch("an array", parser);
+    }
+    Collection<@Nullable Object> values = createCollection();
+    while (parser.nextToken() != JsonToken.END_ARRAY) {
+      try {
+        if (!values.add(element.readValue(parser))) {
+          throw new JsonException("expected distinct elements, found a duplicate");
+        }
+      } catch (JsonException e) {
+        throw e.prependPath(values.size());
+      }
+    }
+    return values;
+  }
+
+  @Override
+  void writeValue(@Nullable Object value, JsonWriter writer) {
+    Collection<?> values = (Collection<?>) requireValue(value);
+    writer.openContainer('[');
+    for (Object item : isSet ? copyCollection(values) : values) {
+      element.writeValue(item, writer);
+    }
+    writer.closeContainer(']');
+  }
+
+  @Override
+  public Object normalizeValue(@Nullable Object value, @Nullable Set<Object> reused) {
+    Collection<?> values = (Collection<?>) requireValue(value);
+    if (element.isImmutable()) {
+      boolean isNormalized =
+          isSet
+              ? values instanceof TreeSet<?> set && order.equals(set.comparator())
+              : values.getClass() == ArrayList.class;
+      return isNormalized && reused != null && reused.add(values) ? values : copyCollection(values);
+    }
+    Collection<@Nullable Object> copy = createCollection();
+    for (Object item : values) {
+      copy.add(element.normalizeValue(item, reused));
+    }
+    return copy;
+  }
+
+  private Collection<@Nullable Object> createCollection() {
+    return isSet ? new TreeSet<@Nullable Object>(order) : new ArrayList<@Nullable Object>();
+  }
+
+  private Collection<?> copyCollection(Collection<?> values) {
+    Collection<@Nullable Object> copy = createCollection();
+    copy.addAll(values);
+    return copy;
+  }
+
+  @Override
+  String describeShape(List<Codec> ancestors) {
+    return (isSet ? "set<" : "list<") + element.describeShape(ancestors) + ">";
+  }
+}

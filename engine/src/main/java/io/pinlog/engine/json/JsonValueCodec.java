@@ -1,0 +1,71 @@
+package io.pinlog.engine.json;
+
+import static java.util.Objects.requireNonNull;
+
+import com.fasterxml.jackson.core.JsonParser;
+import com.google.protobuf.ByteString;
+import io.pinlog.sdk.JsonValue;
+import java.io.IOException;
+import java.math.BigDecimal;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** JSON of any shape. */
+public final class JsonValueCodec extends Codec {
+  public static final JsonValueCodec INSTANCE = new JsonValueCodec();
+
+  private final ScalarCodec numberCodec = requireNonNull(ScalarCodec.findCodec(BigDecimal.class));
+  private final CollectionCodec arrayCodec = new CollectionCodec(this, false);
+  private final MapCodec objectCodec =
+      new MapCodec(requireNonNull(ScalarCodec.findCodec(String.class)), this);
+
+  private JsonValueCodec() {}
+
+  public static JsonValue parseJson(ByteString json) {
+    return (JsonValue) requireValue(INSTANCE.decodeJson(json));
+  }
+
+  @Override
+  @SuppressWarnings("unchecked") // The container codecs read their elements with this codec.
+  Object readValue(JsonParser parser) throws IOException {
+    if (!parser.hasCurrentToken()) {
+      throw JsonException.createMismatch("a JSON value", parser);
+    }
+    return switch (parser.currentToken()) {
+      case START_OBJECT -> JsonValue.of((Map<String, JsonValue>) objectCodec.readValue(parser));
+      case START_ARRAY -> JsonValue.of((List<JsonValue>) arrayCodec.readValue(parser));
+      case VALUE_STRING -> JsonValue.of(parser.getText());
+      case VALUE_TRUE, VALUE_FALSE -> JsonValue.of(parser.getBooleanValue());
+      case VALUE_NULL -> JsonValue.NULL;
+      default -> JsonValue.of((BigDecimal) numberCodec.readValue(parser));
+    };
+  }
+
+  @Override
+  void writeValue(@Nullable Object value, JsonWriter writer) {
+    JsonValue json = normalizeValue(value, null);
+    if (json.isObject()) {
+      objectCodec.writeValue(json.asMap(), writer);
+    } else if (json.isArray()) {
+      arrayCodec.writeValue(json.asList(), writer);
+    } else if (json.isString()) {
+      writer.writeString(json.asString());
+    } else if (json.isNumber()) {
+      numberCodec.writeValue(json.asDecimal(), writer);
+    } else {
+      writer.writeLiteral(json.isNull() ? "null" : Boolean.toString(json.asBoolean()));
+    }
+  }
+
+  @Override
+  public JsonValue normalizeValue(@Nullable Object value, @Nullable Set<Object> reused) {
+    return value == null ? JsonValue.NULL : (JsonValue) value;
+  }
+
+  @Override
+  String describeShape(List<Codec> ancestors) {
+    return "any";
+  }
+}

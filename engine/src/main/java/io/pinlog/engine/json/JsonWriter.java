@@ -1,0 +1,74 @@
+package io.pinlog.engine.json;
+
+import java.util.HexFormat;
+
+/** Writes canonical JSON text. Digests cover the output, so the escaping rules are frozen. */
+final class JsonWriter {
+  static final int MAX_DEPTH = 200;
+
+  private final StringBuilder text = new StringBuilder(64);
+  private int depth;
+  private boolean needsComma;
+
+  void openContainer(char bracket) {
+    if (++depth > MAX_DEPTH) {
+      throw new JsonException("expected a nesting depth of at most " + MAX_DEPTH + ", found more");
+    }
+    writeSeparator();
+    text.append(bracket);
+    needsComma = false;
+  }
+
+  void closeContainer(char bracket) {
+    depth--;
+    text.append(bracket);
+    needsComma = true;
+  }
+
+  void writeName(String name) {
+    writeString(name);
+    text.append(':');
+    needsComma = false;
+  }
+
+  void writeLiteral(String literal) {
+    writeSeparator();
+    text.append(literal);
+  }
+
+  void writeString(String value) {
+    writeSeparator();
+    text.append('"');
+    int unwrittenIndex = 0;
+    int index = 0;
+    while (index < value.length()) {
+      int codePoint = value.codePointAt(index);
+      boolean isDelimiter = codePoint == '"' || codePoint == '\\';
+      boolean isUnpairedSurrogate =
+          codePoint >= Character.MIN_SURROGATE && codePoint <= Character.MAX_SURROGATE;
+      if (isDelimiter || codePoint < ' ' || isUnpairedSurrogate) {
+        text.append(value, unwrittenIndex, index).append('\\');
+        if (isDelimiter) {
+          text.append((char) codePoint);
+        } else {
+          text.append('u').append(HexFormat.of().toHexDigits((char) codePoint));
+        }
+        unwrittenIndex = index + 1;
+      }
+      index += Character.charCount(codePoint);
+    }
+    text.append(value, unwrittenIndex, index).append('"');
+  }
+
+  private void writeSeparator() {
+    if (needsComma) {
+      text.append(',');
+    }
+    needsComma = true;
+  }
+
+  @Override
+  public String toString() {
+    return text.toString();
+  }
+}

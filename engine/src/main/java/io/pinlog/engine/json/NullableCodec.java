@@ -1,0 +1,51 @@
+package io.pinlog.engine.json;
+
+import com.fasterxml.jackson.core.JsonParser;
+import com.fasterxml.jackson.core.JsonToken;
+import java.io.IOException;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** Lets a reference in a state be null. */
+final class NullableCodec extends Codec {
+  private final Codec delegate;
+
+  NullableCodec(Codec delegate) {
+    this.delegate = delegate;
+  }
+
+  @Override
+  @Nullable Object readValue(JsonParser parser) throws IOException {
+    return parser.hasToken(JsonToken.VALUE_NULL) ? null : delegate.readValue(parser);
+  }
+
+  @Override
+  void writeValue(@Nullable Object value, JsonWriter writer) {
+    if (value == null) {
+      writer.writeLiteral("null");
+    } else {
+      delegate.writeValue(value, writer);
+    }
+  }
+
+  @Override
+  public @Nullable Object normalizeValue(@Nullable Object value, @Nullable Set<Object> reused) {
+    return value == null ? null : delegate.normalizeValue(value, reused);
+  }
+
+  @Override
+  int compareValues(Object left, Object right) {
+    return delegate.compareValues(left, right);
+  }
+
+  @Override
+  public boolean isImmutable() {
+    return delegate.isImmutable();
+  }
+
+  @Override
+  String describeShape(List<Codec> ancestors) {
+    return delegate.describeShape(ancestors) + "|null";
+  }
+}

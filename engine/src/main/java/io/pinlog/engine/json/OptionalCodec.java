@@ -1,0 +1,41 @@
+package io.pinlog.engine.json;
+
+import com.fasterxml.jackson.core.JsonParser;
+import java.io.IOException;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** An {@link Optional}, which is empty if its JSON value is null or its field is missing. */
+final class OptionalCodec extends Codec {
+  private final Codec content;
+
+  OptionalCodec(Codec content) {
+    this.content = new NullableCodec(content);
+  }
+
+  static @Nullable Object unwrapValue(@Nullable Object value) {
+    return value == null ? null : ((Optional<?>) value).orElse(null);
+  }
+
+  @Override
+  Object readValue(JsonParser parser) throws IOException {
+    return Optional.ofNullable(content.readValue(parser));
+  }
+
+  @Override
+  void writeValue(@Nullable Object value, JsonWriter writer) {
+    content.writeValue(unwrapValue(value), writer);
+  }
+
+  @Override
+  public Object normalizeValue(@Nullable Object value, @Nullable Set<Object> reused) {
+    return Optional.ofNullable(content.normalizeValue(unwrapValue(value), reused));
+  }
+
+  @Override
+  String describeShape(List<Codec> ancestors) {
+    return content.describeShape(ancestors);
+  }
+}

@@ -1,0 +1,238 @@
+package io.pinlog.engine.json;
+
+import static java.util.Objects.requireNonNull;
+
+import com.fasterxml.jackson.core.JsonParser;
+import com.fasterxml.jackson.core.JsonToken;
+import com.fasterxml.jackson.core.io.NumberOutput;
+import com.fasterxml.jackson.databind.util.ClassUtil;
+import java.io.IOException;
+import java.math.BigDecimal;
+import java.math.BigInteger;
+import java.time.DateTimeException;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.LocalDate;
+import java.time.LocalDateTime;
+import java.time.LocalTime;
+import java.time.OffsetDateTime;
+import java.time.Period;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.UUID;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** An immutable value that is one JSON token, and can therefore also be a map key. */
+final class ScalarCodec extends Codec {
+  /** Bounds the cost of arithmetic on input such as 1e999999999. */
+  private static final int MAX_DIGIT_COUNT = 900;
+
+  private enum Syntax {
+    STRING,
+    INTEGER,
+    NUMBER,
+    BOOLEAN
+  }
+
+  private static final Map<Class<?>, ScalarCodec> BUILT_IN = createBuiltInCodecs();
+
+  private final String shape;
+  private final Syntax syntax;
+  private final Function<String, Object> textParser;
+  private final Function<Object, String> formatter;
+
+  private ScalarCodec(String shape, Syntax syntax, Function<String, Object> textParser) {
+    this(shape, syntax, textParser, Object::toString);
+  }
+
+  private ScalarCodec(
+      String shape,
+      Syntax syntax,
+      Function<String, Object> textParser,
+      Function<Object, String> formatter) {
+    this.shape = shape;
+    this.syntax = syntax;
+    this.textParser = textParser;
+    this.formatter = formatter;
+  }
+
+  static @Nullable ScalarCodec findCodec(Class<?> type) {
+    return type.isEnum()
+        ? createEnumCodec(type)
+        : BUILT_IN.get(type.isPrimitive() ? ClassUtil.wrapperType(type) : type);
+  }
+
+  private static Map<Class<?>, ScalarCodec> createBuiltInCodecs() {
+    Map<Class<?>, ScalarCodec> codecs = new HashMap<>();
+    codecs.put(String.class, new ScalarCodec("string", Syntax.STRING, text -> text));
+    codecs.put(
+        Boolean.class,
+        new ScalarCodec(
+            "boolean", Syntax.BOOLEAN, createLookup(Map.of("true", true, "false", false))));
+    codecs.put(Byte.class, new ScalarCodec("int8", Syntax.INTEGER, Byte::valueOf));
+    codecs.put(Short.class, new ScalarCodec("int16", Syntax.INTEGER, Short::valueOf));
+    codecs.put(Integer.class, new ScalarCodec("int32", Syntax.INTEGER, Integer::valueOf));
+    codecs.put(Long.class, new ScalarCodec("int64", Syntax.INTEGER, Long::valueOf));
+    codecs.put(
+        BigInteger.class,
+        new ScalarCodec(
+            "integer",
+            Syntax.INTEGER,
+            text -> parseDecimal(text).toBigIntegerExact(),
+            value -> requireBounded(new BigDecimal((BigInteger) value)).toString()));
+    codecs.put(
+        BigDecimal.class,
+        new ScalarCodec(
+            "decimal",
+            Syntax.NUMBER,
+            ScalarCodec::parseDecimal,
+            value -> requireBounded((BigDecimal) value).toString()));
+    // Double.toString changed in JDK 19. Jackson's writer gives the shortest form on every JDK.
+    codecs.put(
+        Double.class,
+        new ScalarCodec(
+            "float64",
+            Syntax.NUMBER,
+            text -> requireFinite(Double.valueOf(text)),
+            value -> NumberOutput.toString(requireFinite((Double) value).doubleValue(), true)));
+    codecs.put(
+        Float.class,
+        new ScalarCodec(
+            "float32",
+            Syntax.NUMBER,
+            text -> requireFinite(Float.valueOf(text)),
+            value -> NumberOutput.toString(requireFinite((Float) value).floatValue(), true)));
+    codecs.put(UUID.class, new ScalarCodec("UUID", Syntax.STRING, ScalarCodec::parseUuid));
+    codecs.put(Instant.class, createTimeCodec("instant", Instant::parse));
+    codecs.put(Duration.class, createTimeCodec("duration", Duration::parse));
+    codecs.put(Period.class, createTimeCodec("period", Period::parse));
+    codecs.put(LocalDate.class, createTimeCodec("date", LocalDate::parse));
+    codecs.put(LocalTime.class, createTimeCodec("time", LocalTime::parse));
+    codecs.put(LocalDateTime.class, createTimeCodec("local date-time", LocalDateTime::parse));
+    codecs.put(OffsetDateTime.class, createTimeCodec("offset date-time", OffsetDateTime::parse));
+    return Map.copyOf(codecs);
+  }
+
+  private static ScalarCodec createTimeCodec(String name, Function<String, Object> textParser) {
+    return new ScalarCodec("ISO 8601 " + name, Syntax.STRING, textParser);
+  }
+
+  private static ScalarCodec createEnumCodec(Class<?> type) {
+    Map<String, Object> constants = new TreeMap<>();
+    for (Object constant : requireNonNull(type.getEnumConstants())) {
+      constants.put(((Enum<?>) constant).name(), constant);
+    }
+    return new ScalarCodec(
+        "enum" + constants.keySet(),
+        Syntax.STRING,
+        createLookup(constants),
+        value -> ((Enum<?>) value).name());
+  }
+
+  private static Function<String, Object> createLookup(Map<String, Object> values) {
+    return text -> {
+      Object value = values.get(text);
+      if (value == null) {
+        throw new IllegalArgumentException("Unknown constant");
+      }
+      return value;
+    };
+  }
+
+  private static UUID parseUuid(String text) {
+    UUID id = UUID.fromString(text);
+    if (!id.toString().equalsIgnoreCase(text)) {
+      throw new IllegalArgumentException("Abbreviated UUID");
+    }
+    return id;
+  }
+
+  private static BigDecimal parseDecimal(String text) {
+    if (text.length() > 2 * MAX_DIGIT_COUNT) {
+      throw new IllegalArgumentException("Too many digits");
+    }
+    return requireBounded(new BigDecimal(text));
+  }
+
+  private static BigDecimal requireBounded(BigDecimal number) {
+    if (number.precision() > MAX_DIGIT_COUNT || Math.abs((long) number.scale()) > MAX_DIGIT_COUNT) {
+      throw new JsonException(
+          "expected a precision and scale of at most %s, found %.60s"
+              .formatted(MAX_DIGIT_COUNT, number));
+    }
+    return number;
+  }
+
+  private static Number requireFinite(Number number) {
+    if (!Double.isFinite(number.doubleValue())) {
+      throw new JsonException("expected a finite number, found " + number);
+    }
+    return number;
+  }
+
+  @Override
+  Object readValue(JsonParser parser) throws IOException {
+    JsonToken token = parser.currentToken();
+    boolean matches =
+        token != null
+            && switch (syntax) {
+              case STRING -> token == JsonToken.VALUE_STRING;
+              case INTEGER -> token == JsonToken.VALUE_NUMBER_INT;
+              case NUMBER -> token.isNumeric();
+              case BOOLEAN -> token.isBoolean();
+            };
+    if (!matches) {
+      throw JsonException.createMismatch(shape, parser);
+    }
+    return parseText(parser.getText());
+  }
+
+  Object parseText(String text) {
+    try {
+      return textParser.apply(text);
+    } catch (IllegalArgumentException | DateTimeException | ArithmeticException e) {
+      throw new JsonException(
+          "expected %s, found the invalid or out-of-range value %.60s".formatted(shape, text), e);
+    }
+  }
+
+  String formatText(@Nullable Object value) {
+    return formatter.apply(requireValue(value));
+  }
+
+  @Override
+  void writeValue(@Nullable Object value, JsonWriter writer) {
+    if (syntax == Syntax.STRING) {
+      writer.writeString(formatText(value));
+    } else {
+      writer.writeLiteral(formatText(value));
+    }
+  }
+
+  /** Enums sort by name, so that reordering their constants changes nothing. */
+  @Override
+  @SuppressWarnings("unchecked") // Every scalar type is comparable to itself.
+  int compareValues(Object left, Object right) {
+    if (left instanceof Enum<?> constant) {
+      return constant.name().compareTo(((Enum<?>) right).name());
+    }
+    int order = ((Comparable<Object>) left).compareTo(right);
+    // 1.0 and 1.00 are not equal, so a set must keep both.
+    return order == 0 && left instanceof BigDecimal decimal
+        ? Integer.compare(decimal.scale(), ((BigDecimal) right).scale())
+        : order;
+  }
+
+  @Override
+  public boolean isImmutable() {
+    return true;
+  }
+
+  @Override
+  String describeShape(List<Codec> ancestors) {
+    return shape;
+  }
+}

@@ -1,0 +1,80 @@
+package io.pinlog.engine.json;
+
+import static java.util.Objects.requireNonNull;
+
+import com.fasterxml.jackson.core.JsonParser;
+import com.fasterxml.jackson.core.JsonToken;
+import java.io.IOException;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/** A sealed type inside a value, as an object with one field that names the variant. */
+final class UnionCodec extends Codec {
+  private final Map<String, Codec> codecsByName = new TreeMap<>();
+  private final Map<Class<?>, String> namesByClass = new HashMap<>();
+
+  void addVariant(Class<?> type, String name, Codec codec) {
+    if (codecsByName.put(name, codec) != null) {
+      throw new JsonException("expected distinct variant names, found " + name + " twice");
+    }
+    namesByClass.put(type, name);
+  }
+
+  @Override
+  @Nullable Object readValue(JsonParser parser) throws IOException {
+    String name = parser.hasToken(JsonToken.START_OBJECT) ? parser.nextFieldName() : null;
+    Codec codec = name == null ? null : codecsByName.get(name);
+    if (name == null || codec == null) {
+      throw JsonException.createMismatch(
+          "an object with one of the fields " + codecsByName.keySet(), parser);
+    }
+    try {
+      parser.nextToken();
+      Object value = codec.readValue(parser);
+      if (parser.nextToken() != JsonToken.END_OBJECT) {
+        throw JsonException.createMismatch("only one variant", parser);
+      }
+      return value;
+    } catch (JsonException e) {
+      throw e.prependPath(name);
+    }
+  }
+
+  @Override
+  void writeValue(@Nullable Object value, JsonWriter writer) {
+    String name = getVariantName(value);
+    writer.openContainer('{');
+    writer.writeName(name);
+    requireNonNull(codecsByName.get(name)).writeValue(value, writer);
+    writer.closeContainer('}');
+  }
+
+  @Override
+  public @Nullable Object normalizeValue(@Nullable Object value, @Nullable Set<Object> reused) {
+    return requireNonNull(codecsByName.get(getVariantName(value))).normalizeValue(value, reused);
+  }
+
+  private String getVariantName(@Nullable Object value) {
+    Class<?> type =
+        value instanceof Enum<?> constant
+            ? constant.getDeclaringClass()
+            : requireValue(value).getClass();
+    String name = namesByClass.get(type);
+    if (name == null) {
+      throw new JsonException("expected one of " + codecsByName.keySet() + ", found " + type);
+    }
+    return name;
+  }
+
+  @Override
+  String describeShape(List<Codec> ancestors) {
+    return codecsByName.entrySet().stream()
+        .map(entry -> entry.getKey() + ":" + entry.getValue().describeShape(ancestors))
+        .collect(Collectors.joining(",", "oneOf{", "}"));
+  }
+}

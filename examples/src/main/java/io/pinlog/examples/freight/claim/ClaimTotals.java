@@ -1,0 +1,27 @@
+package io.pinlog.examples.freight.claim;
+
+import io.pinlog.sdk.Projection;
+import io.pinlog.sdk.Projector;
+import io.pinlog.sdk.RecordInfo;
+import io.pinlog.sdk.Rows;
+
+/** The number of claims and the amount claimed, in one row per currency and status. */
+@Projection(type = "claim", name = "claim-totals")
+public final class ClaimTotals implements Projector<ClaimStatusChanged, ClaimTotals.Total> {
+  public record Total(long claimCount, long amountCents) {}
+
+  @Override
+  public void applyEvent(ClaimStatusChanged change, RecordInfo record, Rows<Total> rows) {
+    if (change.from() != ClaimStatus.NEW) {
+      rows.mergeRow(
+          change.currency() + ":" + change.from().name(), new Total(-1, -change.amountCents()));
+    }
+    rows.mergeRow(change.currency() + ":" + change.to().name(), new Total(1, change.amountCents()));
+  }
+
+  @Override
+  public Total mergeRows(Total left, Total right) {
+    return new Total(
+        left.claimCount() + right.claimCount(), left.amountCents() + right.amountCents());
+  }
+}

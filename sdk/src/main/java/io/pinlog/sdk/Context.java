@@ -1,0 +1,55 @@
+package io.pinlog.sdk;
+
+import java.time.Duration;
+import java.time.Instant;
+import java.util.UUID;
+
+/**
+ * Supplies one step's recorded inputs and collects its decisions, which take effect only once the
+ * step commits. It is valid only during the call that receives it.
+ */
+public interface Context {
+  /** Returns {@code TYPE/KEY}. */
+  String getStreamId();
+
+  String getKey();
+
+  /** Returns the time recorded with this step, in millisecond precision. */
+  Instant getTime();
+
+  /** Returns a new ID, which is the same on every replay. It is predictable, so not a secret. */
+  UUID createId();
+
+  SeededRandom getRandom();
+
+  /** Publishes an event to projections and subscriptions. */
+  void emitEvent(Object event);
+
+  /** Delivers {@code event} to this workflow later, replacing any timer of the same name. */
+  default void startTimer(String name, Duration delay, Object event) {
+    startTimer(name, getTime().plus(delay), event);
+  }
+
+  void startTimer(String name, Instant dueTime, Object event);
+
+  /** Cancels the timer, if it is pending. */
+  void cancelTimer(String name);
+
+  /** Runs the named {@link EffectHandler} at least once, and delivers its result as an event. */
+  void scheduleEffect(String handlerName, Object request);
+
+  /** Signals another workflow. The outcome is recorded, but does not reach this logic. */
+  void sendSignal(String streamId, Object event);
+
+  /**
+   * Closes the workflow after this step and returns {@code finalState}. Timers are cancelled;
+   * scheduled effects and signals still run.
+   */
+  <S> S completeWorkflow(S finalState);
+
+  /**
+   * Returns the exception to throw to reject the signal, which then stores nothing. Timers and
+   * effect results cannot be rejected: throwing it for one of them parks the stream.
+   */
+  RuntimeException rejectSignal(String reason);
+}

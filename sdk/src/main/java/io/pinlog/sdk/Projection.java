@@ -1,0 +1,21 @@
+package io.pinlog.sdk;
+
+import java.lang.annotation.Documented;
+import java.lang.annotation.ElementType;
+import java.lang.annotation.Retention;
+import java.lang.annotation.RetentionPolicy;
+import java.lang.annotation.Target;
+
+/** Declares a {@link Projector}. */
+@Documented
+@Retention(RetentionPolicy.RUNTIME)
+@Target(ElementType.TYPE)
+public @interface Projection {
+  /** The stream type whose records the projection reads. */
+  String type();
+
+  String name();
+
+  /** Raising the version rebuilds the projection from the start of every history. */
+  int version() default 1;
+}

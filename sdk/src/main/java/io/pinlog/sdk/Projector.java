@@ -1,0 +1,18 @@
+package io.pinlog.sdk;
+
+/**
+ * Folds the records of a stream type into keyed rows, declared with {@link Projection}. Each
+ * partition keeps its own rows, and a read merges the rows that have the same key. One stream's
+ * events arrive in order; there is no order between streams.
+ *
+ * @param <E> the inputs and emitted events to receive, after upcasting; others are skipped
+ * @param <R> the row
+ */
+public interface Projector<E, R> {
+  void applyEvent(E event, RecordInfo record, Rows<R> rows);
+
+  default void applyRowChange(RowChange change, RecordInfo record, Rows<R> rows) {}
+
+  /** Combines two rows with the same key. It must be associative and commutative. */
+  R mergeRows(R left, R right);
+}

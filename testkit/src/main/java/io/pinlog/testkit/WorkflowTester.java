@@ -1,0 +1,384 @@
+package io.pinlog.testkit;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.protobuf.ByteString;
+import io.pinlog.api.PinlogException;
+import io.pinlog.api.StreamIds;
+import io.pinlog.api.Tasks;
+import io.pinlog.api.v1.Decision;
+import io.pinlog.api.v1.DecisionKind;
+import io.pinlog.api.v1.ErrorCode;
+import io.pinlog.api.v1.Failure;
+import io.pinlog.api.v1.LogicManifest;
+import io.pinlog.api.v1.Payload;
+import io.pinlog.api.v1.StreamRecord;
+import io.pinlog.api.v1.StreamStatus;
+import io.pinlog.api.v1.Task;
+import io.pinlog.engine.EffectDefinition;
+import io.pinlog.engine.Inputs;
+import io.pinlog.engine.ProjectionDefinition;
+import io.pinlog.engine.Release;
+import io.pinlog.engine.RowStore;
+import io.pinlog.engine.StepResult;
+import io.pinlog.engine.WorkflowDefinition;
+import io.pinlog.engine.WorkflowInstance;
+import io.pinlog.engine.json.Codecs;
+import io.pinlog.sdk.NonRetryableException;
+import io.pinlog.sdk.RowChange;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.Function;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Runs workflows on the production engine in memory, under a virtual clock. Timers, effects and
+ * signals between workflows run only in {@link #advanceTime} and {@link #runDueTasks}. Every step
+ * is also replayed from a snapshot, which exposes nondeterminism and states that do not survive a
+ * round trip. A failure that would park a stream throws {@link PinlogException}. Not thread-safe.
+ *
+ * <pre>{@code
+ * try (WorkflowTester tester = WorkflowTester.fromClasses(ClaimLogic.class)) {
+ *   tester.sendSignal("claim/1", new Filed("shipment-1", "Acme", 5_000));
+ *   tester.advanceTime(Duration.ofDays(240));
+ *   assertEquals(EXPIRED, tester.getState("claim/1", Claim.class).status());
+ * }
+ * }</pre>
+ */
+public final class WorkflowTester implements AutoCloseable {
+  public static final Instant START_TIME = Instant.parse("2030-01-01T00:00:00Z");
+
+  /** Stops workflows that keep scheduling tasks without letting time pass. */
+  private static final int MAX_TASKS_PER_INSTANT = 100_000;
+
+  private final Codecs codecs = new Codecs();
+
+  /** The current release is first. */
+  private final Deque<Release> releases = new ArrayDeque<>();
+
+  private final Map<String, WorkflowInstance> instances = new HashMap<>();
+  private final Map<String, List<StreamRecord>> histories = new HashMap<>();
+  private final Map<String, Function<Payload, @Nullable Object>> effectStubs = new HashMap<>();
+  private final Map<String, String> secrets = new HashMap<>();
+  private final TaskQueue tasks = new TaskQueue();
+  private long timeMs = START_TIME.toEpochMilli();
+  private long requestCount;
+
+  private WorkflowTester(Release release) {
+    releases.add(release);
+  }
+
+  /** Creates a tester from workflow, effect handler and projection classes. */
+  public static WorkflowTester fromClasses(Class<?>... components) {
+    return new WorkflowTester(Release.fromClasses(components));
+  }
+
+  public static WorkflowTester fromRelease(Release release) {
+    return new WorkflowTester(release);
+  }
+
+  /** Makes {@code release} current. Existing workflows stay on the release that they run on. */
+  public void deployRelease(Release release) {
+    releases.addFirst(release);
+  }
+
+  /** Replaces an effect handler with a function that returns the result event, or null. */
+  public <Q> void stubEffect(
+      String name, Class<Q> requestType, Function<Q, @Nullable Object> stub) {
+    effectStubs.put(name, payload -> stub.apply(decodeEvent(payload, requestType)));
+  }
+
+  public void setSecret(String name, String value) {
+    secrets.put(name, value);
+  }
+
+  /** Sends an event object or a {@link Payload}, and returns the stored record. */
+  public StreamRecord sendSignal(String streamId, Object event) {
+    Payload payload = event instanceof Payload encoded ? encoded : codecs.encodeEvent(event);
+    return commitStep(executeSignal(streamId, createRequestId(), payload));
+  }
+
+  public StreamRecord sendSignal(String streamId, String type, int schemaVersion, String json) {
+    return sendSignal(
+        streamId,
+        Payload.newBuilder()
+            .setType(type)
+            .setSchemaVersion(schemaVersion)
+            .setData(ByteString.copyFromUtf8(json))
+            .build());
+  }
+
+  /** Creates a workflow from legacy row changes, and completes its import. */
+  public void importRows(String streamId, RowChange... changes) {
+    for (RowChange change : changes) {
+      commitStep(executeInput(streamId, Inputs.createImported(change, timeMs)));
+    }
+    commitStep(executeInput(streamId, Inputs.createImportCompleted(timeMs)));
+  }
+
+  /** Migrates a workflow to a logic version of the current release. */
+  public void migrateWorkflow(String streamId, int logicVersion) {
+    WorkflowDefinition target =
+        releases.getFirst().getWorkflow(StreamIds.getType(streamId), logicVersion);
+    commitStep(
+        getInstance(streamId).migrateTo(target, createRequestId(), timeMs).requireAccepted());
+  }
+
+  public void cancelWorkflow(String streamId, String reason) {
+    commitStep(
+        executeInput(streamId, Inputs.createCancellation(createRequestId(), reason, timeMs)));
+  }
+
+  public Instant getTime() {
+    return Instant.ofEpochMilli(timeMs);
+  }
+
+  /** Runs the tasks that are due now, and those that they cause. */
+  public void runDueTasks() {
+    advanceTime(Duration.ZERO);
+  }
+
+  /** Moves the clock forward, running each task at its due time. */
+  public void advanceTime(Duration duration) {
+    if (duration.isNegative()) {
+      throw new IllegalArgumentException("Expected a non-negative duration, found " + duration);
+    }
+    long endMs = Math.addExact(timeMs, duration.toMillis());
+    int taskCount = 0;
+    for (TaskQueue.Attempt next = tasks.pollDue(endMs); next != null; next = tasks.pollDue(endMs)) {
+      taskCount = next.dueTimeMs() > timeMs ? 1 : taskCount + 1;
+      if (taskCount > MAX_TASKS_PER_INSTANT) {
+        throw new IllegalStateException(
+            "More than %s tasks are due at %s; the last is %s of %s"
+                .formatted(
+                    MAX_TASKS_PER_INSTANT,
+                    getTime(),
+                    next.task().getTaskId(),
+                    next.task().getStreamId()));
+      }
+      timeMs = Math.max(timeMs, next.dueTimeMs());
+      Task task = next.task();
+      if (getInstance(task.getStreamId()).isTaskPending(task)) {
+        switch (task.getDecision().getKind()) {
+          case SCHEDULE_EFFECT -> runEffect(task, next.number());
+          case SEND_SIGNAL -> deliverSignal(task);
+          default ->
+              commitStep(executeInput(task.getStreamId(), Inputs.createTimerFired(task, timeMs)));
+        }
+      }
+    }
+    timeMs = endMs;
+  }
+
+  /** Returns what a query shows, decoded as {@code type}. */
+  public <T> T getState(String streamId, Class<T> type) {
+    return decodeJson(getInstance(streamId).getStateJson(), type);
+  }
+
+  public String getStateJson(String streamId) {
+    return getInstance(streamId).getStateJson().toStringUtf8();
+  }
+
+  public StreamStatus getStatus(String streamId) {
+    return getInstance(streamId).getStatus();
+  }
+
+  public List<StreamRecord> getHistory(String streamId) {
+    return List.copyOf(histories.getOrDefault(streamId, List.of()));
+  }
+
+  /** Returns the emitted events with the name and schema version of {@code type}. */
+  public <T> List<T> getEmittedEvents(String streamId, Class<T> type) {
+    return getHistory(streamId).stream()
+        .flatMap(record -> record.getDecisionsList().stream())
+        .filter(decision -> decision.getKind() == DecisionKind.EMIT_EVENT)
+        .map(Decision::getPayload)
+        .filter(codecs.getEventCodec(type)::matchesPayload)
+        .map(payload -> decodeEvent(payload, type))
+        .toList();
+  }
+
+  /** Builds a projection with each stream as its own partition, and merges the rows. */
+  public <R> Map<String, R> readProjection(String name, Class<R> rowType) {
+    ProjectionDefinition projection =
+        releases
+            .getFirst()
+            .findProjection(name)
+            .orElseThrow(
+                () ->
+                    new IllegalArgumentException("The current release has no projection " + name));
+    Map<String, ByteString> merged = new HashMap<>();
+    for (String streamId : new TreeSet<>(histories.keySet())) {
+      if (StreamIds.getType(streamId).equals(projection.getManifest().getStreamType())) {
+        MemoryRowStore store = new MemoryRowStore(new HashMap<>());
+        getHistory(streamId).forEach(record -> projection.applyRecord(streamId, record, store));
+        store.rows().forEach((key, row) -> merged.merge(key, row, projection::mergeRows));
+      }
+    }
+    Map<String, R> rows = new TreeMap<>();
+    merged.forEach((key, row) -> rows.put(key, decodeJson(row, rowType)));
+    return rows;
+  }
+
+  @Override
+  public void close() {
+    releases.forEach(Release::close);
+  }
+
+  private void runEffect(Task task, int attempt) {
+    Function<Payload, @Nullable Object> stub = effectStubs.get(task.getDecision().getName());
+    Payload result;
+    if (stub != null) {
+      Object event = stub.apply(task.getDecision().getPayload());
+      result = event == null ? null : codecs.encodeEvent(event);
+    } else {
+      EffectDefinition effect = findEffect(task);
+      try {
+        result = effect.runEffect(task, attempt, name -> Optional.ofNullable(secrets.get(name)));
+      } catch (Exception e) {
+        if (!(e instanceof NonRetryableException) && attempt < effect.getMaxAttempts()) {
+          tasks.scheduleAttempt(
+              task, attempt + 1, timeMs + effect.computeBackoff(attempt).toMillis());
+          return;
+        }
+        result = effect.createFailureEvent(task, e.toString());
+      }
+    }
+    commitStep(executeInput(task.getStreamId(), Inputs.createEffectFinished(task, result, timeMs)));
+  }
+
+  private EffectDefinition findEffect(Task task) {
+    String name = task.getDecision().getName();
+    return Stream.of(
+            releases.getFirst(), getInstance(task.getStreamId()).getDefinition().getRelease())
+        .flatMap(release -> release.findEffect(name).stream())
+        .filter(effect -> effect.canReadRequest(task.getDecision().getPayload()))
+        .findFirst()
+        .orElseThrow(
+            () ->
+                new IllegalStateException(
+                    "Stream %s: expected a handler or stub for effect %s that reads %s, found none"
+                        .formatted(
+                            task.getStreamId(), name, task.getDecision().getPayload().getType())));
+  }
+
+  private void deliverSignal(Task task) {
+    StepResult.Accepted step = null;
+    Failure failure = null;
+    try {
+      step =
+          executeSignal(
+              task.getDecision().getName(),
+              Tasks.createIdempotencyKey(task),
+              task.getDecision().getPayload());
+    } catch (PinlogException e) {
+      failure = e.getFailure();
+    }
+    if (step != null) {
+      commitStep(step);
+    }
+    commitStep(executeInput(task.getStreamId(), Inputs.createSignalSent(task, failure, timeMs)));
+  }
+
+  private StepResult.Accepted executeSignal(String streamId, String requestId, Payload payload) {
+    return executeInput(streamId, Inputs.createSignal(requestId, payload, timeMs));
+  }
+
+  private StepResult.Accepted executeInput(String streamId, StreamRecord input) {
+    WorkflowInstance instance =
+        instances.containsKey(streamId) ? getInstance(streamId) : createInstance(streamId);
+    return instance
+        .executeInput(releases.getFirst().downcastInput(input, instance.getDefinition()))
+        .requireAccepted();
+  }
+
+  private WorkflowInstance createInstance(String streamId) {
+    StreamIds.validateStreamId(streamId);
+    String type = StreamIds.getType(streamId);
+    for (Release release : releases) {
+      Optional<Integer> version =
+          release.getManifest().getLogicList().stream()
+              .filter(logic -> logic.getStreamType().equals(type))
+              .map(LogicManifest::getLogicVersion)
+              .max(Integer::compare);
+      if (version.isPresent()) {
+        return release.getWorkflow(type, version.get()).createInstance(streamId);
+      }
+    }
+    throw new PinlogException(
+        ErrorCode.NOT_FOUND, "Stream " + streamId + ": no release declares the type " + type);
+  }
+
+  private StreamRecord commitStep(StepResult.Accepted step) {
+    String streamId = step.instance().getStreamId();
+    WorkflowInstance previous = instances.get(streamId);
+    WorkflowInstance restored =
+        previous == null
+            ? WorkflowInstance.createEmpty(streamId)
+            : previous.getDefinition().getRelease().restoreSnapshot(previous.createSnapshot());
+    WorkflowInstance replayed =
+        restored.replayRecords(List.of(step.record()), pin -> step.instance().getDefinition());
+    if (!replayed.createSnapshot().equals(step.instance().createSnapshot())) {
+      throw new PinlogException(
+          ErrorCode.DIGEST_MISMATCH,
+          "Stream %s at position %s: expected the replay to give the state %s, found %s"
+              .formatted(
+                  streamId,
+                  step.record().getPosition(),
+                  step.instance().getStateJson().toStringUtf8(),
+                  replayed.getStateJson().toStringUtf8()));
+    }
+    instances.put(streamId, step.instance());
+    histories.computeIfAbsent(streamId, unused -> new ArrayList<>()).add(step.record());
+    tasks.addTasks(streamId, step.record());
+    return step.record();
+  }
+
+  private WorkflowInstance getInstance(String streamId) {
+    WorkflowInstance instance = instances.get(streamId);
+    if (instance == null) {
+      throw new PinlogException(ErrorCode.NOT_FOUND, "Stream " + streamId + " does not exist");
+    }
+    return instance;
+  }
+
+  private <T> T decodeEvent(Payload payload, Class<T> type) {
+    return type.cast(codecs.getEventCodec(type).decodePayload(payload));
+  }
+
+  private <T> T decodeJson(ByteString json, Class<T> type) {
+    return type.cast(
+        requireNonNull(codecs.getStateCodec(codecs.resolveType(type)).decodeJson(json)));
+  }
+
+  private String createRequestId() {
+    return "request-" + requestCount++;
+  }
+
+  private record MemoryRowStore(Map<String, ByteString> rows) implements RowStore {
+    @Override
+    public @Nullable ByteString getRow(String key) {
+      return rows.get(key);
+    }
+
+    @Override
+    public void putRow(String key, ByteString json) {
+      rows.put(key, json);
+    }
+
+    @Override
+    public void deleteRow(String key) {
+      rows.remove(key);
+    }
+  }
+}
