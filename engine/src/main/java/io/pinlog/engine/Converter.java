@@ -2,6 +2,7 @@ package io.pinlog.engine;
 
 import io.pinlog.api.PinlogException;
 import io.pinlog.api.v1.ErrorCode;
+import io.pinlog.sdk.Migration;
 import java.lang.annotation.Annotation;
 import java.lang.reflect.Method;
 import java.lang.reflect.Modifier;
@@ -25,6 +26,10 @@ record Converter(Method method) {
                   && method.getReturnType() != void.class,
               "@%s %s must be static, take one parameter and return a value"
                   .formatted(annotation.getSimpleName(), converter));
+          UserCode.checkDeclaration(
+              annotation == Migration.class
+                  || !Modifier.isAbstract(converter.getSourceClass().getModifiers()),
+              "the parameter of " + converter + " must be a concrete class");
           method.setAccessible(true);
           converters.add(converter);
         }

@@ -87,6 +87,11 @@ public final class EffectDefinition {
     return requestReader.canReadPayload(request);
   }
 
+  boolean hasResultsReadableBy(PayloadReader reader) {
+    return resultCodecs.stream()
+        .allMatch(result -> reader.findCodec(result.name(), result.version()) != null);
+  }
+
   /** Runs one attempt, opening the handler first if needed. It blocks while the handler does. */
   public @Nullable Payload runEffect(
       Task task, int attempt, Function<String, Optional<String>> secrets) throws Exception {

@@ -7,7 +7,6 @@ import io.pinlog.api.PinlogException;
 import io.pinlog.api.Protocol;
 import io.pinlog.api.Tasks;
 import io.pinlog.api.v1.Decision;
-import io.pinlog.api.v1.DecisionKind;
 import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.api.v1.Payload;
 import io.pinlog.api.v1.PendingTask;
@@ -101,20 +100,7 @@ final class Execution implements Tasks.Listener {
       WorkflowDefinition target, Pin targetPin, String requestId, long timeMs)
       throws ReflectiveOperationException {
     checkAdmissible(RecordKind.MIGRATED);
-    for (PendingTask task : tasks.values()) {
-      if (task.getTaskId().startsWith(Tasks.TIMER_ID_PREFIX)
-          && target.getEventReader().findCodec(task.getPayloadType(), task.getSchemaVersion())
-              == null) {
-        throw new PinlogException(
-            ErrorCode.UNKNOWN_VERSION,
-            "logic version %s cannot read %s (schema version %s) of the pending %s"
-                .formatted(
-                    targetPin.getLogicVersion(),
-                    task.getPayloadType(),
-                    task.getSchemaVersion(),
-                    task.getTaskId()));
-      }
-    }
+    tasks.values().forEach(target::checkTaskSupported);
     ByteString oldState = requireDefinition(definition, pin).getStateCodec().encodeJson(state);
     StreamRecord.Builder record =
         StreamRecord.newBuilder()
@@ -322,10 +308,8 @@ final class Execution implements Tasks.Listener {
             PendingTask.newBuilder()
                 .setTaskId(task.getTaskId())
                 .setPosition(task.getPosition())
-                .setSignalTarget(
-                    task.getDecision().getKind() == DecisionKind.SEND_SIGNAL
-                        ? task.getDecision().getName()
-                        : "")
+                .setName(task.getDecision().getName())
+                .setKind(task.getDecision().getKind())
                 .setPayloadType(payload.getType())
                 .setSchemaVersion(payload.getSchemaVersion())
                 .build());

@@ -11,7 +11,7 @@ import java.util.List;
 import java.util.stream.Collectors;
 
 /** Reports how a replayed step differs from the stored one. */
-final class Mismatches {
+public final class Mismatches {
   private static final int MAX_SHOWN_DECISIONS = 5;
 
   private Mismatches() {}
@@ -54,7 +54,8 @@ final class Mismatches {
     };
   }
 
-  private static String formatDecisions(List<Decision> decisions, int fromIndex) {
+  /** Formats a bounded number of decisions, starting at {@code fromIndex}. */
+  public static String formatDecisions(List<Decision> decisions, int fromIndex) {
     return decisions.stream()
         .skip(fromIndex)
         .limit(MAX_SHOWN_DECISIONS)

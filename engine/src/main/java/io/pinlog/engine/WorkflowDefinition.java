@@ -10,6 +10,7 @@ import io.pinlog.api.StreamIds;
 import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.api.v1.LogicManifest;
 import io.pinlog.api.v1.Payload;
+import io.pinlog.api.v1.PendingTask;
 import io.pinlog.api.v1.Pin;
 import io.pinlog.engine.json.Codec;
 import io.pinlog.engine.json.Codecs;
@@ -219,6 +220,39 @@ public final class WorkflowDefinition {
           ErrorCode.NOT_FOUND,
           "the workflow does not exist; expected a start signal in %s, found %s"
               .formatted(names, payload.getType()));
+    }
+  }
+
+  /** Refuses a migration to this version that would park the stream when {@code task} finishes. */
+  void checkTaskSupported(PendingTask task) {
+    Payload payload =
+        Payload.newBuilder()
+            .setType(task.getPayloadType())
+            .setSchemaVersion(task.getSchemaVersion())
+            .build();
+    boolean isSupported =
+        switch (task.getKind()) {
+          case START_TIMER -> canReadPayload(payload);
+          case SCHEDULE_EFFECT ->
+              release
+                  .findEffect(task.getName())
+                  .filter(
+                      effect ->
+                          effect.canReadRequest(payload)
+                              && effect.hasResultsReadableBy(eventReader))
+                  .isPresent();
+          default -> true;
+        };
+    if (!isSupported) {
+      throw new PinlogException(
+          ErrorCode.UNKNOWN_VERSION,
+          "logic version %s cannot finish the pending %s %s with %s (schema version %s)"
+              .formatted(
+                  pin.getLogicVersion(),
+                  task.getKind(),
+                  task.getName(),
+                  payload.getType(),
+                  payload.getSchemaVersion()));
     }
   }
 

@@ -3,6 +3,7 @@ package io.pinlog.engine;
 import com.google.protobuf.ByteString;
 import io.pinlog.api.PinlogException;
 import io.pinlog.api.Tasks;
+import io.pinlog.api.v1.DecisionKind;
 import io.pinlog.api.v1.PendingTask;
 import io.pinlog.api.v1.Pin;
 import io.pinlog.api.v1.Snapshot;
@@ -97,7 +98,8 @@ public final class WorkflowInstance {
   public boolean hasEarlierSignal(Task task) {
     int index = Tasks.parseDecisionIndex(task.getTaskId());
     return progress.tasks().values().stream()
-        .filter(other -> other.getSignalTarget().equals(task.getDecision().getName()))
+        .filter(other -> other.getKind() == DecisionKind.SEND_SIGNAL)
+        .filter(other -> other.getName().equals(task.getDecision().getName()))
         .anyMatch(
             other ->
                 other.getPosition() < task.getPosition()

@@ -177,12 +177,8 @@ public final class Codecs {
     } else if (isUnion(rawClass)) {
       UnionCodec union = new UnionCodec();
       codecs.put(key, union);
-      for (Class<?> variant : listConcreteClasses(rawClass)) {
-        union.addVariant(
-            variant,
-            getSchemaName(variant),
-            getNonNullCodec(new Key(resolveType(variant), key.allowsNull())));
-      }
+      union.resolveVariants(
+          rawClass, variant -> getNonNullCodec(new Key(resolveType(variant), key.allowsNull())));
       return union;
     }
     ObjectCodec object = new ObjectCodec(rawClass);
@@ -205,7 +201,7 @@ public final class Codecs {
     return loader == null || loader.equals(ClassLoader.getPlatformClassLoader());
   }
 
-  private static String getSchemaName(Class<?> type) {
+  static String getSchemaName(Class<?> type) {
     Schema schema = type.getAnnotation(Schema.class);
     return schema == null || schema.name().isEmpty() ? type.getSimpleName() : schema.name();
   }

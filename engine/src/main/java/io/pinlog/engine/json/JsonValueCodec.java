@@ -9,7 +9,6 @@ import java.io.IOException;
 import java.math.BigDecimal;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** JSON of any shape. */
@@ -45,7 +44,7 @@ public final class JsonValueCodec extends Codec {
 
   @Override
   void writeValue(@Nullable Object value, JsonWriter writer) {
-    JsonValue json = normalizeValue(value, null);
+    JsonValue json = (JsonValue) requireValue(value);
     if (json.isObject()) {
       objectCodec.writeValue(json.asMap(), writer);
     } else if (json.isArray()) {
@@ -60,8 +59,8 @@ public final class JsonValueCodec extends Codec {
   }
 
   @Override
-  public JsonValue normalizeValue(@Nullable Object value, @Nullable Set<Object> reused) {
-    return value == null ? JsonValue.NULL : (JsonValue) value;
+  public boolean isImmutable() {
+    return true;
   }
 
   @Override

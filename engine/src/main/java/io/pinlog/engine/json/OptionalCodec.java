@@ -16,7 +16,10 @@ final class OptionalCodec extends Codec {
   }
 
   static @Nullable Object unwrapValue(@Nullable Object value) {
-    return value == null ? null : ((Optional<?>) value).orElse(null);
+    if (value == null) {
+      throw new JsonException("expected an Optional, found null");
+    }
+    return ((Optional<?>) value).orElse(null);
   }
 
   @Override
@@ -32,6 +35,11 @@ final class OptionalCodec extends Codec {
   @Override
   public Object normalizeValue(@Nullable Object value, @Nullable Set<Object> reused) {
     return Optional.ofNullable(content.normalizeValue(unwrapValue(value), reused));
+  }
+
+  @Override
+  public boolean isImmutable() {
+    return content.isImmutable();
   }
 
   @Override

@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -18,11 +19,19 @@ final class UnionCodec extends Codec {
   private final Map<String, Codec> codecsByName = new TreeMap<>();
   private final Map<Class<?>, String> namesByClass = new HashMap<>();
 
-  void addVariant(Class<?> type, String name, Codec codec) {
-    if (codecsByName.put(name, codec) != null) {
-      throw new JsonException("expected distinct variant names, found " + name + " twice");
+  /** False until the variants are resolved, so a recursive type counts as mutable. */
+  private boolean immutable;
+
+  /** Runs after the codec is registered, because a variant may refer back to the sealed type. */
+  void resolveVariants(Class<?> sealedType, Function<Class<?>, Codec> resolver) {
+    for (Class<?> variant : Codecs.listConcreteClasses(sealedType)) {
+      String name = Codecs.getSchemaName(variant);
+      if (codecsByName.put(name, resolver.apply(variant)) != null) {
+        throw new JsonException("expected distinct variant names, found " + name + " twice");
+      }
+      namesByClass.put(variant, name);
     }
-    namesByClass.put(type, name);
+    immutable = codecsByName.values().stream().allMatch(Codec::isImmutable);
   }
 
   @Override
@@ -69,6 +78,11 @@ final class UnionCodec extends Codec {
       throw new JsonException("expected one of " + codecsByName.keySet() + ", found " + type);
     }
     return name;
+  }
+
+  @Override
+  public boolean isImmutable() {
+    return immutable;
   }
 
   @Override
