@@ -1,5 +1,6 @@
 package io.pinlog.client;
 
+import io.pinlog.api.ClusterMaps;
 import io.pinlog.api.Slots;
 import io.pinlog.api.v1.ClusterMap;
 import io.pinlog.api.v1.GroupInfo;
@@ -67,7 +68,7 @@ final class RoutingTable {
         route.leader = leaderAddress == null ? null : connections.apply(leaderAddress);
       }
       List<String> replicaAddresses = new ArrayList<>();
-      for (long nodeId : group.getReplicaNodeIdsList()) {
+      for (long nodeId : ClusterMaps.listHostIds(group)) {
         String address = addresses.get(nodeId);
         if (address != null) {
           replicaAddresses.add(address);

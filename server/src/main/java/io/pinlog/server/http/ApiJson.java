@@ -16,6 +16,7 @@ import io.pinlog.api.v1.Decision;
 import io.pinlog.api.v1.Failure;
 import io.pinlog.api.v1.GetWorkflowResponse;
 import io.pinlog.api.v1.Payload;
+import io.pinlog.api.v1.ProjectionView;
 import io.pinlog.api.v1.ReadStreamResponse;
 import io.pinlog.api.v1.SignalResponse;
 import io.pinlog.api.v1.StreamChange;
@@ -111,6 +112,24 @@ public final class ApiJson {
             .put("type", payload.getType())
             .put("schemaVersion", payload.getSchemaVersion());
     return putData(json, "data", payload.getData());
+  }
+
+  /** Formats a projection. Its {@code watermark} maps each partition's group ID to a log index. */
+  public static ObjectNode formatProjection(ProjectionView view) {
+    ObjectNode json = formatMessage(view.toBuilder().clearRows().clearNextKey().build());
+    json.withArrayProperty("partitions")
+        .forEach(partition -> ((ObjectNode) partition).remove(List.of("rows", "hasMore")));
+    ObjectNode watermark = json.putObject("watermark");
+    view.getPartitionsList()
+        .forEach(
+            partition ->
+                watermark.put(String.valueOf(partition.getGroupId()), partition.getWatermark()));
+    json.set(
+        "rows",
+        formatList(
+            view.getRowsList(),
+            row -> putData(NODES.objectNode().put("key", row.getKey()), "value", row.getValue())));
+    return json.put("next", view.hasNextKey() ? view.getNextKey() : null);
   }
 
   public static ObjectNode formatFailure(Failure failure) {

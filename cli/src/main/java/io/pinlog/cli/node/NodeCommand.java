@@ -1,0 +1,124 @@
+package io.pinlog.cli.node;
+
+import com.google.auto.service.AutoService;
+import io.pinlog.api.PinlogException;
+import io.pinlog.api.Protocol;
+import io.pinlog.api.v1.ErrorCode;
+import io.pinlog.cli.TopLevelCommand;
+import io.pinlog.client.Addresses;
+import io.pinlog.server.node.NodeConfig;
+import io.pinlog.server.node.NodeServer;
+import io.pinlog.server.worker.WorkerLink;
+import io.pinlog.server.worker.WorkerSupervisor;
+import io.pinlog.worker.Worker;
+import io.pinlog.worker.WorkerConfig;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Callable;
+import org.slf4j.LoggerFactory;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+/** Runs a node in the foreground until the process is terminated. */
+@AutoService(TopLevelCommand.class)
+@Command(name = "node", description = "Run a node: a store process and its worker.")
+public final class NodeCommand implements TopLevelCommand, Callable<Integer> {
+  @Option(
+      names = "--data-dir",
+      required = true,
+      paramLabel = "DIR",
+      description = "The node's data directory. It is created if missing.")
+  private Path dataDirectory = Path.of("");
+
+  @Option(
+      names = "--listen",
+      paramLabel = "HOST:PORT",
+      description = "The address for gRPC, HTTP and peers. Default: ${DEFAULT-VALUE}.")
+  private String listenAddress = Protocol.DEFAULT_ADDRESS;
+
+  @Option(
+      names = "--advertise",
+      paramLabel = "HOST:PORT",
+      description = "The address at which peers and clients reach the node. Default: --listen.")
+  private String advertisedAddress = "";
+
+  @Option(
+      names = "--join",
+      paramLabel = "HOST:PORT,...",
+      description = "The nodes with which to form a cluster, or through which to join one.")
+  private String seedAddresses = "";
+
+  @Option(names = "--zone", paramLabel = "ZONE", description = "The node's failure domain.")
+  private String zone = "";
+
+  @Option(
+      names = "--insecure",
+      description =
+          "Allow an address other than loopback. Anyone who can connect can read all data and"
+              + " run code.")
+  private boolean insecure;
+
+  @Option(
+      names = "--allowed-host",
+      paramLabel = "NAME",
+      split = ",",
+      description = "Another name to accept in the HTTP Host header, such as a load balancer's.")
+  private List<String> allowedHosts = new ArrayList<>();
+
+  // Saves one JVM per node (journal/worker-link.md). It is off because workflow code that exhausts
+  // the heap would then stop the node's replicas too. Turn it on for dense local clusters.
+  @Option(
+      names = "--in-process-worker",
+      description = "Run workflow code in the store process. Saves memory, loses isolation.")
+  private boolean inProcessWorker;
+
+  @Option(
+      names = "--worker-heap",
+      paramLabel = "SIZE",
+      description = "The worker's maximum heap, such as 512m or 4g. Default: ${DEFAULT-VALUE}.")
+  private String workerHeap = "1g";
+
+  @Override
+  public Integer call() throws IOException, InterruptedException {
+    if (!workerHeap.matches("(?i)[1-9][0-9]*([0-9]m|g)")) {
+      throw new PinlogException(
+          ErrorCode.INVALID_ARGUMENT,
+          "Expected a --worker-heap such as 512m or 4g, found \"%s\"".formatted(workerHeap));
+    }
+    NodeConfig config =
+        new NodeConfig(
+            dataDirectory,
+            listenAddress,
+            advertisedAddress.isEmpty() ? listenAddress : advertisedAddress,
+            Addresses.splitAddresses(seedAddresses),
+            zone,
+            insecure,
+            allowedHosts);
+    NodeServer server = new NodeServer(config, this::startWorker, NodeCommand::haltProcess);
+    Runtime.getRuntime().addShutdownHook(new Thread(server::close, "node-shutdown"));
+    Thread.currentThread().join();
+    return 0;
+  }
+
+  private AutoCloseable startWorker(String localAddress, WorkerLink link) {
+    if (inProcessWorker) {
+      return Worker.start(WorkerConfig.createDefault(localAddress, dataDirectory));
+    }
+    return new WorkerSupervisor(
+        WorkerCommand.createCommand(localAddress, workerHeap),
+        link.getSecret(),
+        link::isAvailable,
+        WorkerSupervisor.DEFAULT_SILENCE_TIMEOUT);
+  }
+
+  /** Skips the shutdown hook, because after a failed fsync nothing more may be written. */
+  private static void haltProcess(Throwable error) {
+    try {
+      LoggerFactory.getLogger(NodeCommand.class).error("Stopping after a fatal error", error);
+    } finally {
+      Runtime.getRuntime().halt(1);
+    }
+  }
+}

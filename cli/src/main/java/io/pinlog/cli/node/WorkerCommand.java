@@ -1,0 +1,69 @@
+package io.pinlog.cli.node;
+
+import com.google.auto.service.AutoService;
+import com.google.common.base.CharMatcher;
+import com.google.common.base.Splitter;
+import io.pinlog.api.PinlogException;
+import io.pinlog.api.v1.ErrorCode;
+import io.pinlog.cli.Main;
+import io.pinlog.cli.TopLevelCommand;
+import io.pinlog.client.WorkerSecret;
+import io.pinlog.worker.Worker;
+import io.pinlog.worker.WorkerConfig;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+/** The worker process, which only a node starts. It exits when its standard input ends. */
+@AutoService(TopLevelCommand.class)
+@Command(name = "worker", hidden = true, description = "Run a node's worker.")
+public final class WorkerCommand implements TopLevelCommand, Callable<Integer> {
+  private static final String JAVA_OPTIONS_VARIABLE = "PINLOG_WORKER_JAVA_OPTIONS";
+
+  @Option(names = "--node", required = true, paramLabel = "HOST:PORT")
+  private String nodeAddress = "";
+
+  /** Returns the command line of a worker that uses this process's JVM and class path. */
+  static List<String> createCommand(String nodeAddress, String heapSize) {
+    List<String> command = new ArrayList<>();
+    command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
+    command.add("-Xmx" + heapSize);
+    command.add("--enable-native-access=ALL-UNNAMED");
+    command.add("--sun-misc-unsafe-memory-access=allow");
+    command.add("-XX:ActiveProcessorCount=" + Runtime.getRuntime().availableProcessors());
+    Splitter.on(CharMatcher.whitespace())
+        .omitEmptyStrings()
+        .split(System.getenv().getOrDefault(JAVA_OPTIONS_VARIABLE, ""))
+        .forEach(command::add);
+    command.addAll(List.of("-cp", System.getProperty("java.class.path"), Main.class.getName()));
+    command.addAll(List.of("worker", "--node", nodeAddress));
+    return command;
+  }
+
+  @Override
+  public Integer call() throws IOException {
+    String secret = System.getenv(WorkerSecret.ENVIRONMENT_VARIABLE);
+    if (secret == null) {
+      throw new PinlogException(
+          ErrorCode.INVALID_ARGUMENT, "`pinlog node` starts the worker; it cannot run by itself");
+    }
+    // Workflow code must not be able to close or consume the pipe from the store process.
+    InputStream storePipe = System.in;
+    System.setIn(InputStream.nullInputStream());
+    Worker worker = Worker.start(WorkerConfig.createDefault(nodeAddress, Path.of(".")));
+    Runtime.getRuntime().addShutdownHook(new Thread(worker::close, "worker-shutdown"));
+    try {
+      storePipe.transferTo(OutputStream.nullOutputStream());
+    } finally {
+      // The store has died. Shutdown hooks are skipped, because workflow code can block them.
+      Runtime.getRuntime().halt(1);
+    }
+    return 1;
+  }
+}

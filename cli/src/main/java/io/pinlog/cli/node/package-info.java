@@ -1,0 +1,5 @@
+/** The commands that run a node and its worker. */
+@NullMarked
+package io.pinlog.cli.node;
+
+import org.jspecify.annotations.NullMarked;

@@ -1,0 +1,200 @@
+package io.pinlog.server.dispatch;
+
+import io.micrometer.core.instrument.MeterRegistry;
+import io.pinlog.api.Failures;
+import io.pinlog.api.PinlogException;
+import io.pinlog.api.Protocol;
+import io.pinlog.api.RequestValidator;
+import io.pinlog.api.v1.ErrorCode;
+import io.pinlog.api.v1.Request;
+import io.pinlog.api.v1.RequestBatch;
+import io.pinlog.api.v1.Response;
+import io.pinlog.client.MessageBatcher;
+import io.pinlog.server.cluster.ClusterNode;
+import io.pinlog.server.cluster.LocalGroup;
+import io.pinlog.server.release.ReleaseStore;
+import io.pinlog.server.worker.WorkerLink;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+
+/**
+ * Delivers each request to a local replica, the worker or the node itself. It never forwards: a
+ * request for a group that another node leads is answered with {@code NOT_LEADER}.
+ */
+public final class Dispatcher {
+
+  private static final Response REQUESTS_OVERLOADED =
+      Failures.createResponse(ErrorCode.OVERLOADED, "The node's request buffer is full");
+
+  private final ClusterNode node;
+  private final WorkerLink workerLink;
+  private final ReleaseStore releases;
+  private final MemoryBudget storeBudget;
+  private final MemoryBudget workerBudget;
+  private final RequestMetrics metrics;
+
+  /**
+   * Creates a dispatcher. The budgets are separate because a worker request completes only after
+   * the store requests that it causes, which a shared budget full of signals would refuse.
+   */
+  public Dispatcher(
+      ClusterNode node,
+      WorkerLink workerLink,
+      ReleaseStore releases,
+      MemoryBudget storeBudget,
+      MemoryBudget workerBudget,
+      MeterRegistry registry) {
+    this.node = node;
+    this.workerLink = workerLink;
+    this.releases = releases;
+    this.storeBudget = storeBudget;
+    this.workerBudget = workerBudget;
+    this.metrics = new RequestMetrics(registry);
+  }
+
+  /** Sends exactly one response for each request of {@code batch}. Does not block. */
+  public void dispatchBatch(RequestBatch batch, ResponseSink sink) {
+    BatchDispatch dispatch = new BatchDispatch(sink);
+    Map<LocalGroup, List<Request>> commands = new HashMap<>();
+    Map<LocalGroup, List<Request>> queries = new HashMap<>();
+    for (Request request : batch.getRequestsList()) {
+      try {
+        checkFormatVersion(batch);
+        RequestValidator.validateRequest(request);
+        switch (request.getOperationCase()) {
+          case STORE_COMMAND, IMPORT_COMMAND, METADATA_COMMAND ->
+              dispatch.addToGroup(request, commands);
+          case STORE_QUERY, IMPORT_QUERY, METADATA_QUERY -> dispatch.addToGroup(request, queries);
+          case WORKFLOW, DEPLOY, PROJECTION -> dispatch.forwardToWorker(request);
+          case CLUSTER, BLOB -> dispatch.executeOnNode(request);
+          case OPERATION_NOT_SET ->
+              throw new PinlogException(
+                  ErrorCode.INVALID_ARGUMENT, "The request has no operation that this node knows");
+        }
+      } catch (PinlogException e) {
+        dispatch.sendResponse(request, e.toResponse());
+      }
+    }
+    commands.forEach(dispatch::executeCommands);
+    queries.forEach(dispatch::executeQueries);
+  }
+
+  private static void checkFormatVersion(RequestBatch batch) {
+    if (batch.getFormatVersion() != Protocol.FORMAT_VERSION) {
+      throw new PinlogException(
+          ErrorCode.UNKNOWN_VERSION,
+          "Expected a request batch with format_version %d, found %d"
+              .formatted(Protocol.FORMAT_VERSION, batch.getFormatVersion()));
+    }
+  }
+
+  private static long computeCost(Request request) {
+    return MemoryBudget.computeRequestCost(request.getSerializedSize());
+  }
+
+  private final class BatchDispatch {
+    private final ResponseSink sink;
+    private final long startNanos = System.nanoTime();
+
+    BatchDispatch(ResponseSink sink) {
+      this.sink = sink;
+    }
+
+    void addToGroup(Request request, Map<LocalGroup, List<Request>> requestsByGroup) {
+      LocalGroup group = getGroup(request);
+      if (!group.isLeader()) {
+        sendResponse(request, group.createNotLeaderResponse());
+      } else if (admitRequest(request, storeBudget)) {
+        requestsByGroup.computeIfAbsent(group, key -> new ArrayList<>()).add(request);
+      }
+    }
+
+    void forwardToWorker(Request request) {
+      LocalGroup group = getGroup(request);
+      if (!workerLink.isAssigned(group.getGroupId())) {
+        sendResponse(request, group.createNotLeaderResponse());
+      } else if (admitRequest(request, workerBudget)) {
+        workerLink.forwardRequest(request, createCallback(request, workerBudget));
+      }
+    }
+
+    void executeOnNode(Request request) {
+      if (admitRequest(request, storeBudget)) {
+        (request.hasCluster()
+                ? node.handleRequest(request.getCluster())
+                : releases.handleRequest(request.getBlob()))
+            .thenAccept(createCallback(request, storeBudget));
+      }
+    }
+
+    void executeCommands(LocalGroup group, List<Request> commands) {
+      group.executeCommands(commands).thenAccept(responses -> sendResponses(commands, responses));
+    }
+
+    void executeQueries(LocalGroup group, List<Request> queries) {
+      group.executeQueries(queries).thenAccept(responses -> sendResponses(queries, responses));
+    }
+
+    private LocalGroup getGroup(Request request) {
+      LocalGroup group =
+          switch (request.getTargetCase()) {
+            case SLOT -> node.findGroupBySlot(request.getSlot());
+            case GROUP_ID -> node.findGroup(request.getGroupId());
+            case TARGET_NOT_SET ->
+                throw new PinlogException(
+                    ErrorCode.INVALID_ARGUMENT,
+                    "A %s request needs a slot or a group_id"
+                        .formatted(request.getOperationCase()));
+          };
+      if (group == null) {
+        String target =
+            request.hasSlot() ? "slot " + request.getSlot() : "group " + request.getGroupId();
+        throw new PinlogException(ErrorCode.NOT_LEADER, "The node has no replica of " + target);
+      }
+      return group;
+    }
+
+    private boolean admitRequest(Request request, MemoryBudget budget) {
+      if (budget.isExhausted()) {
+        sendResponse(request, REQUESTS_OVERLOADED);
+        return false;
+      }
+      budget.chargeBytes(computeCost(request));
+      return true;
+    }
+
+    private Consumer<Response> createCallback(Request request, MemoryBudget budget) {
+      return response -> {
+        budget.releaseBytes(computeCost(request));
+        try {
+          sink.getBudget().checkResponseFits(response.getSerializedSize());
+          sendResponse(request, response);
+        } catch (PinlogException e) {
+          sendResponse(request, e.toResponse());
+        }
+      };
+    }
+
+    private void sendResponses(List<Request> requests, List<Response> responses) {
+      storeBudget.releaseBytes(requests.stream().mapToLong(Dispatcher::computeCost).sum());
+      for (int index = 0; index < requests.size(); index++) {
+        sendResponse(requests.get(index), responses.get(index));
+      }
+    }
+
+    void sendResponse(Request request, Response result) {
+      Response response =
+          result.getSerializedSize() <= MessageBatcher.MAX_ITEM_BYTES
+              ? result
+              : Failures.createResponse(
+                  ErrorCode.LIMIT_EXCEEDED,
+                  "Expected a response of at most %d bytes, found %d"
+                      .formatted(MessageBatcher.MAX_ITEM_BYTES, result.getSerializedSize()));
+      metrics.recordResponse(request.getOperationCase(), response, System.nanoTime() - startNanos);
+      sink.sendResponse(response.toBuilder().setCallId(request.getCallId()).build());
+    }
+  }
+}

@@ -1,0 +1,70 @@
+package io.pinlog.server.dispatch;
+
+import io.pinlog.api.PinlogException;
+import io.pinlog.api.v1.ErrorCode;
+import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Counts buffered bytes against a limit. Callers check {@link #isExhausted} before they charge, so
+ * a message larger than the whole limit is still admitted when nothing else is buffered.
+ */
+public final class MemoryBudget {
+  /** The heap that a pending request uses beyond its serialized size. */
+  private static final int REQUEST_OVERHEAD_BYTES = 1024;
+
+  private static final int SMALL_RESPONSE_BYTES = 4096;
+
+  private final long limitBytes;
+  private final @Nullable MemoryBudget parent;
+  private final AtomicLong usedBytes = new AtomicLong();
+
+  public MemoryBudget(long limitBytes) {
+    this(limitBytes, null);
+  }
+
+  private MemoryBudget(long limitBytes, @Nullable MemoryBudget parent) {
+    this.limitBytes = limitBytes;
+    this.parent = parent;
+  }
+
+  public static long computeRequestCost(long serializedBytes) {
+    return serializedBytes + REQUEST_OVERHEAD_BYTES;
+  }
+
+  /** Returns a budget for one client, which can use a quarter of this one. */
+  public MemoryBudget createShare() {
+    return new MemoryBudget(limitBytes / 4, this);
+  }
+
+  public boolean isExhausted() {
+    return isOwnLimitReached() || (parent != null && parent.isExhausted());
+  }
+
+  public boolean isOwnLimitReached() {
+    return usedBytes.get() >= limitBytes;
+  }
+
+  /** Refuses a large response while the budget is exhausted. The request is safe to repeat. */
+  public void checkResponseFits(long responseBytes) {
+    if (responseBytes > SMALL_RESPONSE_BYTES && isExhausted()) {
+      throw new PinlogException(
+          ErrorCode.UNAVAILABLE, "The node dropped the response because its buffer is full");
+    }
+  }
+
+  public void chargeBytes(long byteCount) {
+    usedBytes.addAndGet(byteCount);
+    if (parent != null) {
+      parent.chargeBytes(byteCount);
+    }
+  }
+
+  public void releaseBytes(long byteCount) {
+    chargeBytes(-byteCount);
+  }
+
+  public long getUsedBytes() {
+    return usedBytes.get();
+  }
+}

@@ -1,0 +1,52 @@
+package io.pinlog.server.dispatch;
+
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
+import io.micrometer.core.instrument.Counter;
+import io.micrometer.core.instrument.MeterRegistry;
+import io.micrometer.core.instrument.Timer;
+import io.pinlog.api.v1.ErrorCode;
+import io.pinlog.api.v1.Request.OperationCase;
+import io.pinlog.api.v1.Response;
+import java.time.Duration;
+import java.util.Locale;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.LongStream;
+
+/** Request latencies and failure counts. Labels are enum values, so their number is bounded. */
+final class RequestMetrics {
+  private static final Duration[] BUCKETS =
+      LongStream.of(1, 2, 5, 10, 25, 50, 100, 250, 1000, 2000, 10_000)
+          .mapToObj(Duration::ofMillis)
+          .toArray(Duration[]::new);
+
+  private final MeterRegistry registry;
+  private final Map<OperationCase, Timer> timers = new ConcurrentHashMap<>();
+  private final Map<ErrorCode, Counter> failureCounters = new ConcurrentHashMap<>();
+
+  RequestMetrics(MeterRegistry registry) {
+    this.registry = registry;
+  }
+
+  void recordResponse(OperationCase operation, Response response, long elapsedNanos) {
+    timers.computeIfAbsent(operation, this::createTimer).record(elapsedNanos, NANOSECONDS);
+    if (response.hasFailure()) {
+      failureCounters
+          .computeIfAbsent(response.getFailure().getCode(), this::createCounter)
+          .increment();
+    }
+  }
+
+  private Timer createTimer(OperationCase operation) {
+    return Timer.builder("pinlog.request")
+        .description("The time from receiving a request to queueing its response")
+        .tag("operation", operation.name().toLowerCase(Locale.ROOT))
+        .serviceLevelObjectives(BUCKETS)
+        .register(registry);
+  }
+
+  private Counter createCounter(ErrorCode code) {
+    return registry.counter("pinlog.request.failures", "code", code.name());
+  }
+}

@@ -1,0 +1,102 @@
+package io.pinlog.server.forward;
+
+import io.pinlog.api.PinlogException;
+import io.pinlog.api.RequestExecutor;
+import io.pinlog.api.v1.ErrorCode;
+import io.pinlog.api.v1.Response;
+import io.pinlog.api.v1.StreamChange;
+import io.pinlog.api.v1.SubscribeRequest;
+import io.pinlog.api.v1.SubscriptionPage;
+import io.pinlog.client.Subscription;
+import io.pinlog.server.dispatch.MemoryBudget;
+import java.time.Duration;
+import java.util.List;
+
+/** A subscription that the node runs for a client. Prefetched pages count against a budget. */
+public final class SubscriptionReader implements AutoCloseable {
+  private static final int TARGET_PAGE_BYTES = 1 << 20;
+  private static final Duration POLL_TIMEOUT = Duration.ofMillis(10);
+
+  /** How long a page that has changes waits for the partitions that have not answered. */
+  private static final Duration FILL_TIMEOUT = Duration.ofMillis(200);
+
+  private final MemoryBudget budget;
+  private final Subscription subscription;
+  private long chargedBytes;
+  private boolean closed;
+
+  /** Opens the subscription. Blocks. */
+  public SubscriptionReader(
+      RequestExecutor executor, MemoryBudget budget, SubscribeRequest request) {
+    List<String> types = request.getStreamTypesList();
+    List<String> checkpointTypes = request.getCheckpoint().getStreamTypesList();
+    if (request.hasCheckpoint() && !types.isEmpty() && !types.equals(checkpointTypes)) {
+      throw new PinlogException(
+          ErrorCode.INVALID_ARGUMENT,
+          "Expected the checkpoint's stream types %s, found %s".formatted(checkpointTypes, types));
+    }
+    this.budget = budget;
+    RequestExecutor metered = query -> executor.execute(query).thenApply(this::chargeResponse);
+    subscription =
+        request.hasCheckpoint()
+            ? Subscription.resume(metered, request.getCheckpoint())
+            : Subscription.open(metered, types);
+  }
+
+  /** Returns the next changes. Once caught up, waits at most {@code idleTimeout} for one. */
+  public SubscriptionPage readPage(Duration idleTimeout) {
+    SubscriptionPage.Builder page = SubscriptionPage.newBuilder();
+    long startNanos = System.nanoTime();
+    long pageBytes = 0;
+    boolean complete = false;
+    try {
+      while (!complete) {
+        List<StreamChange> changes = subscription.pollChanges(POLL_TIMEOUT);
+        adjustCharge(-computeSize(changes));
+        pageBytes += computeSize(changes);
+        page.addAllChanges(changes);
+        long elapsedNanos = System.nanoTime() - startNanos;
+        complete =
+            pageBytes == 0
+                ? subscription.isCaughtUp() && elapsedNanos >= idleTimeout.toNanos()
+                : subscription.isCaughtUp()
+                    || pageBytes >= TARGET_PAGE_BYTES
+                    || elapsedNanos >= FILL_TIMEOUT.toNanos();
+      }
+    } catch (PinlogException e) {
+      // Polled changes must be delivered. If the failure persists, the next call reports it.
+      if (pageBytes == 0) {
+        throw e;
+      }
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    }
+    return page.setCheckpoint(subscription.getCheckpoint())
+        .setCaughtUp(subscription.isCaughtUp())
+        .build();
+  }
+
+  @Override
+  public synchronized void close() {
+    adjustCharge(-chargedBytes);
+    closed = true;
+  }
+
+  private Response chargeResponse(Response response) {
+    long byteCount = computeSize(response.getStore().getReadChanges().getChangesList());
+    budget.checkResponseFits(byteCount);
+    adjustCharge(byteCount);
+    return response;
+  }
+
+  private synchronized void adjustCharge(long byteCount) {
+    if (!closed) {
+      chargedBytes += byteCount;
+      budget.chargeBytes(byteCount);
+    }
+  }
+
+  private static long computeSize(List<StreamChange> changes) {
+    return changes.stream().mapToLong(StreamChange::getSerializedSize).sum();
+  }
+}

@@ -1,0 +1,137 @@
+package io.pinlog.server.grpc;
+
+import io.grpc.stub.ServerCallStreamObserver;
+import io.grpc.stub.StreamObserver;
+import io.pinlog.api.v1.ExchangeServiceGrpc;
+import io.pinlog.api.v1.RequestBatch;
+import io.pinlog.api.v1.Response;
+import io.pinlog.api.v1.ResponseBatch;
+import io.pinlog.client.MessageBatcher;
+import io.pinlog.server.dispatch.Dispatcher;
+import io.pinlog.server.dispatch.MemoryBudget;
+import io.pinlog.server.dispatch.ResponseSink;
+import java.util.List;
+import java.util.concurrent.Executor;
+import java.util.function.Supplier;
+
+/** Serves routing clients. An empty request batch is a ping, and gets an empty response batch. */
+public final class ExchangeService extends ExchangeServiceGrpc.ExchangeServiceImplBase {
+  private static final int RESPONSE_OVERHEAD_BYTES = 128;
+
+  private final Dispatcher dispatcher;
+  private final MemoryBudget responseBudget;
+  private final Supplier<? extends Executor> currentLoop;
+
+  /** {@code currentLoop} returns the event loop on which gRPC is calling the service. */
+  public ExchangeService(
+      Dispatcher dispatcher,
+      MemoryBudget responseBudget,
+      Supplier<? extends Executor> currentLoop) {
+    this.dispatcher = dispatcher;
+    this.responseBudget = responseBudget;
+    this.currentLoop = currentLoop;
+  }
+
+  @Override
+  public StreamObserver<RequestBatch> exchange(StreamObserver<ResponseBatch> responses) {
+    return new Session((ServerCallStreamObserver<ResponseBatch>) responses);
+  }
+
+  private static long computeCost(Response response) {
+    return (long) response.getSerializedSize() + RESPONSE_OVERHEAD_BYTES;
+  }
+
+  /** One stream. Except for {@link ResponseSink}, it runs on the connection's event loop. */
+  private final class Session implements StreamObserver<RequestBatch>, ResponseSink {
+    private final ServerCallStreamObserver<ResponseBatch> stream;
+    private final MemoryBudget budget = responseBudget.createShare();
+    private final MessageBatcher<Response> batcher;
+    private long pendingCount;
+    private boolean readRequested;
+    private boolean inputEnded;
+    private boolean closed;
+
+    Session(ServerCallStreamObserver<ResponseBatch> stream) {
+      this.stream = stream;
+      batcher =
+          new MessageBatcher<>(
+              currentLoop.get(),
+              Response::getSerializedSize,
+              () -> closed || stream.isReady(),
+              this::writeBatch);
+      stream.disableAutoRequest();
+      stream.setOnReadyHandler(
+          () -> {
+            batcher.scheduleFlush();
+            requestNextBatch();
+          });
+      stream.setOnCancelHandler(this::discardResponses);
+      requestNextBatch();
+    }
+
+    @Override
+    public void onNext(RequestBatch batch) {
+      readRequested = false;
+      pendingCount += batch.getRequestsCount();
+      if (batch.getRequestsCount() > 0) {
+        dispatcher.dispatchBatch(batch, this);
+      } else if (stream.isReady()) {
+        // Otherwise a message is already on its way, and answers the ping.
+        stream.onNext(ResponseBatch.getDefaultInstance());
+      }
+      requestNextBatch();
+    }
+
+    @Override
+    public void onError(Throwable error) {
+      discardResponses();
+    }
+
+    @Override
+    public void onCompleted() {
+      inputEnded = true;
+      completeIfDrained();
+    }
+
+    @Override
+    public void sendResponse(Response response) {
+      budget.chargeBytes(computeCost(response));
+      batcher.addItem(response);
+    }
+
+    @Override
+    public MemoryBudget getBudget() {
+      return budget;
+    }
+
+    private void writeBatch(List<Response> responses) {
+      budget.releaseBytes(responses.stream().mapToLong(ExchangeService::computeCost).sum());
+      pendingCount -= responses.size();
+      if (!closed) {
+        stream.onNext(ResponseBatch.newBuilder().addAllResponses(responses).build());
+        requestNextBatch();
+        completeIfDrained();
+      }
+    }
+
+    /** A client that does not read its responses is not read from either. */
+    private void requestNextBatch() {
+      if (!readRequested && !closed && (stream.isReady() || !budget.isOwnLimitReached())) {
+        readRequested = true;
+        stream.request(1);
+      }
+    }
+
+    private void completeIfDrained() {
+      if (inputEnded && pendingCount == 0 && !closed) {
+        closed = true;
+        stream.onCompleted();
+      }
+    }
+
+    private void discardResponses() {
+      closed = true;
+      batcher.scheduleFlush();
+    }
+  }
+}

@@ -1,0 +1,5 @@
+/** The gRPC services. */
+@NullMarked
+package io.pinlog.server.grpc;
+
+import org.jspecify.annotations.NullMarked;

@@ -1,0 +1,41 @@
+package io.pinlog.server.http;
+
+import io.netty.channel.ChannelPipeline;
+import io.netty.handler.codec.http.HttpDecoderConfig;
+import io.netty.handler.codec.http.HttpServerCodec;
+import io.netty.handler.flow.FlowControlHandler;
+import io.netty.handler.timeout.IdleStateHandler;
+import io.pinlog.server.dispatch.MemoryBudget;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+
+/** Serves a route table over HTTP/1.1. */
+public final class HttpApi {
+  /** Fits the longest stream key when every character is percent-encoded. */
+  private static final int MAX_REQUEST_LINE_BYTES = 32 << 10;
+
+  private static final int MAX_HEADER_BYTES = 32 << 10;
+  private static final int IDLE_TIMEOUT_SECONDS = 120;
+
+  private final RouteTable routes;
+  private final RequestGuard guard;
+  private final MemoryBudget budget;
+
+  /** Creates the API. {@code budget} bounds the request and response bodies in memory. */
+  public HttpApi(RouteTable routes, List<String> allowedHosts, MemoryBudget budget) {
+    this.routes = routes;
+    this.guard = new RequestGuard(allowedHosts);
+    this.budget = budget;
+  }
+
+  public void initializePipeline(ChannelPipeline pipeline) {
+    pipeline.addLast(
+        new IdleStateHandler(true, 0, 0, IDLE_TIMEOUT_SECONDS, TimeUnit.SECONDS),
+        new HttpServerCodec(
+            new HttpDecoderConfig()
+                .setMaxInitialLineLength(MAX_REQUEST_LINE_BYTES)
+                .setMaxHeaderSize(MAX_HEADER_BYTES)),
+        new FlowControlHandler(),
+        new HttpConnection(routes, guard, budget));
+  }
+}

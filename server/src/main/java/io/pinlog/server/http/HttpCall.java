@@ -1,0 +1,56 @@
+package io.pinlog.server.http;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
+import com.google.protobuf.ByteString;
+import io.netty.handler.codec.http.QueryStringDecoder;
+import io.pinlog.api.PinlogException;
+import io.pinlog.api.v1.ErrorCode;
+import java.net.URLDecoder;
+import java.util.List;
+import java.util.regex.MatchResult;
+
+/** A request that has matched a route. Every accessor refuses invalid input. */
+record HttpCall(MatchResult pathMatch, InputFields query, ByteString body) {
+  /** Returns the decoded text of a group of the path pattern. */
+  String getPathValue(int group) {
+    String encoded = pathMatch.group(group);
+    try {
+      // Decoding to bytes first detects invalid UTF-8, which would merge distinct keys.
+      ByteString bytes =
+          ByteString.copyFrom(
+              URLDecoder.decode(encoded.replace("+", "%2B"), ISO_8859_1), ISO_8859_1);
+      if (!bytes.isValidUtf8()) {
+        throw new IllegalArgumentException("Invalid UTF-8");
+      }
+      return bytes.toStringUtf8();
+    } catch (IllegalArgumentException e) {
+      throw createEncodingError(encoded, e);
+    }
+  }
+
+  /** Returns the query parameters, which must be among {@code names}. */
+  static InputFields parseQuery(QueryStringDecoder target, List<String> names) {
+    try {
+      return InputFields.parseQuery(target.parameters(), names);
+    } catch (IllegalArgumentException e) {
+      throw createEncodingError(target.rawQuery(), e);
+    }
+  }
+
+  /**
+   * Returns the fields of the JSON body, which must be among {@code names}. Content-Type is
+   * ignored, so that {@code curl -d} works.
+   */
+  InputFields parseBody(String... names) {
+    return InputFields.parseObject(
+        body.isEmpty() ? ByteString.copyFromUtf8("{}") : body, List.of(names));
+  }
+
+  private static PinlogException createEncodingError(String text, Exception cause) {
+    return new PinlogException(
+        ErrorCode.INVALID_ARGUMENT,
+        "Expected percent-encoded UTF-8 in the URL, found \"%.200s\"".formatted(text),
+        cause);
+  }
+}

@@ -1,0 +1,193 @@
+package io.pinlog.server.http;
+
+import static io.netty.handler.codec.http.HttpMethod.GET;
+import static io.netty.handler.codec.http.HttpMethod.POST;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.google.common.base.Splitter;
+import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
+import io.pinlog.api.v1.AcquireStreamRequest;
+import io.pinlog.api.v1.AppendRequest;
+import io.pinlog.api.v1.HandoffRequest;
+import io.pinlog.api.v1.ListStreamsRequest;
+import io.pinlog.api.v1.ListStreamsResponse;
+import io.pinlog.api.v1.ReadStreamRequest;
+import io.pinlog.api.v1.StreamHead;
+import io.pinlog.api.v1.StreamRecord;
+import io.pinlog.api.v1.StreamStatus;
+import io.pinlog.api.v1.SubscribeRequest;
+import io.pinlog.api.v1.SubscriptionCheckpoint;
+import io.pinlog.api.v1.SubscriptionCursor;
+import io.pinlog.api.v1.SubscriptionPage;
+import io.pinlog.server.forward.Forwarder;
+import io.pinlog.server.forward.SubscriptionReader;
+import java.time.Duration;
+import java.util.Base64;
+import java.util.List;
+import java.util.Locale;
+import java.util.function.Function;
+
+/** The routes that a partition answers: reads, lists, appends, handoffs and subscriptions. */
+public final class StreamRoutes {
+  private static final long MAX_WAIT_MS = 60_000;
+  private static final List<String> RECORD_FIELDS =
+      List.of("requestId", "type", "schemaVersion", "data", "dataBase64");
+
+  private final Forwarder forwarder;
+  private final Function<SubscribeRequest, SubscriptionReader> subscriptions;
+
+  public StreamRoutes(
+      Forwarder forwarder, Function<SubscribeRequest, SubscriptionReader> subscriptions) {
+    this.forwarder = forwarder;
+    this.subscriptions = subscriptions;
+  }
+
+  public void addRoutes(RouteTable routes) {
+    routes.addJsonRoute(GET, "/v1/streams/(.+)", this::readStream, "from", "limit");
+    routes.addJsonRoute(POST, "/v1/streams/(.+)/records", this::appendRecords);
+    routes.addJsonRoute(POST, "/v1/streams/(.+)/handoff", this::handOff);
+    routes.addJsonRoute(GET, "/v1/changes", this::readChanges, "types", "cursor", "waitMs");
+    routes.addJsonRoute(
+        GET,
+        "/v1/(streams|workflows)/?",
+        this::listStreams,
+        "type",
+        "logicVersion",
+        "status",
+        "cursor",
+        "limit");
+  }
+
+  private JsonNode readStream(HttpCall call) {
+    return ApiJson.formatRecordPage(
+        forwarder.readStream(
+            ReadStreamRequest.newBuilder()
+                .setStreamId(call.getPathValue(1))
+                .setFromPosition(call.query().getLong("from", 0))
+                .setMaxRecordCount(call.query().getInt("limit", 0))
+                .build()));
+  }
+
+  private JsonNode appendRecords(HttpCall call) {
+    InputFields body = call.parseBody("epoch", "expectedPosition", "records");
+    return ApiJson.formatMessage(
+        forwarder.appendRecords(
+            AppendRequest.newBuilder()
+                .setStreamId(call.getPathValue(1))
+                .setEpoch(body.getLong("epoch"))
+                .setExpectedPosition(body.getLong("expectedPosition"))
+                .addAllRecords(body.getObjects("records", RECORD_FIELDS, StreamRoutes::parseRecord))
+                .build()));
+  }
+
+  private static StreamRecord parseRecord(InputFields fields) {
+    return StreamRecord.newBuilder()
+        .setRequestId(fields.getString("requestId"))
+        .setPayload(fields.getPayload())
+        .setTimeMs(System.currentTimeMillis())
+        .build();
+  }
+
+  private JsonNode handOff(HttpCall call) {
+    InputFields body = call.parseBody("owner", "requestId", "expectedEpoch");
+    String streamId = call.getPathValue(1);
+    String owner = body.getString("owner");
+    if (!body.hasField("requestId") && !body.hasField("expectedEpoch")) {
+      return ApiJson.formatMessage(
+          forwarder.acquireStream(
+              AcquireStreamRequest.newBuilder().setStreamId(streamId).setOwner(owner).build()));
+    }
+    return ApiJson.formatMessage(
+        forwarder.handOff(
+            HandoffRequest.newBuilder()
+                .setStreamId(streamId)
+                .setNewOwner(owner)
+                .setRequestId(body.getString("requestId"))
+                .setExpectedEpoch(body.getLong("expectedEpoch"))
+                .build()));
+  }
+
+  private JsonNode listStreams(HttpCall call) {
+    InputFields query = call.query();
+    ListStreamsRequest.Builder request =
+        ListStreamsRequest.newBuilder()
+            .setStreamType(query.getString("type", ""))
+            .setMaxStreamCount(query.getInt("limit", 0));
+    if (query.hasField("logicVersion")) {
+      request.addLogicVersions(query.getInt("logicVersion"));
+    }
+    if (query.hasField("status")) {
+      request.mergeFrom(
+          query.<ListStreamsRequest>decodeString(
+              "status", "OPEN, PARKED, COMPLETED or CANCELLED", StreamRoutes::parseStatusFilter));
+    }
+    if (query.hasField("cursor")) {
+      request.setCursor(query.decodeString("cursor", "a page's cursor", StreamRoutes::parseCursor));
+    }
+    ListStreamsResponse page = forwarder.listStreams(request.build());
+    // The store counts a parked stream as open, but its status in JSON is PARKED.
+    List<StreamHead> heads =
+        page.getHeadsList().stream()
+            .filter(head -> !head.hasParking() || request.getStatusesCount() == 0)
+            .toList();
+    ObjectNode json = JsonText.MAPPER.createObjectNode();
+    json.set(call.getPathValue(1), ApiJson.formatList(heads, ApiJson::formatHead));
+    return json.put("cursor", page.getCursor().isEmpty() ? null : formatCursor(page.getCursor()));
+  }
+
+  private static ListStreamsRequest parseStatusFilter(String text) {
+    String status = text.toUpperCase(Locale.ROOT);
+    ListStreamsRequest.Builder filter = ListStreamsRequest.newBuilder();
+    return status.equals("PARKED")
+        ? filter.setParkedOnly(true).build()
+        : filter.addStatuses(StreamStatus.valueOf("STREAM_" + status)).build();
+  }
+
+  private JsonNode readChanges(HttpCall call) {
+    InputFields query = call.query();
+    Duration idleTimeout = Duration.ofMillis(Math.min(query.getLong("waitMs", 0), MAX_WAIT_MS));
+    SubscribeRequest.Builder request =
+        SubscribeRequest.newBuilder()
+            .addAllStreamTypes(
+                Splitter.on(',').omitEmptyStrings().split(query.getString("types", "")));
+    if (!query.getString("cursor", "").isEmpty()) {
+      request.setCheckpoint(
+          query.<SubscriptionCheckpoint>decodeString(
+              "cursor", "a page's cursor", StreamRoutes::parseCheckpoint));
+    }
+    try (SubscriptionReader reader = subscriptions.apply(request.build())) {
+      SubscriptionPage page = reader.readPage(idleTimeout);
+      ObjectNode json = JsonText.MAPPER.createObjectNode();
+      json.set("changes", ApiJson.formatList(page.getChangesList(), ApiJson::formatChange));
+      json.set(
+          "watermarks",
+          ApiJson.formatList(page.getCheckpoint().getCursorsList(), StreamRoutes::formatWatermark));
+      return json.put("caughtUp", page.getCaughtUp())
+          .put("cursor", formatCursor(page.getCheckpoint().toByteString()));
+    }
+  }
+
+  private static JsonNode formatWatermark(SubscriptionCursor cursor) {
+    ObjectNode json = JsonText.MAPPER.createObjectNode();
+    json.set("slots", ApiJson.formatMessage(cursor.getSlots()));
+    return json.put("logIndex", cursor.getLowIndex());
+  }
+
+  private static SubscriptionCheckpoint parseCheckpoint(String text) {
+    try {
+      return SubscriptionCheckpoint.parseFrom(parseCursor(text));
+    } catch (InvalidProtocolBufferException e) {
+      throw new IllegalArgumentException(e);
+    }
+  }
+
+  private static ByteString parseCursor(String text) {
+    return ByteString.copyFrom(Base64.getUrlDecoder().decode(text));
+  }
+
+  private static String formatCursor(ByteString cursor) {
+    return Base64.getUrlEncoder().withoutPadding().encodeToString(cursor.toByteArray());
+  }
+}

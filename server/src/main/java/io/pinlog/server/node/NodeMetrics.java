@@ -1,0 +1,73 @@
+package io.pinlog.server.node;
+
+import io.micrometer.core.instrument.Gauge;
+import io.micrometer.core.instrument.binder.jvm.JvmGcMetrics;
+import io.micrometer.core.instrument.binder.jvm.JvmMemoryMetrics;
+import io.micrometer.core.instrument.binder.system.FileDescriptorMetrics;
+import io.micrometer.core.instrument.binder.system.ProcessorMetrics;
+import io.micrometer.core.instrument.binder.system.UptimeMetrics;
+import io.micrometer.prometheusmetrics.PrometheusConfig;
+import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
+import io.pinlog.api.v1.ReplicaReport;
+import io.pinlog.server.cluster.ClusterNode;
+import io.pinlog.server.dispatch.MemoryBudget;
+import io.pinlog.server.worker.WorkerLink;
+import java.util.function.Supplier;
+import java.util.function.ToLongFunction;
+
+/** The node's Prometheus registry. No label names a stream, a group or a release. */
+final class NodeMetrics implements AutoCloseable {
+  private static final int HEAP_SHARES_PER_BUDGET = 16;
+
+  private final PrometheusMeterRegistry registry =
+      new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
+  private final JvmGcMetrics gcMetrics = new JvmGcMetrics();
+  private final ClusterNode node;
+
+  NodeMetrics(ClusterNode node, WorkerLink workerLink) {
+    this.node = node;
+    gcMetrics.bindTo(registry);
+    new JvmMemoryMetrics().bindTo(registry);
+    new ProcessorMetrics().bindTo(registry);
+    new FileDescriptorMetrics().bindTo(registry);
+    new UptimeMetrics().bindTo(registry);
+    addGauge("pinlog.ready", () -> node.isReady() && workerLink.isAvailable() ? 1 : 0);
+    addGauge("pinlog.worker.available", () -> workerLink.isAvailable() ? 1 : 0);
+    addGauge("pinlog.replicas.leading", () -> node.getLedGroups().size());
+    addReplicaGauge("pinlog.replicas", replica -> 1);
+    addReplicaGauge("pinlog.replicas.recovering", replica -> replica.getRecovering() ? 1 : 0);
+    addReplicaGauge(
+        "pinlog.replicas.leaderless", replica -> replica.getLeaderNodeId() == 0 ? 1 : 0);
+    addReplicaGauge(
+        "pinlog.unapplied.entries",
+        replica -> Math.max(0, replica.getCommitIndex() - replica.getAppliedIndex()));
+  }
+
+  PrometheusMeterRegistry getRegistry() {
+    return registry;
+  }
+
+  /** Creates a budget of a fixed share of the heap, and exports its use. */
+  MemoryBudget createBudget(String name) {
+    MemoryBudget budget =
+        new MemoryBudget(Runtime.getRuntime().maxMemory() / HEAP_SHARES_PER_BUDGET);
+    Gauge.builder("pinlog.buffer.bytes", budget::getUsedBytes)
+        .tag("buffer", name)
+        .register(registry);
+    return budget;
+  }
+
+  @Override
+  public void close() {
+    gcMetrics.close();
+    registry.close();
+  }
+
+  private void addReplicaGauge(String name, ToLongFunction<ReplicaReport> value) {
+    addGauge(name, () -> node.getNodeStatus().getReplicasList().stream().mapToLong(value).sum());
+  }
+
+  private void addGauge(String name, Supplier<Number> value) {
+    Gauge.builder(name, value).register(registry);
+  }
+}

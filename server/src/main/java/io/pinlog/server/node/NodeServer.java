@@ -1,0 +1,199 @@
+package io.pinlog.server.node;
+
+import com.google.common.base.Throwables;
+import com.google.common.net.HostAndPort;
+import io.grpc.ServerServiceDefinition;
+import io.grpc.protobuf.services.ProtoReflectionServiceV1;
+import io.pinlog.api.PinlogException;
+import io.pinlog.api.v1.ErrorCode;
+import io.pinlog.api.v1.SubscribeRequest;
+import io.pinlog.client.Addresses;
+import io.pinlog.client.PinlogClient;
+import io.pinlog.server.cluster.ClusterNode;
+import io.pinlog.server.cluster.ClusterNodeConfig;
+import io.pinlog.server.dispatch.Dispatcher;
+import io.pinlog.server.dispatch.MemoryBudget;
+import io.pinlog.server.forward.Forwarder;
+import io.pinlog.server.forward.SubscriptionReader;
+import io.pinlog.server.grpc.ExchangeService;
+import io.pinlog.server.grpc.HealthReporter;
+import io.pinlog.server.grpc.PublicServices;
+import io.pinlog.server.http.AdminRoutes;
+import io.pinlog.server.http.HttpApi;
+import io.pinlog.server.http.NodeRoutes;
+import io.pinlog.server.http.RouteTable;
+import io.pinlog.server.http.StreamRoutes;
+import io.pinlog.server.http.WorkflowRoutes;
+import io.pinlog.server.release.ReleaseStore;
+import io.pinlog.server.worker.WorkerLink;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** A running node: its replicas, its port and its worker. */
+public final class NodeServer implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(NodeServer.class);
+
+  /** How long the node retries a request that it forwards for a thin client. */
+  private static final Duration FORWARDING_TIMEOUT = Duration.ofSeconds(15);
+
+  /** Starts the worker, which attaches to the node at {@code localAddress}. */
+  public interface WorkerLauncher {
+    AutoCloseable startWorker(String localAddress, WorkerLink link);
+  }
+
+  /** Closed in the reverse of the order in which they were added. */
+  private final Deque<AutoCloseable> resources = new ArrayDeque<>();
+
+  private final PortListener listener;
+  private final ClusterNode node;
+  private final PinlogClient client;
+  private final WorkerLink workerLink;
+
+  /**
+   * Recovers the data directory, binds the port and starts the worker.
+   *
+   * @param fatalErrorHandler must stop the process
+   */
+  public NodeServer(
+      NodeConfig config, WorkerLauncher launcher, Consumer<Throwable> fatalErrorHandler)
+      throws IOException {
+    InetSocketAddress bindAddress = config.resolveListenAddress();
+    String localAddress = formatLocalAddress(bindAddress);
+    try {
+      listener = addResource(new PortListener());
+      node =
+          addResource(
+              ClusterNode.open(
+                  new ClusterNodeConfig(
+                      config.dataDirectory(),
+                      config.advertisedAddress(),
+                      config.seedAddresses(),
+                      config.zone(),
+                      fatalErrorHandler)));
+      workerLink = new WorkerLink(node::setLeadershipEligible, listener::getCurrentLoop);
+      node.addLedGroupsListener(workerLink::updateAssignment);
+      client =
+          addResource(
+              PinlogClient.newBuilder(localAddress).setRequestTimeout(FORWARDING_TIMEOUT).build());
+      // The worker's JVM starts while this one loads the services; it retries until it attaches.
+      addResource(launcher.startWorker(localAddress, workerLink));
+      startServices(config, bindAddress);
+      addResource(node::handOffLeadership);
+    } catch (IOException | RuntimeException e) {
+      close();
+      throw e;
+    }
+    LOG.info("Listening on {}", config.listenAddress());
+  }
+
+  public ClusterNode getClusterNode() {
+    return node;
+  }
+
+  /** Returns the client through which the node forwards requests. */
+  public PinlogClient getClient() {
+    return client;
+  }
+
+  /** Closes {@code resource} when the node stops, before anything that was started earlier. */
+  public synchronized <T extends AutoCloseable> T addResource(T resource) {
+    resources.push(resource);
+    return resource;
+  }
+
+  /** Hands off the node's leaderships, then stops everything. */
+  @Override
+  public synchronized void close() {
+    while (!resources.isEmpty()) {
+      try {
+        resources.pop().close();
+      } catch (Exception e) {
+        LOG.warn("A component failed to stop", e);
+      }
+    }
+  }
+
+  private void startServices(NodeConfig config, InetSocketAddress bindAddress) throws IOException {
+    NodeMetrics metrics = addResource(new NodeMetrics(node, workerLink));
+    ReleaseStore releases =
+        addResource(
+            new ReleaseStore(
+                config.dataDirectory().resolve("releases"),
+                node,
+                config.advertisedAddress(),
+                client));
+    Dispatcher dispatcher =
+        new Dispatcher(
+            node,
+            workerLink,
+            releases,
+            metrics.createBudget("store_requests"),
+            metrics.createBudget("worker_requests"),
+            metrics.getRegistry());
+
+    List<ServerServiceDefinition> services = new ArrayList<>();
+    services.add(
+        new ExchangeService(dispatcher, metrics.createBudget("responses"), listener::getCurrentLoop)
+            .bindService());
+    services.add(workerLink.createService());
+    services.add(ProtoReflectionServiceV1.newInstance().bindService());
+
+    services.add(
+        addResource(new HealthReporter(() -> node.isReady() && workerLink.isAvailable()))
+            .createService());
+
+    MemoryBudget forwardingBudget = metrics.createBudget("forwarding");
+    MemoryBudget subscriptionBudget = metrics.createBudget("subscriptions");
+    Forwarder forwarder = new Forwarder(client, forwardingBudget);
+    Function<SubscribeRequest, SubscriptionReader> subscriptions =
+        request -> new SubscriptionReader(client, subscriptionBudget, request);
+    services.addAll(
+        new PublicServices(forwarder, subscriptions, forwardingBudget).createServices());
+
+    RouteTable routes = new RouteTable();
+    new WorkflowRoutes(forwarder).addRoutes(routes);
+    new StreamRoutes(forwarder, subscriptions).addRoutes(routes);
+    new AdminRoutes(client).addRoutes(routes);
+    NodeRoutes.addRoutes(routes, this::findReadinessProblem, metrics.getRegistry());
+    List<String> allowedHosts = new ArrayList<>(config.allowedHosts());
+    allowedHosts.add(Addresses.parseAddress(config.listenAddress()).getHost());
+    allowedHosts.add(Addresses.parseAddress(config.advertisedAddress()).getHost());
+    HttpApi http = new HttpApi(routes, allowedHosts, forwardingBudget);
+
+    try {
+      listener.bindPort(
+          bindAddress, services, node::initializePeerPipeline, http::initializePipeline);
+    } catch (IOException e) {
+      throw new PinlogException(
+          ErrorCode.UNAVAILABLE,
+          "Cannot listen on %s: %s"
+              .formatted(config.listenAddress(), Throwables.getRootCause(e).getMessage()),
+          e);
+    }
+    addResource(listener::closePort);
+  }
+
+  private Optional<String> findReadinessProblem() {
+    if (!node.isReady()) {
+      return Optional.of(node.getNodeStatus().getProblem());
+    }
+    return workerLink.isAvailable() ? Optional.empty() : Optional.of("The worker is not attached");
+  }
+
+  private static String formatLocalAddress(InetSocketAddress bindAddress) {
+    InetAddress host = bindAddress.getAddress();
+    InetAddress localHost = host.isAnyLocalAddress() ? InetAddress.getLoopbackAddress() : host;
+    return HostAndPort.fromParts(localHost.getHostAddress(), bindAddress.getPort()).toString();
+  }
+}

@@ -1,0 +1,199 @@
+package io.pinlog.server.node;
+
+import static java.nio.charset.StandardCharsets.US_ASCII;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import io.grpc.Server;
+import io.grpc.ServerServiceDefinition;
+import io.grpc.netty.GrpcHttp2ConnectionHandler;
+import io.grpc.netty.InternalNettyServerCredentials;
+import io.grpc.netty.InternalProtocolNegotiator.ProtocolNegotiator;
+import io.grpc.netty.InternalProtocolNegotiators;
+import io.grpc.netty.NettyServerBuilder;
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.ChannelHandler;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelPipeline;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.epoll.Epoll;
+import io.netty.channel.epoll.EpollIoHandler;
+import io.netty.channel.epoll.EpollServerSocketChannel;
+import io.netty.channel.group.ChannelGroup;
+import io.netty.channel.group.DefaultChannelGroup;
+import io.netty.channel.nio.NioIoHandler;
+import io.netty.channel.socket.nio.NioServerSocketChannel;
+import io.netty.handler.codec.ByteToMessageDecoder;
+import io.netty.util.AsciiString;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import io.netty.util.concurrent.EventExecutor;
+import io.pinlog.api.Protocol;
+import io.pinlog.client.Addresses;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Future;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Serves gRPC, HTTP/1.1 and the peer protocol on one port. The gRPC server accepts every
+ * connection, and its protocol negotiation step selects the protocol from the first four bytes.
+ * That step is also where a TLS handler belongs, in front of {@link ProtocolDetector}.
+ */
+final class PortListener implements AutoCloseable {
+  private static final String HTTP2_PREFIX = "PRI ";
+  private static final String PEER_PREFIX = "PLOG";
+  private static final int PREFIX_BYTES = 4;
+  private static final int PREFIX_TIMEOUT_SECONDS = 60;
+  private static final int KEEP_ALIVE_SECONDS = 60;
+  private static final int MAX_CALLS_PER_CONNECTION = 4096;
+
+  private final EventLoopGroup loops =
+      new MultiThreadIoEventLoopGroup(
+          Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, 8),
+          new DefaultThreadFactory("pinlog-io", true),
+          Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory());
+
+  /** The connections that gRPC has accepted but does not serve, and therefore cannot close. */
+  private final ChannelGroup otherChannels = new DefaultChannelGroup(loops.next(), true);
+
+  private @Nullable Server server;
+
+  /** Binds the port. Services are called on the event loops, so they must not block. */
+  void bindPort(
+      InetSocketAddress address,
+      List<ServerServiceDefinition> services,
+      Consumer<ChannelPipeline> peerInitializer,
+      Consumer<ChannelPipeline> httpInitializer)
+      throws IOException {
+    Negotiator negotiator = new Negotiator(peerInitializer, httpInitializer);
+    server =
+        NettyServerBuilder.forAddress(address, InternalNettyServerCredentials.create(negotiator))
+            .bossEventLoopGroup(loops)
+            .workerEventLoopGroup(loops)
+            .channelType(
+                Epoll.isAvailable() ? EpollServerSocketChannel.class : NioServerSocketChannel.class)
+            .directExecutor()
+            // gRPC would close the HTTP and peer connections, which never finish its handshake.
+            .handshakeTimeout(Long.MAX_VALUE, MILLISECONDS)
+            .flowControlWindow(Addresses.FLOW_CONTROL_WINDOW_BYTES)
+            .maxInboundMessageSize(Protocol.MAX_MESSAGE_BYTES)
+            .maxConcurrentCallsPerConnection(MAX_CALLS_PER_CONNECTION)
+            .keepAliveTime(KEEP_ALIVE_SECONDS, SECONDS)
+            .keepAliveTimeout(KEEP_ALIVE_SECONDS, SECONDS)
+            .permitKeepAliveTime(1, SECONDS)
+            .permitKeepAliveWithoutCalls(true)
+            .addServices(services)
+            .build()
+            .start();
+  }
+
+  /** Returns the event loop of the calling thread. */
+  EventExecutor getCurrentLoop() {
+    for (EventExecutor loop : loops) {
+      if (loop.inEventLoop()) {
+        return loop;
+      }
+    }
+    throw new IllegalStateException(Thread.currentThread() + " is not an event loop");
+  }
+
+  /** Closes the port and its connections. The event loops run until {@link #close}. */
+  void closePort() throws InterruptedException {
+    if (server != null) {
+      server.shutdownNow();
+      otherChannels.close();
+      server.awaitTermination(5, SECONDS);
+    }
+  }
+
+  @Override
+  public void close() {
+    loops.shutdownGracefully(0, 1, SECONDS).awaitUninterruptibly();
+  }
+
+  private final class Negotiator implements ProtocolNegotiator {
+    final ProtocolNegotiator plaintext = InternalProtocolNegotiators.serverPlaintext();
+    final Consumer<ChannelPipeline> peerInitializer;
+    final Consumer<ChannelPipeline> httpInitializer;
+
+    Negotiator(
+        Consumer<ChannelPipeline> peerInitializer, Consumer<ChannelPipeline> httpInitializer) {
+      this.peerInitializer = peerInitializer;
+      this.httpInitializer = httpInitializer;
+    }
+
+    @Override
+    public AsciiString scheme() {
+      return AsciiString.of("http");
+    }
+
+    @Override
+    public ChannelHandler newHandler(GrpcHttp2ConnectionHandler grpcHandler) {
+      return new ProtocolDetector(this, grpcHandler);
+    }
+
+    @Override
+    public void close() {
+      plaintext.close();
+    }
+  }
+
+  private final class ProtocolDetector extends ByteToMessageDecoder {
+    private final Negotiator negotiator;
+    private final GrpcHttp2ConnectionHandler grpcHandler;
+
+    /** Holds gRPC's negotiation event until the connection is known to be gRPC. */
+    private final List<Object> events = new ArrayList<>();
+
+    private @Nullable Future<?> timeout;
+
+    ProtocolDetector(Negotiator negotiator, GrpcHttp2ConnectionHandler grpcHandler) {
+      this.negotiator = negotiator;
+      this.grpcHandler = grpcHandler;
+    }
+
+    @Override
+    public void handlerAdded(ChannelHandlerContext context) {
+      otherChannels.add(context.channel());
+      timeout = context.executor().schedule(() -> context.close(), PREFIX_TIMEOUT_SECONDS, SECONDS);
+    }
+
+    @Override
+    protected void handlerRemoved0(ChannelHandlerContext context) {
+      if (timeout != null) {
+        timeout.cancel(false);
+      }
+    }
+
+    @Override
+    public void userEventTriggered(ChannelHandlerContext context, Object event) {
+      events.add(event);
+    }
+
+    @Override
+    protected void decode(ChannelHandlerContext context, ByteBuf input, List<Object> output) {
+      if (input.readableBytes() < PREFIX_BYTES) {
+        return;
+      }
+      String prefix = input.toString(input.readerIndex(), PREFIX_BYTES, US_ASCII);
+      ChannelPipeline pipeline = context.pipeline();
+      if (prefix.equals(HTTP2_PREFIX)) {
+        otherChannels.remove(context.channel());
+        pipeline.addAfter(context.name(), null, negotiator.plaintext.newHandler(grpcHandler));
+        events.forEach(context::fireUserEventTriggered);
+      } else {
+        while (!equals(pipeline.last())) {
+          pipeline.removeLast();
+        }
+        (prefix.equals(PEER_PREFIX) ? negotiator.peerInitializer : negotiator.httpInitializer)
+            .accept(pipeline);
+      }
+      // Removal passes the buffered bytes to the new handlers.
+      pipeline.remove(this);
+    }
+  }
+}

@@ -1,0 +1,185 @@
+package io.pinlog.server.release;
+
+import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
+import static java.nio.file.StandardOpenOption.APPEND;
+import static java.nio.file.StandardOpenOption.CREATE;
+
+import com.google.protobuf.ByteString;
+import io.pinlog.api.Hashes;
+import io.pinlog.api.PinlogException;
+import io.pinlog.api.Protocol;
+import io.pinlog.api.v1.ErrorCode;
+import io.pinlog.api.v1.WriteChunkRequest;
+import io.pinlog.client.ReleaseClient;
+import java.io.EOFException;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.nio.channels.FileChannel;
+import java.nio.file.DirectoryStream;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.security.DigestInputStream;
+import java.time.Instant;
+import java.util.zip.ZipException;
+import java.util.zip.ZipFile;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A directory of JARs named by their SHA-256. A file gets its final name only after it is verified
+ * and synced. Thread-safe; every method blocks.
+ */
+final class ReleaseFiles {
+  private static final Logger LOG = LoggerFactory.getLogger(ReleaseFiles.class);
+
+  private final Path directory;
+
+  ReleaseFiles(Path directory) throws IOException {
+    this.directory = Files.createDirectories(directory.toAbsolutePath());
+    syncPath(this.directory.resolve(".."));
+    deleteUploads(Instant.MAX);
+  }
+
+  boolean containsRelease(ByteString release) {
+    return Files.exists(getPath(release, ".jar"));
+  }
+
+  /** Returns whether the JAR is present and intact. A corrupt one is renamed, so it is missing. */
+  boolean verifyRelease(ByteString release) throws IOException {
+    Path path = getPath(release, ".jar");
+    try {
+      if (computeHash(path).equals(release)) {
+        return true;
+      }
+      synchronized (this) {
+        // A repair may have replaced the file since it was hashed.
+        if (computeHash(path).equals(release)) {
+          return true;
+        }
+        LOG.warn("{} is corrupt and will be fetched from a peer", path);
+        Files.move(path, getPath(release, ".corrupt"), ATOMIC_MOVE);
+        return false;
+      }
+    } catch (NoSuchFileException e) {
+      return false;
+    }
+  }
+
+  long getSize(ByteString release) throws IOException {
+    return Files.size(getPath(release, ".jar"));
+  }
+
+  ByteString readChunk(ByteString release, long offset) throws IOException {
+    long size = getSize(release);
+    if (offset < 0 || offset > size) {
+      throw createInvalidArgument(release, "an offset in 0.." + size, offset);
+    }
+    try (InputStream input = Files.newInputStream(getPath(release, ".jar"))) {
+      input.skipNBytes(offset);
+      return ByteString.copyFrom(input.readNBytes(ReleaseClient.CHUNK_BYTES));
+    }
+  }
+
+  /** Returns true if {@code chunk} completed the JAR. A failure discards the whole upload. */
+  boolean writeChunk(ByteString release, WriteChunkRequest chunk) throws IOException {
+    Path upload = getPath(release, "-%016x.upload".formatted(chunk.getUploadId()));
+    try {
+      validateChunk(release, chunk, Files.exists(upload) ? Files.size(upload) : 0);
+      Files.write(upload, chunk.getData().toByteArray(), CREATE, APPEND);
+      if (chunk.getOffset() + chunk.getData().size() < chunk.getTotalSize()) {
+        return false;
+      }
+      ByteString hash = computeHash(upload);
+      if (!hash.equals(release)) {
+        throw createInvalidArgument(release, "content with this SHA-256", Hashes.formatHex(hash));
+      }
+      checkArchive(release, upload);
+      syncPath(upload);
+      synchronized (this) {
+        Files.move(upload, getPath(release, ".jar"), ATOMIC_MOVE);
+        Files.deleteIfExists(getPath(release, ".corrupt"));
+      }
+      syncDirectory();
+      return true;
+    } catch (IOException | PinlogException e) {
+      Files.deleteIfExists(upload);
+      throw e;
+    }
+  }
+
+  /** Makes the names of the JARs durable. */
+  void syncDirectory() throws IOException {
+    syncPath(directory);
+  }
+
+  /** Deletes the unfinished uploads that were last written before {@code cutoff}. */
+  void deleteUploads(Instant cutoff) throws IOException {
+    try (DirectoryStream<Path> uploads = Files.newDirectoryStream(directory, "*.upload")) {
+      for (Path upload : uploads) {
+        if (Instant.ofEpochMilli(upload.toFile().lastModified()).isBefore(cutoff)) {
+          Files.deleteIfExists(upload);
+        }
+      }
+    }
+  }
+
+  private void validateChunk(ByteString release, WriteChunkRequest chunk, long expectedOffset)
+      throws IOException {
+    if (chunk.getTotalSize() > Protocol.MAX_RELEASE_BYTES) {
+      throw new PinlogException(
+          ErrorCode.LIMIT_EXCEEDED,
+          "Expected a release of at most %d bytes, found %d"
+              .formatted(Protocol.MAX_RELEASE_BYTES, chunk.getTotalSize()));
+    }
+    if (chunk.getOffset() != expectedOffset) {
+      throw createInvalidArgument(release, "offset " + expectedOffset, chunk.getOffset());
+    }
+    long end = expectedOffset + chunk.getData().size();
+    if (end > chunk.getTotalSize()) {
+      throw createInvalidArgument(release, "a total_size of at least " + end, chunk.getTotalSize());
+    }
+    if (expectedOffset == 0
+        && Files.getFileStore(directory).getUsableSpace() < chunk.getTotalSize()) {
+      throw new PinlogException(
+          ErrorCode.DISK_FULL,
+          "The node has no disk space for a release of %d bytes".formatted(chunk.getTotalSize()));
+    }
+  }
+
+  private static void checkArchive(ByteString release, Path path) throws IOException {
+    try {
+      new ZipFile(path.toFile()).close();
+    } catch (ZipException | EOFException e) {
+      throw new PinlogException(
+          ErrorCode.RELEASE_REFUSED,
+          "Release %s is not a JAR file: %s".formatted(Hashes.formatHex(release), e.getMessage()),
+          e);
+    }
+  }
+
+  private Path getPath(ByteString release, String suffix) {
+    return directory.resolve(Hashes.formatHex(release) + suffix);
+  }
+
+  private static PinlogException createInvalidArgument(
+      ByteString release, String expected, Object found) {
+    return new PinlogException(
+        ErrorCode.INVALID_ARGUMENT,
+        "Release %s: expected %s, found %s".formatted(Hashes.formatHex(release), expected, found));
+  }
+
+  private static ByteString computeHash(Path path) throws IOException {
+    try (var input = new DigestInputStream(Files.newInputStream(path), Hashes.createSha256())) {
+      input.transferTo(OutputStream.nullOutputStream());
+      return ByteString.copyFrom(input.getMessageDigest().digest());
+    }
+  }
+
+  private static void syncPath(Path path) throws IOException {
+    try (FileChannel channel = FileChannel.open(path)) {
+      channel.force(true);
+    }
+  }
+}

@@ -1,0 +1,281 @@
+package io.pinlog.server.release;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import com.google.common.collect.Lists;
+import com.google.protobuf.ByteString;
+import io.pinlog.api.Hashes;
+import io.pinlog.api.PinlogException;
+import io.pinlog.api.v1.BlobRequest;
+import io.pinlog.api.v1.BlobResponse;
+import io.pinlog.api.v1.Empty;
+import io.pinlog.api.v1.ErrorCode;
+import io.pinlog.api.v1.NodeInfo;
+import io.pinlog.api.v1.ReadChunkRequest;
+import io.pinlog.api.v1.Request;
+import io.pinlog.api.v1.Response;
+import io.pinlog.api.v1.WriteChunkRequest;
+import io.pinlog.client.Futures;
+import io.pinlog.client.PinlogClient;
+import io.pinlog.server.cluster.ClusterNode;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ArrayBlockingQueue;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.ThreadLocalRandom;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Answers blob requests. A JAR that is missing or corrupt is fetched from a peer, on demand, and in
+ * the background if a local replica references it. Thread-safe.
+ */
+public final class ReleaseStore implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(ReleaseStore.class);
+  private static final int HASH_BYTES = 32;
+  private static final int PEERS_PER_SEARCH = 8;
+  private static final int MAINTENANCE_INTERVAL_SECONDS = 3;
+  private static final Duration PEER_TIMEOUT = Duration.ofSeconds(5);
+  private static final Duration UPLOAD_TIMEOUT = Duration.ofMinutes(10);
+  private static final Duration SCRUB_INTERVAL = Duration.ofHours(24);
+
+  private final ReleaseFiles files;
+  private final ClusterNode node;
+  private final String address;
+  private final PinlogClient client;
+
+  /** Never waits for a peer, so two nodes that fetch from each other cannot deadlock. */
+  private final ExecutorService diskExecutor =
+      Executors.newFixedThreadPool(4, Thread.ofVirtual().name("release-disk").factory());
+
+  private final ExecutorService fetchExecutor =
+      Executors.newFixedThreadPool(8, Thread.ofVirtual().name("release-fetch").factory());
+  private final ScheduledExecutorService maintenanceExecutor =
+      Executors.newSingleThreadScheduledExecutor(
+          Thread.ofVirtual().name("release-maintenance").factory());
+  private final Map<ByteString, CompletableFuture<Boolean>> fetches = new ConcurrentHashMap<>();
+  private final Map<ByteString, Instant> nextScrubTimes = new HashMap<>();
+
+  public ReleaseStore(Path directory, ClusterNode node, String address, PinlogClient client)
+      throws IOException {
+    this.files = new ReleaseFiles(directory);
+    this.node = node;
+    this.address = address;
+    this.client = client;
+    maintenanceExecutor.scheduleWithFixedDelay(
+        this::maintainReleases,
+        MAINTENANCE_INTERVAL_SECONDS,
+        MAINTENANCE_INTERVAL_SECONDS,
+        SECONDS);
+  }
+
+  /** The future never fails: an error is a failure response. */
+  public CompletableFuture<Response> handleRequest(BlobRequest request) {
+    return executeOperation(request)
+        .thenApply(blob -> blob.setAddress(address).setNodeId(node.getNodeId()))
+        .thenApply(blob -> Response.newBuilder().setBlob(blob).build())
+        .exceptionally(error -> PinlogException.from(error).toResponse());
+  }
+
+  @Override
+  public void close() {
+    maintenanceExecutor.shutdownNow();
+    fetchExecutor.shutdownNow();
+    diskExecutor.close();
+  }
+
+  private CompletableFuture<BlobResponse.Builder> executeOperation(BlobRequest request) {
+    ByteString release = request.getRelease();
+    if (release.size() != HASH_BYTES) {
+      return refuseRequest(
+          "Expected a release ID of %d bytes, found %d".formatted(HASH_BYTES, release.size()));
+    }
+    BlobResponse.Builder response = BlobResponse.newBuilder();
+    return switch (request.getOperationCase()) {
+      case GET_STATUS -> verifyRelease(release).thenApply(response::setStored);
+      case WRITE_CHUNK ->
+          runTask(diskExecutor, () -> files.writeChunk(release, request.getWriteChunk()))
+              .thenApply(response::setStored);
+      case READ_CHUNK -> readChunk(release, request.getReadChunk());
+      case FETCH ->
+          ensureStored(release, request.getFetch().getSourceAddress())
+              .thenCompose(stored -> runTask(diskExecutor, () -> confirmDurable(response)));
+      case OPERATION_NOT_SET -> refuseRequest("The blob request has no known operation");
+    };
+  }
+
+  /** Another thread, or an earlier process, may have renamed the JAR without syncing yet. */
+  private BlobResponse.Builder confirmDurable(BlobResponse.Builder response) throws IOException {
+    files.syncDirectory();
+    return response.setStored(true);
+  }
+
+  private CompletableFuture<BlobResponse.Builder> readChunk(
+      ByteString release, ReadChunkRequest chunk) {
+    Callable<Boolean> check =
+        () ->
+            chunk.getOffset() == 0 ? files.verifyRelease(release) : files.containsRelease(release);
+    Callable<BlobResponse.Builder> read =
+        () ->
+            BlobResponse.newBuilder()
+                .setStored(true)
+                .setTotalSize(files.getSize(release))
+                .setData(files.readChunk(release, chunk.getOffset()));
+    return runTask(diskExecutor, check)
+        .thenCompose(
+            stored -> {
+              if (!stored && chunk.getLocalOnly()) {
+                throw createNotFound(release, "node " + address);
+              }
+              return stored ? CompletableFuture.completedFuture(true) : fetchRelease(release, "");
+            })
+        .thenCompose(stored -> runTask(diskExecutor, read));
+  }
+
+  private CompletableFuture<Boolean> verifyRelease(ByteString release) {
+    return runTask(diskExecutor, () -> files.verifyRelease(release));
+  }
+
+  private CompletableFuture<Boolean> ensureStored(ByteString release, String sourceAddress) {
+    return verifyRelease(release)
+        .thenCompose(
+            stored ->
+                stored
+                    ? CompletableFuture.completedFuture(true)
+                    : fetchRelease(release, sourceAddress));
+  }
+
+  /** Concurrent fetches of one release share a transfer. */
+  private CompletableFuture<Boolean> fetchRelease(ByteString release, String sourceAddress) {
+    CompletableFuture<Boolean> fetch =
+        fetches.computeIfAbsent(
+            release, key -> runTask(fetchExecutor, () -> copyFromAnyPeer(release, sourceAddress)));
+    return fetch.whenComplete((stored, error) -> fetches.remove(release, fetch));
+  }
+
+  /** Only members are contacted, whatever {@code sourceAddress} a client has sent. */
+  private boolean copyFromAnyPeer(ByteString release, String sourceAddress)
+      throws IOException, InterruptedException {
+    List<String> peers =
+        new ArrayList<>(
+            node.getClusterMap().getNodesList().stream().map(NodeInfo::getAddress).toList());
+    peers.removeIf(address::equals);
+    Collections.shuffle(peers);
+    if (peers.remove(sourceAddress)) {
+      peers.addFirst(sourceAddress);
+    }
+    BlobRequest.Builder status = BlobRequest.newBuilder().setGetStatus(Empty.getDefaultInstance());
+    PinlogException failure = createNotFound(release, "any node");
+    for (List<String> candidates : Lists.partition(peers, PEERS_PER_SEARCH)) {
+      // Answers are taken in order of arrival, so a paused peer delays nothing.
+      BlockingQueue<CompletableFuture<BlobResponse>> answers =
+          new ArrayBlockingQueue<>(candidates.size());
+      for (String peer : candidates) {
+        CompletableFuture<BlobResponse> answer = callPeer(peer, release, status);
+        answer.whenComplete((response, error) -> answers.add(answer));
+      }
+      for (int index = 0; index < candidates.size(); index++) {
+        try {
+          BlobResponse answer = Futures.await(answers.take());
+          if (answer.getStored()) {
+            copyFromPeer(release, answer.getAddress());
+            return true;
+          }
+        } catch (PinlogException e) {
+          failure =
+              new PinlogException(
+                  ErrorCode.UNAVAILABLE,
+                  "Cannot fetch release %s: %s"
+                      .formatted(Hashes.formatHex(release), e.getMessage()));
+        }
+      }
+    }
+    throw failure;
+  }
+
+  private void copyFromPeer(ByteString release, String peer) throws IOException {
+    WriteChunkRequest.Builder write =
+        WriteChunkRequest.newBuilder().setUploadId(ThreadLocalRandom.current().nextLong());
+    do {
+      long offset = write.getOffset() + write.getData().size();
+      var read = ReadChunkRequest.newBuilder().setOffset(offset).setLocalOnly(true);
+      BlobResponse chunk =
+          Futures.await(callPeer(peer, release, BlobRequest.newBuilder().setReadChunk(read)));
+      write.setOffset(offset).setTotalSize(chunk.getTotalSize()).setData(chunk.getData());
+    } while (!files.writeChunk(release, write.build()));
+  }
+
+  private CompletableFuture<BlobResponse> callPeer(
+      String peer, ByteString release, BlobRequest.Builder operation) {
+    Request request = Request.newBuilder().setBlob(operation.setRelease(release)).build();
+    return client.executeOnNode(peer, request, PEER_TIMEOUT).thenApply(Response::getBlob);
+  }
+
+  /** Fetches every referenced release that is missing, and verifies at most one that is not. */
+  private void maintainReleases() {
+    try {
+      Instant now = Instant.now();
+      files.deleteUploads(now.minus(UPLOAD_TIMEOUT));
+      Set<ByteString> referenced = node.getReferencedReleases();
+      nextScrubTimes.keySet().retainAll(referenced);
+      boolean scrubbed = false;
+      for (ByteString release : referenced) {
+        if (!scrubbed && now.isAfter(nextScrubTimes.getOrDefault(release, Instant.MIN))) {
+          scrubbed = true;
+          nextScrubTimes.put(release, now.plus(SCRUB_INTERVAL));
+          files.verifyRelease(release);
+        }
+        if (!files.containsRelease(release) && !fetches.containsKey(release)) {
+          fetchRelease(release, "").exceptionally(ReleaseStore::logFetchFailure);
+        }
+      }
+    } catch (IOException | RuntimeException e) {
+      LOG.warn("Release maintenance failed", e);
+    }
+  }
+
+  private static boolean logFetchFailure(Throwable error) {
+    LOG.warn("{}", PinlogException.from(error).getMessage());
+    return false;
+  }
+
+  private <T> CompletableFuture<T> runTask(Executor executor, Callable<T> task) {
+    return CompletableFuture.supplyAsync(
+        () -> {
+          try {
+            return task.call();
+          } catch (IOException | InterruptedException e) {
+            throw new PinlogException(
+                ErrorCode.UNAVAILABLE, "Release store of node %s: %s".formatted(address, e), e);
+          } catch (Exception e) {
+            throw PinlogException.from(e);
+          }
+        },
+        executor);
+  }
+
+  private static CompletableFuture<BlobResponse.Builder> refuseRequest(String message) {
+    return CompletableFuture.failedFuture(new PinlogException(ErrorCode.INVALID_ARGUMENT, message));
+  }
+
+  private static PinlogException createNotFound(ByteString release, String location) {
+    return new PinlogException(
+        ErrorCode.NOT_FOUND,
+        "Release %s is not stored on %s".formatted(Hashes.formatHex(release), location));
+  }
+}

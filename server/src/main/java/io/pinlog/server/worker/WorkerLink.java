@@ -1,0 +1,256 @@
+package io.pinlog.server.worker;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import io.grpc.Metadata;
+import io.grpc.ServerCall;
+import io.grpc.ServerCallHandler;
+import io.grpc.ServerInterceptor;
+import io.grpc.ServerInterceptors;
+import io.grpc.ServerServiceDefinition;
+import io.grpc.Status;
+import io.grpc.stub.ServerCallStreamObserver;
+import io.grpc.stub.StreamObserver;
+import io.pinlog.api.Failures;
+import io.pinlog.api.Protocol;
+import io.pinlog.api.v1.Assignment;
+import io.pinlog.api.v1.ErrorCode;
+import io.pinlog.api.v1.LedGroup;
+import io.pinlog.api.v1.Request;
+import io.pinlog.api.v1.RequestBatch;
+import io.pinlog.api.v1.Response;
+import io.pinlog.api.v1.ResponseBatch;
+import io.pinlog.api.v1.StoreMessage;
+import io.pinlog.api.v1.WorkerLinkServiceGrpc;
+import io.pinlog.client.MessageBatcher;
+import io.pinlog.client.WorkerSecret;
+import java.security.MessageDigest;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import java.util.concurrent.Future;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The node's end of the link to its worker: it sends assignments and requests, and watches the
+ * worker's heartbeats. Thread-safe.
+ */
+public final class WorkerLink {
+  private static final Logger LOG = LoggerFactory.getLogger(WorkerLink.class);
+  private static final int TICK_MS = 100;
+
+  /** Silence is counted in ticks, so that a pause of this process is not blamed on the worker. */
+  private static final int MAX_SILENT_TICKS = 7;
+
+  private static final Response WORKER_UNAVAILABLE =
+      Failures.createResponse(ErrorCode.UNAVAILABLE, "The leader's worker is not responding");
+
+  private record WorkerCall(Request request, Consumer<Response> callback) {}
+
+  private final String secret = UUID.randomUUID().toString();
+  private final Consumer<Boolean> availabilityListener;
+  private final Supplier<? extends ScheduledExecutorService> currentLoop;
+  private volatile Assignment assignment = Assignment.getDefaultInstance();
+  private volatile @Nullable Session session;
+  private volatile boolean available;
+
+  /**
+   * Creates a link whose worker is not yet available.
+   *
+   * @param currentLoop returns the event loop on which gRPC is calling the service
+   */
+  public WorkerLink(
+      Consumer<Boolean> availabilityListener,
+      Supplier<? extends ScheduledExecutorService> currentLoop) {
+    this.availabilityListener = availabilityListener;
+    this.currentLoop = currentLoop;
+    availabilityListener.accept(false);
+  }
+
+  /** Returns the credential without which no worker can attach. */
+  public String getSecret() {
+    return secret;
+  }
+
+  /** Returns whether a worker is attached and sends heartbeats. */
+  public boolean isAvailable() {
+    return available;
+  }
+
+  public boolean isAssigned(int groupId) {
+    for (LedGroup group : assignment.getGroupsList()) {
+      if (group.getGroupId() == groupId) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  public void updateAssignment(List<LedGroup> groups) {
+    assignment = Assignment.newBuilder().addAllGroups(groups).build();
+    Session current = session;
+    if (current != null) {
+      current.loop.execute(current::sendAssignment);
+    }
+  }
+
+  /** Calls {@code callback} once, with the worker's response or with {@code UNAVAILABLE}. */
+  public void forwardRequest(Request request, Consumer<Response> callback) {
+    Session current = session;
+    if (current != null && available) {
+      current.batcher.addItem(new WorkerCall(request, callback));
+    } else {
+      callback.accept(WORKER_UNAVAILABLE);
+    }
+  }
+
+  public ServerServiceDefinition createService() {
+    return ServerInterceptors.intercept(new AttachService(), new SecretCheck());
+  }
+
+  private synchronized void replaceSession(Session attached) {
+    Session previous = session;
+    session = attached;
+    if (previous != null) {
+      previous.loop.execute(previous::onCompleted);
+    }
+  }
+
+  private synchronized void setAvailable(Session source, boolean newValue) {
+    if (source.equals(session) && available != newValue) {
+      LOG.info("The worker is {}", newValue ? "available" : "unavailable");
+      available = newValue;
+      availabilityListener.accept(newValue);
+    }
+  }
+
+  private final class AttachService extends WorkerLinkServiceGrpc.WorkerLinkServiceImplBase {
+    @Override
+    public StreamObserver<ResponseBatch> attach(StreamObserver<StoreMessage> stream) {
+      Session attached = new Session((ServerCallStreamObserver<StoreMessage>) stream);
+      replaceSession(attached);
+      attached.sendAssignment();
+      return attached;
+    }
+  }
+
+  private final class SecretCheck implements ServerInterceptor {
+    @Override
+    public <Q, R> ServerCall.Listener<Q> interceptCall(
+        ServerCall<Q, R> call, Metadata headers, ServerCallHandler<Q, R> next) {
+      String presented = headers.get(WorkerSecret.HEADER);
+      if (presented != null
+          && MessageDigest.isEqual(secret.getBytes(UTF_8), presented.getBytes(UTF_8))) {
+        return next.startCall(call, headers);
+      }
+      call.close(
+          Status.PERMISSION_DENIED.withDescription("Only the node's own worker may attach"),
+          new Metadata());
+      return new ServerCall.Listener<>() {};
+    }
+  }
+
+  /** One Attach stream. Its state belongs to the connection's event loop. */
+  private final class Session implements StreamObserver<ResponseBatch> {
+    final ScheduledExecutorService loop = currentLoop.get();
+    final MessageBatcher<WorkerCall> batcher;
+    private final ServerCallStreamObserver<StoreMessage> stream;
+    private final Map<Long, WorkerCall> sentCalls = new HashMap<>();
+    private final Future<?> ticker;
+    private @Nullable Assignment sentAssignment;
+    private long nextCallId;
+    private int silentTicks;
+    private boolean closed;
+
+    Session(ServerCallStreamObserver<StoreMessage> stream) {
+      this.stream = stream;
+      batcher =
+          new MessageBatcher<>(
+              loop,
+              call -> call.request().getSerializedSize(),
+              () -> closed || stream.isReady(),
+              this::sendBatch);
+      stream.setOnReadyHandler(batcher::scheduleFlush);
+      stream.setOnCancelHandler(this::closeSession);
+      ticker = loop.scheduleWithFixedDelay(this::runTick, TICK_MS, TICK_MS, MILLISECONDS);
+    }
+
+    void sendAssignment() {
+      Assignment latest = assignment;
+      if (!closed && !latest.equals(sentAssignment)) {
+        sentAssignment = latest;
+        stream.onNext(StoreMessage.newBuilder().setAssignment(latest).build());
+      }
+    }
+
+    private void sendBatch(List<WorkerCall> calls) {
+      RequestBatch.Builder batch =
+          RequestBatch.newBuilder().setFormatVersion(Protocol.FORMAT_VERSION);
+      for (WorkerCall call : calls) {
+        sentCalls.put(++nextCallId, call);
+        batch.addRequests(call.request().toBuilder().setCallId(nextCallId));
+      }
+      if (closed) {
+        failCalls();
+      } else {
+        sendAssignment();
+        stream.onNext(StoreMessage.newBuilder().setRequests(batch).build());
+      }
+    }
+
+    @Override
+    public void onNext(ResponseBatch batch) {
+      silentTicks = 0;
+      if (!available && !closed) {
+        setAvailable(this, true);
+      }
+      for (Response response : batch.getResponsesList()) {
+        WorkerCall call = sentCalls.remove(response.getCallId());
+        if (call != null) {
+          call.callback().accept(response);
+        }
+      }
+    }
+
+    @Override
+    public void onError(Throwable error) {
+      closeSession();
+    }
+
+    @Override
+    public void onCompleted() {
+      if (!closed) {
+        closeSession();
+        stream.onCompleted();
+      }
+    }
+
+    private void runTick() {
+      if (++silentTicks >= MAX_SILENT_TICKS) {
+        failCalls();
+      }
+    }
+
+    private void closeSession() {
+      closed = true;
+      ticker.cancel(false);
+      failCalls();
+    }
+
+    private void failCalls() {
+      setAvailable(this, false);
+      List<WorkerCall> calls = new ArrayList<>(sentCalls.values());
+      sentCalls.clear();
+      calls.addAll(batcher.removeItems(call -> true));
+      calls.forEach(call -> call.callback().accept(WORKER_UNAVAILABLE));
+    }
+  }
+}

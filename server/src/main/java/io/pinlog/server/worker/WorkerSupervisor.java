@@ -1,0 +1,101 @@
+package io.pinlog.server.worker;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import com.google.common.util.concurrent.Uninterruptibles;
+import io.pinlog.client.WorkerSecret;
+import java.io.IOException;
+import java.lang.ProcessBuilder.Redirect;
+import java.time.Duration;
+import java.util.List;
+import java.util.function.BooleanSupplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Keeps one worker process running, and replaces it when it exits or stays unavailable.
+ *
+ * <p>The worker's standard input is a pipe to which nothing is written. The kernel closes it when
+ * this process ends, even by SIGKILL, and the worker then exits.
+ */
+public final class WorkerSupervisor implements AutoCloseable {
+  public static final Duration DEFAULT_SILENCE_TIMEOUT = Duration.ofSeconds(30);
+
+  private static final Logger LOG = LoggerFactory.getLogger(WorkerSupervisor.class);
+  private static final long POLL_INTERVAL_MS = 250;
+  private static final long START_TIMEOUT_MS = 120_000;
+  private static final long MIN_RESTART_DELAY_MS = 50;
+  private static final long MAX_RESTART_DELAY_MS = 5_000;
+  private static final Duration STOP_TIMEOUT = Duration.ofSeconds(3);
+
+  private final ProcessBuilder processBuilder;
+  private final BooleanSupplier availability;
+  private final long silenceTimeoutMs;
+  private final Thread thread;
+
+  /** Starts {@code command}, with {@code secret} in its environment. */
+  public WorkerSupervisor(
+      List<String> command, String secret, BooleanSupplier availability, Duration silenceTimeout) {
+    processBuilder =
+        new ProcessBuilder(command)
+            .redirectOutput(Redirect.INHERIT)
+            .redirectError(Redirect.INHERIT);
+    processBuilder.environment().put(WorkerSecret.ENVIRONMENT_VARIABLE, secret);
+    this.availability = availability;
+    this.silenceTimeoutMs = silenceTimeout.toMillis();
+    thread = Thread.ofPlatform().name("worker-supervisor").daemon().start(this::superviseWorkers);
+  }
+
+  /** Stops the worker and waits for it to exit. */
+  @Override
+  public void close() {
+    thread.interrupt();
+    Uninterruptibles.joinUninterruptibly(thread);
+  }
+
+  private void superviseWorkers() {
+    long delayMs = MIN_RESTART_DELAY_MS;
+    try {
+      while (true) {
+        delayMs = runWorker() ? MIN_RESTART_DELAY_MS : Math.min(delayMs * 2, MAX_RESTART_DELAY_MS);
+        Thread.sleep(delayMs);
+      }
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    }
+  }
+
+  /** Runs one process until it ends, and returns whether it was ever available. */
+  private boolean runWorker() throws InterruptedException {
+    Process process;
+    try {
+      process = processBuilder.start();
+    } catch (IOException e) {
+      LOG.error("Cannot start the worker process", e);
+      return false;
+    }
+    LOG.info("Started worker process {}", process.pid());
+    try {
+      boolean attached = false;
+      // Counted in polls, so that a pause of the whole node does not count.
+      long silenceMs = 0;
+      while (!process.waitFor(POLL_INTERVAL_MS, MILLISECONDS)) {
+        silenceMs += POLL_INTERVAL_MS;
+        if (availability.getAsBoolean()) {
+          attached = true;
+          silenceMs = 0;
+        } else if (silenceMs >= (attached ? silenceTimeoutMs : START_TIMEOUT_MS)) {
+          LOG.warn("Killing worker process {}: no heartbeat for {} ms", process.pid(), silenceMs);
+          process.destroyForcibly();
+        }
+      }
+      LOG.warn("Worker process {} exited with status {}", process.pid(), process.exitValue());
+      return attached;
+    } finally {
+      process.toHandle().destroy();
+      if (!process.waitFor(STOP_TIMEOUT)) {
+        process.destroyForcibly().waitFor(STOP_TIMEOUT);
+      }
+    }
+  }
+}
