@@ -22,6 +22,7 @@ import io.pinlog.core.history.HistoryStore;
 import io.pinlog.core.history.HistoryTransaction;
 import io.pinlog.core.history.HistoryView;
 import io.pinlog.core.history.StreamKey;
+import io.pinlog.core.imports.ImportStateMachine;
 import io.pinlog.core.replica.CorruptDataException;
 import java.util.HashSet;
 import java.util.Set;
@@ -44,7 +45,7 @@ public final class PartitionStateMachine extends HistoryStateMachine {
 
   /** The caller closes {@code store}. */
   public PartitionStateMachine(HistoryStore store, SlotRange slots) {
-    this(store, slots, null);
+    this(store, slots, new ImportStateMachine());
   }
 
   public PartitionStateMachine(

@@ -1,0 +1,70 @@
+package io.pinlog.api;
+
+import io.pinlog.api.v1.BucketPhase;
+import io.pinlog.api.v1.BucketState;
+import io.pinlog.api.v1.ImportNamespace;
+import io.pinlog.api.v1.SlotRange;
+import io.pinlog.api.v1.SourcePosition;
+import io.pinlog.api.v1.TransactionSnapshot;
+
+/** The rules of a legacy import on which the importer and the partitions must agree. */
+public final class Imports {
+  public static final String BASELINE_TYPE = "LegacyBaseline";
+  public static final String CHANGE_TYPE = "LegacyChange";
+  public static final int PAYLOAD_SCHEMA_VERSION = 1;
+
+  /** Marks a feed record that carries an existing row, which must precede its stream's changes. */
+  public static final String SNAPSHOT_ROW_REQUEST_ID_PREFIX =
+      Tasks.RESERVED_REQUEST_ID_PREFIX + "row:";
+
+  private Imports() {}
+
+  public static int computeBucket(int bucketCount, int slot) {
+    return slot / (Slots.COUNT / bucketCount);
+  }
+
+  /** {@code key} is the stream ID without the namespace's prefix. */
+  public static int computeBucket(ImportNamespace namespace, String key) {
+    return computeBucket(
+        namespace.getBucketCount(), Slots.computeSlot(namespace.getStreamPrefix() + key));
+  }
+
+  public static SlotRange computeSlots(int bucketCount, int bucket) {
+    int slotCount = Slots.COUNT / bucketCount;
+    return Slots.createRange(bucket * slotCount, (bucket + 1) * slotCount);
+  }
+
+  /** Returns the lowest bucket count at which no bucket crosses a boundary of the partition. */
+  public static int computeMinBucketCount(SlotRange partitionSlots) {
+    return Slots.COUNT / Integer.lowestOneBit(partitionSlots.getStart() | partitionSlots.getEnd());
+  }
+
+  public static boolean isSnapshotRow(String requestId) {
+    return requestId.startsWith(SNAPSHOT_ROW_REQUEST_ID_PREFIX);
+  }
+
+  public static String formatPosition(SourcePosition position) {
+    return position.getOffset() + ":" + position.getOrdinal();
+  }
+
+  public static boolean containsTransaction(TransactionSnapshot snapshot, long transactionId) {
+    return transactionId < snapshot.getXmin()
+        || (transactionId < snapshot.getXmax()
+            && !snapshot.getInProgressList().contains(transactionId));
+  }
+
+  public static int comparePositions(SourcePosition left, SourcePosition right) {
+    int order = Long.compare(left.getOffset(), right.getOffset());
+    return order != 0 ? order : Long.compare(left.getOrdinal(), right.getOrdinal());
+  }
+
+  /** Returns whether workflows own the streams of a bucket in {@code phase}. */
+  public static boolean isLive(BucketPhase phase) {
+    return phase == BucketPhase.BUCKET_LIVE || phase == BucketPhase.BUCKET_COMPLETED;
+  }
+
+  /** Returns whether the bucket's last cutover attempt may still need an abort or a reopen. */
+  public static boolean isUnsettled(BucketState bucket) {
+    return bucket.getSettledAttempt() < bucket.getAttempt();
+  }
+}

@@ -1,0 +1,32 @@
+package io.pinlog.cli.imports;
+
+import io.pinlog.client.PinlogClient;
+import io.pinlog.importer.ImportAdministrator;
+import java.io.IOException;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+@Command(
+    name = "abort",
+    description =
+        "Stop a cutover and reopen its fences. Live buckets stay live, and the import continues.")
+final class AbortCommand extends ExistingImportCommand {
+  @Option(
+      names = "--abandon",
+      description =
+          "Also end the import permanently and remove its replication slot and triggers. Its name and stream prefix cannot be reused.")
+  private boolean abandon;
+
+  @Override
+  protected void runCommand(PinlogClient client) throws IOException {
+    ImportAdministrator administrator = createAdministrator(client);
+    if (abandon) {
+      administrator.abandonImport();
+    } else {
+      administrator.abortCutover();
+      printProgress(
+          "No cutover is in progress now. The import continues; --abandon ends it permanently.");
+    }
+    printSummary(administrator.getStatus());
+  }
+}

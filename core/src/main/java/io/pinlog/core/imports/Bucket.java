@@ -1,0 +1,316 @@
+package io.pinlog.core.imports;
+
+import static io.pinlog.api.v1.BucketPhase.BUCKET_ABANDONED;
+import static io.pinlog.api.v1.BucketPhase.BUCKET_ARMED;
+import static io.pinlog.api.v1.BucketPhase.BUCKET_COMPLETED;
+import static io.pinlog.api.v1.BucketPhase.BUCKET_IMPORTING;
+import static io.pinlog.api.v1.BucketPhase.BUCKET_LIVE;
+
+import com.google.protobuf.ByteString;
+import io.pinlog.api.Digests;
+import io.pinlog.api.Imports;
+import io.pinlog.api.PinlogException;
+import io.pinlog.api.Slots;
+import io.pinlog.api.StreamIds;
+import io.pinlog.api.v1.BucketPhase;
+import io.pinlog.api.v1.BucketState;
+import io.pinlog.api.v1.ErrorCode;
+import io.pinlog.api.v1.FeedRecord;
+import io.pinlog.api.v1.FenceAttempt;
+import io.pinlog.api.v1.ImportNamespace;
+import io.pinlog.api.v1.Payload;
+import io.pinlog.api.v1.RecordKind;
+import io.pinlog.api.v1.SettleRequest;
+import io.pinlog.api.v1.SlotRange;
+import io.pinlog.api.v1.StoredStream;
+import io.pinlog.api.v1.StreamRecord;
+import io.pinlog.core.history.HistoryReader;
+import io.pinlog.core.history.HistoryTransaction;
+import io.pinlog.core.history.KeyBuilder;
+import io.pinlog.core.history.StreamKey;
+import io.pinlog.core.history.Table;
+import io.pinlog.core.partition.ImportContext;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/**
+ * One bucket, for the duration of one command. Its transitions are:
+ *
+ * <pre>
+ * IMPORTING to ARMED      arm, with the next attempt number
+ * ARMED to IMPORTING      abort of that attempt
+ * ARMED to LIVE           that attempt's fence marker, in feed order
+ * IMPORTING to LIVE       the marker of a manual fence
+ * LIVE to IMPORTING       rollback, unless a workflow has appended
+ * LIVE to COMPLETED       complete
+ * IMPORTING to ABANDONED  abandon
+ * </pre>
+ *
+ * A command for another attempt changes nothing, so delayed and repeated commands are harmless.
+ */
+final class Bucket {
+  private final ImportContext context;
+  private final ImportNamespace namespace;
+  private final SlotRange slots;
+  private final BucketState storedState;
+  private final BucketState.Builder state;
+
+  Bucket(ImportContext context, String importName, int index) {
+    this.context = context;
+    this.namespace = Namespaces.getNamespace(context.getTransaction(), importName);
+    this.slots = Imports.computeSlots(namespace.getBucketCount(), index);
+    if (index < 0
+        || index >= namespace.getBucketCount()
+        || !Slots.containsSlot(context.getPartitionSlots(), slots.getStart())) {
+      throw new PinlogException(
+          ErrorCode.INVALID_ARGUMENT,
+          "Import %s: bucket %d is not in this partition".formatted(importName, index));
+    }
+    this.storedState = readState(context.getTransaction(), namespace, index);
+    this.state = storedState.toBuilder();
+  }
+
+  static List<BucketState> listStates(
+      HistoryReader reader, SlotRange partitionSlots, ImportNamespace namespace) {
+    int bucketCount = namespace.getBucketCount();
+    return IntStream.range(
+            Imports.computeBucket(bucketCount, partitionSlots.getStart()),
+            Imports.computeBucket(bucketCount, partitionSlots.getEnd()))
+        .mapToObj(index -> readState(reader, namespace, index))
+        .toList();
+  }
+
+  ImportContext getContext() {
+    return context;
+  }
+
+  ImportNamespace getNamespace() {
+    return namespace;
+  }
+
+  BucketState.Builder getState() {
+    return state;
+  }
+
+  KeyBuilder startKey() {
+    return ImportTables.startBucketKey(namespace, state.getBucket());
+  }
+
+  BucketState saveState() {
+    BucketState newState = state.build();
+    if (!newState.equals(storedState)) {
+      context
+          .getTransaction()
+          .putValue(ImportTables.BUCKETS, startKey().build(), newState.toByteString());
+    }
+    return newState;
+  }
+
+  void acquireOwnership(long importerEpoch) {
+    if (importerEpoch > state.getImporterEpoch()) {
+      state.setImporterEpoch(importerEpoch).setWriterEpoch(context.getLogIndex());
+    }
+    requireImporter(importerEpoch);
+  }
+
+  void requireImporter(long importerEpoch) {
+    if (importerEpoch != state.getImporterEpoch() || importerEpoch == 0) {
+      throw createError(
+          ErrorCode.STALE_EPOCH,
+          "expected importer epoch %d, found %d"
+              .formatted(state.getImporterEpoch(), importerEpoch));
+    }
+    if (state.getPhase() == BUCKET_ABANDONED) {
+      throw createError(ErrorCode.CONFLICT, "the import was abandoned");
+    }
+  }
+
+  void armAttempt(FenceAttempt attempt) {
+    requireAllSlicesLoaded();
+    if (state.getPhase() == BUCKET_IMPORTING
+        && attempt.getAttempt() == state.getAttempt() + 1
+        && state.getSettledAttempt() == state.getAttempt()) {
+      state
+          .setPhase(BUCKET_ARMED)
+          .setAttempt(attempt.getAttempt())
+          .setFenceStartTimeMs(attempt.getTimeMs());
+    }
+  }
+
+  void abortAttempt(long attempt) {
+    if (state.getPhase() == BUCKET_ARMED && attempt == state.getAttempt()) {
+      state.setPhase(BUCKET_IMPORTING);
+    }
+  }
+
+  void applyFenceMarker(long attempt, long timeMs) {
+    if (attempt == 0 && state.getPhase() == BUCKET_IMPORTING) {
+      state.setSettledAttempt(state.getAttempt());
+      armAttempt(
+          FenceAttempt.newBuilder().setAttempt(state.getAttempt() + 1).setTimeMs(timeMs).build());
+    } else if (state.getPhase() != BUCKET_ARMED || attempt != state.getAttempt()) {
+      return;
+    }
+    state.setPhase(BUCKET_LIVE);
+    context.activateBucket(namespace.getStreamPrefix(), slots);
+  }
+
+  void settleAttempt(SettleRequest request) {
+    // The phase tells a delayed report of the activation from the reopen after its rollback.
+    if (request.getAttempt() == state.getAttempt()
+        && request.getPhase() == state.getPhase()
+        && state.getPhase() != BUCKET_ARMED
+        && state.getSettledAttempt() < state.getAttempt()) {
+      state
+          .setSettledAttempt(state.getAttempt())
+          .setMaxFenceMs(
+              Math.max(state.getMaxFenceMs(), request.getTimeMs() - state.getFenceStartTimeMs()));
+    }
+  }
+
+  void rollBackAttempt(FenceAttempt attempt) {
+    if (!Imports.isLive(state.getPhase()) || attempt.getAttempt() != state.getAttempt()) {
+      return;
+    }
+    requireReversible();
+    context.fenceBucket(namespace.getStreamPrefix(), slots);
+    // The attempt is unsettled again, so a watchdog reopens the fence if the caller does not.
+    state
+        .setPhase(BUCKET_IMPORTING)
+        .setWriterEpoch(context.getLogIndex())
+        .setSettledAttempt(state.getAttempt() - 1)
+        .setFenceStartTimeMs(attempt.getTimeMs());
+  }
+
+  void requireReversible() {
+    if (state.getPhase() == BUCKET_COMPLETED) {
+      throw createError(ErrorCode.CONFLICT, "the import is completed");
+    }
+    if (state.getPhase() == BUCKET_LIVE
+        && context.hasAppendsSinceActivation(namespace.getStreamPrefix(), slots)) {
+      throw createError(
+          ErrorCode.CONFLICT,
+          "a workflow has appended since the cutover, and the legacy source does not have that step");
+    }
+  }
+
+  void completeImport() {
+    if (state.getPhase() != BUCKET_COMPLETED) {
+      requirePhase(BUCKET_LIVE);
+      state.setSettledAttempt(state.getAttempt());
+      endImport(BUCKET_COMPLETED);
+    }
+  }
+
+  void abandonImport() {
+    if (state.getPhase() != BUCKET_ABANDONED) {
+      requirePhase(BUCKET_IMPORTING);
+      endImport(BUCKET_ABANDONED);
+    }
+  }
+
+  StreamKey resolveStream(FeedRecord change) {
+    if (change.hasFailure()) {
+      throw new PinlogException(change.getFailure());
+    }
+    return resolveStream(change.getKey());
+  }
+
+  StreamKey resolveStream(String key) {
+    String streamId = namespace.getStreamPrefix() + key;
+    StreamIds.validateStreamId(streamId);
+    StreamKey stream = new StreamKey(streamId);
+    if (!Slots.containsSlot(slots, stream.getSlot())) {
+      throw createError(
+          ErrorCode.INVALID_ARGUMENT,
+          "stream %s is in slot %d, outside the bucket".formatted(streamId, stream.getSlot()));
+    }
+    return stream;
+  }
+
+  void appendRecord(StreamKey stream, String type, ByteString data, long timeMs, String requestId) {
+    StoredStream head = context.getTransaction().getStream(stream);
+    StreamRecord.Builder record =
+        StreamRecord.newBuilder()
+            .setKind(RecordKind.IMPORTED)
+            .setTimeMs(timeMs)
+            .setRequestId(requestId)
+            .setPayload(
+                Payload.newBuilder()
+                    .setType(type)
+                    .setSchemaVersion(Imports.PAYLOAD_SCHEMA_VERSION)
+                    .setData(data));
+    if (head.getHead().getNextPosition() == 0) {
+      record.setPin(namespace.getPin());
+    }
+    record.setDigest(Digests.computeDigest(head.getHead().getDigest(), record));
+    context.appendImportedRecord(stream, state.getWriterEpoch(), record.build());
+  }
+
+  void appendChange(FeedRecord change) {
+    appendRecord(
+        resolveStream(change),
+        Imports.CHANGE_TYPE,
+        change.getData(),
+        change.getTimeMs(),
+        change.getRequestId());
+    if (Imports.isSnapshotRow(change.getRequestId())) {
+      state.setCopiedRowCount(state.getCopiedRowCount() + 1);
+    } else {
+      state.setAppendedChangeCount(state.getAppendedChangeCount() + 1);
+    }
+  }
+
+  PinlogException createError(ErrorCode code, String detail) {
+    return new PinlogException(
+        code,
+        "Import %s, bucket %d: %s".formatted(namespace.getImportName(), state.getBucket(), detail));
+  }
+
+  private void endImport(BucketPhase finalPhase) {
+    HistoryTransaction transaction = context.getTransaction();
+    for (Table table :
+        List.of(ImportTables.SLICES, ImportTables.STAGED_CHANGES, ImportTables.STAGED_PARTS)) {
+      transaction.scanPrefix(
+          table,
+          startKey().build(),
+          (key, _) -> {
+            transaction.deleteValue(table, key);
+            return true;
+          });
+    }
+    state.setPhase(finalPhase);
+    context.raiseConfigurationIndex();
+  }
+
+  private void requirePhase(BucketPhase expectedPhase) {
+    if (state.getPhase() != expectedPhase) {
+      throw createError(
+          ErrorCode.CONFLICT,
+          "expected the phase %s, found %s".formatted(expectedPhase, state.getPhase()));
+    }
+  }
+
+  private void requireAllSlicesLoaded() {
+    if (state.getLoadedSliceCount() != namespace.getChunkCount()) {
+      throw createError(
+          ErrorCode.CONFLICT,
+          "expected %d loaded slices before a cutover, found %d"
+              .formatted(namespace.getChunkCount(), state.getLoadedSliceCount()));
+    }
+  }
+
+  private static BucketState readState(HistoryReader reader, ImportNamespace namespace, int index) {
+    BucketState stored =
+        reader.getMessage(
+            ImportTables.BUCKETS,
+            ImportTables.startBucketKey(namespace, index).build(),
+            BucketState.parser());
+    return stored != null
+        ? stored
+        : BucketState.newBuilder()
+            .setImportName(namespace.getImportName())
+            .setBucket(index)
+            .build();
+  }
+}

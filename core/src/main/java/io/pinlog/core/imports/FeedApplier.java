@@ -1,0 +1,143 @@
+package io.pinlog.core.imports;
+
+import io.pinlog.api.Imports;
+import io.pinlog.api.PinlogException;
+import io.pinlog.api.v1.AppendFeedRequest;
+import io.pinlog.api.v1.BucketState;
+import io.pinlog.api.v1.ErrorCode;
+import io.pinlog.api.v1.FeedRecord;
+import io.pinlog.api.v1.ImportNamespace;
+import io.pinlog.api.v1.Parking;
+import io.pinlog.core.history.HistoryReader;
+import io.pinlog.core.history.HistoryTransaction;
+import io.pinlog.core.history.StreamKey;
+import org.jspecify.annotations.Nullable;
+
+/** Applies each of a bucket's feed records once, in sequence. */
+final class FeedApplier {
+  private final Bucket bucket;
+  private final BucketState.Builder state;
+  private final HistoryTransaction transaction;
+
+  FeedApplier(Bucket bucket) {
+    this.bucket = bucket;
+    this.state = bucket.getState();
+    this.transaction = bucket.getContext().getTransaction();
+  }
+
+  static @Nullable FeedRecord findQuarantinedChange(
+      HistoryReader reader, ImportNamespace namespace, int bucket, long index) {
+    return reader.getMessage(
+        ImportTables.QUARANTINE,
+        ImportTables.startBucketKey(namespace, bucket).addLong(index).build(),
+        FeedRecord.parser());
+  }
+
+  void applyBatch(AppendFeedRequest batch) {
+    long sequence = batch.getFirstSequence();
+    if (sequence < 1 || sequence > state.getLastSequence() + 1) {
+      throw bucket.createError(
+          ErrorCode.IMPORT_GAP,
+          "expected sequence number %d, found %d".formatted(state.getLastSequence() + 1, sequence));
+    }
+    for (FeedRecord record : batch.getRecordsList()) {
+      requireConsistentNumbering(sequence, record);
+      if (sequence > state.getLastSequence()) {
+        applyRecord(record);
+        state
+            .setLastSequence(sequence)
+            .setLastPosition(record.getPosition())
+            .setLastChecksum(record.getChecksum());
+      }
+      sequence++;
+    }
+  }
+
+  /** Sequence numbers and source positions must order the records alike. */
+  private void requireConsistentNumbering(long sequence, FeedRecord record) {
+    int sequenceOrder = Long.signum(sequence - state.getLastSequence());
+    if (sequenceOrder
+            != Integer.signum(
+                Imports.comparePositions(record.getPosition(), state.getLastPosition()))
+        && state.getLastSequence() > 0) {
+      throw createNumberingError(sequence, record);
+    }
+    if (sequenceOrder == 0 && record.getChecksum() != state.getLastChecksum()) {
+      throw createNumberingError(sequence, record);
+    }
+  }
+
+  private PinlogException createNumberingError(long sequence, FeedRecord record) {
+    return bucket.createError(
+        ErrorCode.IMPORT_GAP,
+        "record %d (position %s, checksum %08x) contradicts the stored record %d (position %s, checksum %08x)"
+            .formatted(
+                sequence,
+                Imports.formatPosition(record.getPosition()),
+                record.getChecksum(),
+                state.getLastSequence(),
+                Imports.formatPosition(state.getLastPosition()),
+                state.getLastChecksum()));
+  }
+
+  private void applyRecord(FeedRecord record) {
+    if (record.hasFence()) {
+      bucket.applyFenceMarker(record.getFence().getAttempt(), record.getTimeMs());
+    } else if (!isRedelivery(record)) {
+      applyChange(record);
+    }
+  }
+
+  private void applyChange(FeedRecord change) {
+    if (Imports.isLive(state.getPhase())) {
+      quarantineChange(change);
+    } else if (state.getLoadedSliceCount() < bucket.getNamespace().getChunkCount()
+        || Long.compareUnsigned(change.getTransactionId(), state.getMaxXmax()) < 0) {
+      new Slice(bucket, change.getChunk()).applyChange(change);
+    } else {
+      if (Imports.isSnapshotRow(change.getRequestId()) && state.getAppendedChangeCount() > 0) {
+        requireNoEarlierChange(change);
+      }
+      bucket.appendChange(change);
+    }
+  }
+
+  private boolean isRedelivery(FeedRecord change) {
+    return !change.getRequestId().isEmpty()
+        && transaction.findRecord(bucket.resolveStream(change), change.getRequestId()) != null;
+  }
+
+  /** A connector takes a new snapshot when it has lost its position in the source's log. */
+  private void requireNoEarlierChange(FeedRecord row) {
+    StreamKey stream = bucket.resolveStream(row);
+    long nextPosition = transaction.getStream(stream).getHead().getNextPosition();
+    if (nextPosition > 0
+        && !Imports.isSnapshotRow(transaction.getRecord(stream, nextPosition - 1).getRequestId())) {
+      throw bucket.createError(
+          ErrorCode.IMPORT_GAP,
+          "stream %s: expected a change at source position %s, found a snapshot row, so changes before it may be missing"
+              .formatted(stream, Imports.formatPosition(row.getPosition())));
+    }
+  }
+
+  private void quarantineChange(FeedRecord change) {
+    transaction.putValue(
+        ImportTables.QUARANTINE,
+        bucket.startKey().addLong(state.getQuarantinedChangeCount()).build(),
+        change.toByteString());
+    state.setQuarantinedChangeCount(state.getQuarantinedChangeCount() + 1);
+    String reason =
+        "Import %s: the legacy change at source position %s bypassed the fence and is quarantined"
+            .formatted(state.getImportName(), Imports.formatPosition(change.getPosition()));
+    // No deployment generation is higher, so only an operator unparks the stream.
+    bucket
+        .getContext()
+        .parkStream(
+            bucket.resolveStream(change),
+            Parking.newBuilder()
+                .setReason(reason)
+                .setGeneration(Long.MAX_VALUE)
+                .setTimeMs(change.getTimeMs())
+                .build());
+  }
+}

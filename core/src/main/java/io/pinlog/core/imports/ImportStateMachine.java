@@ -1,0 +1,110 @@
+package io.pinlog.core.imports;
+
+import io.pinlog.api.Imports;
+import io.pinlog.api.PinlogException;
+import io.pinlog.api.v1.BucketPhase;
+import io.pinlog.api.v1.BucketState;
+import io.pinlog.api.v1.ErrorCode;
+import io.pinlog.api.v1.FeedRecord;
+import io.pinlog.api.v1.ImportCommand;
+import io.pinlog.api.v1.ImportNamespace;
+import io.pinlog.api.v1.ImportQuery;
+import io.pinlog.api.v1.ImportResponse;
+import io.pinlog.api.v1.ReadQuarantineRequest;
+import io.pinlog.api.v1.Response;
+import io.pinlog.api.v1.SlotRange;
+import io.pinlog.core.history.HistoryView;
+import io.pinlog.core.partition.ImportContext;
+import io.pinlog.core.partition.ImportHandler;
+import java.util.List;
+
+/** Dispatches a partition's import commands and queries. It keeps no state in memory. */
+public final class ImportStateMachine implements ImportHandler {
+  @Override
+  public Response applyCommand(ImportContext context, ImportCommand command) {
+    if (command.hasAcquire()) {
+      Namespaces.declareNamespace(context, command.getAcquire().getNamespace());
+    }
+    Bucket bucket = new Bucket(context, command.getImportName(), command.getBucket());
+    ImportResponse.Builder response = ImportResponse.newBuilder();
+    switch (command.getOperationCase()) {
+      case ACQUIRE -> bucket.acquireOwnership(command.getImporterEpoch());
+      case APPEND_FEED -> {
+        bucket.requireImporter(command.getImporterEpoch());
+        new FeedApplier(bucket).applyBatch(command.getAppendFeed());
+      }
+      case OPEN_SLICE -> {
+        bucket.requireImporter(command.getImporterEpoch());
+        response.setSlice(new Slice(bucket, command.getOpenSlice().getChunk()).startStaging());
+      }
+      case LOAD_SLICE -> {
+        bucket.requireImporter(command.getImporterEpoch());
+        new Slice(bucket, command.getLoadSlice().getChunk()).loadPart(command.getLoadSlice());
+      }
+      case ARM -> {
+        bucket.requireImporter(command.getImporterEpoch());
+        bucket.armAttempt(command.getArm());
+      }
+      case COMPLETE -> {
+        bucket.requireImporter(command.getImporterEpoch());
+        bucket.completeImport();
+      }
+      case ABORT -> bucket.abortAttempt(command.getAbort().getAttempt());
+      case SETTLE -> bucket.settleAttempt(command.getSettle());
+      case ROLLBACK -> bucket.rollBackAttempt(command.getRollback());
+      case CHECK_ROLLBACK -> bucket.requireReversible();
+      case ABANDON -> bucket.abandonImport();
+      case OPERATION_NOT_SET -> throw createUnknownOperationError(command.getImportName());
+    }
+    return Response.newBuilder().setImportResponse(response.addBuckets(bucket.saveState())).build();
+  }
+
+  @Override
+  public Response executeQuery(HistoryView view, SlotRange partitionSlots, ImportQuery query) {
+    ImportResponse.Builder response = ImportResponse.newBuilder();
+    switch (query.getOperationCase()) {
+      case LIST_NAMESPACES -> {
+        for (ImportNamespace namespace : Namespaces.listNamespaces(view)) {
+          List<BucketState> buckets = Bucket.listStates(view, partitionSlots, namespace);
+          buckets.stream().filter(Imports::isUnsettled).forEach(response::addBuckets);
+          response.addNamespaces(
+              namespace.toBuilder()
+                  .setCompleted(
+                      buckets.stream()
+                          .allMatch(bucket -> bucket.getPhase() == BucketPhase.BUCKET_COMPLETED))
+                  .setAbandoned(
+                      buckets.stream()
+                          .allMatch(bucket -> bucket.getPhase() == BucketPhase.BUCKET_ABANDONED)));
+        }
+      }
+      case LIST_BUCKETS -> {
+        ImportNamespace namespace = Namespaces.findNamespace(view, query.getImportName());
+        if (namespace != null) {
+          response.addAllBuckets(Bucket.listStates(view, partitionSlots, namespace));
+        }
+      }
+      case READ_QUARANTINE -> {
+        ReadQuarantineRequest request = query.getReadQuarantine();
+        FeedRecord change =
+            FeedApplier.findQuarantinedChange(
+                view,
+                Namespaces.getNamespace(view, query.getImportName()),
+                request.getBucket(),
+                request.getIndex());
+        if (change != null) {
+          response.setQuarantinedChange(change);
+        }
+      }
+      case CHECK_NAMESPACE ->
+          Namespaces.checkDeclaration(view, partitionSlots, query.getCheckNamespace());
+      case OPERATION_NOT_SET -> throw createUnknownOperationError(query.getImportName());
+    }
+    return Response.newBuilder().setImportResponse(response).build();
+  }
+
+  private static PinlogException createUnknownOperationError(String importName) {
+    return new PinlogException(
+        ErrorCode.INVALID_ARGUMENT,
+        "Import %.200s: expected a known operation, found none".formatted(importName));
+  }
+}

@@ -1,0 +1,125 @@
+package io.pinlog.core.imports;
+
+import com.google.protobuf.ByteString;
+import io.pinlog.api.Digests;
+import io.pinlog.api.Imports;
+import io.pinlog.api.PinlogException;
+import io.pinlog.api.Slots;
+import io.pinlog.api.StreamIds;
+import io.pinlog.api.v1.BucketState;
+import io.pinlog.api.v1.ErrorCode;
+import io.pinlog.api.v1.ImportNamespace;
+import io.pinlog.api.v1.SlotRange;
+import io.pinlog.core.history.HistoryReader;
+import io.pinlog.core.history.HistoryTransaction;
+import io.pinlog.core.history.StoredMessages;
+import io.pinlog.core.partition.ImportContext;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Declares and finds namespaces. No stream belongs to two, or existed before its namespace. */
+final class Namespaces {
+  private static final int MAX_CONFIGURATION_LENGTH = 256 << 10;
+
+  private Namespaces() {}
+
+  /** Fences all of the partition's buckets at once, so no workflow can start in one of them. */
+  static void declareNamespace(ImportContext context, ImportNamespace namespace) {
+    HistoryTransaction transaction = context.getTransaction();
+    if (namespace.equals(findNamespace(transaction, namespace.getImportName()))) {
+      return;
+    }
+    checkDeclaration(transaction, context.getPartitionSlots(), namespace);
+    transaction.putValue(
+        ImportTables.NAMESPACES, namespace.getImportNameBytes(), namespace.toByteString());
+    for (BucketState bucket :
+        Bucket.listStates(transaction, context.getPartitionSlots(), namespace)) {
+      context.fenceBucket(
+          namespace.getStreamPrefix(),
+          Imports.computeSlots(namespace.getBucketCount(), bucket.getBucket()));
+    }
+    context.raiseConfigurationIndex();
+  }
+
+  static void checkDeclaration(
+      HistoryReader reader, SlotRange partitionSlots, ImportNamespace namespace) {
+    validateNamespace(namespace, partitionSlots);
+    String name = namespace.getImportName();
+    String prefix = namespace.getStreamPrefix();
+    for (ImportNamespace other : listNamespaces(reader)) {
+      if (other.getImportName().equals(name)
+          || other.getStreamPrefix().startsWith(prefix)
+          || prefix.startsWith(other.getStreamPrefix())) {
+        throw new PinlogException(
+            ErrorCode.CONFLICT,
+            "Import %s with prefix %s overlaps import %s with prefix %s"
+                .formatted(name, prefix, other.getImportName(), other.getStreamPrefix()));
+      }
+    }
+    if (reader.containsStreams(partitionSlots, prefix)) {
+      throw new PinlogException(
+          ErrorCode.CONFLICT,
+          "Import %s: expected no streams with the prefix %s, found some in slots %d to %d"
+              .formatted(name, prefix, partitionSlots.getStart(), partitionSlots.getEnd()));
+    }
+  }
+
+  static List<ImportNamespace> listNamespaces(HistoryReader reader) {
+    List<ImportNamespace> namespaces = new ArrayList<>();
+    reader.scanRange(
+        ImportTables.NAMESPACES,
+        ByteString.EMPTY,
+        null,
+        (_, value) -> namespaces.add(StoredMessages.parseMessage(ImportNamespace.parser(), value)));
+    return namespaces;
+  }
+
+  static @Nullable ImportNamespace findNamespace(HistoryReader reader, String importName) {
+    return reader.getMessage(
+        ImportTables.NAMESPACES, ByteString.copyFromUtf8(importName), ImportNamespace.parser());
+  }
+
+  static ImportNamespace getNamespace(HistoryReader reader, String importName) {
+    ImportNamespace namespace = findNamespace(reader, importName);
+    if (namespace == null) {
+      throw new PinlogException(
+          ErrorCode.NOT_FOUND,
+          "Import %.200s is not declared in this partition".formatted(importName));
+    }
+    return namespace;
+  }
+
+  private static void validateNamespace(ImportNamespace namespace, SlotRange partitionSlots) {
+    StreamIds.validateName("import name", namespace.getImportName());
+    StreamIds.validateStreamId(namespace.getStreamPrefix());
+    int bucketCount = namespace.getBucketCount();
+    int minBucketCount = Imports.computeMinBucketCount(partitionSlots);
+    if (Integer.bitCount(bucketCount) != 1
+        || bucketCount < minBucketCount
+        || bucketCount > Slots.COUNT) {
+      throw new PinlogException(
+          ErrorCode.INVALID_ARGUMENT,
+          "Import %s: expected a bucket_count that is a power of two from %d to %d, found %d"
+              .formatted(namespace.getImportName(), minBucketCount, Slots.COUNT, bucketCount));
+    }
+    if (namespace.getConfiguration().length() > MAX_CONFIGURATION_LENGTH) {
+      throw new PinlogException(
+          ErrorCode.LIMIT_EXCEEDED,
+          "Import %s: expected a configuration of at most %d characters, found %d"
+              .formatted(
+                  namespace.getImportName(),
+                  MAX_CONFIGURATION_LENGTH,
+                  namespace.getConfiguration().length()));
+    }
+    if (namespace.getPin().getEngineVersion() != Digests.ENGINE_VERSION) {
+      throw new PinlogException(
+          ErrorCode.UNKNOWN_VERSION,
+          "Import %s: expected engine version %d, found %d"
+              .formatted(
+                  namespace.getImportName(),
+                  Digests.ENGINE_VERSION,
+                  namespace.getPin().getEngineVersion()));
+    }
+  }
+}

@@ -1,0 +1,209 @@
+package io.pinlog.harness.postgres;
+
+import static java.util.Objects.requireNonNullElse;
+
+import com.google.common.io.MoreFiles;
+import io.pinlog.harness.cluster.FreePorts;
+import java.io.File;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+
+/**
+ * A PostgreSQL server on a free loopback port, with logical replication enabled and no password.
+ * Its data is deleted on close, or when the JVM exits.
+ */
+public final class LocalPostgres implements AutoCloseable {
+  public static final String USER = "pinlog";
+
+  private static final Path DEBIAN_DIRECTORY = Path.of("/usr/lib/postgresql");
+
+  /** PostgreSQL refuses to run as root, so root runs it under this account. */
+  private static final String UNPRIVILEGED_ACCOUNT = "nobody";
+
+  private static final boolean RUNNING_AS_ROOT = "root".equals(System.getProperty("user.name"));
+
+  private final Path binaryDirectory;
+  private final Path directory;
+  private final int port;
+  private final Thread shutdownHook = new Thread(this::destroyServer, "postgres-shutdown");
+
+  private LocalPostgres(Path binaryDirectory, Path directory, int port) {
+    this.binaryDirectory = binaryDirectory;
+    this.directory = directory;
+    this.port = port;
+  }
+
+  public static boolean isInstalled() {
+    return findBinaryDirectory().isPresent();
+  }
+
+  /** Starts a server in the system's temporary directory. */
+  public static LocalPostgres start(Map<String, String> settings) throws IOException {
+    return start(Path.of(System.getProperty("java.io.tmpdir")), settings);
+  }
+
+  /**
+   * Starts a server in a new subdirectory of {@code parentDirectory}, which every account must be
+   * able to traverse if this process runs as root. {@code settings} override postgresql.conf.
+   */
+  public static LocalPostgres start(Path parentDirectory, Map<String, String> settings)
+      throws IOException {
+    Path binaryDirectory =
+        findBinaryDirectory()
+            .orElseThrow(
+                () ->
+                    new IOException(
+                        "Expected initdb, pg_ctl and postgres in %s/*/bin or on PATH, found none"
+                            .formatted(DEBIAN_DIRECTORY)));
+    Path directory =
+        Files.createTempDirectory(parentDirectory.toAbsolutePath(), "pinlog-postgres-");
+    LocalPostgres server = new LocalPostgres(binaryDirectory, directory, FreePorts.reservePort());
+    Runtime.getRuntime().addShutdownHook(server.shutdownHook);
+    try {
+      server.initializeDatabase(settings);
+      server.startServer();
+      return server;
+    } catch (IOException | RuntimeException e) {
+      server.close();
+      throw e;
+    }
+  }
+
+  public int getPort() {
+    return port;
+  }
+
+  public String getJdbcUrl() {
+    return getJdbcUrl("postgres");
+  }
+
+  public String getJdbcUrl(String databaseName) {
+    return "jdbc:postgresql://127.0.0.1:" + port + "/" + databaseName;
+  }
+
+  public Connection openConnection() throws SQLException {
+    return DriverManager.getConnection(getJdbcUrl(), USER, "");
+  }
+
+  /** Stops the server without a checkpoint, so the next start performs crash recovery. */
+  public void crashServer() throws IOException {
+    runProgram("pg_ctl", "stop", "--pgdata=data", "--mode=immediate", "--wait");
+  }
+
+  public void startServer() throws IOException {
+    try {
+      runProgram("pg_ctl", "start", "--pgdata=data", "--log=server.log", "--wait");
+    } catch (IOException e) {
+      throw new IOException(
+          "PostgreSQL did not start: " + Files.readString(directory.resolve("server.log")), e);
+    }
+  }
+
+  @Override
+  public void close() {
+    try {
+      Runtime.getRuntime().removeShutdownHook(shutdownHook);
+    } catch (IllegalStateException e) {
+      return; // The JVM is exiting, and the hook destroys the server.
+    }
+    destroyServer();
+  }
+
+  private void initializeDatabase(Map<String, String> settings) throws IOException {
+    if (RUNNING_AS_ROOT) {
+      Files.setOwner(
+          directory,
+          directory
+              .getFileSystem()
+              .getUserPrincipalLookupService()
+              .lookupPrincipalByName(UNPRIVILEGED_ACCOUNT));
+    }
+    runProgram(
+        "initdb",
+        "--pgdata=data",
+        "--username=" + USER,
+        "--auth=trust",
+        "--encoding=UTF8",
+        "--locale=C",
+        "--no-sync");
+    Map<String, String> allSettings = new LinkedHashMap<>();
+    allSettings.put("listen_addresses", "127.0.0.1");
+    allSettings.put("port", Integer.toString(port));
+    allSettings.put("unix_socket_directories", "");
+    allSettings.put("wal_level", "logical");
+    allSettings.putAll(settings);
+    List<String> lines = new ArrayList<>();
+    allSettings.forEach((name, value) -> lines.add(name + " = '" + value.replace("'", "''") + "'"));
+    Files.write(directory.resolve("data/postgresql.conf"), lines, StandardOpenOption.APPEND);
+  }
+
+  private void destroyServer() {
+    if (!Files.exists(directory)) {
+      return;
+    }
+    try {
+      if (Files.exists(directory.resolve("data/postmaster.pid"))) {
+        crashServer();
+      }
+      MoreFiles.deleteRecursively(directory);
+    } catch (IOException e) {
+      throw new UncheckedIOException("Cannot remove the PostgreSQL server in " + directory, e);
+    }
+  }
+
+  private void runProgram(String program, String... arguments) throws IOException {
+    List<String> command = new ArrayList<>();
+    if (RUNNING_AS_ROOT) {
+      String userId = Files.getAttribute(directory, "unix:uid").toString();
+      command.addAll(
+          List.of("setpriv", "--reuid=" + userId, "--regid=" + userId, "--clear-groups"));
+    }
+    command.add(binaryDirectory.resolve(program).toString());
+    command.addAll(List.of(arguments));
+    Path outputFile = directory.resolve(program + ".log");
+    Process process =
+        new ProcessBuilder(command)
+            .directory(directory.toFile())
+            .redirectErrorStream(true)
+            .redirectOutput(outputFile.toFile())
+            .start();
+    int exitCode = process.onExit().join().exitValue();
+    if (exitCode != 0) {
+      throw new IOException(
+          "%s exited with code %d: %s".formatted(command, exitCode, Files.readString(outputFile)));
+    }
+  }
+
+  private static Optional<Path> findBinaryDirectory() {
+    Stream<Path> debianDirectories =
+        Stream.of(requireNonNullElse(DEBIAN_DIRECTORY.toFile().list(), new String[0]))
+            .filter(version -> version.matches("[0-9]{2}"))
+            .sorted(Comparator.reverseOrder())
+            .map(version -> DEBIAN_DIRECTORY.resolve(version, "bin"));
+    Stream<Path> pathDirectories =
+        Pattern.compile(File.pathSeparator)
+            .splitAsStream(System.getenv().getOrDefault("PATH", ""))
+            .map(Path::of);
+    return Stream.concat(debianDirectories, pathDirectories)
+        .filter(
+            candidate ->
+                Stream.of("initdb", "pg_ctl", "postgres")
+                    .allMatch(program -> Files.isExecutable(candidate.resolve(program))))
+        .map(Path::toAbsolutePath)
+        .findFirst();
+  }
+}

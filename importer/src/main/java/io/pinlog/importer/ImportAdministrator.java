@@ -1,0 +1,237 @@
+package io.pinlog.importer;
+
+import io.pinlog.api.Imports;
+import io.pinlog.api.PinlogException;
+import io.pinlog.api.RequestExecutor;
+import io.pinlog.api.v1.BucketPhase;
+import io.pinlog.api.v1.BucketState;
+import io.pinlog.api.v1.Empty;
+import io.pinlog.api.v1.ErrorCode;
+import io.pinlog.api.v1.FenceAttempt;
+import io.pinlog.api.v1.ImportCommand;
+import io.pinlog.api.v1.ImportNamespace;
+import io.pinlog.api.v1.ImportPhase;
+import io.pinlog.api.v1.ImportProgress;
+import io.pinlog.importer.connector.ChangeSources;
+import io.pinlog.importer.cutover.AttemptResolver;
+import io.pinlog.importer.source.ChangeSource;
+import io.pinlog.importer.source.Fence;
+import io.pinlog.importer.state.BucketClient;
+import io.pinlog.importer.state.ImportRegistry;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+
+/** Observes and controls an import from any process. Every method blocks and is safe to repeat. */
+public final class ImportAdministrator {
+  private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
+
+  private final ImportRegistry registry;
+  private final ImportNamespace namespace;
+  private final String name;
+  private final BucketClient buckets;
+
+  /** Throws {@code NOT_FOUND} if no importer has created the import yet. */
+  public ImportAdministrator(RequestExecutor executor, String name) {
+    this.registry = new ImportRegistry(executor);
+    this.namespace = registry.getDefinition(name).getNamespace();
+    this.name = name;
+    this.buckets = new BucketClient(executor, namespace);
+  }
+
+  public ImportStatus getStatus() {
+    ImportProgress progress = registry.getProgress(name);
+    try (ChangeSource source = ChangeSources.createSource(namespace)) {
+      return ImportStatus.create(
+          namespace,
+          progress,
+          buckets.listBuckets(),
+          source.formatOffset(progress.getCheckpoint()));
+    }
+  }
+
+  /**
+   * Polls until {@code condition} holds. Throws if the importer fails or the import is abandoned.
+   */
+  public ImportStatus awaitStatus(Predicate<ImportStatus> condition) throws InterruptedException {
+    while (true) {
+      ImportStatus status = getStatus();
+      if (condition.test(status)) {
+        return status;
+      }
+      if (status.phase() == ImportStatus.Phase.ABANDONED) {
+        throw createConflict("was abandoned");
+      }
+      if (status.failure() != null) {
+        throw new PinlogException(
+            status.failure().code(), "The importer has stopped: " + status.failure().message());
+      }
+      Thread.sleep(POLL_INTERVAL);
+    }
+  }
+
+  /** Cuts every bucket over, at any lag, and waits for the import to complete. */
+  public ImportStatus cutOverImport(Consumer<ImportStatus> listener) throws InterruptedException {
+    return cutOverBuckets(namespace.getBucketCount(), listener);
+  }
+
+  /** Cuts the first {@code bucketCount} buckets over, and waits until they are live. */
+  public ImportStatus cutOverBuckets(int bucketCount, Consumer<ImportStatus> listener)
+      throws InterruptedException {
+    requestCutover(bucketCount);
+    return awaitStatus(
+        status -> {
+          listener.accept(status);
+          return switch (status.phase()) {
+            case COPYING, STREAMING ->
+                throw createConflict("had its cutover aborted or rolled back");
+            case CUTTING_OVER ->
+                bucketCount < status.bucketCount() && status.liveBucketCount() >= bucketCount;
+            case COMPLETED -> true;
+            case ABANDONED -> false;
+          };
+        });
+  }
+
+  /** Asks the importer to cut the first {@code bucketCount} buckets over once they are copied. */
+  public void requestCutover(int bucketCount) {
+    try (ChangeSource source = ChangeSources.createSource(namespace)) {
+      if (source.getFence() instanceof Fence.Manual && bucketCount != namespace.getBucketCount()) {
+        throw new PinlogException(
+            ErrorCode.INVALID_ARGUMENT,
+            "Import %s reads a change log, whose fence marker covers all buckets: expected %d buckets, found %d"
+                .formatted(name, namespace.getBucketCount(), bucketCount));
+      }
+    }
+    if (bucketCount < 1 || bucketCount > namespace.getBucketCount()) {
+      throw new PinlogException(
+          ErrorCode.INVALID_ARGUMENT,
+          "Import %s: expected 1 to %d buckets, found %d"
+              .formatted(name, namespace.getBucketCount(), bucketCount));
+    }
+    registry.updateProgress(
+        name,
+        progress -> {
+          if (progress.getPhase() != ImportPhase.IMPORT_PHASE_COMPLETED) {
+            requireInProgress(progress.getPhase());
+            progress
+                .setPhase(ImportPhase.IMPORT_PHASE_CUTTING_OVER)
+                .setCutoverBucketCount(Math.max(bucketCount, progress.getCutoverBucketCount()));
+          }
+        });
+  }
+
+  /** Stops the cutover and reopens its fences. Live buckets stay live, and the feed continues. */
+  public void abortCutover() {
+    registry.updateProgress(
+        name,
+        progress -> {
+          requireInProgress(progress.getPhase());
+          progress
+              .setPhase(ImportPhase.IMPORT_PHASE_IMPORTING)
+              .clearCutoverBucketCount()
+              .clearWaitingFor();
+        });
+    resolveAttempts();
+  }
+
+  /**
+   * Stops the cutover and returns the live buckets to the source. Throws {@code CONFLICT}, and
+   * changes nothing, if a workflow has appended. An append during the call keeps its bucket live.
+   */
+  public void rollBackCutover() {
+    BucketClient.awaitAll(
+        buckets.listBuckets().stream()
+            .map(
+                state ->
+                    buckets.sendCommand(
+                        state.getBucket(),
+                        ImportCommand.newBuilder().setCheckRollback(Empty.getDefaultInstance()))));
+    abortCutover();
+    List<PinlogException> refusals =
+        BucketClient.awaitAll(
+                buckets.listBuckets().stream()
+                    .filter(state -> Imports.isLive(state.getPhase()))
+                    .map(this::rollBackBucket))
+            .stream()
+            .flatMap(Optional::stream)
+            .toList();
+    resolveAttempts();
+    if (!refusals.isEmpty()) {
+      PinlogException first = refusals.getFirst();
+      throw new PinlogException(
+          first.getCode(),
+          "The rollback failed for %d buckets; the others take legacy writes again. %s"
+              .formatted(refusals.size(), first.getMessage()),
+          first);
+    }
+  }
+
+  /**
+   * Ends an import that has no live bucket, and removes what it installed in the source. The
+   * imported streams stay, read-only.
+   */
+  public void abandonImport() {
+    if (registry.getProgress(name).getPhase() != ImportPhase.IMPORT_PHASE_ABANDONED) {
+      abortCutover();
+      registry.updateProgress(
+          name,
+          progress -> {
+            if (progress.getPhase() != ImportPhase.IMPORT_PHASE_IMPORTING
+                || buckets.listBuckets().stream()
+                    .anyMatch(state -> state.getPhase() != BucketPhase.BUCKET_IMPORTING)) {
+              throw createConflict(
+                  "has buckets that are cut over; run pinlog import rollback first");
+            }
+            progress
+                .setPhase(ImportPhase.IMPORT_PHASE_ABANDONED)
+                .clearLagMs()
+                .clearSpooledChangeCount()
+                .clearRetainedSourceBytes();
+          });
+    }
+    BucketClient.awaitAll(
+        buckets.listBuckets().stream()
+            .map(
+                state ->
+                    buckets.sendCommand(
+                        state.getBucket(),
+                        ImportCommand.newBuilder().setAbandon(Empty.getDefaultInstance()))));
+    try (ChangeSource source = ChangeSources.createSource(namespace)) {
+      source.removeFeed();
+      source.removeFence();
+    }
+  }
+
+  private CompletableFuture<Optional<PinlogException>> rollBackBucket(BucketState state) {
+    FenceAttempt.Builder attempt =
+        FenceAttempt.newBuilder()
+            .setAttempt(state.getAttempt())
+            .setTimeMs(System.currentTimeMillis());
+    return buckets
+        .sendCommand(state.getBucket(), ImportCommand.newBuilder().setRollback(attempt))
+        .handle((_, error) -> Optional.ofNullable(error).map(PinlogException::from));
+  }
+
+  private void resolveAttempts() {
+    try (ChangeSource source = ChangeSources.createSource(namespace)) {
+      new AttemptResolver(buckets, source.getFence()).resolveAllAttempts();
+    }
+  }
+
+  private void requireInProgress(ImportPhase phase) {
+    if (phase == ImportPhase.IMPORT_PHASE_COMPLETED) {
+      throw createConflict("is completed: workflows own its streams and may have appended to them");
+    }
+    if (phase == ImportPhase.IMPORT_PHASE_ABANDONED) {
+      throw createConflict("was abandoned");
+    }
+  }
+
+  private PinlogException createConflict(String detail) {
+    return new PinlogException(ErrorCode.CONFLICT, "Import " + name + " " + detail);
+  }
+}

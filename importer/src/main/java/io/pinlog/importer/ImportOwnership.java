@@ -1,0 +1,81 @@
+package io.pinlog.importer;
+
+import io.pinlog.api.PinlogException;
+import io.pinlog.api.v1.ErrorCode;
+import io.pinlog.api.v1.ImportPhase;
+import io.pinlog.api.v1.ImportProgress;
+import io.pinlog.importer.state.ImportRegistry;
+import java.util.function.Consumer;
+
+/**
+ * One importer's access to the import's progress. Every call fails once another importer has taken
+ * over, so a stale importer can never move the checkpoint past the one its successor started from.
+ */
+final class ImportOwnership {
+  private final ImportRegistry registry;
+  private final String importName;
+  private final long epoch;
+
+  /** Raises the importer epoch. */
+  ImportOwnership(ImportRegistry registry, String importName) {
+    this.registry = registry;
+    this.importName = importName;
+    this.epoch =
+        registry
+            .updateProgress(
+                importName,
+                progress ->
+                    progress
+                        .setImporterEpoch(progress.getImporterEpoch() + 1)
+                        .clearFailure()
+                        .clearWaitingFor())
+            .getImporterEpoch();
+  }
+
+  long getEpoch() {
+    return epoch;
+  }
+
+  ImportProgress readProgress() {
+    ImportProgress progress = registry.getProgress(importName);
+    requireOwner(progress);
+    return progress;
+  }
+
+  void updateProgress(Consumer<ImportProgress.Builder> update) {
+    registry.updateProgress(
+        importName,
+        progress -> {
+          requireOwner(progress.build());
+          update.accept(progress);
+        });
+  }
+
+  /** Throws if the import was taken over or abandoned, which is then the actual cause. */
+  void recordFailure(PinlogException failure) {
+    try {
+      updateProgress(progress -> progress.setFailure(failure.getFailure()).clearWaitingFor());
+    } catch (PinlogException e) {
+      if (!e.isRetryable()) {
+        throw e;
+      }
+      failure.addSuppressed(e);
+    }
+  }
+
+  private void requireOwner(ImportProgress progress) {
+    if (progress.getPhase() == ImportPhase.IMPORT_PHASE_ABANDONED) {
+      throw new PinlogException(
+          ErrorCode.CONFLICT,
+          "Import "
+              + importName
+              + " was abandoned; a new import needs another name and streamPrefix");
+    }
+    if (progress.getImporterEpoch() != epoch) {
+      throw new PinlogException(
+          ErrorCode.STALE_EPOCH,
+          "Import %s was taken over: expected importer epoch %d, found %d"
+              .formatted(importName, epoch, progress.getImporterEpoch()));
+    }
+  }
+}

@@ -1,0 +1,184 @@
+package io.pinlog.importer;
+
+import io.pinlog.api.PinlogException;
+import io.pinlog.api.v1.BucketState;
+import io.pinlog.api.v1.Empty;
+import io.pinlog.api.v1.ErrorCode;
+import io.pinlog.api.v1.ImportCommand;
+import io.pinlog.api.v1.ImportDefinition;
+import io.pinlog.api.v1.ImportProgress;
+import io.pinlog.client.Futures;
+import io.pinlog.importer.config.ImportConfiguration;
+import io.pinlog.importer.connector.ChangeSources;
+import io.pinlog.importer.copy.ChunkCopier;
+import io.pinlog.importer.cutover.CutoverCoordinator;
+import io.pinlog.importer.feed.FeedSender;
+import io.pinlog.importer.feed.Spool;
+import io.pinlog.importer.source.ChangeSource;
+import io.pinlog.importer.state.BucketClient;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+
+/**
+ * The threads that copy, feed and cut over from one checkpoint. The first failure ends them all.
+ */
+final class ImportSession implements AutoCloseable {
+  private static final Duration HEARTBEAT_INTERVAL = Duration.ofMillis(40);
+  private static final Duration REPORT_INTERVAL = Duration.ofMillis(500);
+
+  private static final Duration SOURCE_CHECK_INTERVAL = Duration.ofSeconds(2);
+
+  @FunctionalInterface
+  private interface SessionTask {
+    void run() throws InterruptedException;
+  }
+
+  private final ImportConfiguration configuration;
+  private final ImportDefinition definition;
+  private final ImportOwnership ownership;
+  private final BucketClient buckets;
+  private final ImportProgress initialProgress;
+  private final ChangeSource source;
+  private final Spool spool;
+  private final FeedSender sender;
+  private final ChunkCopier copier;
+  private final CutoverCoordinator coordinator;
+  private final ExecutorService threads =
+      Executors.newThreadPerTaskExecutor(
+          Thread.ofPlatform().name("importer-", 0).daemon().factory());
+  private final CompletableFuture<Boolean> outcome = new CompletableFuture<>();
+
+  ImportSession(
+      ImportConfiguration configuration,
+      ImportDefinition definition,
+      ImportOwnership ownership,
+      BucketClient buckets,
+      List<BucketState> states,
+      ImportProgress progress)
+      throws IOException {
+    this.configuration = configuration;
+    this.definition = definition;
+    this.ownership = ownership;
+    this.buckets = buckets;
+    this.initialProgress = progress;
+    this.source = ChangeSources.createSource(configuration.mapping());
+    // Until the first heartbeat arrives, the lag must not pass the cutover gate.
+    long heartbeatTimeMs = System.currentTimeMillis() - configuration.cutover().maxLagMs() - 1;
+    if (progress.getReportTimeMs() > 0) {
+      heartbeatTimeMs = Math.min(heartbeatTimeMs, progress.getReportTimeMs() - progress.getLagMs());
+    }
+    this.spool = new Spool(configuration.feed(), states, progress.getCheckpoint(), heartbeatTimeMs);
+    this.sender =
+        new FeedSender(spool, buckets, states, configuration.feed().maxChangesPerSecond());
+    this.copier =
+        new ChunkCopier(
+            source,
+            definition,
+            buckets,
+            progress.getCopiedChunkCount(),
+            configuration.copy().maxRowsPerSecond());
+    this.coordinator =
+        new CutoverCoordinator(
+            configuration.cutover(),
+            buckets,
+            source.getFence(),
+            spool,
+            sender,
+            ownership::readProgress);
+  }
+
+  /** Returns when every bucket is completed. */
+  void runUntilCompleted() {
+    source.requireIntactSource(definition, initialProgress);
+    startPeriodicTask(
+        () -> source.requireIntactSource(definition, initialProgress), SOURCE_CHECK_INTERVAL);
+    startTask(() -> source.readFeed(definition, initialProgress.getCheckpoint(), spool));
+    startTask(sender::sendBatches);
+    startPeriodicTask(source::emitHeartbeat, HEARTBEAT_INTERVAL);
+    startPeriodicTask(this::storeProgress, REPORT_INTERVAL);
+    for (int index = 0; index < configuration.copy().connectionCount(); index++) {
+      startTask(copier::copyChunks);
+    }
+    startTask(this::completeBuckets);
+    Futures.await(outcome);
+    storeProgress();
+  }
+
+  @Override
+  public void close() throws IOException {
+    threads.shutdownNow();
+    source.close();
+    threads.close();
+    spool.close();
+  }
+
+  private void completeBuckets() throws InterruptedException {
+    while (!copier.isComplete()) {
+      Thread.sleep(HEARTBEAT_INTERVAL);
+    }
+    while (!outcome.isDone()) {
+      coordinator.cutOverBuckets();
+      // Changes that already follow a marker must reach the quarantine before the feed is removed.
+      long liveTimeMs = System.currentTimeMillis();
+      while (spool.getMaxLagMs() >= System.currentTimeMillis() - liveTimeMs) {
+        Thread.sleep(HEARTBEAT_INTERVAL);
+      }
+      try {
+        buckets.broadcastCommand(
+            ImportCommand.newBuilder().setComplete(Empty.getDefaultInstance()));
+        outcome.complete(true);
+      } catch (PinlogException e) {
+        // CONFLICT means that a concurrent rollback has returned a bucket to the source.
+        if (e.getCode() != ErrorCode.CONFLICT) {
+          throw e;
+        }
+      }
+    }
+  }
+
+  /** The checkpoint is stored before the source learns of it and discards the changes below it. */
+  private synchronized void storeProgress() {
+    long checkpoint = spool.getCheckpoint();
+    int checksum = source.computeCheckpointChecksum(checkpoint);
+    long retainedBytes = source.getRetainedBytes();
+    ownership.updateProgress(
+        progress -> {
+          progress
+              .setCheckpoint(checkpoint)
+              .setCheckpointChecksum(checksum)
+              .setCopiedChunkCount(copier.getCopiedChunkCount())
+              .setReportTimeMs(System.currentTimeMillis())
+              .setLagMs(spool.getMaxLagMs())
+              .setSpooledChangeCount(spool.getRecordCount())
+              .setRetainedSourceBytes(retainedBytes)
+              .setWaitingFor(copier.describeWait().or(coordinator::describeWait).orElse(""));
+          copier.estimateRemainingMs().ifPresent(progress::setCopyRemainingMs);
+        });
+    source.acknowledgeCheckpoint(checkpoint);
+  }
+
+  private void startPeriodicTask(SessionTask task, Duration interval) {
+    startTask(
+        () -> {
+          while (!outcome.isDone()) {
+            task.run();
+            Thread.sleep(interval);
+          }
+        });
+  }
+
+  private void startTask(SessionTask task) {
+    threads.execute(
+        () -> {
+          try {
+            task.run();
+          } catch (InterruptedException | RuntimeException | Error e) {
+            outcome.completeExceptionally(e);
+          }
+        });
+  }
+}

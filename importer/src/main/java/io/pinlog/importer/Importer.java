@@ -1,0 +1,104 @@
+package io.pinlog.importer;
+
+import io.pinlog.api.PinlogException;
+import io.pinlog.api.RequestExecutor;
+import io.pinlog.api.v1.AcquireBucketRequest;
+import io.pinlog.api.v1.BucketPhase;
+import io.pinlog.api.v1.BucketState;
+import io.pinlog.api.v1.ImportCommand;
+import io.pinlog.api.v1.ImportDefinition;
+import io.pinlog.api.v1.ImportPhase;
+import io.pinlog.api.v1.ImportProgress;
+import io.pinlog.importer.config.ImportConfiguration;
+import io.pinlog.importer.connector.ChangeSources;
+import io.pinlog.importer.source.ChangeSource;
+import io.pinlog.importer.state.BucketClient;
+import io.pinlog.importer.state.ImportRegistry;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Runs an import to its end. Starting another importer takes the import over from this one. */
+public final class Importer {
+  private static final Logger LOGGER = LoggerFactory.getLogger(Importer.class);
+  private static final Duration RETRY_DELAY = Duration.ofSeconds(1);
+
+  private final RequestExecutor executor;
+  private final ImportConfiguration configuration;
+  private final ImportDefinition definition;
+  private final ImportOwnership ownership;
+
+  private Importer(RequestExecutor executor, ImportConfiguration configuration) {
+    this.executor = executor;
+    this.configuration = configuration;
+    this.definition = new ImportPlanner(executor, configuration).getOrCreateImport();
+    this.ownership =
+        new ImportOwnership(new ImportRegistry(executor), configuration.mapping().name());
+  }
+
+  /** Creates the import if it does not exist, and takes it over under a new epoch. Blocks. */
+  public static Importer acquireImport(
+      RequestExecutor executor, ImportConfiguration configuration) {
+    return new Importer(executor, configuration);
+  }
+
+  /**
+   * Blocks until every bucket is live and the source's feed is removed. After a transient failure
+   * it resumes from the checkpoint, as a new importer would.
+   */
+  public void runImport() throws IOException, InterruptedException {
+    while (true) {
+      try {
+        runOnce();
+        return;
+      } catch (PinlogException e) {
+        if (Thread.interrupted()) {
+          throw new InterruptedException("The importer was interrupted");
+        }
+        if (!e.isRetryable()) {
+          ownership.recordFailure(e);
+          throw e;
+        }
+        LOGGER.warn("Resuming the import from its checkpoint: {}", e.getMessage());
+        Thread.sleep(RETRY_DELAY);
+      }
+    }
+  }
+
+  private void runOnce() throws IOException, InterruptedException {
+    ImportProgress progress = ownership.readProgress();
+    if (progress.getPhase() == ImportPhase.IMPORT_PHASE_COMPLETED) {
+      return;
+    }
+    BucketClient buckets =
+        new BucketClient(executor, definition.getNamespace(), ownership.getEpoch());
+    List<BucketState> states =
+        buckets
+            .broadcastCommand(
+                ImportCommand.newBuilder()
+                    .setAcquire(
+                        AcquireBucketRequest.newBuilder().setNamespace(definition.getNamespace())))
+            .stream()
+            .map(response -> response.getBuckets(0))
+            .toList();
+    if (states.stream().anyMatch(state -> state.getPhase() != BucketPhase.BUCKET_COMPLETED)) {
+      try (ImportSession session =
+          new ImportSession(configuration, definition, ownership, buckets, states, progress)) {
+        session.runUntilCompleted();
+      }
+    }
+    try (ChangeSource source = ChangeSources.createSource(configuration.mapping())) {
+      source.removeFeed();
+    }
+    ownership.updateProgress(
+        builder ->
+            builder
+                .setPhase(ImportPhase.IMPORT_PHASE_COMPLETED)
+                .clearLagMs()
+                .clearSpooledChangeCount()
+                .clearRetainedSourceBytes()
+                .clearWaitingFor());
+  }
+}

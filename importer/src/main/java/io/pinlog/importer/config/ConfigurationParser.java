@@ -1,0 +1,168 @@
+package io.pinlog.importer.config;
+
+import static java.util.stream.Collectors.joining;
+
+import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.core.StreamReadFeature;
+import com.fasterxml.jackson.databind.DeserializationFeature;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.dataformat.yaml.YAMLMapper;
+import io.pinlog.api.PinlogException;
+import io.pinlog.api.StreamIds;
+import io.pinlog.api.v1.ErrorCode;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.regex.Pattern;
+import org.postgresql.Driver;
+
+/** Reads the configuration file, and the JSON form in which the cluster stores its mapping. */
+public final class ConfigurationParser {
+  private static final ObjectMapper YAML =
+      YAMLMapper.builder()
+          .enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
+          .enable(DeserializationFeature.FAIL_ON_TRAILING_TOKENS)
+          .build();
+  private static final ObjectMapper JSON = new ObjectMapper();
+  private static final Pattern URL_CREDENTIALS = Pattern.compile("(?i)//[^?]*@|password=");
+
+  private ConfigurationParser() {}
+
+  /** Relative paths in {@code file} are resolved against its directory. */
+  public static ImportConfiguration parseFile(Path file) throws IOException {
+    try {
+      return parseConfiguration(
+          new Section("", YAML.readTree(Files.readAllBytes(file))), file.toAbsolutePath());
+    } catch (JsonProcessingException e) {
+      String line = e.getLocation() == null ? "" : ", line " + e.getLocation().getLineNr();
+      throw new PinlogException(
+          ErrorCode.INVALID_ARGUMENT,
+          "%s%s: expected YAML in UTF-8: %s".formatted(file, line, describeSyntaxError(e)));
+    } catch (IllegalArgumentException | PinlogException e) {
+      throw new PinlogException(ErrorCode.INVALID_ARGUMENT, file + ": " + e.getMessage(), e);
+    }
+  }
+
+  public static String formatMapping(ImportMapping mapping) {
+    return JSON.valueToTree(mapping).toString();
+  }
+
+  public static ImportMapping parseMapping(String json) {
+    try {
+      return parseMapping(new Section("", JSON.readTree(json)), Path.of(""));
+    } catch (JsonProcessingException | IllegalArgumentException e) {
+      throw new PinlogException(
+          ErrorCode.UNKNOWN_VERSION, "Cannot read the stored import mapping: " + e.getMessage(), e);
+    }
+  }
+
+  private static ImportMapping parseMapping(Section root, Path file) {
+    root.allowSettings("name", "streamPrefix", "source", "tables", "copy", "feed", "cutover");
+    String name = root.getText("name");
+    StreamIds.validateName("import name", name);
+    String streamPrefix = root.getText("streamPrefix");
+    if (!streamPrefix.matches("[^/]+/.+")) {
+      throw root.createError(
+          "streamPrefix",
+          "expected TYPE/PREFIX, such as \"claim/legacy:\", found \"" + streamPrefix + "\"");
+    }
+    StreamIds.validateStreamId(streamPrefix);
+    return new ImportMapping(
+        name, streamPrefix, parseSource(root.getSection("source"), file), parseTables(root));
+  }
+
+  private static ImportConfiguration parseConfiguration(Section root, Path file) {
+    Section copy =
+        root.getSection("copy").allowSettings("connections", "chunkRows", "maxRowsPerSecond");
+    Section feed =
+        root.getSection("feed")
+            .allowSettings("maxChangesPerSecond", "spoolDirectory", "maxSpoolMiB");
+    Section cutover = root.getSection("cutover").allowSettings("bucketsPerWave", "maxLagMs");
+    return new ImportConfiguration(
+        parseMapping(root, file),
+        new ImportConfiguration.Copy(
+            copy.getInteger("connections", 4, 1, 64),
+            copy.getInteger("chunkRows", 50_000, 1, 10_000_000),
+            copy.getInteger("maxRowsPerSecond", 100_000, 0, Integer.MAX_VALUE)),
+        new ImportConfiguration.Feed(
+            feed.getInteger("maxChangesPerSecond", 0, 0, Integer.MAX_VALUE),
+            file.resolveSibling(
+                feed.findText("spoolDirectory").orElse(System.getProperty("java.io.tmpdir"))),
+            (long) feed.getInteger("maxSpoolMiB", 4096, 1, 1 << 20) << 20),
+        new ImportConfiguration.Cutover(
+            cutover.getInteger("bucketsPerWave", 16, 1, 256),
+            cutover.getInteger("maxLagMs", 200, 100, 1000)));
+  }
+
+  private static ImportMapping.Source parseSource(Section source, Path file) {
+    String type = source.getText("type");
+    return switch (type.toLowerCase(Locale.ROOT)) {
+      case "postgres", "postgresql" ->
+          parsePostgres(source.allowSettings("type", "url", "user", "passwordVariable"));
+      case "changelog" -> {
+        source.allowSettings("type", "path", "fenceRequestPath");
+        yield new ImportMapping.ChangeLog(
+            resolvePath(file, source.getText("path")),
+            source.findText("fenceRequestPath").map(path -> resolvePath(file, path)).orElse(null));
+      }
+      default -> throw source.createError("type", "expected postgres or changelog, found " + type);
+    };
+  }
+
+  private static ImportMapping.Postgres parsePostgres(Section source) {
+    String url = source.getText("url");
+    if (URL_CREDENTIALS.matcher(url).find()) {
+      throw source.createError(
+          "url",
+          "expected no credentials, because the cluster stores the URL; use user and passwordVariable");
+    }
+    if (Driver.parseURL(url, null) == null) {
+      throw source.createError(
+          "url", "expected jdbc:postgresql://HOST:PORT/DATABASE, found " + url);
+    }
+    String passwordVariable = source.findText("passwordVariable").orElse(null);
+    if (passwordVariable != null && !passwordVariable.matches("[A-Za-z_][A-Za-z0-9_]*")) {
+      throw source.createError(
+          "passwordVariable",
+          "expected the name of an environment variable, such as LEGACY_PASSWORD");
+    }
+    return new ImportMapping.Postgres(url, source.getText("user"), passwordVariable);
+  }
+
+  private static List<ImportMapping.Table> parseTables(Section root) {
+    List<ImportMapping.Table> tables = new ArrayList<>();
+    for (Section section : root.getSections("tables")) {
+      section.allowSettings("name", "streamKey");
+      ImportMapping.Table table =
+          new ImportMapping.Table(section.getText("name"), section.getTexts("streamKey"));
+      if (tables.stream().anyMatch(other -> other.name().equals(table.name()))) {
+        throw section.createError("name", "table " + table.name() + " is listed twice");
+      }
+      tables.add(table);
+      int expectedColumnCount = tables.getFirst().streamKey().size();
+      if (table.streamKey().size() != expectedColumnCount) {
+        throw section.createError(
+            "streamKey",
+            "expected %d columns, as in the first table, found %s"
+                .formatted(expectedColumnCount, table.streamKey()));
+      }
+    }
+    return List.copyOf(tables);
+  }
+
+  private static String resolvePath(Path file, String path) {
+    return file.resolveSibling(path).normalize().toString();
+  }
+
+  /** Omits the indented excerpts of the file, which could show a misplaced password. */
+  private static String describeSyntaxError(JsonProcessingException error) {
+    return error
+        .getOriginalMessage()
+        .lines()
+        .filter(line -> !line.startsWith(" "))
+        .collect(joining("; "));
+  }
+}

@@ -1,0 +1,14 @@
+package io.pinlog.importer.config;
+
+import java.nio.file.Path;
+
+/** A validated configuration file. Only {@code mapping} is fixed when the import starts. */
+public record ImportConfiguration(ImportMapping mapping, Copy copy, Feed feed, Cutover cutover) {
+  /** A {@code maxRowsPerSecond} of 0 means no limit. */
+  public record Copy(int connectionCount, int chunkRowCount, int maxRowsPerSecond) {}
+
+  /** A {@code maxChangesPerSecond} of 0 means no limit. */
+  public record Feed(int maxChangesPerSecond, Path spoolDirectory, long maxSpoolBytes) {}
+
+  public record Cutover(int bucketsPerWave, int maxLagMs) {}
+}

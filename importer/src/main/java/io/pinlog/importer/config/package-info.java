@@ -1,0 +1,5 @@
+/** The import configuration file. */
+@NullMarked
+package io.pinlog.importer.config;
+
+import org.jspecify.annotations.NullMarked;

@@ -1,0 +1,18 @@
+package io.pinlog.importer.connector.changelog;
+
+import io.pinlog.importer.source.RowChange;
+
+/** The meaning of one line of a change log. */
+sealed interface LogEvent {
+  /** A redelivered change has the same {@code requestId} as the original. */
+  record Change(RowChange change, long transactionId, long timeMs, String requestId)
+      implements LogEvent {}
+
+  /** The fence marker: the source accepts no more writes. */
+  record Marker(long timeMs) implements LogEvent {}
+
+  /**
+   * An empty line, a tombstone, a heartbeat, transaction metadata, or an unmapped table's event.
+   */
+  record Ignored() implements LogEvent {}
+}

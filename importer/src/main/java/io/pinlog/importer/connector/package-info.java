@@ -1,0 +1,5 @@
+/** Selects the source that a configuration names. */
+@NullMarked
+package io.pinlog.importer.connector;
+
+import org.jspecify.annotations.NullMarked;

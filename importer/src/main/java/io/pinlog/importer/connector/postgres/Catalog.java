@@ -1,0 +1,133 @@
+package io.pinlog.importer.connector.postgres;
+
+import io.pinlog.api.PinlogException;
+import io.pinlog.api.v1.ErrorCode;
+import io.pinlog.api.v1.SourceColumn;
+import io.pinlog.api.v1.SourceDescription;
+import io.pinlog.api.v1.SourceTable;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+
+/** Reads table definitions from PostgreSQL's catalog. */
+final class Catalog {
+  /** A subquery for the OID of the table in its parameter, and those of all its partitions. */
+  static final String TABLE_TREE_SQL =
+      """
+      (SELECT coalesce(tree.relid, root)::oid
+       FROM to_regclass(?) root LEFT JOIN pg_partition_tree(root) tree ON true)
+      """;
+
+  private static final String COLUMNS_SQL =
+      """
+      SELECT attname, atttypid::bigint, atttypmod FROM pg_attribute
+      WHERE attrelid = to_regclass(?) AND attnum > 0 AND NOT attisdropped AND attgenerated = ''
+      ORDER BY attnum
+      """;
+
+  private static final String INSTALLATION_ERRORS_SQL =
+      """
+      SELECT format('Table %s %s', relation::regclass, message)
+      FROM unnest(?::oid[]) relation, (SELECT ?::text) object (name), LATERAL (VALUES
+        (relation IN (
+          SELECT to_regclass(format('%I.%I', schemaname, tablename))
+          FROM pg_publication_tables JOIN pg_publication USING (pubname)
+          WHERE pubname = name AND pubinsert AND pubupdate AND pubdelete AND pubtruncate),
+          'is no longer fully in the publication ' || name),
+        (EXISTS (SELECT FROM pg_trigger
+          WHERE tgrelid = relation AND tgname = name || '_fence' AND tgenabled = 'A'),
+          'no longer has its fence trigger enabled always')
+      ) checks (passed, message) WHERE NOT passed
+      """;
+
+  private Catalog() {}
+
+  /** Resolves {@code name} as SQL does, and returns it quoted and schema-qualified. */
+  static Optional<String> findSqlName(Database.Session session, String name) {
+    return session
+        .queryTexts(
+            "SELECT format('%s.%I', relnamespace::regnamespace, relname) FROM pg_class WHERE oid = to_regclass(?)",
+            name)
+        .stream()
+        .findFirst();
+  }
+
+  /** Returns the SQL names of the table and all its partitions. */
+  static List<String> listTableTree(Database.Session session, String sqlName) {
+    return session.queryTexts(
+        "SELECT format('%s.%I', relnamespace::regnamespace, relname) FROM pg_class WHERE oid IN "
+            + TABLE_TREE_SQL
+            + " ORDER BY oid",
+        sqlName);
+  }
+
+  /** Omits generated columns, which the feed does not carry. */
+  static List<SourceColumn> listColumns(Database.Session session, String sqlName) {
+    return session.queryRows(
+        COLUMNS_SQL,
+        row ->
+            SourceColumn.newBuilder()
+                .setName(row.getString(1))
+                .setTypeOid((int) row.getLong(2))
+                .setTypeModifier(row.getInt(3))
+                .build(),
+        sqlName);
+  }
+
+  static List<Integer> listLeafOids(Database.Session session, String sqlName) {
+    return session.queryRows(
+        "SELECT oid::bigint FROM pg_class WHERE relkind <> 'p' AND oid IN "
+            + TABLE_TREE_SQL
+            + " ORDER BY 1",
+        row -> (int) row.getLong(1),
+        sqlName);
+  }
+
+  /** DDL is not in the feed, so a change to a table's definition may have changed rows silently. */
+  static void requireUnchangedTables(Database.Session session, SourceDescription description) {
+    for (SourceTable table : description.getTablesList()) {
+      List<Integer> leafOids = listLeafOids(session, table.getSqlName());
+      if (!leafOids.equals(table.getRelationOidsList())) {
+        throw new PinlogException(
+            ErrorCode.IMPORT_GAP,
+            "Table %s was replaced or repartitioned: expected the relation OIDs %s, found %s"
+                .formatted(table.getName(), table.getRelationOidsList(), leafOids));
+      }
+      requireSameColumns(table, listColumns(session, table.getSqlName()), "in the catalog");
+    }
+  }
+
+  static void requirePublishedAndFenced(
+      Database.Session session, SourceDescription description, String objectName) {
+    long[] oids =
+        description.getTablesList().stream()
+            .flatMap(table -> table.getRelationOidsList().stream())
+            .mapToLong(Integer::toUnsignedLong)
+            .toArray();
+    List<String> errors = session.queryTexts(INSTALLATION_ERRORS_SQL, oids, objectName);
+    if (!errors.isEmpty()) {
+      throw new PinlogException(ErrorCode.IMPORT_GAP, String.join("; ", errors));
+    }
+  }
+
+  /** Ignores the order of {@code columns}, which may differ between partitions. */
+  static void requireSameColumns(SourceTable table, List<SourceColumn> columns, String location) {
+    if (!Set.copyOf(columns).equals(Set.copyOf(table.getColumnsList()))) {
+      throw new PinlogException(
+          ErrorCode.UNKNOWN_VERSION,
+          "Table %s has an unknown schema %s: expected the columns (name:type OID:modifier) %s, found %s"
+              .formatted(
+                  table.getName(),
+                  location,
+                  formatColumns(table.getColumnsList()),
+                  formatColumns(columns)));
+    }
+  }
+
+  private static List<String> formatColumns(List<SourceColumn> columns) {
+    return columns.stream()
+        .map(
+            column -> column.getName() + ":" + column.getTypeOid() + ":" + column.getTypeModifier())
+        .toList();
+  }
+}

@@ -1,0 +1,234 @@
+package io.pinlog.importer.connector.postgres;
+
+import static java.util.stream.Collectors.joining;
+
+import io.pinlog.api.PinlogException;
+import io.pinlog.api.v1.ErrorCode;
+import io.pinlog.importer.config.ImportMapping;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.PreparedStatement;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Properties;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.postgresql.PGProperty;
+
+/** Opens connections to the source with fixed output settings, and aborts them all on close. */
+final class Database implements AutoCloseable {
+  /** The copy and the feed must encode a value identically, whatever the server's defaults. */
+  private static final List<String> SESSION_SETTINGS =
+      List.of(
+          "TimeZone = 'UTC'",
+          "DateStyle = 'ISO, MDY'",
+          "IntervalStyle = 'postgres'",
+          "extra_float_digits = 3",
+          "bytea_output = 'hex'",
+          "lc_monetary = 'C'",
+          "standard_conforming_strings = on",
+          "row_security = off",
+          "statement_timeout = 0",
+          "lock_timeout = 0",
+          "synchronous_commit = on",
+          "default_transaction_isolation = 'read committed'");
+
+  /**
+   * Connection, rollback, resource, operator intervention, lock timeout and object-in-use errors.
+   */
+  private static final Pattern TRANSIENT_SQL_STATE =
+      Pattern.compile("(08|40|53|57)...|55P03|55006");
+
+  @FunctionalInterface
+  interface RowMapper<T> {
+    T mapRow(ResultSet row) throws SQLException;
+  }
+
+  private final ImportMapping.Postgres settings;
+
+  /** Also keeps each connection reachable: the driver closes one that is garbage collected. */
+  private final Set<Session> sessions = ConcurrentHashMap.newKeySet();
+
+  private volatile boolean closed;
+
+  Database(ImportMapping.Postgres settings) {
+    this.settings = settings;
+  }
+
+  /** Each of {@code extraSettings} is the argument of a SET statement. */
+  Session createSession(String... extraSettings) {
+    return new Session(false, List.of(extraSettings));
+  }
+
+  Session createReplicationSession() {
+    return new Session(true, List.of());
+  }
+
+  PinlogException translateError(SQLException error) {
+    boolean retryable =
+        closed || TRANSIENT_SQL_STATE.matcher(String.valueOf(error.getSQLState())).matches();
+    // The driver reports a missing password as a rejected connection.
+    boolean rejected = "08004".equals(error.getSQLState());
+    return new PinlogException(
+        retryable && !rejected ? ErrorCode.UNAVAILABLE : ErrorCode.INVALID_ARGUMENT,
+        "PostgreSQL at %s: %s (SQLSTATE %s)"
+            .formatted(settings.url(), error.getMessage(), error.getSQLState()),
+        error);
+  }
+
+  /** Returns whether {@code error} is a lock timeout, a statement timeout or a deadlock. */
+  static boolean isLockContention(PinlogException error) {
+    return error.getCause() instanceof SQLException cause
+        && Set.of("55P03", "57014", "40P01").contains(String.valueOf(cause.getSQLState()));
+  }
+
+  static String quoteIdentifier(String name) {
+    return '"' + name.replace("\"", "\"\"") + '"';
+  }
+
+  /** The result has the same meaning under either value of standard_conforming_strings. */
+  static String quoteLiteral(String text) {
+    return (text.contains("\\") ? "E'" : "'") + text.replace("\\", "\\\\").replace("'", "''") + "'";
+  }
+
+  @Override
+  public void close() {
+    closed = true;
+    sessions.forEach(Session::abortConnection);
+  }
+
+  private Properties createProperties(boolean replication) {
+    Properties properties = new Properties();
+    PGProperty.USER.set(properties, settings.user());
+    PGProperty.APPLICATION_NAME.set(properties, "pinlog-import");
+    PGProperty.TCP_KEEP_ALIVE.set(properties, true);
+    PGProperty.LOGIN_TIMEOUT.set(properties, 10);
+    String variable = settings.passwordVariable();
+    if (variable != null) {
+      String password = System.getenv(variable);
+      if (password == null) {
+        throw new PinlogException(
+            ErrorCode.INVALID_ARGUMENT,
+            "Expected the source's password in the environment variable "
+                + variable
+                + ", which is not set");
+      }
+      PGProperty.PASSWORD.set(properties, password);
+    }
+    if (replication) {
+      PGProperty.REPLICATION.set(properties, "database");
+      PGProperty.ASSUME_MIN_SERVER_VERSION.set(properties, "14");
+      PGProperty.PREFER_QUERY_MODE.set(properties, "simple");
+    }
+    return properties;
+  }
+
+  /** One connection, opened on first use and again after an error. Thread-safe. */
+  final class Session implements AutoCloseable {
+    private final boolean replication;
+    private final List<String> extraSettings;
+    private volatile @Nullable Connection connection;
+    private int networkTimeoutMs;
+
+    private Session(boolean replication, List<String> extraSettings) {
+      this.replication = replication;
+      this.extraSettings = extraSettings;
+    }
+
+    /** Makes a call fail if the server sends nothing for {@code timeout}. */
+    Session withNetworkTimeout(Duration timeout) {
+      networkTimeoutMs = Math.toIntExact(timeout.toMillis());
+      return this;
+    }
+
+    synchronized Connection getConnection() throws SQLException {
+      Connection current = connection;
+      if (current == null) {
+        current = DriverManager.getConnection(settings.url(), createProperties(replication));
+        connection = current;
+        sessions.add(this);
+        if (closed) {
+          current.close();
+        }
+        current.setNetworkTimeout(Runnable::run, networkTimeoutMs);
+        try (Statement statement = current.createStatement()) {
+          statement.execute(
+              Stream.concat(SESSION_SETTINGS.stream(), extraSettings.stream())
+                  .collect(joining("; SET ", "SET ", "")));
+        }
+      }
+      return current;
+    }
+
+    synchronized void executeScript(String sql) {
+      try (Statement statement = getConnection().createStatement()) {
+        statement.setEscapeProcessing(false);
+        statement.execute(sql);
+      } catch (SQLException e) {
+        abortConnection();
+        throw translateError(e);
+      }
+    }
+
+    synchronized <T> List<T> queryRows(String sql, RowMapper<T> mapper, Object... parameters) {
+      try (PreparedStatement statement = getConnection().prepareStatement(sql)) {
+        for (int index = 0; index < parameters.length; index++) {
+          statement.setObject(index + 1, parameters[index]);
+        }
+        List<T> rows = new ArrayList<>();
+        ResultSet result = statement.executeQuery();
+        while (result.next()) {
+          rows.add(mapper.mapRow(result));
+        }
+        return rows;
+      } catch (SQLException e) {
+        abortConnection();
+        throw translateError(e);
+      }
+    }
+
+    /** Returns the first column, which must not be NULL. */
+    List<String> queryTexts(String sql, Object... parameters) {
+      return queryRows(sql, row -> row.getString(1), parameters);
+    }
+
+    long queryLong(String sql, Object... parameters) {
+      return queryRows(sql, row -> row.getLong(1), parameters).getFirst();
+    }
+
+    /** Must not be called while another thread uses the session. */
+    @Override
+    public void close() {
+      Connection current = connection;
+      try {
+        if (current != null) {
+          current.close();
+        }
+      } catch (SQLException e) {
+        throw translateError(e);
+      } finally {
+        abortConnection();
+      }
+    }
+
+    private void abortConnection() {
+      Connection current = connection;
+      connection = null;
+      sessions.remove(this);
+      try {
+        if (current != null) {
+          current.abort(Runnable::run);
+        }
+      } catch (SQLException e) {
+        throw translateError(e);
+      }
+    }
+  }
+}

@@ -1,0 +1,224 @@
+package io.pinlog.importer.connector.postgres;
+
+import com.google.protobuf.ByteString;
+import io.pinlog.api.Hashes;
+import io.pinlog.api.PinlogException;
+import io.pinlog.api.v1.ChunkBoundary;
+import io.pinlog.api.v1.ErrorCode;
+import io.pinlog.api.v1.ImportDefinition;
+import io.pinlog.api.v1.ImportProgress;
+import io.pinlog.api.v1.SourceDescription;
+import io.pinlog.importer.config.ConfigurationParser;
+import io.pinlog.importer.config.ImportMapping;
+import io.pinlog.importer.source.ChangeSource;
+import io.pinlog.importer.source.CheckReport;
+import io.pinlog.importer.source.ChunkReader;
+import io.pinlog.importer.source.FeedListener;
+import io.pinlog.importer.source.Fence;
+import io.pinlog.importer.source.SourceSetup;
+import io.pinlog.importer.state.ImportRegistry;
+import java.time.Duration;
+import java.util.List;
+import java.util.Locale;
+import org.postgresql.replication.LogSequenceNumber;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Imports from PostgreSQL. An offset is an LSN, and a record's offset is its commit LSN. */
+public final class PostgresSource implements ChangeSource {
+  private static final Logger LOGGER = LoggerFactory.getLogger(PostgresSource.class);
+
+  /** Leaves room for the suffixes of trigger names within PostgreSQL's 63 bytes. */
+  private static final int MAX_OBJECT_NAME_LENGTH = 54;
+
+  private static final int MAX_LOCK_ATTEMPT_COUNT = 100;
+
+  private final ImportMapping mapping;
+
+  /** The name of the import's schema, publication and slot. */
+  private final String objectName;
+
+  private final Database database;
+  private final Database.Session session;
+  private final Database.Session heartbeatSession;
+  private final ReplicationSlot slot;
+  private final PostgresFence fence;
+
+  public PostgresSource(ImportMapping mapping, ImportMapping.Postgres settings) {
+    String name = "pinlog_" + mapping.name().toLowerCase(Locale.ROOT).replaceAll("[^a-z0-9]", "_");
+    this.mapping = mapping;
+    this.objectName = name.substring(0, Math.min(name.length(), MAX_OBJECT_NAME_LENGTH));
+    this.database = new Database(settings);
+    this.session = database.createSession();
+    this.heartbeatSession =
+        database
+            .createSession("synchronous_commit = local")
+            .withNetworkTimeout(Duration.ofSeconds(30));
+    this.slot = new ReplicationSlot(database, session, objectName);
+    this.fence = new PostgresFence(database, objectName);
+  }
+
+  @Override
+  public CheckReport checkPreconditions(SourceSetup setup) {
+    Preconditions preconditions = inspectSource();
+    return preconditions.createReport(
+        () ->
+            isInstalled(setup)
+                ? ""
+                : generateInstallSql(preconditions, setup) + slot.formatCreateSql());
+  }
+
+  @Override
+  public SourceDescription prepareImport(SourceSetup setup) {
+    Preconditions preconditions = inspectSource();
+    CheckReport report = preconditions.createReport(() -> generateInstallSql(preconditions, setup));
+    report.requireNoErrors();
+    report.warnings().forEach(LOGGER::warn);
+    if (!isInstalled(setup)) {
+      executeLockingScript(report.sql());
+    }
+    long startLsn = slot.createIfAbsent();
+    long initialFloor = session.queryLong("SELECT pg_current_xact_id()::text::bigint");
+    List<ChunkBoundary> boundaries =
+        ChunkLayout.sampleBoundaries(session, preconditions.getTables(), setup.chunkRowCount());
+    return SourceDescription.newBuilder()
+        .setIdentity(slot.readServerIdentity())
+        .setStartOffset(startLsn)
+        .setInitialFloor(initialFloor)
+        .addAllTables(preconditions.getTables())
+        .setChunkCount(boundaries.size() + 1)
+        .addAllBoundaries(boundaries)
+        .build();
+  }
+
+  @Override
+  public void readFeed(ImportDefinition definition, long checkpoint, FeedListener listener)
+      throws InterruptedException {
+
+    slot.readFeed(definition, checkpoint, listener);
+  }
+
+  @Override
+  public void acknowledgeCheckpoint(long checkpoint) {
+    slot.acknowledgeLsn(checkpoint);
+  }
+
+  /** The WAL of one timeline is immutable, and the feed checks the timeline. */
+  @Override
+  public int computeCheckpointChecksum(long checkpoint) {
+    return 0;
+  }
+
+  @Override
+  public void requireIntactSource(ImportDefinition definition, ImportProgress progress) {
+    Catalog.requireUnchangedTables(session, definition.getSource());
+    if (!ImportRegistry.hasEnded(progress)) {
+      Catalog.requirePublishedAndFenced(session, definition.getSource(), objectName);
+    }
+  }
+
+  @Override
+  public long emitHeartbeat() {
+    return heartbeatSession.queryLong(
+        "SELECT pg_logical_emit_message(true, ?, ?::text) - '0/0'",
+        objectName,
+        "heartbeat " + System.currentTimeMillis());
+  }
+
+  @Override
+  public long getRetainedBytes() {
+    return slot.getRetainedBytes();
+  }
+
+  @Override
+  public String formatOffset(long offset) {
+    return LogSequenceNumber.valueOf(offset).asString();
+  }
+
+  @Override
+  public ChunkReader openChunkReader(ImportDefinition definition) {
+    return new PostgresChunkReader(database, definition.getSource());
+  }
+
+  @Override
+  public Fence getFence() {
+    return fence;
+  }
+
+  @Override
+  public void removeFeed() {
+    slot.dropIfPresent();
+    session.executeScript(
+        "DROP EVENT TRIGGER IF EXISTS %1$s_ddl, %1$s_drop; DROP PUBLICATION IF EXISTS %1$s"
+            .formatted(objectName));
+  }
+
+  @Override
+  public void removeFence() {
+    executeLockingScript(
+        "BEGIN; SET LOCAL lock_timeout = '250ms'; DROP SCHEMA IF EXISTS "
+            + objectName
+            + " CASCADE; COMMIT");
+  }
+
+  @Override
+  public void close() {
+    database.close();
+  }
+
+  /** Legacy queries queue behind a lock request, so the script waits briefly and is repeated. */
+  private void executeLockingScript(String sql) {
+    for (int attempt = 1; ; attempt++) {
+      try {
+        session.executeScript(sql);
+        return;
+      } catch (PinlogException e) {
+        if (!Database.isLockContention(e) || attempt == MAX_LOCK_ATTEMPT_COUNT) {
+          throw e;
+        }
+        LOGGER.warn("Waiting for the transactions that use the mapped tables to end");
+        session.executeScript("SELECT pg_sleep(1)");
+      }
+    }
+  }
+
+  private Preconditions inspectSource() {
+    try (Database.Session inspection = database.createSession("enable_sort = off", "jit = off")) {
+      return new Preconditions(inspection, mapping, objectName);
+    }
+  }
+
+  private String generateInstallSql(Preconditions preconditions, SourceSetup setup) {
+    return InstallScript.generateSql(
+        session,
+        preconditions,
+        objectName,
+        describeOwner(setup),
+        mapping.streamPrefix(),
+        setup.bucketCount());
+  }
+
+  /** Throws if the objects belong to another import, whose slot this one must not consume. */
+  private boolean isInstalled(SourceSetup setup) {
+    List<String> owners =
+        session.queryTexts(
+            "SELECT coalesce(obj_description(oid, 'pg_namespace'), '') FROM pg_namespace WHERE nspname = ?",
+            objectName);
+    if (!owners.isEmpty() && !owners.contains(describeOwner(setup))) {
+      throw new PinlogException(
+          ErrorCode.CONFLICT,
+          "Schema %s belongs to another import: expected the comment \"%s\", found \"%s\". Choose another import name"
+              .formatted(objectName, describeOwner(setup), owners.getFirst()));
+    }
+    return !owners.isEmpty();
+  }
+
+  private String describeOwner(SourceSetup setup) {
+    return "Pinlog cluster %s, %d buckets, mapping %08x"
+        .formatted(
+            setup.clusterId(),
+            setup.bucketCount(),
+            Hashes.computeCrc32c(
+                ByteString.copyFromUtf8(ConfigurationParser.formatMapping(mapping))));
+  }
+}

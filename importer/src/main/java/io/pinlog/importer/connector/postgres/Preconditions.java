@@ -1,0 +1,196 @@
+package io.pinlog.importer.connector.postgres;
+
+import io.pinlog.api.v1.SourceColumn;
+import io.pinlog.api.v1.SourceTable;
+import io.pinlog.importer.config.ImportMapping;
+import io.pinlog.importer.source.CheckReport;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Locale;
+import java.util.Optional;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+
+/** Resolves the mapped tables and collects every reason why the import cannot start. */
+final class Preconditions {
+  private static final String SERVER_ERRORS_SQL =
+      """
+      SELECT message FROM (VALUES
+        (current_setting('server_version_num')::int < 140000,
+          'Expected PostgreSQL 14 or later, found ' || current_setting('server_version')),
+        (current_setting('wal_level') <> 'logical',
+          'Expected wal_level = logical, found ' || current_setting('wal_level')),
+        (current_setting('server_encoding') <> 'UTF8',
+          'Expected the database encoding UTF8, found ' || current_setting('server_encoding')),
+        (pg_is_in_recovery(), 'Expected a primary server, found a standby'),
+        ((SELECT NOT (rolsuper OR rolreplication) FROM pg_roles WHERE rolname = current_user),
+          'Role ' || current_user || ' needs the REPLICATION attribute'),
+        (NOT has_database_privilege(current_database(), 'CREATE'),
+          'Role ' || current_user || ' needs the CREATE privilege on ' || current_database()),
+        ((SELECT count(*) FROM pg_replication_slots WHERE slot_name <> ?)
+            >= current_setting('max_replication_slots')::int,
+          'Expected a free replication slot; raise max_replication_slots'),
+        ((SELECT count(*) FROM pg_stat_replication) >= current_setting('max_wal_senders')::int,
+          'Expected a free WAL sender; raise max_wal_senders')
+      ) checks (failed, message) WHERE failed
+      """;
+  private static final String PREPARED_TRANSACTIONS_SQL =
+      """
+      SELECT format('Prepared transaction %L, open since %s, blocks the import until it ends',
+        gid, prepared)
+      FROM pg_prepared_xacts
+      """;
+  private static final String TABLE_ERRORS_SQL =
+      """
+      SELECT format('Table %s: %s', c.oid::regclass, message) FROM pg_class c, LATERAL (VALUES
+        (relkind NOT IN ('r', 'p'), 'expected an ordinary or a partitioned table'),
+        (relpersistence <> 'p', 'expected a logged table, found an unlogged or temporary one'),
+        (relkind = 'r' AND EXISTS (SELECT FROM pg_inherits WHERE inhparent = c.oid),
+          'expected no inheritance children'),
+        (NOT pg_has_role(relowner, 'USAGE'), 'role ' || current_user || ' must own it'),
+        (row_security_active(c.oid), 'row-level security hides rows from role ' || current_user)
+      ) checks (failed, message) WHERE failed AND c.oid IN
+      """
+          + Catalog.TABLE_TREE_SQL;
+
+  private final Database.Session session;
+  private final List<SourceTable> tables = new ArrayList<>();
+  private final List<String> errors = new ArrayList<>();
+  private final List<String> warnings = new ArrayList<>();
+  private final boolean superuser;
+
+  /** {@code session} must have enable_sort off, so that plans reveal missing indexes. */
+  Preconditions(Database.Session session, ImportMapping mapping, String slotName) {
+    this.session = session;
+    this.superuser = session.queryTexts("SHOW is_superuser").contains("on");
+    errors.addAll(session.queryTexts(SERVER_ERRORS_SQL, slotName));
+    warnings.addAll(session.queryTexts(PREPARED_TRANSACTIONS_SQL));
+    if (!superuser) {
+      warnings.add(
+          "Only a superuser can install the event triggers that block DDL. Run no DDL on the mapped tables during the import");
+    }
+    mapping.tables().forEach(this::checkTable);
+  }
+
+  List<SourceTable> getTables() {
+    return tables;
+  }
+
+  boolean isSuperuser() {
+    return superuser;
+  }
+
+  CheckReport createReport(Supplier<String> sql) {
+    return new CheckReport(errors, warnings, errors.isEmpty() ? sql.get() : "");
+  }
+
+  private void checkTable(ImportMapping.Table mapped) {
+    String sqlName = Catalog.findSqlName(session, mapped.name()).orElse(null);
+    if (sqlName == null) {
+      errors.add(
+          "Table "
+              + mapped.name()
+              + " does not exist; as in SQL, a name with upper-case letters needs double quotes");
+      return;
+    }
+    List<String> tableErrors = session.queryTexts(TABLE_ERRORS_SQL, sqlName);
+    errors.addAll(tableErrors);
+    SourceTable.Builder builder =
+        SourceTable.newBuilder()
+            .setName(mapped.name())
+            .setSqlName(sqlName)
+            .addAllColumns(Catalog.listColumns(session, sqlName))
+            .addAllRelationOids(Catalog.listLeafOids(session, sqlName));
+    mapped
+        .streamKey()
+        .forEach(name -> resolveKeyColumn(builder.build(), name).ifPresent(builder::addStreamKey));
+    SourceTable table = builder.build();
+    if (!tableErrors.isEmpty() || table.getStreamKeyCount() < mapped.streamKey().size()) {
+      return;
+    }
+    tables.stream()
+        .filter(
+            other ->
+                !Collections.disjoint(other.getRelationOidsList(), table.getRelationOidsList()))
+        .forEach(
+            other ->
+                errors.add(
+                    "Tables %s and %s hold the same rows"
+                        .formatted(other.getName(), table.getName())));
+    tables.add(table);
+    List<KeyType> expectedTypes = ChunkLayout.getKeyTypes(tables.getFirst());
+    if (!ChunkLayout.getKeyTypes(table).equals(expectedTypes)) {
+      errors.add(
+          "Table %s: expected the stream key types %s, as in the first table, found %s"
+              .formatted(table.getName(), expectedTypes, ChunkLayout.getKeyTypes(table)));
+    }
+    listColumnNames(table, "attgenerated <> ''")
+        .forEach(
+            name ->
+                warnings.add(
+                    "Table %s: generated column %s is not in the feed, so it is not imported"
+                        .formatted(table.getName(), name)));
+    checkIndex(table);
+  }
+
+  /** Accepts the exact name, the name in double quotes, or one that SQL folds to lower case. */
+  private Optional<String> resolveKeyColumn(SourceTable table, String name) {
+    SourceColumn column =
+        Stream.of(name, name.toLowerCase(Locale.ROOT))
+            .flatMap(
+                spelling ->
+                    table.getColumnsList().stream()
+                        .filter(
+                            candidate ->
+                                candidate.getName().equals(spelling)
+                                    || Database.quoteIdentifier(candidate.getName()).equals(name)))
+            .findFirst()
+            .orElse(null);
+    String problem;
+    if (column == null) {
+      problem =
+          "expected one of " + table.getColumnsList().stream().map(SourceColumn::getName).toList();
+    } else if (KeyType.findType(column.getTypeOid()).isEmpty()) {
+      problem =
+          "expected an integer, text, varchar or uuid column, found "
+              + session
+                  .queryTexts(
+                      "SELECT format_type(?::oid, NULL)",
+                      Integer.toUnsignedLong(column.getTypeOid()))
+                  .getFirst();
+    } else if (!listColumnNames(table, "attnotnull").contains(column.getName())
+        && session.queryLong(
+                "SELECT count(*) FROM %s WHERE %s IS NULL"
+                    .formatted(table.getSqlName(), Database.quoteIdentifier(column.getName())))
+            > 0) {
+      problem = "expected a value in every row, found NULL";
+    } else {
+      return Optional.of(column.getName());
+    }
+    errors.add("Table %s, streamKey %s: %s".formatted(table.getName(), name, problem));
+    return Optional.empty();
+  }
+
+  private List<String> listColumnNames(SourceTable table, String condition) {
+    return session.queryTexts(
+        "SELECT attname FROM pg_attribute WHERE attrelid = to_regclass(?) AND NOT attisdropped AND "
+            + condition,
+        table.getSqlName());
+  }
+
+  private void checkIndex(SourceTable table) {
+    String key = ChunkLayout.formatSortExpressions(table);
+    String plan =
+        session
+            .queryTexts(
+                "EXPLAIN (FORMAT json) SELECT FROM %s ORDER BY %s"
+                    .formatted(table.getSqlName(), key))
+            .getFirst();
+    if (plan.contains("\"Node Type\": \"Sort\"")) {
+      warnings.add(
+          "Table %s: every chunk scans the whole table, unless you run CREATE INDEX ON %s (%s)"
+              .formatted(table.getName(), table.getSqlName(), key));
+    }
+  }
+}

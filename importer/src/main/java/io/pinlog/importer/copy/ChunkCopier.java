@@ -1,0 +1,217 @@
+package io.pinlog.importer.copy;
+
+import static java.util.Objects.requireNonNull;
+
+import io.pinlog.api.Imports;
+import io.pinlog.api.PinlogException;
+import io.pinlog.api.v1.Baseline;
+import io.pinlog.api.v1.ErrorCode;
+import io.pinlog.api.v1.ImportCommand;
+import io.pinlog.api.v1.ImportDefinition;
+import io.pinlog.api.v1.ImportResponse;
+import io.pinlog.api.v1.LoadSliceRequest;
+import io.pinlog.api.v1.OpenSliceRequest;
+import io.pinlog.api.v1.SlicePhase;
+import io.pinlog.api.v1.SliceState;
+import io.pinlog.client.Futures;
+import io.pinlog.importer.feed.RateLimiter;
+import io.pinlog.importer.source.ChangeSource;
+import io.pinlog.importer.source.ChunkReader;
+import io.pinlog.importer.source.LegacyPayloads;
+import io.pinlog.importer.state.BucketClient;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Comparator;
+import java.util.Deque;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+
+/** Copies the chunks that are not yet loaded. Several threads may call {@link #copyChunks}. */
+public final class ChunkCopier {
+  private static final int MAX_PART_BYTES = 1 << 20;
+  private static final int MAX_IN_FLIGHT_SLICE_COUNT = 32;
+  private static final long MAX_SNAPSHOT_RETRY_DELAY_MS = 500;
+
+  private final ChangeSource source;
+  private final ImportDefinition definition;
+  private final BucketClient buckets;
+  private final RateLimiter rateLimiter;
+  private final int chunkCount;
+  private final int firstChunk;
+  private final long startTimeNanos = System.nanoTime();
+  private final AtomicInteger nextChunk;
+  private final BitSet copiedChunks = new BitSet();
+  private volatile long blockingFloor;
+
+  /** Every chunk below {@code firstChunk} must be loaded. */
+  public ChunkCopier(
+      ChangeSource source,
+      ImportDefinition definition,
+      BucketClient buckets,
+      int firstChunk,
+      int maxRowsPerSecond) {
+    this.source = source;
+    this.definition = definition;
+    this.buckets = buckets;
+    this.rateLimiter = new RateLimiter(maxRowsPerSecond);
+    this.chunkCount = definition.getNamespace().getChunkCount();
+    this.firstChunk = firstChunk;
+    this.nextChunk = new AtomicInteger(firstChunk);
+    copiedChunks.set(0, firstChunk);
+  }
+
+  /** Returns when no chunk is left to start. */
+  public void copyChunks() throws InterruptedException {
+    if (isComplete()) {
+      return;
+    }
+    try (ChunkReader reader = source.openChunkReader(definition)) {
+      for (int chunk = nextChunk.getAndIncrement();
+          chunk < chunkCount;
+          chunk = nextChunk.getAndIncrement()) {
+        copyChunk(reader, chunk);
+        synchronized (this) {
+          copiedChunks.set(chunk);
+        }
+      }
+    }
+  }
+
+  /** Returns the index of the first chunk that is not loaded. */
+  public synchronized int getCopiedChunkCount() {
+    return copiedChunks.nextClearBit(0);
+  }
+
+  public boolean isComplete() {
+    return getCopiedChunkCount() == chunkCount;
+  }
+
+  public synchronized OptionalLong estimateRemainingMs() {
+    int copiedCount = copiedChunks.cardinality();
+    long elapsedMs = TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startTimeNanos);
+    if (copiedCount == chunkCount) {
+      return OptionalLong.of(0);
+    }
+    return copiedCount == firstChunk
+        ? OptionalLong.empty()
+        : OptionalLong.of(elapsedMs * (chunkCount - copiedCount) / (copiedCount - firstChunk));
+  }
+
+  public Optional<String> describeWait() {
+    long floor = blockingFloor;
+    return floor == 0
+        ? Optional.empty()
+        : Optional.of(
+            "the end of a source transaction with an ID of at most "
+                + floor
+                + " (see pg_stat_activity and pg_prepared_xacts)");
+  }
+
+  private void copyChunk(ChunkReader reader, int chunkIndex) throws InterruptedException {
+    List<SliceState> slices =
+        buckets
+            .broadcastCommand(
+                ImportCommand.newBuilder()
+                    .setOpenSlice(OpenSliceRequest.newBuilder().setChunk(chunkIndex)))
+            .stream()
+            .map(ImportResponse::getSlice)
+            .toList();
+    // Reversing the bits alternates between partitions, whose buckets are adjacent.
+    List<Integer> openBuckets =
+        IntStream.range(0, slices.size())
+            .filter(bucket -> slices.get(bucket).getPhase() == SlicePhase.SLICE_OPEN)
+            .boxed()
+            .sorted(Comparator.comparingInt(Integer::reverse))
+            .toList();
+    if (openBuckets.isEmpty()) {
+      return;
+    }
+    long floor =
+        slices.stream()
+            .mapToLong(SliceState::getFloor)
+            .reduce(definition.getSource().getInitialFloor(), Math::max);
+    ChunkReader.Chunk chunk = readAboveFloor(reader, chunkIndex, floor);
+    Map<Integer, List<String>> keysByBucket =
+        chunk.rowsByKey().keySet().stream()
+            .collect(
+                Collectors.groupingBy(
+                    key -> Imports.computeBucket(definition.getNamespace(), key)));
+    LoadSliceRequest emptyPart =
+        LoadSliceRequest.newBuilder()
+            .setChunk(chunkIndex)
+            .setSnapshot(chunk.snapshot())
+            .setTimeMs(chunk.timeMs())
+            .setReadId(ThreadLocalRandom.current().nextLong())
+            .build();
+    Deque<CompletableFuture<ImportResponse>> inFlightSlices = new ArrayDeque<>();
+    for (int bucket : openBuckets) {
+      if (inFlightSlices.size() == MAX_IN_FLIGHT_SLICE_COUNT) {
+        awaitPart(inFlightSlices.removeFirst());
+      }
+      List<Baseline> baselines = new ArrayList<>();
+      for (String key : keysByBucket.getOrDefault(bucket, List.of())) {
+        baselines.addAll(
+            LegacyPayloads.encodeBaselines(
+                definition.getNamespace().getStreamPrefix(),
+                key,
+                requireNonNull(chunk.rowsByKey().remove(key))));
+      }
+      inFlightSlices.addLast(loadSlice(bucket, emptyPart, baselines));
+    }
+    inFlightSlices.forEach(ChunkCopier::awaitPart);
+  }
+
+  private ChunkReader.Chunk readAboveFloor(ChunkReader reader, int chunkIndex, long floor)
+      throws InterruptedException {
+    for (long delayMs = 2; ; delayMs = Math.min(2 * delayMs, MAX_SNAPSHOT_RETRY_DELAY_MS)) {
+      Optional<ChunkReader.Chunk> chunk = reader.readChunk(chunkIndex, floor);
+      if (delayMs == MAX_SNAPSHOT_RETRY_DELAY_MS) {
+        blockingFloor = chunk.isPresent() ? 0 : floor;
+      }
+      if (chunk.isPresent()) {
+        return chunk.get();
+      }
+      Thread.sleep(delayMs);
+    }
+  }
+
+  private CompletableFuture<ImportResponse> loadSlice(
+      int bucket, LoadSliceRequest emptyPart, List<Baseline> baselines)
+      throws InterruptedException {
+    rateLimiter.acquireUnits(baselines.stream().mapToLong(Baseline::getRowCount).sum());
+    LoadSliceRequest.Builder part = emptyPart.toBuilder();
+    long partBytes = 0;
+    for (Baseline baseline : baselines) {
+      if (partBytes >= MAX_PART_BYTES) {
+        awaitPart(buckets.sendCommand(bucket, ImportCommand.newBuilder().setLoadSlice(part)));
+        part.clearBaselines().setPartIndex(part.getPartIndex() + 1);
+        partBytes = 0;
+      }
+      part.addBaselines(baseline);
+      partBytes += baseline.getSerializedSize();
+    }
+    return buckets.sendCommand(
+        bucket, ImportCommand.newBuilder().setLoadSlice(part.setLastPart(true)));
+  }
+
+  private static void awaitPart(CompletableFuture<ImportResponse> response) {
+    try {
+      Futures.await(response);
+    } catch (PinlogException e) {
+      // A delayed part of an earlier read replaced a staged one. Reading the chunk again repairs
+      // it.
+      throw e.getCode() == ErrorCode.CONFLICT
+          ? new PinlogException(ErrorCode.UNAVAILABLE, e.getFailure().getMessage(), e)
+          : e;
+    }
+  }
+}

@@ -1,0 +1,97 @@
+package io.pinlog.importer.cutover;
+
+import io.pinlog.api.Imports;
+import io.pinlog.api.v1.BucketPhase;
+import io.pinlog.api.v1.BucketState;
+import io.pinlog.api.v1.FenceAttempt;
+import io.pinlog.api.v1.ImportCommand;
+import io.pinlog.api.v1.SettleRequest;
+import io.pinlog.importer.source.Fence;
+import io.pinlog.importer.state.BucketClient;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
+
+/**
+ * Ends cutover attempts. The partition's log decides between an attempt's marker and its abort, and
+ * a fence reopens only after a committed abort, so any number of processes may do this at once.
+ */
+public final class AttemptResolver {
+  /** A partition without a quorum must not keep the fences of other partitions closed. */
+  private static final long RESPONSE_TIMEOUT_MS = 400;
+
+  private final BucketClient buckets;
+  private final Fence fence;
+
+  public AttemptResolver(BucketClient buckets, Fence fence) {
+    this.buckets = buckets;
+    this.fence = fence;
+  }
+
+  /**
+   * Aborts the attempts that are still armed, reopens the fences of buckets that are not live, and
+   * records the fence durations. A bucket that does not respond in time stays unsettled.
+   */
+  public void resolveAttempts(List<BucketState> attempts) {
+    List<BucketState> decided =
+        collectResponses(attempts.stream().map(this::abortIfArmed)).stream()
+            .filter(
+                state -> Imports.isUnsettled(state) && state.getPhase() != BucketPhase.BUCKET_ARMED)
+            .toList();
+    List<BucketState> aborted =
+        decided.stream().filter(state -> !Imports.isLive(state.getPhase())).toList();
+    if (!aborted.isEmpty() && fence instanceof Fence.Automatic automaticFence) {
+      automaticFence.reopenBuckets(aborted);
+    }
+    long timeMs = System.currentTimeMillis();
+    collectResponses(
+        decided.stream()
+            .map(
+                state ->
+                    buckets.updateBucket(
+                        state.getBucket(),
+                        ImportCommand.newBuilder()
+                            .setSettle(
+                                SettleRequest.newBuilder()
+                                    .setAttempt(state.getAttempt())
+                                    .setPhase(state.getPhase())
+                                    .setTimeMs(timeMs)))));
+  }
+
+  /** Resolves attempts until none is unsettled, and returns every bucket's state. */
+  public List<BucketState> resolveAllAttempts() {
+    while (true) {
+      List<BucketState> states = buckets.listBuckets();
+      List<BucketState> unsettled = states.stream().filter(Imports::isUnsettled).toList();
+      if (unsettled.isEmpty()) {
+        return states;
+      }
+      resolveAttempts(unsettled);
+    }
+  }
+
+  private CompletableFuture<BucketState> abortIfArmed(BucketState state) {
+    return state.getPhase() == BucketPhase.BUCKET_ARMED
+        ? buckets.updateBucket(
+            state.getBucket(),
+            ImportCommand.newBuilder()
+                .setAbort(FenceAttempt.newBuilder().setAttempt(state.getAttempt())))
+        : CompletableFuture.completedFuture(state);
+  }
+
+  /** Returns the responses that arrive within the timeout. */
+  static List<BucketState> collectResponses(Stream<CompletableFuture<BucketState>> requests) {
+    return BucketClient.awaitAll(
+            requests.map(
+                request ->
+                    request
+                        .thenApply(Optional::of)
+                        .completeOnTimeout(
+                            Optional.empty(), RESPONSE_TIMEOUT_MS, TimeUnit.MILLISECONDS)))
+        .stream()
+        .flatMap(Optional::stream)
+        .toList();
+  }
+}

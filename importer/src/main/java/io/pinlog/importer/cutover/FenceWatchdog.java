@@ -1,0 +1,178 @@
+package io.pinlog.importer.cutover;
+
+import io.pinlog.api.PinlogException;
+import io.pinlog.api.Protocol;
+import io.pinlog.api.RequestExecutor;
+import io.pinlog.api.v1.BucketState;
+import io.pinlog.api.v1.Empty;
+import io.pinlog.api.v1.ImportNamespace;
+import io.pinlog.api.v1.ImportQuery;
+import io.pinlog.api.v1.ImportResponse;
+import io.pinlog.api.v1.LedGroup;
+import io.pinlog.api.v1.Request;
+import io.pinlog.api.v1.Response;
+import io.pinlog.importer.connector.ChangeSources;
+import io.pinlog.importer.source.ChangeSource;
+import io.pinlog.importer.state.BucketClient;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Runs on every node and ends the cutover attempts that an importer left unfinished in the
+ * partitions that the node leads, so a dead importer cannot keep the legacy source fenced.
+ */
+public final class FenceWatchdog implements AutoCloseable {
+  private static final Logger LOGGER = LoggerFactory.getLogger(FenceWatchdog.class);
+  private static final long POLL_INTERVAL_MS = 200;
+  private static final long ATTEMPT_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(900);
+
+  private record AttemptId(String importName, int bucket, long attempt) {
+    AttemptId(BucketState state) {
+      this(state.getImportName(), state.getBucket(), state.getAttempt());
+    }
+  }
+
+  private final RequestExecutor executor;
+  private final Supplier<List<LedGroup>> ledGroups;
+  private final Map<Integer, PartitionMonitor> monitors = new HashMap<>();
+  private final ScheduledExecutorService timer =
+      Executors.newSingleThreadScheduledExecutor(
+          Thread.ofPlatform().name("fence-watchdog").daemon().factory());
+  private final ExecutorService checkers = Executors.newVirtualThreadPerTaskExecutor();
+
+  private FenceWatchdog(RequestExecutor executor, Supplier<List<LedGroup>> ledGroups) {
+    this.executor = executor;
+    this.ledGroups = ledGroups;
+  }
+
+  /** Starts a watchdog. It polls only the partitions that have an import in progress. */
+  public static FenceWatchdog start(RequestExecutor executor, Supplier<List<LedGroup>> ledGroups) {
+    FenceWatchdog watchdog = new FenceWatchdog(executor, ledGroups);
+    watchdog.timer.scheduleWithFixedDelay(
+        watchdog::startChecks, POLL_INTERVAL_MS, POLL_INTERVAL_MS, TimeUnit.MILLISECONDS);
+    return watchdog;
+  }
+
+  @Override
+  public void close() {
+    timer.close();
+    checkers.shutdownNow();
+  }
+
+  private void startChecks() {
+    try {
+      List<LedGroup> partitions =
+          ledGroups.get().stream()
+              .filter(group -> group.getGroupId() != Protocol.METADATA_GROUP_ID)
+              .toList();
+      monitors.keySet().retainAll(partitions.stream().map(LedGroup::getGroupId).toList());
+      partitions.forEach(
+          partition ->
+              monitors
+                  .computeIfAbsent(partition.getGroupId(), _ -> new PartitionMonitor())
+                  .startCheck(partition));
+    } catch (RuntimeException e) {
+      // An exception would cancel the schedule.
+      LOGGER.error("Cannot start the fence checks", e);
+    }
+  }
+
+  /** At most one check runs at a time, which guards the fields. */
+  private final class PartitionMonitor {
+    private final Map<AttemptId, Long> firstSeenTimesNanos = new HashMap<>();
+    private Future<?> check = CompletableFuture.completedFuture(true);
+    private @Nullable LedGroup idlePartition;
+    private String lastWarning = "";
+
+    void startCheck(LedGroup partition) {
+      // A new namespace raises the configuration index, so the LedGroup differs.
+      if (check.isDone() && !partition.equals(idlePartition)) {
+        check = checkers.submit(() -> logFailure(partition, () -> checkPartition(partition)));
+      }
+    }
+
+    private void checkPartition(LedGroup partition) {
+      Request request =
+          Request.newBuilder()
+              .setGroupId(partition.getGroupId())
+              .setImportQuery(
+                  ImportQuery.newBuilder().setListNamespaces(Empty.getDefaultInstance()))
+              .build();
+      ImportResponse response =
+          executor
+              .execute(request)
+              .handle((result, _) -> Optional.ofNullable(result))
+              .join()
+              .map(Response::getImportResponse)
+              .orElse(null);
+      if (response == null) {
+        return; // The leadership has moved, or the partition has no quorum.
+      }
+      boolean idle =
+          response.getBucketsCount() == 0
+              && response.getNamespacesList().stream()
+                  .allMatch(namespace -> namespace.getCompleted() || namespace.getAbandoned());
+      idlePartition = idle ? partition : null;
+      firstSeenTimesNanos
+          .keySet()
+          .retainAll(
+              response.getBucketsList().stream().map(AttemptId::new).collect(Collectors.toSet()));
+      long nowNanos = System.nanoTime();
+      for (ImportNamespace namespace : response.getNamespacesList()) {
+        List<BucketState> expired =
+            response.getBucketsList().stream()
+                .filter(state -> state.getImportName().equals(namespace.getImportName()))
+                .filter(
+                    state ->
+                        nowNanos
+                                - firstSeenTimesNanos.computeIfAbsent(
+                                    new AttemptId(state), _ -> nowNanos)
+                            >= ATTEMPT_TIMEOUT_NANOS)
+                .toList();
+        if (!expired.isEmpty()) {
+          logFailure(partition, () -> resolveAttempts(namespace, expired));
+        }
+      }
+    }
+
+    private void resolveAttempts(ImportNamespace namespace, List<BucketState> expired) {
+      try (ChangeSource source = ChangeSources.createSource(namespace)) {
+        new AttemptResolver(new BucketClient(executor, namespace), source.getFence())
+            .resolveAttempts(expired);
+      }
+      lastWarning = "";
+      LOGGER.info(
+          "Import {}: ended the expired cutover attempts of buckets {}",
+          namespace.getImportName(),
+          expired.stream().map(BucketState::getBucket).toList());
+    }
+
+    private void logFailure(LedGroup partition, Runnable action) {
+      try {
+        action.run();
+      } catch (RuntimeException e) {
+        String warning = PinlogException.from(e).getFailure().getMessage();
+        if (!warning.equals(lastWarning)) {
+          LOGGER.warn(
+              "Partition {} cannot end its cutover attempts yet, so legacy writes may stay fenced: {}",
+              partition.getGroupId(),
+              warning);
+        }
+        lastWarning = warning;
+      }
+    }
+  }
+}

@@ -1,0 +1,112 @@
+package io.pinlog.importer.feed;
+
+import io.pinlog.api.v1.AppendFeedRequest;
+import io.pinlog.api.v1.FeedRecord;
+import io.pinlog.importer.source.LegacyPayloads;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** Consecutive records of one bucket, which are sent as one batch. Not thread-safe. */
+final class Block {
+  final long firstSequence;
+  final long firstOffset;
+
+  /** Every change that committed before this time precedes the block. */
+  final long heartbeatTimeMs;
+
+  /** The records that a later record of the same transaction and stream follows. */
+  private final BitSet continuedRecords = new BitSet();
+
+  private List<FeedRecord> records = new ArrayList<>();
+  private PageFile.@Nullable Extent extent;
+  private int recordCount;
+  private long sizeBytes;
+  private long lastOffset;
+  private boolean sealed;
+
+  Block(long firstSequence, long firstOffset, long heartbeatTimeMs) {
+    this.firstSequence = firstSequence;
+    this.firstOffset = firstOffset;
+    this.heartbeatTimeMs = heartbeatTimeMs;
+  }
+
+  int getRecordCount() {
+    return recordCount;
+  }
+
+  long getSizeBytes() {
+    return sizeBytes;
+  }
+
+  long getLastOffset() {
+    return lastOffset;
+  }
+
+  boolean isSealed() {
+    return sealed;
+  }
+
+  void addRecord(FeedRecord record) {
+    records.add(record);
+    recordCount++;
+    sizeBytes += record.getSerializedSize();
+    lastOffset = record.getPosition().getOffset();
+  }
+
+  void spillRecords(PageFile file) throws IOException {
+    extent =
+        file.writeBytes(
+            AppendFeedRequest.newBuilder().addAllRecords(records).build().toByteArray());
+    records = List.of();
+    sealed = true;
+  }
+
+  /**
+   * Visits the records of the transaction at {@code offset} backwards. {@code laterKeys} collects
+   * the streams for which the transaction has a later record.
+   */
+  void markContinuedRecords(PageFile file, long offset, Set<String> laterKeys) throws IOException {
+    List<FeedRecord> allRecords = readRecords(file);
+    for (int index = recordCount - 1;
+        index >= 0 && allRecords.get(index).getPosition().getOffset() == offset;
+        index--) {
+      FeedRecord record = allRecords.get(index);
+      if (!record.hasFence() && !laterKeys.add(record.getKey())) {
+        continuedRecords.set(index);
+      }
+    }
+  }
+
+  AppendFeedRequest createBatch(PageFile file) throws IOException {
+    sealed = true;
+    AppendFeedRequest.Builder batch =
+        AppendFeedRequest.newBuilder()
+            .setFirstSequence(firstSequence)
+            .addAllRecords(readRecords(file));
+    continuedRecords.stream()
+        .forEach(
+            index -> {
+              FeedRecord record = batch.getRecords(index);
+              batch.setRecords(
+                  index,
+                  record.toBuilder().setData(LegacyPayloads.clearTransactionEnd(record.getData())));
+            });
+    return batch.build();
+  }
+
+  void freePages(PageFile file) {
+    if (extent != null) {
+      file.freeExtent(extent);
+    }
+  }
+
+  private List<FeedRecord> readRecords(PageFile file) throws IOException {
+    return extent == null
+        ? records
+        : AppendFeedRequest.parseFrom(file.readBytes(extent)).getRecordsList();
+  }
+}

@@ -1,0 +1,141 @@
+package io.pinlog.importer.feed;
+
+import static java.util.Objects.requireNonNull;
+
+import io.pinlog.api.PinlogException;
+import io.pinlog.api.v1.AppendFeedRequest;
+import io.pinlog.api.v1.BucketState;
+import io.pinlog.api.v1.ImportCommand;
+import io.pinlog.importer.state.BucketClient;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.List;
+import java.util.concurrent.ArrayBlockingQueue;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicReferenceArray;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Applies the spool to the buckets, with one batch in flight per bucket. Priority buckets, which
+ * are about to cut over, are exempt from the rate limit and from the batching delay.
+ */
+public final class FeedSender {
+  private static final long BATCH_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+  private static final long TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
+
+  /** Keeps the partitions' queues short for workflow steps and for priority buckets. */
+  private static final int MAX_IN_FLIGHT_BYTES = 2 << 20;
+
+  private static final int MAX_IN_FLIGHT_BYTES_DURING_CUTOVER = 128 << 10;
+
+  private record Completion(
+      int bucket, int sizeBytes, @Nullable BucketState state, @Nullable Throwable error) {}
+
+  private final Spool spool;
+  private final BucketClient buckets;
+  private final RateLimiter rateLimiter;
+  private final AtomicReferenceArray<BucketState> latestStates;
+  private final BlockingQueue<Completion> completions;
+  private volatile BitSet priorityBuckets = new BitSet();
+
+  // Only the sending thread uses these.
+  private final boolean[] inFlight;
+  private final long[] dueTimesNanos;
+  private long inFlightBytes;
+  private int nextBucket;
+
+  public FeedSender(
+      Spool spool, BucketClient buckets, List<BucketState> initialStates, int maxChangesPerSecond) {
+    this.spool = spool;
+    this.buckets = buckets;
+    this.rateLimiter = new RateLimiter(maxChangesPerSecond);
+    this.latestStates = new AtomicReferenceArray<>(initialStates.toArray(BucketState[]::new));
+    this.completions = new ArrayBlockingQueue<>(initialStates.size());
+    this.inFlight = new boolean[initialStates.size()];
+    this.dueTimesNanos = new long[initialStates.size()];
+    Arrays.fill(dueTimesNanos, System.nanoTime());
+  }
+
+  /** Runs until the thread is interrupted or a bucket refuses a batch permanently. */
+  public void sendBatches() throws InterruptedException {
+    while (true) {
+      sendDueBatches();
+      for (Completion completion = completions.poll(TICK_NANOS, TimeUnit.NANOSECONDS);
+          completion != null;
+          completion = completions.poll()) {
+        handleCompletion(completion);
+      }
+    }
+  }
+
+  public void setPriorityBuckets(List<BucketState> states) {
+    BitSet indexes = new BitSet();
+    states.forEach(state -> indexes.set(state.getBucket()));
+    priorityBuckets = indexes;
+  }
+
+  /** Returns the bucket's state after its last acknowledged batch. */
+  public BucketState getLatestState(int bucket) {
+    return latestStates.get(bucket);
+  }
+
+  private void sendDueBatches() {
+    BitSet priority = priorityBuckets;
+    priority.stream().forEach(this::sendBatch);
+    // A full spool stops the reader, and then no bucket can catch up.
+    boolean draining = !priority.isEmpty() && spool.isNearlyFull();
+    long maxBytes =
+        priority.isEmpty() || draining ? MAX_IN_FLIGHT_BYTES : MAX_IN_FLIGHT_BYTES_DURING_CUTOVER;
+    long nowNanos = System.nanoTime();
+    for (int visitedCount = 0;
+        visitedCount < inFlight.length && inFlightBytes < maxBytes;
+        visitedCount++) {
+      if (dueTimesNanos[nextBucket] - nowNanos <= 0) {
+        if (!draining && !rateLimiter.hasCapacity()) {
+          return;
+        }
+        int recordCount = sendBatch(nextBucket);
+        rateLimiter.reserveUnits(draining ? 0 : recordCount);
+      }
+      nextBucket = (nextBucket + 1) % inFlight.length;
+    }
+  }
+
+  /** Returns the number of records sent. */
+  private int sendBatch(int bucket) {
+    if (inFlight[bucket]) {
+      return 0;
+    }
+    dueTimesNanos[bucket] = System.nanoTime() + BATCH_DELAY_NANOS;
+    AppendFeedRequest batch = spool.peekBatch(bucket);
+    if (batch == null) {
+      return 0;
+    }
+    int sizeBytes = batch.getSerializedSize();
+    inFlight[bucket] = true;
+    inFlightBytes += sizeBytes;
+    buckets
+        .updateBucket(bucket, ImportCommand.newBuilder().setAppendFeed(batch))
+        .whenComplete(
+            (state, error) -> completions.add(new Completion(bucket, sizeBytes, state, error)));
+    return batch.getRecordsCount();
+  }
+
+  private void handleCompletion(Completion completion) {
+    int bucket = completion.bucket();
+    inFlight[bucket] = false;
+    inFlightBytes -= completion.sizeBytes();
+    if (completion.state() != null) {
+      latestStates.set(bucket, completion.state());
+      if (spool.removeBatch(bucket)) {
+        dueTimesNanos[bucket] = System.nanoTime();
+      }
+      return;
+    }
+    PinlogException failure = PinlogException.from(requireNonNull(completion.error()));
+    if (!failure.isRetryable()) {
+      throw failure;
+    }
+  }
+}

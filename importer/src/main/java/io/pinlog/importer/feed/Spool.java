@@ -1,0 +1,234 @@
+package io.pinlog.importer.feed;
+
+import io.pinlog.api.Imports;
+import io.pinlog.api.PinlogException;
+import io.pinlog.api.v1.AppendFeedRequest;
+import io.pinlog.api.v1.BucketState;
+import io.pinlog.api.v1.ErrorCode;
+import io.pinlog.api.v1.FeedRecord;
+import io.pinlog.importer.config.ImportConfiguration;
+import io.pinlog.importer.source.FeedListener;
+import java.io.IOException;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Numbers the feed's records and queues them per bucket, so the reader stays near the head of the
+ * source's log while a bucket lags. Each bucket's newest block is in memory and its full blocks are
+ * on disk. The spool is a cache: the source can deliver its content again. Thread-safe.
+ */
+public final class Spool implements FeedListener, AutoCloseable {
+  /** The total size of the newest blocks, which also bounds the bytes in flight. */
+  private static final int MEMORY_BYTES = 16 << 20;
+
+  private static final int MIN_BLOCK_BYTES = 6 << 10;
+
+  private final PageFile file;
+  private final long maxFileBytes;
+  private final int blockBytes;
+  private final List<BucketQueue> queues;
+  private final Set<BucketQueue> uncommittedQueues = new LinkedHashSet<>();
+  private long uncommittedFileBytes;
+  private long committedOffset;
+  private long heartbeatTimeMs;
+  private long recordCount;
+  private boolean manualFenceAllowed;
+
+  private static final class BucketQueue {
+    final BucketState initialState;
+    final Deque<Block> blocks = new ArrayDeque<>();
+    long nextSequence;
+
+    /** The feed has yet to deliver, once more, the last record that the bucket has applied. */
+    boolean replaying;
+
+    BucketQueue(BucketState initialState, long checkpoint) {
+      this.initialState = initialState;
+      this.nextSequence = initialState.getLastSequence() + 1;
+      this.replaying =
+          initialState.getLastSequence() > 0
+              && initialState.getLastPosition().getOffset() >= checkpoint;
+    }
+  }
+
+  /**
+   * Creates a spool for a feed that starts at {@code checkpoint}.
+   *
+   * @param heartbeatTimeMs a time before which every committed change is already applied
+   */
+  public Spool(
+      ImportConfiguration.Feed settings,
+      List<BucketState> buckets,
+      long checkpoint,
+      long heartbeatTimeMs)
+      throws IOException {
+    this.file = new PageFile(settings.spoolDirectory());
+    this.maxFileBytes = settings.maxSpoolBytes();
+    this.blockBytes = Math.max(MIN_BLOCK_BYTES, MEMORY_BYTES / buckets.size());
+    this.queues = buckets.stream().map(bucket -> new BucketQueue(bucket, checkpoint)).toList();
+    this.committedOffset = checkpoint;
+    this.heartbeatTimeMs = heartbeatTimeMs;
+  }
+
+  @Override
+  public synchronized void onRecord(int bucket, FeedRecord record) throws InterruptedException {
+    BucketQueue queue = queues.get(bucket);
+    if (queue.replaying) {
+      skipAppliedRecord(queue, record);
+      return;
+    }
+    while (record.hasFence() && record.getFence().getAttempt() == 0 && !manualFenceAllowed) {
+      wait();
+    }
+    while (file.getUsedBytes() >= maxFileBytes) {
+      if (uncommittedFileBytes >= maxFileBytes) {
+        throw new PinlogException(
+            ErrorCode.LIMIT_EXCEEDED,
+            "Source transaction %d exceeds the spool of %d MiB; raise feed.maxSpoolMiB"
+                .formatted(record.getTransactionId(), maxFileBytes >> 20));
+      }
+      wait();
+    }
+    Block block = queue.blocks.peekLast();
+    if (block == null || block.isSealed()) {
+      block = new Block(queue.nextSequence, record.getPosition().getOffset(), heartbeatTimeMs);
+      queue.blocks.addLast(block);
+    }
+    block.addRecord(record);
+    queue.nextSequence++;
+    recordCount++;
+    uncommittedQueues.add(queue);
+    if (block.getSizeBytes() >= blockBytes) {
+      spillBlock(block);
+    }
+  }
+
+  @Override
+  public synchronized void onCommit(long endOffset) {
+    uncommittedQueues.forEach(this::markContinuedRecords);
+    uncommittedQueues.clear();
+    uncommittedFileBytes = 0;
+    committedOffset = endOffset;
+  }
+
+  @Override
+  public synchronized void onHeartbeat(long timeMs) {
+    heartbeatTimeMs = timeMs;
+  }
+
+  /** The marker of a manual fence activates its bucket, so the feed stops there until allowed. */
+  public synchronized void setManualFenceAllowed(boolean allowed) {
+    manualFenceAllowed = allowed;
+    notifyAll();
+  }
+
+  /** Returns the offset below which every record is durable in its partition. */
+  public synchronized long getCheckpoint() {
+    return queues.stream()
+        .filter(queue -> !queue.blocks.isEmpty())
+        .mapToLong(queue -> queue.blocks.getFirst().firstOffset)
+        .reduce(committedOffset, Math::min);
+  }
+
+  /** Returns an upper bound on the age of the bucket's oldest change that is not yet applied. */
+  public synchronized long getLagMs(int bucket) {
+    Block oldest = queues.get(bucket).blocks.peekFirst();
+    return Math.max(
+        0,
+        System.currentTimeMillis() - (oldest == null ? heartbeatTimeMs : oldest.heartbeatTimeMs));
+  }
+
+  public synchronized long getMaxLagMs() {
+    return IntStream.range(0, queues.size()).mapToLong(this::getLagMs).max().orElse(0);
+  }
+
+  public synchronized long getRecordCount() {
+    return recordCount;
+  }
+
+  @Override
+  public synchronized void close() throws IOException {
+    file.close();
+  }
+
+  synchronized boolean isNearlyFull() {
+    return file.getUsedBytes() >= maxFileBytes / 2;
+  }
+
+  /** Returns the bucket's oldest batch, or null if it has none whose transactions are complete. */
+  synchronized @Nullable AppendFeedRequest peekBatch(int bucket) {
+    Block oldest = queues.get(bucket).blocks.peekFirst();
+    try {
+      return oldest == null || oldest.getLastOffset() >= committedOffset
+          ? null
+          : oldest.createBatch(file);
+    } catch (IOException e) {
+      throw createFileError(e);
+    }
+  }
+
+  /** Removes the bucket's oldest batch, which is durable. Returns whether a full one follows. */
+  synchronized boolean removeBatch(int bucket) {
+    Deque<Block> blocks = queues.get(bucket).blocks;
+    Block oldest = blocks.removeFirst();
+    oldest.freePages(file);
+    recordCount -= oldest.getRecordCount();
+    notifyAll();
+    return !blocks.isEmpty() && blocks.getFirst().isSealed();
+  }
+
+  private static void skipAppliedRecord(BucketQueue queue, FeedRecord record) {
+    BucketState state = queue.initialState;
+    int order = Imports.comparePositions(record.getPosition(), state.getLastPosition());
+    if (order > 0 || (order == 0 && record.getChecksum() != state.getLastChecksum())) {
+      throw new PinlogException(
+          ErrorCode.IMPORT_GAP,
+          "Import %s, bucket %d: the feed has changed: expected the applied record at position %s with checksum %08x, found position %s with checksum %08x"
+              .formatted(
+                  state.getImportName(),
+                  state.getBucket(),
+                  Imports.formatPosition(state.getLastPosition()),
+                  state.getLastChecksum(),
+                  Imports.formatPosition(record.getPosition()),
+                  record.getChecksum()));
+    }
+    queue.replaying = order < 0;
+  }
+
+  private void spillBlock(Block block) {
+    long previousBytes = file.getUsedBytes();
+    try {
+      block.spillRecords(file);
+    } catch (IOException e) {
+      throw createFileError(e);
+    }
+    uncommittedFileBytes += file.getUsedBytes() - previousBytes;
+  }
+
+  /** Holds the keys of one bucket at a time, so a huge transaction never occupies the heap. */
+  private void markContinuedRecords(BucketQueue queue) {
+    long offset = queue.blocks.getLast().getLastOffset();
+    Set<String> laterKeys = new HashSet<>();
+    try {
+      for (Block block : queue.blocks.reversed()) {
+        if (block.getLastOffset() != offset) {
+          return;
+        }
+        block.markContinuedRecords(file, offset, laterKeys);
+      }
+    } catch (IOException e) {
+      throw createFileError(e);
+    }
+  }
+
+  private static PinlogException createFileError(IOException cause) {
+    return new PinlogException(
+        ErrorCode.UNAVAILABLE, "Cannot use the spool file in feed.spoolDirectory: " + cause, cause);
+  }
+}

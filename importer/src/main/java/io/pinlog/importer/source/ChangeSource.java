@@ -1,0 +1,60 @@
+package io.pinlog.importer.source;
+
+import io.pinlog.api.v1.ImportDefinition;
+import io.pinlog.api.v1.ImportProgress;
+import io.pinlog.api.v1.SourceDescription;
+
+/**
+ * A legacy system's existing rows, ordered changes and write fence.
+ *
+ * <p>Methods block and may be called from different threads. They throw {@code PinlogException}:
+ * {@code UNAVAILABLE} if a retry can succeed, {@code IMPORT_GAP} if changes are missing.
+ */
+public interface ChangeSource extends AutoCloseable {
+  /** Inspects the source without changing it. */
+  CheckReport checkPreconditions(SourceSetup setup);
+
+  /** Makes the source retain its changes from now on. Safe to repeat after a crash. */
+  SourceDescription prepareImport(SourceSetup setup);
+
+  /**
+   * Delivers every transaction at or above {@code checkpoint}, until the listener is finished or
+   * the source is closed. The same transaction always yields the same records.
+   */
+  void readFeed(ImportDefinition definition, long checkpoint, FeedListener listener)
+      throws InterruptedException;
+
+  /** Allows the source to discard the changes below {@code checkpoint}, which must be stored. */
+  void acknowledgeCheckpoint(long checkpoint);
+
+  /** Returns a value that differs if the feed just below {@code checkpoint} was rewritten. */
+  int computeCheckpointChecksum(long checkpoint);
+
+  /** Throws if the source was altered in a way that its feed does not show. */
+  void requireIntactSource(ImportDefinition definition, ImportProgress progress);
+
+  /**
+   * Makes an idle feed advance. Returns an offset above that of every transaction committed so far.
+   */
+  long emitHeartbeat();
+
+  /** Returns the size of the log that the source keeps only for this import. */
+  long getRetainedBytes();
+
+  String formatOffset(long offset);
+
+  /** Must not be called if the description has no chunks. */
+  ChunkReader openChunkReader(ImportDefinition definition);
+
+  Fence getFence();
+
+  /** Stops retaining changes. The fence stays closed. Safe to repeat. */
+  void removeFeed();
+
+  /** Removes the fence and whatever else {@link #prepareImport} installed. Safe to repeat. */
+  void removeFence();
+
+  /** Makes blocked calls fail. */
+  @Override
+  void close();
+}

@@ -1,0 +1,25 @@
+package io.pinlog.importer.source;
+
+import io.pinlog.api.v1.BucketState;
+import java.util.List;
+
+/** Stops legacy writes. A marker in the feed then follows the last write of each fenced bucket. */
+public sealed interface Fence {
+  /** A fence that Pinlog closes and reopens, per bucket. */
+  non-sealed interface Automatic extends Fence {
+    /**
+     * Waits briefly for the buckets' open transactions, then closes their fences for their current
+     * attempts. An attempt that was already reopened stays open. Returns false on a timeout.
+     */
+    boolean closeBuckets(List<BucketState> buckets);
+
+    /** Reopens the fences of attempts whose abort or rollback is committed. Safe to repeat. */
+    void reopenBuckets(List<BucketState> buckets);
+  }
+
+  /** A fence that the source's operator closes, once and for all buckets. */
+  non-sealed interface Manual extends Fence {
+    /** Tells the operator whether the import has caught up and waits for the marker. */
+    void setMarkerRequested(boolean requested);
+  }
+}

@@ -1,0 +1,111 @@
+package io.pinlog.importer.state;
+
+import io.pinlog.api.Imports;
+import io.pinlog.api.RequestExecutor;
+import io.pinlog.api.v1.BucketState;
+import io.pinlog.api.v1.Empty;
+import io.pinlog.api.v1.FeedRecord;
+import io.pinlog.api.v1.ImportCommand;
+import io.pinlog.api.v1.ImportNamespace;
+import io.pinlog.api.v1.ImportQuery;
+import io.pinlog.api.v1.ImportResponse;
+import io.pinlog.api.v1.ReadQuarantineRequest;
+import io.pinlog.api.v1.Request;
+import io.pinlog.api.v1.Response;
+import io.pinlog.client.ClusterClient;
+import io.pinlog.client.Futures;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/** Sends one import's commands and queries to its buckets. Thread-safe. */
+public final class BucketClient {
+  private final RequestExecutor executor;
+  private final ImportNamespace namespace;
+  private final long importerEpoch;
+
+  /** Creates a client for the commands that need no importer epoch. */
+  public BucketClient(RequestExecutor executor, ImportNamespace namespace) {
+    this(executor, namespace, 0);
+  }
+
+  public BucketClient(RequestExecutor executor, ImportNamespace namespace, long importerEpoch) {
+    this.executor = executor;
+    this.namespace = namespace;
+    this.importerEpoch = importerEpoch;
+  }
+
+  public ImportNamespace getNamespace() {
+    return namespace;
+  }
+
+  public CompletableFuture<ImportResponse> sendCommand(int bucket, ImportCommand.Builder command) {
+    command
+        .setImportName(namespace.getImportName())
+        .setBucket(bucket)
+        .setImporterEpoch(importerEpoch);
+    return sendToBucket(bucket, Request.newBuilder().setImportCommand(command));
+  }
+
+  /** Sends a command and yields the bucket's state after it. */
+  public CompletableFuture<BucketState> updateBucket(int bucket, ImportCommand.Builder command) {
+    return sendCommand(bucket, command).thenApply(response -> response.getBuckets(0));
+  }
+
+  /** Blocks, and returns the responses in bucket order. */
+  public List<ImportResponse> broadcastCommand(ImportCommand.Builder command) {
+    return awaitAll(
+        IntStream.range(0, namespace.getBucketCount())
+            .mapToObj(bucket -> sendCommand(bucket, command)));
+  }
+
+  /** Blocks, and returns the states in bucket order, omitting partitions without the namespace. */
+  public List<BucketState> listBuckets() {
+    return queryPartitions(ImportQuery.newBuilder().setListBuckets(Empty.getDefaultInstance()))
+        .stream()
+        .flatMap(response -> response.getBucketsList().stream())
+        .toList();
+  }
+
+  /** Blocks, and throws if any partition would refuse to declare the namespace. */
+  public void checkNamespace() {
+    queryPartitions(ImportQuery.newBuilder().setCheckNamespace(namespace));
+  }
+
+  public CompletableFuture<FeedRecord> readQuarantinedChange(int bucket, long index) {
+    ImportQuery.Builder query =
+        ImportQuery.newBuilder()
+            .setImportName(namespace.getImportName())
+            .setReadQuarantine(
+                ReadQuarantineRequest.newBuilder().setBucket(bucket).setIndex(index));
+    return sendToBucket(bucket, Request.newBuilder().setImportQuery(query))
+        .thenApply(ImportResponse::getQuarantinedChange);
+  }
+
+  /** Starts every request before it waits for the first. */
+  public static <T> List<T> awaitAll(Stream<CompletableFuture<T>> requests) {
+    return requests.toList().stream().map(Futures::await).toList();
+  }
+
+  private CompletableFuture<ImportResponse> sendToBucket(int bucket, Request.Builder request) {
+    return executor
+        .execute(
+            request
+                .setSlot(Imports.computeSlots(namespace.getBucketCount(), bucket).getStart())
+                .build())
+        .thenApply(Response::getImportResponse);
+  }
+
+  private List<ImportResponse> queryPartitions(ImportQuery.Builder query) {
+    Request.Builder request =
+        Request.newBuilder().setImportQuery(query.setImportName(namespace.getImportName()));
+    return awaitAll(
+        Futures.await(new ClusterClient(executor).listPartitions()).stream()
+            .map(
+                partition ->
+                    executor
+                        .execute(request.setGroupId(partition.getGroupId()).build())
+                        .thenApply(Response::getImportResponse)));
+  }
+}

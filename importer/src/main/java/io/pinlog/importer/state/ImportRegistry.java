@@ -1,0 +1,131 @@
+package io.pinlog.importer.state;
+
+import com.google.protobuf.InvalidProtocolBufferException;
+import com.google.protobuf.Parser;
+import io.pinlog.api.PinlogException;
+import io.pinlog.api.RequestExecutor;
+import io.pinlog.api.v1.ErrorCode;
+import io.pinlog.api.v1.ImportDefinition;
+import io.pinlog.api.v1.ImportPhase;
+import io.pinlog.api.v1.ImportProgress;
+import io.pinlog.api.v1.MetadataEntry;
+import io.pinlog.client.Futures;
+import io.pinlog.client.MetadataClient;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Consumer;
+
+/** Blocking access to the definitions and progress of imports in the metadata group. */
+public final class ImportRegistry {
+  public static final int FORMAT_VERSION = 1;
+
+  private static final String DEFINITION_PREFIX = "import/definition/";
+  private static final String PROGRESS_PREFIX = "import/progress/";
+
+  private final MetadataClient metadata;
+
+  public ImportRegistry(RequestExecutor executor) {
+    this.metadata = new MetadataClient(executor);
+  }
+
+  public static boolean hasEnded(ImportProgress progress) {
+    return progress.getPhase() == ImportPhase.IMPORT_PHASE_COMPLETED
+        || progress.getPhase() == ImportPhase.IMPORT_PHASE_ABANDONED;
+  }
+
+  public Map<String, ImportProgress> listImports() {
+    Map<String, ImportProgress> imports = new LinkedHashMap<>();
+    for (MetadataEntry entry : Futures.await(metadata.listEntries(PROGRESS_PREFIX))) {
+      imports.put(
+          entry.getKey().substring(PROGRESS_PREFIX.length()),
+          parseEntry(ImportProgress.parser(), entry));
+    }
+    return imports;
+  }
+
+  public Optional<ImportDefinition> findDefinition(String name) {
+    return Futures.await(metadata.getEntry(DEFINITION_PREFIX + name))
+        .map(
+            entry -> {
+              ImportDefinition definition = parseEntry(ImportDefinition.parser(), entry);
+              if (definition.getFormatVersion() != FORMAT_VERSION) {
+                throw new PinlogException(
+                    ErrorCode.UNKNOWN_VERSION,
+                    "Import %s: expected format version %d, found %d"
+                        .formatted(name, FORMAT_VERSION, definition.getFormatVersion()));
+              }
+              return definition;
+            });
+  }
+
+  public ImportDefinition getDefinition(String name) {
+    return findDefinition(name).orElseThrow(() -> createNotFoundError(name));
+  }
+
+  /** Does nothing if an import with that name exists. */
+  public void createImport(ImportDefinition definition) {
+    String name = definition.getNamespace().getImportName();
+    ImportProgress progress =
+        ImportProgress.newBuilder().setCheckpoint(definition.getSource().getStartOffset()).build();
+    writeUnlessChanged(
+        List.of(
+            MetadataEntry.newBuilder()
+                .setKey(DEFINITION_PREFIX + name)
+                .setValue(definition.toByteString())
+                .build(),
+            MetadataEntry.newBuilder()
+                .setKey(PROGRESS_PREFIX + name)
+                .setValue(progress.toByteString())
+                .build()));
+  }
+
+  public ImportProgress getProgress(String name) {
+    return parseEntry(ImportProgress.parser(), getProgressEntry(name));
+  }
+
+  /** Applies {@code update} atomically. It may run more than once, and may throw to cancel. */
+  public ImportProgress updateProgress(String name, Consumer<ImportProgress.Builder> update) {
+    while (true) {
+      MetadataEntry entry = getProgressEntry(name);
+      ImportProgress.Builder builder = parseEntry(ImportProgress.parser(), entry).toBuilder();
+      update.accept(builder);
+      ImportProgress progress = builder.build();
+      if (writeUnlessChanged(
+          List.of(entry.toBuilder().setValue(progress.toByteString()).build()))) {
+        return progress;
+      }
+    }
+  }
+
+  private boolean writeUnlessChanged(List<MetadataEntry> entries) {
+    try {
+      Futures.await(metadata.writeEntries(entries));
+      return true;
+    } catch (PinlogException e) {
+      if (e.getCode() != ErrorCode.CONFLICT) {
+        throw e;
+      }
+      return false;
+    }
+  }
+
+  private MetadataEntry getProgressEntry(String name) {
+    return Futures.await(metadata.getEntry(PROGRESS_PREFIX + name))
+        .orElseThrow(() -> createNotFoundError(name));
+  }
+
+  private static PinlogException createNotFoundError(String name) {
+    return new PinlogException(ErrorCode.NOT_FOUND, "Import " + name + " does not exist");
+  }
+
+  private static <T> T parseEntry(Parser<T> parser, MetadataEntry entry) {
+    try {
+      return parser.parseFrom(entry.getValue());
+    } catch (InvalidProtocolBufferException e) {
+      throw new PinlogException(
+          ErrorCode.INTERNAL, "Metadata entry " + entry.getKey() + " is malformed", e);
+    }
+  }
+}

@@ -1,0 +1,189 @@
+package io.pinlog.importer.verify;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.pinlog.api.Imports;
+import io.pinlog.api.PinlogException;
+import io.pinlog.api.RequestExecutor;
+import io.pinlog.api.v1.BucketState;
+import io.pinlog.api.v1.ErrorCode;
+import io.pinlog.api.v1.FeedRecord;
+import io.pinlog.api.v1.ImportDefinition;
+import io.pinlog.api.v1.ImportNamespace;
+import io.pinlog.api.v1.ImportProgress;
+import io.pinlog.api.v1.ListStreamsRequest;
+import io.pinlog.api.v1.RecordKind;
+import io.pinlog.api.v1.SlotRange;
+import io.pinlog.api.v1.StreamRecord;
+import io.pinlog.client.Futures;
+import io.pinlog.client.StoreClient;
+import io.pinlog.importer.connector.ChangeSources;
+import io.pinlog.importer.source.ChangeSource;
+import io.pinlog.importer.state.BucketClient;
+import io.pinlog.importer.state.ImportRegistry;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import java.util.stream.Gatherers;
+
+/**
+ * Compares every imported stream with the source, and each change's before-image with the row that
+ * the earlier events produce. The latter finds a lost change that a later one has overwritten.
+ */
+public final class ImportVerifier {
+  private static final int MAX_REPORTED_MISMATCH_COUNT = 100;
+  private static final int CONCURRENT_STREAM_COUNT = 128;
+
+  private final StoreClient store;
+  private final ImportRegistry registry;
+  private final ImportDefinition definition;
+  private final ImportNamespace namespace;
+  private final BucketClient buckets;
+  private final Consumer<String> progressListener;
+  private final LongAdder streamCount = new LongAdder();
+  private final LongAdder recordCount = new LongAdder();
+  private final List<String> mismatches = new ArrayList<>();
+  private long mismatchCount;
+
+  private ImportVerifier(
+      RequestExecutor executor, String importName, Consumer<String> progressListener) {
+    this.store = new StoreClient(executor);
+    this.registry = new ImportRegistry(executor);
+    this.definition = registry.getDefinition(importName);
+    this.namespace = definition.getNamespace();
+    this.buckets = new BucketClient(executor, namespace);
+    this.progressListener = progressListener;
+  }
+
+  /** Blocks. The copy must be complete, and an import in progress needs a running importer. */
+  public static VerificationReport verifyImport(
+      RequestExecutor executor, String importName, Consumer<String> progressListener)
+      throws IOException, InterruptedException {
+    return new ImportVerifier(executor, importName, progressListener).verifyStreams();
+  }
+
+  private VerificationReport verifyStreams() throws IOException, InterruptedException {
+    if (buckets.listBuckets().stream()
+            .filter(bucket -> bucket.getLoadedSliceCount() == namespace.getChunkCount())
+            .count()
+        < namespace.getBucketCount()) {
+      throw new PinlogException(
+          ErrorCode.CONFLICT, "Import " + namespace.getImportName() + " has not finished its copy");
+    }
+    try (ChangeSource source = ChangeSources.createSource(namespace);
+        FingerprintFiles files = new FingerprintFiles(namespace.getStreamPrefix())) {
+      source.requireIntactSource(definition, registry.getProgress(namespace.getImportName()));
+      SourceComparison comparison =
+          namespace.getChunkCount() > 0
+              ? new RowComparison(source, definition)
+              : new LogComparison(source, definition);
+      progressListener.accept("Reading the source");
+      awaitCheckpoint(source, comparison.collectFingerprints(files));
+      for (int range = 0; range < FingerprintFiles.RANGE_COUNT; range++) {
+        progressListener.accept(
+            "Comparing streams: " + 100 * range / FingerprintFiles.RANGE_COUNT + "%");
+        verifyRange(
+            comparison,
+            Imports.computeSlots(FingerprintFiles.RANGE_COUNT, range),
+            files.readRange(range));
+      }
+    }
+    buckets.listBuckets().forEach(this::reportQuarantinedChanges);
+    return new VerificationReport(
+        streamCount.sum(), recordCount.sum(), mismatchCount, List.copyOf(mismatches));
+  }
+
+  private void awaitCheckpoint(ChangeSource source, long offset) throws InterruptedException {
+    while (true) {
+      ImportProgress progress = registry.getProgress(namespace.getImportName());
+      if (progress.getCheckpoint() >= offset || ImportRegistry.hasEnded(progress)) {
+        return;
+      }
+      if (progress.hasFailure()) {
+        throw new PinlogException(progress.getFailure());
+      }
+      progressListener.accept(
+          "Waiting for the importer to advance the watermark from %s to %s"
+              .formatted(
+                  source.formatOffset(progress.getCheckpoint()), source.formatOffset(offset)));
+      Thread.sleep(200);
+    }
+  }
+
+  private void verifyRange(
+      SourceComparison comparison, SlotRange slots, Map<String, List<Long>> fingerprintsByKey) {
+    String prefix = namespace.getStreamPrefix();
+    Set<String> storedKeys =
+        store
+            .scanStreams(
+                ListStreamsRequest.newBuilder().setSlots(slots).setStreamIdPrefix(prefix).build())
+            .map(head -> head.getStreamId().substring(prefix.length()))
+            .collect(Collectors.toSet());
+    fingerprintsByKey.keySet().stream()
+        .filter(key -> !storedKeys.contains(key))
+        .forEach(key -> reportMismatch(key, "it is in the source but does not exist"));
+    storedKeys.stream()
+        .gather(
+            Gatherers.mapConcurrent(
+                CONCURRENT_STREAM_COUNT,
+                key ->
+                    verifyStream(key, comparison, fingerprintsByKey.getOrDefault(key, List.of()))))
+        .filter(importedCount -> importedCount > 0)
+        .forEach(
+            importedCount -> {
+              streamCount.increment();
+              recordCount.add(importedCount);
+            });
+  }
+
+  /** Returns the number of imported records. */
+  private long verifyStream(String key, SourceComparison comparison, List<Long> fingerprints) {
+    Iterator<StreamRecord> records =
+        store
+            .scanRecords(namespace.getStreamPrefix() + key, 0)
+            .takeWhile(record -> record.getKind() == RecordKind.IMPORTED)
+            .iterator();
+    if (!records.hasNext() && fingerprints.isEmpty()) {
+      return 0; // A workflow created the stream after the cutover.
+    }
+    SourceComparison.StreamComparison streamComparison = comparison.startStream(key, fingerprints);
+    RowSet rows = new RowSet();
+    long importedCount = 0;
+    for (; records.hasNext(); importedCount++) {
+      StreamRecord record = records.next();
+      JsonNode event = RowSet.parseJson(record.getPayload().getData());
+      streamComparison.addRecord(record, event);
+      if (!rows.applyEvent(event)) {
+        reportMismatch(
+            key,
+            "the before-image at position %d (table %s, source position %s) is not a row that the earlier events produce"
+                .formatted(
+                    record.getPosition(),
+                    event.path("table").asText(),
+                    event.path("position").asText()));
+      }
+    }
+    streamComparison.describeMismatch().ifPresent(detail -> reportMismatch(key, detail));
+    return importedCount;
+  }
+
+  private void reportQuarantinedChanges(BucketState bucket) {
+    for (long index = 0; index < bucket.getQuarantinedChangeCount(); index++) {
+      FeedRecord change = Futures.await(buckets.readQuarantinedChange(bucket.getBucket(), index));
+      reportMismatch(
+          change.getKey(),
+          "a change bypassed the fence and is quarantined: " + change.getData().toStringUtf8());
+    }
+  }
+
+  private synchronized void reportMismatch(String key, String detail) {
+    if (mismatchCount++ < MAX_REPORTED_MISMATCH_COUNT) {
+      mismatches.add("Stream " + namespace.getStreamPrefix() + key + ": " + detail);
+    }
+  }
+}

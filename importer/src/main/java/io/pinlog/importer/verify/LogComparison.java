@@ -1,0 +1,93 @@
+package io.pinlog.importer.verify;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.pinlog.api.v1.FeedRecord;
+import io.pinlog.api.v1.ImportDefinition;
+import io.pinlog.api.v1.StreamRecord;
+import io.pinlog.importer.source.ChangeSource;
+import io.pinlog.importer.source.FeedListener;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Optional;
+
+/** Compares a change log's lines, without redeliveries, with each stream's records, in order. */
+final class LogComparison implements SourceComparison {
+  private final ChangeSource source;
+  private final ImportDefinition definition;
+  private long comparedOffset;
+
+  /** Below a fence marker at the end of the log, where the feed waits for the cutover. */
+  private long lastChangeOffset = -1;
+
+  LogComparison(ChangeSource source, ImportDefinition definition) {
+    this.source = source;
+    this.definition = definition;
+  }
+
+  @Override
+  public long collectFingerprints(FingerprintFiles files) throws InterruptedException {
+    source.readFeed(
+        definition,
+        definition.getSource().getStartOffset(),
+        new FeedListener() {
+          private boolean endReached;
+
+          @Override
+          public void onRecord(int bucket, FeedRecord record) {
+            if (!record.hasFence()) {
+              lastChangeOffset = record.getPosition().getOffset();
+              files.addFingerprint(
+                  record.getKey(),
+                  computeFingerprint(record.getRequestId(), RowSet.parseJson(record.getData())));
+            }
+          }
+
+          @Override
+          public void onCommit(long endOffset) {
+            comparedOffset = endOffset;
+          }
+
+          @Override
+          public void onHeartbeat(long timeMs) {
+            endReached = true;
+          }
+
+          @Override
+          public boolean isFinished() {
+            return endReached;
+          }
+        });
+    return lastChangeOffset + 1;
+  }
+
+  @Override
+  public StreamComparison startStream(String key, List<Long> fingerprints) {
+    List<Long> expected = fingerprints.stream().distinct().toList();
+    List<Long> found = new ArrayList<>();
+    return new StreamComparison() {
+      @Override
+      public void addRecord(StreamRecord record, JsonNode event) {
+        String position = event.path("position").asText();
+        if (Long.parseLong(position, 0, position.indexOf(':'), 10) < comparedOffset) {
+          found.add(computeFingerprint(record.getRequestId(), event));
+        }
+      }
+
+      @Override
+      public Optional<String> describeMismatch() {
+        int position = Arrays.mismatch(expected.toArray(), found.toArray());
+        return position < 0
+            ? Optional.empty()
+            : Optional.of(
+                "the change log's %d events and the stream's %d records differ from position %d"
+                    .formatted(expected.size(), found.size(), position));
+      }
+    };
+  }
+
+  private static long computeFingerprint(String requestId, JsonNode change) {
+    return RowSet.computeFingerprint(
+        requestId + change.path("table") + change.path("before") + change.path("after"));
+  }
+}

@@ -1,0 +1,13 @@
+
+DECLARE
+  old_stream_id text := ${old_stream_id};
+  new_stream_id text := ${new_stream_id};
+BEGIN
+  IF TG_OP <> 'INSERT' THEN
+    PERFORM ${name}.check_fence(old_stream_id);
+  END IF;
+  IF TG_OP <> 'DELETE' AND (new_stream_id = old_stream_id) IS NOT TRUE THEN
+    PERFORM ${name}.check_fence(${name}.validate_stream_id(new_stream_id));
+  END IF;
+  RETURN NULL;
+END
