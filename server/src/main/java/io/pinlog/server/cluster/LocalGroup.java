@@ -4,6 +4,8 @@ import io.pinlog.api.v1.Request;
 import io.pinlog.api.v1.Response;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.function.UnaryOperator;
 
 /**
  * This node's replica of one group. Thread-safe and non-blocking.
@@ -19,8 +21,17 @@ public interface LocalGroup {
   /** Replicates and applies validated commands in order. Concurrent calls share log entries. */
   CompletableFuture<List<Response>> executeCommands(List<Request> commands);
 
-  /** Answers queries after a linearizable read barrier, which concurrent calls share. */
-  CompletableFuture<List<Response>> executeQueries(List<Request> queries);
+  /**
+   * Answers queries after a linearizable read barrier, which concurrent calls share.
+   *
+   * @param decorator wraps the function that executes one query on a read thread
+   */
+  CompletableFuture<List<Response>> executeQueries(
+      List<Request> queries, UnaryOperator<Function<Request, Response>> decorator);
+
+  default CompletableFuture<List<Response>> executeQueries(List<Request> queries) {
+    return executeQueries(queries, UnaryOperator.identity());
+  }
 
   /** Returns a {@code NOT_LEADER} failure with the leader's address, if that is known. */
   Response createNotLeaderResponse();

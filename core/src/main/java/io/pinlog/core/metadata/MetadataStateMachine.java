@@ -1,0 +1,195 @@
+package io.pinlog.core.metadata;
+
+import com.google.protobuf.ByteString;
+import io.pinlog.api.Failures;
+import io.pinlog.api.PinlogException;
+import io.pinlog.api.Protocol;
+import io.pinlog.api.v1.ErrorCode;
+import io.pinlog.api.v1.MetadataCommand;
+import io.pinlog.api.v1.MetadataEntry;
+import io.pinlog.api.v1.MetadataQuery;
+import io.pinlog.api.v1.MetadataResponse;
+import io.pinlog.api.v1.Request;
+import io.pinlog.api.v1.Response;
+import io.pinlog.core.HistoryStateMachine;
+import io.pinlog.core.history.HistoryReader;
+import io.pinlog.core.history.HistoryStore;
+import io.pinlog.core.history.HistoryTransaction;
+import io.pinlog.core.history.HistoryView;
+import io.pinlog.core.history.Keys;
+import io.pinlog.core.history.StoredMessages;
+import io.pinlog.core.history.Table;
+import java.util.HashSet;
+import java.util.Set;
+import java.util.concurrent.atomic.AtomicLong;
+
+/**
+ * A key-value store with multi-key compare-and-set. Each new, valid command takes the next
+ * revision, whether or not it succeeds, and its response is kept to answer retries.
+ */
+public final class MetadataStateMachine extends HistoryStateMachine {
+  /** A retry older than this many commands is executed again, as a new compare-and-set. */
+  static final int RETAINED_RESPONSE_COUNT = 16_384;
+
+  private static final int MAX_PAGE_BYTES = 4 << 20;
+  private static final Table ENTRIES = new Table(48);
+  private static final Table RESPONSES_BY_REQUEST_ID = new Table(49);
+  private static final Table REQUEST_IDS_BY_REVISION = new Table(50);
+  private static final Table COUNTERS = new Table(51);
+  private static final ByteString REVISION_KEY = ByteString.copyFromUtf8("revision");
+
+  public MetadataStateMachine(HistoryStore store) {
+    super(store);
+  }
+
+  @Override
+  public long getConfigurationIndex() {
+    return 0;
+  }
+
+  @Override
+  public Set<ByteString> getReferencedReleases() {
+    return Set.of();
+  }
+
+  @Override
+  protected Response applyRequest(HistoryTransaction transaction, long index, Request request) {
+    checkOperation(request, Request.OperationCase.METADATA_COMMAND);
+    MetadataCommand command = request.getMetadataCommand();
+    validateCommand(command);
+    ByteString requestId = command.getRequestIdBytes();
+    Response original =
+        transaction.getMessage(RESPONSES_BY_REQUEST_ID, requestId, Response.parser());
+    if (original != null) {
+      return original;
+    }
+    long revision = readRevision(transaction) + 1;
+    Response response = compareAndSet(transaction, command, revision);
+    transaction.putValue(COUNTERS, REVISION_KEY, Keys.encodeLong(revision));
+    transaction.putValue(RESPONSES_BY_REQUEST_ID, requestId, response.toByteString());
+    transaction.putValue(REQUEST_IDS_BY_REVISION, Keys.encodeLong(revision), requestId);
+    deleteResponse(transaction, Keys.encodeLong(revision - RETAINED_RESPONSE_COUNT));
+    return response;
+  }
+
+  @Override
+  protected Response answerQuery(HistoryView view, Request request) {
+    checkOperation(request, Request.OperationCase.METADATA_QUERY);
+    MetadataQuery query = request.getMetadataQuery();
+    MetadataResponse.Builder response =
+        MetadataResponse.newBuilder().setRevision(readRevision(view));
+    switch (query.getSelectorCase()) {
+      case KEY -> {
+        MetadataEntry entry = view.getMessage(ENTRIES, query.getKeyBytes(), MetadataEntry.parser());
+        if (entry != null) {
+          response.addEntries(entry);
+        }
+      }
+      case KEY_PREFIX -> readPage(view, query, response);
+      case SELECTOR_NOT_SET ->
+          throw new PinlogException(
+              ErrorCode.INVALID_ARGUMENT,
+              "Expected key or key_prefix in a metadata query, found neither");
+    }
+    return Response.newBuilder().setMetadata(response).build();
+  }
+
+  private static Response compareAndSet(
+      HistoryTransaction transaction, MetadataCommand command, long revision) {
+    for (MetadataEntry write : command.getEntriesList()) {
+      MetadataEntry stored =
+          transaction.getMessage(ENTRIES, write.getKeyBytes(), MetadataEntry.parser());
+      long storedRevision = stored == null ? 0 : stored.getRevision();
+      if (storedRevision != write.getRevision()) {
+        return Failures.createResponse(
+            ErrorCode.CONFLICT,
+            "Metadata key %s: expected revision %d, found %d"
+                .formatted(write.getKey(), write.getRevision(), storedRevision));
+      }
+    }
+    for (MetadataEntry write : command.getEntriesList()) {
+      if (write.hasValue()) {
+        transaction.putValue(
+            ENTRIES,
+            write.getKeyBytes(),
+            write.toBuilder().setRevision(revision).build().toByteString());
+      } else {
+        transaction.deleteValue(ENTRIES, write.getKeyBytes());
+      }
+    }
+    return Response.newBuilder()
+        .setMetadata(MetadataResponse.newBuilder().setRevision(revision))
+        .build();
+  }
+
+  private static void deleteResponse(HistoryTransaction transaction, ByteString revisionKey) {
+    ByteString requestId = transaction.getValue(REQUEST_IDS_BY_REVISION, revisionKey);
+    if (requestId != null) {
+      transaction.deleteValue(RESPONSES_BY_REQUEST_ID, requestId);
+      transaction.deleteValue(REQUEST_IDS_BY_REVISION, revisionKey);
+    }
+  }
+
+  private static void readPage(
+      HistoryView view, MetadataQuery query, MetadataResponse.Builder page) {
+    ByteString prefix = query.getKeyPrefixBytes();
+    if (!query.getAfterKey().isEmpty() && !query.getAfterKeyBytes().startsWith(prefix)) {
+      throw new PinlogException(
+          ErrorCode.INVALID_ARGUMENT,
+          "Expected an after_key that starts with \"%.200s\", found \"%.200s\""
+              .formatted(query.getKeyPrefix(), query.getAfterKey()));
+    }
+    AtomicLong pageBytes = new AtomicLong();
+    boolean complete =
+        view.scanRange(
+            ENTRIES,
+            query.getAfterKey().isEmpty() ? prefix : Keys.getSuccessor(query.getAfterKeyBytes()),
+            Keys.getPrefixEnd(prefix),
+            (_, value) -> {
+              if (pageBytes.getAndAdd(value.size()) >= MAX_PAGE_BYTES) {
+                return false;
+              }
+              page.addEntries(StoredMessages.parseMessage(MetadataEntry.parser(), value));
+              return true;
+            });
+    page.setHasMore(!complete);
+  }
+
+  private static long readRevision(HistoryReader reader) {
+    ByteString value = reader.getValue(COUNTERS, REVISION_KEY);
+    return value == null ? 0 : Keys.decodeLong(value, 0);
+  }
+
+  private static void validateCommand(MetadataCommand command) {
+    checkLength("request_id", command.getRequestId().length(), 1, Protocol.MAX_REQUEST_ID_LENGTH);
+    Set<String> keys = new HashSet<>();
+    for (MetadataEntry entry : command.getEntriesList()) {
+      checkLength("key", entry.getKey().length(), 1, Protocol.MAX_KEY_LENGTH);
+      checkLength(
+          "value of " + entry.getKey(), entry.getValue().size(), 0, Protocol.MAX_APPEND_BYTES);
+      if (!keys.add(entry.getKey())) {
+        throw new PinlogException(
+            ErrorCode.INVALID_ARGUMENT,
+            "Expected distinct metadata keys, found " + entry.getKey() + " twice");
+      }
+    }
+  }
+
+  private static void checkLength(String field, int length, int minLength, int maxLength) {
+    if (length < minLength || length > maxLength) {
+      throw new PinlogException(
+          length < minLength ? ErrorCode.INVALID_ARGUMENT : ErrorCode.LIMIT_EXCEEDED,
+          "Metadata %s: expected a length from %d to %d, found %d"
+              .formatted(field, minLength, maxLength, length));
+    }
+  }
+
+  private static void checkOperation(Request request, Request.OperationCase expected) {
+    if (request.getOperationCase() != expected) {
+      throw new PinlogException(
+          ErrorCode.INVALID_ARGUMENT,
+          "The metadata group expected %s, found %s"
+              .formatted(expected, request.getOperationCase()));
+    }
+  }
+}

@@ -1,0 +1,49 @@
+package io.pinlog.core.placement;
+
+import java.util.HashMap;
+import java.util.Map;
+
+/**
+ * Decides when a leader returns a group to its preferred leader. Not thread-safe.
+ *
+ * <p>The preferred leader is fixed in the map, so nodes never compete for a group. It must stay
+ * eligible for a delay first, which doubles with each recent transfer of that group, so an unstable
+ * node causes ever fewer handoffs.
+ */
+public final class LeaderBalancer {
+  static final long INITIAL_DELAY_MILLIS = 500;
+  static final long MAX_DELAY_MILLIS = 64_000;
+
+  /** The delay is reset after this long without a transfer. */
+  static final long RESET_MILLIS = 2 * MAX_DELAY_MILLIS;
+
+  private record Backoff(long transferMillis, long delayMillis) {}
+
+  private final Map<Integer, Long> eligibleSinceMillis = new HashMap<>();
+  private final Map<Integer, Backoff> backoffs = new HashMap<>();
+
+  /**
+   * Records one observation of a group, and returns whether to transfer its leadership now.
+   *
+   * @param eligible whether this node leads the group while its preferred leader is eligible
+   * @param caughtUp whether the preferred leader could take over without delaying commands
+   */
+  public boolean pollTransfer(int groupId, boolean eligible, boolean caughtUp, long nowMillis) {
+    if (!eligible) {
+      eligibleSinceMillis.remove(groupId);
+      return false;
+    }
+    Backoff backoff = backoffs.get(groupId);
+    long delayMillis =
+        backoff == null || nowMillis - backoff.transferMillis() > RESET_MILLIS
+            ? INITIAL_DELAY_MILLIS
+            : backoff.delayMillis();
+    if (nowMillis - eligibleSinceMillis.computeIfAbsent(groupId, _ -> nowMillis) < delayMillis
+        || !caughtUp) {
+      return false;
+    }
+    eligibleSinceMillis.remove(groupId);
+    backoffs.put(groupId, new Backoff(nowMillis, Math.min(2 * delayMillis, MAX_DELAY_MILLIS)));
+    return true;
+  }
+}

@@ -1,0 +1,114 @@
+package io.pinlog.core.placement;
+
+import static io.pinlog.api.ClusterMaps.describeNode;
+
+import io.pinlog.api.ClusterMaps;
+import io.pinlog.api.PinlogException;
+import io.pinlog.api.v1.ClusterMap;
+import io.pinlog.api.v1.ClusterMapUpdate;
+import io.pinlog.api.v1.CompleteMove;
+import io.pinlog.api.v1.DrainNode;
+import io.pinlog.api.v1.ErrorCode;
+import io.pinlog.api.v1.GroupInfo;
+import io.pinlog.api.v1.NodeInfo;
+import io.pinlog.api.v1.RemoveNode;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+
+/** The transitions of the cluster map. Each is idempotent. */
+public final class MapUpdates {
+  private MapUpdates() {}
+
+  /**
+   * Returns the next version of {@code map}, or {@code map} itself if nothing changes.
+   *
+   * @throws PinlogException if the update is refused
+   */
+  public static ClusterMap applyUpdate(ClusterMap map, ClusterMapUpdate update) {
+    ClusterMap.Builder next = map.toBuilder().setVersion(map.getVersion() + 1);
+    ClusterMap unchanged = next.build();
+    switch (update.getChangeCase()) {
+      case JOIN_NODE -> joinNode(map, update.getJoinNode(), next);
+      case DRAIN_NODE -> drainNode(map, update.getDrainNode(), next);
+      case REMOVE_NODE -> removeNode(map, update.getRemoveNode(), next);
+      case COMPLETE_MOVE -> completeMove(update.getCompleteMove(), next);
+      case CHANGE_NOT_SET -> {}
+    }
+    ClusterMap updated = next.build();
+    return updated.equals(unchanged) ? map : updated;
+  }
+
+  /** A new ID at a known address is that node with another disk, and inherits its replicas. */
+  private static void joinNode(ClusterMap map, NodeInfo joining, ClusterMap.Builder next) {
+    long nodeId = joining.getNodeId();
+    if (map.getRemovedNodeIdsList().contains(nodeId)) {
+      throw new PinlogException(
+          ErrorCode.CONFLICT,
+          "Node %s was removed from the cluster, and can join again only with an empty data directory"
+              .formatted(describeNode(map, nodeId)));
+    }
+    Optional<NodeInfo> predecessor =
+        ClusterMaps.findNode(map, nodeId)
+            .or(
+                () ->
+                    map.getNodesList().stream()
+                        .filter(node -> node.getAddress().equals(joining.getAddress()))
+                        .findFirst());
+    NodeInfo node =
+        joining.toBuilder()
+            .setDraining(predecessor.map(NodeInfo::getDraining).orElse(false))
+            .build();
+    if (predecessor.isEmpty()) {
+      ReplicaAssignment.reassignReplicas(next.addNodes(node), Map.of());
+      return;
+    }
+    next.setNodes(map.getNodesList().indexOf(predecessor.get()), node);
+    if (predecessor.get().getNodeId() != nodeId) {
+      ReplicaAssignment.reassignReplicas(next, Map.of(predecessor.get().getNodeId(), nodeId));
+    }
+  }
+
+  private static void drainNode(ClusterMap map, DrainNode drain, ClusterMap.Builder next) {
+    NodeInfo node =
+        ClusterMaps.findNode(map, drain.getNodeId())
+            .orElseThrow(
+                () ->
+                    new PinlogException(
+                        ErrorCode.NOT_FOUND,
+                        "The cluster has no node " + describeNode(map, drain.getNodeId())));
+    if (node.getDraining() == drain.getCancel()) {
+      next.setNodes(
+          map.getNodesList().indexOf(node), node.toBuilder().setDraining(!drain.getCancel()));
+      ReplicaAssignment.reassignReplicas(next, Map.of());
+    }
+  }
+
+  private static void removeNode(ClusterMap map, RemoveNode removal, ClusterMap.Builder next) {
+    long nodeId = removal.getNodeId();
+    if (map.getRemovedNodeIdsList().contains(nodeId)) {
+      return;
+    }
+    List<Integer> groupIds =
+        ClusterMaps.listHostedGroups(map, nodeId).stream().map(GroupInfo::getGroupId).toList();
+    if (!removal.getLost() && !groupIds.isEmpty()) {
+      throw new PinlogException(
+          ErrorCode.CONFLICT,
+          "Cannot remove node %s: expected no replicas, found replicas of groups %s"
+              .formatted(describeNode(map, nodeId), groupIds));
+    }
+    ClusterMaps.findNode(map, nodeId)
+        .ifPresent(node -> next.removeNodes(map.getNodesList().indexOf(node)));
+    ReplicaAssignment.reassignReplicas(next.addRemovedNodeIds(nodeId), Map.of());
+  }
+
+  private static void completeMove(CompleteMove move, ClusterMap.Builder next) {
+    for (int i = 0; i < next.getGroupsCount(); i++) {
+      GroupInfo group = next.getGroups(i);
+      if (group.getGroupId() == move.getGroupId()
+          && group.getPlacementVersion() == move.getPlacementVersion()) {
+        next.setGroups(i, group.toBuilder().clearRetiringNodeIds());
+      }
+    }
+  }
+}

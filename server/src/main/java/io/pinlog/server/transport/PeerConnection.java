@@ -1,0 +1,177 @@
+package io.pinlog.server.transport;
+
+import static java.util.Objects.requireNonNull;
+
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.handler.codec.CorruptedFrameException;
+import io.netty.handler.timeout.IdleStateEvent;
+import io.netty.handler.timeout.IdleStateHandler;
+import io.pinlog.api.ClusterMaps;
+import io.pinlog.api.v1.PeerHandshake;
+import io.pinlog.api.v1.PeerHeartbeat;
+import java.io.IOException;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * An established connection that carries all replication traffic with one peer, in both directions.
+ */
+final class PeerConnection extends SimpleChannelInboundHandler<Frame> {
+  private static final Logger LOGGER = LoggerFactory.getLogger(PeerConnection.class);
+  private static final int HEARTBEAT_MILLIS = 500;
+  private static final int READ_TIMEOUT_MILLIS = 3_000;
+
+  /** A connection without replication frames for this many heartbeats has no shared group left. */
+  private static final int MAX_UNUSED_HEARTBEATS = 120;
+
+  private static final int WRITABLE_BYTES = 4 << 20;
+  private static final int MAX_UNSENT_BYTES = 64 << 20;
+  private static final int MAX_UNCONSUMED_BYTES = 8 << 20;
+
+  /** Counted for each queued frame, so that empty frames are bounded too. */
+  private static final int FRAME_OVERHEAD_BYTES = 128;
+
+  private final PeerTransport transport;
+  private final PeerListener listener;
+  private final PeerHandshake remote;
+  private final long dialerId;
+  private final AtomicLong unsentBytes = new AtomicLong();
+  private final AtomicLong unconsumedBytes = new AtomicLong();
+  private volatile @Nullable Channel channel;
+  private volatile PeerHeartbeat lastHeartbeat = PeerHeartbeat.getDefaultInstance();
+  private int unusedHeartbeatCount;
+
+  PeerConnection(
+      PeerTransport transport, PeerListener listener, PeerHandshake remote, long dialerId) {
+    this.transport = transport;
+    this.listener = listener;
+    this.remote = remote;
+    this.dialerId = dialerId;
+  }
+
+  long getPeerId() {
+    return remote.getSenderNodeId();
+  }
+
+  PeerHeartbeat getLastHeartbeat() {
+    return lastHeartbeat;
+  }
+
+  /**
+   * Decides between two connections to one peer, with the same result on both nodes. If both nodes
+   * dialed at once, the lower node ID wins. Otherwise the older connection is dead.
+   */
+  boolean supersedesConnection(PeerConnection older) {
+    return remote.getIncarnation() != older.remote.getIncarnation() || dialerId <= older.dialerId;
+  }
+
+  boolean isWritable() {
+    return unsentBytes.get() < WRITABLE_BYTES;
+  }
+
+  /** Returns false if the frame was dropped because the queue is full. Thread-safe. */
+  boolean sendFrame(Frame frame) {
+    if (unsentBytes.get() >= MAX_UNSENT_BYTES) {
+      return false;
+    }
+    int sizeBytes = frame.payload().length + FRAME_OVERHEAD_BYTES;
+    unsentBytes.addAndGet(sizeBytes);
+    Channel target = requireNonNull(channel);
+    target
+        .writeAndFlush(frame.toBuffer(target.alloc()))
+        .addListener(_ -> unsentBytes.addAndGet(-sizeBytes));
+    return true;
+  }
+
+  void sendHeartbeat() {
+    sendFrame(new Frame(Frame.HEARTBEAT, listener.createHeartbeat().toByteArray()));
+  }
+
+  void closeConnection() {
+    requireNonNull(channel).close();
+  }
+
+  @Override
+  public void handlerAdded(ChannelHandlerContext context) {
+    channel = context.channel();
+    context
+        .pipeline()
+        .addFirst(new IdleStateHandler(READ_TIMEOUT_MILLIS, 0, 0, TimeUnit.MILLISECONDS));
+    Future<?> timer =
+        context
+            .executor()
+            .scheduleWithFixedDelay(
+                this::onHeartbeatTimer, 0, HEARTBEAT_MILLIS, TimeUnit.MILLISECONDS);
+    transport.addConnection(this);
+    context
+        .channel()
+        .closeFuture()
+        .addListener(
+            _ -> {
+              timer.cancel(false);
+              transport.removeConnection(this);
+            });
+  }
+
+  @Override
+  protected void channelRead0(ChannelHandlerContext context, Frame frame) throws IOException {
+    switch (frame.type()) {
+      case Frame.HEARTBEAT -> lastHeartbeat = PeerHeartbeat.parseFrom(frame.payload());
+      case Frame.REPLICATION -> deliverFrame(context, frame.payload());
+      default -> throw new CorruptedFrameException("Unexpected frame type " + frame.type());
+    }
+  }
+
+  @Override
+  public void userEventTriggered(ChannelHandlerContext context, Object event) {
+    if (event instanceof IdleStateEvent && context.channel().config().isAutoRead()) {
+      exceptionCaught(context, new IOException("no data for " + READ_TIMEOUT_MILLIS + " ms"));
+    }
+  }
+
+  @Override
+  public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+    LOGGER.info(
+        "Closing the connection to node {}: {}",
+        ClusterMaps.formatNodeId(getPeerId()),
+        cause.toString());
+    context.close();
+  }
+
+  /** Reading pauses while the event loop is behind, which pushes back on the peer through TCP. */
+  private void deliverFrame(ChannelHandlerContext context, byte[] payload) {
+    unusedHeartbeatCount = 0;
+    int sizeBytes = payload.length + FRAME_OVERHEAD_BYTES;
+    if (unconsumedBytes.addAndGet(sizeBytes) > MAX_UNCONSUMED_BYTES) {
+      updateAutoRead(context);
+    }
+    listener
+        .onReplicationFrame(getPeerId(), payload)
+        .whenComplete(
+            (_, error) -> {
+              if (error != null) {
+                exceptionCaught(context, error);
+              } else if (unconsumedBytes.getAndAdd(-sizeBytes) > MAX_UNCONSUMED_BYTES) {
+                context.executor().execute(() -> updateAutoRead(context));
+              }
+            });
+  }
+
+  private void updateAutoRead(ChannelHandlerContext context) {
+    context.channel().config().setAutoRead(unconsumedBytes.get() <= MAX_UNCONSUMED_BYTES);
+  }
+
+  private void onHeartbeatTimer() {
+    if (++unusedHeartbeatCount > MAX_UNUSED_HEARTBEATS) {
+      closeConnection();
+    } else {
+      sendHeartbeat();
+    }
+  }
+}

@@ -1,0 +1,20 @@
+package io.pinlog.server.transport;
+
+import io.pinlog.api.v1.ControlRequest;
+import io.pinlog.api.v1.ControlResponse;
+import io.pinlog.api.v1.PeerHeartbeat;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+
+/** The node behind a {@link PeerTransport}. Called on I/O threads, so no method may block. */
+public interface PeerListener {
+  Optional<String> findAddress(long peerId);
+
+  PeerHeartbeat createHeartbeat();
+
+  /** Completes when the frame is consumed. A failure closes the connection. */
+  CompletableFuture<?> onReplicationFrame(long peerId, byte[] frame);
+
+  /** The future must not fail: an error is a failure response. */
+  CompletableFuture<ControlResponse> onControlRequest(ControlRequest request);
+}

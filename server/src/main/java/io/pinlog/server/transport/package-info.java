@@ -1,0 +1,5 @@
+/** The connections between nodes; docs/formats/peer-protocol.md has their format. */
+@NullMarked
+package io.pinlog.server.transport;
+
+import org.jspecify.annotations.NullMarked;

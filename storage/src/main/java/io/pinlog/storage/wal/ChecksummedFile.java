@@ -1,0 +1,86 @@
+package io.pinlog.storage.wal;
+
+import io.pinlog.core.replica.CorruptDataException;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
+
+/** A small file that is replaced atomically: a CRC32C, then a format version and the content. */
+public final class ChecksummedFile {
+  private static final int HEADER_BYTES = 2 * Integer.BYTES;
+
+  private final LogDirectory directory;
+  private final String name;
+  private final int formatVersion;
+
+  public ChecksummedFile(LogDirectory directory, String name, int formatVersion) {
+    this.directory = directory;
+    this.name = name;
+    this.formatVersion = formatVersion;
+  }
+
+  /** Returns null if the file is absent. Throws {@link CorruptDataException} if it is corrupt. */
+  public byte @Nullable [] loadContent() {
+    try {
+      if (!directory.listFiles().contains(name)) {
+        return null;
+      }
+      try (LogFile file = directory.openFile(name)) {
+        ByteBuffer buffer = ByteBuffer.allocate(Math.toIntExact(file.getSize()));
+        file.readBytes(buffer, 0);
+        return decodeContent(buffer.array());
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException("Cannot read " + this + ": " + e.getMessage(), e);
+    }
+  }
+
+  /** The content is durable when this method returns. */
+  public void saveContent(byte[] content) {
+    byte[] bytes = new byte[HEADER_BYTES + content.length];
+    ByteBuffer buffer = ByteBuffer.wrap(bytes);
+    buffer.putInt(Integer.BYTES, formatVersion).put(HEADER_BYTES, content);
+    buffer.putInt(0, computeChecksum(bytes));
+    String temporaryName = name + ".tmp";
+    try {
+      if (directory.listFiles().contains(temporaryName)) {
+        directory.deleteFile(temporaryName);
+      }
+      try (LogFile file = directory.openFile(temporaryName)) {
+        file.writeBytes(buffer, 0);
+        file.syncData();
+      }
+      directory.renameFile(temporaryName, name);
+      directory.syncDirectory();
+    } catch (IOException e) {
+      throw new UncheckedIOException("Cannot write " + this + ": " + e.getMessage(), e);
+    }
+  }
+
+  @Override
+  public String toString() {
+    return directory + "/" + name;
+  }
+
+  private byte[] decodeContent(byte[] bytes) throws IOException {
+    ByteBuffer buffer = ByteBuffer.wrap(bytes);
+    if (bytes.length < HEADER_BYTES || buffer.getInt() != computeChecksum(bytes)) {
+      throw new CorruptDataException("Checksum mismatch in " + this);
+    }
+    int version = buffer.getInt();
+    if (version != formatVersion) {
+      throw new IOException(
+          "unsupported format: expected version %d, found %d".formatted(formatVersion, version));
+    }
+    return Arrays.copyOfRange(bytes, HEADER_BYTES, bytes.length);
+  }
+
+  private static int computeChecksum(byte[] bytes) {
+    CRC32C checksum = new CRC32C();
+    checksum.update(bytes, Integer.BYTES, bytes.length - Integer.BYTES);
+    return (int) checksum.getValue();
+  }
+}

@@ -1,0 +1,19 @@
+package io.pinlog.storage.wal;
+
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+
+/** An open file, which stays usable when it is renamed. Reads may run concurrently with a write. */
+public interface LogFile extends Closeable {
+  long getSize() throws IOException;
+
+  /** Fills {@code target} from {@code offset}, stopping early only at the end of the file. */
+  void readBytes(ByteBuffer target, long offset) throws IOException;
+
+  /** Writes all of {@code source} at {@code offset}, extending the file if necessary. */
+  void writeBytes(ByteBuffer source, long offset) throws IOException;
+
+  /** Makes the file's content and size durable, like fdatasync. */
+  void syncData() throws IOException;
+}

@@ -1,0 +1,146 @@
+package io.pinlog.storage.wal;
+
+import static java.util.Objects.requireNonNull;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.NavigableMap;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReference;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The segments of a log, and one spare file for the next segment.
+ *
+ * <p>The spare's blocks are already written, by zero-filling or by an earlier segment, so an
+ * fdatasync on the commit path changes no file system metadata. Any thread may look up segments.
+ * One writer adds them, while one background task releases them and prepares the spare.
+ */
+final class SegmentPool {
+  /** A file that recovery ignores until it is renamed to a segment's name. */
+  record Spare(String name, LogFile file, long capacityBytes) {}
+
+  private record SizedSegment(Segment segment, long sizeBytes) {}
+
+  private static final String SPARE_SUFFIX = ".spare";
+
+  /** Zeros are synced in steps of this size, so that a commit never waits behind a large flush. */
+  private static final int ZERO_FILL_BYTES = 1 << 20;
+
+  private final LogDirectory directory;
+  private final LogOptions options;
+  private final NavigableMap<Long, SizedSegment> segments = new ConcurrentSkipListMap<>();
+  private final AtomicReference<@Nullable Spare> spare = new AtomicReference<>();
+  private final AtomicLong spareCount = new AtomicLong();
+  private volatile long nextCapacityBytes;
+
+  SegmentPool(LogDirectory directory, LogOptions options) throws IOException {
+    this.directory = directory;
+    this.options = options;
+    this.nextCapacityBytes = options.initialSegmentBytes();
+    for (String name : directory.listFiles()) {
+      if (name.endsWith(SPARE_SUFFIX)) {
+        directory.deleteFile(name);
+      }
+    }
+  }
+
+  void putSegment(Segment segment, long sizeBytes) {
+    segments.put(segment.sequence(), new SizedSegment(segment, sizeBytes));
+  }
+
+  @Nullable Segment findSegment(long sequence) {
+    SizedSegment found = segments.get(sequence);
+    return found == null ? null : found.segment();
+  }
+
+  /**
+   * Returns the first sequence of the newest segments that fit the retention size, or 0 for all.
+   */
+  long findFirstRetainedSequence() {
+    long totalBytes = 0;
+    for (SizedSegment sized : segments.descendingMap().values()) {
+      boolean active = totalBytes == 0;
+      totalBytes += sized.sizeBytes();
+      if (!active && totalBytes > options.retentionBytes()) {
+        return sized.segment().sequence() + 1;
+      }
+    }
+    return 0;
+  }
+
+  /** Returns the prepared spare, or an empty file rather than wait for one. */
+  Spare takeSpare() throws IOException {
+    Spare taken = spare.getAndSet(null);
+    if (taken == null) {
+      taken = createEmptySpare();
+    }
+    nextCapacityBytes = Math.min(2 * taken.capacityBytes(), options.maxSegmentBytes());
+    return taken;
+  }
+
+  boolean hasSpare() {
+    return spare.get() != null;
+  }
+
+  void prepareSpare() throws IOException {
+    Spare created = createEmptySpare();
+    try {
+      ByteBuffer zeros =
+          ByteBuffer.allocate((int) Math.min(created.capacityBytes(), ZERO_FILL_BYTES));
+      for (long offset = 0; offset < created.capacityBytes(); offset += zeros.capacity()) {
+        created.file().writeBytes(zeros.clear(), offset);
+        created.file().syncData();
+      }
+    } catch (IOException e) {
+      created.file().close();
+      throw e;
+    }
+    spare.set(created);
+  }
+
+  /** Returns whether a segment other than the active one precedes {@code sequence}. */
+  boolean hasSegmentBefore(long sequence) {
+    return segments.firstKey() < Math.min(sequence, segments.lastKey());
+  }
+
+  /** Recycles or deletes segments, oldest first and each durably, so a crash leaves no gap. */
+  void releaseSegmentsBefore(long sequence) throws IOException {
+    while (hasSegmentBefore(sequence)) {
+      SizedSegment oldest = requireNonNull(segments.pollFirstEntry()).getValue();
+      Segment segment = oldest.segment();
+      String spareName = createSpareName();
+      boolean recycled = !hasSpare() && oldest.sizeBytes() == options.maxSegmentBytes();
+      if (recycled) {
+        directory.renameFile(segment.getFileName(), spareName);
+      } else {
+        segment.file().close();
+        directory.deleteFile(segment.getFileName());
+      }
+      directory.syncDirectory();
+      if (recycled) {
+        spare.set(new Spare(spareName, segment.file(), oldest.sizeBytes()));
+      }
+    }
+  }
+
+  void closeFiles() throws IOException {
+    Spare unused = spare.getAndSet(null);
+    if (unused != null) {
+      unused.file().close();
+    }
+    for (SizedSegment sized : segments.values()) {
+      sized.segment().file().close();
+    }
+  }
+
+  private Spare createEmptySpare() throws IOException {
+    String name = createSpareName();
+    return new Spare(name, directory.openFile(name), nextCapacityBytes);
+  }
+
+  private String createSpareName() {
+    return spareCount.incrementAndGet() + SPARE_SUFFIX;
+  }
+}

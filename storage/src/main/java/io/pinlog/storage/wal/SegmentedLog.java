@@ -1,0 +1,199 @@
+package io.pinlog.storage.wal;
+
+import io.pinlog.core.replica.CorruptDataException;
+import io.pinlog.core.replica.RecoveredGroup;
+import io.pinlog.core.replica.WriteAheadLog;
+import io.pinlog.raft.Checkpoint;
+import io.pinlog.raft.Entry;
+import io.pinlog.raft.HardState;
+import io.pinlog.storage.wal.LogRecord.Append;
+import io.pinlog.storage.wal.LogRecord.Compact;
+import io.pinlog.storage.wal.LogRecord.DeleteGroup;
+import io.pinlog.storage.wal.LogRecord.Reset;
+import io.pinlog.storage.wal.LogRecord.SaveHardState;
+import java.io.Closeable;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A write-ahead log in checksummed segment files. The event loop only queues records; encoding,
+ * checksums and all I/O run on the executor.
+ */
+public final class SegmentedLog implements WriteAheadLog, Closeable {
+  private static final Logger LOGGER = LoggerFactory.getLogger(SegmentedLog.class);
+  private static final int READ_AHEAD_BYTES = 16 << 10;
+  private static final int MAX_ENTRIES_PER_READ = 16_384;
+
+  private final SegmentPool pool;
+  private final LogIndex index;
+  private final LogWriter writer;
+  private final Executor executor;
+  private final boolean corruptionDetected;
+  private List<LogRecord> pendingRecords = new ArrayList<>();
+
+  private SegmentedLog(
+      SegmentPool pool, LogRecovery recovery, LogWriter writer, Executor executor) {
+    this.pool = pool;
+    this.index = recovery.getIndex();
+    this.writer = writer;
+    this.executor = executor;
+    this.corruptionDetected = recovery.getCorruption() != null;
+  }
+
+  /**
+   * Recovers the log on the calling thread.
+   *
+   * @param executor runs blocking syncs, reads and segment preparation, in any order; with one
+   *     thread, the latter two delay commits
+   * @param random the source of segment salts; must not repeat its sequence after a restart
+   * @throws CorruptDataException if the log is corrupt and not repairable; no file is changed
+   */
+  public static SegmentedLog open(
+      LogDirectory directory, LogOptions options, Executor executor, RandomGenerator random)
+      throws IOException {
+    LogRecovery recovery = LogRecovery.readLog(directory);
+    try {
+      if (recovery.getCorruption() != null) {
+        String message =
+            "The log in %s is corrupt: %s".formatted(directory, recovery.getCorruption());
+        if (!options.repairable()) {
+          throw new CorruptDataException(message);
+        }
+        LOGGER.warn("{}. Later records are discarded, and restored from peers", message);
+      }
+      SegmentPool pool = new SegmentPool(directory, options);
+      for (String name : recovery.getRejectedNames().reversed()) {
+        directory.renameFile(name, name + ".corrupt");
+      }
+      // After a process crash, recovered names and records may be only in the page cache.
+      directory.syncDirectory();
+      for (Segment segment : recovery.getSegments()) {
+        segment.file().syncData();
+        pool.putSegment(segment, segment.file().getSize());
+      }
+      return new SegmentedLog(
+          pool, recovery, new LogWriter(directory, pool, recovery, executor, random), executor);
+    } catch (IOException | RuntimeException e) {
+      recovery.closeFiles();
+      throw e;
+    }
+  }
+
+  @Override
+  public Map<Integer, RecoveredGroup> getRecoveredGroups() {
+    return index.createRecoveredGroups();
+  }
+
+  @Override
+  public boolean isCorruptionDetected() {
+    return corruptionDetected;
+  }
+
+  @Override
+  public void resetLog(int groupId, Checkpoint checkpoint) {
+    pendingRecords.add(new Reset(groupId, checkpoint));
+  }
+
+  @Override
+  public void saveHardState(int groupId, HardState hardState) {
+    pendingRecords.add(new SaveHardState(groupId, hardState));
+  }
+
+  @Override
+  public void appendEntries(int groupId, List<Entry> entries) {
+    for (Entry entry : entries) {
+      pendingRecords.add(new Append(groupId, entry));
+    }
+  }
+
+  @Override
+  public void compactLog(int groupId, Checkpoint checkpoint) {
+    pendingRecords.add(new Compact(groupId, checkpoint));
+  }
+
+  @Override
+  public void deleteGroup(int groupId) {
+    pendingRecords.add(new DeleteGroup(groupId));
+  }
+
+  @Override
+  public CompletableFuture<@Nullable Void> syncWrites() {
+    List<LogRecord> records = pendingRecords;
+    pendingRecords = new ArrayList<>();
+    return CompletableFuture.<@Nullable Void>supplyAsync(
+        () -> {
+          try {
+            writer.writeBatch(records);
+            return null;
+          } catch (IOException e) {
+            throw new UncheckedIOException(e);
+          }
+        },
+        executor);
+  }
+
+  @Override
+  public CompletableFuture<List<Entry>> readEntries(
+      int groupId, long firstIndex, long lastIndex, int maxBytes) {
+    long[] locations =
+        index.findLocations(
+            groupId, firstIndex, Math.min(lastIndex, firstIndex + MAX_ENTRIES_PER_READ - 1));
+    return CompletableFuture.supplyAsync(
+        () -> readLocations(groupId, firstIndex, locations, maxBytes), executor);
+  }
+
+  @Override
+  public Map<Integer, Long> getCompactionTargets() {
+    return index.findLastIndexesBefore(pool.findFirstRetainedSequence());
+  }
+
+  /** Waits for a running sync. Discards the writes for which no sync has started. */
+  @Override
+  public void close() throws IOException {
+    writer.closeLog();
+  }
+
+  private List<Entry> readLocations(int groupId, long firstIndex, long[] locations, int maxBytes) {
+    List<Entry> entries = new ArrayList<>();
+    SegmentReader reader = null;
+    long sizeBytes = 0;
+    for (long location : locations) {
+      Segment segment = pool.findSegment(Locations.getSequence(location));
+      if (segment == null) {
+        return List.of();
+      }
+      try {
+        if (reader == null || reader.getSequence() != segment.sequence()) {
+          reader = new SegmentReader(segment, READ_AHEAD_BYTES);
+        }
+        if (!(reader.readRecord(Locations.getOffset(location)) instanceof Append append)) {
+          throw new IOException("checksum mismatch");
+        }
+        entries.add(append.entry());
+      } catch (IOException e) {
+        if (pool.findSegment(segment.sequence()) == null) {
+          return List.of(); // The segment was deleted or recycled during the read.
+        }
+        throw new CorruptDataException(
+            "Cannot read entry %d of group %d from log segment %s: %s"
+                .formatted(
+                    firstIndex + entries.size(), groupId, segment.getFileName(), e.getMessage()),
+            e);
+      }
+      sizeBytes += entries.getLast().getSizeBytes();
+      if (sizeBytes >= maxBytes) {
+        break;
+      }
+    }
+    return entries;
+  }
+}
