@@ -72,7 +72,8 @@ public final class InitialPlacement {
     Map<NodeInfo, Double> ringPositions = new HashMap<>();
     for (List<NodeInfo> zone :
         nodes.stream()
-            .sorted(Comparator.comparing(NodeInfo::getAddress).thenComparing(NodeInfo::getNodeId))
+            .sorted(
+                Comparator.comparing(NodeInfo::getAddress).thenComparingLong(NodeInfo::getNodeId))
             .collect(groupingBy(NodeInfo::getZone))
             .values()) {
       for (int i = 0; i < zone.size(); i++) {

@@ -20,9 +20,8 @@ import org.jspecify.annotations.Nullable;
  */
 public interface ClusterNode extends AutoCloseable {
   /** Locks and recovers the data directory, and starts the replicas. The caller owns the port. */
-  @SuppressWarnings("DoNotCallSuggester")
   static ClusterNode open(ClusterNodeConfig config) throws IOException {
-    throw new IOException("Cannot open " + config.dataDirectory() + ": no node runtime");
+    return NodeRuntime.open(config);
   }
 
   long getNodeId();

@@ -7,9 +7,13 @@ import io.pinlog.api.v1.ControlRequest;
 import io.pinlog.api.v1.ControlResponse;
 import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.api.v1.NodeInfo;
+import io.pinlog.client.Futures;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 
@@ -18,6 +22,8 @@ import java.util.concurrent.TimeoutException;
  * node, so keeping connections would tend towards one per pair of nodes.
  */
 public final class ControlClient {
+  private static final int MAX_CONCURRENT_REQUESTS = 256;
+
   private final PeerDialer dialer;
 
   public ControlClient(PeerDialer dialer) {
@@ -30,7 +36,33 @@ public final class ControlClient {
    */
   public CompletableFuture<ControlResponse> sendRequest(
       NodeInfo node, ControlRequest.Builder request, Duration timeout) {
+    return sendFrame(node, new Frame(Frame.CONTROL, request.build().toByteArray()), timeout);
+  }
+
+  /** Blocks, and returns the response of each node in order. An error is a failure response. */
+  public List<ControlResponse> sendToAll(
+      List<NodeInfo> nodes, ControlRequest.Builder request, Duration timeout) {
     Frame frame = new Frame(Frame.CONTROL, request.build().toByteArray());
+    Semaphore permits = new Semaphore(MAX_CONCURRENT_REQUESTS);
+    List<CompletableFuture<ControlResponse>> responses = new ArrayList<>();
+    for (NodeInfo node : nodes) {
+      permits.acquireUninterruptibly();
+      responses.add(
+          sendFrame(node, frame, timeout)
+              .exceptionally(ControlClient::createFailureResponse)
+              .whenComplete((_, _) -> permits.release()));
+    }
+    return responses.stream().map(Futures::await).toList();
+  }
+
+  public static ControlResponse createFailureResponse(Throwable error) {
+    return ControlResponse.newBuilder()
+        .setFailure(PinlogException.from(error).getFailure())
+        .build();
+  }
+
+  private CompletableFuture<ControlResponse> sendFrame(
+      NodeInfo node, Frame frame, Duration timeout) {
     CompletableFuture<ControlResponse> result = new CompletableFuture<>();
     dialer
         .openConnection(

@@ -10,9 +10,15 @@ package io.pinlog.storage.wal;
  */
 public record LogOptions(
     int initialSegmentBytes, int maxSegmentBytes, long retentionBytes, boolean repairable) {
-  public static final LogOptions DEFAULT = new LogOptions(1 << 20, 32 << 20, 512L << 20, true);
+  public static final long DEFAULT_RETENTION_BYTES = 512L << 20;
 
-  public LogOptions withRepairable(boolean value) {
-    return new LogOptions(initialSegmentBytes, maxSegmentBytes, retentionBytes, value);
+  private static final int MIN_SEGMENT_BYTES = 1 << 20;
+  private static final int MAX_SEGMENT_BYTES = 32 << 20;
+
+  /** Sizes segments at a sixteenth of {@code retentionBytes}, from 1 to 32 MiB. */
+  public static LogOptions createForRetention(long retentionBytes, boolean repairable) {
+    int segmentBytes =
+        Math.clamp(Long.highestOneBit(retentionBytes / 16), MIN_SEGMENT_BYTES, MAX_SEGMENT_BYTES);
+    return new LogOptions(MIN_SEGMENT_BYTES, segmentBytes, retentionBytes, repairable);
   }
 }

@@ -1,0 +1,22 @@
+package io.pinlog.cli.cluster;
+
+import com.google.auto.service.AutoService;
+import io.pinlog.cli.TopLevelCommand;
+import io.pinlog.cli.local.StartCommand;
+import io.pinlog.cli.local.StopCommand;
+import picocli.CommandLine.Command;
+
+/** {@code pinlog cluster}. */
+@AutoService(TopLevelCommand.class)
+@Command(
+    name = "cluster",
+    description = "Create, inspect and resize a cluster.",
+    subcommands = {
+      StartCommand.class,
+      StopCommand.class,
+      InitCommand.class,
+      StatusCommand.class,
+      DrainCommand.class,
+      RemoveCommand.class
+    })
+public final class ClusterCommand implements TopLevelCommand {}

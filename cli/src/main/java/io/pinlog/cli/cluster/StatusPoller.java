@@ -1,0 +1,46 @@
+package io.pinlog.cli.cluster;
+
+import io.pinlog.api.PinlogException;
+import io.pinlog.api.v1.ClusterStatus;
+import io.pinlog.api.v1.ErrorCode;
+import io.pinlog.client.ClusterClient;
+import io.pinlog.client.Futures;
+import io.pinlog.harness.cluster.Polling;
+import java.time.Duration;
+import java.util.Optional;
+import java.util.function.Consumer;
+import java.util.function.Function;
+
+/**
+ * Waits for a change that the cluster makes in the background.
+ *
+ * @param progressTimeout how long the description of the pending work may stay the same
+ */
+record StatusPoller(
+    ClusterClient cluster, Consumer<String> progressListener, Duration progressTimeout) {
+  private static final Duration POLL_INTERVAL = Duration.ofMillis(500);
+
+  /** Returns the first status for which {@code pendingWork} describes nothing. */
+  ClusterStatus waitUntilDone(Function<ClusterStatus, Optional<String>> pendingWork) {
+    String lastDescription = "";
+    long progressNanos = System.nanoTime();
+    while (true) {
+      ClusterStatus status = Futures.await(cluster.getStatus());
+      Optional<String> description = pendingWork.apply(status);
+      if (description.isEmpty()) {
+        return status;
+      }
+      if (!description.get().equals(lastDescription)) {
+        lastDescription = description.get();
+        progressNanos = System.nanoTime();
+        progressListener.accept("Waiting for " + lastDescription);
+      } else if (System.nanoTime() - progressNanos > progressTimeout.toNanos()) {
+        throw new PinlogException(
+            ErrorCode.UNAVAILABLE,
+            "Waited %d s for %s. The cluster keeps trying; see `pinlog cluster status`"
+                .formatted(progressTimeout.toSeconds(), lastDescription));
+      }
+      Polling.sleepFor(POLL_INTERVAL);
+    }
+  }
+}

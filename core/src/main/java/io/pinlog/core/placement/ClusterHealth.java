@@ -1,0 +1,107 @@
+package io.pinlog.core.placement;
+
+import static java.util.stream.Collectors.toSet;
+
+import io.pinlog.api.v1.ClusterMap;
+import io.pinlog.api.v1.ClusterStatus;
+import io.pinlog.api.v1.GroupInfo;
+import io.pinlog.api.v1.GroupStatus;
+import io.pinlog.api.v1.NodeStatus;
+import io.pinlog.api.v1.ReplicaReport;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/** Derives the health of each group and of the cluster from the nodes' own reports. */
+public final class ClusterHealth {
+  private ClusterHealth() {}
+
+  public static ClusterStatus summarizeStatus(ClusterMap map, List<NodeStatus> nodes) {
+    Map<Integer, Map<Long, ReplicaReport>> reports = new HashMap<>();
+    for (NodeStatus node : nodes) {
+      for (ReplicaReport report : node.getReplicasList()) {
+        reports
+            .computeIfAbsent(report.getGroupId(), _ -> new HashMap<>())
+            .put(node.getNode().getNodeId(), report);
+      }
+    }
+    List<GroupStatus> groups =
+        map.getGroupsList().stream()
+            .map(group -> summarizeGroup(group, reports.getOrDefault(group.getGroupId(), Map.of())))
+            .toList();
+    Set<Long> eligibleIds =
+        nodes.stream()
+            .filter(NodeStatus::getLeadershipEligible)
+            .map(node -> node.getNode().getNodeId())
+            .collect(toSet());
+    boolean available = !groups.isEmpty() && groups.stream().allMatch(GroupStatus::getAvailable);
+    return ClusterStatus.newBuilder()
+        .setClusterId(map.getClusterId())
+        .setMapVersion(map.getVersion())
+        .setAvailable(available)
+        .setHealthy(
+            available
+                && groups.stream().allMatch(GroupStatus::getHealthy)
+                && nodes.stream()
+                    .allMatch(node -> node.getReady() && node.getMapVersion() == map.getVersion()))
+        .setBalanced(
+            available
+                && groups.stream()
+                    .map(GroupStatus::getGroup)
+                    .allMatch(
+                        group ->
+                            group.getLeaderNodeId() == group.getReplicaNodeIds(0)
+                                && eligibleIds.contains(group.getLeaderNodeId())))
+        .addAllNodes(nodes)
+        .addAllGroups(groups)
+        .build();
+  }
+
+  private static GroupStatus summarizeGroup(GroupInfo group, Map<Long, ReplicaReport> reports) {
+    // A deposed leader may still report that it is serving, in a lower term.
+    ReplicaReport latest =
+        reports.values().stream()
+            .max(
+                Comparator.comparingLong(ReplicaReport::getTerm)
+                    .thenComparing(ReplicaReport::getServing)
+                    .thenComparingLong(ReplicaReport::getCommitIndex))
+            .orElse(ReplicaReport.getDefaultInstance());
+    List<Long> voterIds =
+        latest.getVoterNodeIdsCount() > 0
+            ? latest.getVoterNodeIdsList()
+            : group.getReplicaNodeIdsList();
+    List<Long> absentIds =
+        voterIds.stream()
+            .filter(
+                id ->
+                    reports
+                            .getOrDefault(id, ReplicaReport.getDefaultInstance())
+                            .getVoterNodeIdsCount()
+                        == 0)
+            .toList();
+    boolean available = latest.getServing() && latest.getAwaitedNodeIdsCount() == 0;
+    GroupStatus.Builder status =
+        GroupStatus.newBuilder()
+            .setGroup(group.toBuilder().setLeaderNodeId(available ? latest.getLeaderNodeId() : 0))
+            .setAvailable(available)
+            .setTerm(latest.getTerm())
+            .setCommitIndex(latest.getCommitIndex())
+            .setHealthy(
+                available
+                    && absentIds.isEmpty()
+                    && group.getRetiringNodeIdsCount() == 0
+                    && latest.getConfigurationCommitted()
+                    && Set.copyOf(voterIds).equals(Set.copyOf(group.getReplicaNodeIdsList()))
+                    && reports.entrySet().stream()
+                        .noneMatch(
+                            report ->
+                                voterIds.contains(report.getKey())
+                                    && report.getValue().getRecovering()));
+    if (!available) {
+      status.addAllAwaitedNodeIds(absentIds.isEmpty() ? latest.getAwaitedNodeIdsList() : absentIds);
+    }
+    return status.build();
+  }
+}

@@ -1,0 +1,169 @@
+package io.pinlog.server.cluster;
+
+import io.pinlog.api.Failures;
+import io.pinlog.api.Protocol;
+import io.pinlog.api.v1.ErrorCode;
+import io.pinlog.api.v1.Request;
+import io.pinlog.api.v1.RequestBatch;
+import io.pinlog.api.v1.Response;
+import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Deque;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.function.BiFunction;
+import java.util.stream.Stream;
+
+/**
+ * Coalesces one group's commands into log entries, without a timer: an entry takes whatever queued
+ * up while earlier entries were in flight. Thread-safe and non-blocking.
+ *
+ * <p>Callers serialize their own commands. Concatenated protobuf messages parse as their merge, so
+ * building an entry only copies bytes.
+ */
+final class CommandBatcher {
+  static final int TARGET_ENTRY_BYTES = 1 << 20;
+  static final int MAX_IN_FLIGHT_ENTRIES = 4;
+  static final int MAX_QUEUED_BYTES = 16 << 20;
+
+  private static final int MAX_IN_FLIGHT_BYTES = 8 << 20;
+
+  /** The approximate heap size of a queued command beyond its serialized form. */
+  private static final int COMMAND_OVERHEAD_BYTES = 256;
+
+  private static final byte[] ENTRY_PREFIX =
+      RequestBatch.newBuilder().setFormatVersion(Protocol.FORMAT_VERSION).build().toByteArray();
+
+  @SuppressWarnings("ArrayRecordComponent") // The bytes are never compared or modified.
+  private record Chunk(byte[] bytes, int commandCount, CompletableFuture<List<Response>> result) {
+    long getWeight() {
+      return bytes.length + (long) commandCount * COMMAND_OVERHEAD_BYTES;
+    }
+  }
+
+  private final Executor executor;
+  private final BiFunction<byte[], Integer, CompletableFuture<List<Response>>> proposer;
+  private final Response overloadedResponse;
+  private final Deque<Chunk> queue = new ArrayDeque<>();
+  private long queuedBytes;
+  private int inFlightEntries;
+  private long inFlightBytes;
+  private boolean drainScheduled;
+
+  /**
+   * Creates an empty batcher.
+   *
+   * @param executor single-threaded, so that entries are proposed in order
+   * @param proposer takes an entry and its command count, and yields one response per command
+   */
+  CommandBatcher(
+      int groupId,
+      Executor executor,
+      BiFunction<byte[], Integer, CompletableFuture<List<Response>>> proposer) {
+    this.executor = executor;
+    this.proposer = proposer;
+    this.overloadedResponse =
+        Failures.createResponse(
+            ErrorCode.OVERLOADED,
+            "Group %d has %d or more bytes of queued commands"
+                .formatted(groupId, MAX_QUEUED_BYTES));
+  }
+
+  CompletableFuture<List<Response>> submitCommands(List<Request> commands) {
+    if (commands.isEmpty()) {
+      return CompletableFuture.completedFuture(List.of());
+    }
+    int count = 1;
+    long sizeBytes = commands.getFirst().getSerializedSize();
+    for (; count < commands.size(); count++) {
+      sizeBytes += commands.get(count).getSerializedSize();
+      if (sizeBytes > TARGET_ENTRY_BYTES) {
+        break;
+      }
+    }
+    byte[] bytes =
+        RequestBatch.newBuilder().addAllRequests(commands.subList(0, count)).build().toByteArray();
+    CompletableFuture<List<Response>> first =
+        enqueueChunk(new Chunk(bytes, count, new CompletableFuture<>()));
+    return count == commands.size()
+        ? first
+        : first.thenCombine(
+            submitCommands(commands.subList(count, commands.size())),
+            (head, tail) -> Stream.concat(head.stream(), tail.stream()).toList());
+  }
+
+  private synchronized CompletableFuture<List<Response>> enqueueChunk(Chunk chunk) {
+    if (queuedBytes >= MAX_QUEUED_BYTES) {
+      return CompletableFuture.completedFuture(
+          Collections.nCopies(chunk.commandCount(), overloadedResponse));
+    }
+    queue.add(chunk);
+    queuedBytes += chunk.getWeight();
+    scheduleDrain();
+    return chunk.result();
+  }
+
+  private void scheduleDrain() {
+    if (!drainScheduled && canProposeEntry()) {
+      drainScheduled = true;
+      executor.execute(this::drainQueue);
+    }
+  }
+
+  private boolean canProposeEntry() {
+    return !queue.isEmpty()
+        && inFlightEntries < MAX_IN_FLIGHT_ENTRIES
+        && (inFlightEntries == 0
+            || inFlightBytes + queue.getFirst().bytes().length <= MAX_IN_FLIGHT_BYTES);
+  }
+
+  private void drainQueue() {
+    for (List<Chunk> chunks = takeChunks(); !chunks.isEmpty(); chunks = takeChunks()) {
+      proposeEntry(chunks);
+    }
+  }
+
+  private synchronized List<Chunk> takeChunks() {
+    if (!canProposeEntry()) {
+      drainScheduled = false;
+      return List.of();
+    }
+    List<Chunk> chunks = new ArrayList<>();
+    long sizeBytes = 0;
+    do {
+      Chunk chunk = queue.removeFirst();
+      chunks.add(chunk);
+      sizeBytes += chunk.bytes().length;
+      queuedBytes -= chunk.getWeight();
+    } while (!queue.isEmpty() && sizeBytes + queue.getFirst().bytes().length <= TARGET_ENTRY_BYTES);
+    inFlightEntries++;
+    inFlightBytes += sizeBytes;
+    return chunks;
+  }
+
+  private void proposeEntry(List<Chunk> chunks) {
+    int sizeBytes = chunks.stream().mapToInt(chunk -> chunk.bytes().length).sum();
+    ByteBuffer entry = ByteBuffer.allocate(ENTRY_PREFIX.length + sizeBytes).put(ENTRY_PREFIX);
+    chunks.forEach(chunk -> entry.put(chunk.bytes()));
+    proposer
+        .apply(entry.array(), chunks.stream().mapToInt(Chunk::commandCount).sum())
+        .thenAccept(
+            responses -> {
+              releaseEntry(sizeBytes);
+              int offset = 0;
+              for (Chunk chunk : chunks) {
+                chunk.result().complete(responses.subList(offset, offset + chunk.commandCount()));
+                offset += chunk.commandCount();
+              }
+            });
+  }
+
+  private synchronized void releaseEntry(int sizeBytes) {
+    inFlightEntries--;
+    inFlightBytes -= sizeBytes;
+    scheduleDrain();
+  }
+}

@@ -1,0 +1,169 @@
+package io.pinlog.server.cluster;
+
+import io.pinlog.api.ClusterMaps;
+import io.pinlog.api.PinlogException;
+import io.pinlog.api.v1.ClusterMap;
+import io.pinlog.api.v1.ClusterRequest;
+import io.pinlog.api.v1.ClusterResponse;
+import io.pinlog.api.v1.ControlRequest;
+import io.pinlog.api.v1.ControlResponse;
+import io.pinlog.api.v1.ErrorCode;
+import io.pinlog.api.v1.GroupInfo;
+import io.pinlog.api.v1.NodeStatus;
+import io.pinlog.api.v1.Response;
+import io.pinlog.server.transport.ControlClient;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.function.Supplier;
+
+/**
+ * Answers the cluster requests of clients and the control requests of other nodes, without
+ * blocking.
+ */
+final class ControlPlane {
+  private static final Duration DECLARATION_TIMEOUT = Duration.ofSeconds(3);
+
+  private final Membership membership;
+  private final ControlClient control;
+  private final MapService maps;
+  private final StatusReporter statuses;
+  private final ClusterInitializer initializer;
+  private final Executor executor;
+
+  ControlPlane(
+      Membership membership,
+      ControlClient control,
+      MapService maps,
+      StatusReporter statuses,
+      Executor executor) {
+    this.membership = membership;
+    this.control = control;
+    this.maps = maps;
+    this.statuses = statuses;
+    this.initializer = new ClusterInitializer(membership, control, maps, statuses);
+    this.executor = executor;
+  }
+
+  CompletableFuture<Response> handleClusterRequest(ClusterRequest request) {
+    boolean blocking = !request.hasGetClusterMap() && !request.hasGetNodeStatus();
+    return runOperation(
+            blocking,
+            () -> Response.newBuilder().setCluster(executeClusterRequest(request)).build())
+        .exceptionally(error -> PinlogException.from(error).toResponse());
+  }
+
+  CompletableFuture<ControlResponse> handleControlRequest(ControlRequest request) {
+    boolean blocking = !request.hasGetMapAfterVersion() && !request.hasGetNodeStatus();
+    return runOperation(blocking, () -> executeControlRequest(request).build())
+        .exceptionally(ControlClient::createFailureResponse);
+  }
+
+  private ClusterResponse.Builder executeClusterRequest(ClusterRequest request) {
+    ClusterResponse.Builder response = ClusterResponse.newBuilder();
+    return switch (request.getOperationCase()) {
+      case GET_CLUSTER_MAP -> {
+        membership.requireMap();
+        yield response.setClusterMap(statuses.createMapWithLeaders());
+      }
+      case INITIALIZE_CLUSTER ->
+          response.setClusterMap(initializer.initializeCluster(request.getInitializeCluster()));
+      case GET_CLUSTER_STATUS -> response.setClusterStatus(statuses.fetchClusterStatus());
+      case GET_NODE_STATUS -> response.setNodeStatus(statuses.createNodeStatus());
+      case UPDATE_MAP -> {
+        if (request.getUpdateMap().hasJoinNode() || request.getUpdateMap().hasCompleteMove()) {
+          throw new PinlogException(
+              ErrorCode.INVALID_ARGUMENT,
+              "Only a node may request " + request.getUpdateMap().getChangeCase());
+        }
+        yield response.setClusterMap(maps.forwardUpdate(request.getUpdateMap()));
+      }
+      case DECLARE_LOST -> response.setClusterMap(declareLost(request.getDeclareLost()));
+      case OPERATION_NOT_SET -> throw createUnknownOperationError();
+    };
+  }
+
+  private ControlResponse.Builder executeControlRequest(ControlRequest request) {
+    ControlResponse.Builder response = ControlResponse.newBuilder();
+    return switch (request.getOperationCase()) {
+      case GET_NODE_STATUS -> response.setNodeStatus(statuses.createNodeStatus());
+      case GET_MAP_AFTER_VERSION ->
+          membership.getMap().getVersion() > request.getGetMapAfterVersion()
+              ? response.setClusterMap(membership.getMap())
+              : response;
+      case INSTALL_MAP -> {
+        membership.adoptMap(request.getInstallMap());
+        yield response.setClusterMap(membership.getMap());
+      }
+      case EXECUTE_UPDATE -> response.setClusterMap(maps.executeUpdate(request.getExecuteUpdate()));
+      case RECORD_LOST_NODE -> {
+        membership.recordLostNode(request.getRecordLostNode());
+        yield response;
+      }
+      case OPERATION_NOT_SET -> throw createUnknownOperationError();
+    };
+  }
+
+  /** A node that is down now learns the declaration from its peers' heartbeats. */
+  private ClusterMap declareLost(long nodeId) {
+    ClusterMap map = membership.requireMap();
+    List<NodeStatus> reachableNodes =
+        statuses.fetchNodeStatuses(map.getNodesList()).stream()
+            .filter(NodeStatus::getReachable)
+            .toList();
+    if (!membership.isExcluded(nodeId)) {
+      if (reachableNodes.stream().anyMatch(status -> status.getNode().getNodeId() == nodeId)) {
+        throw new PinlogException(
+            ErrorCode.CONFLICT,
+            "Node %s is running, so it is not lost; remove it without --lost"
+                .formatted(ClusterMaps.describeNode(map, nodeId)));
+      }
+      ClusterMaps.listHostedGroups(map, nodeId)
+          .forEach(group -> checkMajorityRemains(map, group, nodeId));
+    }
+    membership.recordLostNode(nodeId);
+    control.sendToAll(
+        reachableNodes.stream().map(NodeStatus::getNode).toList(),
+        ControlRequest.newBuilder().setRecordLostNode(nodeId),
+        DECLARATION_TIMEOUT);
+    return map;
+  }
+
+  /** A declaration is permanent, so one that would leave a group without any quorum is refused. */
+  private void checkMajorityRemains(ClusterMap map, GroupInfo group, long lostNodeId) {
+    long remainingCount =
+        group.getReplicaNodeIdsList().stream()
+            .filter(id -> id != lostNodeId && !membership.isExcluded(id))
+            .count();
+    if (remainingCount <= group.getReplicaNodeIdsCount() / 2) {
+      throw new PinlogException(
+          ErrorCode.CONFLICT,
+          "Cannot declare node %s lost: expected a majority of the %d replicas of group %d to remain, found %d"
+              .formatted(
+                  ClusterMaps.describeNode(map, lostNodeId),
+                  group.getReplicaNodeIdsCount(),
+                  group.getGroupId(),
+                  remainingCount));
+    }
+  }
+
+  private <T> CompletableFuture<T> runOperation(boolean blocking, Supplier<T> operation) {
+    try {
+      return CompletableFuture.supplyAsync(operation, blocking ? executor : Runnable::run);
+    } catch (RejectedExecutionException e) {
+      return CompletableFuture.failedFuture(
+          new PinlogException(
+              ErrorCode.OVERLOADED,
+              "Node %s is stopping or has too many cluster operations in progress"
+                  .formatted(membership.getLocalNode().getAddress()),
+              e));
+    }
+  }
+
+  private static PinlogException createUnknownOperationError() {
+    return new PinlogException(
+        ErrorCode.INVALID_ARGUMENT, "The cluster request has no operation that this node supports");
+  }
+}

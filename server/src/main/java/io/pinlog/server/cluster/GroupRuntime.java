@@ -1,0 +1,209 @@
+package io.pinlog.server.cluster;
+
+import io.pinlog.api.Failures;
+import io.pinlog.api.PinlogException;
+import io.pinlog.api.v1.ErrorCode;
+import io.pinlog.api.v1.Failure;
+import io.pinlog.api.v1.GroupInfo;
+import io.pinlog.api.v1.LedGroup;
+import io.pinlog.api.v1.NodeInfo;
+import io.pinlog.api.v1.Request;
+import io.pinlog.api.v1.Response;
+import io.pinlog.api.v1.SlotRange;
+import io.pinlog.core.GroupStateMachine;
+import io.pinlog.core.replica.CorruptDataException;
+import io.pinlog.core.replica.Replica;
+import io.pinlog.core.replica.ReplicaException;
+import io.pinlog.core.replica.ReplicaStatus;
+import java.util.Collections;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.Executor;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Function;
+import java.util.function.UnaryOperator;
+
+/** Executes the commands and queries of one local replica. */
+final class GroupRuntime implements LocalGroup {
+  private static final int MAX_PENDING_QUERIES = 32_768;
+
+  private final int groupId;
+  private final SlotRange slots;
+  private final Replica<List<Response>> replica;
+  private final GroupStateMachine stateMachine;
+  private final Membership membership;
+  private final Executor readExecutor;
+  private final Runnable changeListener;
+  private final CommandBatcher batcher;
+  private final AtomicInteger pendingQueryCount = new AtomicInteger();
+  private volatile long reportedConfigurationIndex;
+
+  /** {@code changeListener} runs when a command has changed the configuration index. */
+  GroupRuntime(
+      GroupInfo group,
+      Replica<List<Response>> replica,
+      GroupStateMachine stateMachine,
+      Membership membership,
+      NodeThreads threads,
+      Runnable changeListener) {
+    this.groupId = group.getGroupId();
+    this.slots = group.getSlots();
+    this.replica = replica;
+    this.stateMachine = stateMachine;
+    this.membership = membership;
+    this.readExecutor = threads.getReadExecutor();
+    this.changeListener = changeListener;
+    this.batcher = new CommandBatcher(groupId, threads::runOnLoop, this::proposeEntry);
+  }
+
+  @Override
+  public int getGroupId() {
+    return groupId;
+  }
+
+  SlotRange getSlots() {
+    return slots;
+  }
+
+  Replica<List<Response>> getReplica() {
+    return replica;
+  }
+
+  GroupStateMachine getStateMachine() {
+    return stateMachine;
+  }
+
+  ReplicaStatus getStatus() {
+    return replica.getStatus();
+  }
+
+  Optional<LedGroup> createLedGroup() {
+    ReplicaStatus status = getStatus();
+    return status.leaderReady()
+        ? Optional.of(
+            LedGroup.newBuilder()
+                .setGroupId(groupId)
+                .setSlots(slots)
+                .setTerm(status.term())
+                .setConfigurationIndex(stateMachine.getConfigurationIndex())
+                .build())
+        : Optional.empty();
+  }
+
+  @Override
+  public boolean isLeader() {
+    return getStatus().isLeader();
+  }
+
+  @Override
+  public CompletableFuture<List<Response>> executeCommands(List<Request> commands) {
+    return isLeader()
+        ? batcher.submitCommands(commands)
+        : refuseRequests(commands, createNotLeaderResponse());
+  }
+
+  @Override
+  public CompletableFuture<List<Response>> executeQueries(
+      List<Request> queries, UnaryOperator<Function<Request, Response>> decorator) {
+    if (pendingQueryCount.get() >= MAX_PENDING_QUERIES) {
+      return refuseRequests(
+          queries,
+          Failures.createResponse(
+              ErrorCode.OVERLOADED,
+              "Group " + groupId + " has " + MAX_PENDING_QUERIES + " or more pending queries"));
+    }
+    pendingQueryCount.addAndGet(queries.size());
+    // The replica confirms all barriers that are requested between two flushes in one round.
+    return replica
+        .awaitReadBarrier()
+        .thenApplyAsync(
+            _ -> answerQueries(queries, decorator.apply(this::answerQuery)), readExecutor)
+        .handle(
+            (responses, error) -> {
+              pendingQueryCount.addAndGet(-queries.size());
+              return error == null
+                  ? responses
+                  : Collections.nCopies(queries.size(), convertError(error));
+            });
+  }
+
+  @Override
+  public Response createNotLeaderResponse() {
+    long leaderId = getStatus().leaderId();
+    String leaderAddress =
+        leaderId == membership.getNodeId()
+            ? ""
+            : membership.findNode(leaderId).map(NodeInfo::getAddress).orElse("");
+    return Response.newBuilder()
+        .setFailure(
+            Failure.newBuilder()
+                .setCode(ErrorCode.NOT_LEADER)
+                .setMessage(
+                    "Node "
+                        + membership.getLocalNode().getAddress()
+                        + " does not lead group "
+                        + groupId)
+                .setLeaderAddress(leaderAddress))
+        .build();
+  }
+
+  private CompletableFuture<List<Response>> proposeEntry(byte[] entry, int commandCount) {
+    return replica
+        .proposeCommand(entry)
+        .handle(
+            (responses, error) -> {
+              long configurationIndex = stateMachine.getConfigurationIndex();
+              if (configurationIndex != reportedConfigurationIndex) {
+                changeListener.run();
+                reportedConfigurationIndex = configurationIndex;
+              }
+              return error == null
+                  ? responses
+                  : Collections.nCopies(commandCount, convertError(error));
+            });
+  }
+
+  private static List<Response> answerQueries(
+      List<Request> queries, Function<Request, Response> executor) {
+    return queries.stream().map(executor).toList();
+  }
+
+  private Response answerQuery(Request query) {
+    try {
+      Response response = stateMachine.executeQuery(query);
+      // A replica is recovering before its state is deleted, which may happen after the barrier.
+      return getStatus().recovering() && !isLeader() ? createNotLeaderResponse() : response;
+    } catch (CorruptDataException e) {
+      replica.reportCorruption(e);
+      return Failures.createResponse(
+          ErrorCode.UNAVAILABLE,
+          "The replica of group %d is corrupt, and is being repaired: %s"
+              .formatted(groupId, e.getMessage()));
+    }
+  }
+
+  private Response convertError(Throwable error) {
+    Throwable cause = error instanceof CompletionException ? error.getCause() : error;
+    if (cause instanceof RejectedExecutionException) {
+      return createNotLeaderResponse();
+    }
+    if (!(cause instanceof ReplicaException failure)) {
+      return PinlogException.from(error).toResponse();
+    }
+    String message = String.valueOf(failure.getMessage());
+    return switch (failure.getReason()) {
+      case NOT_LEADER -> createNotLeaderResponse();
+      case OVERLOADED, NOT_READY -> Failures.createResponse(ErrorCode.OVERLOADED, message);
+      case INVALID_REQUEST -> Failures.createResponse(ErrorCode.LIMIT_EXCEEDED, message);
+      case OUTCOME_UNKNOWN -> Failures.createResponse(ErrorCode.UNAVAILABLE, message);
+    };
+  }
+
+  private static CompletableFuture<List<Response>> refuseRequests(
+      List<Request> requests, Response failure) {
+    return CompletableFuture.completedFuture(Collections.nCopies(requests.size(), failure));
+  }
+}

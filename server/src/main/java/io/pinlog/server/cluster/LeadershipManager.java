@@ -1,0 +1,83 @@
+package io.pinlog.server.cluster;
+
+import com.google.common.util.concurrent.Uninterruptibles;
+import io.pinlog.api.v1.GroupInfo;
+import io.pinlog.api.v1.PeerHeartbeat;
+import io.pinlog.core.placement.LeaderBalancer;
+import io.pinlog.core.replica.ReplicaStatus;
+import io.pinlog.server.transport.PeerTransport;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+
+/** Moves each group's leadership to its preferred leader, and away from a node that stops. */
+final class LeadershipManager {
+  private static final Duration HANDOFF_TIMEOUT = Duration.ofSeconds(3);
+  private static final Duration HANDOFF_POLL_INTERVAL = Duration.ofMillis(5);
+
+  private final Membership membership;
+  private final GroupTable groups;
+  private final PeerTransport transport;
+  private final LeaderBalancer balancer = new LeaderBalancer();
+
+  LeadershipManager(Membership membership, GroupTable groups, PeerTransport transport) {
+    this.membership = membership;
+    this.groups = groups;
+    this.transport = transport;
+  }
+
+  /** Runs on the event loop. */
+  void balanceLeaders(long nowMillis) {
+    Map<Long, PeerHeartbeat> heartbeats = transport.getHeartbeats();
+    for (GroupInfo group : membership.getHostedGroups()) {
+      GroupRuntime runtime = groups.findGroup(group.getGroupId());
+      if (runtime == null) {
+        continue;
+      }
+      ReplicaStatus status = runtime.getStatus();
+      long preferredId = group.getReplicaNodeIds(0);
+      boolean eligible =
+          status.leaderReady()
+              && status.configuration().isVoter(preferredId)
+              && isEligible(heartbeats, preferredId);
+      if (balancer.pollTransfer(
+          group.getGroupId(),
+          eligible,
+          status.caughtUpMembers().contains(preferredId),
+          nowMillis)) {
+        runtime.getReplica().transferLeadership(preferredId);
+      } else if (status.term() == 0
+          && preferredId == membership.getNodeId()
+          && status.configuration().isVoter(preferredId)) {
+        // A new group need not wait for an election timeout.
+        runtime.getReplica().startElection();
+      }
+    }
+  }
+
+  /** Blocks until every led group that has a possible successor has another leader. */
+  void handOffLeadership() {
+    List<GroupRuntime> ledGroups =
+        groups.getGroups().stream().filter(GroupRuntime::isLeader).toList();
+    membership.markStopping();
+    long deadlineNanos = System.nanoTime() + HANDOFF_TIMEOUT.toNanos();
+    while (ledGroups.stream().anyMatch(group -> isHandoffPending(group.getStatus()))
+        && System.nanoTime() - deadlineNanos < 0) {
+      Uninterruptibles.sleepUninterruptibly(HANDOFF_POLL_INTERVAL);
+    }
+  }
+
+  private boolean isHandoffPending(ReplicaStatus status) {
+    Map<Long, PeerHeartbeat> heartbeats = transport.getHeartbeats();
+    List<Long> voterIds = status.configuration().voters();
+    return (status.isLeader() || status.leaderId() == 0)
+        && voterIds.stream().anyMatch(id -> isEligible(heartbeats, id))
+        && voterIds.stream().filter(heartbeats::containsKey).count() > voterIds.size() / 2;
+  }
+
+  private static boolean isEligible(Map<Long, PeerHeartbeat> heartbeats, long peerId) {
+    return heartbeats
+        .getOrDefault(peerId, PeerHeartbeat.getDefaultInstance())
+        .getLeadershipEligible();
+  }
+}

@@ -1,0 +1,204 @@
+package io.pinlog.server.cluster;
+
+import static java.util.stream.Collectors.toUnmodifiableMap;
+import static java.util.stream.Collectors.toUnmodifiableSet;
+
+import io.pinlog.api.ClusterMaps;
+import io.pinlog.api.PinlogException;
+import io.pinlog.api.v1.ClusterMap;
+import io.pinlog.api.v1.ErrorCode;
+import io.pinlog.api.v1.GroupInfo;
+import io.pinlog.api.v1.NodeFile;
+import io.pinlog.api.v1.NodeInfo;
+import io.pinlog.api.v1.PeerHeartbeat;
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * What a node knows about itself and its cluster. Thread-safe. Getters never block; a new map or
+ * lost node is durable before it becomes visible.
+ */
+final class Membership {
+  private static final Logger LOGGER = LoggerFactory.getLogger(Membership.class);
+
+  /** The node file, with the lookups that must not scan the map. */
+  private record View(
+      NodeFile file,
+      Map<Long, NodeInfo> nodes,
+      List<GroupInfo> hostedGroups,
+      Set<Long> excludedIds) {
+    View(NodeFile file) {
+      this(
+          file,
+          file.getClusterMap().getNodesList().stream()
+              .collect(toUnmodifiableMap(NodeInfo::getNodeId, node -> node)),
+          ClusterMaps.listHostedGroups(file.getClusterMap(), file.getNodeId()),
+          Stream.concat(
+                  file.getLostNodeIdsList().stream(),
+                  file.getClusterMap().getRemovedNodeIdsList().stream())
+              .collect(toUnmodifiableSet()));
+    }
+  }
+
+  private final DataDirectory directory;
+  private final Consumer<Throwable> fatalErrorHandler;
+  private final NodeInfo localNode;
+  private final List<NodeInfo> seedNodes;
+  private volatile View view;
+  private volatile boolean workerEligible = true;
+  private volatile boolean stopping;
+  private volatile Runnable changeListener = () -> {};
+
+  Membership(DataDirectory directory, ClusterNodeConfig config) throws IOException {
+    this.directory = directory;
+    this.fatalErrorHandler = config.fatalErrorHandler();
+    NodeFile file = directory.loadNodeFile();
+    directory.saveNodeFile(file);
+    this.view = new View(file);
+    this.localNode =
+        NodeInfo.newBuilder()
+            .setNodeId(file.getNodeId())
+            .setAddress(config.address())
+            .setZone(config.zone())
+            .build();
+    this.seedNodes =
+        config.seedAddresses().stream()
+            .distinct()
+            .filter(address -> !address.equals(config.address()))
+            .map(address -> NodeInfo.newBuilder().setAddress(address).build())
+            .toList();
+  }
+
+  /** {@code listener} runs after every change, and must not block. */
+  void setChangeListener(Runnable listener) {
+    changeListener = listener;
+    listener.run();
+  }
+
+  long getNodeId() {
+    return localNode.getNodeId();
+  }
+
+  /** Returns the node as configured, which may differ from its entry in the map. */
+  NodeInfo getLocalNode() {
+    return localNode;
+  }
+
+  /** Returns the other seed nodes, of which only the address is known. */
+  List<NodeInfo> getSeedNodes() {
+    return seedNodes;
+  }
+
+  ClusterMap getMap() {
+    return view.file().getClusterMap();
+  }
+
+  boolean isInitialized() {
+    return getMap().getVersion() > 0;
+  }
+
+  ClusterMap requireMap() {
+    if (!isInitialized()) {
+      throw new PinlogException(
+          ErrorCode.UNAVAILABLE,
+          "Node %s is not in a cluster yet; create one with `pinlog cluster init`"
+              .formatted(localNode.getAddress()));
+    }
+    return getMap();
+  }
+
+  Optional<NodeInfo> findNode(long nodeId) {
+    return Optional.ofNullable(view.nodes().get(nodeId));
+  }
+
+  List<GroupInfo> getHostedGroups() {
+    return view.hostedGroups();
+  }
+
+  /** Returns the nodes that were declared lost or removed. */
+  Set<Long> getExcludedIds() {
+    return view.excludedIds();
+  }
+
+  boolean isExcluded(long nodeId) {
+    return getExcludedIds().contains(nodeId);
+  }
+
+  boolean isDraining() {
+    return findNode(getNodeId()).map(NodeInfo::getDraining).orElse(false);
+  }
+
+  boolean isStopping() {
+    return stopping;
+  }
+
+  boolean isLeadershipEligible() {
+    return workerEligible && !stopping && !isDraining();
+  }
+
+  void setWorkerEligible(boolean eligible) {
+    if (workerEligible != eligible) {
+      workerEligible = eligible;
+      changeListener.run();
+    }
+  }
+
+  void markStopping() {
+    stopping = true;
+    changeListener.run();
+  }
+
+  PeerHeartbeat createHeartbeat() {
+    PeerHeartbeat.Builder heartbeat =
+        PeerHeartbeat.newBuilder()
+            .setMapVersion(getMap().getVersion())
+            .setLeadershipEligible(isLeadershipEligible());
+    getHostedGroups().stream()
+        .flatMap(group -> ClusterMaps.listHostIds(group).stream())
+        .filter(this::isExcluded)
+        .distinct()
+        .forEach(heartbeat::addLostNodeIds);
+    return heartbeat.build();
+  }
+
+  /** Ignores {@code map} unless it is the first one, or a later version of the same cluster. */
+  synchronized void adoptMap(ClusterMap map) {
+    if (map.getVersion() > getMap().getVersion()
+        && (!isInitialized() || map.getClusterId().equals(getMap().getClusterId()))) {
+      saveFile(view.file().toBuilder().setClusterMap(map).build());
+      LOGGER.info(
+          "Adopted map version {} of cluster {}, with {} nodes",
+          map.getVersion(),
+          map.getClusterId(),
+          map.getNodesCount());
+    }
+  }
+
+  synchronized void recordLostNode(long nodeId) {
+    if (!isExcluded(nodeId)) {
+      saveFile(view.file().toBuilder().addLostNodeIds(nodeId).build());
+      LOGGER.warn("Node {} was declared lost", ClusterMaps.describeNode(getMap(), nodeId));
+    }
+  }
+
+  private void saveFile(NodeFile file) {
+    View updated = new View(file);
+    try {
+      directory.saveNodeFile(file);
+    } catch (RuntimeException e) {
+      if (!stopping) {
+        fatalErrorHandler.accept(e);
+      }
+      throw e;
+    }
+    view = updated;
+    changeListener.run();
+  }
+}

@@ -1,0 +1,299 @@
+package io.pinlog.server.cluster;
+
+import static java.util.stream.Collectors.toUnmodifiableSet;
+
+import com.google.common.io.Closer;
+import com.google.protobuf.ByteString;
+import io.netty.channel.ChannelPipeline;
+import io.pinlog.api.v1.ClusterMap;
+import io.pinlog.api.v1.ClusterRequest;
+import io.pinlog.api.v1.ControlRequest;
+import io.pinlog.api.v1.ControlResponse;
+import io.pinlog.api.v1.LedGroup;
+import io.pinlog.api.v1.NodeInfo;
+import io.pinlog.api.v1.NodeStatus;
+import io.pinlog.api.v1.PeerHeartbeat;
+import io.pinlog.api.v1.Response;
+import io.pinlog.core.replica.CorruptDataException;
+import io.pinlog.core.replica.HostEnvironment;
+import io.pinlog.core.replica.ReplicaEvent;
+import io.pinlog.core.replica.ReplicaHost;
+import io.pinlog.core.replica.ReplicaOptions;
+import io.pinlog.server.transport.ControlClient;
+import io.pinlog.server.transport.LocalIdentity;
+import io.pinlog.server.transport.PeerDialer;
+import io.pinlog.server.transport.PeerListener;
+import io.pinlog.server.transport.PeerTransport;
+import io.pinlog.storage.rocksdb.RocksDbEnvironment;
+import io.pinlog.storage.wal.DiskDirectory;
+import io.pinlog.storage.wal.LogOptions;
+import io.pinlog.storage.wal.SegmentedLog;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.security.SecureRandom;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import org.slf4j.event.Level;
+
+/** Wires the parts of a node together, and closes them in reverse order. */
+final class NodeRuntime implements ClusterNode, PeerListener {
+  private static final Logger LOGGER = LoggerFactory.getLogger(NodeRuntime.class);
+  private static final Duration TICK_INTERVAL = Duration.ofMillis(20);
+  private static final Duration CONTROL_INTERVAL = Duration.ofMillis(100);
+
+  /**
+   * The off-heap memory of all stores scales with the heap, which is the operator's one setting.
+   */
+  private static final long STORE_MEMORY_BYTES =
+      Math.clamp(Runtime.getRuntime().maxMemory() / 2, 32L << 20, 4L << 30);
+
+  private final Closer closer;
+  private final Membership membership;
+  private final NodeThreads threads;
+  private final GroupTable groups = new GroupTable();
+  private final PeerTransport transport;
+  private final ReplicaHost host;
+  private final StatusReporter statuses;
+  private final ControlPlane controlPlane;
+  private final LeadershipManager leadership;
+
+  private NodeRuntime(ClusterNodeConfig config, Closer closer) throws IOException {
+    this.closer = closer;
+    SplittableRandom random = new SplittableRandom(new SecureRandom().nextLong());
+    DataDirectory directory = closer.register(DataDirectory.open(config.dataDirectory()));
+    membership = new Membership(directory, config);
+    threads = new NodeThreads(config.fatalErrorHandler());
+    closer.register(threads::close);
+    SegmentedLog log = closer.register(openLog(directory, membership, threads, random.split()));
+    RocksDbEnvironment stores =
+        new RocksDbEnvironment(directory.getNativeLibraryDirectory(), STORE_MEMORY_BYTES);
+    closer.register(stores::close);
+
+    PeerDialer dialer =
+        new PeerDialer(
+            new LocalIdentity(
+                membership.getNodeId(),
+                random.nextLong(),
+                () -> membership.getMap().getClusterId(),
+                membership::isExcluded));
+    closer.register(dialer::close);
+    transport = new PeerTransport(dialer, this);
+    closer.register(transport::close);
+    host =
+        new ReplicaHost(
+            membership.getNodeId(),
+            ReplicaOptions.DEFAULT,
+            new HostEnvironment(
+                log,
+                transport,
+                threads::runOnLoop,
+                NodeRuntime::getClockMillis,
+                random,
+                config.fatalErrorHandler()));
+    host.addEventListener(NodeRuntime::logEvent);
+    ReplicaManager replicas =
+        new ReplicaManager(
+            membership,
+            threads,
+            host,
+            groups,
+            groupId -> stores.openStore(directory.getGroupDirectory(groupId)));
+    closer.register(replicas::close);
+
+    ControlClient control = new ControlClient(dialer);
+    MapService maps = new MapService(membership, groups, control);
+    statuses = new StatusReporter(membership, groups, control);
+    controlPlane =
+        new ControlPlane(membership, control, maps, statuses, threads.getControlExecutor());
+    leadership = new LeadershipManager(membership, groups, transport);
+    closer.register(threads::stopControlThreads);
+    startTasks(replicas, maps);
+  }
+
+  static NodeRuntime open(ClusterNodeConfig config) throws IOException {
+    Closer closer = Closer.create();
+    boolean opened = false;
+    try {
+      NodeRuntime node = new NodeRuntime(config, closer);
+      opened = true;
+      return node;
+    } catch (UncheckedIOException e) {
+      throw new IOException(e.getMessage(), e);
+    } finally {
+      if (!opened) {
+        closer.close();
+      }
+    }
+  }
+
+  @Override
+  public long getNodeId() {
+    return membership.getNodeId();
+  }
+
+  @Override
+  public void initializePeerPipeline(ChannelPipeline pipeline) {
+    transport.initializePipeline(pipeline);
+  }
+
+  @Override
+  public @Nullable LocalGroup findGroup(int groupId) {
+    return groups.findGroup(groupId);
+  }
+
+  @Override
+  public @Nullable LocalGroup findGroupBySlot(int slot) {
+    return groups.findGroupBySlot(slot);
+  }
+
+  @Override
+  public CompletableFuture<Response> handleRequest(ClusterRequest request) {
+    return controlPlane.handleClusterRequest(request);
+  }
+
+  @Override
+  public List<LedGroup> getLedGroups() {
+    return groups.getLedGroups();
+  }
+
+  @Override
+  public void addLedGroupsListener(Consumer<List<LedGroup>> listener) {
+    groups.addListener(listener);
+  }
+
+  @Override
+  public void setLeadershipEligible(boolean eligible) {
+    membership.setWorkerEligible(eligible);
+  }
+
+  @Override
+  public boolean isReady() {
+    return statuses.findReadinessProblem().isEmpty();
+  }
+
+  @Override
+  public NodeStatus getNodeStatus() {
+    return statuses.createNodeStatus();
+  }
+
+  @Override
+  public ClusterMap getClusterMap() {
+    return statuses.createMapWithLeaders();
+  }
+
+  @Override
+  public Set<ByteString> getReferencedReleases() {
+    return groups.getGroups().stream()
+        .flatMap(group -> group.getStateMachine().getReferencedReleases().stream())
+        .collect(toUnmodifiableSet());
+  }
+
+  @Override
+  public void handOffLeadership() {
+    leadership.handOffLeadership();
+  }
+
+  @Override
+  public synchronized void close() {
+    membership.markStopping();
+    try {
+      closer.close();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  @Override
+  public Optional<String> findAddress(long peerId) {
+    return membership
+        .findNode(peerId)
+        .filter(_ -> !membership.isExcluded(peerId))
+        .map(NodeInfo::getAddress);
+  }
+
+  @Override
+  public PeerHeartbeat createHeartbeat() {
+    return membership.createHeartbeat();
+  }
+
+  @Override
+  public CompletableFuture<?> onReplicationFrame(long peerId, byte[] frame) {
+    return CompletableFuture.runAsync(
+        () -> host.receiveFrame(peerId, ByteBuffer.wrap(frame)), threads::runOnLoop);
+  }
+
+  @Override
+  public CompletableFuture<ControlResponse> onControlRequest(ControlRequest request) {
+    return controlPlane.handleControlRequest(request);
+  }
+
+  private void startTasks(ReplicaManager replicas, MapService maps) {
+    membership.setChangeListener(() -> threads.runOnLoop(this::onMembershipChange));
+    threads.repeatOnLoop(TICK_INTERVAL, host::tick);
+    replicas.openRecoveredReplicas();
+    threads.repeatOnLoop(CONTROL_INTERVAL, () -> leadership.balanceLeaders(getClockMillis()));
+    threads.repeatInBackground("Opening replicas", CONTROL_INTERVAL, replicas::openHostedReplicas);
+    threads.repeatInBackground(
+        "Updating the cluster map",
+        CONTROL_INTERVAL,
+        new MapSynchronizer(membership, groups, transport, maps)::synchronizeMap);
+    threads.repeatInBackground(
+        "Moving replicas",
+        CONTROL_INTERVAL,
+        new ReplicaMover(membership, groups, replicas, maps, statuses)::moveReplicas);
+  }
+
+  private void onMembershipChange() {
+    membership.getExcludedIds().forEach(host::declareLost);
+    host.setLeadershipAvoided(!membership.isLeadershipEligible());
+    transport.announceChange();
+  }
+
+  private static SegmentedLog openLog(
+      DataDirectory directory, Membership membership, NodeThreads threads, SplittableRandom random)
+      throws IOException {
+    boolean repairable =
+        membership.getHostedGroups().stream().allMatch(group -> group.getReplicaNodeIdsCount() > 1);
+    DiskDirectory logDirectory = DiskDirectory.open(directory.getLogDirectory());
+    try {
+      if (!repairable && logDirectory.listFiles().isEmpty()) {
+        throw new CorruptDataException("The log in " + logDirectory + " is missing");
+      }
+      long retentionBytes =
+          Long.getLong("pinlog.wal.retentionBytes", LogOptions.DEFAULT_RETENTION_BYTES);
+      return SegmentedLog.open(
+          logDirectory,
+          LogOptions.createForRetention(retentionBytes, repairable),
+          threads.getLogExecutor(),
+          random);
+    } catch (CorruptDataException e) {
+      throw new IOException(
+          e.getMessage() + ". No other replica exists, so restore the data directory from a backup",
+          e);
+    }
+  }
+
+  private static long getClockMillis() {
+    return TimeUnit.NANOSECONDS.toMillis(System.nanoTime());
+  }
+
+  private static void logEvent(ReplicaEvent event) {
+    Level level =
+        switch (event.kind()) {
+          case LOG_COMPACTED -> Level.DEBUG;
+          case EXPORT_STARTED, IMPORT_COMPLETED -> Level.INFO;
+          default -> Level.WARN;
+        };
+    LOGGER.atLevel(level).log("Group {}: {}: {}", event.groupId(), event.kind(), event.detail());
+  }
+}

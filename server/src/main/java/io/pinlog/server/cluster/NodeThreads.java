@@ -1,0 +1,165 @@
+package io.pinlog.server.cluster;
+
+import com.google.common.util.concurrent.Uninterruptibles;
+import io.netty.util.concurrent.DefaultEventExecutor;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import io.pinlog.api.PinlogException;
+import io.pinlog.client.Futures;
+import java.time.Duration;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.SynchronousQueue;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The threads of a node. The submitters of each executor bound its queue. */
+final class NodeThreads implements AutoCloseable {
+  private static final Logger LOGGER = LoggerFactory.getLogger(NodeThreads.class);
+  private static final int PROCESSOR_COUNT = Runtime.getRuntime().availableProcessors();
+  private static final int MAX_CONTROL_THREADS = 64;
+  private static final Duration SHUTDOWN_TIMEOUT = Duration.ofSeconds(30);
+
+  private final Consumer<Throwable> fatalErrorHandler;
+  private final DefaultEventExecutor eventLoop =
+      new DefaultEventExecutor(new DefaultThreadFactory("pinlog-raft", true));
+
+  /** Grows on demand, so that a sync never queues behind reads or segment preparation. */
+  private final ExecutorService logExecutor =
+      createPool("pinlog-wal", 0, Integer.MAX_VALUE, new SynchronousQueue<>());
+
+  private final ExecutorService applyExecutor =
+      createFixedPool("pinlog-apply", Math.clamp(PROCESSOR_COUNT, 2, 8));
+  private final ExecutorService readExecutor =
+      createFixedPool("pinlog-read", Math.clamp(PROCESSOR_COUNT, 4, 16));
+  private final ExecutorService controlExecutor =
+      createPool("pinlog-control", 0, MAX_CONTROL_THREADS, new SynchronousQueue<>());
+
+  NodeThreads(Consumer<Throwable> fatalErrorHandler) {
+    this.fatalErrorHandler = fatalErrorHandler;
+  }
+
+  Executor getLogExecutor() {
+    return logExecutor;
+  }
+
+  Executor getApplyExecutor() {
+    return applyExecutor;
+  }
+
+  Executor getReadExecutor() {
+    return readExecutor;
+  }
+
+  /** Runs blocking membership operations, and rejects a task when all its threads are busy. */
+  Executor getControlExecutor() {
+    return controlExecutor;
+  }
+
+  /** An exception in {@code task} is fatal. After shutdown, the task is discarded. */
+  void runOnLoop(Runnable task) {
+    try {
+      eventLoop.execute(() -> runGuarded(task));
+    } catch (RejectedExecutionException e) {
+      LOGGER.debug("Discarded a task after shutdown", e);
+    }
+  }
+
+  /** Blocks until the event loop has run {@code task}. */
+  <T> T callOnLoop(Supplier<T> task) {
+    return Futures.await(CompletableFuture.supplyAsync(task, eventLoop));
+  }
+
+  void repeatOnLoop(Duration interval, Runnable task) {
+    eventLoop.scheduleWithFixedDelay(
+        () -> runGuarded(task), 0, interval.toMillis(), TimeUnit.MILLISECONDS);
+  }
+
+  /**
+   * Repeats a blocking task on its own thread. A {@link PinlogException} is logged and the next run
+   * retries; any other exception is fatal.
+   */
+  void repeatInBackground(String description, Duration interval, Runnable task) {
+    controlExecutor.execute(() -> repeatTask(description, interval, task));
+  }
+
+  /** Interrupts and awaits all membership operations. */
+  void stopControlThreads() {
+    controlExecutor.shutdownNow();
+    stopPool(controlExecutor);
+  }
+
+  /** Awaits the running queries, and rejects later ones. */
+  void stopReadThreads() {
+    stopPool(readExecutor);
+  }
+
+  @Override
+  public void close() {
+    stopControlThreads();
+    eventLoop.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly();
+    stopReadThreads();
+    stopPool(applyExecutor);
+    stopPool(logExecutor);
+  }
+
+  private void repeatTask(String description, Duration interval, Runnable task) {
+    String lastError = "";
+    try {
+      while (!controlExecutor.isShutdown()) {
+        try {
+          task.run();
+        } catch (PinlogException e) {
+          String error = e.getFailure().getMessage();
+          if (!error.equals(lastError) && !controlExecutor.isShutdown()) {
+            LOGGER.info("{} will be retried: {}", description, error);
+          }
+          lastError = error;
+        }
+        Thread.sleep(interval);
+      }
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    } catch (RuntimeException | Error e) {
+      if (!controlExecutor.isShutdown()) {
+        fatalErrorHandler.accept(e);
+      }
+    }
+  }
+
+  private void runGuarded(Runnable task) {
+    try {
+      task.run();
+    } catch (RuntimeException | Error e) {
+      fatalErrorHandler.accept(e);
+    }
+  }
+
+  private static void stopPool(ExecutorService pool) {
+    pool.shutdown();
+    if (!Uninterruptibles.awaitTerminationUninterruptibly(pool, SHUTDOWN_TIMEOUT)) {
+      LOGGER.warn(
+          "Threads are still running {} s after shutdown: {}", SHUTDOWN_TIMEOUT.toSeconds(), pool);
+    }
+  }
+
+  private static ExecutorService createFixedPool(String name, int threadCount) {
+    return createPool(name, threadCount, threadCount, new LinkedBlockingQueue<>());
+  }
+
+  private static ExecutorService createPool(
+      String name, int coreCount, int maxCount, BlockingQueue<Runnable> queue) {
+    ThreadPoolExecutor pool =
+        new ThreadPoolExecutor(
+            coreCount, maxCount, 1, TimeUnit.MINUTES, queue, new DefaultThreadFactory(name, true));
+    pool.allowCoreThreadTimeOut(true);
+    return pool;
+  }
+}

@@ -1,0 +1,162 @@
+package io.pinlog.server.cluster;
+
+import static java.util.stream.Collectors.joining;
+
+import io.pinlog.api.ClusterMaps;
+import io.pinlog.api.v1.ClusterMap;
+import io.pinlog.api.v1.ClusterStatus;
+import io.pinlog.api.v1.ControlRequest;
+import io.pinlog.api.v1.ControlResponse;
+import io.pinlog.api.v1.Empty;
+import io.pinlog.api.v1.GroupInfo;
+import io.pinlog.api.v1.NodeInfo;
+import io.pinlog.api.v1.NodeStatus;
+import io.pinlog.api.v1.ReplicaReport;
+import io.pinlog.core.placement.ClusterHealth;
+import io.pinlog.core.replica.ReplicaStatus;
+import io.pinlog.server.transport.ControlClient;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
+
+/** Reports the status of this node, and collects that of the others. Thread-safe. */
+final class StatusReporter {
+  private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(2);
+
+  private final Membership membership;
+  private final GroupTable groups;
+  private final ControlClient control;
+
+  StatusReporter(Membership membership, GroupTable groups, ControlClient control) {
+    this.membership = membership;
+    this.groups = groups;
+    this.control = control;
+  }
+
+  ClusterMap createMapWithLeaders() {
+    ClusterMap.Builder map = membership.getMap().toBuilder();
+    for (int i = 0; i < map.getGroupsCount(); i++) {
+      GroupRuntime group = groups.findGroup(map.getGroups(i).getGroupId());
+      if (group != null) {
+        map.setGroups(
+            i, map.getGroups(i).toBuilder().setLeaderNodeId(group.getStatus().leaderId()));
+      }
+    }
+    return map.build();
+  }
+
+  Optional<String> findReadinessProblem() {
+    if (membership.isStopping()) {
+      return Optional.of("shutting down");
+    } else if (!membership.isInitialized()) {
+      return Optional.of("not in a cluster");
+    } else if (membership.isExcluded(membership.getNodeId())) {
+      return Optional.of("removed from the cluster");
+    } else if (membership.findNode(membership.getNodeId()).isEmpty()) {
+      return Optional.of("waiting for the metadata group to admit this node");
+    }
+    return membership.getHostedGroups().stream()
+        .filter(group -> group.getReplicaNodeIdsList().contains(membership.getNodeId()))
+        .flatMap(
+            group ->
+                findReplicaProblem(group)
+                    .map(problem -> "group " + group.getGroupId() + " " + problem)
+                    .stream())
+        .findFirst();
+  }
+
+  NodeStatus createNodeStatus() {
+    Optional<String> problem = findReadinessProblem();
+    return NodeStatus.newBuilder()
+        .setNode(membership.getLocalNode().toBuilder().setDraining(membership.isDraining()))
+        .setReachable(true)
+        .setReady(problem.isEmpty())
+        .setProblem(problem.orElse(""))
+        .setClusterId(membership.getMap().getClusterId())
+        .setMapVersion(membership.getMap().getVersion())
+        .setLeadershipEligible(membership.isLeadershipEligible())
+        .addAllReplicas(
+            groups.getGroups().stream().map(group -> createReport(group.getStatus())).toList())
+        .build();
+  }
+
+  /** Blocks until every node has answered or timed out. */
+  ClusterStatus fetchClusterStatus() {
+    ClusterMap map = membership.getMap();
+    List<NodeInfo> nodes =
+        map.getVersion() > 0
+            ? map.getNodesList()
+            : Stream.concat(
+                    Stream.of(membership.getLocalNode()), membership.getSeedNodes().stream())
+                .toList();
+    return ClusterHealth.summarizeStatus(map, fetchNodeStatuses(nodes));
+  }
+
+  /** Blocks, and returns one status for each of {@code nodes}, in order. */
+  List<NodeStatus> fetchNodeStatuses(List<NodeInfo> nodes) {
+    List<NodeInfo> remoteNodes =
+        nodes.stream().filter(node -> node.getNodeId() != membership.getNodeId()).toList();
+    Iterator<ControlResponse> responses =
+        control
+            .sendToAll(
+                remoteNodes,
+                ControlRequest.newBuilder().setGetNodeStatus(Empty.getDefaultInstance()),
+                REQUEST_TIMEOUT)
+            .iterator();
+    List<NodeStatus> statuses = new ArrayList<>();
+    for (NodeInfo node : nodes) {
+      statuses.add(
+          node.getNodeId() == membership.getNodeId()
+              ? createNodeStatus()
+              : convertResponse(node, responses.next()));
+    }
+    return statuses;
+  }
+
+  private Optional<String> findReplicaProblem(GroupInfo group) {
+    GroupRuntime runtime = groups.findGroup(group.getGroupId());
+    if (runtime == null) {
+      return Optional.of("is opening");
+    }
+    ReplicaStatus status = runtime.getStatus();
+    if (!status.configuration().isVoter(membership.getNodeId())) {
+      return Optional.of("is copying from its leader");
+    } else if (status.leaderId() != 0) {
+      return status.recovering() ? Optional.of("is recovering") : Optional.empty();
+    } else if (status.awaitedVoters().isEmpty()) {
+      return Optional.of("has no leader");
+    }
+    return Optional.of(
+        status.awaitedVoters().stream()
+            .map(id -> ClusterMaps.describeNode(membership.getMap(), id))
+            .collect(joining(", ", "waits for node ", "")));
+  }
+
+  private static NodeStatus convertResponse(NodeInfo node, ControlResponse response) {
+    return response.hasNodeStatus()
+        ? response.getNodeStatus()
+        : NodeStatus.newBuilder()
+            .setNode(node)
+            .setProblem(response.getFailure().getMessage())
+            .build();
+  }
+
+  private static ReplicaReport createReport(ReplicaStatus status) {
+    return ReplicaReport.newBuilder()
+        .setGroupId(status.groupId())
+        .setServing(status.leaderReady())
+        .setRecovering(status.recovering())
+        .setLeaderNodeId(status.leaderId())
+        .setTerm(status.term())
+        .setCommitIndex(status.commitIndex())
+        .setAppliedIndex(status.appliedIndex())
+        .addAllVoterNodeIds(status.configuration().voters())
+        .addAllLearnerNodeIds(status.configuration().learners())
+        .setConfigurationCommitted(status.configurationCommitted())
+        .addAllAwaitedNodeIds(status.awaitedVoters())
+        .build();
+  }
+}

@@ -1,0 +1,143 @@
+package io.pinlog.server.cluster;
+
+import static io.pinlog.server.cluster.TestCluster.callWithRetries;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.pinlog.api.v1.ClusterMap;
+import io.pinlog.api.v1.InitializeCluster;
+import io.pinlog.client.Futures;
+import io.pinlog.core.placement.InitialPlacement;
+import io.pinlog.storage.wal.ChecksummedFile;
+import io.pinlog.storage.wal.DiskDirectory;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+final class ClusterInitializationTest {
+  private TestCluster cluster;
+
+  @BeforeEach
+  void createCluster(@TempDir Path directory) {
+    cluster = new TestCluster(directory);
+  }
+
+  @AfterEach
+  void closeCluster() {
+    cluster.close();
+  }
+
+  @Test
+  void initializationNamesAnUnreachableSeedAndChangesNothing() throws IOException {
+    cluster.createNodes(3);
+    cluster.nodes.get(0).start();
+    cluster.nodes.get(1).start();
+
+    assertThatThrownBy(
+            () -> Futures.await(cluster.nodes.getFirst().createClient().initializeCluster()))
+        .hasMessageContaining(cluster.nodes.get(2).address + " is unreachable");
+
+    assertThat(cluster.getStatus().getNodesList())
+        .hasSize(3)
+        .allMatch(node -> node.getClusterId().isEmpty() && !node.getReady());
+  }
+
+  @Test
+  void concurrentInitializationsWithDifferentParametersCreateOneCluster() throws IOException {
+    cluster.createNodes(3);
+    cluster.startNodes();
+
+    for (int i = 0; i < 3; i++) {
+      cluster.nodes.get(i).createClient().initializeCluster(0, 1 << i);
+    }
+    ClusterMap map =
+        callWithRetries(() -> cluster.nodes.getFirst().createClient().initializeCluster());
+
+    cluster.waitUntilHealthy(3);
+    assertThat(cluster.nodes)
+        .allMatch(node -> node.node.getClusterMap().getClusterId().equals(map.getClusterId()));
+    assertThat(Futures.await(cluster.nodes.getLast().createClient().initializeCluster()))
+        .isEqualTo(map);
+    assertThatThrownBy(
+            () -> Futures.await(cluster.nodes.getLast().createClient().initializeCluster(5, 0)))
+        .hasMessageContaining("already initialized: expected replication factor 5, found 3");
+  }
+
+  @Test
+  void initializationThatReachedOneNodeBeforeACrashCompletes() throws IOException {
+    cluster.createNodes(3);
+    cluster.startNodes();
+    ClusterMap map =
+        InitialPlacement.createMap(
+            cluster.nodes.stream().map(node -> node.node.getNodeStatus().getNode()).toList(),
+            InitializeCluster.getDefaultInstance());
+    cluster.nodes.forEach(TestNode::stop);
+    try (DataDirectory directory = DataDirectory.open(cluster.nodes.getLast().dataDirectory)) {
+      directory.saveNodeFile(directory.loadNodeFile().toBuilder().setClusterMap(map).build());
+    }
+
+    cluster.startNodes();
+
+    cluster.waitUntilHealthy(3);
+    assertThat(cluster.getStatus().getClusterId()).isEqualTo(map.getClusterId());
+  }
+
+  @Test
+  void dataDirectoryIsLockedWhileItsNodeRuns() throws IOException {
+    TestNode node = cluster.addNode();
+
+    assertThatThrownBy(node::start).hasMessageContaining("is in use by another node");
+  }
+
+  @Test
+  void newerDataDirectoryIsRefusedAndUnchanged() throws IOException {
+    TestNode node = cluster.addNode();
+    node.stop();
+    new ChecksummedFile(DiskDirectory.open(node.dataDirectory), "node", 2)
+        .saveContent(new byte[] {1});
+    byte[] content = Files.readAllBytes(node.dataDirectory.resolve("node"));
+
+    assertThatThrownBy(node::start).hasMessageContaining("expected version 1, found 2");
+    assertThat(node.dataDirectory.resolve("node")).hasBinaryContent(content);
+  }
+
+  @Test
+  void nodeFileIsRepairedFromItsCopyAndNeverRecreated() throws IOException {
+    cluster.startCluster(1);
+    TestNode node = cluster.nodes.getFirst();
+    long nodeId = node.node.getNodeId();
+    for (String name : List.of("node", "node.copy")) {
+      node.stop();
+      Files.writeString(node.dataDirectory.resolve(name), "corrupt content");
+      node.start();
+      assertThat(node.node.getNodeId()).isEqualTo(nodeId);
+    }
+    cluster.assertKeysArePresent();
+
+    node.stop();
+    Files.delete(node.dataDirectory.resolve("node"));
+    Files.delete(node.dataDirectory.resolve("node.copy"));
+
+    assertThatThrownBy(node::start).hasMessageContaining("has replica data, but no valid file");
+  }
+
+  @Test
+  void onlyReplicaRefusesToStartWithACorruptLog() throws IOException {
+    cluster.startCluster(1);
+    TestNode node = cluster.nodes.getFirst();
+    node.stop();
+    Path segment = node.dataDirectory.resolve("wal/0000000000000001.wal");
+    byte[] content = Files.readAllBytes(segment);
+    content[500] ^= 1;
+    Files.write(segment, content);
+
+    assertThatThrownBy(node::start)
+        .hasMessageContainingAll("is corrupt", "No other replica exists");
+    assertThat(segment).hasBinaryContent(content);
+  }
+}

@@ -1,0 +1,184 @@
+package io.pinlog.server.cluster;
+
+import static io.pinlog.server.cluster.TestCluster.awaitCondition;
+import static io.pinlog.server.cluster.TestCluster.callWithRetries;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.pinlog.api.v1.ClusterStatus;
+import io.pinlog.client.ClusterClient;
+import io.pinlog.client.Futures;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+final class ClusterMembershipTest {
+  @TempDir Path directory;
+  private TestCluster cluster;
+
+  @BeforeEach
+  void createCluster() {
+    cluster = new TestCluster(directory);
+  }
+
+  @AfterEach
+  void closeCluster() {
+    cluster.close();
+  }
+
+  @Test
+  void singleNodeGrowsToThreeReplicas() throws IOException {
+    cluster.startCluster(1);
+
+    cluster.addNode();
+    cluster.addNode();
+
+    cluster.waitUntilHealthy(3);
+    awaitCondition()
+        .until(() -> cluster.nodes.stream().allMatch(node -> node.node.getLedGroups().size() == 1));
+    cluster.nodes.getFirst().stop();
+    cluster.assertKeysArePresent();
+  }
+
+  @Test
+  void ineligibleNodeGivesUpItsLeadershipsAndRegainsThem() throws IOException {
+    cluster.startCluster(3);
+    ClusterNode node = cluster.nodes.getFirst().node;
+    awaitCondition().until(() -> cluster.getStatus().getBalanced());
+
+    node.setLeadershipEligible(false);
+    awaitCondition()
+        .during(Duration.ofSeconds(1))
+        .until(() -> node.getLedGroups().isEmpty() && cluster.getStatus().getAvailable());
+
+    node.setLeadershipEligible(true);
+    awaitCondition()
+        .until(() -> node.getLedGroups().size() == 1 && cluster.getStatus().getBalanced());
+  }
+
+  @Test
+  void drainedNodeDeletesItsReplicasAndCanBeRemoved() throws IOException {
+    cluster.startCluster(3);
+    ClusterClient client = cluster.nodes.getFirst().createClient();
+    TestNode drained = cluster.nodes.get(2);
+    long drainedId = drained.node.getNodeId();
+
+    assertThat(callWithRetries(() -> client.setDraining(drainedId, true)).getGroupsList())
+        .allMatch(group -> group.getReplicaNodeIdsList().contains(drainedId));
+    assertThatThrownBy(() -> callWithRetries(() -> client.removeNode(drainedId)))
+        .hasMessageContaining("found replicas of groups [0, 1, 2]");
+
+    cluster.addNode();
+    awaitCondition()
+        .untilAsserted(
+            () -> assertThat(drained.dataDirectory.resolve("groups")).isEmptyDirectory());
+    callWithRetries(() -> client.removeNode(drainedId));
+
+    cluster.waitUntilHealthy(3);
+    awaitCondition()
+        .until(() -> drained.node.getNodeStatus().getProblem().equals("removed from the cluster"));
+    cluster.nodes.getFirst().stop();
+    cluster.assertKeysArePresent();
+  }
+
+  @Test
+  void emptyDiskReplacesTheNodeAndTheOldDiskCanReplaceItAgain() throws IOException {
+    cluster.startCluster(3);
+    TestNode node = cluster.nodes.getLast();
+    long originalId = node.node.getNodeId();
+    node.stop();
+    Path originalDisk = Files.move(node.dataDirectory, directory.resolve("original"));
+
+    node.start();
+    cluster.waitUntilHealthy(3);
+    assertThat(node.node.getNodeId()).isNotEqualTo(originalId);
+    cluster.writeKeys();
+
+    node.stop();
+    node.deleteData();
+    Files.move(originalDisk, node.dataDirectory);
+    node.start();
+    cluster.waitUntilHealthy(3);
+
+    cluster.nodes.getFirst().stop();
+    cluster.assertKeysArePresent();
+  }
+
+  @Test
+  void restartedMajorityWaitsForTheThirdNodeUntilItIsDeclaredLost() throws IOException {
+    cluster.startCluster(3);
+    ClusterClient client = cluster.nodes.getFirst().createClient();
+    TestNode lost = cluster.nodes.getLast();
+    long lostId = lost.node.getNodeId();
+    assertThatThrownBy(() -> Futures.await(lost.createClient().removeLostNode(lostId)))
+        .hasMessageContaining("is running");
+    cluster.nodes.forEach(TestNode::stop);
+    cluster.nodes.get(0).start();
+    cluster.nodes.get(1).start();
+
+    awaitCondition()
+        .during(Duration.ofSeconds(2))
+        .until(() -> isEveryGroupWaitingFor(cluster.getStatus(), lostId));
+    callWithRetries(() -> client.removeLostNode(lostId));
+    cluster.waitUntilHealthy(2);
+    cluster.writeKeys();
+
+    lost.start();
+    awaitCondition()
+        .until(() -> lost.node.getNodeStatus().getProblem().equals("removed from the cluster"));
+    assertThat(lost.dataDirectory.resolve("groups/0")).exists();
+    lost.stop();
+    lost.deleteData();
+    lost.start();
+    cluster.waitUntilHealthy(3);
+    cluster.nodes.getFirst().stop();
+    cluster.assertKeysArePresent();
+  }
+
+  @Test
+  void declarationThatLeavesNoMajorityIsRefused() throws IOException {
+    cluster.startCluster(2);
+    long nodeId = cluster.nodes.getLast().node.getNodeId();
+    cluster.nodes.getLast().stop();
+
+    assertThatThrownBy(
+            () -> Futures.await(cluster.nodes.getFirst().createClient().removeLostNode(nodeId)))
+        .hasMessageContaining(
+            "expected a majority of the 2 replicas of group 0 to remain, found 1");
+
+    cluster.startNodes();
+    cluster.assertKeysArePresent();
+  }
+
+  @Test
+  void nodeKeepsItsReplicasAtANewAddress() throws IOException {
+    cluster.startCluster(3);
+    TestNode original = cluster.nodes.getLast();
+    long nodeId = original.node.getNodeId();
+    original.stop();
+    cluster.createNodes(1);
+    TestNode moved = cluster.nodes.getLast();
+    Files.move(original.dataDirectory, moved.dataDirectory);
+
+    moved.start();
+
+    cluster.waitUntilHealthy(3);
+    assertThat(moved.node.getClusterMap().getGroupsList())
+        .allMatch(
+            group ->
+                group.getPlacementVersion() == 1 && group.getReplicaNodeIdsList().contains(nodeId));
+  }
+
+  private static boolean isEveryGroupWaitingFor(ClusterStatus status, long nodeId) {
+    return status.getGroupsList().stream()
+        .allMatch(
+            group ->
+                !group.getAvailable() && group.getAwaitedNodeIdsList().equals(List.of(nodeId)));
+  }
+}
