@@ -2,20 +2,18 @@ package io.pinlog.worker;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
-import io.grpc.Grpc;
-import io.grpc.InsecureChannelCredentials;
 import io.grpc.ManagedChannel;
 import io.grpc.stub.ClientCallStreamObserver;
 import io.grpc.stub.StreamObserver;
-import io.pinlog.api.Protocol;
 import io.pinlog.api.v1.Assignment;
 import io.pinlog.api.v1.Request;
 import io.pinlog.api.v1.Response;
 import io.pinlog.api.v1.ResponseBatch;
 import io.pinlog.api.v1.StoreMessage;
 import io.pinlog.api.v1.WorkerLinkServiceGrpc;
+import io.pinlog.client.Addresses;
+import io.pinlog.client.WorkerSecret;
 import java.util.concurrent.BlockingQueue;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -28,29 +26,20 @@ final class NodeLink implements AutoCloseable {
   private static final int MAX_BATCH_BYTES = 1 << 20;
   private static final int MAX_QUEUED_RESPONSES = 1 << 20;
 
-  /** Receives the node's messages, in order, on an I/O thread. */
-  interface Listener {
-    void onAssignment(Assignment assignment);
-
-    /** Returns a future that always completes normally. */
-    CompletableFuture<Response> onRequest(Request request);
-  }
-
   private final String nodeAddress;
-  private final Listener listener;
+  private final WorkerRuntime runtime;
   private final ManagedChannel channel;
   // A platform thread, so that busy workflow logic cannot delay heartbeats.
   private final Thread sender =
       Thread.ofPlatform().name("worker-link").daemon().unstarted(this::runSessions);
 
-  NodeLink(String nodeAddress, Listener listener) {
-    this.nodeAddress = nodeAddress;
-    this.listener = listener;
+  NodeLink(WorkerConfig config, WorkerRuntime runtime) {
+    this.nodeAddress = config.nodeAddress();
+    this.runtime = runtime;
     this.channel =
-        Grpc.newChannelBuilder(nodeAddress, InsecureChannelCredentials.create())
+        Addresses.createChannelBuilder(nodeAddress)
+            .intercept(WorkerSecret.createInterceptor(config.secret()))
             .directExecutor()
-            .disableRetry()
-            .maxInboundMessageSize(Protocol.MAX_MESSAGE_BYTES)
             .build();
   }
 
@@ -119,7 +108,7 @@ final class NodeLink implements AutoCloseable {
 
     private synchronized void detach() {
       ended = true;
-      listener.onAssignment(Assignment.getDefaultInstance());
+      runtime.applyAssignment(Assignment.getDefaultInstance());
     }
 
     @Override
@@ -129,11 +118,11 @@ final class NodeLink implements AutoCloseable {
       }
       attached = true;
       if (message.hasAssignment()) {
-        listener.onAssignment(message.getAssignment());
+        runtime.applyAssignment(message.getAssignment());
       }
       for (Request request : message.getRequests().getRequestsList()) {
         long callId = request.getCallId();
-        listener.onRequest(request).thenAccept(response -> enqueueResponse(callId, response));
+        runtime.handleRequest(request).thenAccept(response -> enqueueResponse(callId, response));
       }
     }
 

@@ -1,45 +1,45 @@
 package io.pinlog.worker;
 
-import io.pinlog.api.Failures;
-import io.pinlog.api.v1.Assignment;
-import io.pinlog.api.v1.ErrorCode;
-import io.pinlog.api.v1.Request;
-import io.pinlog.api.v1.Response;
-import java.util.concurrent.CompletableFuture;
+import io.pinlog.api.RequestExecutor;
+import io.pinlog.client.PinlogClient;
+import io.pinlog.client.ReleaseClient;
+import java.time.Duration;
 
-/** A running worker. */
+/** A worker that is connected to its node over the network. */
 public final class Worker implements AutoCloseable {
+  private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(30);
+  private static final Duration LOCAL_REQUEST_TIMEOUT = Duration.ofSeconds(5);
+
+  private final PinlogClient client;
+  private final WorkerRuntime runtime;
   private final NodeLink link;
 
-  private Worker(NodeLink link) {
-    this.link = link;
+  private Worker(WorkerConfig config) {
+    client =
+        PinlogClient.newBuilder(config.nodeAddress()).setRequestTimeout(REQUEST_TIMEOUT).build();
+    RequestExecutor localExecutor =
+        request -> client.executeOnNode(config.nodeAddress(), request, LOCAL_REQUEST_TIMEOUT);
+    runtime =
+        WorkerRuntime.start(
+            config,
+            new ClusterAccess(client, localExecutor, new ReleaseClient(client)::downloadRelease),
+            WorkerExtensions.FACTORIES);
+    link = new NodeLink(config, runtime);
   }
 
   /**
    * Returns at once. The worker attaches to its node in the background, and after every failure.
    */
   public static Worker start(WorkerConfig config) {
-    NodeLink link =
-        new NodeLink(
-            config.nodeAddress(),
-            new NodeLink.Listener() {
-              @Override
-              public void onAssignment(Assignment assignment) {}
-
-              @Override
-              public CompletableFuture<Response> onRequest(Request request) {
-                return CompletableFuture.completedFuture(
-                    Failures.createResponse(
-                        ErrorCode.INTERNAL,
-                        "The worker has no handler for " + request.getOperationCase()));
-              }
-            });
-    link.start();
-    return new Worker(link);
+    Worker worker = new Worker(config);
+    worker.link.start();
+    return worker;
   }
 
   @Override
   public void close() {
     link.close();
+    runtime.close();
+    client.close();
   }
 }

@@ -1,28 +1,26 @@
 package io.pinlog.worker;
 
-import java.nio.file.Path;
 import java.time.Duration;
 
 /**
  * The settings of a worker.
  *
  * @param nodeAddress HOST:PORT of the worker's own node
- * @param workDirectory a directory for this worker alone, which holds its copies of release JARs
+ * @param secret the credential that the node gave to its worker
  * @param stepTimeout the longest time that workflow logic may spend on one record
  * @param memoryBytes the heap from which the limits of the cache and the queues are derived
  */
 public record WorkerConfig(
-    String nodeAddress, Path workDirectory, Duration stepTimeout, long memoryBytes) {
-  public static WorkerConfig createDefault(String nodeAddress, Path workDirectory) {
+    String nodeAddress, String secret, Duration stepTimeout, long memoryBytes) {
+  public static WorkerConfig createDefault(String nodeAddress, String secret) {
     return new WorkerConfig(
-        nodeAddress, workDirectory, Duration.ofSeconds(5), Runtime.getRuntime().maxMemory());
+        nodeAddress, secret, Duration.ofSeconds(5), Runtime.getRuntime().maxMemory());
   }
 
-  public WorkerConfig withStepTimeout(Duration timeout) {
-    return new WorkerConfig(nodeAddress, workDirectory, timeout, memoryBytes);
-  }
-
-  public WorkerConfig withMemoryBytes(long byteCount) {
-    return new WorkerConfig(nodeAddress, workDirectory, stepTimeout, byteCount);
+  /** Omits the secret. */
+  @Override
+  public String toString() {
+    return "WorkerConfig[nodeAddress=%s, stepTimeout=%s, memoryBytes=%d]"
+        .formatted(nodeAddress, stepTimeout, memoryBytes);
   }
 }

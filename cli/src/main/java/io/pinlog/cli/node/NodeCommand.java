@@ -104,7 +104,7 @@ public final class NodeCommand implements TopLevelCommand, Callable<Integer> {
 
   private AutoCloseable startWorker(String localAddress, WorkerLink link) {
     if (inProcessWorker) {
-      return Worker.start(WorkerConfig.createDefault(localAddress, dataDirectory));
+      return Worker.start(WorkerConfig.createDefault(localAddress, link.getSecret()));
     }
     return new WorkerSupervisor(
         WorkerCommand.createCommand(localAddress, workerHeap),

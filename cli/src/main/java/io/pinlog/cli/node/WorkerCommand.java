@@ -56,7 +56,7 @@ public final class WorkerCommand implements TopLevelCommand, Callable<Integer> {
     // Workflow code must not be able to close or consume the pipe from the store process.
     InputStream storePipe = System.in;
     System.setIn(InputStream.nullInputStream());
-    Worker worker = Worker.start(WorkerConfig.createDefault(nodeAddress, Path.of(".")));
+    Worker worker = Worker.start(WorkerConfig.createDefault(nodeAddress, secret));
     Runtime.getRuntime().addShutdownHook(new Thread(worker::close, "worker-shutdown"));
     try {
       storePipe.transferTo(OutputStream.nullOutputStream());

@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
  * The outcome of a replay in which every digest matched.
  *
  * @param head the head up to which the stream was replayed
- * @param recordCount the number of records that were executed
+ * @param recordCount the number of records that were read and verified
  * @param snapshot the state at {@code head}; null unless it was requested, the last segment was
  *     replayed and the stored snapshot is older
  */

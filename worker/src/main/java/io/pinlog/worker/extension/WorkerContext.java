@@ -4,11 +4,12 @@ import com.google.protobuf.ByteString;
 import io.pinlog.api.RequestExecutor;
 import io.pinlog.api.v1.Assignment;
 import io.pinlog.api.v1.Pin;
-import java.nio.file.Path;
+import io.pinlog.engine.Release;
 import java.util.List;
 import java.util.Set;
 import java.util.function.BiPredicate;
 import java.util.function.Function;
+import java.util.function.Supplier;
 
 /**
  * What the runtime offers to extensions. Every method is thread-safe and reports failures as {@code
@@ -32,8 +33,11 @@ public interface WorkerContext {
    */
   OwnedApplication awaitOwnership(int groupId, String application, long minGeneration);
 
-  /** Returns the local path of a release's JAR, which is downloaded if necessary. */
-  Path fetchRelease(ByteString release);
+  /** Returns a release from the cache, and blocks while it loads. The caller must not close it. */
+  Release getRelease(ByteString release);
+
+  /** Calls user code on the current thread, and interrupts it after the step timeout. */
+  <T> T runLogic(Supplier<T> logic);
 
   /**
    * Replays a stream read-only from position 0 and compares every digest. Fails with {@code
@@ -46,9 +50,10 @@ public interface WorkerContext {
 
   /**
    * Like {@link #verifyStream}, but starts at the release's own snapshot, skips the segments under
-   * earlier pins, and returns a new snapshot for the caller to store.
+   * earlier pins, and returns a new snapshot for the caller to store. A stream that has migrated
+   * away from {@code logicVersion} is not replayed.
    */
-  ReplaySummary prepareStream(String streamId, ByteString release);
+  ReplaySummary prepareStream(String streamId, int logicVersion, ByteString release);
 
   /**
    * Rehydrates under {@code release} the cached streams of the partition whose type and pin match

@@ -1,0 +1,50 @@
+package io.pinlog.api;
+
+import io.pinlog.api.v1.Payload;
+import io.pinlog.api.v1.WorkflowRequest;
+
+/** The checks of a workflow request that need no state. */
+public final class WorkflowRequests {
+  private static final int MAX_REASON_LENGTH = 4096;
+
+  private WorkflowRequests() {}
+
+  /**
+   * Returns the request's stream ID, or throws {@code INVALID_ARGUMENT} or {@code LIMIT_EXCEEDED}.
+   */
+  public static String validateRequest(WorkflowRequest request) {
+    String streamId =
+        switch (request.getOperationCase()) {
+          case SIGNAL -> request.getSignal().getStreamId();
+          case GET -> request.getGet().getStreamId();
+          case CANCEL -> request.getCancel().getStreamId();
+          case UNPARK -> request.getUnpark().getStreamId();
+          case OPERATION_NOT_SET ->
+              throw new FieldChecker("Workflow", "request")
+                  .createException("a known operation", "none");
+        };
+    StreamIds.validateStreamId(streamId);
+    FieldChecker checker = new FieldChecker("Stream", streamId);
+    if (request.hasSignal()) {
+      Payload payload = request.getSignal().getPayload();
+      checkRequestId(checker, request.getSignal().getRequestId());
+      checker.checkText("signal type", payload.getType(), Protocol.MAX_KEY_LENGTH);
+      checker.checkNotNegative("schema_version", payload.getSchemaVersion());
+      checker.checkLimit("bytes in one event", payload.getData().size(), Protocol.MAX_EVENT_BYTES);
+    } else if (request.hasCancel()) {
+      checkRequestId(checker, request.getCancel().getRequestId());
+      checker.checkLimit(
+          "characters in reason", request.getCancel().getReason().length(), MAX_REASON_LENGTH);
+    }
+    return streamId;
+  }
+
+  private static void checkRequestId(FieldChecker checker, String requestId) {
+    checker.checkText("request_id", requestId, Protocol.MAX_REQUEST_ID_LENGTH);
+    if (requestId.startsWith(Tasks.RESERVED_REQUEST_ID_PREFIX)) {
+      throw checker.createException(
+          "a request_id that does not start with \"" + Tasks.RESERVED_REQUEST_ID_PREFIX + "\"",
+          requestId);
+    }
+  }
+}

@@ -1,0 +1,103 @@
+package io.pinlog.cli.workflow;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.pinlog.api.PinlogException;
+import io.pinlog.api.v1.ErrorCode;
+import io.pinlog.api.v1.ListStreamsRequest;
+import io.pinlog.api.v1.StreamHead;
+import io.pinlog.api.v1.StreamStatus;
+import io.pinlog.cli.ClientCommand;
+import io.pinlog.cli.TextTable;
+import io.pinlog.client.PinlogClient;
+import io.pinlog.client.StoreClient;
+import io.pinlog.server.http.ApiJson;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+@Command(name = "list", description = "List workflows, in slot order.")
+final class ListCommand extends ClientCommand {
+  private enum Status {
+    OPEN,
+    PARKED,
+    COMPLETED,
+    CANCELLED
+  }
+
+  @Option(names = "--type", paramLabel = "TYPE", description = "Only this workflow type.")
+  private String streamType = "";
+
+  @Option(
+      names = "--status",
+      paramLabel = "STATUS",
+      description = "Only this status: ${COMPLETION-CANDIDATES}.")
+  private @Nullable Status status;
+
+  @Option(
+      names = "--logic-version",
+      paramLabel = "N",
+      split = ",",
+      description = "Only these logic versions.")
+  private List<Integer> logicVersions = new ArrayList<>();
+
+  @Option(
+      names = "--limit",
+      paramLabel = "N",
+      description = "The most workflows to show. Default: 1000.")
+  private int limit = 1000;
+
+  @Override
+  protected void runCommand(PinlogClient client) {
+    if (limit < 1) {
+      throw new PinlogException(
+          ErrorCode.INVALID_ARGUMENT, "Expected a positive --limit, found " + limit);
+    }
+    List<StreamHead> matches =
+        new StoreClient(client)
+            .scanStreams(createFilter())
+            .filter(this::matchesWorkflow)
+            .limit(limit + 1L)
+            .toList();
+    boolean truncated = matches.size() > limit;
+    List<StreamHead> heads = truncated ? matches.subList(0, limit) : matches;
+    TextTable table =
+        new TextTable("WORKFLOW", "STATUS", "POSITION", "LOGIC", "SCHEMA", "PARKING REASON");
+    for (StreamHead head : heads) {
+      table.addRow(
+          head.getStreamId(),
+          ApiJson.formatStatus(head),
+          head.getNextPosition() - 1,
+          head.getPin().getLogicVersion(),
+          head.getPin().getSchemaVersion(),
+          head.getParking().getReason());
+    }
+    printResult(
+        new Listing(ApiJson.formatList(heads, ApiJson::formatHead), truncated), table.toString());
+    if (truncated) {
+      printProgress("More workflows match. Raise --limit to see them.");
+    }
+  }
+
+  private ListStreamsRequest createFilter() {
+    var filter =
+        ListStreamsRequest.newBuilder()
+            .setStreamType(streamType)
+            .addAllLogicVersions(logicVersions);
+    if (status == Status.PARKED) {
+      filter.setParkedOnly(true);
+    } else if (status != null) {
+      filter.addStatuses(StreamStatus.valueOf("STREAM_" + status.name()));
+    }
+    return filter.build();
+  }
+
+  /** A stream that is used without the workflow SDK has no engine version. */
+  private boolean matchesWorkflow(StreamHead head) {
+    return head.getPin().getEngineVersion() != 0
+        && (status == null || ApiJson.formatStatus(head).equals(status.name()));
+  }
+
+  record Listing(JsonNode workflows, boolean truncated) {}
+}

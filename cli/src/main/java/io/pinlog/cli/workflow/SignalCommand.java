@@ -1,0 +1,75 @@
+package io.pinlog.cli.workflow;
+
+import com.google.protobuf.ByteString;
+import io.pinlog.api.PinlogException;
+import io.pinlog.api.Protocol;
+import io.pinlog.api.v1.ErrorCode;
+import io.pinlog.api.v1.Payload;
+import io.pinlog.api.v1.SignalResponse;
+import io.pinlog.cli.ClientCommand;
+import io.pinlog.client.PinlogClient;
+import io.pinlog.client.WorkflowClient;
+import io.pinlog.server.http.ApiJson;
+import java.io.IOException;
+import java.util.UUID;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(
+    name = "signal",
+    description = "Send a signal. A start signal creates the workflow.",
+    footer = "Example: pinlog workflow signal counter/a Add '{\"amount\": 5}'")
+final class SignalCommand extends ClientCommand {
+  @Parameters(index = "0", paramLabel = "STREAM", description = "The workflow, as TYPE/KEY.")
+  private String streamId = "";
+
+  @Parameters(index = "1", paramLabel = "SIGNAL", description = "The type of the signal.")
+  private String signalType = "";
+
+  @Parameters(
+      index = "2",
+      arity = "0..1",
+      paramLabel = "JSON",
+      description = "The signal's data, or - to read it from standard input. Default: {}.")
+  private String data = "{}";
+
+  @Option(
+      names = "--schema-version",
+      paramLabel = "N",
+      description = "The schema version of the data. Default: 1.")
+  private int schemaVersion = 1;
+
+  @Option(
+      names = "--request-id",
+      paramLabel = "ID",
+      description =
+          "Repeating the command with the same ID applies the signal once. Default: random.")
+  private String requestId = UUID.randomUUID().toString();
+
+  @Override
+  protected void runCommand(PinlogClient client) throws IOException {
+    ByteString json =
+        data.equals("-")
+            ? ByteString.copyFrom(System.in.readNBytes(Protocol.MAX_MESSAGE_BYTES))
+            : ByteString.copyFromUtf8(data);
+    if (json.size() == Protocol.MAX_MESSAGE_BYTES) {
+      throw new PinlogException(
+          ErrorCode.LIMIT_EXCEEDED,
+          "Stream %s: expected at most %d bytes of data, found at least %d"
+              .formatted(streamId, Protocol.MAX_EVENT_BYTES, json.size()));
+    }
+    Payload payload =
+        Payload.newBuilder()
+            .setType(signalType)
+            .setSchemaVersion(schemaVersion)
+            .setData(ApiJson.parseData(json))
+            .build();
+    SignalResponse response =
+        WorkflowOutput.awaitStep(
+            new WorkflowClient(client).sendSignal(streamId, requestId, payload), requestId);
+    printResult(
+        ApiJson.formatSignal(response),
+        WorkflowOutput.formatStep("Applied " + signalType + " to " + streamId, response));
+  }
+}

@@ -1,0 +1,25 @@
+package io.pinlog.cli.workflow;
+
+import io.pinlog.api.v1.GetWorkflowResponse;
+import io.pinlog.cli.ClientCommand;
+import io.pinlog.client.Futures;
+import io.pinlog.client.PinlogClient;
+import io.pinlog.client.WorkflowClient;
+import io.pinlog.server.http.ApiJson;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Parameters;
+
+@Command(
+    name = "unpark",
+    description = "Resume a parked workflow. It parks again if the cause remains.")
+final class UnparkCommand extends ClientCommand {
+  @Parameters(paramLabel = "STREAM", description = "The workflow, as TYPE/KEY.")
+  private String streamId = "";
+
+  @Override
+  protected void runCommand(PinlogClient client) {
+    GetWorkflowResponse workflow =
+        Futures.await(new WorkflowClient(client).unparkWorkflow(streamId));
+    printResult(ApiJson.formatWorkflow(workflow), WorkflowOutput.formatWorkflow(workflow));
+  }
+}

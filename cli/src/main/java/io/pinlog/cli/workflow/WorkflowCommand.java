@@ -1,0 +1,19 @@
+package io.pinlog.cli.workflow;
+
+import com.google.auto.service.AutoService;
+import io.pinlog.cli.TopLevelCommand;
+import picocli.CommandLine.Command;
+
+/** Groups the workflow commands. */
+@AutoService(TopLevelCommand.class)
+@Command(
+    name = "workflow",
+    description = "Signal, inspect and repair workflows.",
+    subcommands = {
+      SignalCommand.class,
+      QueryCommand.class,
+      ListCommand.class,
+      CancelCommand.class,
+      UnparkCommand.class
+    })
+public final class WorkflowCommand implements TopLevelCommand {}

@@ -1,0 +1,197 @@
+package io.pinlog.worker;
+
+import io.pinlog.api.PinlogException;
+import io.pinlog.api.v1.Assignment;
+import io.pinlog.api.v1.ErrorCode;
+import io.pinlog.api.v1.LedGroup;
+import io.pinlog.api.v1.Request;
+import io.pinlog.api.v1.Response;
+import io.pinlog.api.v1.StreamRecord;
+import io.pinlog.client.StoreClient;
+import io.pinlog.worker.extension.OwnedApplication;
+import io.pinlog.worker.extension.ShadowMismatch;
+import io.pinlog.worker.extension.WorkerContext;
+import io.pinlog.worker.extension.WorkerExtension;
+import io.pinlog.worker.logic.HistoryReplayer;
+import io.pinlog.worker.logic.LogicWatchdog;
+import io.pinlog.worker.logic.ReleaseCache;
+import io.pinlog.worker.ownership.OwnedPartition;
+import io.pinlog.worker.stream.StreamListener;
+import io.pinlog.worker.stream.StreamService;
+import io.pinlog.worker.task.EffectRunner;
+import io.pinlog.worker.task.StreamSweeper;
+import io.pinlog.worker.task.TaskScanner;
+import java.security.SecureRandom;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.Semaphore;
+import java.util.function.Function;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Everything in a worker except its network connections. Thread-safe, and no method blocks. */
+public final class WorkerRuntime implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(WorkerRuntime.class);
+  private static final int MAX_EXTENSION_REQUESTS = 1024;
+  private static final long HEAP_BYTES_PER_REPLAY_PAGE = 64 << 20;
+
+  private final String owner;
+  private final ClusterAccess cluster;
+  private final LogicWatchdog watchdog;
+  private final ReleaseCache releases;
+  private final EffectRunner effects;
+  private final StreamService streams;
+  private final WorkflowRequestHandler workflowHandler;
+  private final WorkerContext context;
+  private final AssignedPartitions partitions = new AssignedPartitions();
+  private final List<WorkerExtension> extensions = new CopyOnWriteArrayList<>();
+  private final Semaphore extensionPermits = new Semaphore(MAX_EXTENSION_REQUESTS);
+  private boolean closed;
+
+  private WorkerRuntime(WorkerConfig config, ClusterAccess cluster) {
+    this.cluster = cluster;
+    owner = "worker@%s#%016x".formatted(config.nodeAddress(), new SecureRandom().nextLong());
+    watchdog = new LogicWatchdog(config.stepTimeout());
+    releases = new ReleaseCache(cluster.releaseDownloader());
+    effects = new EffectRunner(releases, watchdog);
+    StoreClient store = new StoreClient(cluster.executor());
+    int maxPageCount =
+        Math.clamp(
+            config.memoryBytes() / HEAP_BYTES_PER_REPLAY_PAGE,
+            2,
+            Math.max(2, Runtime.getRuntime().availableProcessors()));
+    streams =
+        new StreamService(
+            store,
+            releases,
+            watchdog,
+            new HistoryReplayer(store, releases, watchdog, maxPageCount),
+            new StreamEvents(),
+            config.memoryBytes());
+    workflowHandler = new WorkflowRequestHandler(partitions, streams);
+    context =
+        new RuntimeContext(
+            cluster.executor(),
+            owner,
+            partitions,
+            releases,
+            watchdog,
+            streams,
+            new HistoryReplayer(store, releases, watchdog, maxPageCount));
+  }
+
+  /** Starts a runtime without partitions. */
+  public static WorkerRuntime start(
+      WorkerConfig config,
+      ClusterAccess cluster,
+      List<Function<WorkerContext, WorkerExtension>> extensionFactories) {
+    WorkerRuntime runtime = new WorkerRuntime(config, cluster);
+    extensionFactories.forEach(factory -> runtime.extensions.add(factory.apply(runtime.context)));
+    return runtime;
+  }
+
+  public WorkerContext getContext() {
+    return context;
+  }
+
+  /** Sets the groups that the node leads. */
+  public synchronized void applyAssignment(Assignment assignment) {
+    if (!closed && !assignment.equals(partitions.getAssignment())) {
+      partitions.applyAssignment(assignment, this::createEntry);
+      extensions.forEach(extension -> extension.onAssignmentChanged(assignment));
+    }
+  }
+
+  /** Answers a request. A failure is a response, not an exception. */
+  public CompletableFuture<Response> handleRequest(Request request) {
+    try {
+      CompletableFuture<Response> response =
+          request.hasWorkflow()
+              ? workflowHandler.handleRequest(request)
+              : handleExtensionRequest(request);
+      return response.exceptionally(WorkerRuntime::createFailureResponse);
+    } catch (RuntimeException e) {
+      return CompletableFuture.completedFuture(createFailureResponse(e));
+    }
+  }
+
+  @Override
+  public synchronized void close() {
+    applyAssignment(Assignment.getDefaultInstance());
+    closed = true;
+    extensions.forEach(WorkerExtension::close);
+    extensions.clear();
+    releases.close();
+    watchdog.close();
+  }
+
+  private AssignedPartitions.Entry createEntry(LedGroup group) {
+    var partition =
+        new OwnedPartition(
+            group, owner, new StoreClient(cluster.localExecutor()), this::handleOwnershipChange);
+    return new AssignedPartitions.Entry(
+        partition,
+        new TaskScanner(partition, cluster.executor(), streams, effects),
+        new StreamSweeper(partition, cluster.executor(), streams));
+  }
+
+  private void handleOwnershipChange(OwnedPartition partition, List<OwnedApplication> acquired) {
+    partitions
+        .findEntry(partition.getGroupId())
+        .ifPresent(
+            entry -> {
+              entry.scanner().requestFullScan();
+              entry.sweeper().requestSweep();
+            });
+    extensions.forEach(extension -> acquired.forEach(extension::onOwnershipAcquired));
+  }
+
+  private CompletableFuture<Response> handleExtensionRequest(Request request) {
+    WorkerExtension extension =
+        extensions.stream()
+            .filter(candidate -> candidate.getOperationCase() == request.getOperationCase())
+            .findAny()
+            .orElseThrow(
+                () ->
+                    new PinlogException(
+                        ErrorCode.INVALID_ARGUMENT,
+                        "Expected a request for a worker, found " + request.getOperationCase()));
+    if (!extensionPermits.tryAcquire()) {
+      throw new PinlogException(
+          ErrorCode.OVERLOADED,
+          "The worker is running its limit of %d deploy and projection requests"
+              .formatted(MAX_EXTENSION_REQUESTS));
+    }
+    return CompletableFuture.supplyAsync(
+            () -> extension.handleRequest(request), Thread::startVirtualThread)
+        .whenComplete((response, error) -> extensionPermits.release());
+  }
+
+  private static Response createFailureResponse(Throwable error) {
+    PinlogException failure = PinlogException.from(error);
+    if (failure.getCode() == ErrorCode.INTERNAL) {
+      LOG.error("A request failed", failure);
+    }
+    return failure.toResponse();
+  }
+
+  private final class StreamEvents implements StreamListener {
+    @Override
+    public void onRecordsCommitted(int groupId, String streamId, List<StreamRecord> records) {
+      partitions
+          .findEntry(groupId)
+          .ifPresent(entry -> entry.scanner().offerNewTasks(streamId, records));
+    }
+
+    @Override
+    public void onStreamResumed(int groupId) {
+      partitions.findEntry(groupId).ifPresent(entry -> entry.scanner().requestFullScan());
+    }
+
+    @Override
+    public void onShadowMismatch(ShadowMismatch mismatch) {
+      extensions.forEach(extension -> extension.onShadowMismatch(mismatch));
+    }
+  }
+}

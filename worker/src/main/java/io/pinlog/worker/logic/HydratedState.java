@@ -1,0 +1,70 @@
+package io.pinlog.worker.logic;
+
+import com.google.protobuf.ByteString;
+import io.pinlog.api.v1.StreamRecord;
+import io.pinlog.engine.WorkflowInstance;
+import java.util.List;
+
+/**
+ * A committed prefix of a history as one release computed it, and the cost of computing it again.
+ * Not thread-safe. Costs are in bytes of records, plus a constant for each record.
+ */
+public final class HydratedState {
+  private static final int RECORD_COST = 256;
+
+  private final ByteString release;
+  private WorkflowInstance instance;
+  private long snapshotNextPosition;
+  private long snapshotBytes;
+  private long replayCost;
+
+  /** Starts from a snapshot of {@code snapshotBytes}, or from an empty history. */
+  public HydratedState(ByteString release, WorkflowInstance instance, long snapshotBytes) {
+    this.release = release;
+    this.instance = instance;
+    recordSnapshot(snapshotBytes);
+  }
+
+  public ByteString getRelease() {
+    return release;
+  }
+
+  public WorkflowInstance getInstance() {
+    return instance;
+  }
+
+  /** Moves to {@code next}, the result of applying the committed {@code records}. */
+  public void advanceTo(WorkflowInstance next, List<StreamRecord> records) {
+    instance = next;
+    replayCost += computeCost(records);
+  }
+
+  /** Notes that a snapshot of the current instance has been taken. */
+  public void recordSnapshot(long byteCount) {
+    snapshotNextPosition = instance.getNextPosition();
+    snapshotBytes = byteCount;
+    replayCost = 0;
+  }
+
+  public long getSnapshotBytes() {
+    return snapshotBytes;
+  }
+
+  /** Returns the cost of the records after the last snapshot. */
+  public long getReplayCost() {
+    return replayCost;
+  }
+
+  /** Returns the number of records after the last snapshot. */
+  public long getTailRecordCount() {
+    return instance.getNextPosition() - snapshotNextPosition;
+  }
+
+  public static long computeCost(List<StreamRecord> records) {
+    long cost = 0;
+    for (StreamRecord record : records) {
+      cost += (long) record.getSerializedSize() + RECORD_COST;
+    }
+    return cost;
+  }
+}

@@ -1,0 +1,290 @@
+package io.pinlog.worker.ownership;
+
+import io.pinlog.api.PinlogException;
+import io.pinlog.api.v1.ApplicationOwnership;
+import io.pinlog.api.v1.Deployment;
+import io.pinlog.api.v1.ErrorCode;
+import io.pinlog.api.v1.HandoffRequest;
+import io.pinlog.api.v1.LedGroup;
+import io.pinlog.api.v1.PartitionState;
+import io.pinlog.api.v1.SlotRange;
+import io.pinlog.client.Futures;
+import io.pinlog.client.StoreClient;
+import io.pinlog.worker.extension.OwnedApplication;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.TimeUnit;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One partition during one term of its leadership by the worker's node. Its thread hands every
+ * application off to this worker, at the highest installed generation. Thread-safe.
+ *
+ * <p>The state is read from, and the handoff is sent to, the worker's own node only. A deposed node
+ * refuses both, so an outdated assignment cannot take the partition back from its new owner.
+ */
+public final class OwnedPartition {
+  private static final Logger LOG = LoggerFactory.getLogger(OwnedPartition.class);
+  private static final Duration RECONCILE_INTERVAL = Duration.ofSeconds(5);
+  private static final Duration WAIT_TIMEOUT = Duration.ofSeconds(5);
+  private static final long MIN_RETRY_DELAY_MS = 2;
+  private static final long MAX_RETRY_DELAY_MS = 200;
+
+  private final LedGroup group;
+  private final String owner;
+  private final StoreClient localStore;
+  private final OwnershipListener listener;
+  private final ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor();
+  private final Set<OwnedApplication> fenceRequests = ConcurrentHashMap.newKeySet();
+
+  private volatile Map<String, OwnedApplication> applicationsByType = Map.of();
+  private volatile List<OwnedApplication> applications = List.of();
+  private volatile boolean revoked;
+  // A round reflects everything that was committed before it was requested.
+  private long requestedRound = 1;
+  private volatile long completedRound;
+  // Requests wait for this round, because it is expected to change an epoch.
+  private volatile long requiredRound = 1;
+  private long configurationIndex;
+
+  public OwnedPartition(
+      LedGroup group, String owner, StoreClient localStore, OwnershipListener listener) {
+    this.group = group;
+    this.owner = owner;
+    this.localStore = localStore;
+    this.listener = listener;
+    this.configurationIndex = group.getConfigurationIndex();
+  }
+
+  public void startReconciling() {
+    startThread(this::runRounds);
+  }
+
+  public int getGroupId() {
+    return group.getGroupId();
+  }
+
+  public SlotRange getSlots() {
+    return group.getSlots();
+  }
+
+  public String getOwner() {
+    return owner;
+  }
+
+  public boolean isRevoked() {
+    return revoked;
+  }
+
+  /** Returns whether {@code other} is the same group in the same term, with the same slots. */
+  public boolean isSameLeadership(LedGroup other) {
+    return other.getGroupId() == group.getGroupId()
+        && other.getTerm() == group.getTerm()
+        && other.getSlots().equals(group.getSlots());
+  }
+
+  public List<OwnedApplication> getApplications() {
+    return applications;
+  }
+
+  /** Runs {@code task} on a virtual thread that is interrupted when the partition is revoked. */
+  public void startThread(InterruptibleTask task) {
+    try {
+      threads.execute(
+          () -> {
+            try {
+              task.run();
+            } catch (InterruptedException e) {
+              Thread.currentThread().interrupt();
+            }
+          });
+    } catch (RejectedExecutionException e) {
+      LOG.debug("Partition {} was revoked before a task started", getGroupId(), e);
+    }
+  }
+
+  public synchronized void setConfigurationIndex(long index) {
+    if (index != configurationIndex) {
+      configurationIndex = index;
+      requiredRound = requestRound();
+    }
+  }
+
+  /**
+   * Ends the epoch of {@code application}, so that an append with an unknown outcome cannot commit
+   * later.
+   */
+  public synchronized void fenceEpoch(OwnedApplication application) {
+    if (applications.contains(application) && fenceRequests.add(application)) {
+      requiredRound = requestRound();
+    }
+  }
+
+  public synchronized void revoke() {
+    revoked = true;
+    threads.shutdownNow();
+    notifyAll();
+  }
+
+  /**
+   * Returns the ownership of a stream type, waiting while a handoff is in progress. After
+   * revocation it returns the last ownership, which the store refuses once it is stale.
+   */
+  public OwnedApplication awaitApplication(String streamType) {
+    awaitRound(requiredRound);
+    OwnedApplication application = applicationsByType.get(streamType);
+    if (application == null) {
+      awaitReconciliation();
+      application = applicationsByType.get(streamType);
+    }
+    if (application == null) {
+      throw new PinlogException(
+          ErrorCode.NOT_FOUND,
+          "Expected a deployed application with workflow type %s, found none"
+              .formatted(streamType));
+    }
+    return application;
+  }
+
+  /** Reads the partition state again, and waits for any handoff that it calls for. */
+  public void awaitReconciliation() {
+    awaitRound(requestRound());
+  }
+
+  private synchronized long requestRound() {
+    notifyAll();
+    return ++requestedRound;
+  }
+
+  private void awaitRound(long round) {
+    if (completedRound >= round) {
+      return;
+    }
+    long deadline = System.nanoTime() + WAIT_TIMEOUT.toNanos();
+    synchronized (this) {
+      while (completedRound < round) {
+        long remainingNanos = deadline - System.nanoTime();
+        if (revoked) {
+          throw new PinlogException(
+              ErrorCode.NOT_LEADER,
+              "Worker %s no longer owns partition %d".formatted(owner, getGroupId()));
+        }
+        if (remainingNanos <= 0 || Thread.currentThread().isInterrupted()) {
+          throw new PinlogException(
+              ErrorCode.UNAVAILABLE,
+              "Worker %s has not acquired partition %d yet".formatted(owner, getGroupId()));
+        }
+        try {
+          TimeUnit.NANOSECONDS.timedWait(this, remainingNanos);
+        } catch (InterruptedException e) {
+          Thread.currentThread().interrupt();
+        }
+      }
+    }
+  }
+
+  private void runRounds() throws InterruptedException {
+    long retryDelayMs = MIN_RETRY_DELAY_MS;
+    while (!revoked) {
+      try {
+        reconcileOwnership(awaitRoundRequest());
+        retryDelayMs = MIN_RETRY_DELAY_MS;
+      } catch (RuntimeException | OutOfMemoryError e) {
+        if (retryDelayMs == MAX_RETRY_DELAY_MS && !PinlogException.from(e).isRetryable()) {
+          LOG.warn("Cannot acquire partition {}: {}", getGroupId(), e.toString());
+        }
+        Thread.sleep(retryDelayMs);
+        retryDelayMs = Math.min(retryDelayMs * 2, MAX_RETRY_DELAY_MS);
+      }
+    }
+  }
+
+  private synchronized long awaitRoundRequest() throws InterruptedException {
+    long deadline = System.nanoTime() + RECONCILE_INTERVAL.toNanos();
+    while (requestedRound == completedRound && deadline - System.nanoTime() > 0) {
+      TimeUnit.NANOSECONDS.timedWait(this, deadline - System.nanoTime());
+    }
+    return requestedRound;
+  }
+
+  private void reconcileOwnership(long round) {
+    PartitionState state = Futures.await(localStore.getPartitionState(getGroupId()));
+    List<CompletableFuture<OwnedApplication>> handoffs =
+        state.getApplicationsList().stream().map(this::acquireApplication).toList();
+    List<OwnedApplication> current = handoffs.stream().map(Futures::await).toList();
+    List<OwnedApplication> acquired =
+        current.stream().filter(application -> !applications.contains(application)).toList();
+    Map<String, OwnedApplication> currentByType = new HashMap<>();
+    for (OwnedApplication application : current) {
+      application
+          .deployment()
+          .getStreamTypesList()
+          .forEach(type -> currentByType.put(type.getStreamType(), application));
+    }
+    boolean wasRequired;
+    synchronized (this) {
+      wasRequired = completedRound < requiredRound;
+      applications = current;
+      applicationsByType = currentByType;
+      fenceRequests.retainAll(current);
+      completedRound = round;
+      notifyAll();
+    }
+    for (OwnedApplication application : acquired) {
+      LOG.info(
+          "Acquired {} generation {} in partition {} at epoch {}",
+          application.deployment().getApplication(),
+          application.deployment().getGeneration(),
+          getGroupId(),
+          application.epoch());
+    }
+    if (wasRequired || !acquired.isEmpty()) {
+      listener.onOwnershipChanged(this, acquired);
+    }
+  }
+
+  /**
+   * A new term always hands off, even to the same owner, which fences the appends of earlier terms.
+   */
+  private CompletableFuture<OwnedApplication> acquireApplication(ApplicationOwnership stored) {
+    Deployment target = stored.getDeploymentsList().getLast();
+    long epoch =
+        stored.getRangesList().stream()
+            .mapToLong(range -> range.getOwnership().getEpoch())
+            .max()
+            .orElse(0);
+    int index = applications.indexOf(new OwnedApplication(getGroupId(), getSlots(), epoch, target));
+    if (index >= 0 && !fenceRequests.contains(applications.get(index))) {
+      return CompletableFuture.completedFuture(applications.get(index));
+    }
+    HandoffRequest request =
+        HandoffRequest.newBuilder()
+            .setRequestId(UUID.randomUUID().toString())
+            .setApplication(stored.getApplication())
+            .setExpectedEpoch(epoch)
+            .setNewOwner(owner)
+            .setGeneration(target.getGeneration())
+            .build();
+    return localStore
+        .handOff(getGroupId(), request)
+        .thenApply(
+            response ->
+                new OwnedApplication(getGroupId(), getSlots(), response.getEpoch(), target));
+  }
+
+  /** Background work that ends when its thread is interrupted. */
+  @FunctionalInterface
+  public interface InterruptibleTask {
+    void run() throws InterruptedException;
+  }
+}

@@ -1,0 +1,224 @@
+package io.pinlog.worker.stream;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.protobuf.ByteString;
+import io.pinlog.api.PinlogException;
+import io.pinlog.api.v1.Failure;
+import io.pinlog.api.v1.Pin;
+import io.pinlog.api.v1.RecordKind;
+import io.pinlog.api.v1.StreamHead;
+import io.pinlog.api.v1.StreamRecord;
+import io.pinlog.api.v1.VersionAssignment;
+import io.pinlog.engine.Inputs;
+import io.pinlog.engine.Release;
+import io.pinlog.engine.StepResult;
+import io.pinlog.engine.WorkflowDefinition;
+import io.pinlog.engine.WorkflowInstance;
+import io.pinlog.worker.logic.HistoryReplayer;
+import io.pinlog.worker.logic.HydratedState;
+import io.pinlog.worker.logic.LogicWatchdog;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Uncommitted steps on top of a stream's head, executed by the serving release and by its shadow.
+ * The cache changes only in {@link #commitRecords}, so dropping this object discards them.
+ */
+final class StepExecution {
+  private final StreamSession session;
+  private final LogicWatchdog watchdog;
+  private final HydratedState servingState;
+  private final @Nullable HydratedState shadowState;
+  private final List<StreamRecord> records = new ArrayList<>();
+  private WorkflowInstance instance;
+  private @Nullable WorkflowInstance shadowInstance;
+  private long byteCount;
+
+  private StepExecution(
+      StreamSession session, HydratedState servingState, @Nullable HydratedState shadowState) {
+    this.session = session;
+    this.watchdog = session.services.watchdog();
+    this.servingState = servingState;
+    this.shadowState = shadowState;
+    this.instance = servingState.getInstance();
+    this.shadowInstance = shadowState == null ? null : shadowState.getInstance();
+  }
+
+  /** Like {@link #begin}, but returns null if the stream parked under the current deployment. */
+  static @Nullable StepExecution beginUnlessParked(StreamSession session) {
+    StreamHead head = session.getHead();
+    boolean staysParked =
+        head.hasParking() && !StreamService.canResume(head, session.getDeployment());
+    return staysParked ? null : begin(session);
+  }
+
+  /** Rehydrates the stream, and unparks it if that succeeds. */
+  static StepExecution begin(StreamSession session) {
+    VersionAssignment assignment = session.findAssignment();
+    if (assignment == null) {
+      String version =
+          session.hasRecords()
+              ? "logic version " + session.getHead().getPin().getLogicVersion()
+              : "new streams";
+      throw new ParkingRequiredException(session.createUnservedFailure(version), false);
+    }
+    boolean hasShadow = !assignment.getShadowRelease().isEmpty();
+    HydratedState shadowState;
+    try {
+      shadowState = hasShadow ? getState(session, assignment, assignment.getShadowRelease()) : null;
+    } catch (PinlogException e) {
+      // A rollback would not help a stream that the previous release cannot replay.
+      throw HistoryReplayer.isReplayFailure(e)
+          ? new ParkingRequiredException(
+              ShadowComparison.createUnreadableFailure(e.getFailure()), false)
+          : e;
+    }
+    StepExecution execution;
+    try {
+      execution =
+          new StepExecution(
+              session, getState(session, assignment, assignment.getRelease()), shadowState);
+    } catch (PinlogException e) {
+      throw HistoryReplayer.isReplayFailure(e)
+          ? new ParkingRequiredException(e.getFailure(), hasShadow)
+          : e;
+    }
+    if (session.getHead().hasParking()) {
+      session.unparkStream();
+    }
+    return execution;
+  }
+
+  /** Returns the pin of a new segment. Under a shadow, both releases must support it. */
+  static Pin selectPin(StreamSession session, VersionAssignment assignment) {
+    Pin pin = getDefinition(session, assignment, assignment.getRelease()).getPin();
+    if (assignment.getShadowRelease().isEmpty()) {
+      return pin;
+    }
+    Pin shadowPin = getDefinition(session, assignment, assignment.getShadowRelease()).getPin();
+    return shadowPin.getSchemaVersion() < pin.getSchemaVersion() ? shadowPin : pin;
+  }
+
+  static WorkflowDefinition getDefinition(
+      StreamSession session, VersionAssignment assignment, ByteString release) {
+    return session
+        .services
+        .releases()
+        .getRelease(release)
+        .getWorkflow(session.streamType, assignment.getLogicVersion());
+  }
+
+  private static HydratedState getState(
+      StreamSession session, VersionAssignment assignment, ByteString release) {
+    if (session.hasRecords()) {
+      return session.getState(release);
+    }
+    WorkflowDefinition definition = getDefinition(session, assignment, release);
+    return new HydratedState(
+        release, definition.createInstance(session.streamId, selectPin(session, assignment)), 0);
+  }
+
+  /** Returns the serving release's instance after the uncommitted steps. */
+  WorkflowInstance getInstance() {
+    return instance;
+  }
+
+  int getRecordCount() {
+    return records.size();
+  }
+
+  long getByteCount() {
+    return byteCount;
+  }
+
+  /** Adds the step that starts an imported stream's timers, if it is missing. */
+  void completeImport() {
+    if (instance.needsImportCompleted()
+        && executeInput(Inputs.createImportCompleted(System.currentTimeMillis()))
+            instanceof StepResult.Refused refused) {
+      throw new ParkingRequiredException(refused.failure(), false);
+    }
+  }
+
+  /** Executes one input. Only an accepted one changes this execution. */
+  StepResult executeInput(StreamRecord original) {
+    StreamRecord input;
+    try {
+      input = downcastInput(original);
+    } catch (PinlogException e) {
+      if (e.isRetryable()) {
+        throw e;
+      }
+      return new StepResult.Refused(e.getFailure());
+    }
+    StepResult result = watchdog.runLogic(() -> instance.executeInput(input));
+    WorkflowInstance shadow = shadowInstance;
+    if (shadow != null) {
+      StepResult shadowResult = watchdog.runLogic(() -> shadow.executeInput(input));
+      Failure refusal = ShadowComparison.compareResults(instance, result, shadow, shadowResult);
+      if (refusal != null) {
+        return new StepResult.Refused(refusal);
+      }
+      if (shadowResult instanceof StepResult.Accepted accepted) {
+        shadowInstance = accepted.instance();
+      }
+    }
+    if (result instanceof StepResult.Accepted accepted) {
+      instance = accepted.instance();
+      records.add(accepted.record());
+      byteCount += accepted.record().getSerializedSize();
+    }
+    return result;
+  }
+
+  /** Appends the steps atomically. Returns false if one of their request IDs is already stored. */
+  boolean commitRecords() {
+    List<HydratedState> previousStates = session.stream.getStates();
+    if (!session.appendRecords(records)) {
+      return false;
+    }
+    List<HydratedState> states = new ArrayList<>(2);
+    servingState.advanceTo(instance, records);
+    states.add(servingState);
+    if (shadowState != null) {
+      shadowState.advanceTo(requireNonNull(shadowInstance), records);
+      states.add(shadowState);
+    }
+    if (session.stream.warmGeneration == session.getDeployment().getGeneration()) {
+      for (HydratedState state : previousStates) {
+        if (!states.contains(state) && advanceWarmState(state)) {
+          states.add(state);
+        }
+      }
+    }
+    session.stream.setStates(states);
+    for (HydratedState state : states) {
+      session.services.snapshots().writeIfDue(state, SnapshotWriter.MIN_COST_AFTER_STEP);
+    }
+    return true;
+  }
+
+  /** A failure drops the state. It recurs, and is reported, if the release takes over. */
+  private boolean advanceWarmState(HydratedState state) {
+    try {
+      session.services.replayer().resumeRehydration(state, session.getHead()).applyRecords(records);
+      return true;
+    } catch (PinlogException e) {
+      return false;
+    }
+  }
+
+  private StreamRecord downcastInput(StreamRecord input) {
+    WorkflowDefinition definition = instance.getDefinition();
+    boolean isFromProducer =
+        input.getKind() == RecordKind.SIGNAL || input.getKind() == RecordKind.EFFECT_FINISHED;
+    if (!isFromProducer || !input.hasPayload() || definition.canReadPayload(input.getPayload())) {
+      return input;
+    }
+    Release current =
+        session.services.releases().getRelease(session.getDeployment().getCurrentRelease());
+    return watchdog.runLogic(() -> current.downcastInput(input, definition));
+  }
+}

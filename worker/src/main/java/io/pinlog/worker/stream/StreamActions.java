@@ -1,0 +1,177 @@
+package io.pinlog.worker.stream;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.protobuf.ByteString;
+import io.pinlog.api.Deployments;
+import io.pinlog.api.Digests;
+import io.pinlog.api.PinlogException;
+import io.pinlog.api.v1.CancelWorkflowRequest;
+import io.pinlog.api.v1.DecisionKind;
+import io.pinlog.api.v1.ErrorCode;
+import io.pinlog.api.v1.Failure;
+import io.pinlog.api.v1.FindRecordResponse;
+import io.pinlog.api.v1.GetWorkflowResponse;
+import io.pinlog.api.v1.SignalResponse;
+import io.pinlog.api.v1.StreamHead;
+import io.pinlog.api.v1.StreamRecord;
+import io.pinlog.api.v1.StreamStatus;
+import io.pinlog.api.v1.Task;
+import io.pinlog.api.v1.VersionAssignment;
+import io.pinlog.client.Futures;
+import io.pinlog.engine.Inputs;
+import io.pinlog.engine.WorkflowInstance;
+import io.pinlog.worker.logic.HistoryReplayer;
+import io.pinlog.worker.logic.HydratedState;
+import java.util.List;
+import java.util.Optional;
+
+/** The operations other than steps and migrations. Each may run more than once. */
+final class StreamActions {
+  private StreamActions() {}
+
+  static GetWorkflowResponse getWorkflow(StreamSession session) {
+    requireRecords(session);
+    StepExecution execution = StepExecution.beginUnlessParked(session);
+    ByteString state =
+        execution != null
+            ? session.services.watchdog().runLogic(execution.getInstance()::getStateJson)
+            : readParkedState(session);
+    return GetWorkflowResponse.newBuilder().setHead(session.getHead()).setState(state).build();
+  }
+
+  /** Needs no release, so that a stream that cannot be replayed can still be closed. */
+  static SignalResponse cancelWorkflow(StreamSession session, CancelWorkflowRequest request) {
+    requireRecords(session);
+    FindRecordResponse found = Futures.await(session.findRecord(request.getRequestId()));
+    if (found.hasRecord()) {
+      return StepBatch.createOriginalResponse(found);
+    }
+    session.checkHead(found.getOwnership(), found.getNextPosition());
+    StreamHead head = session.getHead();
+    if (head.getStatus() != StreamStatus.STREAM_OPEN) {
+      throw new PinlogException(
+          ErrorCode.CONFLICT,
+          "Stream %s: expected an open workflow to cancel, found %s"
+              .formatted(session.streamId, head.getStatus()));
+    }
+    VersionAssignment assignment = session.findAssignment();
+    StreamRecord.Builder record =
+        Inputs.createCancellation(
+                request.getRequestId(), request.getReason(), System.currentTimeMillis())
+            .toBuilder()
+            .setPosition(head.getNextPosition())
+            .setRelease(assignment == null ? ByteString.EMPTY : assignment.getRelease());
+    record.setDigest(Digests.computeDigest(head.getDigest(), record));
+    if (!session.appendRecords(List.of(record.build()))) {
+      throw session.createOutdatedException();
+    }
+    return StepBatch.createResponse(
+        head.getNextPosition(), session.getEpoch(), head.getPin(), record.getDigest());
+  }
+
+  static GetWorkflowResponse unparkWorkflow(StreamSession session) {
+    requireRecords(session);
+    if (session.getHead().hasParking()) {
+      try {
+        StepExecution.begin(session);
+      } catch (ParkingRequiredException e) {
+        throw new PinlogException(
+            ErrorCode.STREAM_PARKED,
+            "Stream %s stays parked: %s: %s"
+                .formatted(session.streamId, e.getFailure().getCode(), e.getMessage()),
+            e);
+      }
+    }
+    resumeStream(session);
+    return getWorkflow(session);
+  }
+
+  /**
+   * Unparks the stream if a newer deployment serves it, parks it if none does, and commits a
+   * missing {@code IMPORT_COMPLETED} step. Returns whether the stream can run.
+   */
+  static boolean resumeStream(StreamSession session) {
+    session.confirmHead();
+    StepExecution execution =
+        session.hasRecords() ? StepExecution.beginUnlessParked(session) : null;
+    if (execution == null) {
+      return false;
+    }
+    execution.completeImport();
+    if (execution.getRecordCount() > 0 && !execution.commitRecords()) {
+      throw session.createOutdatedException();
+    }
+    return true;
+  }
+
+  static Optional<TaskContext> prepareTask(StreamSession session, Task task) {
+    session.confirmHead();
+    StepExecution execution = StepExecution.beginUnlessParked(session);
+    if (execution == null || !execution.getInstance().isTaskPending(task)) {
+      return Optional.empty();
+    }
+    if (task.getDecision().getKind() == DecisionKind.SEND_SIGNAL
+        && execution.getInstance().hasEarlierSignal(task)) {
+      return Optional.empty();
+    }
+    return Optional.of(
+        new TaskContext(session.getDeployment(), requireNonNull(session.findAssignment())));
+  }
+
+  /** Parks the stream, unless a deployment after {@code generation} may have removed the cause. */
+  static StreamHead parkStream(StreamSession session, long generation, Failure failure) {
+    if (!session.getHead().hasParking() && session.getDeployment().getGeneration() == generation) {
+      throw new ParkingRequiredException(failure, false);
+    }
+    return session.getHead();
+  }
+
+  /** Caches a state of a release that is being prepared, and returns whether it fits the head. */
+  static boolean addWarmState(StreamSession session, HydratedState state) {
+    StreamHead head = session.getHead();
+    session.stream.warmGeneration = session.getDeployment().getGeneration();
+    if (session.stream.findState(state.getRelease()) != null
+        || !state.getInstance().getPin().equals(head.getPin())) {
+      return false;
+    }
+    WorkflowInstance instance =
+        session.services.replayer().resumeRehydration(state, head).replayToHead().getInstance();
+    if (!instance.getDigest().equals(head.getDigest())) {
+      return false;
+    }
+    session.stream.addState(state);
+    return true;
+  }
+
+  /** Confirms the head, and fails if the stream has no records. */
+  static void requireRecords(StreamSession session) {
+    session.confirmHead();
+    if (!session.hasRecords()) {
+      throw new PinlogException(
+          ErrorCode.NOT_FOUND, "Workflow " + session.streamId + " does not exist");
+    }
+  }
+
+  /** Returns the state under the serving or suspended release of the stream's version. */
+  static WorkflowInstance replayInstance(StreamSession session) {
+    int version = session.getHead().getPin().getLogicVersion();
+    VersionAssignment assignment =
+        Deployments.findReplayAssignment(session.getDeployment(), session.streamType, version);
+    if (assignment == null) {
+      throw new PinlogException(session.createUnservedFailure("logic version " + version));
+    }
+    return session.getState(assignment.getRelease()).getInstance();
+  }
+
+  private static ByteString readParkedState(StreamSession session) {
+    try {
+      return session.services.watchdog().runLogic(replayInstance(session)::getStateJson);
+    } catch (PinlogException e) {
+      if (HistoryReplayer.isReplayFailure(e)) {
+        return ByteString.EMPTY;
+      }
+      throw e;
+    }
+  }
+}

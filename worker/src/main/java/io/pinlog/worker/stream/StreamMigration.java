@@ -1,0 +1,90 @@
+package io.pinlog.worker.stream;
+
+import io.pinlog.api.Deployments;
+import io.pinlog.api.PinlogException;
+import io.pinlog.api.Tasks;
+import io.pinlog.api.v1.Pin;
+import io.pinlog.api.v1.StreamRecord;
+import io.pinlog.api.v1.StreamStatus;
+import io.pinlog.api.v1.VersionAssignment;
+import io.pinlog.engine.StepResult;
+import io.pinlog.engine.WorkflowDefinition;
+import io.pinlog.engine.WorkflowInstance;
+import io.pinlog.worker.logic.LogicWatchdog;
+import java.util.List;
+import java.util.Set;
+import java.util.UUID;
+
+/**
+ * Moves one open stream to another logic version. A parked stream that can be replayed is migrated
+ * too, which unparks it.
+ */
+final class StreamMigration {
+  private final String requestId =
+      Tasks.RESERVED_REQUEST_ID_PREFIX + "migration:" + UUID.randomUUID();
+  private final Set<Integer> sourceVersions;
+  private final int targetVersion;
+  private final boolean dryRun;
+
+  StreamMigration(Set<Integer> sourceVersions, int targetVersion, boolean dryRun) {
+    this.sourceVersions = sourceVersions;
+    this.targetVersion = targetVersion;
+    this.dryRun = dryRun;
+  }
+
+  /** Returns false if the stream is closed or is not on a source version. */
+  boolean migrateStream(StreamSession session) {
+    StreamActions.requireRecords(session);
+
+    int version = session.getHead().getPin().getLogicVersion();
+    if (session.getHead().getStatus() != StreamStatus.STREAM_OPEN
+        || version == targetVersion
+        || !sourceVersions.contains(version)) {
+
+      return false;
+    }
+    if (session.getHead().getParking().getGeneration() > session.getDeployment().getGeneration()) {
+      // An import has quarantined the stream, which only an explicit unpark may end.
+      throw new PinlogException(session.createParkedFailure());
+    }
+    VersionAssignment target =
+        Deployments.findAssignment(session.getDeployment(), session.streamType, targetVersion);
+    if (target == null) {
+      throw new PinlogException(session.createUnservedFailure("logic version " + targetVersion));
+    }
+    // The sweep finds only streams whose last record is an imported one.
+    if (!dryRun && StreamActions.replayInstance(session).needsImportCompleted()) {
+      StreamActions.resumeStream(session);
+    }
+    StreamRecord record = createRecord(session, target);
+    if (!dryRun) {
+      // Only this migration uses requestId, so a duplicate also means that it has committed.
+      session.appendRecords(List.of(record));
+    }
+    return true;
+  }
+
+  private StreamRecord createRecord(StreamSession session, VersionAssignment target) {
+    LogicWatchdog watchdog = session.services.watchdog();
+    WorkflowInstance source = StreamActions.replayInstance(session);
+    WorkflowDefinition definition =
+        StepExecution.getDefinition(session, target, target.getRelease());
+    Pin pin = StepExecution.selectPin(session, target);
+    StreamRecord record =
+        switch (watchdog.runLogic(
+            () -> source.migrateTo(definition, pin, requestId, System.currentTimeMillis()))) {
+          case StepResult.Accepted accepted -> accepted.record();
+          case StepResult.Refused refused -> throw new PinlogException(refused.failure());
+        };
+    if (!target.getShadowRelease().isEmpty()) {
+      WorkflowDefinition shadow =
+          StepExecution.getDefinition(session, target, target.getShadowRelease());
+      try {
+        watchdog.runLogic(() -> source.replayRecords(List.of(record), _ -> shadow));
+      } catch (PinlogException e) {
+        throw new PinlogException(ShadowComparison.createUnreadableFailure(e.getFailure()));
+      }
+    }
+    return record;
+  }
+}

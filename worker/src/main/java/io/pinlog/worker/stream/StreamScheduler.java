@@ -1,0 +1,178 @@
+package io.pinlog.worker.stream;
+
+import static java.util.Objects.requireNonNull;
+
+import io.pinlog.api.PinlogException;
+import io.pinlog.api.v1.ErrorCode;
+import io.pinlog.api.v1.GetWorkflowResponse;
+import io.pinlog.worker.ownership.OwnedPartition;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Runs each stream's operations serially, on a virtual thread that exists while the stream's queue
+ * is not empty. Operations that arrive during an append form the next batch. Thread-safe.
+ */
+final class StreamScheduler {
+
+  private static final int OPERATION_OVERHEAD_BYTES = 1024;
+  private static final int MAX_QUEUE_LENGTH = 8192;
+
+  private static final class StreamQueue {
+    // Guarded by the map's lock for the stream.
+    final List<Operation> operations = new ArrayList<>(2);
+    long byteCount;
+    OwnedPartition partition;
+
+    StreamQueue(OwnedPartition partition) {
+      this.partition = partition;
+    }
+  }
+
+  // A stream has an entry exactly while its thread runs.
+  private final ConcurrentHashMap<String, StreamQueue> queues = new ConcurrentHashMap<>(4096);
+  private final AtomicLong admittedBytes = new AtomicLong();
+  private final StreamServices services;
+  private final StreamCache cache;
+  private final long maxBytes;
+
+  StreamScheduler(StreamServices services, StreamCache cache, long maxBytes) {
+    this.services = services;
+    this.cache = cache;
+    this.maxBytes = maxBytes;
+  }
+
+  /** Queues {@code operation}, or fails it with {@code OVERLOADED}. It does not block. */
+  void submitOperation(
+      OwnedPartition partition, String streamId, Operation operation, int payloadBytes) {
+    long byteCount = (long) payloadBytes + OPERATION_OVERHEAD_BYTES;
+    StreamQueue created = new StreamQueue(partition);
+    try {
+      StreamQueue queue =
+          queues.compute(
+              streamId,
+              (key, existing) -> {
+                StreamQueue target = existing != null ? existing : created;
+                checkCapacity(streamId, target);
+                target.operations.add(operation);
+                target.byteCount += byteCount;
+                if (!partition.isRevoked()) {
+                  target.partition = partition;
+                }
+                admittedBytes.addAndGet(byteCount);
+                return target;
+              });
+      if (created.equals(queue)) {
+        startThread(streamId);
+      }
+    } catch (PinlogException e) {
+      operation.result().completeExceptionally(e);
+    }
+  }
+
+  /**
+   * A stream may queue a quarter of the free capacity, so hot streams are refused before others.
+   */
+  private void checkCapacity(String streamId, StreamQueue queue) {
+    long freeBytes = maxBytes - admittedBytes.get();
+    if (queue.byteCount >= freeBytes / 4 || queue.operations.size() >= MAX_QUEUE_LENGTH) {
+      throw new PinlogException(
+          ErrorCode.OVERLOADED,
+          "Stream %s has %d queued requests, and the worker's queues have %d of %d bytes free"
+              .formatted(streamId, queue.operations.size(), Math.max(freeBytes, 0), maxBytes));
+    }
+  }
+
+  private void startThread(String streamId) {
+    try {
+      Thread.startVirtualThread(() -> drainQueue(streamId));
+    } catch (OutOfMemoryError e) {
+      abandonQueue(streamId, e);
+    }
+  }
+
+  private void drainQueue(String streamId) {
+    try {
+      for (StreamQueue batch = takeBatch(streamId); batch != null; batch = takeBatch(streamId)) {
+        try {
+          runBatch(streamId, batch);
+        } catch (RuntimeException | Error e) {
+          failOperations(streamId, batch.operations, e);
+        } finally {
+          admittedBytes.addAndGet(-batch.byteCount);
+        }
+      }
+    } catch (OutOfMemoryError e) {
+      abandonQueue(streamId, e);
+    }
+  }
+
+  /** Removes a queue that has lost its thread, so that the next operation starts another. */
+  private void abandonQueue(String streamId, OutOfMemoryError error) {
+    StreamQueue queue = requireNonNull(queues.remove(streamId));
+    admittedBytes.addAndGet(-queue.byteCount);
+    failOperations(streamId, queue.operations, error);
+  }
+
+  /**
+   * Replaces the stream's queue with an empty one, or removes it and returns null if it is empty.
+   */
+  private @Nullable StreamQueue takeBatch(String streamId) {
+    StreamQueue batch = queues.get(streamId);
+    StreamQueue next =
+        queues.computeIfPresent(
+            streamId,
+            (key, queue) -> queue.operations.isEmpty() ? null : new StreamQueue(queue.partition));
+    return next == null ? null : batch;
+  }
+
+  /** The operations of a batch are concurrent, so grouping them by kind is linearizable. */
+  private void runBatch(String streamId, StreamQueue batch) {
+    CachedStream stream = cache.getOrCreateStream(streamId);
+    StreamSession session = new StreamSession(services, batch.partition, stream);
+    List<Operation.Step> steps = new ArrayList<>(batch.operations.size());
+    List<Operation.Query> queries = new ArrayList<>();
+    for (Operation operation : batch.operations) {
+      switch (operation) {
+        case Operation.Step step -> steps.add(step);
+        case Operation.Query query -> queries.add(query);
+        case Operation.Action<?> action ->
+            runOperations(streamId, List.of(action), () -> action.runBody(session));
+      }
+    }
+    runOperations(streamId, steps, () -> new StepBatch(session, steps).executeSteps());
+    runOperations(
+        streamId,
+        queries,
+        () -> {
+          GetWorkflowResponse response =
+              session.runOperation(() -> StreamActions.getWorkflow(session));
+          queries.forEach(query -> query.result().complete(response));
+        });
+    cache.retainStream(stream);
+  }
+
+  private static void runOperations(
+      String streamId, List<? extends Operation> operations, Runnable body) {
+    try {
+      if (!operations.isEmpty()) {
+        body.run();
+      }
+    } catch (PinlogException e) {
+      failOperations(streamId, operations, e);
+    }
+  }
+
+  private static void failOperations(
+      String streamId, List<? extends Operation> operations, Throwable error) {
+    PinlogException failure =
+        error instanceof OutOfMemoryError
+            ? new PinlogException(
+                ErrorCode.UNAVAILABLE, "Stream " + streamId + ": the worker is out of memory")
+            : PinlogException.from(error);
+    operations.forEach(operation -> operation.result().completeExceptionally(failure));
+  }
+}

@@ -1,0 +1,229 @@
+package io.pinlog.worker.stream;
+
+import com.google.protobuf.ByteString;
+import io.pinlog.api.Deployments;
+import io.pinlog.api.PinlogException;
+import io.pinlog.api.Slots;
+import io.pinlog.api.StreamIds;
+import io.pinlog.api.Tasks;
+import io.pinlog.api.v1.CancelWorkflowRequest;
+import io.pinlog.api.v1.Deployment;
+import io.pinlog.api.v1.Failure;
+import io.pinlog.api.v1.GetWorkflowResponse;
+import io.pinlog.api.v1.Pin;
+import io.pinlog.api.v1.SignalRequest;
+import io.pinlog.api.v1.SignalResponse;
+import io.pinlog.api.v1.StreamHead;
+import io.pinlog.api.v1.StreamRecord;
+import io.pinlog.api.v1.StreamStatus;
+import io.pinlog.api.v1.Task;
+import io.pinlog.client.Futures;
+import io.pinlog.client.StoreClient;
+import io.pinlog.engine.Inputs;
+import io.pinlog.worker.logic.HistoryReplayer;
+import io.pinlog.worker.logic.HydratedState;
+import io.pinlog.worker.logic.LogicWatchdog;
+import io.pinlog.worker.logic.ReleaseCache;
+import io.pinlog.worker.ownership.OwnedPartition;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Semaphore;
+import java.util.function.BiPredicate;
+import java.util.function.Function;
+import java.util.function.LongFunction;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The operations on workflows. Thread-safe; a method that returns a future does not block. */
+public final class StreamService {
+  private static final Logger LOG = LoggerFactory.getLogger(StreamService.class);
+  private static final int WARMING_CONCURRENCY = 32;
+
+  private final StreamCache cache;
+  private final StreamScheduler scheduler;
+
+  /** Gives a third of {@code memoryBytes} to the cache and an eighth to the queues. */
+  public StreamService(
+      StoreClient store,
+      ReleaseCache releases,
+      LogicWatchdog watchdog,
+      HistoryReplayer replayer,
+      StreamListener listener,
+      long memoryBytes) {
+    var services =
+        new StreamServices(
+            store, releases, watchdog, replayer, new SnapshotWriter(store, watchdog), listener);
+    cache = new StreamCache(memoryBytes / 3, watchdog);
+    scheduler = new StreamScheduler(services, cache, memoryBytes / 8);
+  }
+
+  /** Returns whether {@code deployment} serves the stream and is newer than any parking. */
+  public static boolean canResume(StreamHead head, Deployment deployment) {
+    return head.getParking().getGeneration() < deployment.getGeneration()
+        && Deployments.findAssignment(
+                deployment, StreamIds.getType(head.getStreamId()), head.getPin().getLogicVersion())
+            != null;
+  }
+
+  public CompletableFuture<SignalResponse> sendSignal(
+      OwnedPartition partition, SignalRequest signal) {
+    var step =
+        new Operation.Step(
+            signal.getRequestId(),
+            null,
+            timeMs -> Inputs.createSignal(signal.getRequestId(), signal.getPayload(), timeMs),
+            new CompletableFuture<>());
+    scheduler.submitOperation(partition, signal.getStreamId(), step, signal.getSerializedSize());
+    return step.result();
+  }
+
+  public CompletableFuture<GetWorkflowResponse> getWorkflow(
+      OwnedPartition partition, String streamId) {
+    var query = new Operation.Query(new CompletableFuture<>());
+    scheduler.submitOperation(partition, streamId, query, 0);
+    return query.result();
+  }
+
+  public CompletableFuture<SignalResponse> cancelWorkflow(
+      OwnedPartition partition, CancelWorkflowRequest request) {
+    return submitAction(
+        partition,
+        request.getStreamId(),
+        session -> StreamActions.cancelWorkflow(session, request));
+  }
+
+  public CompletableFuture<GetWorkflowResponse> unparkWorkflow(
+      OwnedPartition partition, String streamId) {
+    return submitAction(partition, streamId, StreamActions::unparkWorkflow);
+  }
+
+  /**
+   * Parks or unparks a stream as its deployment requires, and completes its import. The result is
+   * whether it can run.
+   */
+  public CompletableFuture<Boolean> resumeStream(OwnedPartition partition, String streamId) {
+    return submitAction(partition, streamId, StreamActions::resumeStream);
+  }
+
+  /** Parks a stream, unless its deployment is no longer at {@code generation}. */
+  public CompletableFuture<StreamHead> parkStream(
+      OwnedPartition partition, String streamId, long generation, Failure failure) {
+    return submitAction(
+        partition, streamId, session -> StreamActions.parkStream(session, generation, failure));
+  }
+
+  /** The result is false if the stream is closed or is not on one of {@code sourceVersions}. */
+  public CompletableFuture<Boolean> migrateStream(
+      OwnedPartition partition,
+      String streamId,
+      Set<Integer> sourceVersions,
+      int targetVersion,
+      boolean dryRun) {
+    return submitAction(
+        partition,
+        streamId,
+        new StreamMigration(sourceVersions, targetVersion, dryRun)::migrateStream);
+  }
+
+  /**
+   * The result is empty if the task must not run: it has finished, its stream is parked, or it is a
+   * signal that follows an undelivered one.
+   */
+  public CompletableFuture<Optional<TaskContext>> prepareTask(OwnedPartition partition, Task task) {
+    return submitAction(
+        partition, task.getStreamId(), session -> StreamActions.prepareTask(session, task));
+  }
+
+  /**
+   * Appends the outcome that {@code inputFactory} creates for a time, if the task is still pending.
+   */
+  public CompletableFuture<?> finishTask(
+      OwnedPartition partition, Task task, LongFunction<StreamRecord> inputFactory) {
+    var step =
+        new Operation.Step(
+            Tasks.createRequestId(task), task, inputFactory, new CompletableFuture<>());
+    scheduler.submitOperation(partition, task.getStreamId(), step, task.getSerializedSize());
+    return step.result();
+  }
+
+  /**
+   * Adds a state of {@code release} to the matching cached streams, and blocks until that is done.
+   * Only the last few records of each are replayed in the stream's queue.
+   */
+  public void warmStreams(
+      OwnedPartition partition,
+      ByteString release,
+      BiPredicate<String, Pin> filter,
+      HistoryReplayer replayer) {
+    List<String> streamIds =
+        cache.listStreamIds(
+            stream -> {
+              StreamHead head = stream.getHead();
+              return head.getStatus() == StreamStatus.STREAM_OPEN
+                  && !head.hasParking()
+                  && stream.findState(release) == null
+                  && filter.test(StreamIds.getType(head.getStreamId()), head.getPin())
+                  && Slots.containsSlot(partition.getSlots(), stream.slot);
+            });
+    Semaphore permits = new Semaphore(WARMING_CONCURRENCY);
+    try (ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor()) {
+      for (String streamId : streamIds) {
+        if (partition.isRevoked() || Thread.currentThread().isInterrupted()) {
+          return;
+        }
+        permits.acquireUninterruptibly();
+        threads.execute(
+            () -> {
+              try {
+                HydratedState state =
+                    replayer
+                        .startRehydration(replayer.loadStream(streamId, release), release)
+                        .replayToHead();
+                Futures.await(
+                    submitAction(
+                        partition,
+                        streamId,
+                        session -> StreamActions.addWarmState(session, state)));
+              } catch (PinlogException e) {
+                LOG.debug("Stream {} will be rehydrated on demand", streamId, e);
+              } finally {
+                permits.release();
+              }
+            });
+      }
+    }
+  }
+
+  /** Drops the cached states of {@code release} in the background. */
+  public void dropStates(OwnedPartition partition, ByteString release) {
+    partition.startThread(
+        () -> {
+          for (String streamId :
+              cache.listStreamIds(
+                  stream ->
+                      stream.findState(release) != null
+                          && Slots.containsSlot(partition.getSlots(), stream.slot))) {
+            submitAction(
+                    partition,
+                    streamId,
+                    session -> {
+                      session.stream.removeState(release);
+                      return true;
+                    })
+                .exceptionally(error -> false)
+                .join();
+          }
+        });
+  }
+
+  private <T> CompletableFuture<T> submitAction(
+      OwnedPartition partition, String streamId, Function<StreamSession, T> body) {
+    var action = new Operation.Action<T>(body, new CompletableFuture<>());
+    scheduler.submitOperation(partition, streamId, action, 0);
+    return action.result();
+  }
+}

@@ -1,0 +1,348 @@
+package io.pinlog.worker.stream;
+
+import com.google.protobuf.ByteString;
+import io.pinlog.api.Deployments;
+import io.pinlog.api.Failures;
+import io.pinlog.api.PinlogException;
+import io.pinlog.api.StreamIds;
+import io.pinlog.api.v1.AppendRequest;
+import io.pinlog.api.v1.AppendResponse;
+import io.pinlog.api.v1.Deployment;
+import io.pinlog.api.v1.ErrorCode;
+import io.pinlog.api.v1.Failure;
+import io.pinlog.api.v1.FindRecordRequest;
+import io.pinlog.api.v1.FindRecordResponse;
+import io.pinlog.api.v1.LoadStreamRequest;
+import io.pinlog.api.v1.LoadStreamResponse;
+import io.pinlog.api.v1.Ownership;
+import io.pinlog.api.v1.Parking;
+import io.pinlog.api.v1.RecordKind;
+import io.pinlog.api.v1.SetParkingRequest;
+import io.pinlog.api.v1.StreamHead;
+import io.pinlog.api.v1.StreamRecord;
+import io.pinlog.api.v1.VersionAssignment;
+import io.pinlog.client.Futures;
+import io.pinlog.worker.extension.OwnedApplication;
+import io.pinlog.worker.extension.ShadowMismatch;
+import io.pinlog.worker.logic.HydratedState;
+import io.pinlog.worker.ownership.OwnedPartition;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Exclusive access to one stream: its ownership, its states and its writes. Methods block. One that
+ * finds the cache or the ownership outdated throws {@code STALE_EPOCH} or {@code WRONG_POSITION},
+ * and {@link #runOperation} starts the operation again.
+ */
+final class StreamSession {
+  private static final Logger LOG = LoggerFactory.getLogger(StreamSession.class);
+  private static final int MAX_ATTEMPT_COUNT = 16;
+  private static final int MAX_REASON_LENGTH = 1000;
+
+  final String streamId;
+  final String streamType;
+  final StreamServices services;
+  final CachedStream stream;
+  private final OwnedPartition partition;
+
+  private OwnedApplication application;
+  // The result of the last reload, until the serving release has been rehydrated from it.
+  private @Nullable LoadStreamResponse loaded;
+  // The store has confirmed the head during this session, which began after its requests arrived.
+  private boolean headConfirmed;
+
+  StreamSession(StreamServices services, OwnedPartition partition, CachedStream stream) {
+    this.services = services;
+    this.partition = partition;
+    this.stream = stream;
+    this.streamId = stream.getHead().getStreamId();
+    this.streamType = StreamIds.getType(streamId);
+    this.application = partition.awaitApplication(streamType);
+  }
+
+  /**
+   * Runs {@code operation} until it has used a current head and epoch. If it requires parking
+   * twice, the stream parks and it runs again on the parked stream. The first failure is not
+   * trusted, because another stream's logic may have exhausted the heap.
+   */
+  <T> T runOperation(Supplier<T> operation) {
+    boolean hasFailed = false;
+    for (int attempt = 1; attempt <= MAX_ATTEMPT_COUNT; attempt++) {
+      try {
+        application = partition.awaitApplication(streamType);
+        if (stream.invalidated || getHead().hasParking()) {
+          confirmHead();
+        }
+        try {
+          return operation.get();
+        } catch (ParkingRequiredException e) {
+          if (hasFailed) {
+            parkStream(e);
+          }
+          hasFailed = true;
+          stream.invalidated = true;
+        }
+      } catch (PinlogException e) {
+        if (e.getCode() != ErrorCode.STALE_EPOCH && e.getCode() != ErrorCode.WRONG_POSITION) {
+          throw e;
+        }
+        stream.invalidated = true;
+      } finally {
+        loaded = null;
+      }
+    }
+    throw new PinlogException(
+        ErrorCode.UNAVAILABLE,
+        "Stream %s: the epoch or the position changed in each of %d attempts"
+            .formatted(streamId, MAX_ATTEMPT_COUNT));
+  }
+
+  StreamHead getHead() {
+    return stream.getHead();
+  }
+
+  boolean hasRecords() {
+    return getHead().getNextPosition() > 0;
+  }
+
+  Deployment getDeployment() {
+    return application.deployment();
+  }
+
+  long getEpoch() {
+    return Math.max(application.epoch(), stream.minimumEpoch);
+  }
+
+  /** Returns the releases of the stream's logic version, or of the one it would start on. */
+  @Nullable VersionAssignment findAssignment() {
+    return hasRecords()
+        ? Deployments.findAssignment(
+            getDeployment(), streamType, getHead().getPin().getLogicVersion())
+        : Deployments.findStartAssignment(getDeployment(), streamType, stream.slot);
+  }
+
+  /** Reads the head through the partition, unless this session has already read or written it. */
+  void confirmHead() {
+    if (headConfirmed && !stream.invalidated && stream.confirmedEpoch == getEpoch()) {
+      return;
+    }
+    boolean headOnly = !stream.getStates().isEmpty();
+    LoadStreamResponse response = loadStream(headOnly);
+    if (!isOwnEpoch(response.getOwnership(), response.getMinimumEpoch())) {
+      if (partition.awaitApplication(streamType).epoch() == application.epoch()) {
+        partition.awaitReconciliation();
+      }
+      throw createOutdatedException();
+    }
+    stream.replaceHead(response.getHead().toBuilder().setStreamId(streamId).build());
+    stream.minimumEpoch = response.getMinimumEpoch();
+    markHeadConfirmed();
+    loaded = headOnly ? null : response;
+  }
+
+  /** Checks the cached head against the result of a linearizable read. */
+  void checkHead(Ownership ownership, long nextPosition) {
+    if (!isOwnEpoch(ownership, stream.minimumEpoch)
+        || stream.confirmedEpoch != getEpoch()
+        || nextPosition != getHead().getNextPosition()) {
+      throw createOutdatedException();
+    }
+  }
+
+  /** Returns the state of an existing stream at its head, rehydrating it if necessary. */
+  HydratedState getState(ByteString release) {
+    HydratedState state = stream.findState(release);
+    if (state == null) {
+      state = services.replayer().startRehydration(takeFirstPage(release), release).replayToHead();
+      stream.addState(state);
+      services.snapshots().writeIfDue(state, SnapshotWriter.MIN_COST_AFTER_REHYDRATION);
+    }
+    return state;
+  }
+
+  CompletableFuture<FindRecordResponse> findRecord(String requestId) {
+    return services
+        .store()
+        .findRecord(
+            FindRecordRequest.newBuilder().setStreamId(streamId).setRequestId(requestId).build());
+  }
+
+  /**
+   * Appends {@code records}, advances the head and drops the cached states. Returns false, with
+   * nothing appended, if one of the request IDs is already stored.
+   */
+  boolean appendRecords(List<StreamRecord> records) {
+    StreamHead previous = getHead();
+    AppendRequest request =
+        AppendRequest.newBuilder()
+            .setStreamId(streamId)
+            .setEpoch(getEpoch())
+            .setExpectedPosition(previous.getNextPosition())
+            .addAllRecords(records)
+            .build();
+    AppendResponse response;
+    try {
+      response = awaitWrite(() -> services.store().appendRecords(request));
+    } catch (PinlogException e) {
+      if (e.getCode() == ErrorCode.CONFLICT) {
+        return false;
+      }
+      throw e.getCode() == ErrorCode.STREAM_PARKED ? createOutdatedException() : e;
+    }
+    if (response.getDuplicate()) {
+      return false;
+    }
+    stream.setStates(List.of());
+    stream.advanceHead(records);
+    if (records.getLast().getKind() == RecordKind.MIGRATED) {
+      stream.minimumEpoch = response.getLogIndex();
+    }
+    markHeadConfirmed();
+    services.listener().onRecordsCommitted(partition.getGroupId(), streamId, records);
+    if (previous.hasParking()) {
+      services.listener().onStreamResumed(partition.getGroupId());
+    }
+    return true;
+  }
+
+  void unparkStream() {
+    setParking(null);
+    LOG.info("Stream {} resumed under generation {}", streamId, getDeployment().getGeneration());
+    services.listener().onStreamResumed(partition.getGroupId());
+  }
+
+  Failure createParkedFailure() {
+    return Failures.createFailure(
+        ErrorCode.STREAM_PARKED,
+        "Stream %s is parked: %s".formatted(streamId, getHead().getParking().getReason()));
+  }
+
+  Failure createUnservedFailure(String subject) {
+    return Failures.createFailure(
+        ErrorCode.UNKNOWN_VERSION,
+        "Stream %s: expected a release for %s, found none in generation %d"
+            .formatted(streamId, subject, getDeployment().getGeneration()));
+  }
+
+  PinlogException createOutdatedException() {
+    return new PinlogException(
+        ErrorCode.WRONG_POSITION, "Stream " + streamId + ": the cached head is outdated");
+  }
+
+  private void markHeadConfirmed() {
+    stream.confirmedEpoch = getEpoch();
+    stream.invalidated = false;
+    headConfirmed = true;
+  }
+
+  private void parkStream(ParkingRequiredException cause) {
+    Failure failure = cause.getFailure();
+    Deployment deployment = getDeployment();
+    if (hasRecords()) {
+      String reason = failure.getCode() + ": " + failure.getMessage();
+      setParking(
+          Parking.newBuilder()
+              .setReason(reason.substring(0, Math.min(reason.length(), MAX_REASON_LENGTH)))
+              .setGeneration(deployment.getGeneration())
+              .setTimeMs(System.currentTimeMillis())
+              .build());
+      LOG.error("Stream {} parked: {}", streamId, reason);
+    }
+    VersionAssignment assignment = findAssignment();
+    if (cause.isShadowMismatch() && assignment != null) {
+      services
+          .listener()
+          .onShadowMismatch(
+              new ShadowMismatch(
+                  deployment.getApplication(),
+                  deployment.getGeneration(),
+                  assignment.getRelease(),
+                  streamId,
+                  failure.getMessage()));
+    }
+    if (!hasRecords()) {
+      throw new PinlogException(failure);
+    }
+  }
+
+  private void setParking(@Nullable Parking parking) {
+    var request =
+        SetParkingRequest.newBuilder()
+            .setStreamId(streamId)
+            .setEpoch(getEpoch())
+            .setExpectedPosition(getHead().getNextPosition());
+    StreamHead.Builder head = getHead().toBuilder().clearParking();
+    if (parking != null) {
+      request.setParking(parking);
+      head.setParking(parking);
+    }
+    stream.replaceHead(
+        awaitWrite(
+            () -> services.store().setParking(request.build()).thenApply(_ -> head.build())));
+    markHeadConfirmed();
+  }
+
+  /**
+   * Leaves the head invalidated. A write with an unknown outcome also ends the epoch: otherwise it
+   * could commit after a retry of one of its signals had been rejected.
+   */
+  private <T> T awaitWrite(Supplier<CompletableFuture<T>> write) {
+    stream.invalidated = true;
+    loaded = null;
+    try {
+      return Futures.await(write.get());
+    } catch (RuntimeException | OutOfMemoryError e) {
+      PinlogException failure = PinlogException.from(e);
+      if (failure.getCode() != ErrorCode.UNAVAILABLE && failure.getCode() != ErrorCode.INTERNAL) {
+        throw failure;
+      }
+      partition.fenceEpoch(application);
+      throw new PinlogException(
+          ErrorCode.UNAVAILABLE,
+          "Stream %s: the outcome of a write is unknown: %s"
+              .formatted(streamId, failure.getMessage()),
+          failure);
+    }
+  }
+
+  private LoadStreamResponse loadStream(boolean headOnly) {
+    var request =
+        LoadStreamRequest.newBuilder()
+            .setStreamId(streamId)
+            .setUseServingRelease(true)
+            .setHeadOnly(headOnly);
+    LoadStreamResponse response = Futures.await(services.store().loadStream(request.build()));
+    if (response.getImporting()) {
+      stream.invalidated = true;
+      throw new PinlogException(
+          ErrorCode.NOT_CUT_OVER,
+          "Stream %s belongs to an import: expected a bucket that is cut over, found one that is still importing"
+              .formatted(streamId));
+    }
+    return response;
+  }
+
+  private LoadStreamResponse takeFirstPage(ByteString release) {
+    VersionAssignment assignment = findAssignment();
+    LoadStreamResponse response = loaded;
+    loaded = null;
+    if (response == null || assignment == null || !assignment.getRelease().equals(release)) {
+      response = services.replayer().loadStream(streamId, release);
+    }
+    if (!response.getHead().equals(getHead())) {
+      throw createOutdatedException();
+    }
+    return response;
+  }
+
+  /** The owner is compared too, because another owner's migration also raises the minimum epoch. */
+  private boolean isOwnEpoch(Ownership ownership, long minimumEpoch) {
+    return ownership.getEpoch() == Math.max(application.epoch(), minimumEpoch)
+        && ownership.getGeneration() == getDeployment().getGeneration()
+        && ownership.getOwner().equals(partition.getOwner());
+  }
+}

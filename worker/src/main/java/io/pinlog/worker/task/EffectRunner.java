@@ -1,0 +1,179 @@
+package io.pinlog.worker.task;
+
+import static java.util.Objects.requireNonNull;
+
+import com.github.benmanes.caffeine.cache.Caffeine;
+import com.github.benmanes.caffeine.cache.LoadingCache;
+import com.google.protobuf.ByteString;
+import io.pinlog.api.Deployments;
+import io.pinlog.api.StreamIds;
+import io.pinlog.api.v1.Payload;
+import io.pinlog.api.v1.StreamTypeDeployment;
+import io.pinlog.api.v1.Task;
+import io.pinlog.engine.EffectDefinition;
+import io.pinlog.engine.Inputs;
+import io.pinlog.sdk.NonRetryableException;
+import io.pinlog.worker.logic.LogicWatchdog;
+import io.pinlog.worker.logic.ReleaseCache;
+import io.pinlog.worker.stream.TaskContext;
+import java.time.Duration;
+import java.util.Locale;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Future;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import java.util.function.BooleanSupplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Runs effect handlers under their timeouts, retry policies and concurrency limits. Thread-safe.
+ */
+public final class EffectRunner {
+  private static final Logger LOG = LoggerFactory.getLogger(EffectRunner.class);
+  private static final String SECRET_VARIABLE_PREFIX = "PINLOG_SECRET_";
+  private static final long KEEP_ALIVE_INTERVAL_NANOS = ReleaseCache.IDLE_TIMEOUT.toNanos() / 4;
+
+  /** An effect handler and the release that contains it. */
+  record Handler(ByteString release, EffectDefinition definition) {}
+
+  private final ReleaseCache releases;
+  private final LogicWatchdog watchdog;
+  private final LoadingCache<EffectDefinition, Semaphore> permits =
+      Caffeine.newBuilder()
+          .weakKeys()
+          .build(effect -> new Semaphore(effect.getMaxConcurrency(), true));
+
+  public EffectRunner(ReleaseCache releases, LogicWatchdog watchdog) {
+    this.releases = releases;
+    this.watchdog = watchdog;
+  }
+
+  /** Prefers the current release, except that a ramping release handles its own streams. */
+  Optional<Handler> findHandler(TaskContext context, Task task) {
+    StreamTypeDeployment type =
+        requireNonNull(
+            Deployments.findStreamType(
+                context.deployment(), StreamIds.getType(task.getStreamId())));
+    boolean isRamping =
+        type.getRampPercent() > 0
+            && type.getRampVersion() == context.assignment().getLogicVersion();
+    ByteString own = context.assignment().getRelease();
+    ByteString current = context.deployment().getCurrentRelease();
+    return findInRelease(isRamping ? own : current, task)
+        .or(() -> findInRelease(isRamping ? current : own, task));
+  }
+
+  /**
+   * Blocks for a permit and then for one attempt.
+   *
+   * @param isRunnable checks again, after a wait for the permit, that the task may run
+   */
+  TaskOutcome runAttempt(Handler handler, Task task, int attempt, BooleanSupplier isRunnable)
+      throws InterruptedException {
+    EffectDefinition effect = handler.definition();
+    Semaphore effectPermits = permits.get(effect);
+    boolean hasWaited = !effectPermits.tryAcquire(0, TimeUnit.NANOSECONDS);
+    if (hasWaited) {
+      effectPermits.acquire();
+    }
+    CompletableFuture<Optional<Payload>> result = new CompletableFuture<>();
+    // A handler that ignores its interrupt keeps the permit, so the limit also holds after a
+    // timeout.
+    result.whenComplete((payload, error) -> effectPermits.release());
+    Thread thread = null;
+    try {
+      if (hasWaited && !isRunnable.getAsBoolean()) {
+        return new TaskOutcome.Skipped();
+      }
+      thread =
+          Thread.startVirtualThread(
+              () -> watchdog.runWithoutDeadline(() -> callHandler(effect, task, attempt, result)));
+      return finishEffect(task, awaitResult(handler, result));
+    } catch (ExecutionException e) {
+      return handleFailure(effect, task, attempt, requireNonNull(e.getCause()));
+    } catch (TimeoutException e) {
+      return handleFailure(effect, task, attempt, e);
+    } finally {
+      if (thread == null) {
+        result.cancel(false);
+      } else if (!result.isDone()) {
+        thread.interrupt();
+      }
+    }
+  }
+
+  private Optional<Handler> findInRelease(ByteString release, Task task) {
+    return releases
+        .getRelease(release)
+        .findEffect(task.getDecision().getName())
+        .filter(effect -> effect.canReadRequest(task.getDecision().getPayload()))
+        .map(effect -> new Handler(release, effect));
+  }
+
+  private static boolean callHandler(
+      EffectDefinition effect,
+      Task task,
+      int attempt,
+      CompletableFuture<Optional<Payload>> result) {
+    try {
+      return result.complete(
+          Optional.ofNullable(effect.runEffect(task, attempt, EffectRunner::findSecret)));
+    } catch (Throwable e) {
+      // Wrapped, so that a CancellationException of the handler is an ordinary failure.
+      return result.completeExceptionally(new CompletionException(e));
+    }
+  }
+
+  private Optional<Payload> awaitResult(Handler handler, Future<Optional<Payload>> result)
+      throws InterruptedException, ExecutionException, TimeoutException {
+    Duration timeout = handler.definition().getTimeout();
+    for (long remainingNanos = TimeUnit.NANOSECONDS.convert(timeout);
+        remainingNanos > 0;
+        remainingNanos -= KEEP_ALIVE_INTERVAL_NANOS) {
+      try {
+        return result.get(
+            Math.min(remainingNanos, KEEP_ALIVE_INTERVAL_NANOS), TimeUnit.NANOSECONDS);
+      } catch (TimeoutException e) {
+        // Keeps the release from being closed as idle while its handler runs.
+        releases.getRelease(handler.release());
+      }
+    }
+    throw new TimeoutException("The handler exceeded its timeout of " + timeout.toMillis() + " ms");
+  }
+
+  private TaskOutcome handleFailure(
+      EffectDefinition effect, Task task, int attempt, Throwable error) {
+    LOG.warn(
+        "Stream {}: attempt {} of {} of effect {} failed: {}",
+        task.getStreamId(),
+        attempt,
+        effect.getMaxAttempts(),
+        effect.getName(),
+        error.toString());
+    if (attempt < effect.getMaxAttempts() && !(error instanceof NonRetryableException)) {
+      return new TaskOutcome.Failed(effect.computeBackoff(attempt));
+    }
+    String message =
+        "%.2000s".formatted(Objects.requireNonNullElseGet(error.getMessage(), error::toString));
+    return finishEffect(
+        task,
+        watchdog.runLogic(() -> Optional.ofNullable(effect.createFailureEvent(task, message))));
+  }
+
+  private static TaskOutcome finishEffect(Task task, Optional<Payload> event) {
+    return new TaskOutcome.Finished(
+        timeMs -> Inputs.createEffectFinished(task, event.orElse(null), timeMs));
+  }
+
+  private static Optional<String> findSecret(String name) {
+    return Optional.ofNullable(
+        System.getenv(
+            SECRET_VARIABLE_PREFIX + name.toUpperCase(Locale.ROOT).replaceAll("[^A-Z0-9]", "_")));
+  }
+}

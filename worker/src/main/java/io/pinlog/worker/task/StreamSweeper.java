@@ -1,0 +1,127 @@
+package io.pinlog.worker.task;
+
+import io.pinlog.api.PinlogException;
+import io.pinlog.api.RequestExecutor;
+import io.pinlog.api.v1.Empty;
+import io.pinlog.api.v1.ImportNamespace;
+import io.pinlog.api.v1.ImportQuery;
+import io.pinlog.api.v1.ListStreamsRequest;
+import io.pinlog.api.v1.ListStreamsResponse;
+import io.pinlog.api.v1.PartitionState;
+import io.pinlog.api.v1.Request;
+import io.pinlog.api.v1.Response;
+import io.pinlog.api.v1.StreamHead;
+import io.pinlog.api.v1.StreamStatus;
+import io.pinlog.client.Futures;
+import io.pinlog.client.StoreClient;
+import io.pinlog.worker.ownership.OwnedPartition;
+import io.pinlog.worker.stream.StreamService;
+import java.time.Duration;
+import java.util.HashSet;
+import java.util.Set;
+import java.util.concurrent.Semaphore;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Finds the streams of one partition that need attention although no request addresses them: parked
+ * streams after a deploy, and imported streams whose timers have not started.
+ */
+public final class StreamSweeper {
+  private static final Logger LOG = LoggerFactory.getLogger(StreamSweeper.class);
+  private static final int PAGE_SIZE = 64;
+  private static final Duration DELAY_PER_STREAM = Duration.ofMillis(2);
+  private static final Duration RETRY_DELAY = Duration.ofSeconds(1);
+
+  private final OwnedPartition partition;
+  private final RequestExecutor executor;
+  private final StoreClient store;
+  private final StreamService streams;
+  private final Semaphore sweepRequests = new Semaphore(0);
+  // Used only by the sweeper's thread.
+  private final Set<String> sweptPrefixes = new HashSet<>();
+
+  public StreamSweeper(OwnedPartition partition, RequestExecutor executor, StreamService streams) {
+    this.partition = partition;
+    this.executor = executor;
+    this.store = new StoreClient(executor);
+    this.streams = streams;
+  }
+
+  /** Sweeps on request until the partition is revoked. */
+  public void startSweeping() {
+    partition.startThread(this::runSweeps);
+  }
+
+  public void requestSweep() {
+    sweepRequests.release();
+  }
+
+  private void runSweeps() throws InterruptedException {
+    while (!partition.isRevoked()) {
+      sweepRequests.acquire();
+      sweepRequests.drainPermits();
+      try {
+        resumeParkedStreams();
+        completeImports();
+      } catch (PinlogException | OutOfMemoryError e) {
+        if (!PinlogException.from(e).isRetryable()) {
+          LOG.warn("The sweep of partition {} failed", partition.getGroupId(), e);
+        }
+        Thread.sleep(RETRY_DELAY);
+        requestSweep();
+      }
+    }
+  }
+
+  private void resumeParkedStreams() throws InterruptedException {
+    PartitionState state = Futures.await(store.getPartitionState(partition.getGroupId()));
+    if (state.getVersionCountsList().stream().anyMatch(count -> count.getParkedCount() > 0)) {
+      resumeStreams(ListStreamsRequest.newBuilder().setParkedOnly(true));
+    }
+  }
+
+  private void completeImports() throws InterruptedException {
+    ImportQuery query =
+        ImportQuery.newBuilder().setListNamespaces(Empty.getDefaultInstance()).build();
+    Response response =
+        Futures.await(
+            executor.execute(
+                Request.newBuilder()
+                    .setGroupId(partition.getGroupId())
+                    .setImportQuery(query)
+                    .build()));
+    for (ImportNamespace namespace : response.getImportResponse().getNamespacesList()) {
+      String prefix = namespace.getStreamPrefix();
+      if (namespace.getCompleted() && !sweptPrefixes.contains(prefix)) {
+        resumeStreams(
+            ListStreamsRequest.newBuilder()
+                .setStreamIdPrefix(prefix)
+                .setImportedOnly(true)
+                .addStatuses(StreamStatus.STREAM_OPEN));
+        sweptPrefixes.add(prefix);
+      }
+    }
+  }
+
+  private void resumeStreams(ListStreamsRequest.Builder request) throws InterruptedException {
+    request.setMaxStreamCount(PAGE_SIZE);
+    do {
+      ListStreamsResponse page =
+          Futures.await(store.listStreams(partition.getGroupId(), request.build()));
+      var results =
+          page.getHeadsList().stream()
+              .filter(this::canResume)
+              .map(head -> streams.resumeStream(partition, head.getStreamId()))
+              .toList();
+      results.forEach(Futures::await);
+      Thread.sleep(DELAY_PER_STREAM.multipliedBy(results.size() + 1L));
+      request.setCursor(page.getCursor());
+    } while (!request.getCursor().isEmpty());
+  }
+
+  private boolean canResume(StreamHead head) {
+    return partition.getApplications().stream()
+        .anyMatch(application -> StreamService.canResume(head, application.deployment()));
+  }
+}

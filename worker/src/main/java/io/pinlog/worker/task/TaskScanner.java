@@ -1,0 +1,135 @@
+package io.pinlog.worker.task;
+
+import com.google.protobuf.ByteString;
+import io.pinlog.api.PinlogException;
+import io.pinlog.api.RequestExecutor;
+import io.pinlog.api.Tasks;
+import io.pinlog.api.v1.ListDueTasksRequest;
+import io.pinlog.api.v1.ListDueTasksResponse;
+import io.pinlog.api.v1.StreamRecord;
+import io.pinlog.api.v1.Task;
+import io.pinlog.client.Futures;
+import io.pinlog.client.StoreClient;
+import io.pinlog.client.WorkflowClient;
+import io.pinlog.worker.ownership.OwnedPartition;
+import io.pinlog.worker.stream.StreamService;
+import java.util.List;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Finds the due tasks of one partition, without rehydrating any stream. Thread-safe.
+ *
+ * <p>A task that is due when its step commits is offered at once. One thread reads the tasks that
+ * have just become due, so timers are punctual behind any backlog. Another reads all overdue tasks,
+ * which alone guarantees that every task runs.
+ */
+public final class TaskScanner {
+  private static final Logger LOG = LoggerFactory.getLogger(TaskScanner.class);
+  private static final long RECENT_SCAN_INTERVAL_MS = 100;
+  private static final long FULL_SCAN_INTERVAL_MS = 1000;
+  private static final long MIN_FULL_SCAN_INTERVAL_MS = 10;
+
+  private final OwnedPartition partition;
+  private final StoreClient store;
+  private final TaskDispatcher dispatcher;
+  private final Semaphore scanRequests = new Semaphore(0);
+
+  public TaskScanner(
+      OwnedPartition partition,
+      RequestExecutor executor,
+      StreamService streams,
+      EffectRunner effects) {
+    this.partition = partition;
+    this.store = new StoreClient(executor);
+    this.dispatcher =
+        new TaskDispatcher(
+            partition,
+            new TaskRunner(partition, streams, effects, new WorkflowClient(executor)),
+            scanRequests::release);
+  }
+
+  /** Scans until the partition is revoked. */
+  public void startScanning() {
+    partition.startThread(this::runRecentScans);
+    partition.startThread(this::runFullScans);
+  }
+
+  public void requestFullScan() {
+    scanRequests.release();
+  }
+
+  /** Offers the due tasks that committed {@code records} have created. It does not block. */
+  public void offerNewTasks(String streamId, List<StreamRecord> records) {
+    if (records.stream().allMatch(record -> record.getDecisionsCount() == 0)) {
+      return;
+    }
+    long nowMs = System.currentTimeMillis();
+    Tasks.Listener listener =
+        new Tasks.Listener() {
+          @Override
+          public void putTask(Task task) {
+            if (task.getDueTimeMs() <= nowMs) {
+              dispatcher.offerTask(task);
+            }
+          }
+
+          // A deleted task is dropped when it is about to run.
+          @Override
+          public void deleteTask(String taskId) {}
+
+          @Override
+          public void deleteTimers() {}
+        };
+    records.forEach(record -> Tasks.deriveChanges(streamId, record, listener));
+  }
+
+  private void runRecentScans() throws InterruptedException {
+    long scannedTimeMs = System.currentTimeMillis();
+    while (!partition.isRevoked()) {
+      Thread.sleep(RECENT_SCAN_INTERVAL_MS);
+      long nowMs = System.currentTimeMillis();
+      scanTasks(scannedTimeMs, nowMs);
+      scannedTimeMs = nowMs;
+    }
+  }
+
+  private void runFullScans() throws InterruptedException {
+    while (!partition.isRevoked()) {
+      if (scanRequests.tryAcquire(FULL_SCAN_INTERVAL_MS, TimeUnit.MILLISECONDS)) {
+        scanRequests.drainPermits();
+      }
+      long startNanos = System.nanoTime();
+      scanTasks(Long.MIN_VALUE, System.currentTimeMillis());
+      // A large backlog is scanned for at most half of the time.
+      Thread.sleep(
+          Math.max(
+              MIN_FULL_SCAN_INTERVAL_MS,
+              TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos)));
+    }
+  }
+
+  private void scanTasks(long minDueTimeMs, long maxDueTimeMs) {
+    if (partition.getApplications().isEmpty()) {
+      return;
+    }
+    try {
+      var request =
+          ListDueTasksRequest.newBuilder()
+              .setMinDueTimeMs(minDueTimeMs)
+              .setMaxDueTimeMs(maxDueTimeMs);
+      do {
+        ListDueTasksResponse page =
+            Futures.await(store.listDueTasks(partition.getGroupId(), request.build()));
+        page.getTasksList().forEach(dispatcher::offerTask);
+        request.setCursor(page.getTasksCount() == 0 ? ByteString.EMPTY : page.getCursor());
+      } while (!request.getCursor().isEmpty());
+    } catch (PinlogException | OutOfMemoryError e) {
+      if (!PinlogException.from(e).isRetryable()) {
+        LOG.warn("Cannot list the due tasks of partition {}", partition.getGroupId(), e);
+      }
+    }
+  }
+}
