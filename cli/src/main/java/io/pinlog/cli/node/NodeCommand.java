@@ -6,6 +6,7 @@ import io.pinlog.api.Protocol;
 import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.cli.TopLevelCommand;
 import io.pinlog.client.Addresses;
+import io.pinlog.importer.cutover.FenceWatchdog;
 import io.pinlog.server.node.NodeConfig;
 import io.pinlog.server.node.NodeServer;
 import io.pinlog.server.worker.WorkerLink;
@@ -97,6 +98,8 @@ public final class NodeCommand implements TopLevelCommand, Callable<Integer> {
             insecure,
             allowedHosts);
     NodeServer server = new NodeServer(config, this::startWorker, NodeCommand::haltProcess);
+    server.addResource(
+        FenceWatchdog.start(server.getClient(), server.getClusterNode()::getLedGroups));
     Runtime.getRuntime().addShutdownHook(new Thread(server::close, "node-shutdown"));
     Thread.currentThread().join();
     return 0;

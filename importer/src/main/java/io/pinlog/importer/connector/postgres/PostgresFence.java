@@ -39,19 +39,7 @@ final class PostgresFence implements Fence.Automatic {
 
   @Override
   public void reopenBuckets(List<BucketState> buckets) {
-    // Closed fences go first, because a long legacy transaction can hold the row of an open one.
-    // Storing the attempt in an open fence makes a delayed closeBuckets do nothing.
-    for (String condition : List.of("fence.closed", "true")) {
-      executeForBuckets(
-          """
-          UPDATE %s.fence SET attempt = ended.attempt, closed = false
-          FROM unnest(?, ?) ended (bucket, attempt)
-          WHERE fence.bucket = ended.bucket AND fence.attempt <= ended.attempt AND %s
-          RETURNING fence.bucket
-          """
-              .formatted(schema, condition),
-          buckets);
-    }
+    executeForBuckets("SELECT " + schema + ".reopen_fences(?, ?)", buckets);
   }
 
   private void executeForBuckets(String sql, List<BucketState> buckets) {

@@ -8,11 +8,11 @@ CREATE SCHEMA ${name};
 COMMENT ON SCHEMA ${name} IS ${owner};
 CREATE PUBLICATION ${name} FOR TABLE ${tables};
 
-CREATE TABLE ${name}.fence (
-  bucket integer PRIMARY KEY,
-  attempt bigint NOT NULL DEFAULT 0,
-  closed boolean NOT NULL DEFAULT false);
-INSERT INTO ${name}.fence (bucket) SELECT generate_series(0, ${bucket_count} - 1);
+-- Writers can lock rows of fence, so attempt numbers, which every abort updates, are kept apart.
+CREATE TABLE ${name}.fence (bucket integer PRIMARY KEY, closed boolean NOT NULL);
+CREATE TABLE ${name}.last_attempt (bucket integer PRIMARY KEY, attempt bigint NOT NULL);
+INSERT INTO ${name}.fence SELECT generate_series(0, ${bucket_count} - 1), false;
+INSERT INTO ${name}.last_attempt SELECT bucket, 0 FROM ${name}.fence;
 
 -- The shared lock lasts until the writer commits, so close_fences waits for it. The fence is read
 -- in a later statement. A snapshot above READ COMMITTED may predate the closing; FOR SHARE then
@@ -55,10 +55,24 @@ LANGUAGE plpgsql AS $$
 BEGIN
   FOR i IN 1..cardinality(buckets) LOOP
     PERFORM pg_advisory_xact_lock(${lock_class}, buckets[i]);
-    UPDATE ${name}.fence SET attempt = attempts[i], closed = true
+    UPDATE ${name}.last_attempt SET attempt = attempts[i]
       WHERE bucket = buckets[i] AND attempt < attempts[i];
     IF FOUND THEN
+      UPDATE ${name}.fence SET closed = true WHERE bucket = buckets[i];
       PERFORM pg_logical_emit_message(true, '${name}', format('fence %s %s', buckets[i], attempts[i]));
+    END IF;
+  END LOOP;
+END $$;
+
+-- Storing the attempt makes a delayed close_fences for it do nothing.
+CREATE FUNCTION ${name}.reopen_fences(buckets integer[], attempts bigint[]) RETURNS void
+LANGUAGE plpgsql AS $$
+BEGIN
+  FOR i IN 1..cardinality(buckets) LOOP
+    UPDATE ${name}.last_attempt SET attempt = attempts[i]
+      WHERE bucket = buckets[i] AND attempt <= attempts[i];
+    IF FOUND THEN
+      UPDATE ${name}.fence SET closed = false WHERE bucket = buckets[i] AND closed;
     END IF;
   END LOOP;
 END $$;

@@ -1,0 +1,120 @@
+package io.pinlog.importer;
+
+import io.pinlog.api.Imports;
+import io.pinlog.api.PinlogException;
+import io.pinlog.api.Protocol;
+import io.pinlog.api.RequestExecutor;
+import io.pinlog.api.v1.ClusterMap;
+import io.pinlog.api.v1.ClusterResponse;
+import io.pinlog.api.v1.GroupInfo;
+import io.pinlog.api.v1.ImportCommand;
+import io.pinlog.api.v1.LedGroup;
+import io.pinlog.api.v1.Request;
+import io.pinlog.api.v1.RequestBatch;
+import io.pinlog.api.v1.Response;
+import io.pinlog.api.v1.SlotRange;
+import io.pinlog.core.GroupStateMachine;
+import io.pinlog.core.history.InMemoryHistoryStore;
+import io.pinlog.core.metadata.MetadataStateMachine;
+import io.pinlog.core.partition.PartitionStateMachine;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+
+/**
+ * The real partition and metadata state machines, without replication. Like a network, it delivers
+ * some import commands a second time, after a delay.
+ */
+final class InMemoryCluster implements RequestExecutor, AutoCloseable {
+  private static final int PARTITION_COUNT = 4;
+
+  private final Map<Integer, GroupStateMachine> groups = new TreeMap<>();
+  private final ClusterMap.Builder map =
+      ClusterMap.newBuilder().setClusterId(UUID.randomUUID().toString());
+  private final ScheduledExecutorService thread = Executors.newSingleThreadScheduledExecutor();
+  private final SplittableRandom random = new SplittableRandom(1);
+
+  /** Runs on the sender's thread before each import command, and may throw to fail it. */
+  volatile Consumer<ImportCommand> commandInterceptor = _ -> {};
+
+  InMemoryCluster() {
+    groups.put(Protocol.METADATA_GROUP_ID, new MetadataStateMachine(new InMemoryHistoryStore()));
+    for (int index = 0; index < PARTITION_COUNT; index++) {
+      SlotRange slots = Imports.computeSlots(PARTITION_COUNT, index);
+      groups.put(index + 1, new PartitionStateMachine(new InMemoryHistoryStore(), slots));
+      map.addGroups(GroupInfo.newBuilder().setGroupId(index + 1).setSlots(slots));
+    }
+  }
+
+  List<LedGroup> getLedGroups() {
+    return groups.entrySet().stream()
+        .map(
+            group ->
+                LedGroup.newBuilder()
+                    .setGroupId(group.getKey())
+                    .setConfigurationIndex(group.getValue().getConfigurationIndex())
+                    .build())
+        .toList();
+  }
+
+  @Override
+  public CompletableFuture<Response> execute(Request request) {
+    try {
+      if (request.hasImportCommand()) {
+        commandInterceptor.accept(request.getImportCommand());
+      }
+    } catch (PinlogException e) {
+      return CompletableFuture.failedFuture(e);
+    }
+    return CompletableFuture.supplyAsync(
+        () -> {
+          if (request.hasImportCommand() && random.nextInt(10) == 0) {
+            thread.schedule(
+                () -> handleRequest(request), random.nextInt(500), TimeUnit.MILLISECONDS);
+          }
+          Response response = handleRequest(request);
+          if (response.hasFailure()) {
+            throw new PinlogException(response.getFailure());
+          }
+          return response;
+        },
+        thread);
+  }
+
+  @Override
+  public void close() {
+    thread.shutdownNow();
+  }
+
+  private Response handleRequest(Request request) {
+    if (request.hasCluster()) {
+      return Response.newBuilder()
+          .setCluster(ClusterResponse.newBuilder().setClusterMap(map))
+          .build();
+    }
+    GroupStateMachine group =
+        groups.get(
+            request.hasSlot()
+                ? 1 + Imports.computeBucket(PARTITION_COUNT, request.getSlot())
+                : request.getGroupId());
+    if (request.hasImportQuery() || request.hasStoreQuery() || request.hasMetadataQuery()) {
+      return group.executeQuery(request);
+    }
+    byte[] entry =
+        RequestBatch.newBuilder()
+            .setFormatVersion(Protocol.FORMAT_VERSION)
+            .addRequests(request)
+            .build()
+            .toByteArray();
+    Response response = group.applyCommand(group.getAppliedIndex() + 1, entry).getFirst();
+    group.finishBatch();
+    return response;
+  }
+}

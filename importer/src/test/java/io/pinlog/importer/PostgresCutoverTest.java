@@ -1,0 +1,203 @@
+package io.pinlog.importer;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import io.pinlog.api.PinlogException;
+import io.pinlog.api.v1.BucketState;
+import io.pinlog.api.v1.ErrorCode;
+import io.pinlog.api.v1.StreamRecord;
+import io.pinlog.importer.connector.ChangeSources;
+import io.pinlog.importer.cutover.FenceWatchdog;
+import io.pinlog.importer.source.ChangeSource;
+import io.pinlog.importer.source.Fence;
+import java.sql.Connection;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** No claim is ever writable in both systems, and none stays writable in neither. */
+final class PostgresCutoverTest extends PostgresTestBase {
+  @Test
+  void fenceWaitsForAnOpenTransactionAndOtherBucketsProceed() throws Exception {
+    RunningImporter importer = startStreaming();
+    Connection writer = openSession("BEGIN; " + formatUpdate(1, "slow"));
+    administrator.requestCutover(256);
+    administrator.awaitStatus(status -> status.liveBucketCount() == 255);
+    assertFails(ErrorCode.NOT_CUT_OVER, PREFIX + 1, () -> appendEvent("1"));
+    executeSql(writer, "COMMIT");
+    importer.awaitExit();
+
+    assertThat(readField("1", "/after/note")).containsExactly("", "slow");
+    assertSqlState("PL001", () -> executeSql(formatUpdate(1, "late")));
+    assertSqlState("PL001", () -> executeSql("INSERT INTO claims VALUES (1000)"));
+    appendEvent("1");
+    assertThat(store.scanRecords(PREFIX + 1, 1).map(StreamRecord::getEpoch).toList())
+        .hasSize(2)
+        .isSorted()
+        .doesNotHaveDuplicates();
+    assertThat(
+            queryLong(
+                "SELECT (SELECT count(*) FROM pg_replication_slots) + (SELECT count(*) FROM pg_publication) + (SELECT count(*) FROM pg_event_trigger)"))
+        .isZero();
+    assertVerified();
+    assertFails(ErrorCode.CONFLICT, "completed", administrator::rollBackCutover);
+  }
+
+  @Test
+  void repeatableReadWriterDelaysOnlyItsOwnBucket() throws Exception {
+    RunningImporter importer = startStreaming();
+    Connection writer =
+        openSession("BEGIN ISOLATION LEVEL REPEATABLE READ; " + formatUpdate(1, "slow"));
+    administrator.requestCutover(256);
+    administrator.awaitStatus(status -> status.liveBucketCount() == 255);
+    executeSql(writer, formatUpdate(1, "slower") + " COMMIT");
+    importer.awaitExit();
+    assertThat(readField("1", "/after/note")).containsExactly("", "slow", "slower");
+  }
+
+  @Test
+  void oldSnapshotsAndReplicaRoleSessionsAreFenced() throws Exception {
+    startStreaming();
+    Connection repeatableRead =
+        openSession("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT FROM claims");
+    Connection serializable = openSession("BEGIN ISOLATION LEVEL SERIALIZABLE; SELECT FROM claims");
+    administrator.cutOverImport(_ -> {});
+    assertSqlState("40001", () -> executeSql(repeatableRead, formatUpdate(1, "late")));
+    assertSqlState("40001", () -> executeSql(serializable, formatUpdate(2, "late")));
+    assertSqlState(
+        "PL001",
+        () -> executeSql("SET session_replication_role = replica; " + formatUpdate(3, "late")));
+  }
+
+  @Test
+  void rowCannotMoveIntoOrOutOfALiveBucket() throws Exception {
+    startStreaming();
+    administrator.cutOverBuckets(128, _ -> {});
+    int liveClaim = findClaim(bucket -> bucket < 128);
+    int legacyClaim = findClaim(bucket -> bucket >= 128);
+    assertSqlState(
+        "PL001",
+        () ->
+            executeSql(
+                "UPDATE items SET claim_id = %d WHERE id = %d".formatted(liveClaim, legacyClaim)));
+    assertSqlState(
+        "PL001",
+        () ->
+            executeSql(
+                "UPDATE items SET claim_id = %d WHERE id = %d".formatted(legacyClaim, liveClaim)));
+  }
+
+  @Test
+  void watchdogReopensTheFenceOfADeadImporter() throws Exception {
+    RunningImporter importer = startStreaming();
+    cluster.commandInterceptor =
+        command -> {
+          if (command.hasAppendFeed()) {
+            throw new PinlogException(ErrorCode.INTERNAL, "Injected failure");
+          }
+        };
+    administrator.requestCutover(256);
+    assertFails(ErrorCode.INTERNAL, "Injected", importer::awaitExit);
+    cluster.commandInterceptor = _ -> {};
+    assertThat(queryLong("SELECT count(*) FROM pinlog_test.fence WHERE closed")).isPositive();
+
+    try (FenceWatchdog _ = FenceWatchdog.start(cluster, cluster::getLedGroups)) {
+      await().forever().until(() -> administrator.getStatus().fencedBucketCount() == 0);
+    }
+    // The aborted attempt's markers precede these changes in the feed, and must activate nothing.
+    executeSql("UPDATE claims SET note = 'after abort'");
+    startImporter().awaitExit();
+    assertVerified();
+    assertThat(administrator.getStatus().appliedChangeCount()).isEqualTo(200);
+  }
+
+  @Test
+  void delayedFenceOfAnAbortedAttemptDoesNothing() throws Exception {
+    startStreaming().stopImporter();
+    List<BucketState> firstAttempt =
+        List.of(BucketState.newBuilder().setBucket(3).setAttempt(1).build());
+    List<BucketState> secondAttempt =
+        List.of(BucketState.newBuilder().setBucket(3).setAttempt(2).build());
+    try (ChangeSource source = ChangeSources.createSource(readConfiguration().mapping())) {
+      Fence.Automatic fence = (Fence.Automatic) source.getFence();
+      fence.reopenBuckets(firstAttempt);
+      fence.closeBuckets(firstAttempt);
+      assertThat(queryLong("SELECT count(*) FROM pinlog_test.fence WHERE closed")).isZero();
+      fence.closeBuckets(secondAttempt);
+      fence.reopenBuckets(firstAttempt);
+      assertThat(queryLong("SELECT count(*) FROM pinlog_test.fence WHERE closed")).isOne();
+    }
+  }
+
+  @Test
+  void rollbackReturnsBucketsUnlessAWorkflowHasAppended() throws Exception {
+    RunningImporter importer = startStreaming();
+    int appendedClaim = findClaim(bucket -> bucket < 64);
+    int otherClaim = findClaim(bucket -> bucket >= 64 && bucket < 128);
+    administrator.cutOverBuckets(128, _ -> {});
+    administrator.rollBackCutover();
+    assertFails(ErrorCode.NOT_CUT_OVER, PREFIX, () -> appendEvent("" + appendedClaim));
+    executeSql(formatUpdate(appendedClaim, "after rollback"));
+
+    administrator.cutOverBuckets(128, _ -> {});
+    appendEvent("" + appendedClaim);
+    assertFails(ErrorCode.CONFLICT, "a workflow has appended", administrator::rollBackCutover);
+    assertSqlState("PL001", () -> executeSql(formatUpdate(appendedClaim, "late")));
+    assertSqlState("PL001", () -> executeSql(formatUpdate(otherClaim, "late")));
+    assertThat(administrator.getStatus().liveBucketCount()).isEqualTo(128);
+
+    administrator.requestCutover(256);
+    importer.awaitExit();
+    assertVerified();
+    assertThat(store.scanRecords(PREFIX + appendedClaim, 0).map(StreamRecord::getEpoch).toList())
+        .hasSize(3)
+        .isSorted()
+        .doesNotHaveDuplicates();
+  }
+
+  @Test
+  void changeThatBypassesTheFenceIsQuarantinedAndParksItsStream() throws Exception {
+    startStreaming();
+    administrator.cutOverBuckets(128, _ -> {});
+    int claim = findClaim(bucket -> bucket < 128);
+    executeSql("UPDATE pinlog_test.fence SET closed = false; " + formatUpdate(claim, "bypassed"));
+    assertThat(verifyImport().mismatches())
+        .hasSize(2)
+        .allMatch(text -> text.contains(PREFIX + claim + ":"))
+        .anyMatch(text -> text.contains("quarantined") && text.contains("\"note\":\"bypassed\""));
+    assertThat(readEvents("" + claim)).hasSize(1);
+    assertFails(ErrorCode.STREAM_PARKED, "bypassed the fence", () -> appendEvent("" + claim));
+  }
+
+  @Test
+  void abandonRemovesEverythingFromTheSourceOnceNoBucketIsLive() throws Exception {
+    RunningImporter importer = startStreaming();
+    administrator.cutOverBuckets(8, _ -> {});
+    assertFails(ErrorCode.CONFLICT, "rollback first", administrator::abandonImport);
+    administrator.rollBackCutover();
+    administrator.abandonImport();
+    administrator.abandonImport();
+    assertFails(ErrorCode.CONFLICT, "abandoned", importer::awaitExit);
+    assertThat(
+            queryLong(
+                "SELECT (SELECT count(*) FROM pg_replication_slots) + (SELECT count(*) FROM pg_trigger)"))
+        .isZero();
+    assertFails(ErrorCode.NOT_CUT_OVER, PREFIX, () -> appendEvent("1"));
+  }
+
+  @Test
+  void verifyFindsALostChangeThatALaterOneOverwrote() throws Exception {
+    startStreaming();
+    removeDdlGuard();
+    executeSql(
+        "ALTER PUBLICATION pinlog_test DROP TABLE claims; "
+            + formatUpdate(1, "lost")
+            + " ALTER PUBLICATION pinlog_test ADD TABLE claims");
+    executeSql(formatUpdate(1, "final"));
+    assertThat(verifyImport().mismatches())
+        .anyMatch(
+            text ->
+                text.startsWith(
+                    "Stream claim/legacy:1: the before-image at position 1 (table claims"));
+  }
+}

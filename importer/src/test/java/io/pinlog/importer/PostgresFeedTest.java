@@ -1,0 +1,271 @@
+package io.pinlog.importer;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import io.pinlog.api.PinlogException;
+import io.pinlog.api.v1.ErrorCode;
+import io.pinlog.client.Futures;
+import io.pinlog.client.StoreClient;
+import java.io.StringReader;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.List;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.postgresql.PGConnection;
+
+/** The feed delivers every change once, or stops with an error. */
+final class PostgresFeedTest extends PostgresTestBase {
+  @Test
+  void interleavedTransactionsAndRowsThatShareAnLsnSurviveARestart() throws Exception {
+    RunningImporter importer = startStreaming();
+    Connection earlier = openSession("BEGIN; " + formatUpdate(1, "second"));
+    executeSql("UPDATE items SET note = 'first' WHERE id = 1");
+    assertVerified();
+    importer.stopImporter();
+    earlier
+        .unwrap(PGConnection.class)
+        .getCopyAPI()
+        .copyIn("COPY items FROM STDIN", new StringReader("301\t1\ta\n302\t1\tb\n303\t1\tc\n"));
+    executeSql(earlier, "SAVEPOINT s; " + formatUpdate(1, "undone") + " ROLLBACK TO s; COMMIT");
+    startImporter();
+    assertVerified();
+    assertThat(readField("1", "/after/note")).containsExactly("", "first", "second", "a", "b", "c");
+  }
+
+  @Test
+  void commitThatIsInTheFeedBeforeItIsVisibleIsNotLost() throws Exception {
+    cluster.commandInterceptor =
+        command -> {
+          if (command.hasOpenSlice()) {
+            throw new PinlogException(ErrorCode.INTERNAL, "Injected failure");
+          }
+        };
+    assertFails(ErrorCode.INTERNAL, "Injected", startImporter()::awaitExit);
+    cluster.commandInterceptor = _ -> {};
+    // The commit is flushed, but stays invisible while it waits for a standby that does not exist.
+    setSystemSetting("synchronous_standby_names", "absent");
+    try (ExecutorService thread = Executors.newSingleThreadExecutor()) {
+      try {
+        Connection writer = openSession("CHECKPOINT; SET synchronous_commit = on");
+        thread.submit(() -> writer.createStatement().execute(formatUpdate(1, "invisible")));
+        await()
+            .forever()
+            .until(
+                () ->
+                    queryLong("SELECT count(*) FROM pg_stat_activity WHERE wait_event = 'SyncRep'")
+                        == 1);
+        startStreaming();
+        administrator.awaitStatus(status -> status.appliedChangeCount() == 1);
+        assertThat(queryLong("SELECT count(*) FROM claims WHERE note = 'invisible'")).isZero();
+      } finally {
+        setSystemSetting("synchronous_standby_names", "");
+      }
+    }
+    assertVerified();
+    assertThat(readField("1", "/after/note")).containsExactly("", "invisible");
+  }
+
+  @Test
+  void slotThatMovesBackwardsInACrashCausesNoDuplicates() throws Exception {
+    startStreaming();
+    executeSql(formatUpdate(1, "before crash"));
+    long lsn = queryLong("SELECT pg_current_wal_lsn() - '0/0'");
+    await()
+        .forever()
+        .until(
+            () -> queryLong("SELECT confirmed_flush_lsn - '0/0' FROM pg_replication_slots") >= lsn);
+    server.crashServer();
+    server.startServer();
+    executeSql(formatUpdate(1, "after crash"));
+    assertVerified();
+    assertThat(readField("1", "/after/note")).containsExactly("", "before crash", "after crash");
+  }
+
+  @Test
+  void slotIsNotAdvancedPastAChangeThatIsOnlySpooled() throws Exception {
+    RunningImporter importer = startStreaming();
+    AtomicInteger refusalCount = new AtomicInteger();
+    cluster.commandInterceptor =
+        command -> {
+          if (command.hasAppendFeed()) {
+            refusalCount.incrementAndGet();
+            throw new PinlogException(ErrorCode.UNAVAILABLE, "Injected failure");
+          }
+        };
+    executeSql(formatUpdate(1, "spooled"));
+    long lsn = queryLong("SELECT pg_current_wal_lsn() - '0/0'");
+    await().forever().until(() -> refusalCount.get() > 25);
+    assertThat(queryLong("SELECT confirmed_flush_lsn - '0/0' FROM pg_replication_slots"))
+        .isLessThan(lsn);
+    importer.stopImporter();
+    cluster.commandInterceptor = _ -> {};
+    startImporter();
+    assertVerified();
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      textBlock =
+          """
+      SELECT pg_replication_slot_advance('pinlog_test', pg_current_wal_lsn()) | confirmed_flush_lsn
+      SELECT pg_drop_replication_slot('pinlog_test')                          | does not exist
+      ALTER TABLE items REPLICA IDENTITY DEFAULT; DELETE FROM items           | REPLICA IDENTITY
+      DROP TABLE items; CREATE TABLE items (id int)                           | was replaced
+      ALTER PUBLICATION pinlog_test DROP TABLE items                          | publication
+      ALTER TABLE items DISABLE TRIGGER pinlog_test_fence                     | fence trigger
+      """)
+  void gapStopsTheImport(String sql, String messagePart) throws Exception {
+    startStreaming().stopImporter();
+    await()
+        .forever()
+        .until(() -> queryLong("SELECT count(*) FROM pg_replication_slots WHERE active") == 0);
+    removeDdlGuard();
+    executeSql(formatUpdate(1, "changed"));
+    executeSql(sql);
+    assertFails(ErrorCode.IMPORT_GAP, messagePart, startImporter()::awaitExit);
+    assertFails(ErrorCode.IMPORT_GAP, messagePart, () -> administrator.cutOverImport(_ -> {}));
+    assertThat(administrator.getStatus().liveBucketCount()).isZero();
+  }
+
+  @Test
+  void truncateThatBypassesItsTriggerStopsTheImport() throws Exception {
+    RunningImporter importer = startStreaming();
+    removeDdlGuard();
+    executeSql("ALTER TABLE items DISABLE TRIGGER pinlog_test_truncate; TRUNCATE items");
+    assertFails(ErrorCode.IMPORT_GAP, "truncated", importer::awaitExit);
+  }
+
+  @Test
+  void invalidatedSlotStopsTheImport() throws Exception {
+    startStreaming().stopImporter();
+    setSystemSetting("max_slot_wal_keep_size", "0");
+    try {
+      while (queryLong("SELECT count(*) FROM pg_replication_slots WHERE wal_status = 'lost'")
+          == 0) {
+        executeSql(formatUpdate(1, "changed") + " SELECT pg_switch_wal()");
+        executeSql("CHECKPOINT");
+      }
+    } finally {
+      setSystemSetting("max_slot_wal_keep_size", "-1");
+    }
+    assertFails(ErrorCode.IMPORT_GAP, "max_slot_wal_keep_size", startImporter()::awaitExit);
+  }
+
+  @Test
+  void promotedServerStopsTheImport() throws Exception {
+    startStreaming().stopImporter();
+    executeSql(
+        "DO $$ BEGIN EXECUTE format('COPY (SELECT) TO %L', current_setting('data_directory') || '/standby.signal'); END $$");
+    server.crashServer();
+    server.startServer();
+    executeSql("SELECT pg_promote()");
+    assertFails(ErrorCode.IMPORT_GAP, "timeline", startImporter()::awaitExit);
+  }
+
+  @Test
+  void ddlIsBlockedAndAnUnknownSchemaStopsTheImport() throws Exception {
+    RunningImporter importer = startStreaming();
+    for (String statement :
+        List.of(
+            "TRUNCATE items",
+            "DROP TABLE items",
+            "ALTER TABLE claims ALTER amount TYPE int USING amount * 100",
+            "ALTER TABLE claims RENAME note TO remark",
+            "ALTER TABLE claims DISABLE TRIGGER ALL",
+            "DROP TRIGGER pinlog_test_fence ON claims",
+            "ALTER PUBLICATION pinlog_test DROP TABLE items",
+            "ALTER PUBLICATION pinlog_test SET (publish = 'insert')",
+            "DROP PUBLICATION pinlog_test")) {
+      assertSqlState("PL002", () -> executeSql(statement));
+    }
+    executeSql(
+        "CREATE TABLE unrelated (id int); ALTER TABLE unrelated ADD note text; DROP TABLE unrelated; CREATE INDEX ON claims (amount)");
+    removeDdlGuard();
+    executeSql(
+        "ALTER TABLE claims ADD extra int; "
+            + formatUpdate(1, "changed")
+            + " ALTER TABLE claims DROP extra");
+    assertFails(
+        ErrorCode.UNKNOWN_VERSION,
+        "Table claims has an unknown schema at position",
+        importer::awaitExit);
+    assertThat(readEvents("1")).hasSize(1);
+  }
+
+  @Test
+  void hugeTransactionNeedsASpoolThatHoldsItAndEndsOncePerStream() throws Exception {
+    writeConfiguration("feed: {maxSpoolMiB: 1}");
+    RunningImporter importer = startStreaming();
+    executeSql(
+        "INSERT INTO items SELECT id, 1 + id % 2, 'bulk' FROM generate_series(1001, 21000) id");
+    assertFails(ErrorCode.LIMIT_EXCEEDED, "feed.maxSpoolMiB", importer::awaitExit);
+    writeConfiguration("");
+    startImporter();
+    assertVerified();
+    List<String> flags = readField("1", "/endsTransaction");
+    assertThat(flags).hasSize(10_001).containsOnlyOnce("true").endsWith("true");
+  }
+
+  @Test
+  void backlogLargerThanTheSpoolDrains() throws Exception {
+    writeConfiguration("feed: {maxSpoolMiB: 1, maxChangesPerSecond: 20000}");
+    startStreaming().stopImporter();
+    for (int batch = 1; batch <= 30; batch++) {
+      executeSql(
+          "INSERT INTO items SELECT %d * 1000 + id, id %% 3, 'bulk' FROM generate_series(1, 1000) id"
+              .formatted(batch));
+    }
+    startImporter();
+    assertVerified();
+    assertThat(administrator.getStatus().appliedChangeCount()).isEqualTo(30_000);
+  }
+
+  @Test
+  void preparedTransactionIsImportedOnlyIfItCommits() throws Exception {
+    startStreaming();
+    executeSql("BEGIN; " + formatUpdate(1, "committed") + " PREPARE TRANSACTION 'first'");
+    executeSql("BEGIN; " + formatUpdate(2, "rolled back") + " PREPARE TRANSACTION 'second'");
+    assertVerified();
+    assertThat(checkImport().warnings())
+        .anyMatch(text -> text.contains("Prepared transaction 'first'"));
+    assertThat(readEvents("1")).hasSize(1);
+    executeSql("COMMIT PREPARED 'first'");
+    executeSql("ROLLBACK PREPARED 'second'");
+    assertVerified();
+    assertThat(readField("1", "/after/note")).containsExactly("", "committed");
+    assertThat(readEvents("2")).hasSize(1);
+  }
+
+  @Test
+  void secondClusterCannotConsumeTheSlot() throws Exception {
+    startStreaming();
+    try (InMemoryCluster otherCluster = new InMemoryCluster()) {
+      Futures.await(new StoreClient(otherCluster).declareStreamType("claim"));
+      assertFails(
+          ErrorCode.CONFLICT,
+          "belongs to another import",
+          () -> Importer.acquireImport(otherCluster, readConfiguration()));
+    }
+  }
+
+  private void setSystemSetting(String name, String value) throws SQLException {
+    executeSql("ALTER SYSTEM SET " + name + " = '" + value + "'");
+    executeSql("SELECT pg_reload_conf()");
+    await()
+        .forever()
+        .until(
+            () ->
+                queryLong(
+                        "SELECT count(*) FROM pg_settings WHERE name = '%s' AND setting = '%s'"
+                            .formatted(name, value))
+                    == 1);
+  }
+}

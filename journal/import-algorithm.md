@@ -1,0 +1,78 @@
+# The import algorithm
+
+## Problem
+
+600M rows that take 15,000 changes/s must become immutable per-claim streams, with each change stored
+once. Cutover must work while the import lags, and may refuse a claim's writes for at most 2 s.
+
+The figures in the next four sections come from throwaway prototypes that preceded the code:
+PostgreSQL 15.18, pgjdbc 42.7.15 and Debezium 3.7.1 on 8 shared cores of an EPYC VM, over loopback,
+with no replicated store behind them.
+
+## Reading the source
+
+| Reader (2M rows of 303 bytes; 1M changes) | Median of 3 runs | Client CPU per row |
+|---|---|---|
+| Feed, pgjdbc with `pgoutput` | 112,000/s | 5.8 µs |
+| Feed, embedded Debezium | 75,000/s | 26 µs |
+| Copy, `COPY` on 4 connections | 1,772,000/s | 1.6 µs |
+| Copy, range `SELECT` on 4 connections | 1,726,000/s | 1.9 µs |
+| Copy, Debezium on 4 threads | 303,000/s | 16 µs |
+
+We use pgjdbc directly. Debezium does more per row, since it builds typed values, but the deciding
+reason is that we need each chunk's snapshot. The feed's ceiling is the server's single WAL sender.
+
+The driver's default automatic flush lost a committed transaction in 3 of 3 trials, and in 0 of 3 once
+disabled. The slot is no authority either: it moved backwards after restarts, and when advanced by
+somebody else it delivered 1 of 101 rows without an error. So the checkpoint lives in the cluster, is
+stored before it is acknowledged, and is compared with the slot after every connect.
+
+## Joining the copy and the feed
+
+- *One exported snapshot* is exact, but it dies with its connection, so a copy of hours cannot resume.
+- *Copy first, then read the feed* retains 44 to 770 GB of WAL per hour (extrapolated from 820 B to
+  14.3 KB per update).
+- *Watermarks or LSNs around each chunk* assume that a commit in the feed is visible to queries. It is
+  not: 1,587 of 51,959 snapshots missed a transaction with a lower commit LSN, and one of three
+  prototype runs lost changes. The final states still matched; only before-images exposed the loss,
+  which is why `import verify` checks them.
+- **Chosen: a short snapshot per chunk, and a filter by transaction ID visibility.**
+
+## Cutover
+
+| Variant, with a backlog of 5 s | Median fence | Worst |
+|---|---|---|
+| Fence a bucket at once, apply oldest first | 437 ms | 5,085 ms |
+| Catch the bucket up, then fence it | 306–323 ms | 641–812 ms |
+
+Small buckets alone do not help, because the marker waits behind the whole backlog. Priority needs
+per-bucket queues, hence the spool.
+
+## The fence
+
+A flag that a trigger reads let through a transaction that had already written, an older
+`REPEATABLE READ` snapshot, and a replica-role session. An advisory lock, `FOR SHARE` and
+`ENABLE ALWAYS` close these three holes. Reopening on a timer could produce two writers, so the
+partition's log decides between marker and abort, and only a committed abort reopens.
+
+## Changes made while building it
+
+- **Slices are per bucket, not per partition.** Every command then routes by slot and all state moves
+  with a split. It costs 512 commands per chunk and one state entry per bucket and chunk, which are
+  deleted at the end.
+- **No empty batches.** The prototype advanced idle buckets with them. The importer already knows each
+  bucket's oldest unacknowledged record, so it computes the checkpoint by itself.
+- **One recovery path.** A lost source connection discards the spool and resumes from the checkpoint,
+  exactly as a takeover does.
+- **Redeliveries in a change log are dropped by request ID.** A high-water mark over `source.lsn` looks
+  simpler, but LSNs go backwards between interleaved transactions and repeat within a `COPY`, so it
+  would drop real changes. The request ID index costs one lookup per line.
+- **An unstorable change travels as a failure record.** The first version threw in the reader. Then the
+  `UPDATE` that repairs an oversized row would stop the feed forever, through its before-image. Now the
+  partition raises the error only if no baseline contains the change.
+- **Settling an attempt names the phase.** A rollback reuses its attempt number, so a delayed duplicate
+  of "activation observed" would have marked the fence as reopened while it was still closed.
+- **The row trigger is an `AFTER` trigger**, because another `BEFORE` trigger can still change the key.
+- **Attempt numbers have their own table.** They were first a column of the fence row. A test with one
+  long `REPEATABLE READ` writer then stalled the whole cutover: its `FOR SHARE` lock blocked the abort's
+  update of a fence that had never closed.
