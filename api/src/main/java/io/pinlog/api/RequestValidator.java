@@ -117,13 +117,16 @@ public final class RequestValidator {
       throw checker.createException("at least one record", "none");
     }
     Set<String> requestIds = new HashSet<>();
+    int migrationCount = 0;
     for (StreamRecord record : append.getRecordsList()) {
       checker.checkText("request_id", record.getRequestId(), Protocol.MAX_REQUEST_ID_LENGTH);
       if (append.getRecordsCount() > 1 && !requestIds.add(record.getRequestId())) {
         throw checker.createException("distinct request IDs", record.getRequestId() + " twice");
       }
       validateRecord(append.getStreamId(), record);
+      migrationCount += record.getKind() == RecordKind.MIGRATED ? 1 : 0;
     }
+    checker.checkRange("a count of MIGRATED records", migrationCount, 0, 1);
     checker.checkLimit(
         "bytes in one append", append.getSerializedSize(), Protocol.MAX_APPEND_BYTES);
   }
@@ -212,14 +215,13 @@ public final class RequestValidator {
       if (!streamTypes.add(type.getStreamType())) {
         throw checker.createException("distinct stream types", type.getStreamType() + " twice");
       }
-      Set<Integer> logicVersions = new HashSet<>();
+      long minVersion = 0;
       for (VersionAssignment version : type.getVersionsList()) {
         checker.checkHash("release", version.getRelease());
         checker.checkOptionalHash("shadow_release", version.getShadowRelease());
-        if (!logicVersions.add(version.getLogicVersion())) {
-          throw checker.createException(
-              "distinct logic versions", version.getLogicVersion() + " twice");
-        }
+        checker.checkRange(
+            "the next logic_version", version.getLogicVersion(), minVersion, Integer.MAX_VALUE);
+        minVersion = version.getLogicVersion() + 1L;
       }
     }
   }

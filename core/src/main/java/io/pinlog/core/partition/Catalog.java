@@ -3,6 +3,7 @@ package io.pinlog.core.partition;
 import static io.pinlog.core.partition.Refusals.createRefusal;
 
 import com.google.protobuf.ByteString;
+import io.pinlog.api.Deployments;
 import io.pinlog.api.Slots;
 import io.pinlog.api.StreamIds;
 import io.pinlog.api.v1.ApplicationOwnership;
@@ -16,22 +17,20 @@ import io.pinlog.api.v1.SlotRange;
 import io.pinlog.api.v1.StoredCatalog;
 import io.pinlog.api.v1.StoredStream;
 import io.pinlog.api.v1.StreamTypeBinding;
-import io.pinlog.api.v1.StreamTypeDeployment;
 import io.pinlog.api.v1.VersionAssignment;
 import io.pinlog.core.history.HistoryReader;
 import io.pinlog.core.history.HistoryTransaction;
 import io.pinlog.core.history.Keys;
 import io.pinlog.core.history.StreamKey;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** An immutable, indexed copy of the partition's ownership, deployments and import fences. */
@@ -41,8 +40,6 @@ final class Catalog {
   private static final ByteString CONTENT_KEY = ByteString.copyFromUtf8("content");
   private static final ByteString REVISION_KEY = ByteString.copyFromUtf8("revision");
 
-  private record VersionKey(String streamType, long generation, int logicVersion) {}
-
   /** Buckets with the same prefix and width never overlap. */
   private record BucketLayout(String streamIdPrefix, int slotCount) {}
 
@@ -50,8 +47,7 @@ final class Catalog {
   private final Map<String, ApplicationOwnership> applications = new HashMap<>();
   private final Map<String, ApplicationOwnership> applicationsByType = new HashMap<>();
   private final Map<String, List<RangeOwnership>> rangesByType = new HashMap<>();
-  private final Map<VersionKey, ByteString> servingReleases = new HashMap<>();
-  private final Set<ByteString> referencedReleases = new HashSet<>();
+
   private final Map<BucketLayout, NavigableMap<Integer, ImportFence>> fences =
       new LinkedHashMap<>();
 
@@ -59,9 +55,7 @@ final class Catalog {
     this.stored = stored;
     for (ApplicationOwnership application : stored.getApplicationsList()) {
       applications.put(application.getApplication(), application);
-      application.getDeploymentsList().forEach(this::indexDeployment);
     }
-    referencedReleases.remove(ByteString.EMPTY);
     for (StreamTypeBinding binding : stored.getBindingsList()) {
       ApplicationOwnership application = getApplication(binding.getApplication());
       applicationsByType.put(binding.getStreamType(), application);
@@ -103,7 +97,10 @@ final class Catalog {
   }
 
   Set<ByteString> getReferencedReleases() {
-    return Collections.unmodifiableSet(referencedReleases);
+    return stored.getApplicationsList().stream()
+        .flatMap(application -> application.getDeploymentsList().stream())
+        .flatMap(deployment -> Deployments.getReferencedReleases(deployment).stream())
+        .collect(Collectors.toUnmodifiableSet());
   }
 
   ApplicationOwnership getApplication(String name) {
@@ -126,7 +123,16 @@ final class Catalog {
   }
 
   @Nullable ByteString findServingRelease(String streamType, long generation, Pin pin) {
-    return servingReleases.get(new VersionKey(streamType, generation, pin.getLogicVersion()));
+    ApplicationOwnership application =
+        applicationsByType.getOrDefault(streamType, ApplicationOwnership.getDefaultInstance());
+    for (Deployment deployment : application.getDeploymentsList()) {
+      if (deployment.getGeneration() == generation) {
+        VersionAssignment assignment =
+            Deployments.findAssignment(deployment, streamType, pin.getLogicVersion());
+        return assignment == null ? null : assignment.getRelease();
+      }
+    }
+    return null;
   }
 
   WriteAccess getWriteAccess(StreamKey stream, StoredStream state) {
@@ -162,19 +168,5 @@ final class Catalog {
           }
         });
     return found;
-  }
-
-  private void indexDeployment(Deployment deployment) {
-    referencedReleases.add(deployment.getCurrentRelease());
-    for (StreamTypeDeployment type : deployment.getStreamTypesList()) {
-      for (VersionAssignment version : type.getVersionsList()) {
-        servingReleases.put(
-            new VersionKey(
-                type.getStreamType(), deployment.getGeneration(), version.getLogicVersion()),
-            version.getRelease());
-        referencedReleases.add(version.getRelease());
-        referencedReleases.add(version.getShadowRelease());
-      }
-    }
   }
 }

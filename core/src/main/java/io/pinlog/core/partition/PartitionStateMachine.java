@@ -31,7 +31,7 @@ import org.jspecify.annotations.Nullable;
 /** Validates and routes the commands and queries of one partition. */
 public final class PartitionStateMachine extends HistoryStateMachine {
   private final SlotRange slots;
-  private final @Nullable ImportHandler importHandler;
+  private final ImportHandler importHandler;
 
   /** Belongs to the log entry at {@code entryIndex}. */
   private final Set<String> raisedStreamTypes = new HashSet<>();
@@ -49,7 +49,7 @@ public final class PartitionStateMachine extends HistoryStateMachine {
   }
 
   public PartitionStateMachine(
-      HistoryStore store, SlotRange slots, @Nullable ImportHandler importHandler) {
+      HistoryStore store, SlotRange slots, ImportHandler importHandler) {
     super(store);
     this.slots = slots;
     this.importHandler = importHandler;
@@ -86,7 +86,7 @@ public final class PartitionStateMachine extends HistoryStateMachine {
         switch (request.getOperationCase()) {
           case STORE_COMMAND -> applyStoreCommand(context, request);
           case IMPORT_COMMAND ->
-              requireNonNull(importHandler)
+              importHandler
                   .applyCommand(new PartitionImportContext(context), request.getImportCommand());
           default ->
               throw createRefusal(
@@ -104,7 +104,7 @@ public final class PartitionStateMachine extends HistoryStateMachine {
     return switch (request.getOperationCase()) {
       case STORE_QUERY -> Response.newBuilder().setStore(answerStoreQuery(view, request)).build();
       case IMPORT_QUERY ->
-          requireNonNull(importHandler).executeQuery(view, slots, request.getImportQuery());
+          importHandler.executeQuery(view, slots, request.getImportQuery());
       default ->
           throw createRefusal(
               ErrorCode.INVALID_ARGUMENT,
@@ -212,6 +212,7 @@ public final class PartitionStateMachine extends HistoryStateMachine {
 
   private void validateRequest(Request request) {
     RequestValidator.validateRequest(request);
+    
     if (request.hasSlot() && !Slots.containsSlot(slots, request.getSlot())) {
       throw createRefusal(
           ErrorCode.NOT_LEADER,

@@ -109,6 +109,7 @@ final class StreamWriter {
           stream.startKey().addLong(position).build(),
           head.getPin().toByteString());
       state.setOwnership(Ownership.newBuilder().setEpoch(epoch)).setPinPosition(position);
+      head.setMigrated(true);
     }
     StreamRecord.Builder builder =
         record.toBuilder()

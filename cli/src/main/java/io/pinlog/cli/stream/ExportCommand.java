@@ -1,0 +1,88 @@
+package io.pinlog.cli.stream;
+
+import io.pinlog.server.http.ApiJson;
+import com.google.common.collect.Iterators;
+import io.pinlog.api.HistoryFile;
+import io.pinlog.api.PinlogException;
+import io.pinlog.api.StreamIds;
+import io.pinlog.api.v1.ErrorCode;
+import io.pinlog.api.v1.ListStreamsRequest;
+import io.pinlog.api.v1.StreamChange;
+import io.pinlog.api.v1.StreamHead;
+import io.pinlog.cli.ClientCommand;
+import io.pinlog.cli.JsonOutput;
+import io.pinlog.client.PinlogClient;
+import io.pinlog.client.StoreClient;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.Iterator;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(
+    name = "export",
+    description = "Export the whole history of a stream, or of every stream of a type.")
+final class ExportCommand extends ClientCommand {
+  record Result(String file, long recordCount) {}
+
+  @Parameters(paramLabel = "TYPE[/KEY]", description = "The stream or the stream type.")
+  private String scope = "";
+
+  @Option(
+      names = {"-o", "--output"},
+      paramLabel = "FILE",
+      description = "Write a new binary history file. Default: JSON Lines on standard output.")
+  private @Nullable Path outputFile;
+
+  @Override
+  protected void runCommand(PinlogClient client) throws IOException {
+    StoreClient store = new StoreClient(client);
+    // Stream.flatMap would buffer a whole history behind its iterator.
+    Iterator<StreamChange> changes =
+        Iterators.concat(
+            Iterators.transform(
+                listStreamIds(store),
+                streamId ->
+                    store
+                        .scanRecords(streamId, 0)
+                        .map(
+                            record ->
+                                StreamChange.newBuilder()
+                                    .setStreamId(streamId)
+                                    .setRecord(record)
+                                    .build())
+                        .iterator()));
+    if (outputFile != null) {
+      long recordCount = HistoryFile.writeChanges(outputFile, changes);
+      printResult(
+          new Result(outputFile.toString(), recordCount),
+          "Wrote %d records to %s".formatted(recordCount, outputFile));
+      return;
+    }
+    while (changes.hasNext()) {
+      JsonOutput.printJson(ApiJson.formatChange(changes.next()));
+      if (System.out.checkError()) {
+        throw new IOException("Cannot write to standard output");
+      }
+    }
+  }
+
+  private Iterator<String> listStreamIds(StoreClient store) {
+    if (scope.contains("/")) {
+      return List.of(scope).iterator();
+    }
+    StreamIds.validateName("stream type", scope);
+    Iterator<String> streamIds =
+        store
+            .scanStreams(ListStreamsRequest.newBuilder().setStreamType(scope).build())
+            .map(StreamHead::getStreamId)
+            .iterator();
+    if (!streamIds.hasNext()) {
+      throw new PinlogException(ErrorCode.NOT_FOUND, "Stream type " + scope + " has no streams");
+    }
+    return streamIds;
+  }
+}
