@@ -1,6 +1,5 @@
 package io.pinlog.cli.stream;
 
-import io.pinlog.server.http.ApiJson;
 import com.google.protobuf.ByteString;
 import io.pinlog.api.PinlogException;
 import io.pinlog.api.Protocol;
@@ -13,6 +12,7 @@ import io.pinlog.cli.ClientCommand;
 import io.pinlog.client.Futures;
 import io.pinlog.client.PinlogClient;
 import io.pinlog.client.StoreClient;
+import io.pinlog.server.http.ApiJson;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;

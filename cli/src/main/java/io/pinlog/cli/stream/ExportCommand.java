@@ -1,6 +1,5 @@
 package io.pinlog.cli.stream;
 
-import io.pinlog.server.http.ApiJson;
 import com.google.common.collect.Iterators;
 import io.pinlog.api.HistoryFile;
 import io.pinlog.api.PinlogException;
@@ -13,6 +12,7 @@ import io.pinlog.cli.ClientCommand;
 import io.pinlog.cli.JsonOutput;
 import io.pinlog.client.PinlogClient;
 import io.pinlog.client.StoreClient;
+import io.pinlog.server.http.ApiJson;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Iterator;

@@ -1,6 +1,5 @@
 package io.pinlog.cli.stream;
 
-import io.pinlog.server.http.ApiJson;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.pinlog.api.v1.Payload;
 import io.pinlog.api.v1.ReadStreamRequest;
@@ -11,6 +10,7 @@ import io.pinlog.cli.TextTable;
 import io.pinlog.client.Futures;
 import io.pinlog.client.PinlogClient;
 import io.pinlog.client.StoreClient;
+import io.pinlog.server.http.ApiJson;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;

@@ -1,7 +1,6 @@
 package io.pinlog.core.partition;
 
 import static io.pinlog.core.partition.Refusals.createRefusal;
-import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
 import io.pinlog.api.RequestValidator;
@@ -48,8 +47,7 @@ public final class PartitionStateMachine extends HistoryStateMachine {
     this(store, slots, new ImportStateMachine());
   }
 
-  public PartitionStateMachine(
-      HistoryStore store, SlotRange slots, ImportHandler importHandler) {
+  public PartitionStateMachine(HistoryStore store, SlotRange slots, ImportHandler importHandler) {
     super(store);
     this.slots = slots;
     this.importHandler = importHandler;
@@ -86,8 +84,8 @@ public final class PartitionStateMachine extends HistoryStateMachine {
         switch (request.getOperationCase()) {
           case STORE_COMMAND -> applyStoreCommand(context, request);
           case IMPORT_COMMAND ->
-              importHandler
-                  .applyCommand(new PartitionImportContext(context), request.getImportCommand());
+              importHandler.applyCommand(
+                  new PartitionImportContext(context), request.getImportCommand());
           default ->
               throw createRefusal(
                   ErrorCode.INVALID_ARGUMENT,
@@ -103,8 +101,7 @@ public final class PartitionStateMachine extends HistoryStateMachine {
     validateRequest(request);
     return switch (request.getOperationCase()) {
       case STORE_QUERY -> Response.newBuilder().setStore(answerStoreQuery(view, request)).build();
-      case IMPORT_QUERY ->
-          importHandler.executeQuery(view, slots, request.getImportQuery());
+      case IMPORT_QUERY -> importHandler.executeQuery(view, slots, request.getImportQuery());
       default ->
           throw createRefusal(
               ErrorCode.INVALID_ARGUMENT,
@@ -212,7 +209,7 @@ public final class PartitionStateMachine extends HistoryStateMachine {
 
   private void validateRequest(Request request) {
     RequestValidator.validateRequest(request);
-    
+
     if (request.hasSlot() && !Slots.containsSlot(slots, request.getSlot())) {
       throw createRefusal(
           ErrorCode.NOT_LEADER,
