@@ -7,6 +7,7 @@ import io.pinlog.api.v1.VersionAssignment;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Lookups in a {@link Deployment}. */
@@ -48,6 +49,12 @@ public final class Deployments {
         : searchAssignments(type.getSuspendedVersionsList(), logicVersion);
   }
 
+  /** Returns the served versions, then the suspended ones. */
+  public static List<VersionAssignment> listAssignments(StreamTypeDeployment type) {
+    return Stream.concat(type.getVersionsList().stream(), type.getSuspendedVersionsList().stream())
+        .toList();
+  }
+
   /** Returns the logic version on which a new stream in {@code slot} starts. */
   public static int getStartVersion(StreamTypeDeployment type, int slot) {
     return slot * 100L < (long) type.getRampPercent() * Slots.COUNT
@@ -67,11 +74,10 @@ public final class Deployments {
     Set<ByteString> releases = new LinkedHashSet<>();
     releases.add(deployment.getCurrentRelease());
     for (StreamTypeDeployment type : deployment.getStreamTypesList()) {
-      for (VersionAssignment assignment : type.getVersionsList()) {
+      for (VersionAssignment assignment : listAssignments(type)) {
         releases.add(assignment.getRelease());
         releases.add(assignment.getShadowRelease());
       }
-      type.getSuspendedVersionsList().forEach(assignment -> releases.add(assignment.getRelease()));
     }
     releases.remove(ByteString.EMPTY);
     return releases;

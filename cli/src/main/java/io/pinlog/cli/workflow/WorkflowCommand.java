@@ -2,6 +2,7 @@ package io.pinlog.cli.workflow;
 
 import com.google.auto.service.AutoService;
 import io.pinlog.cli.TopLevelCommand;
+import io.pinlog.cli.deploy.MigrateCommand;
 import picocli.CommandLine.Command;
 
 /** Groups the workflow commands. */
@@ -10,6 +11,7 @@ import picocli.CommandLine.Command;
     name = "workflow",
     description = "Signal, inspect and repair workflows.",
     subcommands = {
+      MigrateCommand.class,
       SignalCommand.class,
       QueryCommand.class,
       ListCommand.class,

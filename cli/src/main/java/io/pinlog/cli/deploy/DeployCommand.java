@@ -1,0 +1,46 @@
+package io.pinlog.cli.deploy;
+
+import static io.pinlog.client.Futures.await;
+
+import com.google.auto.service.AutoService;
+import io.pinlog.api.v1.DeployOptions;
+import io.pinlog.cli.TopLevelCommand;
+import io.pinlog.client.DeployClient;
+import io.pinlog.client.PinlogClient;
+import java.nio.file.Path;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** {@code pinlog deploy}. */
+@AutoService(TopLevelCommand.class)
+@Command(name = "deploy", description = "Check a release and roll it out.")
+public final class DeployCommand extends ProgressCommand implements TopLevelCommand {
+  @Parameters(paramLabel = "APP.jar", description = "The release.")
+  private Path jar = Path.of("");
+
+  @Option(
+      names = "--takeover",
+      description =
+          "Replace the code of existing logic versions, if every history replays to the same digests.")
+  private boolean takeover;
+
+  @Option(names = "--dry-run", description = "Run every check and replay, but change nothing.")
+  private boolean dryRun;
+
+  @Option(
+      names = "--ramp",
+      paramLabel = "PERCENT",
+      description = "The share of new streams that start on the new logic versions. Default: 100.")
+  private int rampPercent = 100;
+
+  @Override
+  protected void runCommand(PinlogClient client) {
+    DeployOptions options =
+        DeployOptions.newBuilder().setTakeover(takeover).setRampPercent(rampPercent).build();
+    printRollout(
+        await(
+            new DeployClient(client)
+                .deployRelease(jar, options, dryRun, this::printRolloutProgress)));
+  }
+}

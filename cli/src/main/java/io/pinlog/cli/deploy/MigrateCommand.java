@@ -1,0 +1,82 @@
+package io.pinlog.cli.deploy;
+
+import static io.pinlog.client.Futures.await;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.pinlog.api.PinlogException;
+import io.pinlog.api.v1.ErrorCode;
+import io.pinlog.api.v1.JobProgress;
+import io.pinlog.api.v1.MigrationJob;
+import io.pinlog.client.DeployClient;
+import io.pinlog.client.PinlogClient;
+import io.pinlog.server.http.ApiJson;
+import java.util.Objects;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** {@code pinlog workflow migrate}. */
+@Command(
+    name = "migrate",
+    description = "Move open workflows to another logic version. Repeat it to resume.")
+public final class MigrateCommand extends ProgressCommand {
+  private static final Pattern VERSION_RANGE = Pattern.compile("(\\d{1,9})(?:\\.\\.(\\d{1,9}))?");
+
+  record Result(long migratedCount, long failureCount, boolean dryRun, JsonNode failures) {}
+
+  @Parameters(paramLabel = "TYPE", description = "The stream type.")
+  private String streamType = "";
+
+  @Option(
+      names = "--from",
+      required = true,
+      paramLabel = "VERSION[..VERSION]",
+      description = "The source version, or an inclusive range.")
+  private String sourceVersions = "";
+
+  @Option(
+      names = "--to",
+      required = true,
+      paramLabel = "VERSION",
+      description = "The target version, which declares the migration.")
+  private int targetVersion;
+
+  @Option(names = "--dry-run", description = "Run the migration function, but store nothing.")
+  private boolean dryRun;
+
+  @Override
+  protected void runCommand(PinlogClient client) {
+    Matcher range = VERSION_RANGE.matcher(sourceVersions);
+    if (!range.matches()) {
+      throw new PinlogException(
+          ErrorCode.INVALID_ARGUMENT,
+          "--from: expected a version or a range such as 200..640, found " + sourceVersions);
+    }
+    MigrationJob job =
+        MigrationJob.newBuilder()
+            .setStreamType(streamType)
+            .setMinSourceVersion(Integer.parseInt(range.group(1)))
+            .setMaxSourceVersion(
+                Integer.parseInt(Objects.requireNonNullElse(range.group(2), range.group(1))))
+            .setTargetVersion(targetVersion)
+            .setDryRun(dryRun)
+            .build();
+    JobProgress result =
+        await(
+            new DeployClient(client)
+                .migrateStreams(job, progress -> printJobProgress("Migrating", progress)));
+    long migratedCount = result.getStreamCount() - result.getFailureCount();
+    printResult(
+        new Result(
+            migratedCount,
+            result.getFailureCount(),
+            dryRun,
+            ApiJson.formatMessage(result).path("failures")),
+        "%s %,d %s streams to version %d."
+            .formatted(
+                dryRun ? "Would migrate" : "Migrated", migratedCount, streamType, targetVersion));
+    requireNoFailures(result);
+  }
+}

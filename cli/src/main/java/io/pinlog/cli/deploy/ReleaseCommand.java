@@ -1,0 +1,13 @@
+package io.pinlog.cli.deploy;
+
+import com.google.auto.service.AutoService;
+import io.pinlog.cli.TopLevelCommand;
+import picocli.CommandLine.Command;
+
+/** {@code pinlog release}. */
+@AutoService(TopLevelCommand.class)
+@Command(
+    name = "release",
+    description = "Inspect and maintain the releases that the cluster stores.",
+    subcommands = {ReleaseListCommand.class, ReleaseShowCommand.class, ReleaseHistoryCommand.class})
+public final class ReleaseCommand implements TopLevelCommand {}

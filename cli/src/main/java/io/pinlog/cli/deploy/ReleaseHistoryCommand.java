@@ -1,0 +1,62 @@
+package io.pinlog.cli.deploy;
+
+import static io.pinlog.client.Futures.await;
+
+import io.pinlog.api.PinlogException;
+import io.pinlog.api.v1.Deployment;
+import io.pinlog.api.v1.ErrorCode;
+import io.pinlog.api.v1.GenerationList;
+import io.pinlog.api.v1.GenerationRecord;
+import io.pinlog.api.v1.RolloutRequest;
+import io.pinlog.cli.ClientCommand;
+import io.pinlog.cli.TextTable;
+import io.pinlog.client.DeployClient;
+import io.pinlog.client.PinlogClient;
+import io.pinlog.server.http.ApiJson;
+import java.time.Instant;
+import java.util.List;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Parameters;
+
+@Command(name = "history", description = "List an application's generations.")
+final class ReleaseHistoryCommand extends ClientCommand {
+  @Parameters(paramLabel = "APP", description = "The application.")
+  private String application = "";
+
+  @Override
+  protected void runCommand(PinlogClient client) {
+    List<GenerationRecord> generations =
+        await(new DeployClient(client).listGenerations(application));
+    if (generations.isEmpty()) {
+      throw new PinlogException(
+          ErrorCode.NOT_FOUND, "Application " + application + " is not deployed");
+    }
+    TextTable table = new TextTable("GENERATION", "TIME", "CURRENT RELEASE", "CAUSE");
+    for (GenerationRecord generation : generations) {
+      Deployment deployment = generation.getDeployment();
+      table.addRow(
+          deployment.getGeneration(),
+          Instant.ofEpochMilli(generation.getTimeMs()),
+          RolloutText.formatRelease(deployment.getCurrentRelease()),
+          formatCause(generation.getRequest()));
+    }
+    printResult(
+        ApiJson.formatMessage(GenerationList.newBuilder().addAllGenerations(generations).build()),
+        table.toString());
+  }
+
+  private static String formatCause(RolloutRequest request) {
+    return switch (request.getOperationCase()) {
+      case DEPLOY ->
+          "deploy "
+              + RolloutText.formatRelease(request.getDeploy().getRelease())
+              + (request.getDeploy().getTakeover() ? " --takeover" : "");
+      case ROLLBACK -> "rollback";
+      case FINALIZE_TAKEOVER -> "finalize";
+      case SHADOW_MISMATCH ->
+          "shadow mismatch: "
+              + request.getShadowMismatch().getDescription().lines().findFirst().orElse("");
+      case OPERATION_NOT_SET -> "unknown";
+    };
+  }
+}

@@ -1,0 +1,102 @@
+package io.pinlog.cli.deploy;
+
+import static io.pinlog.client.Futures.await;
+
+import com.google.protobuf.ByteString;
+import io.pinlog.api.Deployments;
+import io.pinlog.api.Hashes;
+import io.pinlog.api.v1.ApplicationState;
+import io.pinlog.api.v1.Deployment;
+import io.pinlog.api.v1.StreamTypeDeployment;
+import io.pinlog.api.v1.VersionAssignment;
+import io.pinlog.api.v1.VersionCount;
+import io.pinlog.cli.ClientCommand;
+import io.pinlog.cli.TextTable;
+import io.pinlog.client.DeployClient;
+import io.pinlog.client.PinlogClient;
+import io.pinlog.client.VersionCounts;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+
+@Command(name = "list", description = "List each logic version with its release and stream counts.")
+final class ReleaseListCommand extends ClientCommand {
+  record Version(
+      String application,
+      long generation,
+      String type,
+      int logicVersion,
+      int schemaVersion,
+      String release,
+      @Nullable String shadowRelease,
+      boolean suspended,
+      int newStreamPercent,
+      long openCount,
+      long closedCount,
+      long parkedCount) {}
+
+  @Override
+  protected void runCommand(PinlogClient client) {
+    VersionCounts counts = await(VersionCounts.fetchCounts(client));
+    List<Version> versions = new ArrayList<>();
+    TextTable table =
+        new TextTable(
+            "APPLICATION",
+            "GENERATION",
+            "TYPE",
+            "VERSION",
+            "RELEASE",
+            "SHADOW",
+            "NEW STREAMS",
+            "OPEN",
+            "CLOSED",
+            "PARKED");
+    for (ApplicationState state : await(new DeployClient(client).listApplications())) {
+      Deployment deployment = state.getDeployment();
+      for (StreamTypeDeployment type : deployment.getStreamTypesList()) {
+        for (VersionAssignment assignment : Deployments.listAssignments(type)) {
+          int version = assignment.getLogicVersion();
+          VersionCount count = counts.getCount(type.getStreamType(), version);
+          boolean suspended = Deployments.findAssignment(type, version) == null;
+          int percent = getNewStreamPercent(type, version);
+          ByteString shadow = assignment.getShadowRelease();
+          versions.add(
+              new Version(
+                  deployment.getApplication(),
+                  deployment.getGeneration(),
+                  type.getStreamType(),
+                  version,
+                  assignment.getSchemaVersion(),
+                  Hashes.formatHex(assignment.getRelease()),
+                  shadow.isEmpty() ? null : Hashes.formatHex(shadow),
+                  suspended,
+                  percent,
+                  count.getOpenCount(),
+                  count.getClosedCount(),
+                  count.getParkedCount()));
+          table.addRow(
+              deployment.getApplication(),
+              deployment.getGeneration(),
+              type.getStreamType(),
+              version,
+              RolloutText.formatRelease(assignment.getRelease()),
+              RolloutText.formatRelease(shadow),
+              suspended ? "suspended" : percent + "%",
+              count.getOpenCount(),
+              count.getClosedCount(),
+              count.getParkedCount());
+        }
+      }
+    }
+    printResult(Map.of("versions", versions), table.toString());
+  }
+
+  private static int getNewStreamPercent(StreamTypeDeployment type, int version) {
+    if (version == type.getStartVersion()) {
+      return 100 - type.getRampPercent();
+    }
+    return version == type.getRampVersion() ? type.getRampPercent() : 0;
+  }
+}

@@ -1,0 +1,69 @@
+package io.pinlog.cli.deploy;
+
+import static io.pinlog.client.Futures.await;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.google.auto.service.AutoService;
+import io.pinlog.api.PinlogException;
+import io.pinlog.api.v1.ErrorCode;
+import io.pinlog.api.v1.JobProgress;
+import io.pinlog.api.v1.ReplayJob;
+import io.pinlog.cli.TopLevelCommand;
+import io.pinlog.client.DeployClient;
+import io.pinlog.client.PinlogClient;
+import io.pinlog.server.http.ApiJson;
+import java.nio.file.Path;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** {@code pinlog replay}. */
+@AutoService(TopLevelCommand.class)
+@Command(
+    name = "replay",
+    description = "Replay stored histories and compare every digest. Writes nothing.")
+public final class ReplayCommand extends ProgressCommand implements TopLevelCommand {
+  record Result(long streamCount, long recordCount, long mismatchCount, JsonNode mismatches) {}
+
+  @Parameters(
+      paramLabel = "STREAM",
+      arity = "0..1",
+      description = "One stream, as TYPE/KEY. Default: every workflow.")
+  private String streamId = "";
+
+  @Option(names = "--type", paramLabel = "TYPE", description = "Every stream of this type.")
+  private String streamType = "";
+
+  @Option(
+      names = "--jar",
+      paramLabel = "APP.jar",
+      description = "Replay on this release the logic versions that it implements.")
+  private @Nullable Path jar;
+
+  @Override
+  protected void runCommand(PinlogClient client) {
+    if (!streamId.isEmpty() && !streamType.isEmpty()) {
+      throw new PinlogException(
+          ErrorCode.INVALID_ARGUMENT, "Expected either STREAM or --type, found both");
+    }
+    ReplayJob job = ReplayJob.newBuilder().setStreamId(streamId).setStreamType(streamType).build();
+    DeployClient deploys = new DeployClient(client);
+    Consumer<JobProgress> listener = progress -> printJobProgress("Replaying", progress);
+    JobProgress result =
+        await(
+            jar == null
+                ? deploys.replayStreams(job, listener)
+                : deploys.replayStreams(job, jar, listener));
+    printResult(
+        new Result(
+            result.getStreamCount(),
+            result.getRecordCount(),
+            result.getFailureCount(),
+            ApiJson.formatMessage(result).path("failures")),
+        "Replayed %s: %,d mismatches."
+            .formatted(RolloutText.formatCounts(result), result.getFailureCount()));
+    requireNoFailures(result);
+  }
+}

@@ -1,0 +1,46 @@
+package io.pinlog.cli.deploy;
+
+import static io.pinlog.client.Futures.await;
+
+import com.google.auto.service.AutoService;
+import io.pinlog.api.v1.RollbackOptions;
+import io.pinlog.cli.TopLevelCommand;
+import io.pinlog.client.DeployClient;
+import io.pinlog.client.PinlogClient;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** {@code pinlog rollback}. */
+@AutoService(TopLevelCommand.class)
+@Command(
+    name = "rollback",
+    description = "Undo an application's last deploy, or abort the one in progress.")
+public final class RollbackCommand extends ProgressCommand implements TopLevelCommand {
+  @Parameters(paramLabel = "APP", description = "The application.")
+  private String application = "";
+
+  @Option(
+      names = "--to",
+      paramLabel = "GENERATION",
+      description = "The generation to restore; see `pinlog release history`.")
+  private long generation;
+
+  @Option(
+      names = "--park",
+      description = "Park the streams that started on a withdrawn logic version.")
+  private boolean park;
+
+  @Option(names = "--dry-run", description = "Show the result, but change nothing.")
+  private boolean dryRun;
+
+  @Override
+  protected void runCommand(PinlogClient client) {
+    RollbackOptions options =
+        RollbackOptions.newBuilder().setToGeneration(generation).setPark(park).build();
+    printRollout(
+        await(
+            new DeployClient(client)
+                .rollBackApplication(application, options, dryRun, this::printRolloutProgress)));
+  }
+}

@@ -1,0 +1,79 @@
+package io.pinlog.cli.deploy;
+
+import com.google.protobuf.ByteString;
+import io.pinlog.api.Hashes;
+import io.pinlog.api.v1.JobProgress;
+import io.pinlog.api.v1.Rollout;
+import io.pinlog.api.v1.RolloutRequest;
+import io.pinlog.api.v1.VersionChange;
+import io.pinlog.api.v1.VersionChangeKind;
+import java.util.StringJoiner;
+
+/** The text form of rollouts and releases. */
+public final class RolloutText {
+  private static final int SHORT_RELEASE_BYTES = 6;
+
+  private RolloutText() {}
+
+  /** Describes a completed rollout. */
+  public static String formatRollout(Rollout rollout) {
+    RolloutRequest request = rollout.getRequest();
+    String verb =
+        rollout.getUnchanged()
+            ? "is unchanged at"
+            : request.getDryRun() ? "would move to" : "is now at";
+    StringJoiner lines = new StringJoiner("\n  ");
+    lines.add(
+        "Application %s %s generation %d."
+            .formatted(request.getApplication(), verb, rollout.getGeneration()));
+    rollout.getChangesList().forEach(change -> lines.add(formatChange(change)));
+    if (rollout.hasPreparation()) {
+      lines.add("Prepared " + formatCounts(rollout.getPreparation()) + "; every digest matches.");
+    }
+    if (rollout.hasVerification()) {
+      lines.add("Verified " + formatCounts(rollout.getVerification()) + "; every digest matches.");
+    }
+    rollout.getNotesList().forEach(lines::add);
+    boolean takeover =
+        rollout.getChangesList().stream()
+            .anyMatch(change -> change.getKind() == VersionChangeKind.VERSION_TAKEN_OVER);
+    if (takeover && !request.getDryRun() && !request.getDeploy().getSkipShadow()) {
+      lines.add(
+          "The previous release checks every step until `pinlog finalize %s`, or for 24 hours."
+              .formatted(request.getApplication()));
+    }
+    return lines.toString();
+  }
+
+  static String formatCounts(JobProgress progress) {
+    return "%,d streams with %,d records"
+        .formatted(progress.getStreamCount(), progress.getRecordCount());
+  }
+
+  static String formatRelease(ByteString release) {
+    return release.isEmpty() ? "-" : Hashes.formatHex(release.substring(0, SHORT_RELEASE_BYTES));
+  }
+
+  private static String formatChange(VersionChange change) {
+    String release = formatRelease(change.getRelease());
+    long openCount = change.getOpenStreamCount();
+    String description =
+        switch (change.getKind()) {
+          case VERSION_ADDED -> "added on release " + release;
+          case VERSION_TAKEN_OVER ->
+              "taken over by release %s (%,d open streams)".formatted(release, openCount);
+          case VERSION_REVERTED ->
+              "handed back to release %s (%,d open streams)".formatted(release, openCount);
+          case VERSION_FINALIZED -> "finalized on release " + release;
+          case VERSION_WITHDRAWN ->
+              "withdrawn; %,d open streams keep running on release %s"
+                  .formatted(openCount, release);
+          case VERSION_SUSPENDED -> "withdrawn; %,d open streams are parked".formatted(openCount);
+          case VERSION_RESUMED ->
+              "resumed on release %s (%,d open streams)".formatted(release, openCount);
+          case UNRECOGNIZED -> "change of unknown kind " + change.getKindValue();
+        };
+    return "%s version %d: %s"
+        .formatted(change.getStreamType(), change.getLogicVersion(), description);
+  }
+}

@@ -1,0 +1,169 @@
+package io.pinlog.cli.projection;
+
+import static io.pinlog.client.Futures.await;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.google.auto.service.AutoService;
+import io.pinlog.api.PinlogException;
+import io.pinlog.api.v1.ApplicationState;
+import io.pinlog.api.v1.ErrorCode;
+import io.pinlog.api.v1.ProjectionManifest;
+import io.pinlog.api.v1.ProjectionResponse;
+import io.pinlog.api.v1.ProjectionView;
+import io.pinlog.cli.ClientCommand;
+import io.pinlog.cli.TextTable;
+import io.pinlog.cli.TopLevelCommand;
+import io.pinlog.client.DeployClient;
+import io.pinlog.client.PinlogClient;
+import io.pinlog.client.ProjectionClient;
+import io.pinlog.server.http.ApiJson;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** {@code pinlog projection}. */
+@AutoService(TopLevelCommand.class)
+@Command(
+    name = "projection",
+    description = "Inspect and rebuild projections.",
+    subcommands = {
+      ProjectionCommand.ListCommand.class,
+      ProjectionCommand.ShowCommand.class,
+      ProjectionCommand.RebuildCommand.class
+    })
+public final class ProjectionCommand implements TopLevelCommand {
+  @Command(name = "list", description = "List the deployed projections with their lag.")
+  static final class ListCommand extends ClientCommand {
+    @Override
+    protected void runCommand(PinlogClient client) {
+      TextTable table = new TextTable("NAME", "APPLICATION", "TYPE", "VERSION", "LAG MS", "STATUS");
+      List<JsonNode> views = new ArrayList<>();
+      for (ApplicationState state : await(new DeployClient(client).listApplications())) {
+        for (ProjectionManifest projection : state.getDeployment().getProjectionsList()) {
+          ProjectionView view = await(new ProjectionClient(client).getStatus(projection.getName()));
+          views.add(ApiJson.formatProjection(view));
+          table.addRow(
+              projection.getName(),
+              state.getDeployment().getApplication(),
+              projection.getStreamType(),
+              projection.getVersion(),
+              view.getLagMs(),
+              formatStatus(view.getPartitionsList()));
+        }
+      }
+      printResult(Map.of("projections", views), table.toString());
+    }
+  }
+
+  @Command(name = "show", description = "Show a projection's watermarks and rows.")
+  static final class ShowCommand extends ClientCommand {
+    @Parameters(index = "0", paramLabel = "NAME", description = "The projection.")
+    private String name = "";
+
+    @Parameters(
+        index = "1",
+        arity = "0..1",
+        paramLabel = "KEY",
+        description = "Show only this row.")
+    private @Nullable String key;
+
+    @Option(names = "--after", paramLabel = "KEY", description = "Start after this row.")
+    private @Nullable String afterKey;
+
+    @Option(
+        names = "--limit",
+        paramLabel = "N",
+        description = "The most rows to show. Default: 100.")
+    private int maxRowCount = 100;
+
+    @Override
+    protected void runCommand(PinlogClient client) {
+      ProjectionClient projections = new ProjectionClient(client);
+      ProjectionView view =
+          await(
+              key == null
+                  ? projections.listRows(name, afterKey, maxRowCount)
+                  : projections.getRow(name, key));
+      TextTable partitions = new TextTable("PARTITION", "WATERMARK", "LAG MS", "STATUS");
+      view.getPartitionsList()
+          .forEach(
+              partition ->
+                  partitions.addRow(
+                      partition.getGroupId(),
+                      partition.getWatermark(),
+                      partition.getLagMs(),
+                      formatStatus(List.of(partition))));
+      TextTable rows = new TextTable("KEY", "VALUE");
+      view.getRowsList().forEach(row -> rows.addRow(row.getKey(), row.getValue().toStringUtf8()));
+      printResult(
+          ApiJson.formatProjection(view),
+          partitions
+              + "\n\n"
+              + rows
+              + (view.hasNextKey()
+                  ? "\n\nMore rows follow; continue with --after and the last key."
+                  : ""));
+    }
+  }
+
+  @Command(
+      name = "rebuild",
+      description =
+          "Recompute a projection from the histories. Reads use the old rows until it ends.")
+  static final class RebuildCommand extends ClientCommand {
+    private static final Duration POLL_INTERVAL = Duration.ofMillis(500);
+
+    /** An error that lasts this long is not a failover. */
+    private static final int MAX_FAILING_POLL_COUNT = 20;
+
+    @Parameters(paramLabel = "NAME", description = "The projection.")
+    private String name = "";
+
+    @Override
+    protected void runCommand(PinlogClient client) throws InterruptedException {
+      ProjectionClient projections = new ProjectionClient(client);
+      ProjectionView view = await(projections.startRebuild(name));
+      int failingPollCount = 0;
+      while (true) {
+        List<ProjectionResponse> rebuilding =
+            view.getPartitionsList().stream().filter(ProjectionResponse::getRebuilding).toList();
+        if (rebuilding.isEmpty()) {
+          break;
+        }
+        failingPollCount = findError(rebuilding).isPresent() ? failingPollCount + 1 : 0;
+        if (failingPollCount >= MAX_FAILING_POLL_COUNT) {
+          throw new PinlogException(
+              ErrorCode.LOGIC_FAILED, "The rebuild of " + name + " is " + formatStatus(rebuilding));
+        }
+        printProgress(
+            "Rebuilding: %d of %d partitions left"
+                .formatted(rebuilding.size(), view.getPartitionsCount()));
+        Thread.sleep(POLL_INTERVAL);
+        view = await(projections.getStatus(name));
+      }
+      printResult(ApiJson.formatProjection(view), "Projection " + name + " is rebuilt.");
+    }
+  }
+
+  private static String formatStatus(List<ProjectionResponse> partitions) {
+    return findError(partitions)
+        .map(error -> "stalled: " + error)
+        .orElse(
+            partitions.stream().anyMatch(ProjectionResponse::getRebuilding)
+                ? "rebuilding"
+                : "running");
+  }
+
+  private static Optional<String> findError(List<ProjectionResponse> partitions) {
+    return partitions.stream()
+        .map(ProjectionResponse::getError)
+        .filter(error -> !error.isEmpty())
+        .findFirst();
+  }
+}

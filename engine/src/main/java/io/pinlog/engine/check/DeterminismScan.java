@@ -1,0 +1,176 @@
+package io.pinlog.engine.check;
+
+import static java.util.Objects.requireNonNull;
+
+import io.pinlog.engine.check.ClassHierarchy.MethodBody;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import org.objectweb.asm.Opcodes;
+import org.objectweb.asm.Type;
+import org.objectweb.asm.tree.AbstractInsnNode;
+import org.objectweb.asm.tree.LdcInsnNode;
+import org.objectweb.asm.tree.MethodInsnNode;
+
+/** Reports the reachable instructions whose result can differ between two executions. */
+final class DeterminismScan {
+  /** Conversions that localize digits, separators, names or letter case, and the line separator. */
+  private static final Pattern LOCALIZED_FORMAT = Pattern.compile("%[-#+ 0,(<$.\\d]*[deEfgGtTSCn]");
+
+  /** Date pattern letters that print localized text or follow the locale's week definition. */
+  private static final Pattern LOCALIZED_DATE_PATTERN =
+      Pattern.compile("MMM|LLL|QQQ|qqq|[GEecaBzvOwWY]");
+
+  private static final Pattern DATE_FORMATTER_FACTORY =
+      Pattern.compile(
+          "java/time/format/DateTimeFormatter(\\.ofPattern\\(Ljava/lang/String;\\)|\\.ofLocalized|Builder\\.toFormatter\\(\\))");
+  private static final Pattern STRING_FORMAT =
+      Pattern.compile("java/lang/String\\.(formatted\\(|format\\(Ljava/lang/String;)");
+
+  private final ClassHierarchy hierarchy;
+  private final Map<MethodBody, MethodFlow> flows = new LinkedHashMap<>();
+  private final List<CallPath> paths;
+  private final IterationOrderAnalysis iterationOrder;
+  private final StaticMutationAnalysis staticMutation;
+
+  /** Skips the code of the classes whose internal names {@code isTrusted} accepts. */
+  DeterminismScan(
+      ClassHierarchy hierarchy, Reachability reachability, Predicate<String> isTrusted) {
+    this.hierarchy = hierarchy;
+    paths =
+        reachability.getPaths().stream()
+            .filter(path -> !isTrusted.test(path.method().owner().name))
+            .toList();
+    paths.forEach(path -> flows.computeIfAbsent(path.method(), MethodFlow::new));
+    iterationOrder = new IterationOrderAnalysis(hierarchy, flows);
+    staticMutation = new StaticMutationAnalysis(hierarchy, flows);
+  }
+
+  /** Returns one description, with a call path, for each violating instruction. */
+  List<String> findViolations() {
+    Map<AbstractInsnNode, String> violations = new LinkedHashMap<>();
+    for (CallPath path : paths) {
+      for (AbstractInsnNode instruction : path.method().node().instructions) {
+        checkInstruction(path, instruction)
+            .ifPresent(
+                violation ->
+                    violations.putIfAbsent(
+                        instruction, violation + path.formatFrames(instruction)));
+      }
+    }
+    return List.copyOf(violations.values());
+  }
+
+  private Optional<String> checkInstruction(CallPath path, AbstractInsnNode instruction) {
+    MethodBody method = path.method();
+    MethodFlow flow = requireNonNull(flows.get(method));
+    List<String> members = ForbiddenMembers.listReferences(instruction);
+    for (String member : members) {
+      Optional<Hazard> hazard =
+          findMemberHazard(member).or(() -> findOperandHazard(method, flow, instruction, member));
+      if (hazard.isPresent()) {
+        return Optional.of(describeViolation(member, hazard.get()));
+      }
+    }
+    if (iterationOrder.observesOrder(method, instruction)) {
+      return Optional.of(
+          describeViolation(
+              members.isEmpty() ? "String concatenation" : members.get(0), Hazard.ITERATION_ORDER));
+    }
+    return path.initializing()
+        ? Optional.empty()
+        : staticMutation
+            .findMutableStatic(flow, instruction)
+            .map(
+                access ->
+                    describeViolation(access.owner + "." + access.name, Hazard.MUTABLE_STATIC));
+  }
+
+  /** Also checks a method that a release class inherits from the JDK. */
+  private Optional<Hazard> findMemberHazard(String member) {
+    int separatorIndex = member.indexOf('.');
+    String owner = member.substring(0, separatorIndex);
+    Set<String> owners = member.contains("<init>") ? Set.of(owner) : hierarchy.getSupertypes(owner);
+    return owners.stream()
+        .flatMap(
+            type -> ForbiddenMembers.findHazard(type + member.substring(separatorIndex)).stream())
+        .findFirst();
+  }
+
+  private Optional<Hazard> findOperandHazard(
+      MethodBody method, MethodFlow flow, AbstractInsnNode instruction, String member) {
+    if (STRING_FORMAT.matcher(member).lookingAt()) {
+      boolean neutral =
+          hasLiteralArgument(
+              flow,
+              instruction,
+              format -> !LOCALIZED_FORMAT.matcher(format.replace("%%", "")).find());
+      return neutral ? Optional.empty() : Optional.of(Hazard.DEFAULT_LOCALE);
+    }
+    if (DATE_FORMATTER_FACTORY.matcher(member).lookingAt()) {
+      boolean neutral =
+          (member.contains(".ofPattern")
+                  && hasLiteralArgument(
+                      flow,
+                      instruction,
+                      pattern ->
+                          !LOCALIZED_DATE_PATTERN
+                              .matcher(pattern.replaceAll("'[^']*'", ""))
+                              .find()))
+              || isLocaleReplaced(method, flow, instruction);
+      return neutral ? Optional.empty() : Optional.of(Hazard.DEFAULT_LOCALE);
+    }
+    if (instruction instanceof MethodInsnNode call) {
+      MethodBody callee = hierarchy.resolveMethod(call.owner, call.name, call.desc);
+      if (callee != null && (callee.node().access & Opcodes.ACC_NATIVE) != 0) {
+        return Optional.of(Hazard.REFLECTION);
+      }
+      // A hashCode method may combine identity hashes, because table lookups do not observe them.
+      if (member.endsWith(".hashCode()I")
+          && call.getOpcode() != Opcodes.INVOKESTATIC
+          && !method.node().name.equals("hashCode")
+          && flow.getArgumentSources(call, 0).stream()
+              .anyMatch(source -> producesIdentityHash(flow, source))) {
+        return Optional.of(Hazard.IDENTITY_HASH);
+      }
+    }
+    return Optional.empty();
+  }
+
+  private boolean producesIdentityHash(MethodFlow flow, AbstractInsnNode source) {
+    Type type = flow.getSourceType(source);
+    return hierarchy.hasIdentityHash(type)
+        || (source.getOpcode() == Opcodes.NEW && type.equals(Type.getType(Object.class)));
+  }
+
+  private static boolean hasLiteralArgument(
+      MethodFlow flow, AbstractInsnNode call, Predicate<String> condition) {
+    return call instanceof MethodInsnNode
+        && flow.getArgumentSources(call, 0).stream()
+            .allMatch(
+                source ->
+                    source instanceof LdcInsnNode constant
+                        && constant.cst instanceof String text
+                        && condition.test(text));
+  }
+
+  private static boolean isLocaleReplaced(
+      MethodBody method, MethodFlow flow, AbstractInsnNode factoryCall) {
+    return Stream.of(method.node().instructions.toArray())
+        .anyMatch(
+            instruction ->
+                instruction instanceof MethodInsnNode call
+                    && call.name.equals("withLocale")
+                    && call.getOpcode() == Opcodes.INVOKEVIRTUAL
+                    && flow.getArgumentSources(call, 0).contains(factoryCall));
+  }
+
+  private static String describeViolation(String member, Hazard hazard) {
+    return member.replaceFirst("[(:].*", "").replace('/', '.') + " " + hazard.getExplanation();
+  }
+}

@@ -1,0 +1,102 @@
+package io.pinlog.engine.check;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+
+import com.google.protobuf.ByteString;
+import io.pinlog.api.Hashes;
+import io.pinlog.engine.ReleaseArchive;
+import java.nio.ByteBuffer;
+import java.security.MessageDigest;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import org.objectweb.asm.ClassReader;
+import org.objectweb.asm.ClassWriter;
+import org.objectweb.asm.Opcodes;
+import org.objectweb.asm.tree.AbstractInsnNode;
+import org.objectweb.asm.tree.ClassNode;
+import org.objectweb.asm.tree.LdcInsnNode;
+
+/**
+ * Hashes the bytecode and resources that a logic version can reach. Debug information, member
+ * order, constant pool layout and unreachable code do not count, so rebuilding a JAR or adding
+ * another version to it keeps the fingerprint.
+ */
+final class Fingerprints {
+  private Fingerprints() {}
+
+  static ByteString computeFingerprint(Reachability reachability, ReleaseArchive archive) {
+    MessageDigest digest = Hashes.createSha256();
+    for (ClassNode node : reachability.getClasses()) {
+      updateDigest(digest, normalizeClass(node, reachability));
+    }
+    for (String resource : listResources(reachability, archive)) {
+      updateDigest(digest, resource.getBytes(UTF_8));
+      updateDigest(digest, requireNonNull(archive.readEntry(resource)));
+    }
+    return ByteString.copyFrom(digest.digest());
+  }
+
+  private static byte[] normalizeClass(ClassNode original, Reachability reachability) {
+    Set<String> usedMembers = new HashSet<>();
+    original.methods.stream()
+        .filter(
+            method -> reachability.containsMethod(new ClassHierarchy.MethodBody(original, method)))
+        .forEach(method -> usedMembers.add(method.name + method.desc));
+    original.fields.stream()
+        .filter(field -> (field.access & Opcodes.ACC_STATIC) == 0 || reachability.isAccessed(field))
+        .forEach(field -> usedMembers.add(field.name));
+
+    ClassNode node = new ClassNode();
+    new ClassReader(writeClass(original)).accept(node, ClassReader.SKIP_DEBUG);
+    node.version = Opcodes.V17;
+    node.innerClasses.clear();
+    node.nestMembers = new ArrayList<>();
+    node.methods.removeIf(method -> !usedMembers.contains(method.name + method.desc));
+    node.methods.sort(Comparator.comparing(method -> method.name + method.desc));
+    node.fields.removeIf(field -> !usedMembers.contains(field.name));
+    return writeClass(node);
+  }
+
+  private static byte[] writeClass(ClassNode node) {
+    ClassWriter writer = new ClassWriter(0);
+    node.accept(writer);
+    return writer.toByteArray();
+  }
+
+  /** A lookup by a literal name reaches the matching resources; any other reaches all of them. */
+  private static List<String> listResources(Reachability reachability, ReleaseArchive archive) {
+    Set<String> suffixes = new HashSet<>();
+    for (CallPath path : reachability.getPaths()) {
+      for (AbstractInsnNode instruction : path.method().node().instructions) {
+        if (ForbiddenMembers.listReferences(instruction).stream()
+            .anyMatch(
+                member -> member.startsWith("java/lang/") && member.contains(".getResource"))) {
+          suffixes.add(
+              instruction.getPrevious() instanceof LdcInsnNode constant
+                      && constant.cst instanceof String name
+                  ? name.replaceFirst("^/", "")
+                  : "");
+        }
+      }
+    }
+    return archive.listEntries().stream()
+        .filter(
+            entry ->
+                !entry.endsWith(".class")
+                    && !entry.endsWith(".jar")
+                    && !entry.equals("META-INF/MANIFEST.MF")
+                    && !entry.startsWith("META-INF/maven/"))
+        .filter(entry -> suffixes.stream().anyMatch(entry::endsWith))
+        .sorted()
+        .toList();
+  }
+
+  private static void updateDigest(MessageDigest digest, byte[] bytes) {
+    digest.update(ByteBuffer.allocate(Integer.BYTES).putInt(bytes.length).array());
+    digest.update(bytes);
+  }
+}

@@ -1,0 +1,109 @@
+package io.pinlog.engine.check;
+
+import io.pinlog.api.PinlogException;
+import io.pinlog.api.v1.ErrorCode;
+import java.util.Set;
+import org.objectweb.asm.Opcodes;
+import org.objectweb.asm.Type;
+import org.objectweb.asm.tree.AbstractInsnNode;
+import org.objectweb.asm.tree.FieldInsnNode;
+import org.objectweb.asm.tree.InvokeDynamicInsnNode;
+import org.objectweb.asm.tree.LabelNode;
+import org.objectweb.asm.tree.MethodInsnNode;
+import org.objectweb.asm.tree.MethodNode;
+import org.objectweb.asm.tree.TypeInsnNode;
+import org.objectweb.asm.tree.analysis.Analyzer;
+import org.objectweb.asm.tree.analysis.AnalyzerException;
+import org.objectweb.asm.tree.analysis.Frame;
+import org.objectweb.asm.tree.analysis.SourceInterpreter;
+import org.objectweb.asm.tree.analysis.SourceValue;
+
+/** For each operand in a method, the instructions and parameters that can have produced it. */
+final class MethodFlow {
+  /** Stands for a parameter among an operand's sources. A receiver has index 0. */
+  static final class ParameterSource extends LabelNode {
+    final int parameterIndex;
+    final Type parameterType;
+
+    ParameterSource(int parameterIndex, Type parameterType) {
+      this.parameterIndex = parameterIndex;
+      this.parameterType = parameterType;
+    }
+  }
+
+  /** Looks through local variables and stack copies. */
+  private static final class SourceTracer extends SourceInterpreter {
+    private int parameterCount;
+
+    SourceTracer() {
+      super(Opcodes.ASM9);
+    }
+
+    @Override
+    public SourceValue newParameterValue(boolean isInstanceMethod, int local, Type type) {
+      return new SourceValue(type.getSize(), new ParameterSource(parameterCount++, type));
+    }
+
+    @Override
+    public SourceValue copyOperation(AbstractInsnNode instruction, SourceValue value) {
+      return value;
+    }
+  }
+
+  private final MethodNode method;
+  private final Frame<SourceValue>[] frames;
+
+  MethodFlow(ClassHierarchy.MethodBody body) {
+    method = body.node();
+    try {
+      frames = new Analyzer<>(new SourceTracer()).analyze(body.owner().name, method);
+    } catch (AnalyzerException e) {
+      throw new PinlogException(
+          ErrorCode.RELEASE_REFUSED,
+          "Method %s.%s has invalid bytecode: %s"
+              .formatted(body.owner().name, method.name, e.getMessage()),
+          e);
+    }
+  }
+
+  /** Returns the sources of the operand at {@code depth} below the top of the stack. */
+  Set<AbstractInsnNode> getOperandSources(AbstractInsnNode instruction, int depth) {
+    Frame<SourceValue> frame = frames[method.instructions.indexOf(instruction)];
+    return frame == null ? Set.of() : frame.getStack(frame.getStackSize() - 1 - depth).insns;
+  }
+
+  /** Returns the sources of a call's argument. A receiver has index 0. */
+  Set<AbstractInsnNode> getArgumentSources(AbstractInsnNode call, int index) {
+    return getOperandSources(call, countArguments(call) - 1 - index);
+  }
+
+  /** Returns the number of a call's arguments, including a receiver. */
+  static int countArguments(AbstractInsnNode instruction) {
+    if (instruction instanceof MethodInsnNode call) {
+      return Type.getArgumentCount(call.desc) + (call.getOpcode() == Opcodes.INVOKESTATIC ? 0 : 1);
+    }
+    return instruction instanceof InvokeDynamicInsnNode call ? Type.getArgumentCount(call.desc) : 0;
+  }
+
+  /** Returns the static type of the value that {@code source} produces, or void if unknown. */
+  Type getSourceType(AbstractInsnNode source) {
+    if (source instanceof ParameterSource parameter) {
+      return parameter.parameterType;
+    } else if (source instanceof MethodInsnNode call) {
+      return Type.getReturnType(call.desc);
+    } else if (source instanceof FieldInsnNode access) {
+      return Type.getType(access.desc);
+    } else if (source.getOpcode() == Opcodes.AALOAD) {
+      return getOperandSources(source, 1).stream()
+          .filter(array -> array.getOpcode() != Opcodes.AALOAD)
+          .map(this::getSourceType)
+          .filter(array -> array.getSort() == Type.ARRAY)
+          .map(array -> Type.getType(array.getDescriptor().substring(1)))
+          .findAny()
+          .orElse(Type.VOID_TYPE);
+    } else if (source.getOpcode() == Opcodes.NEWARRAY || source.getOpcode() == Opcodes.ANEWARRAY) {
+      return Type.getType(Object[].class);
+    }
+    return source instanceof TypeInsnNode type ? Type.getObjectType(type.desc) : Type.VOID_TYPE;
+  }
+}

@@ -1,0 +1,93 @@
+package io.pinlog.engine.check;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.pinlog.api.PinlogException;
+import io.pinlog.api.v1.ErrorCode;
+import io.pinlog.api.v1.LogicManifest;
+import io.pinlog.api.v1.ProjectionManifest;
+import io.pinlog.api.v1.ReleaseManifest;
+import io.pinlog.engine.Release;
+import io.pinlog.engine.ReleaseArchive;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Predicate;
+
+/** The checks that need only one release. They read its bytecode and execute none of it. */
+public final class ReleaseChecks {
+  /** Lists packages and classes, one a line, that the determinism scan does not report. */
+  private static final String TRUSTED_CLASSES_RESOURCE = "META-INF/pinlog/deterministic-classes";
+
+  private static final int MAX_REPORTED_VIOLATIONS = 20;
+
+  private ReleaseChecks() {}
+
+  /** Returns the release's manifest with the fingerprint of each logic version. */
+  public static ReleaseManifest createManifest(Release release) {
+    ClassHierarchy hierarchy = new ClassHierarchy(release.getArchive());
+    ReleaseManifest.Builder manifest = release.getManifest().toBuilder();
+    for (LogicManifest.Builder logic : manifest.getLogicBuilderList()) {
+      List<Class<?>> roots =
+          release.getWorkflow(logic.getStreamType(), logic.getLogicVersion()).getRootClasses();
+      logic.setFingerprint(
+          Fingerprints.computeFingerprint(
+              new Reachability(hierarchy, roots), release.getArchive()));
+    }
+    return manifest.build();
+  }
+
+  /** Throws {@code RELEASE_REFUSED}, with call paths, if logic can reach nondeterministic code. */
+  public static void checkDeterminism(Release release) {
+    List<Class<?>> roots = new ArrayList<>();
+    for (LogicManifest logic : release.getManifest().getLogicList()) {
+      roots.addAll(
+          release.getWorkflow(logic.getStreamType(), logic.getLogicVersion()).getRootClasses());
+    }
+    for (ProjectionManifest projection : release.getManifest().getProjectionsList()) {
+      roots.addAll(release.findProjection(projection.getName()).orElseThrow().getRootClasses());
+    }
+    ClassHierarchy hierarchy = new ClassHierarchy(release.getArchive());
+    DeterminismScan scan =
+        new DeterminismScan(
+            hierarchy,
+            new Reachability(hierarchy, roots),
+            readTrustedClasses(release.getArchive()));
+    refuseViolations("is not deterministic", scan.findViolations());
+  }
+
+  /** Throws {@code RELEASE_REFUSED} unless {@code violations} is empty. */
+  public static void refuseViolations(String summary, List<String> violations) {
+    if (violations.isEmpty()) {
+      return;
+    }
+    StringBuilder message = new StringBuilder("The release " + summary + ":");
+    violations.stream()
+        .limit(MAX_REPORTED_VIOLATIONS)
+        .forEach(violation -> message.append("\n  ").append(violation));
+    if (violations.size() > MAX_REPORTED_VIOLATIONS) {
+      message
+          .append("\n  and ")
+          .append(violations.size() - MAX_REPORTED_VIOLATIONS)
+          .append(" more");
+    }
+    throw new PinlogException(ErrorCode.RELEASE_REFUSED, message.toString());
+  }
+
+  private static Predicate<String> readTrustedClasses(ReleaseArchive archive) {
+    byte[] resource = archive.readEntry(TRUSTED_CLASSES_RESOURCE);
+    List<String> names =
+        resource == null
+            ? List.of()
+            : new String(resource, UTF_8)
+                .lines()
+                .map(line -> line.strip().replace('.', '/'))
+                .toList();
+    return className ->
+        names.stream()
+            .anyMatch(
+                name ->
+                    className.equals(name)
+                        || className.startsWith(name + "/")
+                        || className.startsWith(name + "$"));
+  }
+}

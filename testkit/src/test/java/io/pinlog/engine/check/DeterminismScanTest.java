@@ -1,0 +1,238 @@
+package io.pinlog.engine.check;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThatCode;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.params.provider.Arguments.arguments;
+
+import io.pinlog.api.PinlogException;
+import io.pinlog.engine.Release;
+import io.pinlog.testkit.ReleaseCompiler;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.MethodSource;
+
+class DeterminismScanTest {
+  private static final String SOURCE =
+      """
+      import io.pinlog.sdk.*;
+      import java.math.*;
+      import java.nio.charset.StandardCharsets;
+      import java.time.*;
+      import java.time.format.*;
+      import java.util.*;
+      import java.util.function.*;
+      import java.util.stream.*;
+      record Add(int amount) {}
+      enum Color { RED, GREEN }
+      @Workflow(type = "sample", version = 1, startsOn = Add.class)
+      class Sample implements Logic<String, Add> {
+        public String applyEvent(String state, Add add, Context context) { return compute(add, context) == null ? "" : "x"; }
+        Object compute(Add add, Context context) { %s }
+        %s
+      }
+      """;
+
+  static Stream<Arguments> listViolations() {
+    return Stream.of(
+        arguments(Hazard.CLOCK, "return System.nanoTime();", ""),
+        arguments(Hazard.CLOCK, "return LocalDate.now();", ""),
+        arguments(Hazard.CLOCK, "return new Date();", ""),
+        arguments(Hazard.CLOCK, "Supplier<Instant> clock = Instant::now; return clock.get();", ""),
+        arguments(
+            Hazard.CLOCK,
+            "return Holder.START;",
+            "static class Holder { static final Instant START = Instant.now(); }"),
+        arguments(
+            Hazard.CLOCK,
+            "Source source = new Live(); return source.read();",
+            "interface Source { long read(); } static class Live implements Source { public long read() { return System.nanoTime(); } }"),
+        arguments(
+            Hazard.CLOCK,
+            "return \"\" + new Stamp();",
+            "static class Stamp { public String toString() { return Instant.now().toString(); } }"),
+        arguments(
+            Hazard.CLOCK,
+            "Source source = () -> 1; return source.stamp();",
+            "interface Source { long read(); default long stamp() { return System.nanoTime(); } }"),
+        arguments(Hazard.RANDOMNESS, "return Math.random();", ""),
+        arguments(Hazard.RANDOMNESS, "return new Random().nextInt();", ""),
+        arguments(
+            Hazard.RANDOMNESS, "return Stream.of(1).map(n -> UUID.randomUUID()).toList();", ""),
+        arguments(Hazard.INPUT_OUTPUT, "System.out.println(add); return add;", ""),
+        arguments(Hazard.INPUT_OUTPUT, "return new java.io.File(\"rates\").length();", ""),
+        arguments(Hazard.ENVIRONMENT, "return System.getenv(\"REGION\");", ""),
+        arguments(Hazard.THREADS, "return List.of(1, 2).parallelStream().findAny();", ""),
+        arguments(
+            Hazard.THREADS,
+            "return java.util.concurrent.CompletableFuture.supplyAsync(() -> 1);",
+            ""),
+        arguments(
+            Hazard.THREADS,
+            "return Helper.currentThread();",
+            "static class Helper extends Thread {}"),
+        arguments(Hazard.REFLECTION, "return Add.class.getDeclaredMethods();", ""),
+        arguments(Hazard.REFLECTION, "return readSensor();", "native int readSensor();"),
+        arguments(Hazard.MUTABLE_STATIC, "return ++count;", "static int count;"),
+        arguments(
+            Hazard.MUTABLE_STATIC,
+            "return SEEN.add(add);",
+            "static final Set<Add> SEEN = new HashSet<>();"),
+        arguments(
+            Hazard.MUTABLE_STATIC,
+            "var counts = COUNTS; return counts[0]++;",
+            "static final int[] COUNTS = {0};"),
+        arguments(
+            Hazard.MUTABLE_STATIC,
+            "return NEXT.incrementAndGet();",
+            "static final java.util.concurrent.atomic.AtomicLong NEXT = new java.util.concurrent.atomic.AtomicLong();"),
+        arguments(
+            Hazard.MUTABLE_STATIC,
+            "return SEEDED.nextInt();",
+            "static final Random SEEDED = new Random(1);"),
+        arguments(
+            Hazard.MUTABLE_STATIC,
+            "return IDS.next();",
+            "static final Ids IDS = new Ids(); static class Ids { int last; int next() { return ++last; } }"),
+        arguments(Hazard.IDENTITY_HASH, "return System.identityHashCode(add);", ""),
+        arguments(Hazard.IDENTITY_HASH, "return Color.RED.hashCode();", ""),
+        arguments(Hazard.IDENTITY_HASH, "return new Object().hashCode();", ""),
+        arguments(
+            Hazard.IDENTITY_HASH,
+            "return new Paint(Color.RED).hashCode();",
+            "record Paint(Color color) {}"),
+        arguments(Hazard.DEFAULT_LOCALE, "return context.getKey().toUpperCase();", ""),
+        arguments(Hazard.DEFAULT_LOCALE, "return String.format(\"%.2f\", 1.5);", ""),
+        arguments(Hazard.DEFAULT_LOCALE, "return DateTimeFormatter.ofPattern(\"d MMM\");", ""),
+        arguments(
+            Hazard.DEFAULT_TIME_ZONE,
+            "return context.getTime().atZone(ZoneId.systemDefault());",
+            ""),
+        arguments(Hazard.DEFAULT_CHARSET, "return context.getKey().getBytes();", ""),
+        arguments(
+            Hazard.ITERATION_ORDER,
+            "for (String name : Set.of(\"a\", \"b\")) return name; return null;",
+            ""),
+        arguments(
+            Hazard.ITERATION_ORDER,
+            "return RATES.keySet().stream().map(String::trim).toList();",
+            "static final Map<String, Integer> RATES = Map.of(\"a\", 1, \"b\", 2);"),
+        arguments(
+            Hazard.ITERATION_ORDER,
+            "return copy(Set.of(1, 2));",
+            "List<Integer> copy(Set<Integer> values) { return new ArrayList<>(values); }"),
+        arguments(
+            Hazard.ITERATION_ORDER,
+            "return \"\" + new Tags(Set.of()).names();",
+            "record Tags(Set<String> names) { Tags { names = Set.copyOf(names); } }"),
+        arguments(
+            Hazard.ITERATION_ORDER,
+            "Map<Color, Integer> counts = new HashMap<>(); for (Color color : Color.values()) counts.put(color, 1); return List.copyOf(counts.keySet());",
+            ""),
+        arguments(
+            Hazard.ITERATION_ORDER,
+            "return Stream.of(1, 2).collect(Collectors.groupingBy(n -> Color.values()[n - 1])).toString();",
+            ""));
+  }
+
+  static Stream<Arguments> listDeterministicCode() {
+    return Stream.of(
+        arguments(
+            "Object value = add; return switch (value) { case Add(int amount) when amount > 0 -> add.toString() + add.hashCode(); case Color.RED -> \"red\"; default -> \"\"; };",
+            ""),
+        arguments(
+            "assert add != null; return switch (Color.valueOf(\"RED\")) { case RED -> switch (context.getKey()) { case \"a\" -> 1; default -> 2; }; case GREEN -> 3; };",
+            ""),
+        arguments(
+            "return IntStream.range(0, 9).boxed().sorted(Comparator.comparing(n -> -n)).collect(Collectors.groupingBy(n -> n % 2)).toString();",
+            ""),
+        arguments(
+            "return new BigDecimal(\"1.5\").multiply(BigDecimal.TEN).setScale(2, RoundingMode.HALF_EVEN).toPlainString();",
+            ""),
+        arguments(
+            "return context.getTime().plus(Duration.ofDays(3)).atZone(ZoneId.of(\"Europe/Paris\")).format(DateTimeFormatter.ofPattern(\"yyyy-MM-dd'Week'HH\"));",
+            ""),
+        arguments("return DateTimeFormatter.ofPattern(\"d MMM\").withLocale(Locale.US);", ""),
+        arguments(
+            "return \"%s/%s 100%%done\".formatted(1, 2) + String.format(Locale.ROOT, \"%d\", 3).toUpperCase(Locale.ROOT);",
+            ""),
+        arguments(
+            "return new String(context.getKey().getBytes(StandardCharsets.UTF_8), StandardCharsets.UTF_8) + new Random(add.amount()).nextInt() + context.getRandom().nextInt(6);",
+            ""),
+        arguments(
+            "return CODES.contains(\"a\") && CODES.stream().anyMatch(String::isEmpty) ? CODES.stream().sorted().toList() : new TreeSet<>(CODES).toString();",
+            "static final Set<String> CODES = Set.of(\"a\", \"b\");"),
+        arguments(
+            "Map<Color, Integer> counts = new HashMap<>(); counts.merge(Color.RED, 1, Integer::sum); return counts.get(Color.RED) + new EnumMap<>(counts).toString();",
+            ""),
+        arguments(
+            "return RATES.get(\"a\");",
+            "static final Map<String, Integer> RATES = new HashMap<>(); static { addRate(\"a\"); } static void addRate(String code) { RATES.put(code, 1); }"),
+        arguments(
+            "List<Integer> copy = new ArrayList<>(DEFAULTS); copy.add(1); int[] limits = LIMITS.clone(); limits[0]++; return copy;",
+            "static final List<Integer> DEFAULTS = List.of(1); static final int[] LIMITS = {1};"),
+        arguments(
+            "return Utilities.twice(1);",
+            "static class Utilities { static int twice(int n) { return 2 * n; } static long readClock() { return System.nanoTime(); } }"),
+        arguments(
+            "Source source = () -> 1; return source.read();",
+            "interface Source { long read(); } static class Unused implements Source { public long read() { return System.nanoTime(); } }"),
+        arguments(
+            "return add.getClass().getSimpleName();",
+            "@Effect(type = \"sample\", name = \"stamp\") static class Stamp implements EffectHandler<Add, Add> { public Add runEffect(Add add, EffectContext context) { return new Add((int) System.nanoTime()); } public Add createFailureEvent(Add add, String message) { return add; } }"));
+  }
+
+  @ParameterizedTest(name = "{0}: {1}")
+  @MethodSource("listViolations")
+  void refusesNondeterministicCode(Hazard hazard, String body, String members) {
+    Release release = compileRelease(body, members);
+    assertThatThrownBy(() -> ReleaseChecks.checkDeterminism(release))
+        .isInstanceOf(PinlogException.class)
+        .hasMessageContaining(hazard.getExplanation());
+  }
+
+  @ParameterizedTest(name = "{0}")
+  @MethodSource("listDeterministicCode")
+  void acceptsDeterministicCode(String body, String members) {
+    Release release = compileRelease(body, members);
+    assertThatCode(() -> ReleaseChecks.checkDeterminism(release)).doesNotThrowAnyException();
+  }
+
+  @Test
+  void reportsCallPath() {
+    Release release =
+        compileRelease(
+            "return Ids.createId();",
+            "static class Ids { static Object createId() { return UUID.randomUUID(); } }");
+    assertThatThrownBy(() -> ReleaseChecks.checkDeterminism(release))
+        .hasMessageContaining(
+            """
+        java.util.UUID.randomUUID is random; use Context.getRandom or Context.createId
+            at Sample$Ids.createId(Source0.java:15)
+            at Sample.compute(Source0.java:14)
+            at Sample.applyEvent(Source0.java:13)""");
+  }
+
+  @Test
+  void skipsClassesDeclaredDeterministic() {
+    Map<String, byte[]> entries =
+        ReleaseCompiler.compileClasses(
+            SOURCE.formatted(
+                "return Memo.getValue();",
+                "static class Memo { static String value; static String getValue() { return value == null ? value = \"a\" : value; } }"));
+    assertThatThrownBy(
+            () -> ReleaseChecks.checkDeterminism(Release.load(ReleaseCompiler.createJar(entries))))
+        .hasMessageContaining("Sample$Memo.value");
+    entries.put("META-INF/pinlog/deterministic-classes", "\r\nSample$Memo\r\n".getBytes(UTF_8));
+    assertThatCode(
+            () -> ReleaseChecks.checkDeterminism(Release.load(ReleaseCompiler.createJar(entries))))
+        .doesNotThrowAnyException();
+  }
+
+  private static Release compileRelease(String body, String members) {
+    return Release.load(ReleaseCompiler.compileRelease(SOURCE.formatted(body, members)));
+  }
+}

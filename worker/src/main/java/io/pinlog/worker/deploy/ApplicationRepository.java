@@ -1,0 +1,207 @@
+package io.pinlog.worker.deploy;
+
+import static io.pinlog.client.Futures.await;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
+import com.google.protobuf.Parser;
+import io.pinlog.api.Hashes;
+import io.pinlog.api.PinlogException;
+import io.pinlog.api.Protocol;
+import io.pinlog.api.RequestExecutor;
+import io.pinlog.api.v1.ApplicationState;
+import io.pinlog.api.v1.Deployment;
+import io.pinlog.api.v1.ErrorCode;
+import io.pinlog.api.v1.GenerationRecord;
+import io.pinlog.api.v1.MetadataEntry;
+import io.pinlog.api.v1.ReleaseManifest;
+import io.pinlog.api.v1.Rollout;
+import io.pinlog.api.v1.RolloutRequest;
+import io.pinlog.client.MetadataClient;
+import io.pinlog.worker.deploy.plan.RolloutTransitions;
+import io.pinlog.worker.deploy.plan.Transition;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+
+/** Reads and writes the applications' entries in the metadata group. Thread-safe; blocks. */
+final class ApplicationRepository {
+  /** An application's state and its revision, which is 0 before the first deploy. */
+  record StoredState(ApplicationState state, long revision) {}
+
+  private static final String STATE_PREFIX = "application/state/";
+  private static final String GENERATION_PREFIX = "application/generation/";
+  private static final String ROLLOUT_PREFIX = "application/rollout/";
+  private static final String PROJECTION_PREFIX = "application/projection/";
+  private static final String RELEASE_PREFIX = "release/";
+
+  private final MetadataClient metadata;
+
+  ApplicationRepository(RequestExecutor executor) {
+    metadata = new MetadataClient(executor);
+  }
+
+  StoredState readState(String application) {
+    return await(metadata.getEntry(STATE_PREFIX + application))
+        .map(entry -> new StoredState(parseState(entry), entry.getRevision()))
+        .orElseGet(() -> new StoredState(RolloutTransitions.createInitialState(application), 0));
+  }
+
+  List<ApplicationState> listStates() {
+    return await(metadata.listEntries(STATE_PREFIX)).stream()
+        .map(ApplicationRepository::parseState)
+        .toList();
+  }
+
+  List<GenerationRecord> listGenerations(String application) {
+    return await(metadata.listEntries(GENERATION_PREFIX + application + "/")).stream()
+        .map(entry -> parseEntry(entry, GenerationRecord.parser()))
+        .toList();
+  }
+
+  Optional<Rollout> findFinishedRollout(RolloutRequest request) {
+    return await(metadata.getEntry(createRolloutKey(request)))
+        .map(entry -> parseEntry(entry, Rollout.parser()));
+  }
+
+  CompletableFuture<Optional<ReleaseManifest>> findManifest(ByteString release) {
+    return metadata
+        .getEntry(RELEASE_PREFIX + Hashes.formatHex(release))
+        .thenApply(found -> found.map(entry -> parseEntry(entry, ReleaseManifest.parser())));
+  }
+
+  /** Stores a manifest unless it is stored already. */
+  void storeManifest(ReleaseManifest manifest) {
+    writeEntries(
+        List.of(
+            createEntry(RELEASE_PREFIX + Hashes.formatHex(manifest.getRelease()))
+                .setValue(manifest.toByteString())
+                .build()));
+  }
+
+  /**
+   * Writes {@code transition}, unless the state has changed since {@code expected} was read.
+   *
+   * @return false if nothing was written, in which case the caller reads and decides again
+   */
+  boolean writeTransition(StoredState expected, Transition transition) {
+    ApplicationState state = transition.state();
+    String application = state.getDeployment().getApplication();
+    List<MetadataEntry> entries = new ArrayList<>();
+    MetadataEntry.Builder stateEntry =
+        createEntry(STATE_PREFIX + application).setRevision(expected.revision());
+    if (state.getDeployment().getGeneration() > 0) {
+      stateEntry.setValue(state.toByteString());
+    }
+    entries.add(stateEntry.build());
+    if (state.hasRollout()) {
+      // Deleting an absent key checks that no copy of this request has an outcome.
+      entries.add(createEntry(createRolloutKey(state.getRollout().getRequest())).build());
+    }
+    for (Rollout rollout : transition.finishedRollouts()) {
+      entries.add(
+          createEntry(createRolloutKey(rollout.getRequest()))
+              .setValue(rollout.toByteString())
+              .build());
+    }
+    GenerationRecord generation = transition.generation();
+    if (generation != null) {
+      String key =
+          String.format(
+              Locale.ROOT,
+              "%s%s/%019d",
+              GENERATION_PREFIX,
+              application,
+              generation.getDeployment().getGeneration());
+      entries.add(createEntry(key).setValue(generation.toByteString()).build());
+      entries.addAll(createReservations(state.getDeployment()));
+    }
+    return writeEntries(entries);
+  }
+
+  /** Returns the writes that reserve new stream types and projection names, if they are free. */
+  List<MetadataEntry> createReservations(Deployment deployment) {
+    String application = deployment.getApplication();
+    return Stream.concat(
+            deployment.getStreamTypesList().stream()
+                .map(
+                    type ->
+                        createReservation(
+                            application,
+                            Protocol.STREAM_TYPE_KEY_PREFIX + type.getStreamType(),
+                            "stream type " + type.getStreamType())),
+            deployment.getProjectionsList().stream()
+                .map(
+                    projection ->
+                        createReservation(
+                            application,
+                            PROJECTION_PREFIX + projection.getName(),
+                            "projection name " + projection.getName())))
+        .flatMap(Optional::stream)
+        .toList();
+  }
+
+  private Optional<MetadataEntry> createReservation(
+      String application, String key, String description) {
+    Optional<String> owner =
+        await(metadata.getEntry(key)).map(entry -> entry.getValue().toStringUtf8());
+    if (owner.isEmpty()) {
+      return Optional.of(createEntry(key).setValue(ByteString.copyFromUtf8(application)).build());
+    } else if (owner.get().equals(application)) {
+      return Optional.empty();
+    }
+    throw new PinlogException(
+        ErrorCode.RELEASE_REFUSED,
+        "Application %s cannot use %s, which %s"
+            .formatted(
+                application,
+                description,
+                owner.get().isEmpty()
+                    ? "is used without the workflow SDK"
+                    : "belongs to application " + owner.get()));
+  }
+
+  private boolean writeEntries(List<MetadataEntry> entries) {
+    try {
+      await(metadata.writeEntries(entries));
+      return true;
+    } catch (PinlogException e) {
+      if (e.getCode() == ErrorCode.CONFLICT) {
+        return false;
+      }
+      throw e;
+    }
+  }
+
+  private static MetadataEntry.Builder createEntry(String key) {
+    return MetadataEntry.newBuilder().setKey(key);
+  }
+
+  private static String createRolloutKey(RolloutRequest request) {
+    return ROLLOUT_PREFIX + request.getApplication() + "/" + request.getRequestId();
+  }
+
+  private static ApplicationState parseState(MetadataEntry entry) {
+    ApplicationState state = parseEntry(entry, ApplicationState.parser());
+    if (state.getFormatVersion() != RolloutTransitions.FORMAT_VERSION) {
+      throw new PinlogException(
+          ErrorCode.UNKNOWN_VERSION,
+          "Metadata entry %s: expected format version %d, found %d"
+              .formatted(
+                  entry.getKey(), RolloutTransitions.FORMAT_VERSION, state.getFormatVersion()));
+    }
+    return state;
+  }
+
+  private static <T> T parseEntry(MetadataEntry entry, Parser<T> parser) {
+    try {
+      return parser.parseFrom(entry.getValue());
+    } catch (InvalidProtocolBufferException e) {
+      throw new PinlogException(
+          ErrorCode.INTERNAL, "Cannot parse metadata entry " + entry.getKey(), e);
+    }
+  }
+}

@@ -1,0 +1,140 @@
+package io.pinlog.worker.deploy;
+
+import static io.pinlog.client.Futures.await;
+
+import io.pinlog.api.PinlogException;
+import io.pinlog.api.Protocol;
+import io.pinlog.api.RequestExecutor;
+import io.pinlog.api.StreamIds;
+import io.pinlog.api.v1.Assignment;
+import io.pinlog.api.v1.DeployRequest;
+import io.pinlog.api.v1.DeployResponse;
+import io.pinlog.api.v1.ErrorCode;
+import io.pinlog.api.v1.LedGroup;
+import io.pinlog.api.v1.Request;
+import io.pinlog.api.v1.Response;
+import io.pinlog.worker.deploy.job.PartitionJobs;
+import io.pinlog.worker.deploy.job.StreamScan;
+import io.pinlog.worker.deploy.job.Waits;
+import io.pinlog.worker.extension.ShadowMismatch;
+import io.pinlog.worker.extension.WorkerContext;
+import io.pinlog.worker.extension.WorkerExtension;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Answers deploy requests, and asks the coordinator to revert a takeover after a mismatch. */
+public final class DeployExtension implements WorkerExtension {
+  private static final Logger LOGGER = LoggerFactory.getLogger(DeployExtension.class);
+
+  private final RequestExecutor executor;
+  private final ApplicationRepository repository;
+  private final ManifestCatalog catalog;
+  private final PartitionJobs jobs;
+  private final Map<String, Long> reportedGenerations = new HashMap<>();
+  private final ExecutorService reporters = Executors.newVirtualThreadPerTaskExecutor();
+  private @Nullable RolloutCoordinator coordinator;
+
+  public DeployExtension(WorkerContext context) {
+    executor = context.getExecutor();
+    repository = new ApplicationRepository(executor);
+    catalog = new ManifestCatalog(repository, context::getRelease);
+    jobs = new PartitionJobs(context);
+  }
+
+  @Override
+  public Request.OperationCase getOperationCase() {
+    return Request.OperationCase.DEPLOY;
+  }
+
+  @Override
+  public Response handleRequest(Request envelope) {
+    DeployRequest request = envelope.getDeploy();
+    DeployResponse.Builder response = DeployResponse.newBuilder();
+    switch (request.getOperationCase()) {
+      case JOB -> response.setJob(jobs.pollJob(envelope.getGroupId(), request.getJob()));
+      case ROLLOUT -> response.setRollout(getCoordinator().pollRollout(request.getRollout()));
+      case INSPECT_RELEASE ->
+          response.setManifest(catalog.getManifest(request.getInspectRelease()));
+      case LIST_APPLICATIONS ->
+          response.getApplicationsBuilder().addAllApplications(repository.listStates());
+      case LIST_GENERATIONS -> {
+        StreamIds.validateName("application", request.getListGenerations());
+        response
+            .getGenerationsBuilder()
+            .addAllGenerations(repository.listGenerations(request.getListGenerations()));
+      }
+      case OPERATION_NOT_SET ->
+          throw new PinlogException(
+              ErrorCode.INVALID_ARGUMENT, "The deploy request has no known operation");
+    }
+    return Response.newBuilder().setDeploy(response).build();
+  }
+
+  @Override
+  public synchronized void onAssignmentChanged(Assignment assignment) {
+    Set<Integer> groupIds =
+        assignment.getGroupsList().stream().map(LedGroup::getGroupId).collect(Collectors.toSet());
+    jobs.setLedGroups(groupIds);
+    boolean leadsMetadata = groupIds.contains(Protocol.METADATA_GROUP_ID);
+    if (leadsMetadata && coordinator == null) {
+      coordinator = new RolloutCoordinator(executor, repository, catalog);
+    } else if (!leadsMetadata && coordinator != null) {
+      coordinator.close();
+      coordinator = null;
+    }
+  }
+
+  @Override
+  public synchronized void onShadowMismatch(ShadowMismatch mismatch) {
+    if (!reporters.isShutdown()
+        && mismatch.generation() > reportedGenerations.getOrDefault(mismatch.application(), 0L)) {
+      reportedGenerations.put(mismatch.application(), mismatch.generation());
+      reporters.execute(() -> requestReversal(mismatch));
+    }
+  }
+
+  @Override
+  public synchronized void close() {
+    onAssignmentChanged(Assignment.getDefaultInstance());
+    reporters.shutdownNow();
+  }
+
+  private synchronized RolloutCoordinator getCoordinator() {
+    if (coordinator == null) {
+      throw new PinlogException(ErrorCode.NOT_LEADER, "This node does not lead the metadata group");
+    }
+    return coordinator;
+  }
+
+  private void requestReversal(ShadowMismatch mismatch) {
+    LOGGER.warn(
+        "Reverting the takeover of application {}: {}",
+        mismatch.application(),
+        mismatch.description());
+    Request.Builder request = Request.newBuilder().setGroupId(Protocol.METADATA_GROUP_ID);
+    // Every worker derives the same request ID, so a generation is reverted once.
+    request
+        .getDeployBuilder()
+        .getRolloutBuilder()
+        .setApplication(mismatch.application())
+        .setRequestId("shadow-mismatch-" + mismatch.generation())
+        .getShadowMismatchBuilder()
+        .setGeneration(mismatch.generation())
+        .setDescription(StreamScan.truncateMessage(mismatch.description()));
+    try {
+      Waits.retryOperation(() -> await(executor.execute(request.build())));
+    } catch (PinlogException e) {
+      LOGGER.warn(
+          "Cannot revert the takeover of application {}: {}",
+          mismatch.application(),
+          e.getMessage());
+    }
+  }
+}

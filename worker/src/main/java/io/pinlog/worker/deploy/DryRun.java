@@ -1,0 +1,62 @@
+package io.pinlog.worker.deploy;
+
+import static io.pinlog.client.Futures.await;
+
+import io.pinlog.api.RequestExecutor;
+import io.pinlog.api.v1.ApplicationState;
+import io.pinlog.api.v1.JobProgress;
+import io.pinlog.api.v1.JobRequest;
+import io.pinlog.api.v1.Rollout;
+import io.pinlog.api.v1.RolloutPhase;
+import io.pinlog.api.v1.RolloutRequest;
+import io.pinlog.client.ClusterClient;
+import io.pinlog.client.JobPoller;
+import io.pinlog.worker.deploy.plan.RolloutJobs;
+import io.pinlog.worker.deploy.plan.RolloutTransitions;
+import io.pinlog.worker.deploy.plan.Transition;
+import org.jspecify.annotations.Nullable;
+
+/** Runs a rollout's checks on a private copy of the state. Each poll advances it. Thread-safe. */
+final class DryRun {
+  private final RequestExecutor executor;
+  private Transition transition;
+  private @Nullable JobPoller poller;
+
+  DryRun(RequestExecutor executor, Transition start) {
+    this.executor = executor;
+    // A pending handoff is the driver's work.
+    ApplicationState state =
+        start.state().toBuilder()
+            .setInstalledGeneration(start.state().getDeployment().getGeneration())
+            .build();
+    transition = new Transition(state, start.finishedRollouts(), null);
+  }
+
+  synchronized Rollout pollRollout(RolloutRequest request) {
+    while (true) {
+      for (Rollout finished : transition.finishedRollouts()) {
+        if (finished.getRequest().equals(request)) {
+          return finished;
+        }
+      }
+      ApplicationState state = transition.state();
+      if (!RolloutTransitions.isUncommitted(state)) {
+        return state.getRollout().toBuilder().setPhase(RolloutPhase.ROLLOUT_COMPLETED).build();
+      }
+      JobRequest.Builder job = RolloutJobs.findNextJob(state).orElseThrow().toBuilder();
+      job.getReplayBuilder().setDryRun(true);
+      if (poller == null) {
+        poller =
+            new JobPoller(
+                executor, job.build(), await(new ClusterClient(executor).listPartitions()));
+      }
+      JobProgress progress = poller.pollPartitions();
+      if (!RolloutJobs.isDecided(job.build(), progress)) {
+        return RolloutTransitions.attachProgress(state.getRollout(), progress);
+      }
+      poller.cancelJob();
+      poller = null;
+      transition = RolloutTransitions.completeJob(state, progress, System.currentTimeMillis());
+    }
+  }
+}

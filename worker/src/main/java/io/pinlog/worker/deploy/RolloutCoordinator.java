@@ -1,0 +1,98 @@
+package io.pinlog.worker.deploy;
+
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
+import io.pinlog.api.PinlogException;
+import io.pinlog.api.RequestExecutor;
+import io.pinlog.api.StreamIds;
+import io.pinlog.api.v1.ErrorCode;
+import io.pinlog.api.v1.Rollout;
+import io.pinlog.api.v1.RolloutPhase;
+import io.pinlog.api.v1.RolloutRequest;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
+
+/** Accepts rollouts and drives them, for as long as this node leads the metadata group. */
+final class RolloutCoordinator implements AutoCloseable {
+  private static final Duration POLL_DURATION = Duration.ofMillis(250);
+  private static final Duration DISCOVERY_INTERVAL = Duration.ofMinutes(1);
+  private static final Duration DISCOVERY_RETRY_INTERVAL = Duration.ofMillis(200);
+  private static final int MAX_DRY_RUN_COUNT = 64;
+
+  private final RequestExecutor executor;
+  private final ApplicationRepository repository;
+  private final RolloutStarter starter;
+  private final Map<String, RolloutDriver> drivers = new HashMap<>();
+  private final Cache<RolloutRequest, DryRun> dryRuns =
+      Caffeine.newBuilder()
+          .maximumSize(MAX_DRY_RUN_COUNT)
+          .expireAfterAccess(Duration.ofMinutes(1))
+          .build();
+  private final BackgroundLoop discovery;
+  private boolean closed;
+
+  RolloutCoordinator(
+      RequestExecutor executor, ApplicationRepository repository, ManifestCatalog catalog) {
+    this.executor = executor;
+    this.repository = repository;
+    starter = new RolloutStarter(executor, repository, catalog);
+    discovery =
+        new BackgroundLoop("rollout-discovery", DISCOVERY_RETRY_INTERVAL, this::startDrivers);
+    discovery.start();
+  }
+
+  /** Starts or finds the rollout, and returns its state once it has advanced or after a delay. */
+  Rollout pollRollout(RolloutRequest request) {
+    StreamIds.validateName("application", request.getApplication());
+    StreamIds.validateName("rollout request ID", request.getRequestId());
+    Rollout rollout = request.getDryRun() ? pollDryRun(request) : pollStoredRollout(request);
+    // Counted after the handoff, when a withdrawn version can gain no more streams.
+    return rollout.getPhase() == RolloutPhase.ROLLOUT_COMPLETED
+        ? starter.countOpenStreams(rollout)
+        : rollout;
+  }
+
+  @Override
+  public synchronized void close() {
+    closed = true;
+    discovery.close();
+    drivers.values().forEach(RolloutDriver::close);
+  }
+
+  private Rollout pollStoredRollout(RolloutRequest request) {
+    Rollout rollout = starter.findOrStartRollout(request);
+    if (rollout.getPhase() == RolloutPhase.ROLLOUT_COMPLETED || rollout.hasFailure()) {
+      return rollout;
+    }
+    RolloutDriver driver = getDriver(request.getApplication());
+    driver.awaitJob(POLL_DURATION);
+    return driver.addProgress(starter.findOrStartRollout(request));
+  }
+
+  private Rollout pollDryRun(RolloutRequest request) {
+    DryRun dryRun = dryRuns.getIfPresent(request);
+    if (dryRun == null) {
+      dryRun =
+          new DryRun(
+              executor,
+              starter.planStart(repository.readState(request.getApplication()).state(), request));
+      dryRuns.put(request, dryRun);
+    }
+    return dryRun.pollRollout(request);
+  }
+
+  private Duration startDrivers() {
+    repository.listStates().forEach(state -> getDriver(state.getDeployment().getApplication()));
+    return DISCOVERY_INTERVAL;
+  }
+
+  private synchronized RolloutDriver getDriver(String application) {
+    if (closed) {
+      throw new PinlogException(
+          ErrorCode.UNAVAILABLE, "This node no longer leads the metadata group");
+    }
+    return drivers.computeIfAbsent(
+        application, name -> new RolloutDriver(name, executor, repository, starter));
+  }
+}

@@ -1,0 +1,142 @@
+package io.pinlog.worker.deploy;
+
+import static io.pinlog.client.Futures.await;
+
+import io.pinlog.api.PinlogException;
+import io.pinlog.api.RequestExecutor;
+import io.pinlog.api.v1.ApplicationState;
+import io.pinlog.api.v1.Empty;
+import io.pinlog.api.v1.JobProgress;
+import io.pinlog.api.v1.JobRequest;
+import io.pinlog.api.v1.Rollout;
+import io.pinlog.api.v1.RolloutRequest;
+import io.pinlog.client.ClusterClient;
+import io.pinlog.client.JobPoller;
+import io.pinlog.worker.deploy.plan.RolloutJobs;
+import io.pinlog.worker.deploy.plan.RolloutTransitions;
+import io.pinlog.worker.deploy.plan.Transition;
+import java.time.Duration;
+import java.util.Optional;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Runs the jobs that one application's stored state calls for, on a thread of its own.
+ *
+ * <p>It holds no state that matters: each outcome is applied by compare-and-set, and only if the
+ * stored state still calls for the same job. Any number of drivers may therefore run at once.
+ */
+final class RolloutDriver implements AutoCloseable {
+  private static final Logger LOGGER = LoggerFactory.getLogger(RolloutDriver.class);
+  private static final Duration IDLE_INTERVAL = Duration.ofSeconds(10);
+  private static final Duration RETRY_INTERVAL = Duration.ofMillis(500);
+  private static final Duration FINALIZATION_RETRY_INTERVAL = Duration.ofHours(1);
+
+  private final String application;
+  private final RequestExecutor executor;
+  private final ApplicationRepository repository;
+  private final RolloutStarter starter;
+  private final BackgroundLoop loop;
+  private volatile Rollout latestProgress = Rollout.getDefaultInstance();
+
+  RolloutDriver(
+      String application,
+      RequestExecutor executor,
+      ApplicationRepository repository,
+      RolloutStarter starter) {
+    this.application = application;
+    this.executor = executor;
+    this.repository = repository;
+    this.starter = starter;
+    loop = new BackgroundLoop("rollout-" + application, RETRY_INTERVAL, this::advanceState);
+    loop.start();
+  }
+
+  /** Waits until the current job has ended, or for {@code timeout}. */
+  void awaitJob(Duration timeout) {
+    loop.awaitIteration(timeout);
+  }
+
+  /** Returns {@code stored} with the progress that partitions have reported since it was stored. */
+  Rollout addProgress(Rollout stored) {
+    Rollout latest = latestProgress;
+    return latest.getRequest().equals(stored.getRequest()) && latest.getPhase() == stored.getPhase()
+        ? latest
+        : stored;
+  }
+
+  @Override
+  public void close() {
+    loop.close();
+  }
+
+  private Duration advanceState() {
+    ApplicationState state = repository.readState(application).state();
+    Optional<JobRequest> job = RolloutJobs.findNextJob(state);
+    if (job.isPresent()) {
+      runJob(job.get());
+      return Duration.ZERO;
+    }
+    long nowMs = System.currentTimeMillis();
+    if (RolloutTransitions.isFinalizationDue(state, nowMs)) {
+      // The request ID limits a failing finalization to one attempt per interval.
+      starter.findOrStartRollout(
+          RolloutRequest.newBuilder()
+              .setApplication(application)
+              .setRequestId(
+                  "automatic-finalization-" + nowMs / FINALIZATION_RETRY_INTERVAL.toMillis())
+              .setFinalizeTakeover(Empty.getDefaultInstance())
+              .build());
+    }
+    return IDLE_INTERVAL;
+  }
+
+  private void runJob(JobRequest job) {
+    JobPoller poller =
+        new JobPoller(executor, job, await(new ClusterClient(executor).listPartitions()));
+    JobProgress progress = JobProgress.getDefaultInstance();
+    while (true) {
+      ApplicationRepository.StoredState stored = repository.readState(application);
+      ApplicationState state = stored.state();
+      if (RolloutJobs.findNextJob(state)
+          .filter(next -> next.getJobId().equals(job.getJobId()))
+          .isEmpty()) {
+        poller.cancelJob();
+        return;
+      }
+      try {
+        if (RolloutJobs.isDecided(job, progress)) {
+          writeTransition(
+              stored, RolloutTransitions.completeJob(state, progress, System.currentTimeMillis()));
+        } else {
+          progress = poller.pollPartitions();
+          if (job.hasReplay()) {
+            latestProgress = RolloutTransitions.attachProgress(state.getRollout(), progress);
+          }
+        }
+      } catch (PinlogException e) {
+        if (e.isRetryable()) {
+          LOGGER.debug("Job {} continues after: {}", job.getJobId(), e.getMessage());
+        } else if (state.hasRollout()) {
+          writeTransition(stored, RolloutTransitions.failRollout(state, e.getFailure()));
+        } else {
+          throw e;
+        }
+      }
+    }
+  }
+
+  private void writeTransition(ApplicationRepository.StoredState stored, Transition transition) {
+    if (repository.writeTransition(stored, transition)) {
+      for (Rollout rollout : transition.finishedRollouts()) {
+        LOGGER.info(
+            "{} of application {}, generation {}: {} {}",
+            rollout.getRequest().getOperationCase(),
+            application,
+            rollout.getGeneration(),
+            rollout.getPhase(),
+            rollout.getFailure().getMessage());
+      }
+    }
+  }
+}

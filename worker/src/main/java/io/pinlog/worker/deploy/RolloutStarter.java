@@ -1,0 +1,117 @@
+package io.pinlog.worker.deploy;
+
+import static io.pinlog.client.Futures.await;
+
+import io.pinlog.api.PinlogException;
+import io.pinlog.api.RequestExecutor;
+import io.pinlog.api.v1.ApplicationState;
+import io.pinlog.api.v1.ErrorCode;
+import io.pinlog.api.v1.Rollout;
+import io.pinlog.api.v1.RolloutRequest;
+import io.pinlog.api.v1.VersionChange;
+import io.pinlog.api.v1.VersionChangeKind;
+import io.pinlog.client.VersionCounts;
+import io.pinlog.worker.deploy.plan.DeployPlanner;
+import io.pinlog.worker.deploy.plan.Plan;
+import io.pinlog.worker.deploy.plan.RollbackPlanner;
+import io.pinlog.worker.deploy.plan.RolloutTransitions;
+import io.pinlog.worker.deploy.plan.Transition;
+import java.util.Optional;
+
+/** Gathers the inputs of a rollout's plan, and stores its start. Thread-safe; blocks. */
+final class RolloutStarter {
+  private final RequestExecutor executor;
+  private final ApplicationRepository repository;
+  private final ManifestCatalog catalog;
+
+  RolloutStarter(
+      RequestExecutor executor, ApplicationRepository repository, ManifestCatalog catalog) {
+    this.executor = executor;
+    this.repository = repository;
+    this.catalog = catalog;
+  }
+
+  /** Returns the stored rollout of {@code request}, after starting it if there is none. */
+  Rollout findOrStartRollout(RolloutRequest request) {
+    while (true) {
+      ApplicationRepository.StoredState stored = repository.readState(request.getApplication());
+      Rollout active = stored.state().getRollout();
+      Optional<Rollout> existing =
+          active.getRequest().getRequestId().equals(request.getRequestId())
+              ? Optional.of(active)
+              : repository.findFinishedRollout(request);
+      if (existing.isPresent()) {
+        return existing.get();
+      }
+      // Whether or not this write succeeds, the next iteration finds the request's current state.
+      repository.writeTransition(stored, planStart(stored.state(), request));
+    }
+  }
+
+  /** Returns the transition that starts or refuses {@code request}. */
+  Transition planStart(ApplicationState state, RolloutRequest request) {
+    try {
+      Transition transition =
+          RolloutTransitions.startRollout(
+              state, request, createPlan(state, request), System.currentTimeMillis());
+      if (request.hasDeploy() && !request.getDryRun()) {
+        repository.storeManifest(catalog.getManifest(request.getDeploy().getRelease()));
+      }
+      return transition;
+    } catch (PinlogException e) {
+      if (e.isRetryable()) {
+        throw e;
+      }
+      return RolloutTransitions.refuseRequest(state, request, e.getFailure());
+    }
+  }
+
+  private Plan createPlan(ApplicationState state, RolloutRequest request) {
+    String application = request.getApplication();
+    if (!request.hasDeploy() && state.getDeployment().getGeneration() == 0) {
+      throw new PinlogException(
+          ErrorCode.NOT_FOUND, "Application " + application + " is not deployed");
+    }
+    return switch (request.getOperationCase()) {
+      case DEPLOY -> {
+        catalog.checkDeterminism(request.getDeploy().getRelease());
+        catalog.prefetchManifests(state.getDeployment());
+        Plan plan = DeployPlanner.planDeploy(state, request.getDeploy(), catalog::getManifest);
+        // Refuses another application's names before any replay. Only the commit reserves names.
+        repository.createReservations(plan.deployment());
+        yield plan;
+      }
+      case ROLLBACK ->
+          RollbackPlanner.planRollback(
+              state,
+              request.getRollback(),
+              repository.listGenerations(application),
+              catalog::getManifest);
+      case SHADOW_MISMATCH ->
+          RollbackPlanner.planReversal(
+              state,
+              request.getShadowMismatch(),
+              repository.listGenerations(application),
+              catalog::getManifest);
+      case FINALIZE_TAKEOVER -> DeployPlanner.planFinalization(state);
+      case OPERATION_NOT_SET ->
+          throw new PinlogException(
+              ErrorCode.INVALID_ARGUMENT, "The rollout request has no known operation");
+    };
+  }
+
+  /** Returns {@code rollout} with the number of open streams on each changed version. */
+  Rollout countOpenStreams(Rollout rollout) {
+    if (rollout.getChangesList().stream()
+        .allMatch(change -> change.getKind() == VersionChangeKind.VERSION_ADDED)) {
+      return rollout;
+    }
+    VersionCounts counts = await(VersionCounts.fetchCounts(executor));
+    Rollout.Builder counted = rollout.toBuilder();
+    for (VersionChange.Builder change : counted.getChangesBuilderList()) {
+      change.setOpenStreamCount(
+          counts.getCount(change.getStreamType(), change.getLogicVersion()).getOpenCount());
+    }
+    return counted.build();
+  }
+}

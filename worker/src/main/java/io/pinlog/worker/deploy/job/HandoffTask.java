@@ -1,0 +1,135 @@
+package io.pinlog.worker.deploy.job;
+
+import static io.pinlog.client.Futures.await;
+
+import com.google.protobuf.ByteString;
+import io.pinlog.api.Deployments;
+import io.pinlog.api.StreamIds;
+import io.pinlog.api.v1.Deployment;
+import io.pinlog.api.v1.HandoffJob;
+import io.pinlog.api.v1.ListStreamsRequest;
+import io.pinlog.api.v1.LoadStreamRequest;
+import io.pinlog.api.v1.LoadStreamResponse;
+import io.pinlog.api.v1.Parking;
+import io.pinlog.api.v1.SetParkingRequest;
+import io.pinlog.api.v1.StreamHead;
+import io.pinlog.api.v1.StreamStatus;
+import io.pinlog.api.v1.StreamTypeDeployment;
+import io.pinlog.api.v1.VersionAssignment;
+import io.pinlog.api.v1.VersionRelease;
+import io.pinlog.client.StoreClient;
+import io.pinlog.worker.extension.WorkerContext;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
+
+/** Moves one partition to a committed deployment, and parks the streams that it suspends. */
+final class HandoffTask implements StreamTask {
+  private final WorkerContext context;
+  private final StoreClient store;
+  private final int groupId;
+  private final HandoffJob job;
+  private final Deployment deployment;
+
+  HandoffTask(WorkerContext context, int groupId, HandoffJob job) {
+    this.context = context;
+    this.groupId = groupId;
+    this.job = job;
+    store = new StoreClient(context.getExecutor());
+    deployment = job.getDeployment();
+  }
+
+  void handOffPartition(StreamScan scan) {
+    Map<ByteString, Set<Map.Entry<String, Integer>>> versionsByRelease =
+        job.getWarmTargetsList().stream()
+            .collect(
+                Collectors.groupingBy(
+                    VersionRelease::getRelease,
+                    Collectors.mapping(
+                        target -> Map.entry(target.getStreamType(), target.getLogicVersion()),
+                        Collectors.toSet())));
+    try {
+      loadStartReleases();
+      versionsByRelease.forEach(
+          (release, versions) ->
+              context.warmStreams(
+                  groupId,
+                  release,
+                  (streamType, pin) ->
+                      versions.contains(Map.entry(streamType, pin.getLogicVersion()))));
+      Waits.retryAction(() -> await(store.installDeployment(groupId, deployment)));
+    } catch (RuntimeException e) {
+      versionsByRelease.keySet().forEach(context::cancelWarming);
+      throw e;
+    }
+    Waits.retryAction(
+        () ->
+            context.awaitOwnership(
+                groupId, deployment.getApplication(), deployment.getGeneration()));
+    if (job.getPark()) {
+      List<Integer> versions =
+          deployment.getStreamTypesList().stream()
+              .flatMap(type -> type.getSuspendedVersionsList().stream())
+              .map(VersionAssignment::getLogicVersion)
+              .distinct()
+              .toList();
+      scan.processStreams(
+          ListStreamsRequest.newBuilder().addAllLogicVersions(versions).build(), this);
+    }
+  }
+
+  @Override
+  public boolean selectsStream(StreamHead head) {
+    String streamType = StreamIds.getType(head.getStreamId());
+    return head.getStatus() == StreamStatus.STREAM_OPEN
+        && !head.hasParking()
+        && Deployments.findStreamType(deployment, streamType) != null
+        && Deployments.findAssignment(deployment, streamType, head.getPin().getLogicVersion())
+            == null;
+  }
+
+  @Override
+  public long processStream(StreamHead listedHead) {
+    LoadStreamResponse stream =
+        await(
+            store.loadStream(
+                LoadStreamRequest.newBuilder()
+                    .setStreamId(listedHead.getStreamId())
+                    .setHeadOnly(true)
+                    .build()));
+    StreamHead head = stream.getHead();
+    // A later generation may serve the version again. Its handoff also fences the request below.
+    if (stream.getOwnership().getGeneration() != deployment.getGeneration()
+        || !selectsStream(head)) {
+      return 0;
+    }
+    Parking.Builder parking =
+        Parking.newBuilder()
+            .setGeneration(deployment.getGeneration())
+            .setTimeMs(System.currentTimeMillis())
+            .setReason(
+                "Logic version %d was withdrawn by `rollback --park`"
+                    .formatted(head.getPin().getLogicVersion()));
+    await(
+        store.setParking(
+            SetParkingRequest.newBuilder()
+                .setStreamId(head.getStreamId())
+                .setEpoch(stream.getOwnership().getEpoch())
+                .setExpectedPosition(head.getNextPosition())
+                .setParking(parking)
+                .build()));
+    return 1;
+  }
+
+  /** Loads the code of new streams before the handoff, so that no step waits for a download. */
+  private void loadStartReleases() {
+    for (StreamTypeDeployment type : deployment.getStreamTypesList()) {
+      VersionAssignment assignment =
+          Deployments.findAssignment(type, Math.max(type.getStartVersion(), type.getRampVersion()));
+      if (assignment != null) {
+        context.getRelease(assignment.getRelease());
+      }
+    }
+  }
+}

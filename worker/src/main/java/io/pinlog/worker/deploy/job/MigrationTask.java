@@ -1,0 +1,81 @@
+package io.pinlog.worker.deploy.job;
+
+import io.pinlog.api.Deployments;
+import io.pinlog.api.PinlogException;
+import io.pinlog.api.v1.ErrorCode;
+import io.pinlog.api.v1.ListStreamsRequest;
+import io.pinlog.api.v1.MigrationJob;
+import io.pinlog.api.v1.StreamHead;
+import io.pinlog.api.v1.StreamStatus;
+import io.pinlog.api.v1.StreamTypeDeployment;
+import io.pinlog.api.v1.VersionAssignment;
+import io.pinlog.worker.extension.WorkerContext;
+import java.util.HashSet;
+import java.util.Set;
+
+/** Migrates the open streams of a range of logic versions. */
+final class MigrationTask implements StreamTask {
+  private final WorkerContext context;
+  private final MigrationJob job;
+  private final Set<Integer> sourceVersions = new HashSet<>();
+
+  MigrationTask(WorkerContext context, MigrationJob job) {
+    this.context = context;
+    this.job = job;
+  }
+
+  void migrateStreams(StreamScan scan) {
+    StreamTypeDeployment type =
+        scan.readPartitionState().getApplicationsList().stream()
+            .flatMap(
+                application ->
+                    application.getDeploymentsList().getLast().getStreamTypesList().stream())
+            .filter(candidate -> candidate.getStreamType().equals(job.getStreamType()))
+            .findFirst()
+            .orElseThrow(
+                () ->
+                    new PinlogException(
+                        ErrorCode.NOT_FOUND,
+                        "No deployed application has the stream type " + job.getStreamType()));
+    if (Deployments.findAssignment(type, job.getTargetVersion()) == null) {
+      throw new PinlogException(
+          ErrorCode.UNKNOWN_VERSION,
+          "Version %d of stream type %s is not deployed"
+              .formatted(job.getTargetVersion(), job.getStreamType()));
+    }
+    Deployments.listAssignments(type).stream()
+        .map(VersionAssignment::getLogicVersion)
+        .filter(
+            version ->
+                version >= job.getMinSourceVersion()
+                    && version <= job.getMaxSourceVersion()
+                    && version != job.getTargetVersion())
+        .forEach(sourceVersions::add);
+    if (sourceVersions.isEmpty()) {
+      throw new PinlogException(
+          ErrorCode.INVALID_ARGUMENT,
+          "Stream type %s has no version from %d to %d other than the target version"
+              .formatted(
+                  job.getStreamType(), job.getMinSourceVersion(), job.getMaxSourceVersion()));
+    }
+    scan.processStreams(
+        ListStreamsRequest.newBuilder()
+            .setStreamType(job.getStreamType())
+            .addAllLogicVersions(sourceVersions)
+            .build(),
+        this);
+  }
+
+  @Override
+  public boolean selectsStream(StreamHead head) {
+    return head.getStatus() == StreamStatus.STREAM_OPEN;
+  }
+
+  @Override
+  public long processStream(StreamHead head) {
+    return context.migrateStream(
+            head.getStreamId(), sourceVersions, job.getTargetVersion(), job.getDryRun())
+        ? 1
+        : 0;
+  }
+}

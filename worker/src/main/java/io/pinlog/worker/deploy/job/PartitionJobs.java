@@ -1,0 +1,161 @@
+package io.pinlog.worker.deploy.job;
+
+import io.pinlog.api.PinlogException;
+import io.pinlog.api.Protocol;
+import io.pinlog.api.v1.ErrorCode;
+import io.pinlog.api.v1.JobProgress;
+import io.pinlog.api.v1.JobRequest;
+import io.pinlog.client.StoreClient;
+import io.pinlog.worker.extension.WorkerContext;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The jobs that this worker runs on the partitions that its node leads. Thread-safe. */
+public final class PartitionJobs {
+  private static final Logger LOGGER = LoggerFactory.getLogger(PartitionJobs.class);
+  private static final Duration POLL_DURATION = Duration.ofMillis(200);
+  private static final Duration EXPIRY_INTERVAL = Duration.ofSeconds(45);
+  private static final int MAX_RUNNING_JOB_COUNT = 1024;
+
+  private record JobKey(int groupId, String jobId) {}
+
+  private static final class RunningJob {
+    final ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor();
+    final CountDownLatch end = new CountDownLatch(1);
+    final AtomicBoolean polled = new AtomicBoolean(true);
+    volatile JobProgress progress = JobProgress.getDefaultInstance();
+    volatile @Nullable PinlogException error;
+  }
+
+  private final WorkerContext context;
+  private final BackgroundLimiter limiter = new BackgroundLimiter();
+  private final Map<JobKey, RunningJob> jobs = new HashMap<>();
+  private Set<Integer> ledGroupIds = Set.of();
+
+  public PartitionJobs(WorkerContext context) {
+    this.context = context;
+  }
+
+  /** Stops the jobs of every other group. */
+  public synchronized void setLedGroups(Set<Integer> groupIds) {
+    ledGroupIds = groupIds;
+    Map.copyOf(jobs)
+        .forEach(
+            (key, job) -> {
+              if (!groupIds.contains(key.groupId())) {
+                removeJob(key, job);
+              }
+            });
+  }
+
+  /** Starts the job unless it exists, and returns its progress when it ends or after a delay. */
+  public JobProgress pollJob(int groupId, JobRequest request) {
+    JobKey key = new JobKey(groupId, request.getJobId());
+    if (request.hasCancel()) {
+      cancelJob(key);
+      return JobProgress.getDefaultInstance();
+    }
+    RunningJob job = findOrStartJob(key, request);
+    job.polled.set(true);
+    Waits.awaitLatch(job.end, POLL_DURATION);
+    PinlogException error = job.error;
+    if (error != null) {
+      removeJob(key, job);
+      throw error;
+    }
+    return job.progress;
+  }
+
+  private synchronized RunningJob findOrStartJob(JobKey key, JobRequest request) {
+    if (key.groupId() == Protocol.METADATA_GROUP_ID) {
+      throw new PinlogException(
+          ErrorCode.INVALID_ARGUMENT, "A job must be addressed to a partition's group ID");
+    } else if (!ledGroupIds.contains(key.groupId())) {
+      throw new PinlogException(
+          ErrorCode.NOT_LEADER, "This node does not lead group " + key.groupId());
+    }
+    RunningJob existing = jobs.get(key);
+    if (existing != null) {
+      return existing;
+    }
+    if (jobs.values().stream().filter(job -> job.end.getCount() > 0).count()
+        >= MAX_RUNNING_JOB_COUNT) {
+      throw new PinlogException(
+          ErrorCode.OVERLOADED, "This worker already runs " + MAX_RUNNING_JOB_COUNT + " jobs");
+    }
+    RunningJob job = new RunningJob();
+    job.progress = request.getCheckpoint();
+    jobs.put(key, job);
+    job.threads.execute(() -> runJob(key, job, request));
+    job.threads.execute(() -> expireJob(key, job));
+    return job;
+  }
+
+  private void runJob(JobKey key, RunningJob job, JobRequest request) {
+    try {
+      StreamScan scan =
+          new StreamScan(
+              new StoreClient(context.getExecutor()),
+              key.groupId(),
+              limiter,
+              job.threads,
+              request.getCheckpoint(),
+              progress -> job.progress = progress);
+      switch (request.getJobCase()) {
+        case REPLAY ->
+            new ReplayTask(context, key.groupId(), request.getReplay()).replayStreams(scan);
+        case MIGRATION -> new MigrationTask(context, request.getMigration()).migrateStreams(scan);
+        case HANDOFF ->
+            new HandoffTask(context, key.groupId(), request.getHandoff()).handOffPartition(scan);
+        case CANCEL, JOB_NOT_SET ->
+            throw new PinlogException(
+                ErrorCode.INVALID_ARGUMENT, "Job " + key.jobId() + " has no known operation");
+      }
+      job.progress =
+          scan.getProgress().toBuilder().setFinished(true).clearEstimatedRemainingMs().build();
+    } catch (RuntimeException | Error e) {
+      if (!(e instanceof PinlogException) && !job.threads.isShutdown()) {
+        LOGGER.error("Job {} failed", key, e);
+      }
+      // An error after an interrupt says nothing about the streams, so the poller must retry.
+      job.error =
+          job.threads.isShutdown()
+              ? new PinlogException(ErrorCode.UNAVAILABLE, "Job " + key.jobId() + " was stopped")
+              : PinlogException.from(e);
+    } finally {
+      job.end.countDown();
+    }
+  }
+
+  private void expireJob(JobKey key, RunningJob job) {
+    try {
+      while (job.polled.getAndSet(false)) {
+        Thread.sleep(EXPIRY_INTERVAL);
+      }
+      removeJob(key, job);
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    }
+  }
+
+  private synchronized void cancelJob(JobKey key) {
+    RunningJob job = jobs.get(key);
+    if (job != null) {
+      removeJob(key, job);
+    }
+  }
+
+  private synchronized void removeJob(JobKey key, RunningJob job) {
+    jobs.remove(key, job);
+    job.threads.shutdownNow();
+  }
+}

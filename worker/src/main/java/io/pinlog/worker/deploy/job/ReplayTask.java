@@ -1,0 +1,190 @@
+package io.pinlog.worker.deploy.job;
+
+import static io.pinlog.client.Futures.await;
+import static java.util.Objects.requireNonNull;
+
+import com.google.protobuf.ByteString;
+import io.pinlog.api.Deployments;
+import io.pinlog.api.PinlogException;
+import io.pinlog.api.StreamIds;
+import io.pinlog.api.v1.ApplicationOwnership;
+import io.pinlog.api.v1.Deployment;
+import io.pinlog.api.v1.ErrorCode;
+import io.pinlog.api.v1.ListStreamsRequest;
+import io.pinlog.api.v1.PartitionState;
+import io.pinlog.api.v1.Pin;
+import io.pinlog.api.v1.ReadStreamRequest;
+import io.pinlog.api.v1.ReplayJob;
+import io.pinlog.api.v1.Snapshot;
+import io.pinlog.api.v1.StreamHead;
+import io.pinlog.api.v1.StreamStatus;
+import io.pinlog.api.v1.VersionAssignment;
+import io.pinlog.api.v1.VersionRelease;
+import io.pinlog.client.StoreClient;
+import io.pinlog.worker.extension.ReplaySummary;
+import io.pinlog.worker.extension.WorkerContext;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
+
+/** Replays histories to verify them, or to write a release's snapshots before a takeover. */
+final class ReplayTask implements StreamTask {
+  private static final int MAX_SNAPSHOT_BATCH_BYTES = 256 << 10;
+
+  private final WorkerContext context;
+  private final StoreClient store;
+  private final int groupId;
+  private final ReplayJob job;
+  private final Map<String, Map<Integer, ByteString>> targetsByType = new HashMap<>();
+  private final Map<String, Deployment> deploymentsByType = new ConcurrentHashMap<>();
+  private final List<Snapshot> unwrittenSnapshots = new ArrayList<>();
+  private int unwrittenBytes;
+
+  ReplayTask(WorkerContext context, int groupId, ReplayJob job) {
+    this.context = context;
+    this.groupId = groupId;
+    this.job = job;
+    store = new StoreClient(context.getExecutor());
+    for (VersionRelease target : job.getTargetsList()) {
+      targetsByType
+          .computeIfAbsent(target.getStreamType(), type -> new HashMap<>())
+          .put(target.getLogicVersion(), target.getRelease());
+    }
+  }
+
+  void replayStreams(StreamScan scan) {
+    indexDeployments(scan.readPartitionState());
+    String streamId = job.getStreamId();
+    String streamType = streamId.isEmpty() ? job.getStreamType() : StreamIds.getType(streamId);
+    if (!streamType.isEmpty() && !deploymentsByType.containsKey(streamType)) {
+      throw new PinlogException(
+          ErrorCode.NOT_FOUND, "No deployed application has the stream type " + streamType);
+    }
+    if (!streamId.isEmpty()) {
+      ReadStreamRequest request =
+          ReadStreamRequest.newBuilder().setStreamId(streamId).setMaxRecordCount(1).build();
+      scan.processSingleStream(await(store.readStream(request)).getHead(), this);
+      return;
+    }
+    ListStreamsRequest.Builder filter = ListStreamsRequest.newBuilder().setStreamType(streamType);
+    if (streamType.isEmpty() && targetsByType.size() == 1) {
+      filter.setStreamType(job.getTargets(0).getStreamType());
+    }
+    if (job.getWriteSnapshots()) {
+      filter.addAllLogicVersions(
+          job.getTargetsList().stream().map(VersionRelease::getLogicVersion).distinct().toList());
+    }
+    scan.processStreams(filter.build(), this);
+  }
+
+  @Override
+  public boolean selectsStream(StreamHead head) {
+    String streamType = StreamIds.getType(head.getStreamId());
+    if (job.getRunningOnly()
+        && (head.getStatus() != StreamStatus.STREAM_OPEN || head.hasParking())) {
+      return false;
+    }
+    if (targetsByType.isEmpty()) {
+      return deploymentsByType.containsKey(streamType);
+    }
+    boolean hasEarlierSegments =
+        head.getMigrated() && !job.getWriteSnapshots() && targetsByType.containsKey(streamType);
+    return hasEarlierSegments || !getTargetRelease(streamType, head.getPin()).isEmpty();
+  }
+
+  @Override
+  public long processStream(StreamHead head) {
+    String streamType = StreamIds.getType(head.getStreamId());
+    if (!job.getWriteSnapshots()) {
+      return context
+          .verifyStream(
+              head.getStreamId(),
+              pin ->
+                  targetsByType.isEmpty()
+                      ? getServingRelease(head.getStreamId(), pin)
+                      : getTargetRelease(streamType, pin))
+          .recordCount();
+    }
+    ReplaySummary summary =
+        context.prepareStream(
+            head.getStreamId(),
+            head.getPin().getLogicVersion(),
+            getTargetRelease(streamType, head.getPin()));
+    Snapshot snapshot = summary.snapshot();
+    if (snapshot != null && !job.getDryRun()) {
+      bufferSnapshot(snapshot);
+    }
+    // The release has verified the records that its own earlier snapshot covers.
+    return summary.head().getNextPosition();
+  }
+
+  @Override
+  public synchronized void flushResults() {
+    if (!unwrittenSnapshots.isEmpty()) {
+      List<Snapshot> batch = List.copyOf(unwrittenSnapshots);
+      unwrittenSnapshots.clear();
+      unwrittenBytes = 0;
+      Waits.retryAction(() -> await(store.putSnapshots(batch)));
+    }
+  }
+
+  @Override
+  public boolean stopsOnFailure() {
+    return job.getStopOnMismatch();
+  }
+
+  /** One small batch at a time is in the partition's log, so that steps do not queue behind it. */
+  private synchronized void bufferSnapshot(Snapshot snapshot) {
+    if (unwrittenBytes + snapshot.getSerializedSize() > MAX_SNAPSHOT_BATCH_BYTES) {
+      flushResults();
+    }
+    unwrittenSnapshots.add(snapshot);
+    unwrittenBytes += snapshot.getSerializedSize();
+  }
+
+  private ByteString getTargetRelease(String streamType, Pin pin) {
+    return targetsByType
+        .getOrDefault(streamType, Map.of())
+        .getOrDefault(pin.getLogicVersion(), ByteString.EMPTY);
+  }
+
+  private ByteString getServingRelease(String streamId, Pin pin) {
+    VersionAssignment assignment = findAssignment(streamId, pin);
+    if (assignment == null) {
+      // The version may have been deployed after the job started.
+      indexDeployments(await(store.getPartitionState(groupId)));
+      assignment = findAssignment(streamId, pin);
+    }
+    if (assignment == null) {
+      throw new PinlogException(
+          ErrorCode.UNKNOWN_VERSION,
+          "Stream %s: no release implements logic version %d"
+              .formatted(streamId, pin.getLogicVersion()));
+    }
+    return assignment.getRelease();
+  }
+
+  private @Nullable VersionAssignment findAssignment(String streamId, Pin pin) {
+    String streamType = StreamIds.getType(streamId);
+    return Deployments.findReplayAssignment(
+        requireNonNull(deploymentsByType.get(streamType)), streamType, pin.getLogicVersion());
+  }
+
+  private void indexDeployments(PartitionState state) {
+    for (ApplicationOwnership application : state.getApplicationsList()) {
+      Deployment deployment = application.getDeploymentsList().getLast();
+      deployment
+          .getStreamTypesList()
+          .forEach(
+              type ->
+                  deploymentsByType.merge(
+                      type.getStreamType(),
+                      deployment,
+                      (known, read) ->
+                          read.getGeneration() > known.getGeneration() ? read : known));
+    }
+  }
+}

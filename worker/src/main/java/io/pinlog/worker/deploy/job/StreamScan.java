@@ -1,0 +1,179 @@
+package io.pinlog.worker.deploy.job;
+
+import static io.pinlog.client.Futures.await;
+
+import com.google.protobuf.ByteString;
+import io.pinlog.api.PinlogException;
+import io.pinlog.api.v1.Failure;
+import io.pinlog.api.v1.JobProgress;
+import io.pinlog.api.v1.ListStreamsRequest;
+import io.pinlog.api.v1.ListStreamsResponse;
+import io.pinlog.api.v1.PartitionState;
+import io.pinlog.api.v1.StreamFailure;
+import io.pinlog.api.v1.StreamHead;
+import io.pinlog.client.JobPoller;
+import io.pinlog.client.StoreClient;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Future;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Applies a task to a partition's streams, concurrently and in bounded memory. Several pages are in
+ * flight, so that one long history does not stall the rest, but progress advances in page order.
+ */
+public final class StreamScan {
+  private static final int PAGE_STREAM_COUNT = 256;
+  private static final int MAX_PENDING_PAGE_COUNT = 16;
+  private static final int MAX_MESSAGE_LENGTH = 16_000;
+
+  private record Outcome(long recordCount, @Nullable StreamFailure failure) {}
+
+  private record PendingPage(int headCount, ByteString cursor, List<Future<Outcome>> outcomes) {}
+
+  private final StoreClient store;
+  private final int groupId;
+  private final BackgroundLimiter limiter;
+  private final ExecutorService threads;
+  private final Consumer<JobProgress> listener;
+  private final JobProgress.Builder progress;
+  private final long initialScannedCount;
+  private final long startNanos = System.nanoTime();
+
+  StreamScan(
+      StoreClient store,
+      int groupId,
+      BackgroundLimiter limiter,
+      ExecutorService threads,
+      JobProgress checkpoint,
+      Consumer<JobProgress> listener) {
+    this.store = store;
+    this.groupId = groupId;
+    this.limiter = limiter;
+    this.threads = threads;
+    this.listener = listener;
+    progress = checkpoint.toBuilder();
+    initialScannedCount = checkpoint.getScannedCount();
+  }
+
+  /** Bounds a message that may quote payloads, so that it fits in a metadata entry. */
+  public static String truncateMessage(String message) {
+    return message.length() <= MAX_MESSAGE_LENGTH
+        ? message
+        : message.substring(0, MAX_MESSAGE_LENGTH) + "...";
+  }
+
+  JobProgress getProgress() {
+    return progress.build();
+  }
+
+  PartitionState readPartitionState() {
+    return Waits.retryOperation(() -> await(store.getPartitionState(groupId)));
+  }
+
+  void processSingleStream(StreamHead head, StreamTask task) {
+    progress.setEstimatedScanCount(1);
+    completePage(submitPage(ListStreamsResponse.newBuilder().addHeads(head).build(), task), task);
+  }
+
+  /** Scans the streams that match the type and version filters of {@code filter}. */
+  void processStreams(ListStreamsRequest filter, StreamTask task) {
+    progress.setEstimatedScanCount(countStreams(filter));
+    Deque<PendingPage> pages = new ArrayDeque<>();
+    ByteString cursor = progress.getCursor();
+    do {
+      ListStreamsRequest request =
+          filter.toBuilder().setCursor(cursor).setMaxStreamCount(PAGE_STREAM_COUNT).build();
+      ListStreamsResponse page =
+          Waits.retryOperation(() -> await(store.listStreams(groupId, request)));
+      cursor = page.getCursor();
+      pages.add(submitPage(page, task));
+      while (!pages.isEmpty()
+          && (cursor.isEmpty()
+              || pages.size() >= MAX_PENDING_PAGE_COUNT
+              || pages.element().outcomes().stream().allMatch(Future::isDone))) {
+        completePage(pages.remove(), task);
+        if (task.stopsOnFailure() && progress.getFailureCount() > 0) {
+          return;
+        }
+      }
+    } while (!cursor.isEmpty());
+    progress.setEstimatedScanCount(progress.getScannedCount());
+  }
+
+  private long countStreams(ListStreamsRequest filter) {
+    Set<Integer> versions = Set.copyOf(filter.getLogicVersionsList());
+    return readPartitionState().getVersionCountsList().stream()
+        .filter(
+            count ->
+                filter.getStreamType().isEmpty()
+                    || filter.getStreamType().equals(count.getStreamType()))
+        .filter(count -> versions.isEmpty() || versions.contains(count.getLogicVersion()))
+        .mapToLong(count -> count.getOpenCount() + count.getClosedCount())
+        .sum();
+  }
+
+  private PendingPage submitPage(ListStreamsResponse page, StreamTask task) {
+    List<Future<Outcome>> outcomes =
+        page.getHeadsList().stream()
+            .filter(task::selectsStream)
+            .map(head -> limiter.submitTask(threads, () -> processStream(head, task)))
+            .toList();
+    return new PendingPage(page.getHeadsCount(), page.getCursor(), outcomes);
+  }
+
+  private Outcome processStream(StreamHead head, StreamTask task) {
+    try {
+      return new Outcome(Waits.retryOperation(() -> task.processStream(head)), null);
+    } catch (PinlogException e) {
+      // Stopping the job interrupts workflow logic, which then fails through no fault of its own.
+      if (threads.isShutdown()) {
+        throw e;
+      }
+      Failure.Builder failure =
+          e.getFailure().toBuilder().setMessage(truncateMessage(e.getFailure().getMessage()));
+      return new Outcome(
+          0,
+          StreamFailure.newBuilder().setStreamId(head.getStreamId()).setFailure(failure).build());
+    }
+  }
+
+  private void completePage(PendingPage page, StreamTask task) {
+    for (Future<Outcome> future : page.outcomes()) {
+      Outcome outcome = await(future);
+      StreamFailure failure = outcome.failure();
+      if (failure != null || outcome.recordCount() > 0) {
+        progress
+            .setStreamCount(progress.getStreamCount() + 1)
+            .setRecordCount(progress.getRecordCount() + outcome.recordCount());
+      }
+      if (failure != null) {
+        progress.setFailureCount(progress.getFailureCount() + 1);
+        if (progress.getFailuresCount() < JobPoller.MAX_REPORTED_FAILURES) {
+          progress.addFailures(failure);
+        }
+      }
+    }
+    task.flushResults();
+    progress
+        .setScannedCount(progress.getScannedCount() + page.headCount())
+        .setCursor(page.cursor());
+    progress.setEstimatedScanCount(
+        Math.max(progress.getEstimatedScanCount(), progress.getScannedCount()));
+    double millisPerStream =
+        (System.nanoTime() - startNanos)
+            / 1e6
+            / Math.max(1, progress.getScannedCount() - initialScannedCount);
+    progress.setEstimatedRemainingMs(
+        Math.round(
+            millisPerStream * (progress.getEstimatedScanCount() - progress.getScannedCount())));
+    // The last page has an empty cursor, from which a resumed job would count every stream again.
+    if (!page.cursor().isEmpty()) {
+      listener.accept(progress.build());
+    }
+  }
+}

@@ -1,0 +1,22 @@
+package io.pinlog.worker.deploy.job;
+
+import io.pinlog.api.v1.StreamHead;
+
+/** What a job does with each stream. Thread-safe; every method may be repeated. */
+interface StreamTask {
+  /** Returns whether the stream needs {@link #processStream}. Does not block. */
+  boolean selectsStream(StreamHead head);
+
+  /**
+   * Returns the number of records replayed or written; with 0 the stream is not counted. A {@code
+   * PinlogException} that is not retryable counts as that stream's failure.
+   */
+  long processStream(StreamHead head);
+
+  /** Makes the results of the processed streams durable before a checkpoint passes them. */
+  default void flushResults() {}
+
+  default boolean stopsOnFailure() {
+    return false;
+  }
+}

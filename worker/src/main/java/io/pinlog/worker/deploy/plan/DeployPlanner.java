@@ -1,0 +1,141 @@
+package io.pinlog.worker.deploy.plan;
+
+import com.google.protobuf.ByteString;
+import io.pinlog.api.PinlogException;
+import io.pinlog.api.v1.ApplicationState;
+import io.pinlog.api.v1.DeployOptions;
+import io.pinlog.api.v1.ErrorCode;
+import io.pinlog.api.v1.LogicManifest;
+import io.pinlog.api.v1.ReleaseManifest;
+import io.pinlog.api.v1.StreamTypeDeployment;
+import io.pinlog.engine.check.ReleaseChecks;
+import io.pinlog.engine.check.SchemaCheck;
+import io.pinlog.worker.deploy.plan.DeploymentEditor.VersionKey;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+
+/** Plans a deploy or a finalization. A refusal is a {@link PinlogException}. */
+public final class DeployPlanner {
+  private static final int FULL_RAMP_PERCENT = 100;
+
+  private DeployPlanner() {}
+
+  /**
+   * Plans the deploy of the release in {@code options}.
+   *
+   * @param manifests returns the manifest, with fingerprints, of that release or any deployed one
+   */
+  public static Plan planDeploy(
+      ApplicationState state,
+      DeployOptions options,
+      Function<ByteString, ReleaseManifest> manifests) {
+    int rampPercent = options.hasRampPercent() ? options.getRampPercent() : FULL_RAMP_PERCENT;
+    if (rampPercent < 0 || rampPercent > FULL_RAMP_PERCENT) {
+      throw new PinlogException(
+          ErrorCode.INVALID_ARGUMENT,
+          "Expected a ramp from 0 to 100 percent, found " + rampPercent);
+    }
+    ReleaseManifest release = manifests.apply(options.getRelease());
+    String application = state.getDeployment().getApplication();
+    if (!release.getApplication().equals(application)) {
+      throw new PinlogException(
+          ErrorCode.INVALID_ARGUMENT,
+          "Expected a release of application %s, found %s"
+              .formatted(application, release.getApplication()));
+    }
+    DeploymentEditor editor = new DeploymentEditor(state.getDeployment());
+    assignVersions(editor, release, options, manifests);
+    routeNewStreams(editor, release, rampPercent);
+    Plan plan = editor.buildPlan(state.getDeployment().getGeneration());
+    ReleaseChecks.refuseViolations(
+        "is incompatible with the deployed schemas",
+        SchemaCheck.findViolations(release, state.getDeployment(), plan.deployment(), manifests));
+    return plan;
+  }
+
+  public static Plan planFinalization(ApplicationState state) {
+    DeploymentEditor editor = new DeploymentEditor(state.getDeployment());
+    editor.finalizeVersions();
+    return editor.buildPlan(state.getParentGeneration());
+  }
+
+  private static void assignVersions(
+      DeploymentEditor editor,
+      ReleaseManifest release,
+      DeployOptions options,
+      Function<ByteString, ReleaseManifest> manifests) {
+    Map<VersionKey, ReleaseManifest> takeovers = new TreeMap<>(VersionKey.ORDER);
+    List<VersionKey> keys = new ArrayList<>();
+    for (LogicManifest logic : release.getLogicList()) {
+      VersionKey key = new VersionKey(logic.getStreamType(), logic.getLogicVersion());
+      keys.add(key);
+      if (!editor.containsVersion(key)) {
+        editor.addVersion(key, release);
+        continue;
+      }
+      ReleaseManifest servingRelease = manifests.apply(editor.getAssignment(key).getRelease());
+      if (!DeploymentEditor.getLogic(key, servingRelease)
+          .getFingerprint()
+          .equals(logic.getFingerprint())) {
+        takeovers.put(key, release);
+      }
+    }
+    if (!takeovers.isEmpty() && !options.getTakeover()) {
+      throw new PinlogException(
+          ErrorCode.RELEASE_REFUSED,
+          "The release changes the code of "
+              + takeovers.keySet().stream()
+                  .map(key -> key.streamType() + " version " + key.logicVersion())
+                  .collect(Collectors.joining(", "))
+              + ". Give new behavior a new logic version, or pass --takeover if the decisions are unchanged.");
+    }
+    editor.takeOverVersions(takeovers, !options.getSkipShadow());
+    keys.forEach(editor::resumeVersion);
+  }
+
+  private static void routeNewStreams(
+      DeploymentEditor editor, ReleaseManifest release, int rampPercent) {
+    Map<String, Integer> latestVersions = new TreeMap<>();
+    release
+        .getLogicList()
+        .forEach(
+            logic ->
+                latestVersions.merge(logic.getStreamType(), logic.getLogicVersion(), Math::max));
+    boolean outdated = false;
+    boolean ramping = false;
+    for (Map.Entry<String, Integer> entry : latestVersions.entrySet()) {
+      StreamTypeDeployment.Builder type = editor.editStreamType(entry.getKey());
+      int latestVersion = entry.getValue();
+      if (latestVersion < type.getStartVersion()) {
+        outdated = true;
+        editor.addNote(
+            "New %s streams stay on version %d, which is newer than this release. Effect handlers and projections stay on the current release."
+                .formatted(entry.getKey(), type.getStartVersion()));
+      } else if (latestVersion > type.getStartVersion()) {
+        if (rampPercent < FULL_RAMP_PERCENT && type.getStartVersion() != 0) {
+          ramping = true;
+          type.setRampVersion(latestVersion).setRampPercent(rampPercent);
+          editor.addNote(
+              "%d%% of new %s streams start on version %d."
+                  .formatted(rampPercent, entry.getKey(), latestVersion));
+        } else {
+          type.setStartVersion(latestVersion).clearRampVersion().clearRampPercent();
+          editor.addNote(
+              "New %s streams start on version %d.".formatted(entry.getKey(), latestVersion));
+        }
+      }
+    }
+    if (rampPercent < FULL_RAMP_PERCENT && !ramping) {
+      throw new PinlogException(
+          ErrorCode.INVALID_ARGUMENT,
+          "--ramp needs a logic version above the one on which new streams already start");
+    }
+    if (!outdated && !ramping) {
+      editor.setCurrentRelease(release.getRelease(), release.getProjectionsList());
+    }
+  }
+}

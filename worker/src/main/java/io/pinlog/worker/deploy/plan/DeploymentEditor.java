@@ -1,0 +1,187 @@
+package io.pinlog.worker.deploy.plan;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.protobuf.ByteString;
+import io.pinlog.api.v1.Deployment;
+import io.pinlog.api.v1.LogicManifest;
+import io.pinlog.api.v1.ProjectionManifest;
+import io.pinlog.api.v1.ReleaseManifest;
+import io.pinlog.api.v1.StreamTypeDeployment;
+import io.pinlog.api.v1.VersionAssignment;
+import io.pinlog.api.v1.VersionChange;
+import io.pinlog.api.v1.VersionChangeKind;
+import io.pinlog.engine.check.SchemaCheck;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Function;
+
+/** Derives the next deployment from the current one, and records each version's change. */
+final class DeploymentEditor {
+  record VersionKey(String streamType, int logicVersion) {
+    static final Comparator<VersionKey> ORDER =
+        Comparator.comparing(VersionKey::streamType).thenComparingInt(VersionKey::logicVersion);
+  }
+
+  private final Deployment current;
+  private final Deployment.Builder header;
+  private final Map<String, StreamTypeDeployment.Builder> types = new TreeMap<>();
+  private final Map<VersionKey, VersionAssignment> assignments = new TreeMap<>(VersionKey.ORDER);
+  private final Set<VersionKey> suspendedVersions = new HashSet<>();
+  private final List<VersionChange> changes = new ArrayList<>();
+  private final List<String> notes = new ArrayList<>();
+
+  DeploymentEditor(Deployment current) {
+    this.current = current;
+    header = current.toBuilder().clearStreamTypes();
+    for (StreamTypeDeployment type : current.getStreamTypesList()) {
+      types.put(type.getStreamType(), type.toBuilder().clearVersions().clearSuspendedVersions());
+      for (VersionAssignment assignment : type.getVersionsList()) {
+        assignments.put(
+            new VersionKey(type.getStreamType(), assignment.getLogicVersion()), assignment);
+      }
+      for (VersionAssignment assignment : type.getSuspendedVersionsList()) {
+        VersionKey key = new VersionKey(type.getStreamType(), assignment.getLogicVersion());
+        assignments.put(key, assignment);
+        suspendedVersions.add(key);
+      }
+    }
+  }
+
+  /** Returns the served and the suspended versions. */
+  List<VersionKey> listVersions() {
+    return List.copyOf(assignments.keySet());
+  }
+
+  boolean containsVersion(VersionKey key) {
+    return assignments.containsKey(key);
+  }
+
+  boolean isSuspended(VersionKey key) {
+    return suspendedVersions.contains(key);
+  }
+
+  VersionAssignment getAssignment(VersionKey key) {
+    return requireNonNull(assignments.get(key));
+  }
+
+  /** Returns the type's start and ramp settings, adding the type if it is new. */
+  StreamTypeDeployment.Builder editStreamType(String streamType) {
+    return types.computeIfAbsent(
+        streamType, name -> StreamTypeDeployment.newBuilder().setStreamType(name));
+  }
+
+  void setCurrentRelease(ByteString release, List<ProjectionManifest> projections) {
+    header.setCurrentRelease(release).clearProjections().addAllProjections(projections);
+  }
+
+  void addVersion(VersionKey key, ReleaseManifest release) {
+    applyChange(VersionChangeKind.VERSION_ADDED, key, createAssignment(key, release));
+  }
+
+  /** Finalizes the previous takeover first, because a version has at most one shadow. */
+  void takeOverVersions(Map<VersionKey, ReleaseManifest> releases, boolean shadowed) {
+    if (!releases.isEmpty()) {
+      finalizeVersions();
+    }
+    releases.forEach(
+        (key, release) ->
+            applyChange(
+                VersionChangeKind.VERSION_TAKEN_OVER,
+                key,
+                createAssignment(key, release)
+                    .setShadowRelease(
+                        shadowed ? getAssignment(key).getRelease() : ByteString.EMPTY)));
+  }
+
+  void finalizeVersions() {
+    for (VersionKey key : listVersions()) {
+      if (!getAssignment(key).getShadowRelease().isEmpty()) {
+        applyChange(
+            VersionChangeKind.VERSION_FINALIZED,
+            key,
+            getAssignment(key).toBuilder().clearShadowRelease());
+      }
+    }
+  }
+
+  /** Hands a version back to its shadow release, if it has one. */
+  void revertVersion(VersionKey key, Function<ByteString, ReleaseManifest> manifests) {
+    ByteString shadowRelease = getAssignment(key).getShadowRelease();
+    if (!shadowRelease.isEmpty()) {
+      applyChange(
+          VersionChangeKind.VERSION_REVERTED,
+          key,
+          createAssignment(key, manifests.apply(shadowRelease)));
+    }
+  }
+
+  void withdrawVersion(VersionKey key, boolean suspend) {
+    if (isSuspended(key)) {
+      return;
+    }
+    if (suspend) {
+      suspendedVersions.add(key);
+    }
+    applyChange(
+        suspend ? VersionChangeKind.VERSION_SUSPENDED : VersionChangeKind.VERSION_WITHDRAWN,
+        key,
+        getAssignment(key).toBuilder());
+  }
+
+  void resumeVersion(VersionKey key) {
+    if (suspendedVersions.remove(key)) {
+      applyChange(VersionChangeKind.VERSION_RESUMED, key, getAssignment(key).toBuilder());
+    }
+  }
+
+  void addNote(String note) {
+    notes.add(note);
+  }
+
+  /** Ends the use of this editor. */
+  Plan buildPlan(long parentGeneration) {
+    assignments.forEach(
+        (key, assignment) -> {
+          if (isSuspended(key)) {
+            editStreamType(key.streamType()).addSuspendedVersions(assignment);
+          } else {
+            editStreamType(key.streamType()).addVersions(assignment);
+          }
+        });
+    types.values().forEach(header::addStreamTypes);
+    if (!header.build().equals(current)) {
+      header.setGeneration(current.getGeneration() + 1);
+    }
+    return new Plan(header.build(), parentGeneration, List.copyOf(changes), List.copyOf(notes));
+  }
+
+  static LogicManifest getLogic(VersionKey key, ReleaseManifest release) {
+    return SchemaCheck.getLogic(release, key.streamType(), key.logicVersion());
+  }
+
+  private static VersionAssignment.Builder createAssignment(
+      VersionKey key, ReleaseManifest release) {
+    return VersionAssignment.newBuilder()
+        .setLogicVersion(key.logicVersion())
+        .setSchemaVersion(getLogic(key, release).getSchemaVersion())
+        .setRelease(release.getRelease());
+  }
+
+  private void applyChange(
+      VersionChangeKind kind, VersionKey key, VersionAssignment.Builder assignment) {
+    assignments.put(key, assignment.build());
+    changes.add(
+        VersionChange.newBuilder()
+            .setKind(kind)
+            .setStreamType(key.streamType())
+            .setLogicVersion(key.logicVersion())
+            .setRelease(assignment.getRelease())
+            .build());
+  }
+}

@@ -1,0 +1,96 @@
+package io.pinlog.worker.deploy.plan;
+
+import io.pinlog.api.v1.ApplicationState;
+import io.pinlog.api.v1.Deployment;
+import io.pinlog.api.v1.HandoffJob;
+import io.pinlog.api.v1.JobProgress;
+import io.pinlog.api.v1.JobRequest;
+import io.pinlog.api.v1.ReplayJob;
+import io.pinlog.api.v1.Rollout;
+import io.pinlog.api.v1.RolloutPhase;
+import io.pinlog.api.v1.VersionChangeKind;
+import io.pinlog.api.v1.VersionRelease;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * Derives from an application's state the job that every partition runs next. Equal states give
+ * equal job IDs, so a new coordinator attaches to the jobs that its predecessor started.
+ */
+public final class RolloutJobs {
+  private RolloutJobs() {}
+
+  public static Optional<JobRequest> findNextJob(ApplicationState state) {
+    Deployment deployment = state.getDeployment();
+    Rollout rollout = state.getRollout();
+    // The handoff comes first: verification relies on the previous release being fenced.
+    if (isHandoffPending(state)) {
+      HandoffJob.Builder handoff = HandoffJob.newBuilder().setDeployment(deployment);
+      if (!RolloutTransitions.isUncommitted(state)) {
+        handoff
+            .addAllWarmTargets(listPreparedTargets(rollout))
+            .setPark(!listTargets(rollout, VersionChangeKind.VERSION_SUSPENDED).isEmpty());
+      }
+      return Optional.of(
+          JobRequest.newBuilder()
+              .setJobId(deployment.getApplication() + "/handoff/" + deployment.getGeneration())
+              .setHandoff(handoff)
+              .build());
+    }
+    if (!state.hasRollout()) {
+      return Optional.empty();
+    }
+    return Optional.of(
+        JobRequest.newBuilder()
+            .setJobId(
+                deployment.getApplication()
+                    + "/"
+                    + rollout.getPhase()
+                    + "/"
+                    + rollout.getRequest().getRequestId())
+            .setReplay(createReplayJob(rollout))
+            .build());
+  }
+
+  /** Returns whether {@code progress} decides the outcome of {@code job}. */
+  public static boolean isDecided(JobRequest job, JobProgress progress) {
+    return progress.getFinished()
+        || (job.getReplay().getStopOnMismatch() && progress.getFailureCount() > 0);
+  }
+
+  static boolean isHandoffPending(ApplicationState state) {
+    return state.getInstalledGeneration() < state.getDeployment().getGeneration()
+        || state.getRollout().getPhase() == RolloutPhase.ROLLOUT_HANDING_OFF;
+  }
+
+  static ReplayJob createReplayJob(Rollout rollout) {
+    ReplayJob.Builder job = ReplayJob.newBuilder().setStopOnMismatch(true);
+    if (rollout.getPhase() == RolloutPhase.ROLLOUT_VERIFYING) {
+      return job.addAllTargets(listTargets(rollout, VersionChangeKind.VERSION_FINALIZED)).build();
+    }
+    // The streams of a suspended version are all parked, and are about to resume.
+    return job.addAllTargets(listPreparedTargets(rollout))
+        .setWriteSnapshots(true)
+        .setRunningOnly(listTargets(rollout, VersionChangeKind.VERSION_RESUMED).isEmpty())
+        .build();
+  }
+
+  static List<VersionRelease> listTargets(Rollout rollout, VersionChangeKind kind) {
+    return rollout.getChangesList().stream()
+        .filter(change -> change.getKind() == kind)
+        .map(
+            change ->
+                VersionRelease.newBuilder()
+                    .setStreamType(change.getStreamType())
+                    .setLogicVersion(change.getLogicVersion())
+                    .setRelease(change.getRelease())
+                    .build())
+        .toList();
+  }
+
+  private static List<VersionRelease> listPreparedTargets(Rollout rollout) {
+    return rollout.getRequest().getDeploy().getSkipPreparation()
+        ? List.of()
+        : listTargets(rollout, VersionChangeKind.VERSION_TAKEN_OVER);
+  }
+}

@@ -1,0 +1,244 @@
+package io.pinlog.worker.deploy.plan;
+
+import com.google.protobuf.ByteString;
+import io.pinlog.api.Deployments;
+import io.pinlog.api.Failures;
+import io.pinlog.api.PinlogException;
+import io.pinlog.api.v1.ApplicationState;
+import io.pinlog.api.v1.Deployment;
+import io.pinlog.api.v1.ErrorCode;
+import io.pinlog.api.v1.Failure;
+import io.pinlog.api.v1.GenerationRecord;
+import io.pinlog.api.v1.JobProgress;
+import io.pinlog.api.v1.Rollout;
+import io.pinlog.api.v1.RolloutPhase;
+import io.pinlog.api.v1.RolloutRequest;
+import io.pinlog.api.v1.StreamTypeDeployment;
+import io.pinlog.api.v1.VersionAssignment;
+import io.pinlog.api.v1.VersionChangeKind;
+import java.time.Duration;
+import java.util.List;
+
+/**
+ * The state machine of an application's rollout.
+ *
+ * <pre>
+ * PREPARING -> VERIFYING -> HANDING_OFF -> COMPLETED
+ * </pre>
+ *
+ * <p>A phase without work is skipped. Entering {@code HANDING_OFF} commits the generation, and no
+ * partition learns of a deployment before that. Any phase can end in {@code FAILED}: by a mismatch,
+ * or because a rollback replaced the rollout.
+ */
+public final class RolloutTransitions {
+  public static final int FORMAT_VERSION = 1;
+  private static final Duration MAX_SHADOW_DURATION = Duration.ofHours(24);
+
+  private RolloutTransitions() {}
+
+  public static ApplicationState createInitialState(String application) {
+    return ApplicationState.newBuilder()
+        .setFormatVersion(FORMAT_VERSION)
+        .setDeployment(Deployment.newBuilder().setApplication(application))
+        .build();
+  }
+
+  /** Returns whether a rollout is in progress and has not committed its generation. */
+  public static boolean isUncommitted(ApplicationState state) {
+    return state.hasRollout() && state.getRollout().getPhase() != RolloutPhase.ROLLOUT_HANDING_OFF;
+  }
+
+  public static boolean isFinalizationDue(ApplicationState state, long nowMs) {
+    return state.getTakeoverGeneration() != 0
+        && !state.hasRollout()
+        && nowMs - state.getTakeoverTimeMs() >= MAX_SHADOW_DURATION.toMillis();
+  }
+
+  /** Starts a rollout. Only a rollback may replace the one in progress; others get CONFLICT. */
+  public static Transition startRollout(
+      ApplicationState state, RolloutRequest request, Plan plan, long nowMs) {
+    Rollout.Builder rollout =
+        Rollout.newBuilder()
+            .setRequest(request)
+            .setStartTimeMs(nowMs)
+            .setGeneration(plan.deployment().getGeneration())
+            .setUnchanged(
+                plan.deployment().getGeneration() == state.getDeployment().getGeneration())
+            .addAllChanges(plan.changes())
+            .addAllNotes(plan.notes());
+    if (request.hasShadowMismatch() && rollout.getUnchanged()) {
+      return new Transition(
+          state, List.of(rollout.setPhase(RolloutPhase.ROLLOUT_COMPLETED).build()), null);
+    }
+    List<Rollout> replaced = List.of();
+    if (state.hasRollout()) {
+      if (!request.hasRollback() && !request.hasShadowMismatch()) {
+        throw new PinlogException(
+            ErrorCode.CONFLICT,
+            "Application %s is rolling out generation %d. Wait for it, or abort it with `pinlog rollback`."
+                .formatted(request.getApplication(), state.getRollout().getGeneration()));
+      }
+      Failure failure =
+          request.hasRollback()
+              ? Failures.createFailure(ErrorCode.CONFLICT, "The rollout was aborted by a rollback")
+              : Failures.createFailure(
+                  ErrorCode.DIGEST_MISMATCH,
+                  "The rollout was aborted, and the takeover reverted, after a shadow mismatch: "
+                      + request.getShadowMismatch().getDescription());
+      replaced = failRollout(state, failure).finishedRollouts();
+    }
+    ApplicationState started =
+        state.toBuilder()
+            .setRollout(rollout)
+            .setPlannedDeployment(plan.deployment())
+            .setPlannedParentGeneration(plan.parentGeneration())
+            .build();
+    Transition transition = enterPhase(started, RolloutPhase.ROLLOUT_PREPARING, nowMs);
+    return new Transition(transition.state(), replaced, transition.generation());
+  }
+
+  /** Records a refusal, so that a delayed copy of the request cannot succeed later. */
+  public static Transition refuseRequest(
+      ApplicationState state, RolloutRequest request, Failure failure) {
+    return new Transition(
+        state,
+        List.of(
+            Rollout.newBuilder()
+                .setRequest(request)
+                .setPhase(RolloutPhase.ROLLOUT_FAILED)
+                .setFailure(failure)
+                .build()),
+        null);
+  }
+
+  public static Transition failRollout(ApplicationState state, Failure failure) {
+    return finishRollout(
+        state,
+        state.getRollout().toBuilder().setPhase(RolloutPhase.ROLLOUT_FAILED).setFailure(failure));
+  }
+
+  /** Applies the outcome of the job that {@link RolloutJobs#findNextJob} gave for {@code state}. */
+  public static Transition completeJob(ApplicationState state, JobProgress outcome, long nowMs) {
+    if (RolloutJobs.isHandoffPending(state)) {
+      ApplicationState installed =
+          state.toBuilder().setInstalledGeneration(state.getDeployment().getGeneration()).build();
+      if (!state.hasRollout() || isUncommitted(state)) {
+        return new Transition(installed, List.of(), null);
+      }
+      Rollout.Builder rollout =
+          state.getRollout().toBuilder().setPhase(RolloutPhase.ROLLOUT_COMPLETED);
+      outcome
+          .getFailuresList()
+          .forEach(
+              failure ->
+                  rollout.addNotes(
+                      "Not parked until its next use: " + failure.getFailure().getMessage()));
+      return finishRollout(installed, rollout);
+    }
+    boolean preparing = state.getRollout().getPhase() == RolloutPhase.ROLLOUT_PREPARING;
+    ApplicationState updated =
+        state.toBuilder().setRollout(attachProgress(state.getRollout(), outcome)).build();
+    if (outcome.getFailureCount() == 0) {
+      return enterPhase(
+          updated,
+          preparing ? RolloutPhase.ROLLOUT_VERIFYING : RolloutPhase.ROLLOUT_HANDING_OFF,
+          nowMs);
+    }
+    Failure cause = outcome.getFailures(0).getFailure();
+    String summary =
+        preparing
+            ? "The takeover is refused, and nothing has changed. "
+            : "The takeover of generation %d cannot be finalized, and nothing has changed. "
+                .formatted(state.getTakeoverGeneration());
+    return failRollout(updated, cause.toBuilder().setMessage(summary + cause.getMessage()).build());
+  }
+
+  /** Returns {@code rollout} with the progress of its current phase. */
+  public static Rollout attachProgress(Rollout rollout, JobProgress progress) {
+    return switch (rollout.getPhase()) {
+      case ROLLOUT_PREPARING -> rollout.toBuilder().setPreparation(progress).build();
+      case ROLLOUT_VERIFYING -> rollout.toBuilder().setVerification(progress).build();
+      default -> rollout;
+    };
+  }
+
+  private static Transition enterPhase(ApplicationState state, RolloutPhase phase, long nowMs) {
+    Rollout rollout = state.getRollout().toBuilder().setPhase(phase).build();
+    ApplicationState entered = state.toBuilder().setRollout(rollout).build();
+    if (phase == RolloutPhase.ROLLOUT_HANDING_OFF) {
+      return rollout.getUnchanged()
+          ? new Transition(entered, List.of(), null)
+          : commitGeneration(entered, nowMs);
+    }
+    if (RolloutJobs.createReplayJob(rollout).getTargetsCount() > 0) {
+      return new Transition(entered, List.of(), null);
+    }
+    return enterPhase(
+        state,
+        phase == RolloutPhase.ROLLOUT_PREPARING
+            ? RolloutPhase.ROLLOUT_VERIFYING
+            : RolloutPhase.ROLLOUT_HANDING_OFF,
+        nowMs);
+  }
+
+  private static Transition commitGeneration(ApplicationState state, long nowMs) {
+    Deployment next = state.getPlannedDeployment();
+    ApplicationState.Builder committed =
+        state.toBuilder()
+            .setDeployment(next)
+            .setParentGeneration(state.getPlannedParentGeneration())
+            .clearPlannedDeployment()
+            .clearPlannedParentGeneration();
+    boolean shadowed =
+        next.getStreamTypesList().stream()
+            .flatMap(type -> Deployments.listAssignments(type).stream())
+            .anyMatch(assignment -> !assignment.getShadowRelease().isEmpty());
+    if (!shadowed) {
+      committed.clearTakeoverGeneration().clearTakeoverTimeMs();
+    } else if (!RolloutJobs.listTargets(state.getRollout(), VersionChangeKind.VERSION_TAKEN_OVER)
+        .isEmpty()) {
+      committed.setTakeoverGeneration(next.getGeneration()).setTakeoverTimeMs(nowMs);
+    }
+    GenerationRecord.Builder record =
+        GenerationRecord.newBuilder()
+            .setDeployment(next.toBuilder().clearStreamTypes())
+            .setRequest(state.getRollout().getRequest())
+            .setTimeMs(nowMs)
+            .setParentGeneration(state.getPlannedParentGeneration());
+    for (StreamTypeDeployment type : next.getStreamTypesList()) {
+      record.getDeploymentBuilder().addStreamTypes(type.toBuilder().clearVersions());
+      Deployments.listAssignments(type).stream()
+          .map(VersionAssignment::getLogicVersion)
+          .forEach(
+              version -> {
+                ByteString previous =
+                    getServingRelease(state.getDeployment(), type.getStreamType(), version);
+                if (!previous.equals(getServingRelease(next, type.getStreamType(), version))) {
+                  record
+                      .addPreviousReleasesBuilder()
+                      .setStreamType(type.getStreamType())
+                      .setLogicVersion(version)
+                      .setRelease(previous);
+                }
+              });
+    }
+    return new Transition(committed.build(), List.of(), record.build());
+  }
+
+  private static ByteString getServingRelease(
+      Deployment deployment, String streamType, int logicVersion) {
+    VersionAssignment assignment = Deployments.findAssignment(deployment, streamType, logicVersion);
+    return assignment == null ? ByteString.EMPTY : assignment.getRelease();
+  }
+
+  private static Transition finishRollout(ApplicationState state, Rollout.Builder rollout) {
+    return new Transition(
+        state.toBuilder()
+            .clearRollout()
+            .clearPlannedDeployment()
+            .clearPlannedParentGeneration()
+            .build(),
+        List.of(rollout.build()),
+        null);
+  }
+}

@@ -1,0 +1,100 @@
+package io.pinlog.worker.projection;
+
+import static io.pinlog.client.Futures.await;
+
+import io.pinlog.api.PinlogException;
+import io.pinlog.api.Protocol;
+import io.pinlog.api.StreamIds;
+import io.pinlog.api.v1.Assignment;
+import io.pinlog.api.v1.ErrorCode;
+import io.pinlog.api.v1.ProjectionManifest;
+import io.pinlog.api.v1.Request;
+import io.pinlog.api.v1.Response;
+import io.pinlog.client.StoreClient;
+import io.pinlog.worker.extension.OwnedApplication;
+import io.pinlog.worker.extension.WorkerContext;
+import io.pinlog.worker.extension.WorkerExtension;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+
+/** Runs each application's projections in every partition where this worker owns it. */
+public final class ProjectionExtension implements WorkerExtension {
+  private record RunnerKey(int groupId, String name) {}
+
+  private final WorkerContext context;
+  private final Map<RunnerKey, ProjectionRunner> runners = new ConcurrentHashMap<>();
+  private boolean closed;
+
+  public ProjectionExtension(WorkerContext context) {
+    this.context = context;
+  }
+
+  @Override
+  public Request.OperationCase getOperationCase() {
+    return Request.OperationCase.PROJECTION;
+  }
+
+  @Override
+  public Response handleRequest(Request request) {
+    String name = request.getProjection().getName();
+    StreamIds.validateName("projection name", name);
+    if (request.getGroupId() == Protocol.METADATA_GROUP_ID) {
+      throw new PinlogException(
+          ErrorCode.INVALID_ARGUMENT,
+          "A projection request must be addressed to a partition's group ID");
+    }
+    ProjectionRunner runner = runners.get(new RunnerKey(request.getGroupId(), name));
+    if (runner != null) {
+      return Response.newBuilder()
+          .setProjection(runner.handleRequest(request.getProjection()))
+          .build();
+    }
+    boolean deployed =
+        await(new StoreClient(context.getExecutor()).getPartitionState(request.getGroupId()))
+            .getApplicationsList()
+            .stream()
+            .flatMap(
+                application ->
+                    application.getDeploymentsList().getLast().getProjectionsList().stream())
+            .anyMatch(projection -> projection.getName().equals(name));
+    throw deployed
+        ? new PinlogException(
+            ErrorCode.UNAVAILABLE, "Projection " + name + " is changing its owner")
+        : new PinlogException(ErrorCode.NOT_FOUND, "Projection " + name + " is not deployed");
+  }
+
+  @Override
+  public void onAssignmentChanged(Assignment assignment) {
+    reconcileRunners();
+  }
+
+  @Override
+  public void onOwnershipAcquired(OwnedApplication ownership) {
+    reconcileRunners();
+  }
+
+  @Override
+  public synchronized void close() {
+    closed = true;
+    reconcileRunners();
+  }
+
+  private synchronized void reconcileRunners() {
+    List<OwnedApplication> owned = closed ? List.of() : context.getOwnedApplications();
+    runners.forEach(
+        (key, runner) -> {
+          if (!owned.contains(runner.getOwnership())) {
+            runner.close();
+            runners.remove(key);
+          }
+        });
+    for (OwnedApplication ownership : owned) {
+      for (ProjectionManifest manifest : ownership.deployment().getProjectionsList()) {
+        runners.computeIfAbsent(
+            new RunnerKey(ownership.groupId(), manifest.getName()),
+            key -> new ProjectionRunner(context, ownership, manifest));
+      }
+    }
+  }
+}

@@ -1,0 +1,152 @@
+package io.pinlog.worker.deploy.plan;
+
+import com.google.protobuf.ByteString;
+import io.pinlog.api.Failures;
+import io.pinlog.api.v1.ApplicationState;
+import io.pinlog.api.v1.DeployOptions;
+import io.pinlog.api.v1.Empty;
+import io.pinlog.api.v1.ErrorCode;
+import io.pinlog.api.v1.GenerationRecord;
+import io.pinlog.api.v1.JobProgress;
+import io.pinlog.api.v1.ReleaseManifest;
+import io.pinlog.api.v1.RollbackOptions;
+import io.pinlog.api.v1.Rollout;
+import io.pinlog.api.v1.RolloutPhase;
+import io.pinlog.api.v1.RolloutRequest;
+import io.pinlog.api.v1.ShadowMismatch;
+import io.pinlog.api.v1.StreamFailure;
+import io.pinlog.api.v1.StreamTypeDeployment;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+
+/** One application's metadata, changed through the production planners and transitions. */
+final class ApplicationModel {
+  static final String TYPE = "claim";
+  static final JobProgress SUCCESS = JobProgress.newBuilder().setFinished(true).build();
+  static final JobProgress MISMATCH =
+      JobProgress.newBuilder()
+          .setFailureCount(1)
+          .addFailures(
+              StreamFailure.newBuilder()
+                  .setFailure(
+                      Failures.createFailure(ErrorCode.DIGEST_MISMATCH, "Stream claim/7 differs")))
+          .build();
+
+  final Map<ByteString, ReleaseManifest> manifests = new HashMap<>();
+  final List<GenerationRecord> generations = new ArrayList<>();
+  final List<Rollout> finishedRollouts = new ArrayList<>();
+  ApplicationState state = RolloutTransitions.createInitialState("freight");
+  private int requestCount;
+
+  /** Defines a release with one logic version for each key of {@code fingerprints}. */
+  static ReleaseManifest.Builder createRelease(String name, Map<Integer, String> fingerprints) {
+    ReleaseManifest.Builder release =
+        ReleaseManifest.newBuilder()
+            .setApplication("freight")
+            .setRelease(ByteString.copyFromUtf8(name));
+    new TreeMap<>(fingerprints)
+        .forEach(
+            (version, fingerprint) ->
+                release
+                    .addLogicBuilder()
+                    .setStreamType(TYPE)
+                    .setLogicVersion(version)
+                    .setFingerprint(ByteString.copyFromUtf8(fingerprint)));
+    return release;
+  }
+
+  ApplicationModel startDeploy(ReleaseManifest.Builder release, DeployOptions.Builder options) {
+    manifests.put(release.getRelease(), release.build());
+    DeployOptions deploy = options.setRelease(release.getRelease()).build();
+    return startRollout(
+        RolloutRequest.newBuilder().setDeploy(deploy),
+        DeployPlanner.planDeploy(state, deploy, manifests::get));
+  }
+
+  ApplicationModel startDeploy(ReleaseManifest.Builder release) {
+    return startDeploy(release, DeployOptions.newBuilder());
+  }
+
+  ApplicationModel startTakeover(ReleaseManifest.Builder release) {
+    return startDeploy(release, DeployOptions.newBuilder().setTakeover(true));
+  }
+
+  ApplicationModel startRollback(long generation, boolean park) {
+    RollbackOptions options =
+        RollbackOptions.newBuilder().setToGeneration(generation).setPark(park).build();
+    return startRollout(
+        RolloutRequest.newBuilder().setRollback(options),
+        RollbackPlanner.planRollback(state, options, generations, manifests::get));
+  }
+
+  ApplicationModel startFinalization() {
+    return startRollout(
+        RolloutRequest.newBuilder().setFinalizeTakeover(Empty.getDefaultInstance()),
+        DeployPlanner.planFinalization(state));
+  }
+
+  ApplicationModel reportMismatch(long generation) {
+    ShadowMismatch mismatch = ShadowMismatch.newBuilder().setGeneration(generation).build();
+    return startRollout(
+        RolloutRequest.newBuilder().setShadowMismatch(mismatch),
+        RollbackPlanner.planReversal(state, mismatch, generations, manifests::get));
+  }
+
+  void completeJob(JobProgress outcome) {
+    applyTransition(RolloutTransitions.completeJob(state, outcome, 0));
+  }
+
+  /** Completes every job successfully, and returns the phases that had one. */
+  List<RolloutPhase> completeJobs() {
+    List<RolloutPhase> phases = new ArrayList<>();
+    while (RolloutJobs.findNextJob(state).isPresent()) {
+      phases.add(state.getRollout().getPhase());
+      completeJob(SUCCESS);
+    }
+    return phases;
+  }
+
+  StreamTypeDeployment getStreamType() {
+    return state.getDeployment().getStreamTypes(0);
+  }
+
+  /** Formats the served versions as {@code VERSION=RELEASE/SHADOW}, then the start version. */
+  String formatDeployment() {
+    return getStreamType().getVersionsList().stream()
+        .map(
+            assignment ->
+                assignment.getLogicVersion()
+                    + "="
+                    + assignment.getRelease().toStringUtf8()
+                    + (assignment.getShadowRelease().isEmpty()
+                        ? ""
+                        : "/" + assignment.getShadowRelease().toStringUtf8()))
+        .collect(
+            Collectors.joining(
+                " ",
+                "",
+                " start="
+                    + getStreamType().getStartVersion()
+                    + " current="
+                    + state.getDeployment().getCurrentRelease().toStringUtf8()));
+  }
+
+  private ApplicationModel startRollout(RolloutRequest.Builder request, Plan plan) {
+    applyTransition(
+        RolloutTransitions.startRollout(
+            state, request.setRequestId("request-" + ++requestCount).build(), plan, 0));
+    return this;
+  }
+
+  private void applyTransition(Transition transition) {
+    state = transition.state();
+    finishedRollouts.addAll(transition.finishedRollouts());
+    if (transition.generation() != null) {
+      generations.add(transition.generation());
+    }
+  }
+}

@@ -1,0 +1,164 @@
+package io.pinlog.worker.deploy.plan;
+
+import static io.pinlog.api.v1.RolloutPhase.ROLLOUT_HANDING_OFF;
+import static io.pinlog.api.v1.RolloutPhase.ROLLOUT_PREPARING;
+import static io.pinlog.api.v1.RolloutPhase.ROLLOUT_VERIFYING;
+import static io.pinlog.worker.deploy.plan.ApplicationModel.createRelease;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.pinlog.api.Deployments;
+import io.pinlog.api.Slots;
+import io.pinlog.api.v1.ApplicationState;
+import io.pinlog.api.v1.DeployOptions;
+import io.pinlog.api.v1.ReleaseManifest;
+import io.pinlog.api.v1.VersionChange;
+import io.pinlog.api.v1.VersionChangeKind;
+import java.time.Duration;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+class RolloutPlanningTest {
+  private final ReleaseManifest.Builder releaseA = createRelease("A", Map.of(1, "original"));
+  private final ReleaseManifest.Builder releaseB =
+      createRelease("B", Map.of(1, "refactored", 2, "second"));
+  private final ReleaseManifest.Builder releaseC =
+      createRelease("C", Map.of(1, "original", 3, "third"));
+  private final ApplicationModel model = new ApplicationModel();
+
+  @BeforeEach
+  void deployFirstRelease() {
+    model.startDeploy(releaseA).completeJobs();
+  }
+
+  @Test
+  void keepsUnchangedVersionOnItsRelease() {
+    assertThat(model.startDeploy(releaseC).completeJobs()).containsExactly(ROLLOUT_HANDING_OFF);
+    assertThat(model.formatDeployment()).isEqualTo("1=A 3=C start=3 current=C");
+  }
+
+  @Test
+  void repeatedAndOutdatedDeploysCreateNoGeneration() {
+    model.startDeploy(releaseC).completeJobs();
+    ApplicationState before = model.state;
+    model.startDeploy(releaseC).completeJobs();
+    model.startDeploy(releaseA).completeJobs();
+    assertThat(model.state).isEqualTo(before);
+    assertThat(model.finishedRollouts.getLast().getUnchanged()).isTrue();
+  }
+
+  @Test
+  void refusesChangedVersionWithoutTakeover() {
+    assertThatThrownBy(() -> model.startDeploy(releaseB))
+        .hasMessageContainingAll("claim version 1", "--takeover");
+  }
+
+  @Test
+  void refusedTakeoverKeepsRollbackToOneHandoff() {
+    assertThat(model.startTakeover(releaseB).completeJobs())
+        .containsExactly(ROLLOUT_PREPARING, ROLLOUT_HANDING_OFF);
+    assertThat(model.formatDeployment()).isEqualTo("1=B/A 2=B start=2 current=B");
+    ApplicationState before = model.state;
+
+    model
+        .startTakeover(createRelease("D", Map.of(1, "divergent")))
+        .completeJob(ApplicationModel.MISMATCH);
+    assertThat(model.state).isEqualTo(before);
+    assertThat(model.finishedRollouts.getLast().getFailure().getMessage()).contains("claim/7");
+
+    assertThat(model.startRollback(0, false).completeJobs()).containsExactly(ROLLOUT_HANDING_OFF);
+    assertThat(model.formatDeployment()).isEqualTo("1=A 2=B start=1 current=A");
+    assertThat(model.finishedRollouts.getLast().getChangesList())
+        .extracting(VersionChange::getKind)
+        .containsExactly(VersionChangeKind.VERSION_REVERTED, VersionChangeKind.VERSION_WITHDRAWN);
+  }
+
+  @Test
+  void nextTakeoverFinalizesThePreviousOne() {
+    model.startTakeover(releaseB).completeJobs();
+    assertThat(model.startTakeover(createRelease("E", Map.of(2, "patched"))).completeJobs())
+        .containsExactly(ROLLOUT_PREPARING, ROLLOUT_VERIFYING, ROLLOUT_HANDING_OFF);
+    assertThat(model.formatDeployment()).isEqualTo("1=B 2=E/B start=2 current=E");
+  }
+
+  @Test
+  void rollbackAfterFinalizationIsTakeover() {
+    model.startTakeover(releaseB).completeJobs();
+    assertThat(RolloutTransitions.isFinalizationDue(model.state, Duration.ofHours(23).toMillis()))
+        .isFalse();
+    assertThat(RolloutTransitions.isFinalizationDue(model.state, Duration.ofHours(24).toMillis()))
+        .isTrue();
+    assertThat(model.startFinalization().completeJobs())
+        .containsExactly(ROLLOUT_VERIFYING, ROLLOUT_HANDING_OFF);
+    assertThat(RolloutTransitions.isFinalizationDue(model.state, Duration.ofHours(25).toMillis()))
+        .isFalse();
+    assertThat(model.startRollback(0, false).completeJobs())
+        .containsExactly(ROLLOUT_PREPARING, ROLLOUT_HANDING_OFF);
+    assertThat(model.formatDeployment()).isEqualTo("1=A/B 2=B start=1 current=A");
+  }
+
+  @Test
+  void repeatedRollbacksUndoEarlierDeploys() {
+    model.startDeploy(releaseC).completeJobs();
+    model.startDeploy(createRelease("F", Map.of(4, "fourth"))).completeJobs();
+    model.startRollback(0, false).completeJobs();
+    assertThat(model.formatDeployment()).isEqualTo("1=A 3=C 4=F start=3 current=C");
+    model.startRollback(0, false).completeJobs();
+    assertThat(model.formatDeployment()).isEqualTo("1=A 3=C 4=F start=1 current=A");
+    assertThatThrownBy(() -> model.startRollback(0, false))
+        .hasMessageContaining("no earlier deploy");
+  }
+
+  @Test
+  void onlyRollbackInterruptsPreparation() {
+    ApplicationState before = model.state;
+    model.startTakeover(releaseB);
+    assertThatThrownBy(() -> model.startDeploy(releaseC))
+        .hasMessageContaining("is rolling out generation 2");
+    model.startRollback(0, false).completeJobs();
+    assertThat(model.state).isEqualTo(before);
+  }
+
+  @Test
+  void fixedReleaseVerifiesParkedStreamsBeforeResumingThem() {
+    model.startDeploy(releaseC).completeJobs();
+    model.startRollback(0, true).completeJobs();
+    assertThat(model.formatDeployment()).isEqualTo("1=A start=1 current=A");
+    model.startTakeover(createRelease("G", Map.of(3, "fixed")));
+    assertThat(RolloutJobs.findNextJob(model.state).orElseThrow().getReplay().getRunningOnly())
+        .isFalse();
+    model.completeJobs();
+    assertThat(model.formatDeployment()).isEqualTo("1=A 3=G/C start=3 current=G");
+    model.reportMismatch(4).completeJobs();
+    assertThat(model.formatDeployment()).isEqualTo("1=A start=1 current=A");
+  }
+
+  @Test
+  void mismatchKeepsLaterDeploysAndIgnoresStaleReports() {
+    model.startTakeover(releaseB).completeJobs();
+    model.startDeploy(createRelease("F", Map.of(4, "fourth"))).completeJobs();
+    model.reportMismatch(2).completeJobs();
+    assertThat(model.formatDeployment()).isEqualTo("1=A 2=B 4=F start=4 current=F");
+    model.startTakeover(releaseB).completeJobs();
+    model.reportMismatch(3).completeJobs();
+    assertThat(model.formatDeployment()).isEqualTo("1=B/A 2=B 4=F start=4 current=F");
+  }
+
+  @Test
+  void rampKeepsCurrentReleaseUntilItIsComplete() {
+    model.startDeploy(releaseC, DeployOptions.newBuilder().setRampPercent(25)).completeJobs();
+    assertThat(model.formatDeployment()).isEqualTo("1=A 3=C start=1 current=A");
+    assertThat(
+            IntStream.range(0, Slots.COUNT)
+                .filter(slot -> Deployments.getStartVersion(model.getStreamType(), slot) == 3)
+                .count())
+        .isEqualTo(Slots.COUNT / 4);
+    model.startDeploy(releaseC).completeJobs();
+    assertThat(model.formatDeployment()).isEqualTo("1=A 3=C start=3 current=C");
+    assertThatThrownBy(
+            () -> model.startDeploy(releaseC, DeployOptions.newBuilder().setRampPercent(25)))
+        .hasMessageContaining("--ramp needs");
+  }
+}
