@@ -27,6 +27,6 @@ public interface Workload {
   interface StreamChecker {
     void checkRecord(StreamRecord record, long requestNumber);
 
-    void checkEnd(long recordCount);
+    default void checkEnd(long recordCount) {}
   }
 }

@@ -1,0 +1,30 @@
+package io.pinlog.benchmarks;
+
+import io.pinlog.benchmarks.deploy.DeployScenario;
+import io.pinlog.benchmarks.imports.ImportScenario;
+import io.pinlog.benchmarks.throughput.AppendScenario;
+import io.pinlog.benchmarks.throughput.StepsScenario;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.ScopeType;
+
+/** The entry point of {@code scripts/bench}. */
+@Command(
+    name = "bench",
+    description = "Runs an audited scenario. The last line of output is its result as JSON.",
+    mixinStandardHelpOptions = true,
+    showDefaultValues = true,
+    scope = ScopeType.INHERIT,
+    subcommands = {
+      AppendScenario.class,
+      DeployScenario.class,
+      ImportScenario.class,
+      StepsScenario.class,
+    })
+public final class BenchMain {
+  private BenchMain() {}
+
+  public static void main(String[] arguments) {
+    System.exit(new CommandLine(new BenchMain()).execute(arguments));
+  }
+}

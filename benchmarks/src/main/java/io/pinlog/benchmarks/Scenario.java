@@ -1,0 +1,87 @@
+package io.pinlog.benchmarks;
+
+import io.pinlog.cli.JsonOutput;
+import io.pinlog.client.PinlogClient;
+import io.pinlog.harness.cluster.LocalCluster;
+import io.pinlog.harness.cluster.LocalClusterOptions;
+import io.pinlog.harness.cluster.TemporaryDirectory;
+import io.pinlog.harness.load.Violations;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ThreadLocalRandom;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import picocli.CommandLine.Option;
+
+/** Starts or connects to a cluster, runs a measurement, and exits with 1 if its audit fails. */
+public abstract class Scenario implements Callable<Integer> {
+  protected static final Logger LOG = LoggerFactory.getLogger(Scenario.class);
+
+  @Option(names = "--seed", description = "Seeds the load.")
+  private long seed = ThreadLocalRandom.current().nextInt(Integer.MAX_VALUE);
+
+  @Option(names = "--nodes", description = "The size of the local cluster.")
+  private int nodeCount = 3;
+
+  @Option(
+      names = "--address",
+      paramLabel = "HOST:PORT",
+      description = "Use this cluster instead of a local one.")
+  private @Nullable String address;
+
+  @Option(names = "--data-dir", description = "The parent of the run's temporary directory.")
+  private Path parentDirectory = Path.of(System.getProperty("java.io.tmpdir"));
+
+  @Option(names = "--heap", description = "The heap limit of each local store and worker.")
+  private String heapSize = "3g";
+
+  /** Measures and audits, and returns the count of acknowledged writes. */
+  protected abstract long runScenario(ScenarioRun run) throws Exception;
+
+  protected void configureCluster(LocalClusterOptions options) throws IOException {}
+
+  @Override
+  public final Integer call() throws Exception {
+    Violations violations = new Violations();
+    Map<String, Object> results = new LinkedHashMap<>(Map.of("seed", seed));
+    try (TemporaryDirectory directory = new TemporaryDirectory(parentDirectory, "pinlog-bench-");
+        LocalCluster cluster = address == null ? startCluster(directory.getPath()) : null) {
+      String addresses = cluster == null ? String.valueOf(address) : cluster.getAddresses();
+      String keyPrefix = Long.toString(System.currentTimeMillis(), Character.MAX_RADIX);
+      try (PinlogClient client = PinlogClient.connect(addresses)) {
+        ScenarioRun run =
+            new ScenarioRun(
+                client,
+                addresses,
+                cluster,
+                directory.getPath(),
+                seed,
+                keyPrefix,
+                violations,
+                results);
+        results.put("acknowledgedCount", runScenario(run));
+      }
+      if (violations.getTotalCount() == 0) {
+        directory.markSucceeded();
+      }
+    }
+    violations.getDescriptions().forEach(LOG::error);
+    results.put("violationCount", violations.getTotalCount());
+    JsonOutput.printJson(results);
+    return violations.getTotalCount() == 0 ? 0 : 1;
+  }
+
+  private LocalCluster startCluster(Path directory) throws IOException {
+    LocalClusterOptions options =
+        new LocalClusterOptions(directory)
+            .setNodeCount(nodeCount)
+            .addJavaOptions("-Xmx" + heapSize)
+            .addNodeArguments("--worker-heap", heapSize);
+    configureCluster(options);
+    return LocalCluster.start(options);
+  }
+}

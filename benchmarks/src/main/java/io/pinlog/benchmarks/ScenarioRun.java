@@ -1,0 +1,37 @@
+package io.pinlog.benchmarks;
+
+import io.pinlog.client.PinlogClient;
+import io.pinlog.harness.cluster.LocalCluster;
+import io.pinlog.harness.load.CounterWorkload;
+import io.pinlog.harness.load.LoadGenerator;
+import io.pinlog.harness.load.Violations;
+import java.nio.file.Path;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a scenario runs against, and where it puts its findings.
+ *
+ * @param localCluster null with {@code --address}
+ * @param keyPrefix unique to this run, so that its streams are new on any cluster
+ * @param results the fields of the final JSON object
+ */
+public record ScenarioRun(
+    PinlogClient client,
+    String addresses,
+    @Nullable LocalCluster localCluster,
+    Path directory,
+    long seed,
+    String keyPrefix,
+    Violations violations,
+    Map<String, Object> results) {
+
+  public LoadGenerator createCounterLoad(int streamCount) {
+    return new LoadGenerator(
+        new CounterWorkload(client, keyPrefix, streamCount, seed), seed, violations);
+  }
+
+  public void putResult(String name, Object value) {
+    results.put(name, value instanceof Double number ? Math.round(number * 1e3) / 1e3 : value);
+  }
+}

@@ -1,0 +1,5 @@
+/** The import scenario. */
+@NullMarked
+package io.pinlog.benchmarks.imports;
+
+import org.jspecify.annotations.NullMarked;
