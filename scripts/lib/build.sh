@@ -13,6 +13,8 @@ build_if_needed() (
   fi
   echo "Building Pinlog..." >&2
   touch target/build.started
+  # protoc leaves the classes of deleted messages behind, and they no longer compile.
+  [ -z "$(find api/src/main/proto -newer target/build.stamp 2>/dev/null)" ] || rm -rf api/target
   scripts/mvn --quiet --threads 1C -Dmaven.test.skip=true package >&2
   mv target/build.started target/build.stamp
 )
