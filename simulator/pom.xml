@@ -18,5 +18,9 @@
       <groupId>io.pinlog</groupId>
       <artifactId>pinlog-storage</artifactId>
     </dependency>
+    <dependency>
+      <groupId>info.picocli</groupId>
+      <artifactId>picocli</artifactId>
+    </dependency>
   </dependencies>
 </project>

@@ -38,7 +38,13 @@ public record Checkpoint(long index, long term, Configuration configuration) {
                 + ", found "
                 + version);
       }
-      return new Checkpoint(buffer.getLong(), buffer.getLong(), Configuration.readFrom(buffer));
+      Checkpoint checkpoint =
+          new Checkpoint(buffer.getLong(), buffer.getLong(), Configuration.readFrom(buffer));
+      if (buffer.hasRemaining()) {
+        throw new IllegalArgumentException(
+            "Checkpoint has " + buffer.remaining() + " trailing bytes");
+      }
+      return checkpoint;
     } catch (BufferUnderflowException e) {
       throw new IllegalArgumentException(
           "Checkpoint is truncated at " + bytes.length + " bytes", e);

@@ -86,6 +86,7 @@ public final class ReplicaHost {
             reconcileLog(groupId, configuration, stateMachine),
             stateMachine,
             executor);
+    maybeStoreInitialDescriptor(group);
     HostedReplica<R> replica = new HostedReplica<>(group, stateMachine);
     replicas.put(groupId, replica);
     context.unsyncedGroups.add(group);
@@ -207,7 +208,7 @@ public final class ReplicaHost {
     HardState hardState = recovered == null ? HardState.INITIAL : recovered.hardState();
     long appliedIndex = stateMachine.getAppliedIndex();
     Checkpoint applied = new Checkpoint(0, 0, initialConfiguration);
-    if (appliedIndex > 0) {
+    if (stateMachine.getDescriptor().length > 0) {
       // The term and the configuration change only at entries that store a descriptor.
       Checkpoint descriptor = Checkpoint.fromBytes(stateMachine.getDescriptor());
       applied = new Checkpoint(appliedIndex, descriptor.term(), descriptor.configuration());
@@ -228,6 +229,17 @@ public final class ReplicaHost {
     }
     log.resetLog(groupId, applied);
     return new RecoveredGroup(hardState, new LogMetadata(applied));
+  }
+
+  /** Without this, log corruption before the first flush would leave a voter that cannot vote. */
+  private static void maybeStoreInitialDescriptor(Group group) {
+    Checkpoint checkpoint = group.log.getCheckpoint();
+    if (checkpoint.index() == 0
+        && !checkpoint.equals(Checkpoint.EMPTY)
+        && group.stateMachine.getDescriptor().length == 0) {
+      group.runOnExecutor(
+          () -> group.stateMachine.importState(0, checkpoint.toBytes()).commitImport());
+    }
   }
 
   private void deleteLog(int groupId, CompletableFuture<@Nullable Void> future) {

@@ -75,10 +75,14 @@ final class RequestQueue<R> {
       readBatches.removeFirst().futures().forEach(this::refuseRequest);
     }
     if (leader == null) {
-      refuseNewRequests();
-      // The next leader usually decides the outcome first.
-      if (group.host.timeMillis - lastLeaderMillis
-          > 2L * group.host.options.raft().heartbeatMillis()) {
+      // After a transfer, a short wait yields a leader hint and decides the appended proposals.
+      boolean recentlyLed =
+          group.host.timeMillis - lastLeaderMillis
+              <= 2L * group.host.options.raft().heartbeatMillis();
+      if (!recentlyLed || group.node.getLeaderId() != 0) {
+        refuseNewRequests();
+      }
+      if (!recentlyLed) {
         abandonProposalsAfter(
             group.node.isStateRequired() || group.importing ? 0 : group.log.getCommitIndex());
       }

@@ -46,7 +46,8 @@ public interface StateMachine<R> {
   /**
    * Starts replacing the whole state with a peer's export taken at {@code index}. Nothing is
    * applied while the import is open. After a crash or an abort, the state is either the previous
-   * one or empty (applied index 0, no descriptor), never partial.
+   * one or empty (applied index 0, no descriptor), never partial. A new group starts with an import
+   * of no chunks at index 0.
    */
   StateImport importState(long index, byte[] descriptor);
 

@@ -1,0 +1,70 @@
+package io.pinlog.simulator;
+
+import io.pinlog.core.replica.ReplicaEvent;
+import io.pinlog.core.replica.ReplicaException;
+import java.util.Arrays;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.stream.Stream;
+
+/** Counts the faults and recovery paths that runs have reached. */
+final class Coverage {
+  /** The paths that are not a {@link Fault}, a replica event or a refusal. */
+  enum Path {
+    FRAME_LOST,
+    FRAME_DUPLICATED,
+    FRAME_DELAYED,
+    FRAME_REORDERED,
+    UNSYNCED_WRITE_LOST,
+    UNSYNCED_WRITE_TORN,
+    STOPPED_ON_IO_ERROR,
+    CORRUPTION_FOUND_AT_OPEN,
+    LEADER_ELECTED,
+    LEADER_ELECTED_WHILE_RECOVERING,
+    LEADERSHIP_TRANSFERRED,
+    REPLICA_RECOVERED,
+    LEARNER_PROMOTED,
+    MEMBER_REMOVED,
+    REPLICA_DELETED,
+    NODE_DECLARED_LOST,
+    APPEND_COMMITTED,
+    APPEND_DEDUPLICATED,
+    STALE_EPOCH_REFUSED,
+    WRONG_POSITION_REFUSED,
+    HANDOFF_COMMITTED,
+    HANDOFF_DEDUPLICATED,
+    SNAPSHOT_RETURNED,
+    READ_COMPLETED,
+    METADATA_WRITTEN,
+    METADATA_CONFLICT
+  }
+
+  private final Map<Enum<?>, Long> counts = new LinkedHashMap<>();
+
+  Coverage() {
+    Stream.<Enum<?>[]>of(
+            Fault.values(),
+            Path.values(),
+            ReplicaEvent.Kind.values(),
+            ReplicaException.Reason.values())
+        .flatMap(Arrays::stream)
+        .forEach(key -> counts.put(key, 0L));
+  }
+
+  void incrementCount(Enum<?> key) {
+    counts.merge(key, 1L, Long::sum);
+  }
+
+  void addCounts(Coverage other) {
+    other.counts.forEach((key, count) -> counts.merge(key, count, Long::sum));
+  }
+
+  /** Returns every count, zeros included, by a name such as {@code Fault.CRASH}. */
+  Map<String, Long> getCounts() {
+    Map<String, Long> namedCounts = new LinkedHashMap<>();
+    counts.forEach(
+        (key, count) ->
+            namedCounts.put(key.getDeclaringClass().getSimpleName() + "." + key.name(), count));
+    return namedCounts;
+  }
+}

@@ -1,0 +1,34 @@
+package io.pinlog.simulator;
+
+/** The faults that {@link FaultInjector} schedules. */
+enum Fault {
+  /** Frames are lost, duplicated, delayed for seconds and reordered. */
+  UNRELIABLE_NETWORK,
+  PARTITION,
+  ONE_WAY_PARTITION,
+  /** A node's frames are withheld, and all arrive much later. */
+  LINK_STALL,
+  /** A node's transport reports back-pressure. */
+  CONGESTION,
+  PAUSE,
+  CLOCK_JUMP,
+  /** The process ends, and its unsynced writes stay in the page cache. */
+  KILL,
+  /** The machine loses power, which drops or tears unsynced writes. */
+  CRASH,
+  CRASH_ALL,
+  SLOW_DISK,
+  SLOW_STATE_MACHINE,
+  FAILED_FSYNC,
+  FULL_DISK,
+  OLD_DISK,
+  EMPTY_DISK,
+  LOG_BIT_FLIP,
+  /** The next operation on a state machine finds corruption. */
+  STATE_CORRUPTION,
+  /** A state machine is empty after a restart, while its log survives. */
+  STATE_LOSS,
+  MEMBERSHIP_CHANGE,
+  LEADERSHIP_TRANSFER,
+  LEADERSHIP_AVOIDANCE
+}

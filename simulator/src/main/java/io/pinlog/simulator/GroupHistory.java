@@ -1,0 +1,125 @@
+package io.pinlog.simulator;
+
+import com.google.protobuf.ByteString;
+import io.pinlog.api.Protocol;
+import io.pinlog.api.v1.Request;
+import io.pinlog.api.v1.RequestBatch;
+import io.pinlog.api.v1.Response;
+import io.pinlog.raft.Checkpoint;
+import io.pinlog.raft.Configuration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The committed log of one group, defined by the first replica to apply each index. Checks {@link
+ * Invariant#LOG_AGREEMENT} and {@link Invariant#PROPOSAL_OUTCOME}.
+ */
+final class GroupHistory {
+  /** One attempt to replicate a command. A unique call ID distinguishes it from retries. */
+  static final class Proposal {
+    final ByteString bytes;
+    private final Request command;
+    private @Nullable List<Response> responses;
+    private boolean refused;
+
+    private Proposal(Request command) {
+      this.command = command;
+      bytes =
+          RequestBatch.newBuilder()
+              .setFormatVersion(Protocol.FORMAT_VERSION)
+              .addRequests(command)
+              .build()
+              .toByteString();
+    }
+
+    void onAcknowledged(List<Response> received) {
+      Invariant.PROPOSAL_OUTCOME.checkCondition(
+          received.equals(responses),
+          () -> command + " returned " + received + " instead of " + responses);
+    }
+
+    void onRefused() {
+      refused = true;
+      Invariant.PROPOSAL_OUTCOME.checkCondition(
+          responses == null, () -> "refused after it was applied: " + command);
+    }
+  }
+
+  private record AppliedEntry(ByteString bytes, List<Response> responses) {}
+
+  final int groupId;
+  final Workload workload;
+  final ElectionChecker electionChecker;
+
+  private final List<AppliedEntry> entries = new ArrayList<>();
+  private final Map<ByteString, Proposal> proposals = new HashMap<>();
+  private Configuration configuration;
+  private boolean reconfigured;
+
+  GroupHistory(Cluster cluster, int groupId, Workload workload, Configuration configuration) {
+    this.groupId = groupId;
+    this.workload = workload;
+    this.configuration = configuration;
+    electionChecker = new ElectionChecker(cluster);
+  }
+
+  /** Returns the last configuration that any replica has applied. */
+  Configuration getConfiguration() {
+    return configuration;
+  }
+
+  /**
+   * Like the server, a member without state bootstraps again until the membership first changes.
+   */
+  Configuration getBootstrapConfiguration() {
+    return reconfigured ? Configuration.EMPTY : configuration;
+  }
+
+  long getLastIndex() {
+    return entries.size();
+  }
+
+  Proposal createProposal(Request command) {
+    Proposal proposal = new Proposal(command.toBuilder().setCallId(proposals.size() + 1L).build());
+    proposals.put(proposal.bytes, proposal);
+    return proposal;
+  }
+
+  void onCommandApplied(long index, byte[] command, List<Response> responses) {
+    ByteString bytes = ByteString.copyFrom(command);
+    if (recordEntry(index, new AppliedEntry(bytes, responses))) {
+      Proposal proposal = proposals.get(bytes);
+      if (proposal == null || proposal.refused || proposal.responses != null) {
+        throw new Violation(
+            Invariant.PROPOSAL_OUTCOME,
+            "entry " + index + " was not proposed, was refused, or is a repetition");
+      }
+      proposal.responses = responses;
+      workload.onCommitted(index, proposal.command, responses.getFirst());
+    }
+  }
+
+  void onDescriptorApplied(long index, byte[] descriptor) {
+    if (recordEntry(index, new AppliedEntry(ByteString.copyFrom(descriptor), List.of()))) {
+      Configuration applied = Checkpoint.fromBytes(descriptor).configuration();
+      reconfigured |= !applied.equals(configuration);
+      configuration = applied;
+    }
+  }
+
+  /** Returns whether no replica has applied {@code index} before. */
+  private boolean recordEntry(long index, AppliedEntry entry) {
+    if (index == entries.size() + 1L) {
+      return entries.add(entry);
+    }
+    AppliedEntry expected = entries.get((int) index - 1);
+    Invariant.LOG_AGREEMENT.checkCondition(
+        entry.equals(expected),
+        () ->
+            "group %d, index %d: expected %s, found %s".formatted(groupId, index, expected, entry));
+    return false;
+  }
+}

@@ -1,0 +1,189 @@
+package io.pinlog.simulator;
+
+import io.pinlog.api.v1.Response;
+import io.pinlog.core.history.InMemoryHistoryStore;
+import io.pinlog.core.replica.HostEnvironment;
+import io.pinlog.core.replica.Replica;
+import io.pinlog.core.replica.ReplicaHost;
+import io.pinlog.core.replica.Transport;
+import io.pinlog.raft.Configuration;
+import io.pinlog.simulator.Coverage.Path;
+import io.pinlog.storage.wal.SegmentedLog;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+
+/** One run of a node: the production host and log, on simulated executors. */
+final class NodeProcess implements Transport {
+  /** An open replica and its state machine. */
+  record LocalReplica(Replica<List<Response>> replica, ObservedStateMachine stateMachine) {}
+
+  final ReplicaHost host;
+  final Map<Integer, LocalReplica> replicas = new TreeMap<>();
+
+  private final Cluster cluster;
+  private final Scheduler scheduler;
+  private final Node node;
+  private final Set<Integer> deletingGroupIds = new HashSet<>();
+  private final Deque<Runnable> loopTasks = new ArrayDeque<>();
+  private boolean loopScheduled;
+  private boolean running = true;
+
+  NodeProcess(Cluster cluster, Node node) throws IOException {
+    this.cluster = cluster;
+    this.node = node;
+    scheduler = cluster.scheduler;
+    Settings settings = cluster.settings;
+    SegmentedLog log =
+        SegmentedLog.open(
+            node.disk.logDirectory(),
+            settings.logOptions(),
+            task -> runInBackground(node.diskStalledUntilMillis, settings.maxDiskMillis(), task),
+            scheduler.random);
+    if (log.isCorruptionDetected()) {
+      cluster.onLogCorruptAtOpen(node);
+    }
+    host =
+        new ReplicaHost(
+            node.nodeId,
+            settings.replicaOptions(),
+            new HostEnvironment(
+                log,
+                this,
+                this::runOnLoop,
+                () -> scheduler.getTimeMillis() + node.clockOffsetMillis,
+                scheduler.random,
+                node::onFatalError));
+    host.addEventListener(
+        event -> {
+          cluster.coverage.incrementCount(event.kind());
+          scheduler.writeTrace(() -> "node " + node.nodeId + " " + event);
+        });
+    cluster.lostNodeIds.forEach(host::declareLost);
+    Stream.concat(host.getRecoveredGroupIds().stream(), node.disk.stores().keySet().stream())
+        .toList()
+        .forEach(
+            groupId ->
+                openReplica(groupId, cluster.groups.get(groupId).getBootstrapConfiguration()));
+    scheduleTick();
+  }
+
+  boolean isRunning() {
+    return running;
+  }
+
+  void markStopped() {
+    running = false;
+  }
+
+  /** Returns whether every replica is healthy, and no deletion is incomplete. */
+  boolean isHealthy() {
+    return deletingGroupIds.isEmpty()
+        && replicas.values().stream()
+            .noneMatch(
+                local -> local.replica().getStatus().recovering() || local.stateMachine().corrupt);
+  }
+
+  /** Does nothing if the replica is open or being deleted. */
+  void openReplica(int groupId, Configuration initialConfiguration) {
+    if (replicas.containsKey(groupId) || deletingGroupIds.contains(groupId)) {
+      return;
+    }
+    InMemoryHistoryStore store =
+        node.disk.stores().computeIfAbsent(groupId, _ -> new InMemoryHistoryStore());
+    GroupHistory history = cluster.groups.get(groupId);
+    ObservedStateMachine stateMachine =
+        new ObservedStateMachine(history.workload.createStateMachine(store), history, scheduler);
+    Replica<List<Response>> replica =
+        host.bootstrapReplica(
+            groupId,
+            initialConfiguration,
+            stateMachine,
+            task ->
+                runInBackground(
+                    node.stateMachineStalledUntilMillis, cluster.settings.maxApplyMillis(), task));
+    replica.addStatusListener(history.electionChecker.createListener(node.nodeId));
+    replicas.put(groupId, new LocalReplica(replica, stateMachine));
+  }
+
+  void deleteReplica(int groupId) {
+    if (replicas.remove(groupId) != null) {
+      scheduler.writeTrace(() -> "node " + node.nodeId + " deletes group " + groupId);
+      deletingGroupIds.add(groupId);
+      host.deleteReplica(groupId)
+          .thenRun(
+              () -> {
+                deletingGroupIds.remove(groupId);
+                node.disk.stores().remove(groupId);
+                cluster.coverage.incrementCount(Path.REPLICA_DELETED);
+              });
+    }
+  }
+
+  void receiveFrame(long senderId, byte[] frame) {
+    runOnLoop(() -> host.receiveFrame(senderId, ByteBuffer.wrap(frame)));
+  }
+
+  @Override
+  public boolean sendFrame(long peerId, byte[] frame) {
+    cluster.network.sendFrame(new Network.Link(node.nodeId, peerId), frame);
+    return true;
+  }
+
+  @Override
+  public boolean isWritable(long peerId) {
+    return scheduler.getTimeMillis() >= node.congestedUntilMillis;
+  }
+
+  private void runOnLoop(Runnable task) {
+    loopTasks.add(task);
+    if (!loopScheduled) {
+      loopScheduled = true;
+      scheduleTask(
+          0,
+          () -> {
+            while (running && !loopTasks.isEmpty()) {
+              loopTasks.removeFirst().run();
+            }
+            loopScheduled = false;
+          });
+    }
+  }
+
+  private void runInBackground(long stalledUntilMillis, int maxDelayMillis, Runnable task) {
+    scheduleTask(
+        Math.max(0, stalledUntilMillis - scheduler.getTimeMillis())
+            + scheduler.random.nextInt(maxDelayMillis + 1),
+        task);
+  }
+
+  private void scheduleTick() {
+    scheduleTask(
+        scheduler.random.nextInt(10, 60),
+        () -> {
+          host.tick();
+          scheduleTick();
+        });
+  }
+
+  /** The task waits while the node is paused, and never runs once the process has stopped. */
+  private void scheduleTask(long delayMillis, Runnable task) {
+    scheduler.scheduleTask(
+        delayMillis,
+        () -> {
+          long pauseMillis = node.pausedUntilMillis - scheduler.getTimeMillis();
+          if (pauseMillis > 0) {
+            scheduleTask(pauseMillis, task);
+          } else if (running) {
+            task.run();
+          }
+        });
+  }
+}

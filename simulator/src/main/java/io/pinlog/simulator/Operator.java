@@ -1,0 +1,127 @@
+package io.pinlog.simulator;
+
+import static java.util.Objects.requireNonNull;
+
+import io.pinlog.core.replica.Replica;
+import io.pinlog.raft.Configuration;
+import io.pinlog.simulator.Coverage.Path;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Stands in for the placement controller and the administrator: moves, opens and deletes replicas.
+ */
+final class Operator {
+  private final Cluster cluster;
+  private final Scheduler scheduler;
+
+  Operator(Cluster cluster) {
+    this.cluster = cluster;
+    scheduler = cluster.scheduler;
+    reconcileGroups();
+  }
+
+  /** Starts moving a replica to {@code node}. Reconciliation promotes it and removes a voter. */
+  void addLearner(GroupHistory group, Node node) {
+    callLeaders(group, replica -> replica.addLearner(node.nodeId), null);
+  }
+
+  void transferLeadership(GroupHistory group, Node node) {
+    callLeaders(
+        group, replica -> replica.transferLeadership(node.nodeId), Path.LEADERSHIP_TRANSFERRED);
+  }
+
+  private void reconcileGroups() {
+    for (GroupHistory group : cluster.groups) {
+      Configuration configuration = group.getConfiguration();
+      for (Node node : List.copyOf(cluster.nodes)) {
+        if (isBlockingElection(group, node) && scheduler.drawBoolean(0.2)) {
+          cluster.wipeNode(node);
+          cluster.declareLost(node.nodeId);
+        } else if (node.process != null && node.pausedUntilMillis <= scheduler.getTimeMillis()) {
+          if (configuration.isMember(node.nodeId)) {
+            node.process.openReplica(group.groupId, group.getBootstrapConfiguration());
+          } else if (scheduler.drawBoolean(0.2)) {
+            node.process.deleteReplica(group.groupId);
+          }
+        }
+      }
+      cluster
+          .findLeaders(group.groupId)
+          .forEach(
+              leader ->
+                  reconcileMembers(
+                      requireNonNull(leader.findReplica(group.groupId)).replica(), leader));
+    }
+    scheduler.scheduleTask(scheduler.random.nextInt(50, 400), this::reconcileGroups);
+  }
+
+  /** A voter without state never votes, so a quorum of all voters needs it declared lost. */
+  private boolean isBlockingElection(GroupHistory group, Node node) {
+    boolean empty =
+        node.stateLost
+            && node.matchesStatus(
+                group.groupId, status -> status.configuration().voters().isEmpty());
+    return (node.wiped || empty)
+        && cluster.findLeaders(group.groupId).isEmpty()
+        && cluster.nodes.stream()
+            .anyMatch(
+                peer ->
+                    group.getConfiguration().isVoter(peer.nodeId)
+                        && peer.matchesStatus(
+                            group.groupId, status -> status.awaitedVoters().contains(node.nodeId)))
+        && (node.wiped || group.getConfiguration().isMember(node.nodeId));
+  }
+
+  /** Adds before it removes, so a group never has fewer voters than the replica count. */
+  private void reconcileMembers(Replica<?> replica, Node leader) {
+    if (leader.pausedUntilMillis >= scheduler.getTimeMillis()) {
+      return;
+    }
+    Configuration configuration = replica.getStatus().configuration();
+    List<Long> wipedVoters =
+        configuration.voters().stream().filter(voter -> cluster.getNode(voter).wiped).toList();
+    if (configuration.voters().size() > cluster.settings.replicaCount()) {
+      long voter =
+          scheduler.drawElement(wipedVoters.isEmpty() ? configuration.voters() : wipedVoters);
+      countResult(replica.removeMember(voter), Path.MEMBER_REMOVED);
+    } else if (!configuration.learners().isEmpty()) {
+      long learner = scheduler.drawElement(configuration.learners());
+      if (cluster.getNode(learner).wiped) {
+        countResult(replica.removeMember(learner), Path.MEMBER_REMOVED);
+      } else {
+        countResult(replica.promoteLearner(learner), Path.LEARNER_PROMOTED);
+      }
+    } else if (!wipedVoters.isEmpty()) {
+      List<Node> candidates =
+          cluster.getIntactNodes().stream()
+              .filter(node -> !configuration.isMember(node.nodeId))
+              .toList();
+      countResult(replica.addLearner(scheduler.drawElement(candidates).nodeId), null);
+    }
+  }
+
+  private <T> void callLeaders(
+      GroupHistory group,
+      Function<Replica<?>, CompletableFuture<T>> operation,
+      @Nullable Path successPath) {
+    for (Node leader : cluster.findLeaders(group.groupId)) {
+      countResult(
+          operation.apply(requireNonNull(leader.findReplica(group.groupId)).replica()),
+          successPath);
+    }
+  }
+
+  private <T> void countResult(CompletableFuture<T> result, @Nullable Path successPath) {
+    cluster.handleResult(
+        result,
+        _ -> {
+          if (successPath != null) {
+            cluster.coverage.incrementCount(successPath);
+          }
+        },
+        error -> cluster.coverage.incrementCount(error.getReason()));
+  }
+}

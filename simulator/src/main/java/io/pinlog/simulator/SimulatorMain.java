@@ -1,0 +1,95 @@
+package io.pinlog.simulator;
+
+import java.time.Duration;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+/** The entry point of {@code scripts/simulate}. */
+@Command(
+    name = "scripts/simulate",
+    description = "Runs seeded simulations and prints coverage counts.",
+    showDefaultValues = true)
+public final class SimulatorMain implements Callable<Integer> {
+  private static final int MAX_FAILURE_COUNT = 20;
+
+  @Option(names = "--seeds", description = "The number of consecutive seeds.")
+  long seedCount = 1;
+
+  @Option(names = "--first-seed", description = "The first seed.")
+  long firstSeed = 1;
+
+  @Option(names = "--threads", description = "The number of seeds that run at the same time.")
+  int threadCount = Math.min(8, Runtime.getRuntime().availableProcessors());
+
+  @Option(names = "--trace", description = "Prints every fault and status change. Uses one thread.")
+  boolean trace;
+
+  @Option(names = "--help", usageHelp = true, description = "Prints this help.")
+  boolean help;
+
+  private final Coverage coverage = new Coverage();
+  private final AtomicLong startedCount = new AtomicLong();
+  private final AtomicInteger failedCount = new AtomicInteger();
+  private long passedCount;
+
+  public static void main(String[] arguments) {
+    System.exit(new CommandLine(new SimulatorMain()).execute(arguments));
+  }
+
+  @Override
+  public Integer call() {
+    if (seedCount < 1 || threadCount < 1) {
+      System.err.printf(
+          "--seeds and --threads must be positive, found %d and %d%n", seedCount, threadCount);
+      return 2;
+    }
+    long startNanos = System.nanoTime();
+    try (ExecutorService executor = Executors.newCachedThreadPool()) {
+      for (int i = trace ? 1 : threadCount; i > 0; i--) {
+        executor.execute(this::runSeeds);
+      }
+    }
+    coverage.getCounts().forEach((name, count) -> System.out.printf("%-42s %d%n", name, count));
+    System.out.printf(
+        "%d seeds passed and %d failed in %d s%n",
+        passedCount,
+        failedCount.get(),
+        Duration.ofNanos(System.nanoTime() - startNanos).toSeconds());
+    return passedCount == seedCount ? 0 : 1;
+  }
+
+  private void runSeeds() {
+    for (long i = startedCount.getAndIncrement();
+        i < seedCount && failedCount.get() < MAX_FAILURE_COUNT;
+        i = startedCount.getAndIncrement()) {
+      try {
+        recordSuccess(Simulation.runSeed(firstSeed + i, trace ? System.out::println : null));
+      } catch (RuntimeException e) {
+        recordFailure(firstSeed + i, e);
+      }
+    }
+  }
+
+  private synchronized void recordSuccess(Coverage seedCoverage) {
+    coverage.addCounts(seedCoverage);
+    if (++passedCount % 10_000 == 0) {
+      System.err.println(passedCount + " seeds passed");
+    }
+  }
+
+  private synchronized void recordFailure(long seed, RuntimeException failure) {
+    failedCount.incrementAndGet();
+    System.out.printf(
+        "Seed %d failed: %s%nReproduce it with: scripts/simulate --first-seed %d --trace%n",
+        seed, failure instanceof Violation ? failure.getMessage() : failure, seed);
+    if (trace) {
+      failure.printStackTrace(System.out);
+    }
+  }
+}

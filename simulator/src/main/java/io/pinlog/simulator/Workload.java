@@ -1,0 +1,26 @@
+package io.pinlog.simulator;
+
+import io.pinlog.api.v1.Request;
+import io.pinlog.api.v1.Response;
+import io.pinlog.core.GroupStateMachine;
+import io.pinlog.core.history.HistoryStore;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.Supplier;
+
+/** The state machine, the clients and the reference model of one group. */
+interface Workload {
+  /** A request, and the client's reaction to its response. */
+  record Operation(Request request, Consumer<Response> onResponse) {}
+
+  GroupStateMachine createStateMachine(HistoryStore store);
+
+  /** Returns the source of one client's operations. Each is created when it is invoked. */
+  Supplier<Operation> createClient();
+
+  /** Checks a command against the model and applies it. Called once per command, in log order. */
+  void onCommitted(long index, Request command, Response response);
+
+  /** Checks that a replica that has applied the whole log holds exactly the model's state. */
+  void checkFinalState(Function<Request, Response> replica);
+}

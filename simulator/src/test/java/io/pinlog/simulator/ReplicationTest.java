@@ -1,0 +1,201 @@
+package io.pinlog.simulator;
+
+import static io.pinlog.simulator.Scenario.A;
+import static io.pinlog.simulator.Scenario.B;
+import static io.pinlog.simulator.Scenario.C;
+import static io.pinlog.simulator.Scenario.D;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.UnknownFieldSet;
+import io.pinlog.api.v1.Request;
+import io.pinlog.api.v1.Response;
+import io.pinlog.core.replica.ReplicaException.Reason;
+import io.pinlog.core.replica.ReplicaOptions;
+import io.pinlog.core.replica.ReplicaStatus;
+import io.pinlog.raft.Configuration;
+import io.pinlog.raft.Entry;
+import io.pinlog.raft.Role;
+import io.pinlog.simulator.Network.Action;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Scripted behavior of the replica host with default options. All times are simulated. */
+class ReplicationTest {
+  private final Scenario scenario = new Scenario(3);
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void writesResumeAfterTheLeaderStops(boolean paused) {
+    for (long seed = 1; seed <= 200; seed++) {
+      Scenario failover = new Scenario(3, seed);
+      long startMillis = failover.getTimeMillis();
+      if (paused) {
+        failover.pauseNode(A, 10_000);
+      } else {
+        failover.crashNode(A);
+      }
+      failover.waitUntil(
+          () -> failover.getStatus(B).leaderReady() || failover.getStatus(C).leaderReady());
+      failover.commitWrite(failover.getStatus(B).leaderId());
+      assertThat(failover.getTimeMillis() - startMillis).as("seed %d", seed).isLessThan(1_500);
+    }
+  }
+
+  @Test
+  void rejoiningFollowerDoesNotCauseAnElection() {
+    long term = scenario.getStatus(A).term();
+    scenario.connectOnly(A, B);
+    scenario.runFor(10_000);
+    scenario.checkRecovery();
+    scenario.pauseNode(B, 10_000);
+    scenario.assertNever(
+        () -> scenario.getStatus(A).term() != term || !scenario.getStatus(A).isLeader(), 600_000);
+  }
+
+  @Test
+  void simultaneousPauseOfAllNodesDoesNotCauseAnElection() {
+    List.of(A, B, C).forEach(nodeId -> scenario.pauseNode(nodeId, 5_000));
+    scenario.assertNever(() -> !scenario.getStatus(A).isLeader(), 10_000);
+  }
+
+  @Test
+  void responsesThatPredateAReadDoNotConfirmIt() {
+    scenario.setFilter((link, _) -> link.receiverId() == A ? Action.WITHHOLD : Action.DELIVER);
+    scenario.runFor(200);
+    scenario.connectOnly(B, C);
+    scenario.pauseNode(A, 3_000);
+    scenario.runFor(2_000);
+    scenario.commitWrite(scenario.getStatus(B).leaderId());
+    scenario.runFor(1_000);
+
+    assertThat(scenario.getStatus(A).isLeader()).isTrue();
+    CompletableFuture<Long> barrier = scenario.getReplica(A).awaitReadBarrier();
+    scenario.runFor(1);
+    assertThat(scenario.cluster.network.releaseFrames(B)).isPositive();
+    assertThat(scenario.awaitFailure(barrier).getReason()).isEqualTo(Reason.NOT_LEADER);
+  }
+
+  @Test
+  void commitWaitsForTheFsyncOfAMajority() {
+    List.of(A, B).forEach(nodeId -> stallDisk(nodeId, 1_000));
+    CompletableFuture<Response> write = scenario.proposeWrite(A);
+    scenario.assertNever(write::isDone, 990);
+    scenario.awaitSuccess(write);
+  }
+
+  @Test
+  void candidateSendsNothingBeforeItsTermIsDurable() {
+    long term = scenario.getStatus(A).term();
+    stallDisk(B, 400);
+    CompletableFuture<ReplicaStatus> transfer = scenario.getReplica(A).transferLeadership(B);
+    scenario.assertNever(
+        () -> scenario.getStatus(A).term() > term || scenario.getStatus(C).term() > term, 390);
+    assertThat(scenario.getStatus(B).role()).isEqualTo(Role.CANDIDATE);
+    scenario.awaitSuccess(transfer);
+  }
+
+  @Test
+  void followersCommitForALeaderWithASlowDiskAndThenReplaceIt() {
+    stallDisk(A, 60_000);
+    scenario.commitWrite(A);
+    scenario.waitUntil(
+        () -> scenario.getStatus(B).leaderReady() || scenario.getStatus(C).leaderReady());
+  }
+
+  @Test
+  void stalledStateMachineMovesLeadershipOnlyAfterSeveralSeconds() {
+    scenario.cluster.getNode(A).stateMachineStalledUntilMillis = scenario.getTimeMillis() + 20_000;
+    CompletableFuture<Response> write = scenario.proposeWrite(A);
+    scenario.assertNever(() -> !scenario.getStatus(A).isLeader(), 5_000);
+    scenario.runFor(3_000);
+    assertThat(scenario.getStatus(A).leaderId()).isIn(B, C);
+    scenario.awaitSuccess(write);
+  }
+
+  @Test
+  void failedFsyncStopsTheNode() {
+    scenario.cluster.getNode(B).disk.logDirectory().syncFailing = true;
+    scenario.commitWrite(A);
+    scenario.waitUntil(() -> scenario.getProcess(B) == null);
+  }
+
+  @Test
+  void leadershipTransferLeavesNoOutcomeUnknown() {
+    CompletableFuture<Response> before = scenario.proposeWrite(A);
+    scenario.runFor(0);
+    CompletableFuture<ReplicaStatus> transfer = scenario.getReplica(A).transferLeadership(B);
+    CompletableFuture<Response> during = scenario.proposeWrite(A);
+    scenario.awaitSuccess(transfer);
+    scenario.awaitSuccess(before);
+    assertThat(scenario.awaitFailure(during).getReason()).isEqualTo(Reason.NOT_LEADER);
+    assertThat(scenario.awaitFailure(during).getLeaderId()).isEqualTo(B);
+  }
+
+  @Test
+  void learnerIsPromotedOnlyAfterCatchingUpAndCountsTowardNoQuorum() {
+    scenario.awaitSuccess(scenario.getReplica(A).addLearner(D));
+    assertThat(scenario.awaitFailure(scenario.getReplica(A).promoteLearner(D)).getReason())
+        .isEqualTo(Reason.NOT_READY);
+    scenario.getProcess(D).openReplica(0, Configuration.EMPTY);
+    scenario.waitUntil(() -> !scenario.getStatus(D).recovering());
+
+    scenario.connectOnly(A, D);
+    assertThat(scenario.awaitFailure(scenario.proposeWrite(A)).getReason())
+        .isEqualTo(Reason.OUTCOME_UNKNOWN);
+    scenario.assertNever(() -> !scenario.cluster.findLeaders(0).isEmpty(), 5_000);
+  }
+
+  @Test
+  void largestCommandIsReplicatedAndALargerOneIsRefused() {
+    scenario.crashNode(C);
+    scenario.awaitSuccess(scenario.sendRequest(A, createPaddedWrite(Entry.MAX_DATA_BYTES - 100)));
+    assertThat(
+            scenario
+                .awaitFailure(
+                    scenario.getReplica(A).proposeCommand(new byte[Entry.MAX_DATA_BYTES + 1]))
+                .getReason())
+        .isEqualTo(Reason.INVALID_REQUEST);
+  }
+
+  @Test
+  void overloadIsRefusedUntilPendingRequestsComplete() {
+    CompletableFuture<Response> large =
+        scenario.sendRequest(
+            A, createPaddedWrite((int) ReplicaOptions.DEFAULT.maxPendingBytes() / 4));
+    assertThat(scenario.awaitFailure(scenario.proposeWrite(A)).getReason())
+        .isEqualTo(Reason.OVERLOADED);
+    scenario.awaitSuccess(large);
+    scenario.commitWrite(A);
+  }
+
+  @Test
+  void replicaBehindTheCompactedLogImportsAStateEvenIfAllVotersAreRecovering() {
+    scenario.crashNode(C);
+    for (int i = 0; i < 20; i++) {
+      scenario.awaitSuccess(scenario.sendRequest(A, createPaddedWrite(200_000)));
+      scenario.runFor(1_000);
+    }
+    List.of(A, B, C).forEach(scenario::restartNode);
+    scenario.checkRecovery();
+    assertThat(scenario.cluster.coverage.getCounts()).containsEntry("Kind.IMPORT_COMPLETED", 1L);
+  }
+
+  private void stallDisk(long nodeId, long durationMillis) {
+    scenario.cluster.getNode(nodeId).diskStalledUntilMillis =
+        scenario.getTimeMillis() + durationMillis;
+  }
+
+  private Request createPaddedWrite(int paddingBytes) {
+    UnknownFieldSet.Field padding =
+        UnknownFieldSet.Field.newBuilder()
+            .addLengthDelimited(ByteString.copyFrom(new byte[paddingBytes]))
+            .build();
+    return scenario.createWrite().toBuilder()
+        .setUnknownFields(UnknownFieldSet.newBuilder().addField(1_000, padding).build())
+        .build();
+  }
+}
