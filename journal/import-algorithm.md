@@ -76,3 +76,10 @@ partition's log decides between marker and abort, and only a committed abort reo
 - **Attempt numbers have their own table.** They were first a column of the fence row. A test with one
   long `REPEATABLE READ` writer then stalled the whole cutover: its `FOR SHARE` lock blocked the abort's
   update of a fence that had never closed.
+
+## First run on a replicated cluster
+
+One functional run, not a benchmark: three local nodes on a 32-core machine with a load average of 45,
+1M rows, about 10,000 changes/s, the importer in a 400 MiB heap, and a stream type without workflows.
+Cutover began at a lag of 10 s and took about 5 s. The longest fence was 125 ms, and the audit against
+the writers' record found nothing lost, duplicated or reordered.

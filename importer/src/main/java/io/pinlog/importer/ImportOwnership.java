@@ -21,15 +21,7 @@ final class ImportOwnership {
     this.registry = registry;
     this.importName = importName;
     this.epoch =
-        registry
-            .updateProgress(
-                importName,
-                progress ->
-                    progress
-                        .setImporterEpoch(progress.getImporterEpoch() + 1)
-                        .clearFailure()
-                        .clearWaitingFor())
-            .getImporterEpoch();
+        registry.updateProgress(importName, ImportOwnership::recordTakeover).getImporterEpoch();
   }
 
   long getEpoch() {
@@ -61,6 +53,18 @@ final class ImportOwnership {
       }
       failure.addSuppressed(e);
     }
+  }
+
+  private static void recordTakeover(ImportProgress.Builder progress) {
+    long nowMs = System.currentTimeMillis();
+    if (progress.getReportTimeMs() > 0 && !ImportRegistry.hasEnded(progress.build())) {
+      progress.setLagMs(progress.getLagMs() + Math.max(0, nowMs - progress.getReportTimeMs()));
+    }
+    progress
+        .setImporterEpoch(progress.getImporterEpoch() + 1)
+        .setReportTimeMs(nowMs)
+        .clearFailure()
+        .clearWaitingFor();
   }
 
   private void requireOwner(ImportProgress progress) {

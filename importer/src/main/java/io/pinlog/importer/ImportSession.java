@@ -67,10 +67,10 @@ final class ImportSession implements AutoCloseable {
     this.initialProgress = progress;
     this.source = ChangeSources.createSource(configuration.mapping());
     // Until the first heartbeat arrives, the lag must not pass the cutover gate.
-    long heartbeatTimeMs = System.currentTimeMillis() - configuration.cutover().maxLagMs() - 1;
-    if (progress.getReportTimeMs() > 0) {
-      heartbeatTimeMs = Math.min(heartbeatTimeMs, progress.getReportTimeMs() - progress.getLagMs());
-    }
+    long heartbeatTimeMs =
+        Math.min(
+            System.currentTimeMillis() - configuration.cutover().maxLagMs() - 1,
+            progress.getReportTimeMs() - progress.getLagMs());
     this.spool = new Spool(configuration.feed(), states, progress.getCheckpoint(), heartbeatTimeMs);
     this.sender =
         new FeedSender(spool, buckets, states, configuration.feed().maxChangesPerSecond());

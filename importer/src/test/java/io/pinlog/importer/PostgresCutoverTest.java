@@ -57,11 +57,13 @@ final class PostgresCutoverTest extends PostgresTestBase {
 
   @Test
   void oldSnapshotsAndReplicaRoleSessionsAreFenced() throws Exception {
+    Connection beforeImport = openSession("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1");
     startStreaming();
     Connection repeatableRead =
         openSession("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT FROM claims");
     Connection serializable = openSession("BEGIN ISOLATION LEVEL SERIALIZABLE; SELECT FROM claims");
     administrator.cutOverImport(_ -> {});
+    assertSqlState("40001", () -> executeSql(beforeImport, formatUpdate(4, "late")));
     assertSqlState("40001", () -> executeSql(repeatableRead, formatUpdate(1, "late")));
     assertSqlState("40001", () -> executeSql(serializable, formatUpdate(2, "late")));
     assertSqlState(

@@ -28,11 +28,13 @@ BEGIN
   END IF;
   PERFORM pg_advisory_xact_lock_shared(${lock_class}, stream_bucket);
   IF current_setting('transaction_isolation') = 'read committed' THEN
-    SELECT closed INTO STRICT fenced FROM ${name}.fence WHERE bucket = stream_bucket;
+    SELECT closed INTO fenced FROM ${name}.fence WHERE bucket = stream_bucket;
   ELSE
-    SELECT closed INTO STRICT fenced FROM ${name}.fence WHERE bucket = stream_bucket FOR SHARE;
+    SELECT closed INTO fenced FROM ${name}.fence WHERE bucket = stream_bucket FOR SHARE;
   END IF;
-  IF fenced THEN
+  IF fenced IS NULL THEN
+    RAISE serialization_failure USING MESSAGE = 'The snapshot predates the Pinlog fence table';
+  ELSIF fenced THEN
     RAISE EXCEPTION 'Stream % is fenced for its cutover to Pinlog', stream_id
       USING ERRCODE = 'PL001', HINT = 'Send the write to Pinlog. On NOT_CUT_OVER, retry it here.';
   END IF;
