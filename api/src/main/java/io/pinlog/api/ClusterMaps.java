@@ -1,6 +1,7 @@
 package io.pinlog.api;
 
 import io.pinlog.api.v1.ClusterMap;
+import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.api.v1.GroupInfo;
 import io.pinlog.api.v1.NodeInfo;
 import java.util.HexFormat;
@@ -24,6 +25,15 @@ public final class ClusterMaps {
 
   public static Optional<NodeInfo> findNode(ClusterMap map, long nodeId) {
     return map.getNodesList().stream().filter(node -> node.getNodeId() == nodeId).findFirst();
+  }
+
+  /** Throws {@code NOT_FOUND} if the map lacks the node. */
+  public static NodeInfo requireNode(ClusterMap map, long nodeId) {
+    return findNode(map, nodeId)
+        .orElseThrow(
+            () ->
+                new PinlogException(
+                    ErrorCode.NOT_FOUND, "The cluster has no node " + formatNodeId(nodeId)));
   }
 
   public static Optional<GroupInfo> findGroup(ClusterMap map, int groupId) {

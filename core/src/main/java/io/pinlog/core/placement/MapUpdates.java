@@ -70,13 +70,7 @@ public final class MapUpdates {
   }
 
   private static void drainNode(ClusterMap map, DrainNode drain, ClusterMap.Builder next) {
-    NodeInfo node =
-        ClusterMaps.findNode(map, drain.getNodeId())
-            .orElseThrow(
-                () ->
-                    new PinlogException(
-                        ErrorCode.NOT_FOUND,
-                        "The cluster has no node " + describeNode(map, drain.getNodeId())));
+    NodeInfo node = ClusterMaps.requireNode(map, drain.getNodeId());
     if (node.getDraining() == drain.getCancel()) {
       next.setNodes(
           map.getNodesList().indexOf(node), node.toBuilder().setDraining(!drain.getCancel()));
@@ -88,6 +82,9 @@ public final class MapUpdates {
     long nodeId = removal.getNodeId();
     if (map.getRemovedNodeIdsList().contains(nodeId)) {
       return;
+    }
+    if (!removal.getLost()) {
+      ClusterMaps.requireNode(map, nodeId); // A lost node may already have been replaced.
     }
     List<Integer> groupIds =
         ClusterMaps.listHostedGroups(map, nodeId).stream().map(GroupInfo::getGroupId).toList();

@@ -114,14 +114,17 @@ final class ControlPlane {
             .filter(NodeStatus::getReachable)
             .toList();
     if (!membership.isExcluded(nodeId)) {
+      List<GroupInfo> hostedGroups = ClusterMaps.listHostedGroups(map, nodeId);
+      if (hostedGroups.isEmpty()) {
+        ClusterMaps.requireNode(map, nodeId);
+      }
       if (reachableNodes.stream().anyMatch(status -> status.getNode().getNodeId() == nodeId)) {
         throw new PinlogException(
             ErrorCode.CONFLICT,
             "Node %s is running, so it is not lost; remove it without --lost"
                 .formatted(ClusterMaps.describeNode(map, nodeId)));
       }
-      ClusterMaps.listHostedGroups(map, nodeId)
-          .forEach(group -> checkMajorityRemains(map, group, nodeId));
+      hostedGroups.forEach(group -> checkMajorityRemains(map, group, nodeId));
     }
     membership.recordLostNode(nodeId);
     control.sendToAll(

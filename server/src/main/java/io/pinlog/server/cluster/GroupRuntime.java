@@ -2,6 +2,7 @@ package io.pinlog.server.cluster;
 
 import io.pinlog.api.Failures;
 import io.pinlog.api.PinlogException;
+import io.pinlog.api.Protocol;
 import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.api.v1.Failure;
 import io.pinlog.api.v1.GroupInfo;
@@ -28,7 +29,13 @@ import java.util.function.UnaryOperator;
 
 /** Executes the commands and queries of one local replica. */
 final class GroupRuntime implements LocalGroup {
+  static final String RESERVED_KEY_PREFIX = "cluster/";
+
   private static final int MAX_PENDING_QUERIES = 32_768;
+  private static final Response RESERVED_KEY_RESPONSE =
+      Failures.createResponse(
+          ErrorCode.INVALID_ARGUMENT,
+          "Only nodes write the metadata keys that start with " + RESERVED_KEY_PREFIX);
 
   private final int groupId;
   private final SlotRange slots;
@@ -100,6 +107,23 @@ final class GroupRuntime implements LocalGroup {
 
   @Override
   public CompletableFuture<List<Response>> executeCommands(List<Request> commands) {
+    if (groupId != Protocol.METADATA_GROUP_ID) {
+      return replicateCommands(commands);
+    }
+    return replicateCommands(
+            commands.stream().filter(command -> !writesReservedKey(command)).toList())
+        .thenApply(List::iterator)
+        .thenApply(
+            responses ->
+                commands.stream()
+                    .map(
+                        command ->
+                            writesReservedKey(command) ? RESERVED_KEY_RESPONSE : responses.next())
+                    .toList());
+  }
+
+  /** Like {@link #executeCommands}, but also for the metadata keys that only nodes write. */
+  CompletableFuture<List<Response>> replicateCommands(List<Request> commands) {
     return isLeader()
         ? batcher.submitCommands(commands)
         : refuseRequests(commands, createNotLeaderResponse());
@@ -200,6 +224,11 @@ final class GroupRuntime implements LocalGroup {
       case INVALID_REQUEST -> Failures.createResponse(ErrorCode.LIMIT_EXCEEDED, message);
       case OUTCOME_UNKNOWN -> Failures.createResponse(ErrorCode.UNAVAILABLE, message);
     };
+  }
+
+  private static boolean writesReservedKey(Request command) {
+    return command.getMetadataCommand().getEntriesList().stream()
+        .anyMatch(entry -> entry.getKey().startsWith(RESERVED_KEY_PREFIX));
   }
 
   private static CompletableFuture<List<Response>> refuseRequests(

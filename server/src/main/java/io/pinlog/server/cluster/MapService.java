@@ -6,12 +6,12 @@ import io.pinlog.api.Protocol;
 import io.pinlog.api.v1.ClusterMap;
 import io.pinlog.api.v1.ClusterMapUpdate;
 import io.pinlog.api.v1.ControlRequest;
+import io.pinlog.api.v1.Empty;
 import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.api.v1.MetadataEntry;
 import io.pinlog.api.v1.NodeInfo;
 import io.pinlog.api.v1.Request;
 import io.pinlog.api.v1.Response;
-import io.pinlog.client.Addresses;
 import io.pinlog.client.Futures;
 import io.pinlog.client.MetadataClient;
 import io.pinlog.core.history.StoredMessages;
@@ -29,9 +29,10 @@ import java.util.stream.Stream;
  */
 final class MapService {
   /** Absent until the first change: the initial map is distributed by initialization. */
-  private static final String MAP_KEY = "cluster/map";
+  private static final String MAP_KEY = GroupRuntime.RESERVED_KEY_PREFIX + "map";
 
   private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(3);
+  private static final Duration JOIN_PROBE_TIMEOUT = Duration.ofSeconds(2);
 
   private final Membership membership;
   private final GroupTable groups;
@@ -59,7 +60,7 @@ final class MapService {
         Optional.ofNullable(groups.findGroup(Protocol.METADATA_GROUP_ID))
             .map(group -> group.getStatus().leaderId())
             .stream();
-    String lastError = "none of its nodes is in the cluster";
+    String lastError = "it has no leader";
     for (NodeInfo node :
         Stream.concat(leaderId, hostIds.stream())
             .distinct()
@@ -73,15 +74,29 @@ final class MapService {
         if (!e.isRetryable()) {
           throw e;
         }
-        lastError = e.getFailure().getMessage();
+        if (e.getCode() != ErrorCode.NOT_LEADER) {
+          lastError = e.getFailure().getMessage();
+        }
       }
     }
     throw new PinlogException(
-        ErrorCode.UNAVAILABLE, "The metadata group has no reachable leader: " + lastError);
+        ErrorCode.UNAVAILABLE, "The metadata group did not complete the request: " + lastError);
   }
 
   /** Fails with {@code NOT_LEADER} unless this node leads the metadata group. */
-  synchronized ClusterMap executeUpdate(ClusterMapUpdate update) {
+  ClusterMap executeUpdate(ClusterMapUpdate update) {
+    if (update.hasJoinNode()) {
+      // A node with a wrong advertised address must not replace the node that listens there.
+      Futures.await(
+          control.sendRequest(
+              update.getJoinNode(),
+              ControlRequest.newBuilder().setGetNodeStatus(Empty.getDefaultInstance()),
+              JOIN_PROBE_TIMEOUT));
+    }
+    return commitUpdate(update);
+  }
+
+  private synchronized ClusterMap commitUpdate(ClusterMapUpdate update) {
     Optional<MetadataEntry> stored = Futures.await(metadata.getEntry(MAP_KEY));
     ClusterMap map =
         stored
@@ -106,7 +121,7 @@ final class MapService {
 
   private void validateUpdate(ClusterMap map, ClusterMapUpdate update) {
     if (update.hasJoinNode()) {
-      Addresses.parseAddress(update.getJoinNode().getAddress());
+
       long nodeId = update.getJoinNode().getNodeId();
       if (nodeId == 0 || membership.isExcluded(nodeId)) {
         throw new PinlogException(
@@ -135,7 +150,7 @@ final class MapService {
   }
 
   private CompletableFuture<Response> executeOnLocalReplica(Request request) {
-    LocalGroup group = groups.findGroup(Protocol.METADATA_GROUP_ID);
+    GroupRuntime group = groups.findGroup(Protocol.METADATA_GROUP_ID);
     if (group == null) {
       throw new PinlogException(
           ErrorCode.NOT_LEADER,
@@ -144,7 +159,7 @@ final class MapService {
     }
     List<Request> requests = List.of(request);
     return (request.hasMetadataCommand()
-            ? group.executeCommands(requests)
+            ? group.replicateCommands(requests)
             : group.executeQueries(requests))
         .thenApply(
             responses -> {

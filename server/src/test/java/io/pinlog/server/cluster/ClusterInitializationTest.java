@@ -88,6 +88,14 @@ final class ClusterInitializationTest {
   }
 
   @Test
+  void clientCannotOverwriteTheClusterMap() throws IOException {
+    cluster.startCluster(1);
+
+    assertThatThrownBy(() -> Futures.await(cluster.metadata.deleteEntry("cluster/map", 0)))
+        .hasMessageContaining("Only nodes write");
+  }
+
+  @Test
   void dataDirectoryIsLockedWhileItsNodeRuns() throws IOException {
     TestNode node = cluster.addNode();
 

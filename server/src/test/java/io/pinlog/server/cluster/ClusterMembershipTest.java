@@ -175,6 +175,27 @@ final class ClusterMembershipTest {
                 group.getPlacementVersion() == 1 && group.getReplicaNodeIdsList().contains(nodeId));
   }
 
+  @Test
+  void nodeThatAdvertisesARunningNodesAddressDoesNotReplaceIt() throws IOException {
+    cluster.startCluster(3);
+    TestNode running = cluster.nodes.getLast();
+    ClusterNodeConfig config =
+        new ClusterNodeConfig(
+            directory.resolve("misconfigured"),
+            running.address,
+            running.seedAddresses,
+            "",
+            _ -> {});
+
+    try (ClusterNode misconfigured = ClusterNode.open(config)) {
+      awaitCondition()
+          .during(Duration.ofSeconds(2))
+          .until(() -> misconfigured.getNodeStatus().getProblem().contains("to admit this node"));
+    }
+
+    assertThat(cluster.getStatus().getMapVersion()).isEqualTo(1);
+  }
+
   private static boolean isEveryGroupWaitingFor(ClusterStatus status, long nodeId) {
     return status.getGroupsList().stream()
         .allMatch(

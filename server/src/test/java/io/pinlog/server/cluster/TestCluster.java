@@ -35,7 +35,7 @@ final class TestCluster implements AutoCloseable {
       new MultiThreadIoEventLoopGroup(2, NioIoHandler.newFactory());
   private final List<Throwable> fatalErrors = new CopyOnWriteArrayList<>();
   private final List<String> acknowledgedKeys = new ArrayList<>();
-  private final MetadataClient metadata =
+  final MetadataClient metadata =
       new MetadataClient(
           request ->
               CompletableFuture.completedFuture(callWithRetries(() -> executeOnLeader(request))));

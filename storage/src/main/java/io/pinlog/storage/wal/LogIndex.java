@@ -39,16 +39,16 @@ final class LogIndex {
     }
   }
 
-  /** Ends recovery. Returns the groups that lost their entries because earlier ones are missing. */
-  synchronized List<Integer> discardEntriesAfterGaps() {
-    List<Integer> groupIds = new ArrayList<>();
+  /** Ends recovery. Returns a record for each group whose first entries are missing. */
+  synchronized List<Reset> discardEntriesAfterGaps() {
+    List<Reset> resets = new ArrayList<>();
     groups.forEach(
         (groupId, group) -> {
           if (group.discardEntriesAfterGap()) {
-            groupIds.add(groupId);
+            resets.add(new Reset(groupId, group.createStateRecord(groupId).checkpoint()));
           }
         });
-    return groupIds;
+    return resets;
   }
 
   synchronized Map<Integer, RecoveredGroup> createRecoveredGroups() {

@@ -1,5 +1,6 @@
 package io.pinlog.storage.wal;
 
+import io.pinlog.storage.wal.LogRecord.Reset;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -12,6 +13,7 @@ final class LogRecovery {
   private final LogIndex index = new LogIndex();
   private final List<Segment> segments = new ArrayList<>();
   private final List<String> rejectedNames = new ArrayList<>();
+  private List<Reset> resets = List.of();
   private long endOffset;
   private @Nullable String corruption;
 
@@ -41,6 +43,11 @@ final class LogRecovery {
   /** Returns the names of the segments after the corruption, oldest first. */
   List<String> getRejectedNames() {
     return rejectedNames;
+  }
+
+  /** Returns the records that make the next recovery discard the same entries. */
+  List<LogRecord> getRepairRecords() {
+    return List.copyOf(resets);
   }
 
   /** Returns where the valid records of the last segment end. */
@@ -103,9 +110,11 @@ final class LogRecovery {
         rejectSegmentsAfter(i);
       }
     }
-    List<Integer> groupIds = index.discardEntriesAfterGaps();
-    if (corruption == null && !groupIds.isEmpty()) {
-      corruption = "missing segment with the first entries of groups " + groupIds;
+    resets = index.discardEntriesAfterGaps();
+    if (corruption == null && !resets.isEmpty()) {
+      corruption =
+          "missing segment with the first entries of groups "
+              + resets.stream().map(Reset::groupId).toList();
     }
   }
 

@@ -42,7 +42,7 @@ final class LogWriter {
         startSegment(
             segments.isEmpty() ? 1 : segments.getLast().sequence() + 1,
             recovery.getEndOffset(),
-            List.of());
+            recovery.getRepairRecords());
   }
 
   synchronized void writeBatch(List<LogRecord> records) throws IOException {

@@ -1,0 +1,38 @@
+package io.pinlog.core.placement;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.function.LongPredicate;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+
+final class LeaderBalancerTest {
+  @Test
+  void leadershipThatKeepsReturningIsTransferredEverLessOften() {
+    assertThat(listTransferTimes(_ -> true, _ -> true))
+        .containsExactly(
+            500L, 1_600L, 3_700L, 7_800L, 15_900L, 32_000L, 64_100L, 128_200L, 192_300L, 256_400L);
+  }
+
+  @Test
+  void unstableNodeGetsNoLeadership() {
+    assertThat(listTransferTimes(millis -> millis % 500 != 0, _ -> true)).isEmpty();
+  }
+
+  @Test
+  void transferWaitsForCatchUpAndTheDelayResets() {
+    assertThat(listTransferTimes(millis -> millis % 200_000 <= 900, millis -> millis >= 900))
+        .containsExactly(900L, 200_500L);
+  }
+
+  private static List<Long> listTransferTimes(LongPredicate eligible, LongPredicate caughtUp) {
+    LeaderBalancer balancer = new LeaderBalancer();
+    return LongStream.iterate(0, millis -> millis < 300_000, millis -> millis + 100)
+        .filter(
+            millis ->
+                balancer.pollTransfer(1, eligible.test(millis), caughtUp.test(millis), millis))
+        .boxed()
+        .toList();
+  }
+}

@@ -1,0 +1,215 @@
+package io.pinlog.server.transport;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.netty.bootstrap.ServerBootstrap;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.UnpooledByteBufAllocator;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.embedded.EmbeddedChannel;
+import io.netty.channel.group.ChannelGroup;
+import io.netty.channel.group.DefaultChannelGroup;
+import io.netty.channel.nio.NioIoHandler;
+import io.netty.channel.socket.nio.NioServerSocketChannel;
+import io.pinlog.api.v1.ControlRequest;
+import io.pinlog.api.v1.ControlResponse;
+import io.pinlog.api.v1.PeerHeartbeat;
+import java.net.InetSocketAddress;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
+import org.awaitility.Awaitility;
+import org.awaitility.core.ConditionFactory;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+final class PeerTransportTest {
+  private static final long REMOVED_NODE_ID = 9;
+
+  private final EventLoopGroup ioThreads =
+      new MultiThreadIoEventLoopGroup(2, NioIoHandler.newFactory());
+  private final ChannelGroup acceptedChannels = new DefaultChannelGroup(ioThreads.next());
+  private final Map<Long, String> addresses = new ConcurrentHashMap<>();
+  private final List<Endpoint> endpoints = new CopyOnWriteArrayList<>();
+
+  @AfterEach
+  void closeEndpoints() {
+    endpoints.forEach(endpoint -> endpoint.dialer.close());
+    ioThreads.shutdownGracefully(0, 1, TimeUnit.SECONDS).syncUninterruptibly();
+  }
+
+  @Test
+  void simultaneousDialsEndWithOneConnectionAndReconnect() {
+    Endpoint first = new Endpoint(1, "a");
+    Endpoint second = new Endpoint(2, "a");
+
+    for (int round = 0; round < 5; round++) {
+      first.receivedBytes.set(0);
+      second.receivedBytes.set(0);
+      awaitCondition()
+          .until(
+              () -> {
+                first.transport.sendFrame(2, new byte[1]);
+                second.transport.sendFrame(1, new byte[1]);
+                return first.receivedBytes.get() > 0
+                    && second.receivedBytes.get() > 0
+                    && acceptedChannels.size() == 1;
+              });
+      acceptedChannels.close().syncUninterruptibly();
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "2, b, 1, found cluster IDs \"b\" and \"a\"",
+    "2, '', 1, found cluster IDs \"\" and \"a\"",
+    "2, a, 3, expected node 0000000000000003 at the address",
+    "9, a, 1, node 0000000000000009 was removed"
+  })
+  void mismatchedHandshakeIsRefusedWithItsReason(
+      long senderId, String clusterId, long receiverId, String expectedMessage) {
+    Endpoint receiver = new Endpoint(1, "a");
+    Endpoint sender = new Endpoint(senderId, clusterId);
+
+    assertThatThrownBy(
+            () ->
+                sender
+                    .dialer
+                    .openConnection(addresses.get(1L), receiverId, false, _ -> null)
+                    .join())
+        .hasMessageContaining(expectedMessage);
+    assertThat(receiver.transport.getHeartbeats()).isEmpty();
+  }
+
+  @Test
+  void unknownProtocolVersionIsRefused() {
+    LocalIdentity identity = new LocalIdentity(1, 1, () -> "a", _ -> false);
+
+    assertThat(
+            identity.findRefusal(identity.createHandshake(1, false).setProtocolVersion(2).build()))
+        .isEqualTo("expected peer protocol version 1, found 2");
+  }
+
+  @Test
+  void slowReceiverPushesBackAndLosesNoAcceptedFrame() {
+    Endpoint sender = new Endpoint(1, "a");
+    Endpoint receiver = new Endpoint(2, "a");
+    awaitCondition().until(() -> sender.transport.sendFrame(2, new byte[0]));
+    receiver.consumption = new CompletableFuture<>();
+
+    byte[] frame = new byte[1 << 20];
+    long sentBytes = 0;
+    while (sentBytes < 256 << 20 && sender.transport.sendFrame(2, frame)) {
+      sentBytes += frame.length;
+    }
+
+    awaitCondition().during(Duration.ofMillis(500)).until(() -> !sender.transport.isWritable(2));
+    assertThat(sentBytes).isLessThan(256 << 20);
+    receiver.consumption.complete(null);
+    long expectedBytes = sentBytes;
+    awaitCondition()
+        .until(
+            () -> receiver.receivedBytes.get() == expectedBytes && sender.transport.isWritable(2));
+  }
+
+  @Test
+  void frameSplitAtEveryByteIsDecoded() {
+    EmbeddedChannel channel = new EmbeddedChannel(new FrameDecoder(false));
+    ByteBuf encoded = encodeFrame();
+
+    while (encoded.isReadable()) {
+      channel.writeInbound(encoded.readRetainedSlice(1));
+    }
+
+    assertThat(channel.<Frame>readInbound().payload()).containsExactly(1, 2, 3);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "0, at most 4096 bytes",
+    "5, Checksum mismatch",
+    "8, Checksum mismatch",
+    "11, Checksum mismatch"
+  })
+  void corruptFrameAndAllLaterFramesAreRefused(int offset, String expectedMessage) {
+    EmbeddedChannel channel = new EmbeddedChannel(new FrameDecoder(false));
+    ByteBuf corrupt = encodeFrame();
+    corrupt.setByte(offset, corrupt.getByte(offset) ^ 1);
+
+    assertThatThrownBy(() -> channel.writeInbound(corrupt)).hasMessageContaining(expectedMessage);
+    assertThat(channel.writeInbound(encodeFrame())).isFalse();
+  }
+
+  private static ByteBuf encodeFrame() {
+    return new Frame(Frame.REPLICATION, new byte[] {1, 2, 3})
+        .toBuffer(UnpooledByteBufAllocator.DEFAULT);
+  }
+
+  private static ConditionFactory awaitCondition() {
+    return Awaitility.await().atMost(Duration.ofMinutes(1)).pollInterval(Duration.ofMillis(20));
+  }
+
+  private final class Endpoint implements PeerListener {
+    final PeerDialer dialer;
+    final PeerTransport transport;
+    final AtomicLong receivedBytes = new AtomicLong();
+    volatile CompletableFuture<Void> consumption = CompletableFuture.completedFuture(null);
+
+    Endpoint(long nodeId, String clusterId) {
+      dialer =
+          new PeerDialer(
+              new LocalIdentity(nodeId, 1, () -> clusterId, id -> id == REMOVED_NODE_ID));
+      transport = new PeerTransport(dialer, this);
+      Channel server =
+          new ServerBootstrap()
+              .group(ioThreads)
+              .channel(NioServerSocketChannel.class)
+              .childHandler(
+                  new ChannelInitializer<>() {
+                    @Override
+                    protected void initChannel(Channel channel) {
+                      acceptedChannels.add(channel);
+                      transport.initializePipeline(channel.pipeline());
+                    }
+                  })
+              .bind("127.0.0.1", 0)
+              .syncUninterruptibly()
+              .channel();
+      addresses.put(nodeId, "127.0.0.1:" + ((InetSocketAddress) server.localAddress()).getPort());
+      endpoints.add(this);
+    }
+
+    @Override
+    public Optional<String> findAddress(long peerId) {
+      return Optional.ofNullable(addresses.get(peerId));
+    }
+
+    @Override
+    public PeerHeartbeat createHeartbeat() {
+      return PeerHeartbeat.getDefaultInstance();
+    }
+
+    @Override
+    public CompletableFuture<?> onReplicationFrame(long peerId, byte[] frame) {
+      receivedBytes.addAndGet(frame.length);
+      return consumption;
+    }
+
+    @Override
+    public CompletableFuture<ControlResponse> onControlRequest(ControlRequest request) {
+      return CompletableFuture.completedFuture(ControlResponse.getDefaultInstance());
+    }
+  }
+}

@@ -1,0 +1,131 @@
+package io.pinlog.storage.wal;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
+
+/**
+ * An in-memory directory that can fail at any one operation. A power loss keeps a random subset of
+ * the unsynced sectors and of the unsynced directory changes.
+ */
+final class PowerLossDirectory implements LogDirectory {
+  private static final int SECTOR_BYTES = 64;
+
+  /** The count of modifying operations that succeed before exactly one fails. */
+  int operationsUntilFailure = -1;
+
+  int dataSyncCount;
+
+  private final List<Consumer<Map<String, MemoryFile>>> unsyncedChanges = new ArrayList<>();
+  private Map<String, MemoryFile> files = new TreeMap<>();
+  private Map<String, MemoryFile> durableFiles = new TreeMap<>();
+
+  void losePower(RandomGenerator random) {
+    unsyncedChanges.stream()
+        .filter(_ -> random.nextBoolean())
+        .forEach(change -> change.accept(durableFiles));
+    unsyncedChanges.clear();
+    files = new TreeMap<>(durableFiles);
+    files.values().forEach(file -> file.losePower(random));
+  }
+
+  @Override
+  public List<String> listFiles() {
+    return List.copyOf(files.keySet());
+  }
+
+  @Override
+  public LogFile openFile(String name) throws IOException {
+    if (!files.containsKey(name)) {
+      MemoryFile file = new MemoryFile();
+      changeDirectory(entries -> entries.put(name, file));
+    }
+    return files.get(name);
+  }
+
+  @Override
+  public void renameFile(String name, String newName) throws IOException {
+    MemoryFile file = files.get(name);
+    changeDirectory(
+        entries -> {
+          entries.values().remove(file);
+          entries.put(newName, file);
+        });
+  }
+
+  @Override
+  public void deleteFile(String name) throws IOException {
+    changeDirectory(entries -> entries.remove(name));
+  }
+
+  @Override
+  public void syncDirectory() throws IOException {
+    countOperation();
+    durableFiles = new TreeMap<>(files);
+    unsyncedChanges.clear();
+  }
+
+  private void changeDirectory(Consumer<Map<String, MemoryFile>> change) throws IOException {
+    countOperation();
+    change.accept(files);
+    unsyncedChanges.add(change);
+  }
+
+  private void countOperation() throws IOException {
+    if (operationsUntilFailure-- == 0) {
+      throw new IOException("Injected failure");
+    }
+  }
+
+  private final class MemoryFile implements LogFile {
+    private byte[] content = new byte[0];
+    private byte[] durableContent = new byte[0];
+
+    void losePower(RandomGenerator random) {
+      byte[] result =
+          Arrays.copyOf(durableContent, random.nextInt(durableContent.length, content.length + 1));
+      for (int offset = 0; offset < result.length; offset += SECTOR_BYTES) {
+        if (random.nextInt(4) != 0) {
+          System.arraycopy(
+              content, offset, result, offset, Math.min(SECTOR_BYTES, result.length - offset));
+        }
+      }
+      content = result;
+      durableContent = result.clone();
+    }
+
+    @Override
+    public long getSize() {
+      return content.length;
+    }
+
+    @Override
+    public void readBytes(ByteBuffer target, long offset) {
+      target.put(
+          content, (int) offset, Math.min(target.remaining(), content.length - (int) offset));
+    }
+
+    @Override
+    public void writeBytes(ByteBuffer source, long offset) throws IOException {
+      countOperation();
+      content = Arrays.copyOf(content, Math.max(content.length, (int) offset + source.remaining()));
+      source.get(content, (int) offset, source.remaining());
+    }
+
+    @Override
+    public void syncData() throws IOException {
+      countOperation();
+      dataSyncCount++;
+      durableContent = content.clone();
+    }
+
+    @Override
+    public void close() {}
+  }
+}

@@ -1,0 +1,224 @@
+package io.pinlog.storage.wal;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.pinlog.core.replica.CorruptDataException;
+import io.pinlog.core.replica.RecoveredGroup;
+import io.pinlog.raft.Checkpoint;
+import io.pinlog.raft.Configuration;
+import io.pinlog.raft.Entry;
+import io.pinlog.raft.EntryType;
+import io.pinlog.raft.HardState;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.stream.LongStream;
+import java.util.zip.CRC32C;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+final class SegmentedLogTest {
+  private static final LogOptions OPTIONS = new LogOptions(1024, 1024, 8192, true);
+  private static final int GROUP_ID = 1;
+  private static final int ENTRY_COUNT = 14;
+  private static final String FIRST_SEGMENT = "0000000000000001.wal";
+
+  private final SplittableRandom random = new SplittableRandom(1);
+  @TempDir Path path;
+
+  @Test
+  void batchOfManyGroupsTakesOneSync() throws IOException {
+    PowerLossDirectory directory = new PowerLossDirectory();
+    SegmentedLog log =
+        SegmentedLog.open(
+            directory, LogOptions.createForRetention(1 << 24, true), Runnable::run, random);
+    int initialSyncCount = directory.dataSyncCount;
+
+    for (int groupId = 0; groupId < 100; groupId++) {
+      log.resetLog(groupId, createCheckpoint(0));
+      log.appendEntries(groupId, createEntries(1, 5));
+    }
+    log.syncWrites().join();
+
+    assertThat(directory.dataSyncCount - initialSyncCount).isEqualTo(1);
+  }
+
+  @Test
+  void everyFlippedBitIsDetectedOrHarmless() throws IOException {
+    int detectedCount = 0;
+    for (int position = 0; position < 3 * 1024; position++) {
+      PowerLossDirectory directory = new PowerLossDirectory();
+      writeEntries(directory).close();
+      flipBit(directory, listSegments(directory).get(position / 1024), position % 1024);
+
+      SegmentedLog log = openLog(directory);
+
+      List<Entry> entries = readEntries(log);
+      assertThat(entries)
+          .as("position %d", position)
+          .isEqualTo(createEntries(1, log.isCorruptionDetected() ? entries.size() : ENTRY_COUNT));
+      detectedCount += log.isCorruptionDetected() ? 1 : 0;
+      SegmentedLog reopened = openLog(directory);
+      assertThat(reopened.isCorruptionDetected()).isFalse();
+      assertThat(readEntries(reopened)).isEqualTo(entries);
+    }
+    assertThat(detectedCount).isGreaterThan(ENTRY_COUNT * 100);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void missingSegmentIsDetectedAndLeavesNoGap(int segmentIndex) throws IOException {
+    PowerLossDirectory directory = new PowerLossDirectory();
+    writeEntries(directory).close();
+    directory.deleteFile(listSegments(directory).get(segmentIndex));
+
+    SegmentedLog log = openLog(directory);
+
+    assertThat(log.isCorruptionDetected()).isTrue();
+    long lastIndex = log.getRecoveredGroups().get(GROUP_ID).log().getLastIndex();
+    assertThat(readEntries(log))
+        .hasSizeLessThan(ENTRY_COUNT)
+        .isEqualTo(createEntries(1, lastIndex));
+    assertThat(openLog(directory).isCorruptionDetected()).isFalse();
+  }
+
+  @Test
+  void readOfACorruptEntryFailsWithItsIndex() throws IOException {
+    DiskDirectory directory = DiskDirectory.open(path);
+    try (SegmentedLog log = writeEntries(directory)) {
+      flipBit(directory, FIRST_SEGMENT, 350);
+
+      assertThatThrownBy(() -> readEntries(log))
+          .hasCauseInstanceOf(CorruptDataException.class)
+          .hasMessageContaining("entry 2 of group 1");
+      assertThat(log.readEntries(GROUP_ID, 3, ENTRY_COUNT, 1).join())
+          .isEqualTo(createEntries(3, 3));
+    }
+  }
+
+  @Test
+  void idleGroupDoesNotPinSegmentsAndKeepsItsState() throws IOException {
+    DiskDirectory directory = DiskDirectory.open(path);
+    HardState vote = new HardState(1, 2, 3);
+    try (SegmentedLog log = writeEntries(directory)) {
+      log.saveHardState(GROUP_ID, vote);
+      log.resetLog(2, createCheckpoint(0));
+      for (int index = 1; index <= 300; index++) {
+        log.appendEntries(2, createEntries(index, index));
+        log.getCompactionTargets()
+            .forEach((groupId, target) -> log.compactLog(groupId, createCheckpoint(target)));
+        log.syncWrites().join();
+      }
+      assertThat(listSegments(directory)).hasSizeBetween(7, 9).doesNotContain(FIRST_SEGMENT);
+      assertThat(log.readEntries(2, 1, 300, 1).join()).isEmpty();
+    }
+
+    try (SegmentedLog log = openLog(directory)) {
+      RecoveredGroup idleGroup = log.getRecoveredGroups().get(GROUP_ID);
+      assertThat(idleGroup.hardState()).isEqualTo(vote);
+      assertThat(idleGroup.log().getCheckpoint()).isEqualTo(createCheckpoint(ENTRY_COUNT));
+      assertThat(log.readEntries(2, 280, 300, 1 << 20).join()).isEqualTo(createEntries(280, 300));
+    }
+  }
+
+  @Test
+  void entryOfTheMaximumSizeSurvivesARestart() throws IOException {
+    byte[] data = new byte[Entry.MAX_DATA_BYTES];
+    random.nextBytes(data);
+    Entry entry = new Entry(ENTRY_COUNT + 1, 1, EntryType.COMMAND, data);
+    try (SegmentedLog log = writeEntries(DiskDirectory.open(path))) {
+      log.appendEntries(GROUP_ID, List.of(entry));
+      log.syncWrites().join();
+    }
+
+    try (SegmentedLog log = openLog(DiskDirectory.open(path))) {
+      assertThat(readEntries(log)).hasSize(ENTRY_COUNT + 1).endsWith(entry);
+    }
+  }
+
+  @Test
+  void failedSyncIsNeverRetried() throws IOException {
+    PowerLossDirectory directory = new PowerLossDirectory();
+    SegmentedLog log = openLog(directory);
+    directory.operationsUntilFailure = 1;
+    int initialSyncCount = directory.dataSyncCount;
+
+    for (int attempt = 0; attempt < 2; attempt++) {
+      log.resetLog(GROUP_ID, createCheckpoint(0));
+      assertThatThrownBy(() -> log.syncWrites().join()).hasMessageContaining("Injected failure");
+    }
+    log.close();
+
+    assertThat(directory.dataSyncCount).isEqualTo(initialSyncCount);
+  }
+
+  @Test
+  void newerFormatIsRefusedAndUnchanged() throws IOException {
+    DiskDirectory directory = DiskDirectory.open(path);
+    writeEntries(directory).close();
+    ByteBuffer content =
+        ByteBuffer.wrap(Files.readAllBytes(path.resolve(FIRST_SEGMENT))).putInt(8, 2);
+    CRC32C checksum = new CRC32C();
+    checksum.update(content.array(), 0, 36);
+    Files.write(path.resolve(FIRST_SEGMENT), content.putInt(36, (int) checksum.getValue()).array());
+    List<String> names = directory.listFiles();
+
+    assertThatThrownBy(() -> openLog(directory))
+        .hasMessageContaining("expected version 1, found 2");
+    assertThat(directory.listFiles()).hasSameElementsAs(names);
+    assertThat(path.resolve(FIRST_SEGMENT)).hasBinaryContent(content.array());
+  }
+
+  private SegmentedLog openLog(LogDirectory directory) throws IOException {
+    return SegmentedLog.open(directory, OPTIONS, Runnable::run, random);
+  }
+
+  /** Writes one entry per batch, which takes three segments. */
+  private SegmentedLog writeEntries(LogDirectory directory) throws IOException {
+    SegmentedLog log = openLog(directory);
+    log.resetLog(GROUP_ID, createCheckpoint(0));
+    for (Entry entry : createEntries(1, ENTRY_COUNT)) {
+      log.appendEntries(GROUP_ID, List.of(entry));
+      log.syncWrites().join();
+    }
+    assertThat(listSegments(directory)).hasSize(3);
+    return log;
+  }
+
+  private static List<Entry> readEntries(SegmentedLog log) {
+    return log.readEntries(GROUP_ID, 1, 100, Integer.MAX_VALUE).join();
+  }
+
+  private static List<String> listSegments(LogDirectory directory) throws IOException {
+    return directory.listFiles().stream().filter(Segment::isSegmentName).sorted().toList();
+  }
+
+  private static void flipBit(LogDirectory directory, String name, int offset) throws IOException {
+    try (LogFile file = directory.openFile(name)) {
+      ByteBuffer buffer = ByteBuffer.allocate(1);
+      file.readBytes(buffer, offset);
+      file.writeBytes(buffer.put(0, (byte) (buffer.get(0) ^ (1 << (offset % 8)))).clear(), offset);
+    }
+  }
+
+  private static Checkpoint createCheckpoint(long index) {
+    return new Checkpoint(index, 1, Configuration.ofVoters(List.of(1L, 2L, 3L)));
+  }
+
+  private static List<Entry> createEntries(long firstIndex, long lastIndex) {
+    return LongStream.rangeClosed(firstIndex, lastIndex)
+        .mapToObj(
+            index -> {
+              byte[] data = new byte[100];
+              new SplittableRandom(index).nextBytes(data);
+              return new Entry(index, 1, EntryType.COMMAND, data);
+            })
+        .toList();
+  }
+}
