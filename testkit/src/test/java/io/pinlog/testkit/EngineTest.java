@@ -243,6 +243,21 @@ class EngineTest {
   }
 
   @Test
+  void replayDoesNotModifyAConstantThatTheLogicPutInTheState() {
+    Release release =
+        compileRelease(
+            Ledgers.readSource()
+                    .replace("ledger.alias = ledger.recent;", "ledger.recent = Constants.EMPTY;")
+                + "class Constants { static final List<String> EMPTY = new ArrayList<>(); }");
+    instance = release.getWorkflow("ledger", 1).createInstance(STREAM_ID);
+    for (int step = 0; step < 3; step++) {
+      commitSignal(PUT);
+    }
+    assertThat(EMPTY.replayRecords(history, createResolver(release)).createSnapshot())
+        .isEqualTo(instance.createSnapshot());
+  }
+
+  @Test
   void oversizedDecisionIsRefused() {
     assertFailure(
         () ->

@@ -25,8 +25,7 @@ final class BytesCodec extends Codec {
 
   @Override
   public Object normalizeValue(@Nullable Object value, @Nullable Set<Object> reused) {
-    byte[] bytes = (byte[]) requireValue(value);
-    return reused != null && reused.add(bytes) ? bytes : bytes.clone();
+    return ((byte[]) requireValue(value)).clone();
   }
 
   @Override

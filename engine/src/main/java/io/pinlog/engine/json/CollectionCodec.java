@@ -13,6 +13,9 @@ import org.jspecify.annotations.Nullable;
 
 /** A {@link List}, or a {@link Set} in the order of its elements, as a JSON array. */
 final class CollectionCodec extends Codec {
+  /** A list that the engine created. Any other may be a constant that all streams share. */
+  private static final class OwnedList extends ArrayList<@Nullable Object> {}
+
   private final Codec element;
   private final boolean isSet;
   private final Comparator<@Nullable Object> order;
@@ -58,7 +61,7 @@ final class CollectionCodec extends Codec {
       boolean isNormalized =
           isSet
               ? values instanceof TreeSet<?> set && order.equals(set.comparator())
-              : values.getClass() == ArrayList.class;
+              : values instanceof OwnedList;
       return isNormalized && reused != null && reused.add(values) ? values : copyCollection(values);
     }
     Collection<@Nullable Object> copy = createCollection();
@@ -69,7 +72,7 @@ final class CollectionCodec extends Codec {
   }
 
   private Collection<@Nullable Object> createCollection() {
-    return isSet ? new TreeSet<@Nullable Object>(order) : new ArrayList<@Nullable Object>();
+    return isSet ? new TreeSet<@Nullable Object>(order) : new OwnedList();
   }
 
   private Collection<?> copyCollection(Collection<?> values) {
