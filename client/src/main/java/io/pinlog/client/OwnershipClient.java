@@ -19,6 +19,7 @@ import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
 import java.util.function.Supplier;
 
@@ -31,8 +32,12 @@ final class OwnershipClient {
   private final MetadataClient metadata;
   private final ClusterClient cluster;
 
-  OwnershipClient(RequestExecutor executor) {
-    store = new StoreClient(executor);
+  /** Lets the concurrent first handoffs of a stream type share one declaration. */
+  private final Map<String, CompletableFuture<Empty>> pendingDeclarations =
+      new ConcurrentHashMap<>();
+
+  OwnershipClient(RequestExecutor executor, StoreClient store) {
+    this.store = store;
     metadata = new MetadataClient(executor);
     cluster = new ClusterClient(executor);
   }
@@ -43,6 +48,14 @@ final class OwnershipClient {
     } catch (PinlogException e) {
       return CompletableFuture.failedFuture(e);
     }
+    CompletableFuture<Empty> declaration =
+        pendingDeclarations.computeIfAbsent(streamType, this::startDeclaration);
+    return declaration.whenComplete(
+        (result, error) -> pendingDeclarations.remove(streamType, declaration));
+  }
+
+  private CompletableFuture<Empty> startDeclaration(String streamType) {
+    // A conflict with a concurrent reservation is resolved by reading the key again.
     return retryConflicts(2, () -> reserveStreamType(streamType))
         .thenCompose(
             revision ->

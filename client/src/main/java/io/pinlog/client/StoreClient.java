@@ -56,9 +56,11 @@ import java.util.stream.Stream;
  */
 public final class StoreClient {
   private final RequestExecutor executor;
+  private final OwnershipClient ownership;
 
   public StoreClient(RequestExecutor executor) {
     this.executor = executor;
+    this.ownership = new OwnershipClient(executor, this);
   }
 
   public CompletableFuture<AppendResponse> appendRecords(AppendRequest request) {
@@ -70,17 +72,17 @@ public final class StoreClient {
 
   /** Makes {@code owner} the only writer of one stream, and returns its epoch. */
   public CompletableFuture<Long> acquireStream(String streamId, String owner) {
-    return new OwnershipClient(executor).acquireStream(streamId, owner);
+    return ownership.acquireStream(streamId, owner);
   }
 
   /** Makes {@code owner} the only writer of every stream of a type, one partition at a time. */
   public CompletableFuture<StreamTypeEpochs> acquireStreamType(String streamType, String owner) {
-    return new OwnershipClient(executor).acquireStreamType(streamType, owner);
+    return ownership.acquireStreamType(streamType, owner);
   }
 
   /** Reserves a stream type for use without the workflow SDK. Handoffs call this when needed. */
   public CompletableFuture<Empty> declareStreamType(String streamType) {
-    return new OwnershipClient(executor).declareStreamType(streamType);
+    return ownership.declareStreamType(streamType);
   }
 
   /** Executes a handoff that names a stream or a slot range. */

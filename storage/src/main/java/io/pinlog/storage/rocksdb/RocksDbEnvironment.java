@@ -10,6 +10,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import org.rocksdb.BlockBasedTableConfig;
 import org.rocksdb.BloomFilter;
 import org.rocksdb.ColumnFamilyOptions;
+import org.rocksdb.CompactionStyle;
 import org.rocksdb.CompressionType;
 import org.rocksdb.DBOptions;
 import org.rocksdb.IndexType;
@@ -193,6 +194,12 @@ public final class RocksDbEnvironment implements AutoCloseable {
         .setWriteBufferSize(Math.min(MAX_MEMTABLE_BYTES, memoryBudgetBytes / 8))
         .setArenaBlockSize(128 << 10)
         .setMaxWriteBufferNumber(4)
+
+        // Keys are spread over all slots, so a leveled compaction would rewrite the whole next
+        // level
+        // after every few flushes. See journal/history-store.md.
+        .setCompactionStyle(CompactionStyle.UNIVERSAL)
+        .setLevel0FileNumCompactionTrigger(8)
         .setCompressionType(CompressionType.LZ4_COMPRESSION);
   }
 

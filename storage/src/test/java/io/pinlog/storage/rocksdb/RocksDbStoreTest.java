@@ -33,6 +33,10 @@ import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Random;
 import java.util.TreeMap;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
@@ -257,6 +261,46 @@ class RocksDbStoreTest {
         .isInstanceOf(CorruptDataException.class);
   }
 
+  @Test
+  void concurrentViewsStayConsistentDuringCommitsAndImports() throws Exception {
+    HistoryStore peer = new InMemoryHistoryStore();
+    appendRecords(peer, 3);
+    AtomicBoolean stopped = new AtomicBoolean();
+    try (HistoryStore store = environment.openStore(directory);
+        ExecutorService threads = Executors.newSingleThreadExecutor()) {
+      Future<?> reader =
+          threads.submit(
+              () -> {
+                do {
+                  assertConsistentView(store);
+                } while (!stopped.get());
+              });
+      try {
+        for (int round = 0; round < 10; round++) {
+          appendRecords(store, 50);
+          startTransfer(peer, store).commitImport();
+        }
+      } finally {
+        stopped.set(true);
+      }
+      reader.get();
+    }
+  }
+
+  @Test
+  void startsNoThreadPerStore() throws IOException {
+    List<HistoryStore> stores = new ArrayList<>(List.of(environment.openStore(directory)));
+    int initialCount = MoreFiles.listFiles(Path.of("/proc/self/task")).size();
+    int storeCount = 64;
+    for (int index = 0; index < storeCount; index++) {
+      stores.add(environment.openStore(root.resolve("group-" + index)));
+    }
+    // The JVM may start compiler and collector threads meanwhile.
+    assertThat(MoreFiles.listFiles(Path.of("/proc/self/task")))
+        .hasSizeLessThan(initialCount + storeCount * 3 / 4);
+    stores.forEach(HistoryStore::close);
+  }
+
   private void createClosedStore(int recordCount) {
     try (HistoryStore store = environment.openStore(directory)) {
       appendRecords(store, recordCount);
@@ -296,8 +340,13 @@ class RocksDbStoreTest {
   }
 
   private static void assertRecords(HistoryStore store, long recordCount) {
+    assertThat(store.getAppliedIndex()).isEqualTo(recordCount);
+    assertConsistentView(store);
+  }
+
+  private static void assertConsistentView(HistoryStore store) {
     try (HistoryView view = store.openView()) {
-      assertThat(view.getAppliedIndex()).isEqualTo(recordCount);
+      long recordCount = view.getAppliedIndex();
       assertThat(view.getStream(STREAM).getHead().getNextPosition()).isEqualTo(recordCount);
       List<StreamRecord> records = new ArrayList<>();
       view.scanRecords(STREAM, 0, records::add);
