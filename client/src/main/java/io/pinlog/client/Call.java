@@ -19,6 +19,9 @@ final class Call {
   /** The route of the current attempt; null for a single attempt on a given node. */
   @Nullable GroupRoute route;
 
+  /** Set unless the caller has chosen the timeout. */
+  boolean usesConnectTimeout;
+
   int retryCount;
   int redirectCount;
   private @Nullable Failure lastFailure;

@@ -50,6 +50,7 @@ final class NodeConnection {
   private final Map<Long, Call> reroutedCalls = new HashMap<>();
 
   private volatile boolean responsive = true;
+  private volatile boolean disconnected;
   private volatile String lastError;
   private @Nullable Stream stream;
   private long nextCallId;
@@ -75,6 +76,11 @@ final class NodeConnection {
     return responsive;
   }
 
+  /** Returns whether the last connection has failed, as opposed to being silent. */
+  boolean isDisconnected() {
+    return disconnected;
+  }
+
   String getLastError() {
     return lastError;
   }
@@ -83,12 +89,14 @@ final class NodeConnection {
     batcher.addItem(call);
   }
 
-  /** Checks at the next tick whether an unresponsive node has come back. */
+  /** Checks, at most once per tick, whether an unresponsive node has come back. */
   void requestProbe() {
     loop.execute(
         () -> {
           probeRequested = true;
-          scheduleTick();
+          if (!tickScheduled) {
+            runTick();
+          }
         });
   }
 
@@ -119,7 +127,9 @@ final class NodeConnection {
 
   private void sendBatch(List<Call> calls) {
     RequestBatch.Builder batch =
-        RequestBatch.newBuilder().setFormatVersion(Protocol.FORMAT_VERSION);
+        RequestBatch.newBuilder()
+            .setFormatVersion(Protocol.FORMAT_VERSION)
+            .setClusterId(router.getClusterId());
     for (Call call : calls) {
       if (!call.future.isDone()) {
         sentCalls.put(++nextCallId, call);
@@ -132,6 +142,7 @@ final class NodeConnection {
   private void receiveBatch(ResponseBatch batch) {
     silentTicks = 0;
     responsive = true;
+    disconnected = false;
     for (Response response : batch.getResponsesList()) {
       Call call = sentCalls.remove(response.getCallId());
       if (call != null) {
@@ -187,6 +198,7 @@ final class NodeConnection {
           }
         });
     sentCalls.values().removeIf(call -> call.route != null);
+    disconnected = false;
     failAttempts(calls, createSilenceFailure());
   }
 
@@ -210,6 +222,7 @@ final class NodeConnection {
     calls.addAll(batcher.removeItems(call -> true));
     sentCalls.clear();
     reroutedCalls.clear();
+    disconnected = true;
     failAttempts(calls, failure);
   }
 

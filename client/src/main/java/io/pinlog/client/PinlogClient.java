@@ -62,7 +62,13 @@ public final class PinlogClient implements RequestExecutor, AutoCloseable {
   /** Executes {@code request} on its target's leader, or on any node if it has no target. */
   @Override
   public CompletableFuture<Response> execute(Request request) {
-    return execute(request, requestTimeout);
+    return startCall(
+        request,
+        requestTimeout,
+        call -> {
+          call.usesConnectTimeout = true;
+          router.routeCall(call);
+        });
   }
 
   public CompletableFuture<Response> execute(Request request, Duration timeout) {
@@ -82,6 +88,16 @@ public final class PinlogClient implements RequestExecutor, AutoCloseable {
   public CompletableFuture<Response> executeOnNode(
       String address, Request request, Duration timeout) {
     return startCall(request, timeout, call -> router.getConnection(address).sendCall(call));
+  }
+
+  /**
+   * Sends the group's next requests to {@code address}, without first waiting for the previous
+   * leader to miss a ping. A wrong suggestion costs one redirect.
+   */
+  public void suggestLeader(int groupId, String address) {
+    if (!closed.get()) {
+      router.suggestLeader(groupId, address);
+    }
   }
 
   /** Fetches the cluster map from any node, and updates the routes from it. */
@@ -171,7 +187,10 @@ public final class PinlogClient implements RequestExecutor, AutoCloseable {
       return this;
     }
 
-    /** Sets how long a request may take before any node has ever answered. The default is 10 s. */
+    /**
+     * Sets how long a request without its own timeout may take if no node has ever answered and
+     * every connection fails. The default is 10 s.
+     */
     public Builder setConnectTimeout(Duration timeout) {
       connectTimeout = timeout;
       return this;

@@ -83,6 +83,10 @@ final class Router {
     return connections.computeIfAbsent(address, key -> new NodeConnection(key, loops.next(), this));
   }
 
+  String getClusterId() {
+    return table.getClusterId();
+  }
+
   void routeCall(Call call) {
     GroupRoute route = table.findRoute(call.request);
     NodeConnection leader = route == null ? null : route.leader;
@@ -94,8 +98,21 @@ final class Router {
     }
   }
 
+  void suggestLeader(int groupId, String address) {
+    NodeConnection node = getConnection(address);
+    loop.execute(
+        () -> {
+          GroupRoute route = table.findRoute(Request.newBuilder().setGroupId(groupId).build());
+          if (route != null) {
+            route.leader = node;
+            releaseWaitingCalls(route);
+          }
+        });
+  }
+
   CompletableFuture<ClusterMap> fetchClusterMap(Duration timeout) {
     Call call = new Call(CLUSTER_MAP_REQUEST, timeout);
+    call.usesConnectTimeout = true;
     routeCall(call);
     return call.future.thenApplyAsync(
         response -> {
@@ -177,7 +194,15 @@ final class Router {
 
   private void retryCall(Call call, GroupRoute route, NodeConnection node, Failure failure) {
     call.recordFailure(failure);
+    if (call.request.equals(CLUSTER_MAP_REQUEST)) {
+      refreshError = failure.getMessage();
+    }
     if (expireCall(call, System.nanoTime(), failure.getMessage())) {
+      return;
+    }
+    if (!route.equals(table.findRoute(call.request))) {
+      // A split moved the slot to another group during this attempt.
+      routeCall(call);
       return;
     }
     boolean fromLeader = node.equals(route.leader);
@@ -286,19 +311,13 @@ final class Router {
             (map, error) -> {
               refreshing = false;
               lastRefreshNanos = System.nanoTime();
-              if (error != null) {
-                refreshError = "Cannot fetch the cluster map: " + describeCause(error);
-              } else if (map.getGroupsCount() == 0) {
+              if (error == null && map.getGroupsCount() == 0) {
                 refreshError = "The cluster is not initialized; run `pinlog cluster init`";
-              } else {
+              } else if (error == null) {
                 refreshError = "The cluster map has no group for the request's target";
               }
             },
             loop);
-  }
-
-  private static String describeCause(Throwable error) {
-    return PinlogException.from(error).getFailure().getMessage();
   }
 
   private void scheduleTick() {
@@ -312,7 +331,10 @@ final class Router {
     tickScheduled = false;
     long nowNanos = System.nanoTime();
     while (!retries.isEmpty() && retries.element().dueNanos() - nowNanos <= 0) {
-      routeCall(retries.remove().call());
+      Call call = retries.remove().call();
+      if (!expireCall(call, nowNanos, "")) {
+        routeCall(call);
+      }
     }
     if (++tickCount % EXPIRY_TICKS == 0) {
       unroutedCalls.removeIf(call -> expireCall(call, nowNanos, refreshError));
@@ -334,7 +356,10 @@ final class Router {
   /** Fails {@code call} if its deadline has passed, and returns whether it is complete. */
   private boolean expireCall(Call call, long nowNanos, String detail) {
     if (call.isExpired(nowNanos)
-        || (!anyNodeReached && nowNanos - call.startNanos >= connectTimeoutNanos)) {
+        || (call.usesConnectTimeout
+            && nowNanos - call.startNanos >= connectTimeoutNanos
+            && !anyNodeReached
+            && connections.values().stream().allMatch(NodeConnection::isDisconnected))) {
       call.failWithTimeout(detail);
     }
     return call.future.isDone();

@@ -27,11 +27,16 @@ final class RoutingTable {
   // The array is replaced, never modified, after publication.
   private volatile @Nullable GroupRoute[] routesBySlot = new GroupRoute[Slots.COUNT];
 
-  private ClusterMap currentMap = ClusterMap.getDefaultInstance();
+  private volatile ClusterMap currentMap = ClusterMap.getDefaultInstance();
 
   RoutingTable(List<String> seedAddresses) {
     this.seedAddresses = seedAddresses;
     anyNodeRoute.replicaAddresses = seedAddresses;
+  }
+
+  /** Returns the ID in the first map that was applied, or an empty string. */
+  String getClusterId() {
+    return currentMap.getClusterId();
   }
 
   @Nullable GroupRoute findRoute(Request request) {
@@ -45,10 +50,10 @@ final class RoutingTable {
   /** Returns false, and changes nothing, unless {@code map} is newer than the cached one. */
   boolean applyClusterMap(ClusterMap map, Function<String, NodeConnection> connections) {
     boolean cached = currentMap.getGroupsCount() > 0;
-    boolean sameCluster = cached && map.getClusterId().equals(currentMap.getClusterId());
     if (map.getGroupsCount() == 0
         || map.equals(currentMap)
-        || (sameCluster && map.getVersion() < currentMap.getVersion())) {
+        || (cached && !map.getClusterId().equals(getClusterId()))
+        || map.getVersion() < currentMap.getVersion()) {
       return false;
     }
     currentMap = map;

@@ -14,6 +14,7 @@ import io.pinlog.server.worker.WorkerSupervisor;
 import io.pinlog.worker.Worker;
 import io.pinlog.worker.WorkerConfig;
 import java.io.IOException;
+import java.nio.file.FileSystemException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -82,7 +83,7 @@ public final class NodeCommand implements TopLevelCommand, Callable<Integer> {
   private String workerHeap = "1g";
 
   @Override
-  public Integer call() throws IOException, InterruptedException {
+  public Integer call() throws InterruptedException {
     if (!workerHeap.matches("(?i)[1-9][0-9]*([0-9]m|g)")) {
       throw new PinlogException(
           ErrorCode.INVALID_ARGUMENT,
@@ -97,12 +98,22 @@ public final class NodeCommand implements TopLevelCommand, Callable<Integer> {
             zone,
             insecure,
             allowedHosts);
-    NodeServer server = new NodeServer(config, this::startWorker, NodeCommand::haltProcess);
+    NodeServer server = startServer(config);
     server.addResource(
         FenceWatchdog.start(server.getClient(), server.getClusterNode()::getLedGroups));
     Runtime.getRuntime().addShutdownHook(new Thread(server::close, "node-shutdown"));
     Thread.currentThread().join();
     return 0;
+  }
+
+  private NodeServer startServer(NodeConfig config) {
+    try {
+      return new NodeServer(config, this::startWorker, NodeCommand::haltProcess);
+    } catch (IOException e) {
+      // The message of a FileSystemException is often only a path.
+      String cause = e instanceof FileSystemException ? e.toString() : e.getMessage();
+      throw new PinlogException(ErrorCode.INVALID_ARGUMENT, "Cannot open --data-dir: " + cause, e);
+    }
   }
 
   private AutoCloseable startWorker(String localAddress, WorkerLink link) {

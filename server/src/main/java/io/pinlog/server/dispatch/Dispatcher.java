@@ -18,7 +18,9 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
+import java.util.function.Function;
 
 /**
  * Delivers each request to a local replica, the worker or the node itself. It never forwards: a
@@ -28,6 +30,8 @@ public final class Dispatcher {
 
   private static final Response REQUESTS_OVERLOADED =
       Failures.createResponse(ErrorCode.OVERLOADED, "The node's request buffer is full");
+  private static final Response RESPONSES_OVERLOADED =
+      Failures.createResponse(ErrorCode.OVERLOADED, "The node's response buffer is full");
 
   private final ClusterNode node;
   private final WorkerLink workerLink;
@@ -53,6 +57,11 @@ public final class Dispatcher {
     this.storeBudget = storeBudget;
     this.workerBudget = workerBudget;
     this.metrics = new RequestMetrics(registry);
+  }
+
+  /** Returns the ID of this node's cluster; empty if it is not in one yet. */
+  public String getClusterId() {
+    return node.getClusterMap().getClusterId();
   }
 
   /** Sends exactly one response for each request of {@code batch}. Does not block. */
@@ -134,8 +143,27 @@ public final class Dispatcher {
       group.executeCommands(commands).thenAccept(responses -> sendResponses(commands, responses));
     }
 
+    /** A query's size is known only once it has run, so the budget is checked before each one. */
     void executeQueries(LocalGroup group, List<Request> queries) {
-      group.executeQueries(queries).thenAccept(responses -> sendResponses(queries, responses));
+      AtomicLong chargedBytes = new AtomicLong();
+      group
+          .executeQueries(queries, executor -> query -> runQuery(query, executor, chargedBytes))
+          .thenAccept(
+              responses -> {
+                sink.getBudget().releaseBytes(chargedBytes.get());
+                sendResponses(queries, responses);
+              });
+    }
+
+    private Response runQuery(
+        Request query, Function<Request, Response> executor, AtomicLong chargedBytes) {
+      if (sink.getBudget().isExhausted()) {
+        return RESPONSES_OVERLOADED;
+      }
+      Response response = executor.apply(query);
+      sink.getBudget().chargeBytes(response.getSerializedSize());
+      chargedBytes.addAndGet(response.getSerializedSize());
+      return response;
     }
 
     private LocalGroup getGroup(Request request) {

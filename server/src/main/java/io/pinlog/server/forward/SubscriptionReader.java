@@ -20,6 +20,9 @@ public final class SubscriptionReader implements AutoCloseable {
   /** How long a page that has changes waits for the partitions that have not answered. */
   private static final Duration FILL_TIMEOUT = Duration.ofMillis(200);
 
+  /** How long to skip records of other types before an empty page reports the progress. */
+  private static final Duration SCAN_TIMEOUT = Duration.ofSeconds(5);
+
   private final MemoryBudget budget;
   private final Subscription subscription;
   private long chargedBytes;
@@ -58,7 +61,8 @@ public final class SubscriptionReader implements AutoCloseable {
         long elapsedNanos = System.nanoTime() - startNanos;
         complete =
             pageBytes == 0
-                ? subscription.isCaughtUp() && elapsedNanos >= idleTimeout.toNanos()
+                ? elapsedNanos >= idleTimeout.toNanos()
+                    && (subscription.isCaughtUp() || elapsedNanos >= SCAN_TIMEOUT.toNanos())
                 : subscription.isCaughtUp()
                     || pageBytes >= TARGET_PAGE_BYTES
                     || elapsedNanos >= FILL_TIMEOUT.toNanos();

@@ -1,5 +1,6 @@
 package io.pinlog.server.grpc;
 
+import io.grpc.Status;
 import io.grpc.stub.ServerCallStreamObserver;
 import io.grpc.stub.StreamObserver;
 import io.pinlog.api.v1.ExchangeServiceGrpc;
@@ -46,6 +47,7 @@ public final class ExchangeService extends ExchangeServiceGrpc.ExchangeServiceIm
     private final ServerCallStreamObserver<ResponseBatch> stream;
     private final MemoryBudget budget = responseBudget.createShare();
     private final MessageBatcher<Response> batcher;
+    private String clusterId = "";
     private long pendingCount;
     private boolean readRequested;
     private boolean inputEnded;
@@ -71,6 +73,9 @@ public final class ExchangeService extends ExchangeServiceGrpc.ExchangeServiceIm
 
     @Override
     public void onNext(RequestBatch batch) {
+      if (closed || !checkCluster(batch.getClusterId())) {
+        return;
+      }
       readRequested = false;
       pendingCount += batch.getRequestsCount();
       if (batch.getRequestsCount() > 0) {
@@ -102,6 +107,20 @@ public final class ExchangeService extends ExchangeServiceGrpc.ExchangeServiceIm
     @Override
     public MemoryBudget getBudget() {
       return budget;
+    }
+
+    /** Ends the stream, and returns false, if the client expects another cluster. */
+    private boolean checkCluster(String expectedId) {
+      if (clusterId.isEmpty()) {
+        clusterId = dispatcher.getClusterId();
+      }
+      if (expectedId.isEmpty() || clusterId.isEmpty() || expectedId.equals(clusterId)) {
+        return true;
+      }
+      discardResponses();
+      String message = "Expected cluster %.100s, found cluster %s".formatted(expectedId, clusterId);
+      stream.onError(Status.FAILED_PRECONDITION.withDescription(message).asException());
+      return false;
     }
 
     private void writeBatch(List<Response> responses) {

@@ -34,7 +34,9 @@ public final class ApiJson {
 
   /** Validates that {@code json} is one JSON value, and returns it as payload data. */
   public static ByteString parseData(ByteString json) {
-    return ByteString.copyFromUtf8(JsonText.parseDocument(json, JsonText::readRawValue));
+    return ByteString.copyFromUtf8(
+        JsonText.parseDocument(JsonText.stripByteOrderMark(json), JsonText::readRawValue)
+            .toString());
   }
 
   public static ObjectNode formatSignal(SignalResponse response) {
@@ -198,7 +200,7 @@ public final class ApiJson {
   private static ObjectNode putData(ObjectNode json, String name, ByteString data) {
     try {
       // In valid JSON a line break is whitespace. Replacing it keeps each record on one line.
-      String text = JsonText.parseDocument(data, JsonText::readRawValue);
+      String text = JsonText.parseDocument(data, JsonText::readRawValue).toString();
       return json.putRawValue(name, new RawValue(text.replace('\n', ' ').replace('\r', ' ')));
     } catch (PinlogException e) {
       return json.putNull(name)

@@ -92,6 +92,8 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
   private void startRequest(ChannelHandlerContext context, HttpRequest head) {
     guard.checkHeaders(head.headers());
     reserveBody(HttpUtil.getContentLength(head, 0L));
+    // Only received bytes stay charged, so a stalled upload does not hold its declared size.
+    setChargedBytes(0);
     request = head;
     if (HttpUtil.is100ContinueExpected(head)) {
       context.writeAndFlush(
@@ -161,7 +163,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
     }
     long requiredBytes = MemoryBudget.computeRequestCost(bodyBytes);
     if (requiredBytes > chargedBytes) {
-      // A chunked body is not refused for the bytes that it holds itself.
+      // A body is not refused for the bytes that it holds itself.
       setChargedBytes(0);
       // Requests without a body, such as health checks, are always admitted.
       if (bodyBytes > 0 && budget.isExhausted()) {

@@ -9,6 +9,8 @@ import com.google.protobuf.ByteString;
 import io.pinlog.api.PinlogException;
 import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.api.v1.Payload;
+import java.io.IOException;
+import java.nio.CharBuffer;
 import java.util.ArrayList;
 import java.util.Base64;
 import java.util.HashMap;
@@ -26,7 +28,7 @@ final class InputFields {
   private final boolean json;
 
   /** The source text of each value. */
-  private final Map<String, String> values = new HashMap<>();
+  private final Map<String, CharBuffer> values = new HashMap<>();
 
   private InputFields(List<String> allowedNames, boolean json) {
     this.allowedNames = allowedNames;
@@ -35,41 +37,43 @@ final class InputFields {
 
   static InputFields parseQuery(Map<String, List<String>> parameters, List<String> allowedNames) {
     InputFields fields = new InputFields(allowedNames, false);
-    parameters.forEach((name, items) -> items.forEach(item -> fields.addField(name, item)));
+    parameters.forEach(
+        (name, items) -> items.forEach(item -> fields.addField(name, CharBuffer.wrap(item))));
     return fields;
   }
 
   static InputFields parseObject(ByteString object, List<String> allowedNames) {
     return JsonText.parseDocument(
-        object,
-        text -> {
-          JsonParser parser = text.getParser();
-          if (!parser.hasToken(JsonToken.START_OBJECT)) {
-            throw createError("Expected a JSON object, found %.40s".formatted(text.readRawValue()));
-          }
-          InputFields fields = new InputFields(allowedNames, true);
-          for (String name = parser.nextFieldName(); name != null; name = parser.nextFieldName()) {
-            parser.nextToken();
-            fields.addField(name, text.readRawValue());
-          }
-          return fields;
-        });
+        JsonText.stripByteOrderMark(object), text -> readObject(text, allowedNames));
+  }
+
+  private static InputFields readObject(JsonText text, List<String> allowedNames)
+      throws IOException {
+    JsonParser parser = text.getParser();
+    if (!parser.hasToken(JsonToken.START_OBJECT)) {
+      throw createError("Expected a JSON object, found %.40s".formatted(text.readRawValue()));
+    }
+    InputFields fields = new InputFields(allowedNames, true);
+    for (String name = parser.nextFieldName(); name != null; name = parser.nextFieldName()) {
+      parser.nextToken();
+      fields.addField(name, text.readRawValue());
+    }
+    return fields;
   }
 
   boolean hasField(String name) {
-    return values.containsKey(name) && !(json && values.get(name).equals("null"));
+    return values.containsKey(name) && !(json && "null".contentEquals(values.get(name)));
   }
 
   String getString(String name) {
-    String source = getSource(name);
+    CharBuffer source = getSource(name);
     if (!json) {
-      return source;
+      return source.toString();
     }
-    if (!source.startsWith("\"")) {
+    if (source.charAt(0) != '"') {
       throw createValueError(name, "a string");
     }
-    String value =
-        JsonText.parseDocument(ByteString.copyFromUtf8(source), text -> text.getParser().getText());
+    String value = JsonText.parseDocument(source, text -> text.getParser().getText());
     // Protobuf would encode an unpaired surrogate as '?', and so merge distinct request IDs.
     if (!UTF_8.newEncoder().canEncode(value)) {
       throw createValueError(name, "a string without unpaired surrogates");
@@ -100,7 +104,7 @@ final class InputFields {
   /** Returns false if the field is absent, and true for a query parameter without a value. */
   boolean getFlag(String name) {
     return hasField(name)
-        && switch (getSource(name).toLowerCase(Locale.ROOT)) {
+        && switch (getSource(name).toString().toLowerCase(Locale.ROOT)) {
           case "true", "" -> true;
           case "false" -> false;
           default -> throw createValueError(name, "true or false");
@@ -117,16 +121,15 @@ final class InputFields {
   }
 
   <T> List<T> getObjects(String name, List<String> fieldNames, Function<InputFields, T> converter) {
-    if (!getSource(name).startsWith("[")) {
+    if (getSource(name).charAt(0) != '[') {
       throw createValueError(name, "an array");
     }
     return JsonText.parseDocument(
-        ByteString.copyFromUtf8(getSource(name)),
+        getSource(name),
         text -> {
           List<T> items = new ArrayList<>();
           while (text.getParser().nextToken() != JsonToken.END_ARRAY) {
-            ByteString object = ByteString.copyFromUtf8(text.readRawValue());
-            items.add(converter.apply(parseObject(object, fieldNames)));
+            items.add(converter.apply(readObject(text, fieldNames)));
           }
           return items;
         });
@@ -137,7 +140,7 @@ final class InputFields {
     Payload.Builder payload =
         Payload.newBuilder().setType(getString("type")).setSchemaVersion(getInt("schemaVersion"));
     if (!hasField("dataBase64")) {
-      return payload.setData(ByteString.copyFromUtf8(getSource("data"))).build();
+      return payload.setData(ByteString.copyFromUtf8(getSource("data").toString())).build();
     }
     if (hasField("data")) {
       throw createError("Expected either \"data\" or \"dataBase64\", found both");
@@ -146,7 +149,7 @@ final class InputFields {
     return payload.setData(ByteString.copyFrom(data)).build();
   }
 
-  private void addField(String name, String source) {
+  private void addField(String name, CharBuffer source) {
     if (!allowedNames.contains(name)) {
       throw createError(
           "%s is unknown: expected only %s".formatted(describeField(name), allowedNames));
@@ -156,8 +159,8 @@ final class InputFields {
     }
   }
 
-  private String getSource(String name) {
-    String source = values.get(name);
+  private CharBuffer getSource(String name) {
+    CharBuffer source = values.get(name);
     if (source == null) {
       throw createError(describeField(name) + " is required");
     }
@@ -165,7 +168,7 @@ final class InputFields {
   }
 
   private long parseInteger(String name, long maximum) {
-    Long value = Longs.tryParse(getSource(name));
+    Long value = Longs.tryParse(getSource(name).toString());
     if (value == null || value < 0 || value > maximum) {
       throw createValueError(name, "an integer in 0.." + maximum);
     }

@@ -11,6 +11,7 @@ import io.pinlog.api.PinlogException;
 import io.pinlog.api.v1.ErrorCode;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.CharBuffer;
 
 /**
  * One JSON document, from which values are taken as text. Payloads never become a tree, so numbers
@@ -26,10 +27,10 @@ final class JsonText {
     T readValue(JsonText text) throws IOException;
   }
 
-  private final char[] characters;
+  private final CharBuffer characters;
   private final JsonParser parser;
 
-  private JsonText(char[] characters, JsonParser parser) {
+  private JsonText(CharBuffer characters, JsonParser parser) {
     this.characters = characters;
     this.parser = parser;
   }
@@ -40,9 +41,13 @@ final class JsonText {
       throw new PinlogException(
           ErrorCode.INVALID_ARGUMENT, "Expected JSON in UTF-8, found an invalid byte sequence");
     }
-    int start = bytes.startsWith(BYTE_ORDER_MARK) ? BYTE_ORDER_MARK.size() : 0;
-    char[] characters = bytes.substring(start).toStringUtf8().toCharArray();
-    try (JsonParser parser = MAPPER.createParser(characters)) {
+    return parseDocument(CharBuffer.wrap(bytes.toStringUtf8().toCharArray()), reader);
+  }
+
+  /** Reads a value that {@link #readRawValue} has returned, without copying it. */
+  static <T> T parseDocument(CharBuffer characters, ValueReader<T> reader) {
+    try (JsonParser parser =
+        MAPPER.createParser(characters.array(), characters.arrayOffset(), characters.length())) {
       if (parser.nextToken() == null) {
         throw new JsonParseException(parser, "Expected a value, found no content");
       }
@@ -65,16 +70,24 @@ final class JsonText {
     }
   }
 
+  /** Removes the mark that some editors put at the start of a file. */
+  static ByteString stripByteOrderMark(ByteString bytes) {
+    return bytes.startsWith(BYTE_ORDER_MARK) ? bytes.substring(BYTE_ORDER_MARK.size()) : bytes;
+  }
+
   JsonParser getParser() {
     return parser;
   }
 
-  /** Validates the current value and returns its source text. */
-  String readRawValue() throws IOException {
+  /** Validates the current value and returns a view of its source text. */
+  CharBuffer readRawValue() throws IOException {
     int start = (int) parser.currentTokenLocation().getCharOffset();
     parser.skipChildren().finishToken();
-    int end = (int) parser.currentLocation().getCharOffset();
     // After a number at the root, the parser's location is past the delimiter or the input.
-    return new String(characters, start, Math.min(end, characters.length) - start).stripTrailing();
+    int length =
+        parser.currentToken().isNumeric()
+            ? parser.getTextLength()
+            : (int) parser.currentLocation().getCharOffset() - start;
+    return characters.slice(start, Math.min(length, characters.length() - start));
   }
 }

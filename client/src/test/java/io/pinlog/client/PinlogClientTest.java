@@ -1,0 +1,306 @@
+package io.pinlog.client;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowableOfType;
+import static org.awaitility.Awaitility.await;
+
+import com.google.protobuf.ByteString;
+import io.pinlog.api.Failures;
+import io.pinlog.api.PinlogException;
+import io.pinlog.api.Protocol;
+import io.pinlog.api.Slots;
+import io.pinlog.api.v1.BlobRequest;
+import io.pinlog.api.v1.BlobResponse;
+import io.pinlog.api.v1.ClusterMap;
+import io.pinlog.api.v1.ErrorCode;
+import io.pinlog.api.v1.Failure;
+import io.pinlog.api.v1.GroupInfo;
+import io.pinlog.api.v1.NodeInfo;
+import io.pinlog.api.v1.Request;
+import io.pinlog.api.v1.Response;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.IntUnaryOperator;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+@Timeout(120)
+class PinlogClientTest {
+  private static final int NO_LEADER = -1;
+
+  private final List<ScriptedNode> nodes = new ArrayList<>();
+  private volatile IntUnaryOperator leaderBySlot = slot -> 0;
+  private PinlogClient client;
+
+  @BeforeEach
+  void startNodes() throws IOException {
+    for (int index = 0; index < 3; index++) {
+      ScriptedNode node = new ScriptedNode();
+      node.handler = request -> completedFuture(answerAsReplica(node, request));
+      nodes.add(node);
+    }
+    publishMap(1, createGroup(1, 0, Slots.COUNT, 1L, 2L, 3L));
+    client = PinlogClient.connect(nodes.get(0).address);
+    assertAnsweredBy(0, sendRequests(1));
+  }
+
+  @AfterEach
+  void stopNodes() throws InterruptedException {
+    client.close();
+    for (ScriptedNode node : nodes) {
+      node.stopNode();
+    }
+  }
+
+  @Test
+  void batchesConcurrentRequestsAndMatchesTheirResponses() {
+    List<CompletableFuture<Response>> responses =
+        IntStream.range(0, Slots.COUNT)
+            .parallel()
+            .mapToObj(slot -> client.execute(createRequest(slot)))
+            .toList();
+    assertAnsweredBy(0, responses);
+    assertThat(nodes.get(0).batchCount).hasValueLessThan(Slots.COUNT / 2);
+  }
+
+  @Test
+  void followsLeaderChange() {
+    leaderBySlot = slot -> 2;
+    assertAnsweredBy(2, sendRequests(100));
+  }
+
+  @Test
+  void failsOverFromStoppedLeaderAndReturnsToIt() throws Exception {
+    nodes.get(0).stopNode();
+    leaderBySlot = slot -> 1;
+    assertAnsweredBy(1, sendRequests(100));
+    nodes.get(0).restartNode();
+    leaderBySlot = slot -> 0;
+    assertAnsweredBy(0, sendRequests(100));
+  }
+
+  @Test
+  void resendsRequestsThatAPausedLeaderHolds() {
+    nodes.get(0).pauseNode();
+    List<CompletableFuture<Response>> responses = sendRequests(100);
+    // Until the election, followers still name the paused node as their leader.
+    await().until(() -> nodes.get(1).requestCount.get() > 2);
+    leaderBySlot = slot -> 2;
+    assertAnsweredBy(2, responses);
+    nodes.get(0).resumeNode();
+    leaderBySlot = slot -> 0;
+    assertAnsweredBy(0, sendRequests(100));
+  }
+
+  @Test
+  void doesNotResendSlowRequestToResponsiveNode() {
+    ScriptedNode leader = nodes.get(0);
+    CompletableFuture<Response> slowResponse = new CompletableFuture<>();
+    leader.handler = request -> slowResponse;
+    leader.requestCount.set(0);
+    leader.batchCount.set(0);
+    List<CompletableFuture<Response>> responses = sendRequests(1);
+    // 15 pings take three times as long as the silence after which a request is sent again.
+    await().atMost(Duration.ofSeconds(25)).until(() -> leader.batchCount.get() > 15);
+    slowResponse.complete(answerAsReplica(leader, createRequest(0)));
+    assertAnsweredBy(0, responses);
+    assertThat(leader.requestCount).hasValue(1);
+  }
+
+  @Test
+  void electionCausesNoRetryStorm() {
+    int count = 10_000;
+    leaderBySlot = slot -> NO_LEADER;
+    List<CompletableFuture<Response>> responses = sendRequests(count);
+    await().pollDelay(Duration.ofSeconds(1)).until(() -> nodes.get(1).requestCount.get() > 10);
+    leaderBySlot = slot -> 1;
+    assertAnsweredBy(1, responses);
+    assertThat(nodes.stream().mapToInt(node -> node.requestCount.get()).sum())
+        .isLessThan(3 * count);
+  }
+
+  @Test
+  void refreshesMapAfterSplitToUnknownNode() throws IOException {
+    ScriptedNode added = new ScriptedNode();
+    nodes.add(added);
+    added.handler = request -> completedFuture(createSuccess(added, request));
+    leaderBySlot = slot -> slot < 100 ? NO_LEADER : 0;
+    publishMap(2, createGroup(2, 0, 100, 4L), createGroup(1, 100, Slots.COUNT, 1L, 2L, 3L));
+    assertAnsweredBy(3, sendRequests(100));
+  }
+
+  @Test
+  void reroutesRequestThatIsRefusedAfterTheMapChanged() {
+    CompletableFuture<Response> refusal = new CompletableFuture<>();
+    nodes.get(0).handler = request -> refusal;
+    List<CompletableFuture<Response>> responses = sendRequests(1);
+    leaderBySlot = slot -> 2;
+    publishMap(2, createGroup(2, 0, 100, 3L), createGroup(1, 100, Slots.COUNT, 1L));
+    Futures.await(client.getClusterMap());
+    refusal.complete(Failures.createResponse(ErrorCode.NOT_LEADER, "split"));
+    assertAnsweredBy(2, responses);
+  }
+
+  @Test
+  void usesSuggestedLeaderWithoutContactingThePreviousOne() {
+    leaderBySlot = slot -> 2;
+    client.suggestLeader(1, nodes.get(2).address);
+    // The map is applied on the same event loop, and therefore after the suggestion.
+    Futures.await(client.getClusterMap());
+    nodes.get(0).requestCount.set(0);
+    assertAnsweredBy(2, sendRequests(10));
+    assertThat(nodes.get(0).requestCount).hasValue(0);
+  }
+
+  @Test
+  void retriesOverloadedAndUnavailableButNoOtherFailure() {
+    List<ErrorCode> codes =
+        List.of(ErrorCode.OVERLOADED, ErrorCode.UNAVAILABLE, ErrorCode.STALE_EPOCH);
+    failRequests(attempt -> codes.get(attempt - 1).getNumber());
+    assertFailure(client.execute(createRequest(0)), ErrorCode.STALE_EPOCH, "attempt 3");
+  }
+
+  @Test
+  void timeoutIsOverloadedOnlyIfNoAttemptCanHaveExecuted() {
+    Duration timeout = Duration.ofSeconds(1);
+    failRequests(attempt -> ErrorCode.OVERLOADED_VALUE);
+    assertFailure(client.execute(createRequest(0), timeout), ErrorCode.OVERLOADED, "timed out");
+    failRequests(
+        attempt -> attempt == 1 ? ErrorCode.UNAVAILABLE_VALUE : ErrorCode.OVERLOADED_VALUE);
+    assertFailure(client.execute(createRequest(0), timeout), ErrorCode.UNAVAILABLE, "timed out");
+  }
+
+  @Test
+  void unansweredRequestTimesOut() {
+    nodes.get(0).handler = request -> new CompletableFuture<>();
+    assertFailure(
+        client.execute(createRequest(0), Duration.ofMillis(200)),
+        ErrorCode.UNAVAILABLE,
+        nodes.get(0).address);
+  }
+
+  @Test
+  void boundsPendingRequestsAndFailsThemOnClose() {
+    nodes.get(0).handler = request -> new CompletableFuture<>();
+    client.close();
+    client = PinlogClient.newBuilder(nodes.get(0).address).setMaxInFlightRequests(5).build();
+    List<CompletableFuture<Response>> responses = sendRequests(5);
+    assertFailure(client.execute(createRequest(0)), ErrorCode.OVERLOADED, "maxInFlightRequests");
+    client.close();
+    responses.forEach(response -> assertFailure(response, ErrorCode.UNAVAILABLE, "closed"));
+    assertFailure(client.execute(createRequest(0)), ErrorCode.UNAVAILABLE, "closed");
+  }
+
+  @Test
+  void splitsLargeRequestsAcrossMessagesAndRefusesOversizedOne() {
+    ByteString data = ByteString.copyFrom(new byte[Protocol.MAX_APPEND_BYTES]);
+    List<CompletableFuture<Response>> responses =
+        IntStream.range(0, 4).mapToObj(slot -> client.execute(createRequest(slot, data))).toList();
+    assertFailure(
+        client.execute(createRequest(0, data.concat(data))), ErrorCode.LIMIT_EXCEEDED, "bytes");
+    assertFailure(client.execute(createRequest(Slots.COUNT)), ErrorCode.INVALID_ARGUMENT, "slot");
+    assertAnsweredBy(0, responses);
+  }
+
+  @Test
+  void skipsStoppedSeedAndNamesItWhenNoneIsLeft() throws InterruptedException {
+    String stopped = nodes.get(2).address;
+    nodes.get(2).stopNode();
+    assertFailure(client.executeOnNode(stopped, createRequest(0)), ErrorCode.UNAVAILABLE, stopped);
+    try (PinlogClient other = PinlogClient.connect(stopped + ", " + nodes.get(1).address)) {
+      assertAnsweredBy(0, List.of(other.execute(createRequest(0))));
+    }
+    try (PinlogClient other =
+        PinlogClient.newBuilder(stopped).setConnectTimeout(Duration.ofSeconds(1)).build()) {
+      assertFailure(other.execute(createRequest(0)), ErrorCode.UNAVAILABLE, stopped);
+    }
+  }
+
+  private void failRequests(IntUnaryOperator codeByAttempt) {
+    ScriptedNode leader = nodes.get(0);
+    leader.requestCount.set(0);
+    leader.handler =
+        request -> {
+          int attempt = leader.requestCount.get();
+          ErrorCode code = ErrorCode.forNumber(codeByAttempt.applyAsInt(attempt));
+          return completedFuture(Failures.createResponse(code, "attempt " + attempt));
+        };
+  }
+
+  private Response answerAsReplica(ScriptedNode node, Request request) {
+    int leaderIndex = leaderBySlot.applyAsInt(request.getSlot());
+    String leaderAddress = leaderIndex == NO_LEADER ? "" : nodes.get(leaderIndex).address;
+    if (leaderAddress.equals(node.address)) {
+      return createSuccess(node, request);
+    }
+    return Response.newBuilder()
+        .setFailure(
+            Failure.newBuilder().setCode(ErrorCode.NOT_LEADER).setLeaderAddress(leaderAddress))
+        .build();
+  }
+
+  /** The response identifies the node and echoes the request's slot. */
+  private static Response createSuccess(ScriptedNode node, Request request) {
+    return Response.newBuilder()
+        .setBlob(BlobResponse.newBuilder().setAddress(node.address).setTotalSize(request.getSlot()))
+        .build();
+  }
+
+  private void publishMap(long version, GroupInfo... groups) {
+    ClusterMap.Builder map =
+        ClusterMap.newBuilder()
+            .setClusterId("test")
+            .setVersion(version)
+            .addAllGroups(List.of(groups));
+    for (ScriptedNode node : nodes) {
+      map.addNodes(
+          NodeInfo.newBuilder().setNodeId(map.getNodesCount() + 1L).setAddress(node.address));
+    }
+    nodes.forEach(node -> node.map = map.build());
+  }
+
+  private static GroupInfo createGroup(int groupId, int start, int end, Long... nodeIds) {
+    return GroupInfo.newBuilder()
+        .setGroupId(groupId)
+        .setSlots(Slots.createRange(start, end))
+        .addAllReplicaNodeIds(List.of(nodeIds))
+        .build();
+  }
+
+  private List<CompletableFuture<Response>> sendRequests(int count) {
+    return IntStream.range(0, count).mapToObj(slot -> client.execute(createRequest(slot))).toList();
+  }
+
+  private static Request createRequest(int slot) {
+    return createRequest(slot, ByteString.EMPTY);
+  }
+
+  private static Request createRequest(int slot, ByteString data) {
+    return Request.newBuilder()
+        .setSlot(slot)
+        .setBlob(BlobRequest.newBuilder().setRelease(data))
+        .build();
+  }
+
+  private void assertAnsweredBy(int nodeIndex, List<CompletableFuture<Response>> responses) {
+    for (int slot = 0; slot < responses.size(); slot++) {
+      assertThat(Futures.await(responses.get(slot)).getBlob())
+          .isEqualTo(createSuccess(nodes.get(nodeIndex), createRequest(slot)).getBlob());
+    }
+  }
+
+  private static void assertFailure(
+      CompletableFuture<Response> response, ErrorCode code, String messagePart) {
+    PinlogException error =
+        catchThrowableOfType(PinlogException.class, () -> Futures.await(response));
+    assertThat(error).hasMessageContaining(messagePart);
+    assertThat(error.getCode()).isEqualTo(code);
+  }
+}
