@@ -46,8 +46,13 @@ public final class RolloutText {
   }
 
   static String formatCounts(JobProgress progress) {
-    return "%,d streams with %,d records"
-        .formatted(progress.getStreamCount(), progress.getRecordCount());
+    return formatCount(progress.getStreamCount(), "stream")
+        + " with "
+        + formatCount(progress.getRecordCount(), "record");
+  }
+
+  private static String formatCount(long count, String noun) {
+    return "%,d %s%s".formatted(count, noun, count == 1 ? "" : "s");
   }
 
   static String formatRelease(ByteString release) {
@@ -56,21 +61,18 @@ public final class RolloutText {
 
   private static String formatChange(VersionChange change) {
     String release = formatRelease(change.getRelease());
-    long openCount = change.getOpenStreamCount();
+    String openStreams = formatCount(change.getOpenStreamCount(), "open stream");
     String description =
         switch (change.getKind()) {
           case VERSION_ADDED -> "added on release " + release;
           case VERSION_TAKEN_OVER ->
-              "taken over by release %s (%,d open streams)".formatted(release, openCount);
-          case VERSION_REVERTED ->
-              "handed back to release %s (%,d open streams)".formatted(release, openCount);
+              "taken over by release %s (%s)".formatted(release, openStreams);
+          case VERSION_REVERTED -> "handed back to release %s (%s)".formatted(release, openStreams);
           case VERSION_FINALIZED -> "finalized on release " + release;
           case VERSION_WITHDRAWN ->
-              "withdrawn; %,d open streams keep running on release %s"
-                  .formatted(openCount, release);
-          case VERSION_SUSPENDED -> "withdrawn; %,d open streams are parked".formatted(openCount);
-          case VERSION_RESUMED ->
-              "resumed on release %s (%,d open streams)".formatted(release, openCount);
+              "withdrawn; %s left running on release %s".formatted(openStreams, release);
+          case VERSION_SUSPENDED -> "withdrawn; %s parked".formatted(openStreams);
+          case VERSION_RESUMED -> "resumed on release %s (%s)".formatted(release, openStreams);
           case UNRECOGNIZED -> "change of unknown kind " + change.getKindValue();
         };
     return "%s version %d: %s"

@@ -1,0 +1,25 @@
+package io.pinlog.worker.deploy.job;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
+
+class BackgroundLimiterTest {
+  private final BackgroundLimiter limiter = new BackgroundLimiter();
+  private long nowNanos;
+
+  @Test
+  void yieldsToQueuedStepsAndRecovers() {
+    recordDelays(20, 2 * BackgroundLimiter.TARGET_DELAY_NANOS);
+    assertThat(limiter.getLimit()).isEqualTo(1);
+    recordDelays(200, 0);
+    assertThat(limiter.getLimit()).isEqualTo(BackgroundLimiter.MAX_CONCURRENCY);
+  }
+
+  private void recordDelays(int sampleCount, long delayNanos) {
+    for (int index = 0; index < sampleCount; index++) {
+      nowNanos += BackgroundLimiter.ADJUSTMENT_INTERVAL_NANOS;
+      limiter.recordDelay(delayNanos, nowNanos);
+    }
+  }
+}
