@@ -6,6 +6,7 @@ import io.grpc.ManagedChannel;
 import io.grpc.stub.ClientCallStreamObserver;
 import io.grpc.stub.StreamObserver;
 import io.pinlog.api.v1.Assignment;
+import io.pinlog.api.v1.LedGroup;
 import io.pinlog.api.v1.Request;
 import io.pinlog.api.v1.Response;
 import io.pinlog.api.v1.ResponseBatch;
@@ -15,6 +16,7 @@ import io.pinlog.client.Addresses;
 import io.pinlog.client.WorkerSecret;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -28,12 +30,15 @@ final class NodeLink implements AutoCloseable {
 
   private final String nodeAddress;
   private final WorkerRuntime runtime;
+  private final Consumer<LedGroup> routeUpdater;
   private final ManagedChannel channel;
   // A platform thread, so that busy workflow logic cannot delay heartbeats.
   private final Thread sender =
       Thread.ofPlatform().name("worker-link").daemon().unstarted(this::runSessions);
 
-  NodeLink(WorkerConfig config, WorkerRuntime runtime) {
+  /** Calls {@code routeUpdater} for each led group, before the runtime sends requests to it. */
+  NodeLink(WorkerConfig config, WorkerRuntime runtime, Consumer<LedGroup> routeUpdater) {
+    this.routeUpdater = routeUpdater;
     this.nodeAddress = config.nodeAddress();
     this.runtime = runtime;
     this.channel =
@@ -118,6 +123,7 @@ final class NodeLink implements AutoCloseable {
       }
       attached = true;
       if (message.hasAssignment()) {
+        message.getAssignment().getGroupsList().forEach(routeUpdater);
         runtime.applyAssignment(message.getAssignment());
       }
       for (Request request : message.getRequests().getRequestsList()) {

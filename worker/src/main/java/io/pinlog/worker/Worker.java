@@ -24,7 +24,11 @@ public final class Worker implements AutoCloseable {
             config,
             new ClusterAccess(client, localExecutor, new ReleaseClient(client)::downloadRelease),
             WorkerExtensions.FACTORIES);
-    link = new NodeLink(config, runtime);
+    link =
+        new NodeLink(
+            config,
+            runtime,
+            group -> client.suggestLeader(group.getGroupId(), config.nodeAddress()));
   }
 
   /**
@@ -32,7 +36,8 @@ public final class Worker implements AutoCloseable {
    */
   public static Worker start(WorkerConfig config) {
     Worker worker = new Worker(config);
-    worker.link.start();
+    WorkerWarmup.startWarmup(worker.client, worker.runtime.getContext())
+        .whenComplete((_, _) -> worker.link.start());
     return worker;
   }
 

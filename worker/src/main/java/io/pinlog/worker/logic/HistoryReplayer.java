@@ -34,9 +34,13 @@ import org.slf4j.LoggerFactory;
 public final class HistoryReplayer {
   private static final Logger LOG = LoggerFactory.getLogger(HistoryReplayer.class);
 
+  // A first page is usually a small snapshot and a short tail.
+  private static final int FIRST_PAGES_PER_PAGE = 32;
+
   private final StoreClient store;
   private final ReleaseCache releases;
   private final LogicWatchdog watchdog;
+  private final Semaphore firstPagePermits;
   private final Semaphore pagePermits;
 
   public HistoryReplayer(
@@ -44,6 +48,7 @@ public final class HistoryReplayer {
     this.store = store;
     this.releases = releases;
     this.watchdog = watchdog;
+    this.firstPagePermits = new Semaphore(FIRST_PAGES_PER_PAGE * maxPageCount, true);
     this.pagePermits = new Semaphore(maxPageCount, true);
   }
 
@@ -55,12 +60,21 @@ public final class HistoryReplayer {
     };
   }
 
+  /** Executes {@code request}, with a bound on the number of responses in flight. */
+  public LoadStreamResponse readFirstPage(LoadStreamRequest request) {
+    firstPagePermits.acquireUninterruptibly();
+    try {
+      return Futures.await(store.loadStream(request));
+    } finally {
+      firstPagePermits.release();
+    }
+  }
+
   /** Reads the head, the release's own snapshot and the first page after it. */
   public LoadStreamResponse loadStream(String streamId, ByteString release) {
     LoadStreamResponse loaded =
-        Futures.await(
-            store.loadStream(
-                LoadStreamRequest.newBuilder().setStreamId(streamId).setRelease(release).build()));
+        readFirstPage(
+            LoadStreamRequest.newBuilder().setStreamId(streamId).setRelease(release).build());
     if (!loaded.hasHead()) {
       throw new PinlogException(ErrorCode.NOT_FOUND, "Stream " + streamId + " does not exist");
     }

@@ -1,7 +1,9 @@
 package io.pinlog.worker.logic;
 
 import com.google.common.collect.Lists;
+import com.google.common.util.concurrent.Uninterruptibles;
 import java.lang.management.ManagementFactory;
+import java.lang.management.MemoryPoolMXBean;
 import java.time.Duration;
 import java.util.List;
 import java.util.Set;
@@ -9,6 +11,8 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import jdk.management.VirtualThreadSchedulerMXBean;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Interrupts user code that exceeds its deadline, and keeps it from delaying other streams until
@@ -17,11 +21,22 @@ import jdk.management.VirtualThreadSchedulerMXBean;
  * <p>Virtual threads are not preempted, so each busy call gets an additional carrier thread. Time
  * is counted in ticks of the watchdog, so a paused process or a long garbage collection does not
  * expire a call.
+ *
+ * <p>The JVM does not account allocations to virtual threads. A call is also interrupted if the old
+ * generation grows by a quarter of the heap while it runs, before full collections stall every
+ * stream.
  */
 public final class LogicWatchdog implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(LogicWatchdog.class);
   private static final long TICK_MS = 10;
   private static final int BUSY_TICK_COUNT = 2;
   private static final int MAX_ADDED_CARRIERS = 128;
+  private static final long MAX_HEAP_GROWTH_BYTES = Runtime.getRuntime().maxMemory() / 4;
+
+  private static final List<MemoryPoolMXBean> OLD_GENERATION_POOLS =
+      ManagementFactory.getMemoryPoolMXBeans().stream()
+          .filter(pool -> pool.getName().matches(".*(Old|Tenured) Gen.*"))
+          .toList();
 
   private final Set<Call> calls = ConcurrentHashMap.newKeySet(256);
   private final long stepTickCount;
@@ -61,6 +76,7 @@ public final class LogicWatchdog implements AutoCloseable {
   @Override
   public void close() {
     thread.interrupt();
+    Uninterruptibles.joinUninterruptibly(thread);
   }
 
   private void runTicks() {
@@ -68,8 +84,10 @@ public final class LogicWatchdog implements AutoCloseable {
       try {
         Thread.sleep(TICK_MS);
         int busyCallCount = 0;
+        long oldGenerationBytes =
+            OLD_GENERATION_POOLS.stream().mapToLong(pool -> pool.getUsage().getUsed()).sum();
         for (Call call : calls) {
-          busyCallCount += call.countTick() ? 1 : 0;
+          busyCallCount += call.countTick(oldGenerationBytes) ? 1 : 0;
         }
         setAddedCarrierCount(Math.min(busyCallCount, MAX_ADDED_CARRIERS));
       } catch (InterruptedException e) {
@@ -100,6 +118,7 @@ public final class LogicWatchdog implements AutoCloseable {
     private final long maxTickCount;
     private long tickCount;
     private long runnableTickCount;
+    private long initialHeapBytes;
     private boolean interrupted;
     private boolean finished;
 
@@ -118,10 +137,23 @@ public final class LogicWatchdog implements AutoCloseable {
     }
 
     /** Returns whether the call has occupied its carrier thread for several ticks. */
-    synchronized boolean countTick() {
-      if (!finished && ++tickCount > maxTickCount) {
-        interrupted = true;
+    synchronized boolean countTick(long oldGenerationBytes) {
+      // A short call can be suspended across one collection, so its first ticks are not compared.
+      if (++tickCount <= BUSY_TICK_COUNT || oldGenerationBytes < initialHeapBytes) {
+        initialHeapBytes = oldGenerationBytes;
+      }
+      boolean exceedsMemory =
+          maxTickCount != Long.MAX_VALUE
+              && oldGenerationBytes - initialHeapBytes > MAX_HEAP_GROWTH_BYTES;
+      if (!finished && (tickCount > maxTickCount || exceedsMemory)) {
         caller.interrupt();
+        boolean isFirstInterrupt = !interrupted;
+        interrupted = true;
+        if (exceedsMemory && isFirstInterrupt) {
+          LOG.warn(
+              "Interrupted logic during which the heap grew by more than {} bytes",
+              MAX_HEAP_GROWTH_BYTES);
+        }
       }
       runnableTickCount = caller.getState() == Thread.State.RUNNABLE ? runnableTickCount + 1 : 0;
       return runnableTickCount >= BUSY_TICK_COUNT;

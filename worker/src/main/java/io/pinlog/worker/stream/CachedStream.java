@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import io.pinlog.api.PinlogException;
 import io.pinlog.api.Slots;
 import io.pinlog.api.Tasks;
+import io.pinlog.api.v1.RecordKind;
 import io.pinlog.api.v1.StreamHead;
 import io.pinlog.api.v1.StreamRecord;
 import io.pinlog.worker.logic.HydratedState;
@@ -74,7 +75,7 @@ final class CachedStream {
     for (StreamRecord record : records) {
       next.setStatus(Tasks.deriveStatus(next.getStatus(), record));
       if (record.hasPin()) {
-        next.setPin(record.getPin());
+        next.setPin(record.getPin()).setMigrated(record.getKind() == RecordKind.MIGRATED);
       }
     }
     head = next.build();

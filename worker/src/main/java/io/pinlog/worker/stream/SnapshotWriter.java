@@ -15,8 +15,8 @@ import org.slf4j.LoggerFactory;
  * are a cache, so one that fails or exceeds the memory budget is skipped.
  */
 final class SnapshotWriter {
-  /** For a stream in the cache, whose tail is replayed only after an eviction or a failover. */
-  static final long MIN_COST_AFTER_STEP = 64 << 10;
+  /** For a cached stream. A failover replays the tails of all active streams at once. */
+  static final long MIN_COST_AFTER_STEP = 16 << 10;
 
   /** For a stream that has just been rehydrated, and probably will be again. */
   static final long MIN_COST_AFTER_REHYDRATION = 8 << 10;

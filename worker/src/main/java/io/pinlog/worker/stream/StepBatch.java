@@ -80,15 +80,26 @@ final class StepBatch {
   }
 
   private void executePendingSteps() {
-    if (session.stream.confirmedEpoch != session.getEpoch()
-        && pending.stream().anyMatch(step -> step.task() != null)) {
+    if (!session.isOpen() && !hasPendingTask()) {
+      // Needs no release, so a signal neither rehydrates nor parks a closed stream.
+      String message =
+          "Stream %s: expected an open workflow, found %s"
+              .formatted(session.streamId, session.getHead().getStatus());
+      refuseAllSteps(
+          Failure.newBuilder()
+              .setCode(ErrorCode.REJECTED)
+              .setReason("WORKFLOW_CLOSED")
+              .setMessage(message)
+              .build());
+      return;
+    }
+    if (session.stream.confirmedEpoch != session.getEpoch() && hasPendingTask()) {
       // An outdated state would drop the task without an append that reveals it.
       session.confirmHead();
     }
     StepExecution execution = StepExecution.beginUnlessParked(session);
     if (execution == null) {
-      Failure failure = session.createParkedFailure();
-      answerRefusals(pending.stream().map(step -> new Refusal(step, failure)).toList());
+      refuseAllSteps(session.createParkedFailure());
       return;
     }
     execution.completeImport();
@@ -188,6 +199,14 @@ final class StepBatch {
       }
     }
     return lookups.stream().anyMatch(FindRecordResponse::hasRecord);
+  }
+
+  private boolean hasPendingTask() {
+    return pending.stream().anyMatch(step -> step.task() != null);
+  }
+
+  private void refuseAllSteps(Failure failure) {
+    answerRefusals(pending.stream().map(step -> new Refusal(step, failure)).toList());
   }
 
   private void answerRefusals(List<Refusal> refusals) {

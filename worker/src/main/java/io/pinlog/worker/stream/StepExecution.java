@@ -64,27 +64,17 @@ final class StepExecution {
               : "new streams";
       throw new ParkingRequiredException(session.createUnservedFailure(version), false);
     }
-    boolean hasShadow = !assignment.getShadowRelease().isEmpty();
-    HydratedState shadowState;
+    HydratedState servingState;
     try {
-      shadowState = hasShadow ? getState(session, assignment, assignment.getShadowRelease()) : null;
+      servingState = getState(session, assignment, assignment.getRelease());
     } catch (PinlogException e) {
-      // A rollback would not help a stream that the previous release cannot replay.
       throw HistoryReplayer.isReplayFailure(e)
           ? new ParkingRequiredException(
-              ShadowComparison.createUnreadableFailure(e.getFailure()), false)
+              e.getFailure(), findShadowState(session, assignment) != null)
           : e;
     }
-    StepExecution execution;
-    try {
-      execution =
-          new StepExecution(
-              session, getState(session, assignment, assignment.getRelease()), shadowState);
-    } catch (PinlogException e) {
-      throw HistoryReplayer.isReplayFailure(e)
-          ? new ParkingRequiredException(e.getFailure(), hasShadow)
-          : e;
-    }
+    StepExecution execution =
+        new StepExecution(session, servingState, findShadowState(session, assignment));
     if (session.getHead().hasParking()) {
       session.unparkStream();
     }
@@ -108,6 +98,21 @@ final class StepExecution {
         .releases()
         .getRelease(release)
         .getWorkflow(session.streamType, assignment.getLogicVersion());
+  }
+
+  private static @Nullable HydratedState findShadowState(
+      StreamSession session, VersionAssignment assignment) {
+    try {
+      return assignment.getShadowRelease().isEmpty()
+          ? null
+          : getState(session, assignment, assignment.getShadowRelease());
+    } catch (PinlogException e) {
+      // A rollback would not help a stream that the previous release cannot replay.
+      throw HistoryReplayer.isReplayFailure(e)
+          ? new ParkingRequiredException(
+              ShadowComparison.createUnreadableFailure(e.getFailure()), false)
+          : e;
+    }
   }
 
   private static HydratedState getState(

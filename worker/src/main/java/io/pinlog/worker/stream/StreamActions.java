@@ -15,7 +15,6 @@ import io.pinlog.api.v1.GetWorkflowResponse;
 import io.pinlog.api.v1.SignalResponse;
 import io.pinlog.api.v1.StreamHead;
 import io.pinlog.api.v1.StreamRecord;
-import io.pinlog.api.v1.StreamStatus;
 import io.pinlog.api.v1.Task;
 import io.pinlog.api.v1.VersionAssignment;
 import io.pinlog.client.Futures;
@@ -32,11 +31,11 @@ final class StreamActions {
 
   static GetWorkflowResponse getWorkflow(StreamSession session) {
     requireRecords(session);
-    StepExecution execution = StepExecution.beginUnlessParked(session);
+    StepExecution execution = session.isOpen() ? StepExecution.beginUnlessParked(session) : null;
     ByteString state =
         execution != null
             ? session.services.watchdog().runLogic(execution.getInstance()::getStateJson)
-            : readParkedState(session);
+            : readStateIfReplayable(session);
     return GetWorkflowResponse.newBuilder().setHead(session.getHead()).setState(state).build();
   }
 
@@ -49,7 +48,7 @@ final class StreamActions {
     }
     session.checkHead(found.getOwnership(), found.getNextPosition());
     StreamHead head = session.getHead();
-    if (head.getStatus() != StreamStatus.STREAM_OPEN) {
+    if (!session.isOpen()) {
       throw new PinlogException(
           ErrorCode.CONFLICT,
           "Stream %s: expected an open workflow to cancel, found %s"
@@ -164,7 +163,7 @@ final class StreamActions {
     return session.getState(assignment.getRelease()).getInstance();
   }
 
-  private static ByteString readParkedState(StreamSession session) {
+  private static ByteString readStateIfReplayable(StreamSession session) {
     try {
       return session.services.watchdog().runLogic(replayInstance(session)::getStateJson);
     } catch (PinlogException e) {

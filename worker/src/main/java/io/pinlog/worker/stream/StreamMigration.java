@@ -5,7 +5,6 @@ import io.pinlog.api.PinlogException;
 import io.pinlog.api.Tasks;
 import io.pinlog.api.v1.Pin;
 import io.pinlog.api.v1.StreamRecord;
-import io.pinlog.api.v1.StreamStatus;
 import io.pinlog.api.v1.VersionAssignment;
 import io.pinlog.engine.StepResult;
 import io.pinlog.engine.WorkflowDefinition;
@@ -25,6 +24,7 @@ final class StreamMigration {
   private final Set<Integer> sourceVersions;
   private final int targetVersion;
   private final boolean dryRun;
+  private boolean importIncomplete;
 
   StreamMigration(Set<Integer> sourceVersions, int targetVersion, boolean dryRun) {
     this.sourceVersions = sourceVersions;
@@ -37,9 +37,7 @@ final class StreamMigration {
     StreamActions.requireRecords(session);
 
     int version = session.getHead().getPin().getLogicVersion();
-    if (session.getHead().getStatus() != StreamStatus.STREAM_OPEN
-        || version == targetVersion
-        || !sourceVersions.contains(version)) {
+    if (!session.isOpen() || version == targetVersion || !sourceVersions.contains(version)) {
 
       return false;
     }
@@ -54,7 +52,7 @@ final class StreamMigration {
     }
     // The sweep finds only streams whose last record is an imported one.
     if (!dryRun && StreamActions.replayInstance(session).needsImportCompleted()) {
-      StreamActions.resumeStream(session);
+      importIncomplete = !StreamActions.resumeStream(session);
     }
     StreamRecord record = createRecord(session, target);
     if (!dryRun) {
@@ -62,6 +60,11 @@ final class StreamMigration {
       session.appendRecords(List.of(record));
     }
     return true;
+  }
+
+  /** Returns whether the source version could not complete the stream's import. */
+  boolean isImportIncomplete() {
+    return importIncomplete;
   }
 
   private StreamRecord createRecord(StreamSession session, VersionAssignment target) {

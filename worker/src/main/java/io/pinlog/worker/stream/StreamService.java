@@ -123,10 +123,13 @@ public final class StreamService {
       Set<Integer> sourceVersions,
       int targetVersion,
       boolean dryRun) {
-    return submitAction(
-        partition,
-        streamId,
-        new StreamMigration(sourceVersions, targetVersion, dryRun)::migrateStream);
+    var migration = new StreamMigration(sourceVersions, targetVersion, dryRun);
+    return submitAction(partition, streamId, migration::migrateStream)
+        .thenCompose(
+            migrated ->
+                migration.isImportIncomplete()
+                    ? resumeStream(partition, streamId).thenApply(_ -> migrated)
+                    : CompletableFuture.completedFuture(migrated));
   }
 
   /**

@@ -20,6 +20,7 @@ import io.pinlog.api.v1.RecordKind;
 import io.pinlog.api.v1.SetParkingRequest;
 import io.pinlog.api.v1.StreamHead;
 import io.pinlog.api.v1.StreamRecord;
+import io.pinlog.api.v1.StreamStatus;
 import io.pinlog.api.v1.VersionAssignment;
 import io.pinlog.client.Futures;
 import io.pinlog.worker.extension.OwnedApplication;
@@ -107,6 +108,10 @@ final class StreamSession {
 
   boolean hasRecords() {
     return getHead().getNextPosition() > 0;
+  }
+
+  boolean isOpen() {
+    return getHead().getStatus() == StreamStatus.STREAM_OPEN;
   }
 
   Deployment getDeployment() {
@@ -315,7 +320,10 @@ final class StreamSession {
             .setStreamId(streamId)
             .setUseServingRelease(true)
             .setHeadOnly(headOnly);
-    LoadStreamResponse response = Futures.await(services.store().loadStream(request.build()));
+    LoadStreamResponse response =
+        headOnly
+            ? Futures.await(services.store().loadStream(request.build()))
+            : services.replayer().readFirstPage(request.build());
     if (response.getImporting()) {
       stream.invalidated = true;
       throw new PinlogException(

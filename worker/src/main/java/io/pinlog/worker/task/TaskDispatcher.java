@@ -9,12 +9,15 @@ import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.api.v1.Task;
 import io.pinlog.worker.ownership.OwnedPartition;
 import java.time.Duration;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
+import java.util.NavigableSet;
 import java.util.Set;
-import java.util.concurrent.CountDownLatch;
+import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -24,15 +27,23 @@ import org.slf4j.LoggerFactory;
  *
  * <p>Each effect handler, and each stream type's timers and signals, has its own quota. A task does
  * not count against the quota during its backoff, and retries get only half of it, so slow or
- * failing tasks do not starve others.
+ * failing tasks do not starve others. Of the signals from one stream to another, one runs at a
+ * time.
  */
 final class TaskDispatcher {
   private static final Logger LOG = LoggerFactory.getLogger(TaskDispatcher.class);
   private static final int TASK_OVERHEAD_BYTES = 4 << 10;
   private static final long QUOTA_BYTES = 2 << 20;
-  private static final long MAX_DELAYED_BYTES = 4 << 20;
+  private static final long MAX_WAITING_BYTES = 4 << 20;
+  private static final int MAX_SUCCESSOR_COUNT = 128;
   private static final int MAX_RETRY_STATE_COUNT = 100_000;
   private static final Duration ERROR_BACKOFF = Duration.ofMillis(250);
+
+  // The IDs of one record's signals differ only in a trailing decimal index.
+  private static final Comparator<Task> DECISION_ORDER =
+      Comparator.comparingLong(Task::getPosition)
+          .thenComparingInt(task -> task.getTaskId().length())
+          .thenComparing(Task::getTaskId);
 
   private record TaskKey(String streamId, String taskId, long position) {}
 
@@ -50,9 +61,11 @@ final class TaskDispatcher {
   private final Set<TaskKey> runningTasks = new HashSet<>();
   private final Map<QuotaKey, Long> usedBytes = new HashMap<>();
   private final Set<QuotaKey> backloggedQuotas = new HashSet<>();
-  private final Map<SignalRoute, CountDownLatch> lastSignals = new HashMap<>();
+  // Has an entry while a signal of the route runs.
+  private final Map<SignalRoute, NavigableSet<Task>> successors = new HashMap<>();
   private final Cache<TaskKey, RetryState> retryStates =
       Caffeine.newBuilder().maximumSize(MAX_RETRY_STATE_COUNT).executor(Runnable::run).build();
+  private long successorBytes;
   private long delayedBytes;
 
   /** Calls {@code scanRequester} when there is room for tasks that were left in the store. */
@@ -66,86 +79,96 @@ final class TaskDispatcher {
    * Starts {@code task}, unless it is running, in its backoff or over its quota. It does not block.
    */
   synchronized void offerTask(Task task) {
-    TaskKey key = new TaskKey(task.getStreamId(), task.getTaskId(), task.getPosition());
+    TaskKey key = createKey(task);
     RetryState retry = retryStates.getIfPresent(key);
     if (runningTasks.contains(key) || (retry != null && retry.dueNanos() - System.nanoTime() > 0)) {
       return;
     }
+    NavigableSet<Task> queue = isSignal(task) ? successors.get(createRoute(task)) : null;
     QuotaKey quota = createQuotaKey(task);
-    if (usedBytes.getOrDefault(quota, 0L) >= (retry == null ? QUOTA_BYTES : QUOTA_BYTES / 2)) {
+    if (queue != null) {
+      addSuccessor(queue, task);
+    } else if (usedBytes.getOrDefault(quota, 0L)
+        >= (retry == null ? QUOTA_BYTES : QUOTA_BYTES / 2)) {
       backloggedQuotas.add(quota);
-      return;
-    }
-    CountDownLatch ended = new CountDownLatch(1);
-    CountDownLatch predecessor = isSignal(task) ? lastSignals.get(createRoute(task)) : null;
-    int failureCount = retry == null ? 0 : retry.failureCount();
-    partition.startThread(
-        () -> {
-          try {
-            if (predecessor != null) {
-              predecessor.await();
-            }
-            runAttempt(task, key, failureCount);
-          } finally {
-            ended.countDown();
-            releaseTask(task, key, ended);
-          }
-        });
-    runningTasks.add(key);
-    usedBytes.merge(quota, computeWeight(task), Long::sum);
-    if (isSignal(task)) {
-      lastSignals.put(createRoute(task), ended);
+    } else {
+      partition.startThread(() -> runAttempt(task, retry == null ? 0 : retry.failureCount()));
+      runningTasks.add(key);
+      usedBytes.merge(quota, computeWeight(task), Long::sum);
+      if (isSignal(task)) {
+        successors.put(createRoute(task), new TreeSet<>(DECISION_ORDER));
+      }
     }
   }
 
-  private void runAttempt(Task task, TaskKey key, int failureCount) throws InterruptedException {
+  /** Keeps the earliest signals, in whatever order the scan lists them. */
+  private void addSuccessor(NavigableSet<Task> queue, Task task) {
+    successorBytes += queue.add(task) ? computeWeight(task) : 0;
+    while (queue.size() > (successorBytes > MAX_WAITING_BYTES ? 1 : MAX_SUCCESSOR_COUNT)) {
+      successorBytes -= computeWeight(queue.removeLast());
+      backloggedQuotas.add(createQuotaKey(task));
+    }
+  }
+
+  private void runAttempt(Task task, int failureCount) throws InterruptedException {
+    boolean finished = false;
+    RetryState retry = null;
     try {
-      switch (runner.runAttempt(task, failureCount + 1)) {
-        case TaskOutcome.Finished _ -> recordProgress(task, key);
-        case TaskOutcome.Failed failed -> recordRetry(key, failureCount + 1, failed.backoff());
-        case TaskOutcome.Skipped _ -> recordSkip(task, key);
+      TaskOutcome outcome = runner.runAttempt(task, failureCount + 1);
+      finished = outcome instanceof TaskOutcome.Finished;
+      if (outcome instanceof TaskOutcome.Failed(Duration backoff)) {
+        retry = createRetryState(failureCount + 1, backoff);
       }
     } catch (PinlogException e) {
       if (!e.isRetryable() && e.getCode() != ErrorCode.STREAM_PARKED) {
         LOG.warn("Stream {}: task {} failed", task.getStreamId(), task.getTaskId(), e);
       }
-      recordRetry(key, failureCount, ERROR_BACKOFF);
+      retry = createRetryState(failureCount, ERROR_BACKOFF);
+    } finally {
+      releaseTask(task, finished, retry);
     }
   }
 
-  private void recordRetry(TaskKey key, int failureCount, Duration backoff) {
-    retryStates.put(
-        key,
-        new RetryState(failureCount, System.nanoTime() + TimeUnit.NANOSECONDS.convert(backoff)));
-  }
-
-  /**
-   * A skipped signal may be waiting for an earlier one, so it is found again after the next
-   * delivery.
-   */
-  private synchronized void recordSkip(Task task, TaskKey key) {
-    retryStates.invalidate(key);
-    if (isSignal(task)) {
-      backloggedQuotas.add(createQuotaKey(task));
-    }
-  }
-
-  private synchronized void recordProgress(Task task, TaskKey key) {
-    retryStates.invalidate(key);
+  private synchronized void releaseTask(Task task, boolean finished, @Nullable RetryState retry) {
+    TaskKey key = createKey(task);
     QuotaKey quota = createQuotaKey(task);
-    if (usedBytes.getOrDefault(quota, 0L) - computeWeight(task) < QUOTA_BYTES / 2
+    runningTasks.remove(key);
+    long remainingBytes = usedBytes.merge(quota, -computeWeight(task), Long::sum);
+    boolean hasSuccessor = isSignal(task) && startSuccessor(task, finished);
+    if (finished
+        && !hasSuccessor
+        && remainingBytes < QUOTA_BYTES / 2
         && backloggedQuotas.remove(quota)) {
       scanRequester.run();
     }
+    if (retry == null) {
+      retryStates.invalidate(key);
+    } else {
+      retryStates.put(key, retry);
+      scheduleRetry(task, retry);
+    }
   }
 
-  private synchronized void releaseTask(Task task, TaskKey key, CountDownLatch ended) {
-    runningTasks.remove(key);
-    usedBytes.merge(createQuotaKey(task), -computeWeight(task), Long::sum);
-    lastSignals.remove(createRoute(task), ended);
-    // Beyond MAX_DELAYED_BYTES, a retry starts with the first scan after its backoff.
-    RetryState retry = retryStates.getIfPresent(key);
-    if (retry != null && delayedBytes < MAX_DELAYED_BYTES) {
+  /**
+   * Continues the route, unless its next signal would have to wait for the unfinished {@code task}.
+   */
+  private boolean startSuccessor(Task task, boolean finished) {
+    NavigableSet<Task> queue = successors.remove(createRoute(task));
+    if (queue == null || queue.isEmpty()) {
+      return false;
+    }
+    successorBytes -= queue.stream().mapToLong(TaskDispatcher::computeWeight).sum();
+    if (!finished && DECISION_ORDER.compare(task, queue.first()) < 0) {
+      backloggedQuotas.add(createQuotaKey(task));
+      return false;
+    }
+    queue.forEach(this::offerTask);
+    return true;
+  }
+
+  /** Beyond the memory limit, a retry starts with the first scan after its backoff. */
+  private void scheduleRetry(Task task, RetryState retry) {
+    if (delayedBytes < MAX_WAITING_BYTES) {
       delayedBytes += computeWeight(task);
       partition.startThread(
           () -> {
@@ -160,8 +183,16 @@ final class TaskDispatcher {
     offerTask(task);
   }
 
+  private static RetryState createRetryState(int failureCount, Duration backoff) {
+    return new RetryState(failureCount, System.nanoTime() + TimeUnit.NANOSECONDS.convert(backoff));
+  }
+
   private static boolean isSignal(Task task) {
     return task.getDecision().getKind() == DecisionKind.SEND_SIGNAL;
+  }
+
+  private static TaskKey createKey(Task task) {
+    return new TaskKey(task.getStreamId(), task.getTaskId(), task.getPosition());
   }
 
   private static SignalRoute createRoute(Task task) {

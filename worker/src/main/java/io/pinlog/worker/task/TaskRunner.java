@@ -15,12 +15,14 @@ import io.pinlog.worker.stream.StreamService;
 import io.pinlog.worker.stream.TaskContext;
 import java.time.Duration;
 import java.util.Optional;
+import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Makes single attempts at the tasks of one partition. Thread-safe, and every method blocks. */
 final class TaskRunner {
   private static final Logger LOG = LoggerFactory.getLogger(TaskRunner.class);
+  private static final long SIGNAL_TIMEOUT_MS = 5000;
   private static final long MIN_SIGNAL_BACKOFF_MS = 100;
   private static final long MAX_SIGNAL_BACKOFF_MS = 30_000;
   private static final Duration RECORD_RETRY_DELAY = Duration.ofMillis(100);
@@ -100,8 +102,10 @@ final class TaskRunner {
     Decision decision = task.getDecision();
     try {
       Futures.await(
-          workflows.sendSignal(
-              decision.getName(), Tasks.createIdempotencyKey(task), decision.getPayload()));
+          workflows
+              .sendSignal(
+                  decision.getName(), Tasks.createIdempotencyKey(task), decision.getPayload())
+              .orTimeout(SIGNAL_TIMEOUT_MS, TimeUnit.MILLISECONDS));
       return new TaskOutcome.Finished(timeMs -> Inputs.createSignalSent(task, null, timeMs));
     } catch (PinlogException e) {
       return switch (e.getCode()) {

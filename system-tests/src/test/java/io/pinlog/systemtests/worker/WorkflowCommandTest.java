@@ -1,0 +1,113 @@
+package io.pinlog.systemtests.worker;
+
+import static io.pinlog.systemtests.worker.AccountClient.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.pinlog.api.PinlogException;
+import io.pinlog.api.v1.ErrorCode;
+import io.pinlog.client.Futures;
+import io.pinlog.harness.cluster.CliProcess;
+import io.pinlog.systemtests.ClusterExtension;
+import java.io.IOException;
+import java.nio.file.Path;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The workflow commands, P5, and the isolation of failing logic, on one node. */
+class WorkflowCommandTest {
+  @RegisterExtension
+  static final ClusterExtension CLUSTER =
+      new ClusterExtension(
+          options -> options.setNodeCount(1).addNodeArguments("--worker-heap", "256m"));
+
+  @TempDir static Path directory;
+  private static AccountClient accounts;
+
+  @BeforeAll
+  static void deployAccounts() throws IOException {
+    accounts = new AccountClient(CLUSTER.getClient());
+    accounts.deployVersion(1, directory);
+  }
+
+  @Test
+  void signalQueryCancelAndList() {
+    String[] signal = {
+      "workflow",
+      "signal",
+      "account/cli",
+      "Deposit",
+      "{\"amount\": 5}",
+      "--request-id",
+      "r",
+      "--json"
+    };
+    JsonNode response = runForJson(signal);
+    assertThat(response.get("position").asLong()).isZero();
+    assertThat(runForJson(signal)).isEqualTo(response);
+
+    CliProcess.Result rejected =
+        CLUSTER.runCommand("workflow", "signal", "account/cli", "Withdraw", "{\"amount\": 6}");
+    assertThat(rejected.exitCode()).isEqualTo(1);
+    assertThat(rejected.errorOutput()).contains("REJECTED", "account/cli", "INSUFFICIENT_BALANCE");
+    assertThat(CLUSTER.runCommand("workflow", "query", "account/cli").requireSuccess().output())
+        .contains("OPEN", "{\"balance\":5}");
+
+    CLUSTER.runCommand("workflow", "cancel", "account/cli", "--reason", "test").requireSuccess();
+    assertThat(
+            runForJson("workflow", "list", "--status", "cancelled", "--json")
+                .findValuesAsText("streamId"))
+        .containsExactly("account/cli");
+  }
+
+  @Test
+  void withdrawnVersionParksOnlyItsStreamsUntilItIsDeployedAgain() throws IOException {
+    accounts.sendDeposit("account/old", 1);
+    accounts.deployVersion(2, directory);
+    assertThat(accounts.sendDeposit("account/new", 1).getLogicVersion()).isEqualTo(2);
+    CLUSTER.runCommand("rollback", "account", "--park").requireSuccess();
+
+    assertThatThrownBy(() -> accounts.sendDeposit("account/new", 1))
+        .hasMessageContainingAll("account/new is parked", "version 2");
+    assertThat(accounts.sendDeposit("account/old", 1).getPosition()).isEqualTo(1);
+    assertThat(
+            runForJson("workflow", "list", "--status", "parked", "--json")
+                .findValuesAsText("streamId"))
+        .containsExactly("account/new");
+    assertThat(CLUSTER.runCommand("workflow", "unpark", "account/new").errorOutput())
+        .contains("stays parked");
+
+    accounts.deployVersion(2, directory);
+    waitUntil(() -> !accounts.getHead("account/new").hasParking());
+    assertThat(accounts.sendDeposit("account/new", 1).getPosition()).isEqualTo(1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"allocate", "loop", "recurse"})
+  void failingLogicLeavesTheWorkerAndOtherStreamsRunning(String mode) {
+    String streamId = "account/" + mode;
+    accounts.sendDeposit(streamId, 1);
+    ProcessHandle worker = CLUSTER.getCluster().getNode(0).findWorkerProcess().orElseThrow();
+
+    var failing = accounts.startSignal(streamId, "r", "Fail", "{'mode':'" + mode + "'}");
+    do {
+      accounts.sendSignal(streamId + "-neighbor", "Deposit", "{'amount':1}");
+    } while (!failing.isDone());
+
+    assertThatThrownBy(() -> Futures.await(failing))
+        .isInstanceOfSatisfying(
+            PinlogException.class,
+            error -> assertThat(error.getCode()).isEqualTo(ErrorCode.LOGIC_FAILED));
+    assertThat(accounts.getHead(streamId).hasParking()).isFalse();
+    assertThat(worker.isAlive()).isTrue();
+  }
+
+  private static JsonNode runForJson(String... arguments) {
+    return CLUSTER.runCommand(arguments).requireSuccess().parseJson();
+  }
+}

@@ -1,0 +1,69 @@
+package io.pinlog.worker;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.protobuf.ByteString;
+import io.pinlog.api.Hashes;
+import io.pinlog.testkit.ReleaseCompiler;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+
+/** Variants of the account workflow, each compiled once. */
+final class AccountReleases {
+  private static final Map<ByteString, byte[]> JARS = new ConcurrentHashMap<>();
+  private static final String SOURCE = readSource();
+
+  static final ByteString ORIGINAL = compileRelease(SOURCE);
+
+  /** Decides like the original, but has another effect handler and accepts {@code Fail}. */
+  static final ByteString FIXED =
+      compileRelease(
+          SOURCE
+              .replace("handler-v1", "handler-v2")
+              .replace("new State(causeFailure(fail.mode()))", "new State(state.balance() + 7)"));
+
+  /** Decides differently on a deposit of 13, and accepts every withdrawal. */
+  static final ByteString DIVERGENT =
+      compileRelease(
+          SOURCE
+              .replace(
+                  "new Deposit(deposit.amount())",
+                  "new Deposit(deposit.amount() == 13 ? 0 : deposit.amount())")
+              .replace("withdraw.amount() > state.balance()", "false"));
+
+  /** Logic version 2, whose migration multiplies the balance by 100. */
+  static final ByteString SECOND_VERSION =
+      compileRelease(
+          SOURCE
+              .replace("version = 1", "version = 2")
+              .replace("handler-v1", "handler-v3")
+              .replace(
+                  "// MIGRATION",
+                  "@Migration(from = 1) static State migrateState(JsonValue old) {"
+                      + " return new State(100 * old.getField(\"balance\").asLong()); }"));
+
+  private AccountReleases() {}
+
+  static byte[] getJar(ByteString release) {
+    return JARS.get(release);
+  }
+
+  private static ByteString compileRelease(String source) {
+    byte[] jar = ReleaseCompiler.compileRelease(source);
+    ByteString release = Hashes.computeSha256(jar);
+    JARS.put(release, jar);
+    return release;
+  }
+
+  private static String readSource() {
+    try (InputStream input =
+        AccountReleases.class.getResourceAsStream("/releases/Account.java.txt")) {
+      return new String(input.readAllBytes(), UTF_8);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+}

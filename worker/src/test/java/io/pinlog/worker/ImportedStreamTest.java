@@ -1,0 +1,129 @@
+package io.pinlog.worker;
+
+import static io.pinlog.worker.AccountReleases.FIXED;
+import static io.pinlog.worker.AccountReleases.SECOND_VERSION;
+import static io.pinlog.worker.TestPartition.assignVersion;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.protobuf.ByteString;
+import io.pinlog.api.Digests;
+import io.pinlog.api.v1.AcquireBucketRequest;
+import io.pinlog.api.v1.AppendFeedRequest;
+import io.pinlog.api.v1.Empty;
+import io.pinlog.api.v1.ErrorCode;
+import io.pinlog.api.v1.FeedRecord;
+import io.pinlog.api.v1.FenceMarker;
+import io.pinlog.api.v1.ImportCommand;
+import io.pinlog.api.v1.ImportNamespace;
+import io.pinlog.api.v1.Pin;
+import io.pinlog.api.v1.RecordKind;
+import io.pinlog.api.v1.Request;
+import io.pinlog.api.v1.SourcePosition;
+import io.pinlog.api.v1.StreamRecord;
+import io.pinlog.client.Futures;
+import java.util.Set;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+class ImportedStreamTest extends WorkerTestBase {
+  private static final String FIRST = "account/legacy:1";
+  private static final String SECOND = "account/legacy:2";
+
+  private long sequence;
+
+  @BeforeEach
+  void importRows() {
+    Pin pin =
+        Pin.newBuilder()
+            .setLogicVersion(1)
+            .setSchemaVersion(1)
+            .setEngineVersion(Digests.ENGINE_VERSION)
+            .build();
+    var namespace =
+        ImportNamespace.newBuilder()
+            .setImportName("legacy")
+            .setStreamPrefix("account/legacy:")
+            .setBucketCount(1)
+            .setPin(pin);
+    sendCommand(
+        ImportCommand.newBuilder()
+            .setAcquire(AcquireBucketRequest.newBuilder().setNamespace(namespace)));
+    appendChange("1");
+    appendChange("2");
+  }
+
+  @Test
+  void firstAcceptedSignalAfterTheCutoverCompletesTheImport() {
+    assertFailure(worker.startDeposit(FIRST, "r", 1), ErrorCode.NOT_CUT_OVER);
+    assertFailure(worker.startDeposit("account/legacy:new", "r", 1), ErrorCode.NOT_CUT_OVER);
+    worker.sendDeposit(STREAM, 1);
+    activateBucket();
+
+    assertFailure(
+        worker.startSignal(FIRST, "w", "Withdraw", "{'amount':5000}"), ErrorCode.REJECTED);
+    assertThat(partition.readRecords(FIRST)).hasSize(1);
+    worker.sendDeposit(FIRST, 1);
+    worker.sendDeposit(FIRST, 1);
+    assertThat(partition.readRecords(FIRST))
+        .extracting(StreamRecord::getKind)
+        .containsExactly(
+            RecordKind.IMPORTED, RecordKind.IMPORT_COMPLETED, RecordKind.SIGNAL, RecordKind.SIGNAL);
+    assertThat(worker.getBalance(FIRST)).isEqualTo(1052);
+    assertThat(worker.getBalance(SECOND)).isEqualTo(50);
+  }
+
+  @Test
+  void sweepCompletesEachRemainingStreamOnce() {
+    activateBucket();
+    worker.sendDeposit(FIRST, 1);
+    sendCommand(ImportCommand.newBuilder().setComplete(Empty.getDefaultInstance()));
+
+    waitUntil(() -> partition.getHead(SECOND).getNextPosition() == 2);
+    assertThat(worker.getBalance(FIRST)).isEqualTo(1051);
+    assertThat(worker.getBalance(SECOND)).isEqualTo(1050);
+  }
+
+  @Test
+  void quarantinedStreamResumesOnlyOnAnExplicitUnpark() {
+    activateBucket();
+    worker.sendDeposit(FIRST, 1);
+    appendChange("1");
+
+    assertFailure(worker.startDeposit(FIRST, "r", 1), ErrorCode.STREAM_PARKED);
+    partition.deployVersions(assignVersion(1, FIXED), assignVersion(2, SECOND_VERSION));
+    assertFailure(worker.startDeposit(FIRST, "r", 1), ErrorCode.STREAM_PARKED);
+    assertThatThrownBy(() -> worker.runtime.getContext().migrateStream(FIRST, Set.of(1), 2, false))
+        .hasMessageContaining("quarantined");
+    Futures.await(worker.client.unparkWorkflow(FIRST));
+    assertThat(worker.sendDeposit(FIRST, 1).getPosition()).isEqualTo(3);
+  }
+
+  private void appendChange(String key) {
+    String change =
+        "{'table':'accounts','operation':'INSERT','before':null,'after':{'balance':50}}";
+    appendFeedRecord(
+        FeedRecord.newBuilder()
+            .setKey(key)
+            .setData(ByteString.copyFromUtf8(change.replace('\'', '"'))));
+  }
+
+  private void activateBucket() {
+    appendFeedRecord(FeedRecord.newBuilder().setFence(FenceMarker.getDefaultInstance()));
+  }
+
+  private void appendFeedRecord(FeedRecord.Builder record) {
+    record.setPosition(SourcePosition.newBuilder().setOffset(++sequence));
+    sendCommand(
+        ImportCommand.newBuilder()
+            .setAppendFeed(
+                AppendFeedRequest.newBuilder().setFirstSequence(sequence).addRecords(record)));
+  }
+
+  private void sendCommand(ImportCommand.Builder command) {
+    command.setImportName("legacy").setImporterEpoch(1);
+    Futures.await(
+        partition.execute(Request.newBuilder().setSlot(0).setImportCommand(command).build()));
+    partition.sendAssignment();
+  }
+}

@@ -1,0 +1,97 @@
+package io.pinlog.worker;
+
+import static io.pinlog.worker.AccountReleases.FIXED;
+import static io.pinlog.worker.AccountReleases.ORIGINAL;
+import static io.pinlog.worker.AccountReleases.SECOND_VERSION;
+import static io.pinlog.worker.TestPartition.assignVersion;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.pinlog.api.v1.Assignment;
+import io.pinlog.api.v1.ErrorCode;
+import io.pinlog.api.v1.SignalResponse;
+import io.pinlog.api.v1.StreamRecord;
+import io.pinlog.client.Futures;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicReference;
+import org.junit.jupiter.api.Test;
+
+class OwnershipTest extends WorkerTestBase {
+  @Test
+  void outdatedAssignmentDoesNotTakeThePartitionBack() {
+    worker.sendDeposit(STREAM, 1);
+    TestWorker successor = partition.startWorker();
+    long epoch = successor.sendDeposit(OTHER_STREAM, 1).getEpoch();
+
+    var stale = worker.startDeposit(STREAM, "stale", 10);
+    waitUntil(() -> partition.getState().getStaleAppendCount() == 1);
+    assertFailure(stale, ErrorCode.UNAVAILABLE);
+
+    assertThat(successor.sendDeposit(STREAM, 2).getEpoch()).isEqualTo(epoch);
+    assertThat(successor.getBalance(STREAM)).isEqualTo(3);
+  }
+
+  @Test
+  void staleOwnerAnswersNothingFromMemory() {
+    worker.sendDeposit(STREAM, 1);
+    worker.sendDeposit(OTHER_STREAM, 1);
+    TestWorker successor = partition.startWorker();
+    successor.sendDeposit(STREAM, 10);
+    successor.sendDeposit(OTHER_STREAM, 10);
+
+    var query = worker.client.getWorkflow(STREAM);
+    var withdrawal = worker.startSignal(OTHER_STREAM, "w", "Withdraw", "{'amount':5}");
+    worker.runtime.applyAssignment(Assignment.getDefaultInstance());
+
+    assertFailure(query, ErrorCode.NOT_LEADER);
+    assertFailure(withdrawal, ErrorCode.NOT_LEADER);
+  }
+
+  @Test
+  void returningOwnerDetectsItsOutdatedCache() {
+    List<String> streamIds = List.of("account/query", "account/rejection", "account/append");
+    streamIds.forEach(streamId -> worker.sendDeposit(streamId, 1));
+    TestWorker interim = partition.startWorker();
+    streamIds.forEach(streamId -> interim.sendDeposit(streamId, 10));
+    partition.electLeader(worker);
+
+    assertThat(worker.getBalance("account/query")).isEqualTo(11);
+    assertThat(worker.sendSignal("account/rejection", "Withdraw", "{'amount':5}").getPosition())
+        .isEqualTo(2);
+    assertThat(worker.sendDeposit("account/append", 1).getPosition()).isEqualTo(2);
+  }
+
+  @Test
+  void signalsWaitForTheHandoffAndKeepTheCache() {
+    long oldEpoch = worker.sendDeposit(STREAM, 1).getEpoch();
+    CompletableFuture<Void> released = new CompletableFuture<>();
+    worker.interceptNext(
+        request -> request.getStoreCommand().hasHandoff(),
+        request -> released.thenCompose(_ -> partition.execute(request)));
+    partition.deployVersions(assignVersion(1, ORIGINAL), assignVersion(2, SECOND_VERSION));
+    var queued = worker.startDeposit(STREAM, "r", 1);
+    released.complete(null);
+
+    assertThat(Futures.await(queued).getEpoch()).isGreaterThan(oldEpoch);
+    assertThat(Futures.await(queued).getLogicVersion()).isEqualTo(1);
+    assertThat(worker.rehydrationCount).hasValue(1);
+    assertThat(partition.getState().getStaleAppendCount()).isZero();
+    assertThat(worker.sendDeposit(OTHER_STREAM, 1).getLogicVersion()).isEqualTo(2);
+  }
+
+  @Test
+  void appendOvertakenByAHandoffRunsAgainUnderTheNewRelease() {
+    worker.sendDeposit(STREAM, 1);
+    AtomicReference<CompletableFuture<SignalResponse>> result = new AtomicReference<>();
+    Runnable deliverAppend =
+        worker.holdAppend(() -> result.set(worker.startDeposit(STREAM, "r", 1)));
+    partition.deployVersions(assignVersion(1, FIXED));
+    long epoch = worker.sendDeposit(OTHER_STREAM, 1).getEpoch();
+    deliverAppend.run();
+
+    assertThat(Futures.await(result.get()).getEpoch()).isEqualTo(epoch);
+    assertThat(partition.readRecords(STREAM))
+        .extracting(StreamRecord::getRelease)
+        .containsExactly(ORIGINAL, FIXED);
+  }
+}

@@ -1,0 +1,146 @@
+package io.pinlog.worker;
+
+import static io.pinlog.worker.AccountReleases.FIXED;
+import static io.pinlog.worker.AccountReleases.ORIGINAL;
+import static io.pinlog.worker.AccountReleases.SECOND_VERSION;
+import static io.pinlog.worker.TestPartition.assignVersion;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import io.pinlog.api.v1.ErrorCode;
+import io.pinlog.api.v1.Request;
+import io.pinlog.api.v1.Response;
+import io.pinlog.api.v1.SignalResponse;
+import io.pinlog.client.Futures;
+import io.pinlog.worker.extension.WorkerContext;
+import java.time.Duration;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class RehydrationTest extends WorkerTestBase {
+  private static final int RECORD_COUNT = 3000;
+
+  @Test
+  void snapshotsBoundTheReplayedTail() {
+    appendHistory();
+    restartWorker();
+
+    assertThat(worker.getBalance(STREAM)).isEqualTo(RECORD_COUNT);
+    assertThat(worker.readRecordCount).hasValueLessThan(256);
+  }
+
+  @Test
+  void anotherReleaseReplaysEverythingAndWritesItsOwnSnapshot() {
+    appendHistory();
+    partition.deployVersions(assignVersion(1, FIXED));
+
+    assertThat(worker.getBalance(STREAM)).isEqualTo(RECORD_COUNT);
+    assertThat(worker.readRecordCount).hasValue(RECORD_COUNT);
+    assertThat(partition.loadStream(STREAM, FIXED).getSnapshot().getPosition())
+        .isEqualTo(RECORD_COUNT - 1);
+  }
+
+  @Test
+  void corruptSnapshotIsReplacedByAReplay() {
+    appendHistory();
+    restartWorker();
+    worker.interceptNext(
+        request -> request.getStoreQuery().hasLoadStream(),
+        request ->
+            partition
+                .execute(request)
+                .thenApply(
+                    response -> {
+                      Response.Builder corrupt = response.toBuilder();
+                      corrupt
+                          .getStoreBuilder()
+                          .getLoadStreamBuilder()
+                          .getSnapshotBuilder()
+                          .setState(ByteString.copyFromUtf8("corrupt"));
+                      return corrupt.build();
+                    }));
+
+    assertThat(worker.getBalance(STREAM)).isEqualTo(RECORD_COUNT);
+    assertThat(worker.readRecordCount).hasValueGreaterThanOrEqualTo(RECORD_COUNT);
+  }
+
+  @Test
+  void longHistoryDoesNotBlockAShortOne() {
+    appendHistory();
+    worker.sendDeposit(OTHER_STREAM, 1);
+    partition.deployVersions(assignVersion(1, FIXED));
+    CompletableFuture<Request> held = new CompletableFuture<>();
+    CompletableFuture<Void> released = new CompletableFuture<>();
+    worker.interceptNext(
+        request -> request.getStoreQuery().hasReadStream(),
+        request -> {
+          held.complete(request);
+          return released.thenCompose(_ -> partition.execute(request));
+        });
+    var blocked = worker.startDeposit(STREAM, "r", 1);
+    Futures.await(held);
+
+    assertThat(worker.sendDeposit(OTHER_STREAM, 1).getPosition()).isEqualTo(1);
+    released.complete(null);
+    assertThat(Futures.await(blocked).getPosition()).isEqualTo(RECORD_COUNT);
+  }
+
+  @Test
+  void evictedStreamsAreRehydrated() {
+    worker = partition.startWorker(Duration.ofSeconds(30), 256 << 10);
+    IntStream.range(0, 1000).forEach(index -> worker.sendDeposit("account/" + index, index));
+
+    IntStream.range(0, 1000)
+        .forEach(index -> assertThat(worker.getBalance("account/" + index)).isEqualTo(index));
+    assertThat(worker.readRecordCount).hasValueGreaterThan(900);
+  }
+
+  @Test
+  void failedDownloadIsRetryableAndDoesNotPark() {
+    worker.sendDeposit(STREAM, 1);
+    restartWorker();
+    worker.downloadsFail = true;
+
+    assertFailure(worker.startDeposit(STREAM, "r", 1), ErrorCode.UNAVAILABLE);
+    assertThat(partition.getHead(STREAM).hasParking()).isFalse();
+    worker.downloadsFail = false;
+    waitUntil(
+        () ->
+            Futures.await(worker.startDeposit(STREAM, "r", 1).handle((_, error) -> error == null)));
+  }
+
+  @Test
+  void migrationRaisesTheEpochAndEachSegmentReplaysUnderItsOwnPin() {
+    long oldEpoch = worker.sendDeposit(STREAM, 3).getEpoch();
+    partition.deployVersions(assignVersion(1, ORIGINAL), assignVersion(2, SECOND_VERSION));
+    WorkerContext context = worker.runtime.getContext();
+
+    assertThat(context.migrateStream(STREAM, Set.of(1), 2, true)).isTrue();
+    assertThat(worker.getBalance(STREAM)).isEqualTo(3);
+    assertThat(context.migrateStream(STREAM, Set.of(1), 2, false)).isTrue();
+    assertThat(context.migrateStream(STREAM, Set.of(1), 2, false)).isFalse();
+    SignalResponse response = worker.sendDeposit(STREAM, 1);
+    assertThat(response.getLogicVersion()).isEqualTo(2);
+    assertThat(response.getEpoch())
+        .isGreaterThan(oldEpoch)
+        .isEqualTo(partition.readRecords(STREAM).get(1).getLogIndex());
+    assertThat(
+            context
+                .verifyStream(STREAM, pin -> pin.getLogicVersion() == 1 ? ORIGINAL : SECOND_VERSION)
+                .recordCount())
+        .isEqualTo(3);
+
+    partition.deployVersions(assignVersion(2, SECOND_VERSION));
+    restartWorker();
+    assertThat(worker.getBalance(STREAM)).isEqualTo(301);
+  }
+
+  private void appendHistory() {
+    IntStream.range(0, RECORD_COUNT)
+        .mapToObj(index -> worker.startDeposit(STREAM, "r" + index, 1))
+        .toList()
+        .forEach(Futures::await);
+  }
+}

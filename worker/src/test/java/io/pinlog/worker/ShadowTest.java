@@ -1,0 +1,104 @@
+package io.pinlog.worker;
+
+import static io.pinlog.worker.AccountReleases.DIVERGENT;
+import static io.pinlog.worker.AccountReleases.FIXED;
+import static io.pinlog.worker.AccountReleases.ORIGINAL;
+import static io.pinlog.worker.TestPartition.assignVersion;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.protobuf.ByteString;
+import io.pinlog.api.v1.ErrorCode;
+import io.pinlog.client.Futures;
+import io.pinlog.worker.extension.ShadowMismatch;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class ShadowTest extends WorkerTestBase {
+  @Test
+  void differentDecisionsParkTheStreamUntilTheRollback() {
+    worker.sendDeposit(STREAM, 1);
+    deployTakeover(DIVERGENT);
+    worker.sendDeposit(STREAM, 1);
+
+    assertThat(
+            assertFailure(worker.startDeposit(STREAM, "r", 13), ErrorCode.STREAM_PARKED)
+                .getMessage())
+        .contains("position 2", "{\"amount\":13}", "{\"amount\":0}");
+    assertThat(partition.readRecords(STREAM)).hasSize(2);
+    assertThat(worker.mismatches).extracting(ShadowMismatch::release).containsExactly(DIVERGENT);
+
+    partition.deployVersions(assignVersion(1, ORIGINAL));
+    assertThat(Futures.await(worker.startDeposit(STREAM, "r", 13)).getPosition()).isEqualTo(2);
+  }
+
+  @Test
+  void differentRejectionsAreAMismatch() {
+    worker.sendDeposit(STREAM, 1);
+    deployTakeover(DIVERGENT);
+
+    assertFailure(
+        worker.startSignal(STREAM, "w", "Withdraw", "{'amount':5}"), ErrorCode.STREAM_PARKED);
+    assertThat(worker.mismatches).hasSize(1);
+  }
+
+  @Test
+  void mismatchOnAStartSignalCreatesNothing() {
+    deployTakeover(DIVERGENT);
+
+    assertFailure(worker.startDeposit(STREAM, "r", 13), ErrorCode.DIGEST_MISMATCH);
+    assertThat(partition.getHead(STREAM).getNextPosition()).isZero();
+    assertThat(worker.mismatches).hasSize(1);
+  }
+
+  @Test
+  void signalThatOnlyTheNewReleaseCanExecuteWaitsForFinalize() {
+    worker.sendDeposit(STREAM, 1);
+    deployTakeover(FIXED);
+
+    assertThat(
+            assertFailure(
+                    worker.startSignal(STREAM, "r", "Fail", "{'mode':'throw'}"),
+                    ErrorCode.UNKNOWN_VERSION)
+                .getMessage())
+        .contains("finalize");
+    assertFailure(worker.startSignal(STREAM, "w", "Withdraw", "{'amount':5}"), ErrorCode.REJECTED);
+    assertThat(worker.mismatches).isEmpty();
+    partition.deployVersions(assignVersion(1, FIXED));
+    assertThat(worker.sendSignal(STREAM, "Fail", "{'mode':'throw'}").getPosition()).isEqualTo(1);
+  }
+
+  @Test
+  void tailThatTheNewReleaseCannotReplayIsAMismatch() {
+    worker.sendDeposit(STREAM, 13);
+    assertThatThrownBy(() -> worker.runtime.getContext().prepareStream(STREAM, 1, DIVERGENT))
+        .hasMessageContaining("position 0");
+    deployTakeover(DIVERGENT);
+
+    assertFailure(worker.startDeposit(STREAM, "r", 1), ErrorCode.STREAM_PARKED);
+    assertThat(worker.mismatches).hasSize(1);
+  }
+
+  @Test
+  void warmedStreamNeedsNoRehydrationInATakeoverOrItsRollback() {
+    worker.sendDeposit(STREAM, 1);
+    // The query runs after the first batch has put the stream in the cache.
+    worker.getBalance(STREAM);
+    worker.runtime.getContext().warmStreams(TestPartition.GROUP_ID, FIXED, (_, _) -> true);
+    worker.rehydrationCount.set(0);
+    worker.sendDeposit(STREAM, 1);
+    deployTakeover(FIXED);
+    IntStream.range(0, 300).forEach(_ -> worker.sendDeposit(STREAM, 1));
+    partition.deployVersions(assignVersion(1, ORIGINAL));
+
+    assertThat(worker.getBalance(STREAM)).isEqualTo(302);
+    assertThat(worker.rehydrationCount).hasValue(0);
+    assertThat(partition.loadStream(STREAM, ORIGINAL).getSnapshot().getPosition())
+        .as("the shadow's own snapshot")
+        .isGreaterThan(100);
+  }
+
+  private void deployTakeover(ByteString release) {
+    partition.deployVersions(assignVersion(1, release).setShadowRelease(ORIGINAL));
+  }
+}

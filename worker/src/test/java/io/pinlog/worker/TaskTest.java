@@ -1,0 +1,216 @@
+package io.pinlog.worker;
+
+import static io.pinlog.worker.AccountReleases.FIXED;
+import static io.pinlog.worker.AccountReleases.ORIGINAL;
+import static io.pinlog.worker.AccountReleases.SECOND_VERSION;
+import static io.pinlog.worker.TestPartition.assignVersion;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.pinlog.api.v1.ErrorCode;
+import io.pinlog.api.v1.RecordKind;
+import io.pinlog.api.v1.SignalResponse;
+import io.pinlog.api.v1.StreamRecord;
+import io.pinlog.api.v1.StreamTypeDeployment;
+import io.pinlog.client.Futures;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Set;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class TaskTest extends WorkerTestBase {
+  @TempDir Path directory;
+
+  @BeforeEach
+  void createStream() {
+    worker.sendDeposit(STREAM, 0);
+  }
+
+  @Test
+  void newOwnerFiresATimerAndRehydratesOnlyItsStream() {
+    worker.sendDeposit(OTHER_STREAM, 0);
+    startTimer(OTHER_STREAM, "t", 3_600_000, 1);
+    startTimer(STREAM, "t", 500, 5);
+    restartWorker();
+
+    waitUntil(() -> partition.getHead(STREAM).getNextPosition() == 3);
+    assertThat(worker.rehydrationCount).hasValueLessThanOrEqualTo(1);
+    List<StreamRecord> records = partition.readRecords(STREAM);
+    assertThat(records.get(2).getTimeMs()).isGreaterThanOrEqualTo(records.get(1).getTimeMs() + 500);
+    assertThat(worker.getBalance(STREAM)).isEqualTo(5);
+  }
+
+  @Test
+  void dueTimerThatWasCancelledOrRestartedDoesNotFire() {
+    Runnable deliverAppend = worker.holdAppend(() -> worker.startDeposit(STREAM, "first", 0));
+    worker.startSignal(STREAM, "1", "StartTimer", "{'name':'cancelled','delayMs':0,'amount':100}");
+    worker.startSignal(STREAM, "2", "StartTimer", "{'name':'restarted','delayMs':0,'amount':10}");
+    worker.startSignal(STREAM, "3", "CancelTimer", "{'name':'cancelled'}");
+    worker.startSignal(STREAM, "4", "StartTimer", "{'name':'restarted','delayMs':300,'amount':1}");
+    deliverAppend.run();
+
+    waitForBalance(STREAM, 1);
+  }
+
+  @Test
+  void effectRetriesWithOneIdempotencyKey() throws IOException {
+    Futures.await(startCall(STREAM, "retried", "fail-twice"));
+
+    waitForBalance(STREAM, 100);
+    String key = readLog("fail-twice").getFirst().substring(0, 32);
+    assertThat(readLog("fail-twice"))
+        .containsExactly(key + " 1 handler-v1", key + " 2 handler-v1", key + " 3 handler-v1");
+  }
+
+  @Test
+  void effectOfAnUncommittedStepDoesNotRun() throws IOException {
+    worker.interceptNext(TestWorker::isAppend, _ -> TestWorker.createFailure(ErrorCode.DISK_FULL));
+    assertFailure(startCall(STREAM, "retried", "uncommitted"), ErrorCode.DISK_FULL);
+    Futures.await(startCall(STREAM, "retried", "committed"));
+
+    waitForBalance(STREAM, 100);
+    assertThat(readLog("uncommitted")).isEmpty();
+  }
+
+  @Test
+  void exhaustedRefusedAndTimedOutEffectsDeliverTheFailureEvent() throws IOException {
+    startCall(STREAM, "retried", "fail");
+    startCall(STREAM, "retried", "refuse");
+    startCall(STREAM, "timed", "block");
+
+    waitForBalance(STREAM, 3);
+    assertThat(readLog("fail")).hasSize(3);
+    assertThat(readLog("refuse")).hasSize(1);
+  }
+
+  @Test
+  void failedAppendOfTheResultDoesNotRepeatTheEffect() throws IOException {
+    Futures.await(startCall(STREAM, "retried", "block"));
+    worker.interceptNext(
+        TestWorker::isAppend, _ -> TestWorker.createFailure(ErrorCode.UNAVAILABLE));
+    unblockEffects();
+
+    waitForBalance(STREAM, 100);
+    assertThat(readLog("block")).hasSize(1);
+  }
+
+  @Test
+  void newOwnerRepeatsAnUnfinishedEffectOfAClosedWorkflow() throws IOException {
+    Futures.await(startCall(STREAM, "retried", "block"));
+    worker.sendSignal(STREAM, "Close", "{}");
+    waitUntil(() -> readLog("block").size() == 1);
+    restartWorker();
+    waitUntil(() -> readLog("block").size() == 2);
+    unblockEffects();
+
+    waitUntil(
+        () -> partition.readRecords(STREAM).getLast().getKind() == RecordKind.EFFECT_FINISHED);
+    assertThat(Set.copyOf(readLog("block"))).hasSize(1);
+  }
+
+  @Test
+  void backlogsOfBlockedAndFailingEffectsDoNotStarveOtherTasks() throws IOException {
+    int effectCount = 1200;
+    for (int index = 0; index < effectCount; index++) {
+      worker.sendDeposit("account/" + index, 0);
+      Futures.await(startCall("account/" + index, "limited", "block"));
+      Futures.await(startCall("account/" + index, "hourly", "fail"));
+    }
+    startCall(STREAM, "hourly", "succeed");
+    startTimer(STREAM, "t", 50, 5);
+
+    waitForBalance(STREAM, 105);
+    assertThat(readLog("block")).as("the concurrency limit").hasSize(2);
+    unblockEffects();
+    waitUntil(
+        () ->
+            IntStream.range(0, effectCount)
+                .allMatch(index -> partition.getHead("account/" + index).getNextPosition() == 4));
+    assertThat(readLog("block")).hasSize(effectCount);
+    waitUntil(() -> readLog("fail").size() == effectCount);
+  }
+
+  @Test
+  void handlersComeFromTheCurrentReleaseExceptForRampingStreams() throws IOException {
+    var type =
+        StreamTypeDeployment.newBuilder()
+            .addVersions(assignVersion(1, ORIGINAL))
+            .addVersions(assignVersion(2, SECOND_VERSION))
+            .setStartVersion(1)
+            .setRampVersion(2)
+            .setRampPercent(99);
+    partition.deployType(type, FIXED);
+    assertThat(worker.sendDeposit(OTHER_STREAM, 0).getLogicVersion()).isEqualTo(2);
+    startCall(STREAM, "retried", "stable");
+    startCall(OTHER_STREAM, "retried", "ramping");
+
+    waitForBalance(STREAM, 100);
+    waitForBalance(OTHER_STREAM, 100);
+    assertThat(readLog("stable").getFirst()).endsWith("handler-v2");
+    assertThat(readLog("ramping").getFirst()).endsWith("handler-v3");
+  }
+
+  @Test
+  void missingHandlerParksTheStream() {
+    Futures.await(startCall(STREAM, "missing", "succeed"));
+
+    waitUntil(() -> partition.getHead(STREAM).hasParking());
+    assertThat(partition.getHead(STREAM).getParking().getReason()).contains("effect missing");
+  }
+
+  @Test
+  void signalsToAnotherWorkflowArriveOnceAndInOrderAcrossOwners() {
+    int signalCount = 700;
+    worker.sendSignal(STREAM, "Transfer", "{'target':'account/b','count':" + signalCount + "}");
+    restartWorker();
+
+    waitUntil(() -> partition.getHead(STREAM).getNextPosition() == 2 + signalCount);
+    assertThat(
+            partition.readRecords(OTHER_STREAM).stream()
+                .map(record -> record.getPayload().getData().toStringUtf8()))
+        .containsExactlyElementsOf(
+            IntStream.rangeClosed(1, signalCount)
+                .mapToObj(amount -> "{\"amount\":" + amount + "}")
+                .toList());
+  }
+
+  @Test
+  void refusedSignalIsRecordedInTheSender() {
+    worker.sendSignal(STREAM, "Transfer", "{'target':'unknown/b','count':1}");
+
+    waitUntil(() -> partition.getHead(STREAM).getNextPosition() == 3);
+    assertThat(partition.readRecords(STREAM).getLast().getPayload().getData().toStringUtf8())
+        .contains("NOT_FOUND");
+  }
+
+  private void startTimer(String streamId, String name, long delayMs, long amount) {
+    worker.sendSignal(
+        streamId,
+        "StartTimer",
+        "{'name':'%s','delayMs':%d,'amount':%d}".formatted(name, delayMs, amount));
+  }
+
+  private CompletableFuture<SignalResponse> startCall(String streamId, String effect, String mode) {
+    return worker.startSignal(
+        streamId,
+        UUID.randomUUID().toString(),
+        "Call",
+        "{'effect':'%s','mode':'%s','logFile':'%s'}"
+            .formatted(effect, mode, directory.resolve(mode)));
+  }
+
+  private void unblockEffects() throws IOException {
+    Files.createFile(directory.resolve("block.unblock"));
+  }
+
+  private List<String> readLog(String mode) throws IOException {
+    Path file = directory.resolve(mode);
+    return Files.exists(file) ? Files.readAllLines(file) : List.of();
+  }
+}
