@@ -1,6 +1,7 @@
 package io.pinlog.benchmarks;
 
 import io.pinlog.benchmarks.deploy.DeployScenario;
+import io.pinlog.benchmarks.faults.FaultsScenario;
 import io.pinlog.benchmarks.imports.ImportScenario;
 import io.pinlog.benchmarks.throughput.AppendScenario;
 import io.pinlog.benchmarks.throughput.StepsScenario;
@@ -18,6 +19,7 @@ import picocli.CommandLine.ScopeType;
     subcommands = {
       AppendScenario.class,
       DeployScenario.class,
+      FaultsScenario.class,
       ImportScenario.class,
       StepsScenario.class,
     })

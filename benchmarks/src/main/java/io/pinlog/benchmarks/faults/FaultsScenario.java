@@ -1,0 +1,199 @@
+package io.pinlog.benchmarks.faults;
+
+import static io.pinlog.client.Futures.await;
+import static io.pinlog.harness.cluster.Polling.sleepFor;
+
+import io.pinlog.api.v1.GroupStatus;
+import io.pinlog.benchmarks.Scenario;
+import io.pinlog.benchmarks.ScenarioRun;
+import io.pinlog.client.ClusterClient;
+import io.pinlog.client.DeployClient;
+import io.pinlog.client.PinlogClient;
+import io.pinlog.harness.cluster.Examples;
+import io.pinlog.harness.cluster.LocalCluster;
+import io.pinlog.harness.cluster.LocalClusterOptions;
+import io.pinlog.harness.faults.FaultInjector;
+import io.pinlog.harness.faults.FaultKind;
+import io.pinlog.harness.faults.FaultRecord;
+import io.pinlog.harness.faults.ProxyNetwork;
+import io.pinlog.harness.faults.StallMonitor;
+import io.pinlog.harness.faults.WriteDelay;
+import io.pinlog.harness.load.ClusterAudit;
+import io.pinlog.harness.load.CounterWorkload;
+import io.pinlog.harness.load.LatencySummary;
+import io.pinlog.harness.load.LoadGenerator;
+import io.pinlog.harness.load.StoreHistoryReader;
+import java.time.Duration;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.BinaryOperator;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.IDefaultValueProvider;
+import picocli.CommandLine.Model.ArgSpec;
+import picocli.CommandLine.Model.OptionSpec;
+import picocli.CommandLine.Option;
+
+/** {@code scripts/bench faults}. */
+@Command(
+    name = "faults",
+    description = "Failover time under random faults, with deploys and rollbacks.",
+    defaultValueProvider = FaultsScenario.Defaults.class)
+public final class FaultsScenario extends Scenario {
+  /** Longer than any fault and its recovery, so a request that still fails is a violation. */
+  private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(150);
+
+  private final ProxyNetwork network = new ProxyNetwork();
+
+  @Option(names = "--streams")
+  private int streamCount = 10_000;
+
+  @Option(names = "--rate", description = "Steps per second.")
+  private int rate = 1_000;
+
+  @Option(names = "--faults", description = "The fault count. None is injected with --address.")
+  private int faultCount = 20;
+
+  @Option(names = "--kinds", split = ",", description = "The fault kinds.")
+  private List<FaultKind> kinds = List.of(FaultKind.values());
+
+  @Option(names = "--warm-up-seconds", description = "Load that is audited but not timed.")
+  private int warmUpSeconds = 5;
+
+  @Option(
+      names = "--fault-free-seconds",
+      description = "Load before the first fault, for which electionCount is reported.")
+  private int faultFreeSeconds = 5;
+
+  @Option(names = "--seconds", description = "With --address: how long to wait for others' faults.")
+  private int externalFaultSeconds = 120;
+
+  @Option(names = "--no-deploys", description = "Omits the takeovers and rollbacks.")
+  private boolean omitsDeploys;
+
+  /** With five nodes, some partitions keep a quorum while the metadata group has none. */
+  static final class Defaults implements IDefaultValueProvider {
+    @Override
+    public @Nullable String defaultValue(ArgSpec argument) {
+      return argument instanceof OptionSpec option && option.longestName().equals("--nodes")
+          ? "5"
+          : null;
+    }
+  }
+
+  @Override
+  protected void configureCluster(LocalClusterOptions options) {
+    if (faultCount > 0 && kinds.stream().anyMatch(FaultKind::needsProxies)) {
+      options.setAdvertisedAddressMapper(network::addProxy);
+    }
+  }
+
+  @Override
+  protected long runScenario(ScenarioRun run) {
+    try (network;
+        PinlogClient client =
+            PinlogClient.newBuilder(run.addresses()).setRequestTimeout(REQUEST_TIMEOUT).build()) {
+      await(new DeployClient(client).deployRelease(Examples.getReleaseJar("counter-v1")));
+      long initialStaleCount = ClusterAudit.countStaleAppends(client);
+      TimedWorkload workload =
+          new TimedWorkload(new CounterWorkload(client, run.keyPrefix(), streamCount, run.seed()));
+      try (LoadGenerator load = new LoadGenerator(workload, run.seed(), run.violations())) {
+        LOG.info("Seed {}: creating {} workflows", run.seed(), streamCount);
+        load.preloadStreams(_ -> 1);
+        load.startOpenLoop(rate);
+        sleepFor(Duration.ofSeconds(warmUpSeconds));
+        try (StallMonitor stalls = new StallMonitor(run.directory())) {
+          measureFaultFreeLoad(run, load);
+          workload.startTiming();
+          List<FaultRecord> faults = runFaults(run, client);
+          load.stopLoad();
+          reportFailovers(run, workload.getDelays(), faults, stalls);
+        }
+        LOG.info("Auditing");
+        run.putResult(
+            "staleAppendsRefused", ClusterAudit.countStaleAppends(client) - initialStaleCount);
+        ClusterAudit.replayAllStreams(client, run.violations());
+        return load.auditHistories(new StoreHistoryReader(client));
+      }
+    }
+  }
+
+  private void measureFaultFreeLoad(ScenarioRun run, LoadGenerator load) {
+    long initialTermSum = sumTerms(run.client());
+    LoadGenerator.Measurement measurement = load.startMeasurement();
+    sleepFor(Duration.ofSeconds(faultFreeSeconds));
+    LatencySummary summary = measurement.finish();
+    LOG.info("Without faults: {}", summary);
+    run.putResult("faultFreeStepsPerSecond", summary.getRatePerSecond());
+    run.putResult("faultFreeMaxMs", summary.maxMs());
+    run.putResult("electionCount", sumTerms(run.client()) - initialTermSum);
+  }
+
+  private List<FaultRecord> runFaults(ScenarioRun run, PinlogClient client) {
+    try (OwnershipChanges changes = new OwnershipChanges(client, run)) {
+      changes.startStaleWriter();
+      if (!omitsDeploys) {
+        changes.startRollouts();
+      }
+      LocalCluster cluster = run.localCluster();
+      if (cluster == null) {
+        LOG.info("Ready for faults during the next {} s", externalFaultSeconds);
+        sleepFor(Duration.ofSeconds(externalFaultSeconds));
+        return List.of();
+      }
+      try (FaultInjector injector = new FaultInjector(cluster, network, run.seed())) {
+        injector.injectFaults(kinds, faultCount);
+        return injector.getFaults();
+      } catch (IllegalStateException e) {
+        // The cluster did not recover, so pending requests would only wait for their timeout.
+        client.close();
+        throw e;
+      }
+    }
+  }
+
+  private static void reportFailovers(
+      ScenarioRun run, List<WriteDelay> delays, List<FaultRecord> faults, StallMonitor stalls) {
+    Map<String, WriteDelay> longestByKind = new TreeMap<>();
+    for (WriteDelay delay : delays) {
+      for (WriteDelay part : delay.excludeQuorumLoss(faults)) {
+        longestByKind.merge(
+            part.findPrecedingFault(faults)
+                .map(fault -> fault.kind().name())
+                .orElse("UNATTRIBUTED"),
+            part,
+            BinaryOperator.maxBy(Comparator.comparingLong(WriteDelay::getDurationMs)));
+      }
+    }
+    Map<String, Long> maxMsByKind = new TreeMap<>();
+    longestByKind.forEach(
+        (kind, delay) -> {
+          maxMsByKind.put(kind, delay.getDurationMs());
+          LOG.info(
+              "{}; {}",
+              delay.describeDelay(faults),
+              stalls.describeStalls(delay.startNanos(), delay.endNanos()));
+        });
+    run.putResult("faultCount", faults.size());
+    run.putResult(
+        "maxFailoverMs",
+        maxMsByKind.values().stream().reduce(TimedWorkload.MIN_DELAY_MS, Math::max));
+    run.putResult("maxFailoverMsByKind", maxMsByKind);
+    run.putResult(
+        "maxOutageMs",
+        delays.stream()
+            .map(WriteDelay::getDurationMs)
+            .reduce(TimedWorkload.MIN_DELAY_MS, Math::max));
+    run.putResult("maxSchedulingStallMs", stalls.getMaxSchedulingStallMs());
+    run.putResult("maxFsyncStallMs", stalls.getMaxFsyncStallMs());
+  }
+
+  /** Every election, including a leadership transfer, raises its group's term. */
+  private static long sumTerms(PinlogClient client) {
+    return await(new ClusterClient(client).getStatus()).getGroupsList().stream()
+        .mapToLong(GroupStatus::getTerm)
+        .sum();
+  }
+}

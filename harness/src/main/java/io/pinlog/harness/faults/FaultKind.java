@@ -1,0 +1,39 @@
+package io.pinlog.harness.faults;
+
+/** The faults that {@link FaultInjector} injects. At most one node's disk is damaged at a time. */
+public enum FaultKind {
+  /** SIGKILL of a store and its worker. */
+  KILL_NODE,
+  KILL_STORE,
+  KILL_WORKER,
+  /** SIGSTOP of a store and its worker. */
+  PAUSE_NODE,
+  PAUSE_STORE,
+  PAUSE_WORKER,
+  /** A node exchanges nothing with peers or clients. */
+  PARTITION_NODE,
+  /** A node exchanges nothing with its peers, but clients still reach it. */
+  PARTITION_PEERS,
+  /** A node receives nothing from its peers. */
+  PARTITION_INBOUND,
+  /** A node's peers receive nothing from it. */
+  PARTITION_OUTBOUND,
+  /** Two nodes exchange nothing, and both reach all others. */
+  PARTITION_LINK,
+  WIPE_DISK,
+  /** A node restarts from an old copy of its data directory. */
+  RESTORE_DISK,
+  CORRUPT_DISK,
+  /** The only running replicas of a partition are a restored one and one that missed writes. */
+  RESTORE_WITH_LAGGING_PEER,
+  /** SIGKILL of every process. Unsynced writes survive in the page cache. */
+  POWER_OFF,
+  POWER_OFF_WITH_CORRUPTION,
+  /** SIGKILL of a majority of the metadata group, and then of a surviving leader's worker. */
+  METADATA_LOSS;
+
+  /** Returns whether the cluster must advertise the addresses of a {@link ProxyNetwork}. */
+  public boolean needsProxies() {
+    return name().startsWith("PARTITION_") || this == RESTORE_WITH_LAGGING_PEER;
+  }
+}

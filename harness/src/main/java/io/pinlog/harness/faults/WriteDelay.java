@@ -1,0 +1,58 @@
+package io.pinlog.harness.faults;
+
+import io.pinlog.api.Slots;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+
+/** An interval, in {@link System#nanoTime}, during which a write to a stream had no answer. */
+public record WriteDelay(String streamId, long startNanos, long endNanos) {
+  public long getDurationMs() {
+    return (endNanos - startNanos) / 1_000_000;
+  }
+
+  /** Returns the parts of this interval during which the stream's partition had a quorum. */
+  public List<WriteDelay> excludeQuorumLoss(List<FaultRecord> faults) {
+    List<WriteDelay> parts = new ArrayList<>();
+    long partStartNanos = startNanos;
+    for (FaultRecord fault : faults) {
+      if (fault.startNanos() < endNanos
+          && fault.recoveredNanos() > partStartNanos
+          && !fault.leavesQuorum(Slots.computeSlot(streamId))) {
+        if (partStartNanos < fault.startNanos()) {
+          parts.add(new WriteDelay(streamId, partStartNanos, fault.startNanos()));
+        }
+        partStartNanos = fault.recoveredNanos();
+      }
+    }
+    if (partStartNanos < endNanos) {
+      parts.add(new WriteDelay(streamId, partStartNanos, endNanos));
+    }
+    return parts;
+  }
+
+  /** Returns the last fault that started before the middle of this interval. */
+  public Optional<FaultRecord> findPrecedingFault(List<FaultRecord> faults) {
+    long middleNanos = startNanos + (endNanos - startNanos) / 2;
+    return faults.reversed().stream()
+        .filter(fault -> fault.startNanos() <= middleNanos)
+        .findFirst();
+  }
+
+  public String describeDelay(List<FaultRecord> faults) {
+    return "A write to %s (slot %d) waited %d ms, %s"
+        .formatted(
+            streamId,
+            Slots.computeSlot(streamId),
+            getDurationMs(),
+            findPrecedingFault(faults)
+                .map(
+                    fault ->
+                        "from %d ms after the start of fault %d, %s"
+                            .formatted(
+                                (startNanos - fault.startNanos()) / 1_000_000,
+                                faults.indexOf(fault) + 1,
+                                fault.description()))
+                .orElse("before any injected fault"));
+  }
+}
