@@ -30,3 +30,8 @@ At first, an append with two migrations got `OVERLOADED` as well, although no re
 - Import fences are in the partition's cached catalog. Asking the import code on each append would add a database read to every step.
 - A command that throws is rolled back to a savepoint and answered with a failure. Storage errors are not caught: they are local to one
   replica, so turning them into results would make replicas diverge.
+
+## Can the tests fail?
+
+Each check was removed in turn, and the 42 partition tests were run. Without the epoch check 13 failed, without the position check 10,
+without deduplication 10, and without the release in a snapshot's key 1.

@@ -33,6 +33,11 @@ public final class HistoryFile {
     if (Files.exists(file)) {
       throw new PinlogException(ErrorCode.INVALID_ARGUMENT, "The file " + file + " already exists");
     }
+    Path directory = file.getParent();
+    if (directory != null && !Files.isDirectory(directory)) {
+      throw new PinlogException(
+          ErrorCode.NOT_FOUND, "The directory " + directory + " does not exist");
+    }
     Path temporary = Path.of(file + "." + UUID.randomUUID() + ".tmp");
     long recordCount = 0;
     try {
