@@ -9,5 +9,10 @@ import picocli.CommandLine.Command;
 @Command(
     name = "release",
     description = "Inspect and maintain the releases that the cluster stores.",
-    subcommands = {ReleaseListCommand.class, ReleaseShowCommand.class, ReleaseHistoryCommand.class})
+    subcommands = {
+      ReleaseListCommand.class,
+      ReleaseShowCommand.class,
+      ReleaseHistoryCommand.class,
+      ReleasePatchCommand.class
+    })
 public final class ReleaseCommand implements TopLevelCommand {}

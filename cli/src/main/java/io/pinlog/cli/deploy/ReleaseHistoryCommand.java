@@ -51,6 +51,7 @@ final class ReleaseHistoryCommand extends ClientCommand {
           "deploy "
               + RolloutText.formatRelease(request.getDeploy().getRelease())
               + (request.getDeploy().getTakeover() ? " --takeover" : "");
+      case PATCH -> "release patch";
       case ROLLBACK -> "rollback";
       case FINALIZE_TAKEOVER -> "finalize";
       case SHADOW_MISMATCH ->

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.tuple;
 
+import io.pinlog.api.Deployments;
 import io.pinlog.api.PinlogException;
 import io.pinlog.api.v1.ApplicationState;
 import io.pinlog.api.v1.Deployment;
@@ -23,6 +24,7 @@ import io.pinlog.harness.cluster.Examples;
 import io.pinlog.harness.cluster.Polling;
 import io.pinlog.systemtests.ClusterExtension;
 import java.nio.file.Path;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
@@ -206,6 +208,37 @@ class RolloutTest {
         .isEqualTo(40);
     assertThat(CLUSTER.runCommand("replay", "--type", "counter").requireSuccess().output())
         .contains("40 streams with 81 records: 0 mismatches");
+  }
+
+  @Test
+  void patchReplacesLibraryInEveryRelease() {
+    SampleApplication application = new SampleApplication(CLUSTER, "patched");
+    for (int version = 1; version <= 2; version++) {
+      await(deploys.deployRelease(application.buildReleaseWithLibrary(version)));
+      await(application.sendAdd("version-" + version, 13));
+    }
+    Deployment original = readState(application).getDeployment();
+    Function<String, CliProcess.Result> patchLibrary =
+        expression ->
+            CLUSTER.runCommand(
+                "release",
+                "patch",
+                application.name,
+                "--replace",
+                "arithmetic.jar",
+                "--with",
+                application.buildLibrary(expression).toString());
+
+    assertThat(patchLibrary.apply(DIVERGES_ON_13).errorOutput()).contains("DIGEST_MISMATCH");
+    assertThat(patchLibrary.apply(REFACTORED).requireSuccess().output())
+        .contains("generation 3", "Prepared 2 streams");
+
+    assertThat(Deployments.getReferencedReleases(original))
+        .doesNotContain(readState(application).getDeployment().getCurrentRelease());
+    assertThat(await(application.sendAdd("version-1", 1)).getPosition()).isEqualTo(1);
+    await(deploys.rollBackApplication(application.name));
+    assertThat(readState(application).getDeployment())
+        .isEqualTo(original.toBuilder().setGeneration(4).build());
   }
 
   private SampleApplication deployApplication(String name) {

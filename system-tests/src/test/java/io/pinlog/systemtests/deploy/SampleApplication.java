@@ -14,6 +14,7 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
@@ -54,6 +55,23 @@ final class SampleApplication {
         formatLogic(1, "total + amount") + formatProjection(projectionVersion, expression));
   }
 
+  /** Builds a library whose {@code Arithmetic.addAmount} returns {@code totalExpression}. */
+  Path buildLibrary(String totalExpression) {
+    return writeFile(ReleaseCompiler.compileRelease(formatLibrary(totalExpression)));
+  }
+
+  /** Builds a release of one logic version, which calls the nested {@code lib/arithmetic.jar}. */
+  Path buildReleaseWithLibrary(int version) {
+    Map<String, byte[]> entries =
+        ReleaseCompiler.compileClasses(
+            formatLibrary("total + amount"),
+            COMMON_SOURCE + formatLogic(version, "Arithmetic.addAmount(total, amount)"));
+    entries.put(
+        "lib/arithmetic.jar",
+        ReleaseCompiler.createJar(Map.of("Arithmetic.class", entries.remove("Arithmetic.class"))));
+    return writeFile(ReleaseCompiler.createJar(entries));
+  }
+
   CompletableFuture<SignalResponse> sendAdd(String key, long amount) {
     Payload add =
         Payload.newBuilder()
@@ -76,11 +94,18 @@ final class SampleApplication {
     return await(workflows.getWorkflow(name + "/" + key)).getHead().hasParking();
   }
 
+  private static String formatLibrary(String totalExpression) {
+    return "class Arithmetic { static long addAmount(long total, long amount) { return %s; } }"
+        .formatted(totalExpression);
+  }
+
   private Path writeJar(String source) {
+    return writeFile(ReleaseCompiler.compileRelease(COMMON_SOURCE + source));
+  }
+
+  private Path writeFile(byte[] jar) {
     try {
-      return Files.write(
-          Files.createTempFile(outputDirectory, name, ".jar"),
-          ReleaseCompiler.compileRelease(COMMON_SOURCE + source));
+      return Files.write(Files.createTempFile(outputDirectory, name, ".jar"), jar);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

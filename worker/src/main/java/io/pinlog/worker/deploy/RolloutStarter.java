@@ -2,10 +2,12 @@ package io.pinlog.worker.deploy;
 
 import static io.pinlog.client.Futures.await;
 
+import com.google.protobuf.ByteString;
 import io.pinlog.api.PinlogException;
 import io.pinlog.api.RequestExecutor;
 import io.pinlog.api.v1.ApplicationState;
 import io.pinlog.api.v1.ErrorCode;
+import io.pinlog.api.v1.PatchOptions;
 import io.pinlog.api.v1.Rollout;
 import io.pinlog.api.v1.RolloutRequest;
 import io.pinlog.api.v1.VersionChange;
@@ -16,6 +18,7 @@ import io.pinlog.worker.deploy.plan.Plan;
 import io.pinlog.worker.deploy.plan.RollbackPlanner;
 import io.pinlog.worker.deploy.plan.RolloutTransitions;
 import io.pinlog.worker.deploy.plan.Transition;
+import java.util.List;
 import java.util.Optional;
 
 /** Gathers the inputs of a rollout's plan, and stores its start. Thread-safe; blocks. */
@@ -54,8 +57,9 @@ final class RolloutStarter {
       Transition transition =
           RolloutTransitions.startRollout(
               state, request, createPlan(state, request), System.currentTimeMillis());
-      if (request.hasDeploy() && !request.getDryRun()) {
-        repository.storeManifest(catalog.getManifest(request.getDeploy().getRelease()));
+      if (!request.getDryRun()) {
+        listNewReleases(request)
+            .forEach(release -> repository.storeManifest(catalog.getManifest(release)));
       }
       return transition;
     } catch (PinlogException e) {
@@ -66,21 +70,30 @@ final class RolloutStarter {
     }
   }
 
+  private static List<ByteString> listNewReleases(RolloutRequest request) {
+    return request.hasDeploy()
+        ? List.of(request.getDeploy().getRelease())
+        : request.getPatch().getReplacementsList().stream()
+            .map(PatchOptions.Replacement::getPatched)
+            .toList();
+  }
+
   private Plan createPlan(ApplicationState state, RolloutRequest request) {
     String application = request.getApplication();
     if (!request.hasDeploy() && state.getDeployment().getGeneration() == 0) {
       throw new PinlogException(
           ErrorCode.NOT_FOUND, "Application " + application + " is not deployed");
     }
+    listNewReleases(request).forEach(catalog::checkDeterminism);
     return switch (request.getOperationCase()) {
       case DEPLOY -> {
-        catalog.checkDeterminism(request.getDeploy().getRelease());
         catalog.prefetchManifests(state.getDeployment());
         Plan plan = DeployPlanner.planDeploy(state, request.getDeploy(), catalog::getManifest);
         // Refuses another application's names before any replay. Only the commit reserves names.
         repository.createReservations(plan.deployment());
         yield plan;
       }
+      case PATCH -> DeployPlanner.planPatch(state, request.getPatch(), catalog::getManifest);
       case ROLLBACK ->
           RollbackPlanner.planRollback(
               state,

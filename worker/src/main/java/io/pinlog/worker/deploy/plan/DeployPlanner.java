@@ -1,17 +1,20 @@
 package io.pinlog.worker.deploy.plan;
 
 import com.google.protobuf.ByteString;
+import io.pinlog.api.Hashes;
 import io.pinlog.api.PinlogException;
 import io.pinlog.api.v1.ApplicationState;
 import io.pinlog.api.v1.DeployOptions;
 import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.api.v1.LogicManifest;
+import io.pinlog.api.v1.PatchOptions;
 import io.pinlog.api.v1.ReleaseManifest;
 import io.pinlog.api.v1.StreamTypeDeployment;
 import io.pinlog.engine.check.ReleaseChecks;
 import io.pinlog.engine.check.SchemaCheck;
 import io.pinlog.worker.deploy.plan.DeploymentEditor.VersionKey;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -55,6 +58,46 @@ public final class DeployPlanner {
         "is incompatible with the deployed schemas",
         SchemaCheck.findViolations(release, state.getDeployment(), plan.deployment(), manifests));
     return plan;
+  }
+
+  /** Plans the replacement of releases by copies that declare the same versions and schemas. */
+  public static Plan planPatch(
+      ApplicationState state,
+      PatchOptions options,
+      Function<ByteString, ReleaseManifest> manifests) {
+    DeploymentEditor editor = new DeploymentEditor(state.getDeployment());
+    Map<ByteString, ReleaseManifest> patchedReleases = new HashMap<>();
+    for (PatchOptions.Replacement replacement : options.getReplacementsList()) {
+      ByteString original = replacement.getOriginal();
+      ReleaseManifest patched = manifests.apply(replacement.getPatched());
+      if (!removeHashes(patched).equals(removeHashes(manifests.apply(original)))) {
+        throw new PinlogException(
+            ErrorCode.RELEASE_REFUSED,
+            "The patch changes the workflows, schemas, effects or projections of release "
+                + Hashes.formatHex(original));
+      }
+      if (!patched.getRelease().equals(original)) {
+        patchedReleases.put(original, patched);
+      }
+      if (state.getDeployment().getCurrentRelease().equals(original)) {
+        editor.setCurrentRelease(patched.getRelease(), patched.getProjectionsList());
+      }
+    }
+    Map<VersionKey, ReleaseManifest> takeovers = new TreeMap<>(VersionKey.ORDER);
+    for (VersionKey key : editor.listVersions()) {
+      ReleaseManifest patched = patchedReleases.get(editor.getAssignment(key).getRelease());
+      if (patched != null) {
+        takeovers.put(key, patched);
+      }
+    }
+    editor.takeOverVersions(takeovers, true);
+    return editor.buildPlan(state.getDeployment().getGeneration());
+  }
+
+  private static ReleaseManifest removeHashes(ReleaseManifest manifest) {
+    ReleaseManifest.Builder declarations = manifest.toBuilder().clearRelease();
+    declarations.getLogicBuilderList().forEach(LogicManifest.Builder::clearFingerprint);
+    return declarations.build();
   }
 
   public static Plan planFinalization(ApplicationState state) {

@@ -9,6 +9,7 @@ import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.api.v1.GenerationRecord;
 import io.pinlog.api.v1.ReleaseManifest;
 import io.pinlog.api.v1.RollbackOptions;
+import io.pinlog.api.v1.RolloutRequest;
 import io.pinlog.api.v1.ShadowMismatch;
 import io.pinlog.api.v1.StreamTypeDeployment;
 import io.pinlog.api.v1.VersionAssignment;
@@ -38,7 +39,8 @@ public final class RollbackPlanner {
     Deployment current = state.getDeployment();
     long targetGeneration = options.getToGeneration();
     if (targetGeneration == 0) {
-      if (RolloutTransitions.isUncommitted(state) && state.getRollout().getRequest().hasDeploy()) {
+      RolloutRequest active = state.getRollout().getRequest();
+      if (RolloutTransitions.isUncommitted(state) && (active.hasDeploy() || active.hasPatch())) {
         return new Plan(
             current,
             state.getParentGeneration(),

@@ -1,0 +1,132 @@
+package io.pinlog.cli.deploy;
+
+import static io.pinlog.client.Futures.await;
+
+import com.google.protobuf.ByteString;
+import io.pinlog.api.Deployments;
+import io.pinlog.api.PinlogException;
+import io.pinlog.api.v1.ApplicationState;
+import io.pinlog.api.v1.ErrorCode;
+import io.pinlog.api.v1.RolloutRequest;
+import io.pinlog.client.DeployClient;
+import io.pinlog.client.PinlogClient;
+import io.pinlog.client.ReleaseClient;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.LocalDateTime;
+import java.util.Collections;
+import java.util.List;
+import java.util.UUID;
+import java.util.zip.ZipEntry;
+import java.util.zip.ZipFile;
+import java.util.zip.ZipOutputStream;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(
+    name = "patch",
+    description =
+        "Replace a nested library in an application's deployed releases, as one takeover.")
+final class ReleasePatchCommand extends ProgressCommand {
+  /** Fixed, so that repeating a patch gives the same releases and reuses their snapshots. */
+  private static final LocalDateTime ENTRY_TIME = LocalDateTime.of(2000, 1, 1, 0, 0);
+
+  @Parameters(paramLabel = "APP", description = "The application.")
+  private String application = "";
+
+  @Option(
+      names = "--replace",
+      required = true,
+      paramLabel = "NAME.jar",
+      description = "The library's file name under lib/ in the releases.")
+  private String oldLibraryName = "";
+
+  @Option(
+      names = "--with",
+      required = true,
+      paramLabel = "FILE.jar",
+      description = "The new library.")
+  private Path newLibrary = Path.of("");
+
+  @Option(names = "--dry-run", description = "Run every check and replay, but change nothing.")
+  private boolean dryRun;
+
+  @Override
+  protected void runCommand(PinlogClient client) throws IOException {
+    if (!Files.isRegularFile(newLibrary) || !newLibrary.toString().endsWith(".jar")) {
+      throw new PinlogException(
+          ErrorCode.INVALID_ARGUMENT,
+          "--with: expected an existing .jar file, found " + newLibrary);
+    }
+    DeployClient deploys = new DeployClient(client);
+    RolloutRequest.Builder request =
+        RolloutRequest.newBuilder()
+            .setRequestId(UUID.randomUUID().toString())
+            .setApplication(application)
+            .setDryRun(dryRun);
+    Path originalJar = Files.createTempFile("pinlog-original-", ".jar");
+    Path patchedJar = Files.createTempFile("pinlog-patched-", ".jar");
+    try {
+      for (ByteString release : listReleases(deploys)) {
+        await(new ReleaseClient(client).downloadRelease(release, originalJar));
+        if (replaceLibrary(originalJar, patchedJar)) {
+          ByteString patched = await(deploys.uploadRelease(patchedJar)).getRelease();
+          request
+              .getPatchBuilder()
+              .addReplacementsBuilder()
+              .setOriginal(release)
+              .setPatched(patched);
+          printProgress(
+              "Patched release "
+                  + RolloutText.formatRelease(release)
+                  + " as "
+                  + RolloutText.formatRelease(patched));
+        }
+      }
+    } finally {
+      Files.deleteIfExists(originalJar);
+      Files.deleteIfExists(patchedJar);
+    }
+    if (!request.hasPatch()) {
+      throw new PinlogException(
+          ErrorCode.NOT_FOUND,
+          "No deployed release of application %s contains lib/%s"
+              .formatted(application, oldLibraryName));
+    }
+    printRollout(await(deploys.runRollout(request.build(), this::printRolloutProgress)));
+  }
+
+  private List<ByteString> listReleases(DeployClient deploys) {
+    return await(deploys.listApplications()).stream()
+        .map(ApplicationState::getDeployment)
+        .filter(deployment -> deployment.getApplication().equals(application))
+        .flatMap(deployment -> Deployments.getReferencedReleases(deployment).stream())
+        .toList();
+  }
+
+  /** Returns false, and writes nothing, if {@code originalJar} does not contain the library. */
+  private boolean replaceLibrary(Path originalJar, Path patchedJar) throws IOException {
+    String oldEntryName = "lib/" + oldLibraryName;
+    try (ZipFile original = new ZipFile(originalJar.toFile())) {
+      if (original.getEntry(oldEntryName) == null) {
+        return false;
+      }
+      try (ZipOutputStream patched = new ZipOutputStream(Files.newOutputStream(patchedJar))) {
+        for (ZipEntry entry : Collections.list(original.entries())) {
+          boolean replaced = entry.getName().equals(oldEntryName);
+          ZipEntry header =
+              new ZipEntry(replaced ? "lib/" + newLibrary.getFileName() : entry.getName());
+          header.setTimeLocal(ENTRY_TIME);
+          patched.putNextEntry(header);
+          try (var content =
+              replaced ? Files.newInputStream(newLibrary) : original.getInputStream(entry)) {
+            content.transferTo(patched);
+          }
+        }
+      }
+      return true;
+    }
+  }
+}
