@@ -11,11 +11,11 @@ import java.util.Map;
  * node causes ever fewer handoffs.
  */
 public final class LeaderBalancer {
-  static final long INITIAL_DELAY_MILLIS = 500;
-  static final long MAX_DELAY_MILLIS = 64_000;
+  private static final long INITIAL_DELAY_MILLIS = 500;
+  private static final long MAX_DELAY_MILLIS = 16_000;
 
   /** The delay is reset after this long without a transfer. */
-  static final long RESET_MILLIS = 2 * MAX_DELAY_MILLIS;
+  private static final long RESET_MILLIS = 60_000;
 
   private record Backoff(long transferMillis, long delayMillis) {}
 

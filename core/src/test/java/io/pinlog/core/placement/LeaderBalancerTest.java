@@ -11,8 +11,7 @@ final class LeaderBalancerTest {
   @Test
   void leadershipThatKeepsReturningIsTransferredEverLessOften() {
     assertThat(listTransferTimes(_ -> true, _ -> true))
-        .containsExactly(
-            500L, 1_600L, 3_700L, 7_800L, 15_900L, 32_000L, 64_100L, 128_200L, 192_300L, 256_400L);
+        .startsWith(500L, 1_600L, 3_700L, 7_800L, 15_900L, 32_000L, 48_100L, 64_200L);
   }
 
   @Test

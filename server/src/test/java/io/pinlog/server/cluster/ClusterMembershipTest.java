@@ -47,6 +47,20 @@ final class ClusterMembershipTest {
   }
 
   @Test
+  void fiveReplicasServeWithTwoNodesDown() throws IOException {
+    cluster.createNodes(5);
+    cluster.startNodes();
+    callWithRetries(() -> cluster.nodes.getFirst().createClient().initializeCluster(5, 1));
+    cluster.waitUntilHealthy(5);
+    cluster.writeKeys();
+
+    cluster.nodes.subList(0, 2).forEach(TestNode::stop);
+
+    cluster.writeKeys();
+    cluster.assertKeysArePresent();
+  }
+
+  @Test
   void ineligibleNodeGivesUpItsLeadershipsAndRegainsThem() throws IOException {
     cluster.startCluster(3);
     ClusterNode node = cluster.nodes.getFirst().node;
@@ -60,6 +74,19 @@ final class ClusterMembershipTest {
     node.setLeadershipEligible(true);
     awaitCondition()
         .until(() -> node.getLedGroups().size() == 1 && cluster.getStatus().getBalanced());
+  }
+
+  @Test
+  void stoppingNodeHandsOffItsLeadershipsAndIsNotReady() throws IOException {
+    cluster.startCluster(3);
+    ClusterNode node = cluster.nodes.getFirst().node;
+    awaitCondition().until(() -> !node.getLedGroups().isEmpty());
+
+    node.handOffLeadership();
+
+    assertThat(node.getNodeStatus().getProblem()).isEqualTo("shutting down");
+    awaitCondition()
+        .until(() -> node.getLedGroups().isEmpty() && cluster.getStatus().getAvailable());
   }
 
   @Test

@@ -161,6 +161,17 @@ final class DurabilityTest {
   }
 
   @Test
+  void nodeExitsWhenAWriteFails() throws IOException, InterruptedException {
+    String processId = Long.toString(faultyNode.findStoreProcess().orElseThrow().pid());
+
+    assertThat(new ProcessBuilder("prlimit", "--pid", processId, "--fsize=1").start().waitFor())
+        .isZero();
+
+    Awaitility.await().atMost(Duration.ofMinutes(1)).until(() -> !faultyNode.isRunning());
+    restartAndAudit();
+  }
+
+  @Test
   void statusNamesAPausedNodeWhileTheOthersServe() {
     faultyNode.pause();
     try {
