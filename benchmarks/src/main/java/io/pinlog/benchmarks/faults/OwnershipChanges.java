@@ -43,10 +43,9 @@ final class OwnershipChanges implements AutoCloseable {
     repeatUntilClosed(
         () -> {
           sleepFor(ROLLOUT_INTERVAL);
-          if (closed) {
+          if (closed || !tryTakeover()) {
             return;
           }
-          await(deploys.deployTakeover(Examples.getReleaseJar("counter-v2")));
           rolloutCount.incrementAndGet();
           waitUntil(() -> closed, ROLLOUT_INTERVAL);
           await(deploys.rollBackApplication("counter"));
@@ -69,6 +68,19 @@ final class OwnershipChanges implements AutoCloseable {
     executor.close();
     run.putResult("rolloutCount", rolloutCount.get());
     run.putResult("staleProbeCount", staleProbeCount.get());
+  }
+
+  /** A deploy needs a majority of every group, and is refused as retryable without one. */
+  private boolean tryTakeover() {
+    try {
+      await(deploys.deployTakeover(Examples.getReleaseJar("counter-v2")));
+      return true;
+    } catch (PinlogException e) {
+      if (!e.isRetryable()) {
+        throw e;
+      }
+      return false;
+    }
   }
 
   private void probeFencing(String streamId) {
