@@ -178,7 +178,7 @@ public final class Leader implements Requester {
       transferTargetId = 0;
     }
     // The interval between attempts lets commands through if transfers keep failing.
-    if (context.isLeadershipAvoided()
+    if ((context.requiredStateIndex > 0 || context.environment.isLeadershipTransferDue())
         && now >= transferDeadlineMillis + options.maxElectionMillis()) {
       followers.stream()
           .filter(this::isSuccessor)

@@ -12,7 +12,11 @@ public interface RaftEnvironment {
 
   boolean isDeclaredLost(long nodeId);
 
+  /** Returns whether this replica campaigns late, and is no successor for a slow leader. */
   boolean isLeadershipAvoided();
+
+  /** Returns whether this replica, if it leads, should transfer leadership. */
+  boolean isLeadershipTransferDue();
 
   /** Returns whether entries may be sent to the peer now. */
   boolean isWritable(long peerId);

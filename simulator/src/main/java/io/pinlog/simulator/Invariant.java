@@ -4,7 +4,7 @@ import java.util.function.Supplier;
 
 /** The properties that a run checks. */
 enum Invariant {
-  /** At most one incarnation of one node commits entries as the leader of a term. */
+  /** At most one incarnation of one node leads a term. */
   ELECTION_SAFETY,
   /** All replicas apply the same entry at each index, without gaps, with the same result. */
   LOG_AGREEMENT,

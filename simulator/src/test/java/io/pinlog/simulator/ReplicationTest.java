@@ -15,6 +15,8 @@ import io.pinlog.core.replica.ReplicaOptions;
 import io.pinlog.core.replica.ReplicaStatus;
 import io.pinlog.raft.Configuration;
 import io.pinlog.raft.Entry;
+import io.pinlog.raft.Message;
+import io.pinlog.raft.RaftOptions;
 import io.pinlog.raft.Role;
 import io.pinlog.simulator.Network.Action;
 import java.util.List;
@@ -88,6 +90,23 @@ class ReplicationTest {
   }
 
   @Test
+  void entryOfAnEarlierTermIsNotCommittedByCountingReplicas() {
+    long index = scenario.getStatus(A).lastIndex() + 1;
+    scenario.connectOnly();
+    // An entry of this size is sent without the no-op that follows it.
+    scenario.awaitFailure(
+        scenario.sendRequest(A, createPaddedWrite(RaftOptions.DEFAULT.maxBatchBytes())));
+    scenario.deliverOnly(
+        (link, message) ->
+            Scenario.isAmong(link, A, B)
+                && !(message.body() instanceof Message.AppendRequest request
+                    && request.entries().stream().anyMatch(entry -> entry.index() > index)));
+    scenario.waitUntil(() -> scenario.getStatus(B).lastIndex() == index);
+    scenario.assertNever(() -> scenario.getStatus(A).commitIndex() >= index, 2_000);
+    scenario.checkRecovery();
+  }
+
+  @Test
   void candidateSendsNothingBeforeItsTermIsDurable() {
     long term = scenario.getStatus(A).term();
     stallDisk(B, 400);
@@ -113,6 +132,18 @@ class ReplicationTest {
     scenario.assertNever(() -> !scenario.getStatus(A).isLeader(), 5_000);
     scenario.runFor(3_000);
     assertThat(scenario.getStatus(A).leaderId()).isIn(B, C);
+    scenario.awaitSuccess(write);
+  }
+
+  @Test
+  void stallOfAllDisksAndStateMachinesDoesNotMoveLeadership() {
+    for (long nodeId : List.of(A, B, C)) {
+      stallDisk(nodeId, 3_000);
+      scenario.cluster.getNode(nodeId).stateMachineStalledUntilMillis =
+          scenario.getTimeMillis() + 20_000;
+    }
+    CompletableFuture<Response> write = scenario.proposeWrite(A);
+    scenario.assertNever(() -> !scenario.getStatus(A).isLeader(), 40_000);
     scenario.awaitSuccess(write);
   }
 

@@ -12,8 +12,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Feeds committed entries to the state machine, one batch at a time, and compacts the log. */
 final class Applier<R> {
-  /** A batch may take this many times longer than a slow fsync before leadership moves. */
-  private static final long STALL_FACTOR = 4;
 
   /** A command entry has no checkpoint. */
   private record Step<R>(
@@ -36,10 +34,7 @@ final class Applier<R> {
   }
 
   void applyCommittedEntries() {
-    group.applyStalled =
-        applying
-            && group.host.timeMillis - batchStartMillis
-                > STALL_FACTOR * group.host.options.slowDiskMillis();
+    group.applyMillis = applying ? group.host.timeMillis - batchStartMillis : 0;
     RaftLog log = group.log;
     long firstIndex = group.dispatchedIndex + 1;
     if (reading || applying || firstIndex > log.getCommitIndex() || !isStateUsable()) {

@@ -19,6 +19,9 @@ import java.util.random.RandomGenerator;
 
 /** Connects one {@link RaftNode} to the shared log, the outbox and the group's serial executor. */
 final class Group implements RaftEnvironment {
+  /** A batch may take this many times longer than a slow fsync before leadership moves. */
+  private static final long STALL_FACTOR = 4;
+
   final int groupId;
   final HostContext host;
   final RaftNode node;
@@ -34,7 +37,8 @@ final class Group implements RaftEnvironment {
   /** While true, nothing is applied or compacted. */
   boolean importing;
 
-  boolean applyStalled;
+  /** How long the state machine has been applying its current batch. */
+  long applyMillis;
 
   private final WriteAheadLog writeAheadLog;
   private final Executor executor;
@@ -190,12 +194,20 @@ final class Group implements RaftEnvironment {
     return !host.lostNodeIds.isEmpty() && host.lostNodeIds.contains(nodeId);
   }
 
+  /** Uses half of the leader's thresholds, so a stall of all replicas causes no transfer. */
   @Override
   public boolean isLeadershipAvoided() {
+    return isLeadershipTransferDue()
+        || host.timeMillis < host.slowDiskAvoidanceUntilMillis
+        || 2 * applyMillis > STALL_FACTOR * host.options.slowDiskMillis();
+  }
+
+  @Override
+  public boolean isLeadershipTransferDue() {
     return host.leadershipAvoided
-        || host.timeMillis < host.slowDiskUntilMillis
         || importing
-        || applyStalled;
+        || host.timeMillis < host.slowDiskTransferUntilMillis
+        || applyMillis > STALL_FACTOR * host.options.slowDiskMillis();
   }
 
   @Override

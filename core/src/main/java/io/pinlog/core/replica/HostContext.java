@@ -28,7 +28,8 @@ final class HostContext {
   long timeMillis = 1;
 
   boolean leadershipAvoided;
-  long slowDiskUntilMillis;
+  long slowDiskAvoidanceUntilMillis;
+  long slowDiskTransferUntilMillis;
   int exportCount;
 
   private final AtomicBoolean failed = new AtomicBoolean();

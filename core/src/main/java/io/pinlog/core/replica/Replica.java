@@ -35,7 +35,7 @@ public interface Replica<R> {
   void addStatusListener(Consumer<ReplicaStatus> listener);
 
   /** Campaigns without waiting for the election timeout, unless a leader is known. */
-  default void startElection() {}
+  void startElection();
 
   /** Completes once the voter {@code nodeId} leads. */
   CompletableFuture<ReplicaStatus> transferLeadership(long nodeId);

@@ -260,9 +260,14 @@ public final class ReplicaHost {
     context.timeMillis +=
         Math.clamp(clockMillis - lastClockMillis, 0, options.raft().heartbeatMillis());
     lastClockMillis = clockMillis;
-    if (syncing && context.timeMillis - syncStartMillis > options.slowDiskMillis()) {
-      context.slowDiskUntilMillis =
-          context.timeMillis + SLOW_DISK_PENALTY_FACTOR * options.slowDiskMillis();
+    // Avoidance starts earlier and ends later, so equally slow nodes do not trade leadership.
+    long syncMillis = syncing ? context.timeMillis - syncStartMillis : 0;
+    long penaltyMillis = SLOW_DISK_PENALTY_FACTOR * options.slowDiskMillis();
+    if (2 * syncMillis > options.slowDiskMillis()) {
+      context.slowDiskAvoidanceUntilMillis = context.timeMillis + penaltyMillis;
+    }
+    if (syncMillis > options.slowDiskMillis()) {
+      context.slowDiskTransferUntilMillis = context.timeMillis + penaltyMillis / 2;
     }
   }
 
