@@ -1,5 +1,6 @@
 package io.pinlog.engine;
 
+import io.pinlog.engine.json.JsonException;
 import com.google.protobuf.ByteString;
 import io.pinlog.api.Digests;
 import io.pinlog.api.Hashes;
@@ -93,7 +94,10 @@ final class Execution implements Tasks.Listener {
     }
     StreamRecord.Builder record =
         input.toBuilder().clearDecisions().addAllDecisions(runLogic(input, true));
-    return finishRecord(position == 0 ? record.setPin(pin) : record.clearPin());
+    if (ownsState) {
+// Not checked on replay, where the step has already committed.
+checkState(requireDefinition(definition, pin)); }
+return finishRecord(position == 0 ? record.setPin(pin) : record.clearPin());
   }
 
   StreamRecord executeMigration(
@@ -114,7 +118,9 @@ final class Execution implements Tasks.Listener {
     return finishRecord(record);
   }
 
-  private void checkAdmissible(RecordKind kind) {
+  private void checkState(WorkflowDefinition workflow) { try { workflow.getStateCodec().checkEncodable(state); } catch (JsonException e) { throw new PinlogException(ErrorCode.LOGIC_FAILED, "the new state cannot be encoded: " + e.getMessage(), e); } }
+
+private void checkAdmissible(RecordKind kind) {
     if (position == 0 && kind != RecordKind.SIGNAL && kind != RecordKind.IMPORTED) {
       throw new PinlogException(ErrorCode.NOT_FOUND, "the workflow does not exist");
     }

@@ -1,5 +1,6 @@
 package io.pinlog.worker;
 
+import io.pinlog.worker.environment.WorkerEnvironment;
 import com.google.protobuf.ByteString;
 import io.pinlog.api.PinlogException;
 import io.pinlog.api.RequestExecutor;
@@ -27,7 +28,8 @@ import java.util.function.Supplier;
 
 /** Implements the services that the runtime offers to extensions. */
 final class RuntimeContext implements WorkerContext {
-  private final RequestExecutor executor;
+  private final WorkerEnvironment environment;
+private final RequestExecutor executor;
   private final String owner;
   private final AssignedPartitions partitions;
   private final ReleaseCache releases;
@@ -36,15 +38,14 @@ final class RuntimeContext implements WorkerContext {
   // Has permits of its own, so rehydration for a waiting request never queues behind it.
   private final HistoryReplayer replayer;
 
-  RuntimeContext(
-      RequestExecutor executor,
+  RuntimeContext(WorkerEnvironment environment, RequestExecutor executor,
       String owner,
       AssignedPartitions partitions,
       ReleaseCache releases,
       LogicWatchdog watchdog,
       StreamService streams,
       HistoryReplayer replayer) {
-    this.executor = executor;
+    this.environment = environment; this.executor = executor;
     this.owner = owner;
     this.partitions = partitions;
     this.releases = releases;
@@ -58,7 +59,9 @@ final class RuntimeContext implements WorkerContext {
     return executor;
   }
 
-  @Override
+  @Override public WorkerEnvironment getEnvironment() { return environment; }
+
+@Override
   public String getOwner() {
     return owner;
   }
@@ -100,7 +103,7 @@ final class RuntimeContext implements WorkerContext {
 
   @Override
   public <T> T runLogic(Supplier<T> logic) {
-    return watchdog.runLogic(logic);
+    return watchdog.runLogicOnce(logic);
   }
 
   @Override

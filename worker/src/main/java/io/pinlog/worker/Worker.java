@@ -1,5 +1,7 @@
 package io.pinlog.worker;
 
+import java.util.concurrent.CompletableFuture;
+import io.pinlog.worker.environment.SystemEnvironment;
 import io.pinlog.api.RequestExecutor;
 import io.pinlog.client.PinlogClient;
 import io.pinlog.client.ReleaseClient;
@@ -23,7 +25,7 @@ public final class Worker implements AutoCloseable {
         WorkerRuntime.start(
             config,
             new ClusterAccess(client, localExecutor, new ReleaseClient(client)::downloadRelease),
-            WorkerExtensions.FACTORIES);
+            new SystemEnvironment(), WorkerExtensions.FACTORIES);
     link =
         new NodeLink(
             config,
@@ -41,7 +43,10 @@ public final class Worker implements AutoCloseable {
     return worker;
   }
 
-  @Override
+  /** See {@link WorkerRuntime#getRestartRequest}. */
+public CompletableFuture<?> getRestartRequest() { return runtime.getRestartRequest(); }
+
+@Override
   public void close() {
     link.close();
     runtime.close();

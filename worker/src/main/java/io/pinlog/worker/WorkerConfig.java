@@ -12,9 +12,9 @@ import java.time.Duration;
  */
 public record WorkerConfig(
     String nodeAddress, String secret, Duration stepTimeout, long memoryBytes) {
-  public static WorkerConfig createDefault(String nodeAddress, String secret) {
+  public static WorkerConfig createForProcess(String nodeAddress, String secret, Duration stepTimeout) {
     return new WorkerConfig(
-        nodeAddress, secret, Duration.ofSeconds(5), Runtime.getRuntime().maxMemory());
+        nodeAddress, secret, stepTimeout, Runtime.getRuntime().maxMemory());
   }
 
   /** Omits the secret. */

@@ -1,5 +1,6 @@
 package io.pinlog.worker;
 
+import io.pinlog.worker.environment.WorkerEnvironment;
 import io.pinlog.api.PinlogException;
 import io.pinlog.api.v1.Assignment;
 import io.pinlog.api.v1.ErrorCode;
@@ -21,7 +22,6 @@ import io.pinlog.worker.stream.StreamService;
 import io.pinlog.worker.task.EffectRunner;
 import io.pinlog.worker.task.StreamSweeper;
 import io.pinlog.worker.task.TaskScanner;
-import java.security.SecureRandom;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -38,7 +38,8 @@ public final class WorkerRuntime implements AutoCloseable {
 
   private final String owner;
   private final ClusterAccess cluster;
-  private final LogicWatchdog watchdog;
+  private final WorkerEnvironment environment;
+private final LogicWatchdog watchdog;
   private final ReleaseCache releases;
   private final EffectRunner effects;
   private final StreamService streams;
@@ -49,12 +50,11 @@ public final class WorkerRuntime implements AutoCloseable {
   private final Semaphore extensionPermits = new Semaphore(MAX_EXTENSION_REQUESTS);
   private boolean closed;
 
-  private WorkerRuntime(WorkerConfig config, ClusterAccess cluster) {
-    this.cluster = cluster;
-    owner = "worker@%s#%016x".formatted(config.nodeAddress(), new SecureRandom().nextLong());
-    watchdog = new LogicWatchdog(config.stepTimeout());
-    releases = new ReleaseCache(cluster.releaseDownloader());
-    effects = new EffectRunner(releases, watchdog);
+  private WorkerRuntime(WorkerConfig config, ClusterAccess cluster, WorkerEnvironment environment) { this.cluster = cluster; this.environment = environment;
+    owner = "worker@%s#%016x".formatted(config.nodeAddress(), environment.createUniqueId().getLeastSignificantBits());
+    watchdog = new LogicWatchdog(config.stepTimeout(), environment);
+    releases = new ReleaseCache(cluster.releaseDownloader(), watchdog, environment);
+    effects = new EffectRunner(releases, watchdog, environment);
     StoreClient store = new StoreClient(cluster.executor());
     int maxPageCount =
         Math.clamp(
@@ -71,7 +71,7 @@ public final class WorkerRuntime implements AutoCloseable {
             config.memoryBytes());
     workflowHandler = new WorkflowRequestHandler(partitions, streams);
     context =
-        new RuntimeContext(
+        new RuntimeContext(environment, 
             cluster.executor(),
             owner,
             partitions,
@@ -84,9 +84,8 @@ public final class WorkerRuntime implements AutoCloseable {
   /** Starts a runtime without partitions. */
   public static WorkerRuntime start(
       WorkerConfig config,
-      ClusterAccess cluster,
-      List<Function<WorkerContext, WorkerExtension>> extensionFactories) {
-    WorkerRuntime runtime = new WorkerRuntime(config, cluster);
+      ClusterAccess cluster, WorkerEnvironment environment, List<Function<WorkerContext, WorkerExtension>> extensionFactories) {
+    WorkerRuntime runtime = new WorkerRuntime(config, cluster, environment);
     extensionFactories.forEach(factory -> runtime.extensions.add(factory.apply(runtime.context)));
     return runtime;
   }
@@ -95,7 +94,10 @@ public final class WorkerRuntime implements AutoCloseable {
     return context;
   }
 
-  /** Sets the groups that the node leads. */
+  /** Returns a future that completes when only a new process can end a call of user code. */
+public CompletableFuture<?> getRestartRequest() { return watchdog.getRestartRequest(); }
+
+/** Sets the groups that the node leads. */
   public synchronized void applyAssignment(Assignment assignment) {
     if (!closed && !assignment.equals(partitions.getAssignment())) {
       partitions.applyAssignment(assignment, this::createEntry);
@@ -129,7 +131,7 @@ public final class WorkerRuntime implements AutoCloseable {
   private AssignedPartitions.Entry createEntry(LedGroup group) {
     var partition =
         new OwnedPartition(
-            group, owner, new StoreClient(cluster.localExecutor()), this::handleOwnershipChange);
+            group, owner, new StoreClient(cluster.localExecutor()), this::handleOwnershipChange, environment);
     return new AssignedPartitions.Entry(
         partition,
         new TaskScanner(partition, cluster.executor(), streams, effects),

@@ -45,7 +45,13 @@ final class AccountReleases {
                   "@Migration(from = 1) static State migrateState(JsonValue old) {"
                       + " return new State(100 * old.getField(\"balance\").asLong()); }"));
 
-  private AccountReleases() {}
+  /** Its state has a ratio that is NaN while the balance is 0. */
+static final ByteString WITH_RATIO = compileRelease(SOURCE.replace("State(long balance) {}", "State(long balance, double ratio) {" + " State(long balance) { this(balance, 0.0 / balance); } }"));
+
+/** Its static initializer waits for the monitor of the string {@code block:initializer}. */
+static final ByteString BLOCKING_INITIALIZER = compileRelease(SOURCE.replace("// MIGRATION", "static { causeFailure(\"block:initializer\"); }"));
+
+private AccountReleases() {}
 
   static byte[] getJar(ByteString release) {
     return JARS.get(release);

@@ -1,5 +1,10 @@
 package io.pinlog.worker;
 
+import java.nio.file.Files;
+import io.pinlog.api.v1.RecordKind;
+import java.io.IOException;
+import org.junit.jupiter.api.io.TempDir;
+import java.nio.file.Path;
 import static io.pinlog.worker.AccountReleases.FIXED;
 import static io.pinlog.worker.AccountReleases.ORIGINAL;
 import static io.pinlog.worker.AccountReleases.SECOND_VERSION;
@@ -102,7 +107,23 @@ class ParkingTest extends WorkerTestBase {
         .isEqualTo(3);
   }
 
-  private void parkByTimer() {
+  @ParameterizedTest @ValueSource(booleans = {true, false})
+void cancelledStreamFinishesItsEffectsWithoutAUsableRelease(boolean unserved, @TempDir Path directory) throws IOException {
+worker.sendDeposit(STREAM, 13);
+worker.sendSignal(STREAM, "Call", "{'effect':'retried','mode':'block','logFile':'%s'}".formatted(directory.resolve("log")));
+worker.runtime.close();
+partition.deployVersions(unserved ? assignVersion(2, SECOND_VERSION) : assignVersion(1, AccountReleases.DIVERGENT));
+restartWorker();
+waitUntil(() -> partition.getHead(STREAM).hasParking());
+
+Files.createFile(directory.resolve("log.unblock"));
+Futures.await(worker.client.cancelWorkflow(STREAM, "c", "test"));
+waitUntil(() -> partition.readRecords(STREAM).getLast().getKind() == RecordKind.EFFECT_FINISHED);
+assertThat(partition.getHead(STREAM).hasParking()).isFalse();
+assertThat(worker.runtime.getContext().verifyStream(STREAM, _ -> ORIGINAL).recordCount()).isEqualTo(4);
+}
+
+private void parkByTimer() {
     worker.sendDeposit(STREAM, 1);
     worker.sendSignal(STREAM, "StartFailingTimer", "{'mode':'throw'}");
     waitUntil(() -> partition.getHead(STREAM).hasParking());

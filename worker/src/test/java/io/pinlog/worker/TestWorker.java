@@ -1,5 +1,6 @@
 package io.pinlog.worker;
 
+import io.pinlog.worker.environment.SystemEnvironment;
 import com.google.protobuf.ByteString;
 import io.pinlog.api.PinlogException;
 import io.pinlog.api.RequestExecutor;
@@ -41,7 +42,7 @@ final class TestWorker implements WorkerExtension {
         WorkerRuntime.start(
             config,
             new ClusterAccess(this::executeRouted, this::executeLocally, this::downloadRelease),
-            List.of(_ -> this));
+            new SystemEnvironment(), List.of(_ -> this));
     client =
         new WorkflowClient(
             request -> runtime.handleRequest(request).thenCompose(TestPartition::convertResponse));

@@ -1,5 +1,6 @@
 package io.pinlog.cli.node;
 
+import java.time.Duration;
 import com.google.auto.service.AutoService;
 import io.pinlog.api.PinlogException;
 import io.pinlog.api.Protocol;
@@ -26,7 +27,9 @@ import picocli.CommandLine.Option;
 /** Runs a node in the foreground until the process is terminated. */
 @AutoService(TopLevelCommand.class)
 @Command(name = "node", description = "Run a node: a store process and its worker.")
-public final class NodeCommand implements TopLevelCommand, Callable<Integer> {
+public final class NodeCommand implements TopLevelCommand, Callable<Integer> { private static final int MIN_STEP_TIMEOUT_MS = 1000;
+
+
   @Option(
       names = "--data-dir",
       required = true,
@@ -82,6 +85,9 @@ public final class NodeCommand implements TopLevelCommand, Callable<Integer> {
       description = "The worker's maximum heap, such as 512m or 4g. Default: ${DEFAULT-VALUE}.")
   private String workerHeap = "1g";
 
+@Option(names = "--step-timeout-ms", paramLabel = "MILLISECONDS", description = "The time limit of workflow logic for one event. Use one value on all nodes." + " Default: ${DEFAULT-VALUE}.")
+private int stepTimeoutMs = 5000;
+
   @Override
   public Integer call() throws InterruptedException {
     if (!workerHeap.matches("(?i)[1-9][0-9]*([0-9]m|g)")) {
@@ -89,7 +95,8 @@ public final class NodeCommand implements TopLevelCommand, Callable<Integer> {
           ErrorCode.INVALID_ARGUMENT,
           "Expected a --worker-heap such as 512m or 4g, found \"%s\"".formatted(workerHeap));
     }
-    NodeConfig config =
+    if (stepTimeoutMs < MIN_STEP_TIMEOUT_MS) { throw new PinlogException(ErrorCode.INVALID_ARGUMENT, "Expected a --step-timeout-ms of at least %d, found %d".formatted(MIN_STEP_TIMEOUT_MS, stepTimeoutMs)); }
+NodeConfig config =
         new NodeConfig(
             dataDirectory,
             listenAddress,
@@ -118,10 +125,10 @@ public final class NodeCommand implements TopLevelCommand, Callable<Integer> {
 
   private AutoCloseable startWorker(String localAddress, WorkerLink link) {
     if (inProcessWorker) {
-      return Worker.start(WorkerConfig.createDefault(localAddress, link.getSecret()));
+      return Worker.start(WorkerConfig.createForProcess(localAddress, link.getSecret(), Duration.ofMillis(stepTimeoutMs)));
     }
     return new WorkerSupervisor(
-        WorkerCommand.createCommand(localAddress, workerHeap),
+        WorkerCommand.createCommand(localAddress, workerHeap, stepTimeoutMs),
         link.getSecret(),
         link::isAvailable,
         WorkerSupervisor.DEFAULT_SILENCE_TIMEOUT);

@@ -1,5 +1,6 @@
 package io.pinlog.cli.node;
 
+import java.time.Duration;
 import com.google.auto.service.AutoService;
 import com.google.common.base.CharMatcher;
 import com.google.common.base.Splitter;
@@ -29,8 +30,10 @@ public final class WorkerCommand implements TopLevelCommand, Callable<Integer> {
   @Option(names = "--node", required = true, paramLabel = "HOST:PORT")
   private String nodeAddress = "";
 
+@Option(names = "--step-timeout-ms", required = true) private int stepTimeoutMs;
+
   /** Returns the command line of a worker that uses this process's JVM and class path. */
-  static List<String> createCommand(String nodeAddress, String heapSize) {
+  static List<String> createCommand(String nodeAddress, String heapSize, int stepTimeoutMs) {
     List<String> command = new ArrayList<>();
     command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
     command.add("-Xmx" + heapSize);
@@ -42,7 +45,7 @@ public final class WorkerCommand implements TopLevelCommand, Callable<Integer> {
         .split(System.getenv().getOrDefault(JAVA_OPTIONS_VARIABLE, ""))
         .forEach(command::add);
     command.addAll(List.of("-cp", System.getProperty("java.class.path"), Main.class.getName()));
-    command.addAll(List.of("worker", "--node", nodeAddress));
+    command.addAll(List.of("worker", "--node", nodeAddress, "--step-timeout-ms=" + stepTimeoutMs));
     return command;
   }
 
@@ -56,7 +59,9 @@ public final class WorkerCommand implements TopLevelCommand, Callable<Integer> {
     // Workflow code must not be able to close or consume the pipe from the store process.
     InputStream storePipe = System.in;
     System.setIn(InputStream.nullInputStream());
-    Worker worker = Worker.start(WorkerConfig.createDefault(nodeAddress, secret));
+    Worker worker = Worker.start(WorkerConfig.createForProcess(nodeAddress, secret, Duration.ofMillis(stepTimeoutMs)));
+// The node starts a new worker process.
+worker.getRestartRequest().whenComplete((_, _) -> Runtime.getRuntime().halt(1));
     Runtime.getRuntime().addShutdownHook(new Thread(worker::close, "worker-shutdown"));
     try {
       storePipe.transferTo(OutputStream.nullOutputStream());

@@ -142,9 +142,10 @@ final class StreamCommands {
   }
 
   private void checkRelease(StreamRecord record) {
-    if (record.getKind() == RecordKind.CANCELLED && record.getRelease().isEmpty()) {
-      // A cancellation runs no logic, so it is possible when no release can serve the stream.
-      return;
+    boolean isCancelled = record.getKind() == RecordKind.CANCELLED || writer.getHead().getStatus() == StreamStatus.STREAM_CANCELLED;
+if (isCancelled && record.getRelease().isEmpty()) {
+// A cancellation and the task outcomes after it run no logic, so they need no release.
+return;
     }
     Pin pin = writer.resolvePin(record);
     long generation = access.ownership().getGeneration();

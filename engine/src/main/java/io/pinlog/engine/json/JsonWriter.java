@@ -7,36 +7,42 @@ final class JsonWriter {
   static final int MAX_DEPTH = 200;
 
   private final StringBuilder text = new StringBuilder(64);
-  private int depth;
+  private final boolean discarding;
+private int depth;
   private boolean needsComma;
+
+/** A {@code discarding} writer produces no text. It only checks the nesting depth. */
+JsonWriter(boolean discarding) { this.discarding = discarding; }
+
+boolean isDiscarding() { return discarding; }
 
   void openContainer(char bracket) {
     if (++depth > MAX_DEPTH) {
       throw new JsonException("expected a nesting depth of at most " + MAX_DEPTH + ", found more");
     }
-    writeSeparator();
+    if (discarding) { return; } writeSeparator();
     text.append(bracket);
     needsComma = false;
   }
 
   void closeContainer(char bracket) {
-    depth--;
+    depth--; if (discarding) { return; }
     text.append(bracket);
     needsComma = true;
   }
 
   void writeName(String name) {
-    writeString(name);
+    if (discarding) { return; } writeString(name);
     text.append(':');
     needsComma = false;
   }
 
-  void writeLiteral(String literal) {
+  void writeLiteral(String literal) { if (discarding) { return; }
     writeSeparator();
     text.append(literal);
   }
 
-  void writeString(String value) {
+  void writeString(String value) { if (discarding) { return; }
     writeSeparator();
     text.append('"');
     int unwrittenIndex = 0;

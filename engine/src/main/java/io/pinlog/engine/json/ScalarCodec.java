@@ -205,7 +205,9 @@ final class ScalarCodec extends Codec {
 
   @Override
   void writeValue(@Nullable Object value, JsonWriter writer) {
-    if (syntax == Syntax.STRING) {
+    // Only these formatters can fail.
+boolean hasRange = syntax == Syntax.NUMBER || value instanceof BigInteger;
+if (writer.isDiscarding() && !hasRange) { requireValue(value); } else if (syntax == Syntax.STRING) {
       writer.writeString(formatText(value));
     } else {
       writer.writeLiteral(formatText(value));

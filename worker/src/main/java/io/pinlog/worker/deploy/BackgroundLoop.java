@@ -1,14 +1,12 @@
 package io.pinlog.worker.deploy;
 
-import static java.util.Objects.requireNonNull;
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import io.pinlog.worker.environment.WorkerEnvironment;
+import java.util.concurrent.CompletableFuture;
+import io.pinlog.worker.environment.WakeupSignal;
 
 import io.pinlog.api.PinlogException;
 import io.pinlog.worker.deploy.job.Waits;
 import java.time.Duration;
-import java.util.concurrent.CountDownLatch;
-import java.util.concurrent.Semaphore;
-import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -17,11 +15,9 @@ import org.slf4j.LoggerFactory;
 public final class BackgroundLoop implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(BackgroundLoop.class);
 
-  private final Semaphore wakeups = new Semaphore(0);
-  private final AtomicReference<CountDownLatch> iterationEnd =
-      new AtomicReference<>(new CountDownLatch(1));
+  private final WorkerEnvironment environment; private final WakeupSignal wakeups;
   private final Thread thread;
-  private volatile boolean closed;
+  private volatile CompletableFuture<Boolean> iterationEnd = new CompletableFuture<>(); private volatile boolean closed;
   private volatile String lastError = "";
 
   /**
@@ -30,8 +26,8 @@ public final class BackgroundLoop implements AutoCloseable {
    * @param retryInterval the delay after an exception
    * @param iteration returns the delay before the next iteration
    */
-  public BackgroundLoop(String name, Duration retryInterval, Supplier<Duration> iteration) {
-    thread = Thread.ofVirtual().name(name).unstarted(() -> runLoop(name, retryInterval, iteration));
+  public BackgroundLoop(WorkerEnvironment environment, String name, Duration retryInterval, Supplier<Duration> iteration) {
+    this.environment = environment; wakeups = new WakeupSignal(environment); thread = Thread.ofVirtual().name(name).unstarted(() -> runLoop(name, retryInterval, iteration));
   }
 
   public void start() {
@@ -40,14 +36,12 @@ public final class BackgroundLoop implements AutoCloseable {
 
   /** Ends the current or the next delay. */
   public void wakeUp() {
-    wakeups.release();
+    wakeups.wakeUp();
   }
 
   /** Wakes the loop, and waits until an iteration ends or for {@code timeout}. */
   public void awaitIteration(Duration timeout) {
-    CountDownLatch latch = requireNonNull(iterationEnd.get());
-    wakeUp();
-    Waits.awaitLatch(latch, timeout);
+    CompletableFuture<?> end = iterationEnd; wakeUp(); Waits.awaitCompletion(environment, end, timeout);
   }
 
   /** Returns the error message of the last iteration, which is empty if it succeeded. */
@@ -67,7 +61,7 @@ public final class BackgroundLoop implements AutoCloseable {
       try {
         delay = iteration.get();
         lastError = "";
-      } catch (RuntimeException e) {
+      } catch (RuntimeException | OutOfMemoryError e) {
         String message = PinlogException.from(e).getFailure().getMessage();
         if (!closed && !message.equals(lastError)) {
           LOGGER.warn(
@@ -78,11 +72,9 @@ public final class BackgroundLoop implements AutoCloseable {
         }
         lastError = message;
       }
-      iterationEnd.getAndSet(new CountDownLatch(1)).countDown();
+      CompletableFuture<Boolean> end = iterationEnd; iterationEnd = new CompletableFuture<>(); end.complete(true);
       try {
-        if (wakeups.tryAcquire(delay.toMillis(), MILLISECONDS)) {
-          wakeups.drainPermits();
-        }
+        wakeups.awaitWakeup(delay);
       } catch (InterruptedException e) {
         return;
       }

@@ -1,5 +1,6 @@
 package io.pinlog.worker.deploy;
 
+import io.pinlog.worker.environment.WorkerEnvironment;
 import static io.pinlog.client.Futures.await;
 
 import io.pinlog.api.PinlogException;
@@ -33,7 +34,8 @@ import org.slf4j.LoggerFactory;
 public final class DeployExtension implements WorkerExtension {
   private static final Logger LOGGER = LoggerFactory.getLogger(DeployExtension.class);
 
-  private final RequestExecutor executor;
+  private final WorkerEnvironment environment;
+private final RequestExecutor executor;
   private final ApplicationRepository repository;
   private final ManifestCatalog catalog;
   private final PartitionJobs jobs;
@@ -42,7 +44,7 @@ public final class DeployExtension implements WorkerExtension {
   private @Nullable RolloutCoordinator coordinator;
 
   public DeployExtension(WorkerContext context) {
-    executor = context.getExecutor();
+    environment = context.getEnvironment(); executor = context.getExecutor();
     repository = new ApplicationRepository(executor);
     catalog = new ManifestCatalog(repository, context::getRelease);
     jobs = new PartitionJobs(context);
@@ -84,7 +86,7 @@ public final class DeployExtension implements WorkerExtension {
     jobs.setLedGroups(groupIds);
     boolean leadsMetadata = groupIds.contains(Protocol.METADATA_GROUP_ID);
     if (leadsMetadata && coordinator == null) {
-      coordinator = new RolloutCoordinator(executor, repository, catalog);
+      coordinator = new RolloutCoordinator(environment, executor, repository, catalog);
     } else if (!leadsMetadata && coordinator != null) {
       coordinator.close();
       coordinator = null;
@@ -129,7 +131,7 @@ public final class DeployExtension implements WorkerExtension {
         .setGeneration(mismatch.generation())
         .setDescription(StreamScan.truncateMessage(mismatch.description()));
     try {
-      Waits.retryOperation(() -> await(executor.execute(request.build())));
+      Waits.retryOperation(environment, () -> await(executor.execute(request.build())));
     } catch (PinlogException e) {
       LOGGER.warn(
           "Cannot revert the takeover of application {}: {}",

@@ -1,5 +1,8 @@
 package io.pinlog.worker.deploy;
 
+import java.util.concurrent.locks.ReentrantLock;
+import io.pinlog.worker.environment.WorkerEnvironment;
+import java.util.concurrent.locks.Lock;
 import static io.pinlog.client.Futures.await;
 
 import io.pinlog.api.RequestExecutor;
@@ -18,12 +21,13 @@ import org.jspecify.annotations.Nullable;
 
 /** Runs a rollout's checks on a private copy of the state. Each poll advances it. Thread-safe. */
 final class DryRun {
-  private final RequestExecutor executor;
+  private final Lock lock = new ReentrantLock();private final WorkerEnvironment environment;
+private final RequestExecutor executor;
   private Transition transition;
   private @Nullable JobPoller poller;
 
-  DryRun(RequestExecutor executor, Transition start) {
-    this.executor = executor;
+  DryRun(WorkerEnvironment environment, RequestExecutor executor, Transition start) {
+    this.environment = environment; this.executor = executor;
     // A pending handoff is the driver's work.
     ApplicationState state =
         start.state().toBuilder()
@@ -32,7 +36,9 @@ final class DryRun {
     transition = new Transition(state, start.finishedRollouts(), null);
   }
 
-  synchronized Rollout pollRollout(RolloutRequest request) {
+  Rollout pollRollout(RolloutRequest request) { lock.lock(); try { return advanceRollout(request); } finally { lock.unlock(); } }
+
+private Rollout advanceRollout(RolloutRequest request) {
     while (true) {
       for (Rollout finished : transition.finishedRollouts()) {
         if (finished.getRequest().equals(request)) {
@@ -56,7 +62,7 @@ final class DryRun {
       }
       poller.cancelJob();
       poller = null;
-      transition = RolloutTransitions.completeJob(state, progress, System.currentTimeMillis());
+      transition = RolloutTransitions.completeJob(state, progress, environment.getTimeMs());
     }
   }
 }

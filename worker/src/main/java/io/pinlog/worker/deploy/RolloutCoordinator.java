@@ -1,5 +1,6 @@
 package io.pinlog.worker.deploy;
 
+import io.pinlog.worker.environment.WorkerEnvironment;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import io.pinlog.api.PinlogException;
@@ -20,7 +21,8 @@ final class RolloutCoordinator implements AutoCloseable {
   private static final Duration DISCOVERY_RETRY_INTERVAL = Duration.ofMillis(200);
   private static final int MAX_DRY_RUN_COUNT = 64;
 
-  private final RequestExecutor executor;
+  private final WorkerEnvironment environment;
+private final RequestExecutor executor;
   private final ApplicationRepository repository;
   private final RolloutStarter starter;
   private final Map<String, RolloutDriver> drivers = new HashMap<>();
@@ -32,13 +34,13 @@ final class RolloutCoordinator implements AutoCloseable {
   private final BackgroundLoop discovery;
   private boolean closed;
 
-  RolloutCoordinator(
+  RolloutCoordinator(WorkerEnvironment environment, 
       RequestExecutor executor, ApplicationRepository repository, ManifestCatalog catalog) {
-    this.executor = executor;
+    this.environment = environment; this.executor = executor;
     this.repository = repository;
-    starter = new RolloutStarter(executor, repository, catalog);
+    starter = new RolloutStarter(environment, executor, repository, catalog);
     discovery =
-        new BackgroundLoop("rollout-discovery", DISCOVERY_RETRY_INTERVAL, this::startDrivers);
+        new BackgroundLoop(environment, "rollout-discovery", DISCOVERY_RETRY_INTERVAL, this::startDrivers);
     discovery.start();
   }
 
@@ -74,7 +76,7 @@ final class RolloutCoordinator implements AutoCloseable {
     DryRun dryRun = dryRuns.getIfPresent(request);
     if (dryRun == null) {
       dryRun =
-          new DryRun(
+          new DryRun(environment, 
               executor,
               starter.planStart(repository.readState(request.getApplication()).state(), request));
       dryRuns.put(request, dryRun);
@@ -93,6 +95,6 @@ final class RolloutCoordinator implements AutoCloseable {
           ErrorCode.UNAVAILABLE, "This node no longer leads the metadata group");
     }
     return drivers.computeIfAbsent(
-        application, name -> new RolloutDriver(name, executor, repository, starter));
+        application, name -> new RolloutDriver(environment, name, executor, repository, starter));
   }
 }

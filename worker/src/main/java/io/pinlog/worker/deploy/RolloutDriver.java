@@ -1,5 +1,6 @@
 package io.pinlog.worker.deploy;
 
+import io.pinlog.worker.environment.WorkerEnvironment;
 import static io.pinlog.client.Futures.await;
 
 import io.pinlog.api.PinlogException;
@@ -32,23 +33,24 @@ final class RolloutDriver implements AutoCloseable {
   private static final Duration RETRY_INTERVAL = Duration.ofMillis(500);
   private static final Duration FINALIZATION_RETRY_INTERVAL = Duration.ofHours(1);
 
-  private final String application;
+  private final WorkerEnvironment environment;
+private final String application;
   private final RequestExecutor executor;
   private final ApplicationRepository repository;
   private final RolloutStarter starter;
   private final BackgroundLoop loop;
   private volatile Rollout latestProgress = Rollout.getDefaultInstance();
 
-  RolloutDriver(
+  RolloutDriver(WorkerEnvironment environment, 
       String application,
       RequestExecutor executor,
       ApplicationRepository repository,
       RolloutStarter starter) {
-    this.application = application;
+    this.environment = environment; this.application = application;
     this.executor = executor;
     this.repository = repository;
     this.starter = starter;
-    loop = new BackgroundLoop("rollout-" + application, RETRY_INTERVAL, this::advanceState);
+    loop = new BackgroundLoop(environment, "rollout-" + application, RETRY_INTERVAL, this::advanceState);
     loop.start();
   }
 
@@ -77,7 +79,7 @@ final class RolloutDriver implements AutoCloseable {
       runJob(job.get());
       return Duration.ZERO;
     }
-    long nowMs = System.currentTimeMillis();
+    long nowMs = environment.getTimeMs();
     if (RolloutTransitions.isFinalizationDue(state, nowMs)) {
       // The request ID limits a failing finalization to one attempt per interval.
       starter.findOrStartRollout(
@@ -107,7 +109,7 @@ final class RolloutDriver implements AutoCloseable {
       try {
         if (RolloutJobs.isDecided(job, progress)) {
           writeTransition(
-              stored, RolloutTransitions.completeJob(state, progress, System.currentTimeMillis()));
+              stored, RolloutTransitions.completeJob(state, progress, environment.getTimeMs()));
         } else {
           progress = poller.pollPartitions();
           if (job.hasReplay()) {

@@ -1,5 +1,6 @@
 package io.pinlog.worker.deploy;
 
+import io.pinlog.worker.environment.WorkerEnvironment;
 import static io.pinlog.client.Futures.await;
 
 import com.google.protobuf.ByteString;
@@ -23,13 +24,14 @@ import java.util.Optional;
 
 /** Gathers the inputs of a rollout's plan, and stores its start. Thread-safe; blocks. */
 final class RolloutStarter {
-  private final RequestExecutor executor;
+  private final WorkerEnvironment environment;
+private final RequestExecutor executor;
   private final ApplicationRepository repository;
   private final ManifestCatalog catalog;
 
-  RolloutStarter(
+  RolloutStarter(WorkerEnvironment environment, 
       RequestExecutor executor, ApplicationRepository repository, ManifestCatalog catalog) {
-    this.executor = executor;
+    this.environment = environment; this.executor = executor;
     this.repository = repository;
     this.catalog = catalog;
   }
@@ -56,7 +58,7 @@ final class RolloutStarter {
     try {
       Transition transition =
           RolloutTransitions.startRollout(
-              state, request, createPlan(state, request), System.currentTimeMillis());
+              state, request, createPlan(state, request), environment.getTimeMs());
       if (!request.getDryRun()) {
         listNewReleases(request)
             .forEach(release -> repository.storeManifest(catalog.getManifest(release)));

@@ -1,5 +1,6 @@
 package io.pinlog.worker.extension;
 
+import io.pinlog.worker.environment.WorkerEnvironment;
 import com.google.protobuf.ByteString;
 import io.pinlog.api.RequestExecutor;
 import io.pinlog.api.v1.Assignment;
@@ -22,7 +23,9 @@ public interface WorkerContext {
   /** Returns the owner name of this process incarnation. */
   String getOwner();
 
-  Assignment getAssignment();
+  WorkerEnvironment getEnvironment();
+
+Assignment getAssignment();
 
   /** Returns what this worker last acquired in the partitions that are assigned to it. */
   List<OwnedApplication> getOwnedApplications();
@@ -36,7 +39,7 @@ public interface WorkerContext {
   /** Returns a release from the cache, and blocks while it loads. The caller must not close it. */
   Release getRelease(ByteString release);
 
-  /** Calls user code on the current thread, and interrupts it after the step timeout. */
+  /** Calls user code once, and waits for it until the step timeout. */
   <T> T runLogic(Supplier<T> logic);
 
   /**

@@ -1,173 +1,180 @@
 package io.pinlog.worker.logic;
 
-import com.google.common.collect.Lists;
-import com.google.common.util.concurrent.Uninterruptibles;
-import java.lang.management.ManagementFactory;
-import java.lang.management.MemoryPoolMXBean;
-import java.time.Duration;
-import java.util.List;
-import java.util.Set;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.function.Function;
-import java.util.function.Supplier;
-import jdk.management.VirtualThreadSchedulerMXBean;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import org.slf4j.Logger;
+import java.util.concurrent.ConcurrentHashMap;
+import io.pinlog.api.PinlogException;
+import java.time.Duration;
+import java.util.function.Supplier;
+import java.util.Set;
 import org.slf4j.LoggerFactory;
+import io.pinlog.api.v1.ErrorCode;
+import java.util.function.Consumer;
+import java.util.concurrent.CompletionException;
+import java.util.List;
+import java.util.function.Function;
+import io.pinlog.worker.environment.WorkerEnvironment;
+import static java.util.Objects.requireNonNull;
+import com.google.common.base.Throwables;
+import java.lang.management.ManagementFactory;
+import jdk.management.VirtualThreadSchedulerMXBean;
+import com.google.common.collect.Lists;
 
 /**
- * Interrupts user code that exceeds its deadline, and keeps it from delaying other streams until
- * then.
+ * Enforces the time and memory limits of user code, and keeps a slow call from delaying other
+ * streams. Thread-safe.
+ *
+ * <p>A call is interrupted at its deadline. If it does not react, it is abandoned: its caller gets
+ * {@code LOGIC_FAILED} while its thread keeps running. Java cannot stop that thread, so the watchdog
+ * finally requests a restart of the process.
  *
  * <p>Virtual threads are not preempted, so each busy call gets an additional carrier thread. Time
- * is counted in ticks of the watchdog, so a paused process or a long garbage collection does not
- * expire a call.
+ * is counted in ticks, so a paused process or a long garbage collection does not expire a call.
  *
- * <p>The JVM does not account allocations to virtual threads. A call is also interrupted if the old
- * generation grows by a quarter of the heap while it runs, before full collections stall every
- * stream.
+ * <p>The JVM does not account allocations to virtual threads. A call during which the heap grows
+ * too much is therefore repeated on a platform thread, and fails only if it is the cause.
  */
 public final class LogicWatchdog implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(LogicWatchdog.class);
-  private static final long TICK_MS = 10;
-  private static final int BUSY_TICK_COUNT = 2;
   private static final int MAX_ADDED_CARRIERS = 128;
-  private static final long MAX_HEAP_GROWTH_BYTES = Runtime.getRuntime().maxMemory() / 4;
+  private static final int INITIALIZATION_TIMEOUT_FACTOR = 4;
+  // A stream parks after at most this many failed calls: two attempts on each of two releases.
+  private static final int RESTART_DELAY_FACTOR = 4;
 
-  private static final List<MemoryPoolMXBean> OLD_GENERATION_POOLS =
-      ManagementFactory.getMemoryPoolMXBeans().stream()
-          .filter(pool -> pool.getName().matches(".*(Old|Tenured) Gen.*"))
-          .toList();
-
-  private final Set<Call> calls = ConcurrentHashMap.newKeySet(256);
+  private final Set<LogicCall> calls = ConcurrentHashMap.newKeySet(256);
+  private final CompletableFuture<Boolean> restartRequest = new CompletableFuture<>();
+  private final CompletableFuture<Boolean> closeRequest = new CompletableFuture<>();
   private final long stepTickCount;
-  private final Thread thread;
-  // Used only by the watchdog thread.
+  private final HeapLimit heapLimit;
+  private final Executor platformThreads;
+  private final CompletableFuture<?> tickerEnd;
+
+  // Used only by the ticker, and after it has ended.
   private int addedCarrierCount;
 
-  public LogicWatchdog(Duration stepTimeout) {
-    stepTickCount = Math.max(BUSY_TICK_COUNT, stepTimeout.toMillis() / TICK_MS);
-    thread = Thread.ofPlatform().name("logic-watchdog").daemon().start(this::runTicks);
+  public LogicWatchdog(Duration stepTimeout, WorkerEnvironment environment) {
+    this(stepTimeout, HeapLimit.createDefault(), environment);
   }
 
-  /** Calls {@code logic} on the current thread, which is interrupted only during the call. */
+  LogicWatchdog(Duration stepTimeout, HeapLimit heapLimit, WorkerEnvironment environment) {
+    this.heapLimit = heapLimit;
+    stepTickCount = Math.max(LogicCall.BUSY_TICK_COUNT, stepTimeout.toMillis() / LogicCall.TICK_MS);
+    platformThreads = task -> environment.startPlatformThread("user-code", task);
+    tickerEnd = environment.startTicker(Duration.ofMillis(LogicCall.TICK_MS), this::countTick, closeRequest);
+  }
+
+  /** Calls {@code logic}, which must be free of side effects, on another thread and waits for it. */
   public <T> T runLogic(Supplier<T> logic) {
-    return new Call(stepTickCount).run(logic);
+    return runOnThread(Thread::startVirtualThread, handler -> runInline(logic, handler));
+  }
+
+  /**
+   * Like {@link #runLogic}, without the cost of another thread.
+   *
+   * @param abandonmentHandler continues the caller's work elsewhere, without blocking. If {@code
+   *     logic} returns after that, this method throws {@link CallAbandonedError}.
+   */
+  public <T> T runInline(Supplier<T> logic, Consumer<PinlogException> abandonmentHandler) {
+    return runRepeatable(_ -> logic.get(), abandonmentHandler);
   }
 
   /** Like {@link #runLogic}, with a new deadline whenever {@code logic} reads an item. */
   public <E, T> T runLogicPerItem(List<E> items, Function<List<E>, T> logic) {
-    Call call = new Call(stepTickCount);
-    return call.run(
-        () ->
-            logic.apply(
-                Lists.transform(
-                    items,
-                    item -> {
-                      call.restartDeadline();
-                      return item;
-                    })));
+    Function<LogicCall, T> code = call -> logic.apply(Lists.transform(items, item -> { call.restartDeadline(); return item; }));
+    return runOnThread(Thread::startVirtualThread, handler -> runRepeatable(code, handler));
   }
 
-  /** Calls user code whose timeout the caller enforces. */
-  public <T> T runWithoutDeadline(Supplier<T> code) {
-    return new Call(Long.MAX_VALUE).run(code);
+  /**
+ * Calls code with side effects on the current thread, which an abandoned call blocks until the
+ * restart. Heap growth gives {@code UNAVAILABLE}, because its cause is unknown.
+ */
+  public <T> T runLogicOnce(Supplier<T> logic) {
+    try {
+      return runCall(stepTickCount, _ -> logic.get(), _ -> {}); } catch (CallAbandonedError e) { throw new PinlogException(ErrorCode.LOGIC_FAILED, "The logic exceeded its deadline", e); } catch (LogicCall.HeapGrowthException e) {
+      throw new PinlogException(ErrorCode.UNAVAILABLE,
+          "The worker's heap grew by more than %d bytes during this call or a concurrent one".formatted(heapLimit.maxGrowthBytes()), e);
+    }
   }
+
+  /** Loads classes on a platform thread, where that does not delay steps. */
+  <T> T runInitialization(Supplier<T> code) {
+    return runOnThread(platformThreads, handler -> runCall(INITIALIZATION_TIMEOUT_FACTOR * stepTickCount, _ -> code.get(), handler));
+  }
+
+  /** Calls, on the current thread, user code whose timeout the caller enforces. */
+  public <T> T runWithoutDeadline(Supplier<T> code) {
+    return runCall(LogicCall.NO_DEADLINE, _ -> code.get(), _ -> {});
+  }
+
+  /** Returns a future that completes when an abandoned call has kept running for too long. */
+  public CompletableFuture<?> getRestartRequest() { return restartRequest; }
 
   @Override
   public void close() {
-    thread.interrupt();
-    Uninterruptibles.joinUninterruptibly(thread);
+    closeRequest.complete(true);
+    tickerEnd.join();
+    setAddedCarrierCount(0);
   }
 
-  private void runTicks() {
-    while (true) {
-      try {
-        Thread.sleep(TICK_MS);
-        int busyCallCount = 0;
-        long oldGenerationBytes =
-            OLD_GENERATION_POOLS.stream().mapToLong(pool -> pool.getUsage().getUsed()).sum();
-        for (Call call : calls) {
-          busyCallCount += call.countTick(oldGenerationBytes) ? 1 : 0;
+  private <T> T runRepeatable(Function<LogicCall, T> code, Consumer<PinlogException> abandonmentHandler) {
+    try {
+      return runCall(stepTickCount, code, abandonmentHandler);
+    } catch (LogicCall.HeapGrowthException e) {
+      return runOnThread(platformThreads, handler -> runCall(stepTickCount, code, handler));
+    }
+  }
+
+  private <T> T runCall(long maxTickCount, Function<LogicCall, T> code, Consumer<PinlogException> abandonmentHandler) {
+    LogicCall call = new LogicCall(maxTickCount, heapLimit.maxGrowthBytes(), abandonmentHandler);
+    try {
+      calls.add(call);
+      return code.apply(call);
+    } finally {
+      calls.remove(call);
+      call.finishCall();
+    }
+  }
+
+  /** Passes an abandonment handler to {@code task}, and waits for its result or that handler. */
+  private static <T> T runOnThread(Executor threads, Function<Consumer<PinlogException>, T> task) {
+    CompletableFuture<T> result = new CompletableFuture<>();
+    threads.execute(() -> {
+      try { result.complete(task.apply(result::completeExceptionally)); }
+      catch (RuntimeException | Error e) { result.completeExceptionally(e); }
+    });
+    try {
+      return result.join();
+    } catch (CompletionException e) {
+      Throwables.throwIfUnchecked(requireNonNull(e.getCause()));
+      throw e;
+    }
+  }
+
+  private void countTick() {
+    try {
+      int busyCallCount = 0;
+      long heapBytes = heapLimit.usedBytes().getAsLong();
+      for (LogicCall call : calls) {
+        busyCallCount += call.countTick(heapBytes) ? 1 : 0;
+        if (call.getAbandonedTickCount() > RESTART_DELAY_FACTOR * (stepTickCount + LogicCall.GRACE_TICK_COUNT) && !restartRequest.isDone()) {
+          LOG.error("A call of user code cannot be interrupted; only a worker restart can end it");
+          restartRequest.complete(true);
         }
-        setAddedCarrierCount(Math.min(busyCallCount, MAX_ADDED_CARRIERS));
-      } catch (InterruptedException e) {
-        setAddedCarrierCount(0);
-        return;
-      } catch (OutOfMemoryError e) {
-        // Logic has exhausted the heap and is about to fail. The next tick repeats the work.
       }
+      setAddedCarrierCount(Math.min(busyCallCount, MAX_ADDED_CARRIERS));
+    } catch (OutOfMemoryError e) {
+      // Logic has exhausted the heap and is about to fail. The next tick repeats the work.
     }
   }
 
   private void setAddedCarrierCount(int count) {
-    if (count == addedCarrierCount) {
-      return;
-    }
+    if (count == addedCarrierCount) { return; }
     var scheduler = ManagementFactory.getPlatformMXBean(VirtualThreadSchedulerMXBean.class);
     // The scheduler is shared by all workers in the process.
-    synchronized (LogicWatchdog.class) {
-      scheduler.setParallelism(scheduler.getParallelism() + count - addedCarrierCount);
-    }
+    synchronized (LogicWatchdog.class) { scheduler.setParallelism(scheduler.getParallelism() + count - addedCarrierCount); }
     addedCarrierCount = count;
     // The scheduler starts a carrier only when a task is submitted.
     Thread.startVirtualThread(() -> {});
-  }
-
-  private final class Call {
-    private final Thread caller = Thread.currentThread();
-    private final long maxTickCount;
-    private long tickCount;
-    private long runnableTickCount;
-    private long initialHeapBytes;
-    private boolean interrupted;
-    private boolean finished;
-
-    Call(long maxTickCount) {
-      this.maxTickCount = maxTickCount;
-    }
-
-    <T> T run(Supplier<T> code) {
-      try {
-        calls.add(this);
-        return code.get();
-      } finally {
-        finish();
-        calls.remove(this);
-      }
-    }
-
-    /** Returns whether the call has occupied its carrier thread for several ticks. */
-    synchronized boolean countTick(long oldGenerationBytes) {
-      // A short call can be suspended across one collection, so its first ticks are not compared.
-      if (++tickCount <= BUSY_TICK_COUNT || oldGenerationBytes < initialHeapBytes) {
-        initialHeapBytes = oldGenerationBytes;
-      }
-      boolean exceedsMemory =
-          maxTickCount != Long.MAX_VALUE
-              && oldGenerationBytes - initialHeapBytes > MAX_HEAP_GROWTH_BYTES;
-      if (!finished && (tickCount > maxTickCount || exceedsMemory)) {
-        caller.interrupt();
-        boolean isFirstInterrupt = !interrupted;
-        interrupted = true;
-        if (exceedsMemory && isFirstInterrupt) {
-          LOG.warn(
-              "Interrupted logic during which the heap grew by more than {} bytes",
-              MAX_HEAP_GROWTH_BYTES);
-        }
-      }
-      runnableTickCount = caller.getState() == Thread.State.RUNNABLE ? runnableTickCount + 1 : 0;
-      return runnableTickCount >= BUSY_TICK_COUNT;
-    }
-
-    synchronized void restartDeadline() {
-      tickCount = 0;
-    }
-
-    private synchronized void finish() {
-      finished = true;
-      if (interrupted) {
-        Thread.interrupted();
-      }
-    }
   }
 }

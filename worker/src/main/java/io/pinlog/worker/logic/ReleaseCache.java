@@ -1,5 +1,7 @@
 package io.pinlog.worker.logic;
 
+import io.pinlog.worker.environment.WorkerEnvironment;
+import java.util.concurrent.Semaphore;
 import com.github.benmanes.caffeine.cache.AsyncLoadingCache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.github.benmanes.caffeine.cache.RemovalCause;
@@ -12,8 +14,6 @@ import io.pinlog.client.Futures;
 import io.pinlog.engine.Release;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -22,23 +22,19 @@ public final class ReleaseCache implements AutoCloseable {
   public static final Duration IDLE_TIMEOUT = Duration.ofMinutes(10);
 
   private final Function<ByteString, CompletableFuture<byte[]>> downloader;
-  // Platform threads: defining classes takes long enough to delay steps on a carrier thread.
-  private final ExecutorService loaders =
-      Executors.newFixedThreadPool(
-          Math.min(4, Runtime.getRuntime().availableProcessors()),
-          Thread.ofPlatform().name("release-loader-", 0).daemon().factory());
+  private final LogicWatchdog watchdog; private final WorkerEnvironment environment;
+private final Semaphore loadPermits = new Semaphore(Math.min(4, Runtime.getRuntime().availableProcessors()));
   private final AsyncLoadingCache<ByteString, Release> releases;
 
   /** Creates a cache that gets the JAR with a given SHA-256 from {@code downloader}. */
-  public ReleaseCache(Function<ByteString, CompletableFuture<byte[]>> downloader) {
-    this.downloader = downloader;
+  public ReleaseCache(Function<ByteString, CompletableFuture<byte[]>> downloader, LogicWatchdog watchdog, WorkerEnvironment environment) { this.downloader = downloader; this.watchdog = watchdog; this.environment = environment;
     releases =
         Caffeine.newBuilder()
             .expireAfterAccess(IDLE_TIMEOUT)
             .scheduler(Scheduler.systemScheduler())
-            .executor(Thread::startVirtualThread)
+            .executor(Runnable::run)
             .removalListener(ReleaseCache::closeRelease)
-            .buildAsync((id, executor) -> downloadJar(id).thenApplyAsync(Release::load, loaders));
+            .buildAsync((id, executor) -> downloadJar(id).thenApplyAsync(jar -> loadRelease(id, jar), Thread::startVirtualThread));
   }
 
   /**
@@ -51,7 +47,7 @@ public final class ReleaseCache implements AutoCloseable {
   @Override
   public void close() {
     releases.synchronous().invalidateAll();
-    loaders.shutdown();
+    
   }
 
   private CompletableFuture<byte[]> downloadJar(ByteString id) {
@@ -67,10 +63,16 @@ public final class ReleaseCache implements AutoCloseable {
             });
   }
 
-  private static void closeRelease(
+  private Release loadRelease(ByteString id, byte[] jar) {
+loadPermits.acquireUninterruptibly();
+try { return watchdog.runInitialization(() -> environment.loadRelease(jar)); }
+catch (PinlogException e) { throw e.getCode() == ErrorCode.LOGIC_FAILED ? new PinlogException(ErrorCode.RELEASE_REFUSED, "Cannot initialize release %s: %s".formatted(Hashes.formatHex(id), e.getMessage()), e) : e; }
+finally { loadPermits.release(); } }
+
+private static void closeRelease(
       @Nullable ByteString id, @Nullable Release release, RemovalCause cause) {
     if (release != null) {
-      release.close();
+      Thread.startVirtualThread(release::close);
     }
   }
 }

@@ -1,5 +1,7 @@
 package io.pinlog.worker.ownership;
 
+import io.pinlog.worker.environment.WakeupSignal;
+import io.pinlog.worker.environment.WorkerEnvironment;
 import io.pinlog.api.PinlogException;
 import io.pinlog.api.v1.ApplicationOwnership;
 import io.pinlog.api.v1.Deployment;
@@ -16,13 +18,11 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.RejectedExecutionException;
-import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -44,7 +44,9 @@ public final class OwnedPartition {
   private final String owner;
   private final StoreClient localStore;
   private final OwnershipListener listener;
-  private final ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor();
+  private final WorkerEnvironment environment;
+private final WakeupSignal roundRequests;
+private final ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor();
   private final Set<OwnedApplication> fenceRequests = ConcurrentHashMap.newKeySet();
 
   private volatile Map<String, OwnedApplication> applicationsByType = Map.of();
@@ -53,16 +55,18 @@ public final class OwnedPartition {
   // A round reflects everything that was committed before it was requested.
   private long requestedRound = 1;
   private volatile long completedRound;
+// Completed and replaced after each round. Revocation also completes it.
+private volatile CompletableFuture<Boolean> roundEnd = new CompletableFuture<>();
   // Requests wait for this round, because it is expected to change an epoch.
   private volatile long requiredRound = 1;
   private long configurationIndex;
 
   public OwnedPartition(
-      LedGroup group, String owner, StoreClient localStore, OwnershipListener listener) {
+      LedGroup group, String owner, StoreClient localStore, OwnershipListener listener, WorkerEnvironment environment) {
     this.group = group;
     this.owner = owner;
     this.localStore = localStore;
-    this.listener = listener;
+    this.listener = listener; this.environment = environment; this.roundRequests = new WakeupSignal(environment);
     this.configurationIndex = group.getConfigurationIndex();
   }
 
@@ -82,7 +86,9 @@ public final class OwnedPartition {
     return owner;
   }
 
-  public boolean isRevoked() {
+  public WorkerEnvironment getEnvironment() { return environment; }
+
+public boolean isRevoked() {
     return revoked;
   }
 
@@ -132,8 +138,7 @@ public final class OwnedPartition {
 
   public synchronized void revoke() {
     revoked = true;
-    threads.shutdownNow();
-    notifyAll();
+    threads.shutdownNow(); roundEnd.complete(true);
   }
 
   /**
@@ -162,38 +167,23 @@ public final class OwnedPartition {
   }
 
   private synchronized long requestRound() {
-    notifyAll();
-    return ++requestedRound;
+    roundRequests.wakeUp(); return ++requestedRound;
   }
 
   private void awaitRound(long round) {
     if (completedRound >= round) {
       return;
     }
-    long deadline = System.nanoTime() + WAIT_TIMEOUT.toNanos();
-    synchronized (this) {
-      while (completedRound < round) {
-        long remainingNanos = deadline - System.nanoTime();
-        if (revoked) {
-          throw new PinlogException(
-              ErrorCode.NOT_LEADER,
-              "Worker %s no longer owns partition %d".formatted(owner, getGroupId()));
-        }
-        if (remainingNanos <= 0 || Thread.currentThread().isInterrupted()) {
-          throw new PinlogException(
-              ErrorCode.UNAVAILABLE,
-              "Worker %s has not acquired partition %d yet".formatted(owner, getGroupId()));
-        }
-        try {
-          TimeUnit.NANOSECONDS.timedWait(this, remainingNanos);
-        } catch (InterruptedException e) {
-          Thread.currentThread().interrupt();
-        }
-      }
-    }
-  }
+    long deadline = environment.getNanoTime() + WAIT_TIMEOUT.toNanos();
+// roundEnd is read first, so a round that ends after the comparison completes it.
+for (var end = roundEnd; completedRound < round; end = roundEnd) {
+ long remainingNanos = deadline - environment.getNanoTime();
+ if (revoked) { throw new PinlogException(ErrorCode.NOT_LEADER, "Worker %s no longer owns partition %d".formatted(owner, getGroupId())); }
+ if (remainingNanos <= 0 || Thread.currentThread().isInterrupted()) { throw new PinlogException(ErrorCode.UNAVAILABLE, "Worker %s has not acquired partition %d yet".formatted(owner, getGroupId())); }
+ try { environment.awaitCompletion(end, Duration.ofNanos(remainingNanos)); } catch (InterruptedException e) { Thread.currentThread().interrupt(); }
+}}
 
-  private void runRounds() throws InterruptedException {
+private void runRounds() throws InterruptedException {
     long retryDelayMs = MIN_RETRY_DELAY_MS;
     while (!revoked) {
       try {
@@ -203,19 +193,18 @@ public final class OwnedPartition {
         if (retryDelayMs == MAX_RETRY_DELAY_MS && !PinlogException.from(e).isRetryable()) {
           LOG.warn("Cannot acquire partition {}: {}", getGroupId(), e.toString());
         }
-        Thread.sleep(retryDelayMs);
+        environment.sleepFor(Duration.ofMillis(retryDelayMs));
         retryDelayMs = Math.min(retryDelayMs * 2, MAX_RETRY_DELAY_MS);
       }
     }
   }
 
-  private synchronized long awaitRoundRequest() throws InterruptedException {
-    long deadline = System.nanoTime() + RECONCILE_INTERVAL.toNanos();
-    while (requestedRound == completedRound && deadline - System.nanoTime() > 0) {
-      TimeUnit.NANOSECONDS.timedWait(this, deadline - System.nanoTime());
-    }
-    return requestedRound;
-  }
+  private long awaitRoundRequest() throws InterruptedException {
+long deadline = environment.getNanoTime() + RECONCILE_INTERVAL.toNanos();
+while (getRequestedRound() == completedRound && deadline - environment.getNanoTime() > 0) { roundRequests.awaitWakeup(Duration.ofNanos(deadline - environment.getNanoTime())); }
+return getRequestedRound(); }
+
+private synchronized long getRequestedRound() { return requestedRound; }
 
   private void reconcileOwnership(long round) {
     PartitionState state = Futures.await(localStore.getPartitionState(getGroupId()));
@@ -237,8 +226,7 @@ public final class OwnedPartition {
       applications = current;
       applicationsByType = currentByType;
       fenceRequests.retainAll(current);
-      completedRound = round;
-      notifyAll();
+      completedRound = round; CompletableFuture<Boolean> end = roundEnd; roundEnd = new CompletableFuture<>(); end.complete(true);
     }
     for (OwnedApplication application : acquired) {
       LOG.info(
@@ -269,7 +257,7 @@ public final class OwnedPartition {
     }
     HandoffRequest request =
         HandoffRequest.newBuilder()
-            .setRequestId(UUID.randomUUID().toString())
+            .setRequestId(environment.createUniqueId().toString())
             .setApplication(stored.getApplication())
             .setExpectedEpoch(epoch)
             .setNewOwner(owner)

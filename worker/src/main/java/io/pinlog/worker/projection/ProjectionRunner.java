@@ -69,7 +69,7 @@ final class ProjectionRunner implements AutoCloseable {
     store = new StoreClient(context.getExecutor());
     tables = new ProjectionTables(store, context.getOwner(), ownership, manifest.getName());
     loop =
-        new BackgroundLoop(
+        new BackgroundLoop(context.getEnvironment(), 
             "projection-" + manifest.getName() + "-" + ownership.groupId(),
             MAX_POLL_INTERVAL,
             this::advanceProjection);
@@ -131,7 +131,7 @@ final class ProjectionRunner implements AutoCloseable {
     loop.wakeUp();
     return response
         .setWatermark(live.getCursor().getLowIndex())
-        .setLagMs(Math.max(1, System.currentTimeMillis() - live.getWatermarkTimeMs()));
+        .setLagMs(Math.max(1, context.getEnvironment().getTimeMs() - live.getWatermarkTimeMs()));
   }
 
   private Collection<ProjectionRow> mergeRows(List<ProjectionRow> rows) {
@@ -204,7 +204,7 @@ final class ProjectionRunner implements AutoCloseable {
     ProjectionBuild.Builder build = selectBuild.apply(next);
     SubscriptionCursor cursor = build.getCursor();
     if (cursor.getHighIndex() <= cursor.getLowIndex()) {
-      build.setWindowTimeMs(System.currentTimeMillis());
+      build.setWindowTimeMs(context.getEnvironment().getTimeMs());
     }
     ReadChangesResponse page = readChanges(build.build(), pageRecordCount);
     if (page.getCursor().getLowIndex() > cursor.getLowIndex() || page.getCaughtUp()) {
@@ -315,7 +315,7 @@ final class ProjectionRunner implements AutoCloseable {
         .setBuildId(
             Math.max(previous.getLive().getBuildId(), previous.getPending().getBuildId()) + 1)
         .setCursor(SubscriptionCursor.newBuilder().setSlots(ownership.slots()))
-        .setWatermarkTimeMs(System.currentTimeMillis())
+        .setWatermarkTimeMs(context.getEnvironment().getTimeMs())
         .build();
   }
 

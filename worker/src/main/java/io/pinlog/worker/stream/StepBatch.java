@@ -149,9 +149,9 @@ final class StepBatch {
     }
   }
 
-  private static StepResult executeStep(StepExecution execution, Step step) {
+  private StepResult executeStep(StepExecution execution, Step step) {
     StepResult result =
-        execution.executeInput(step.inputFactory().apply(System.currentTimeMillis()));
+        execution.executeInput(step.inputFactory().apply(session.getTimeMs()));
     if (step.task() != null && result instanceof StepResult.Refused(Failure failure)) {
       throw new ParkingRequiredException(failure, false);
     }

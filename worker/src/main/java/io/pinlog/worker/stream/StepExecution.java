@@ -1,5 +1,6 @@
 package io.pinlog.worker.stream;
 
+import io.pinlog.api.v1.StreamStatus;
 import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
@@ -56,6 +57,15 @@ final class StepExecution {
 
   /** Rehydrates the stream, and unparks it if that succeeds. */
   static StepExecution begin(StreamSession session) {
+StepExecution execution;
+try { execution = rehydrateStream(session); } catch (ParkingRequiredException e) {
+if (session.getHead().getStatus() != StreamStatus.STREAM_CANCELLED) { throw e; }
+// The outcomes of a cancelled workflow's tasks do not reach its logic, so they need no release.
+execution = new StepExecution(session, session.getState(ByteString.EMPTY), null); }
+if (session.getHead().hasParking()) { session.unparkStream(); }
+return execution; }
+
+private static StepExecution rehydrateStream(StreamSession session) {
     VersionAssignment assignment = session.findAssignment();
     if (assignment == null) {
       String version =
@@ -73,12 +83,7 @@ final class StepExecution {
               e.getFailure(), findShadowState(session, assignment) != null)
           : e;
     }
-    StepExecution execution =
-        new StepExecution(session, servingState, findShadowState(session, assignment));
-    if (session.getHead().hasParking()) {
-      session.unparkStream();
-    }
-    return execution;
+    return new StepExecution(session, servingState, findShadowState(session, assignment));
   }
 
   /** Returns the pin of a new segment. Under a shadow, both releases must support it. */
@@ -141,7 +146,7 @@ final class StepExecution {
   /** Adds the step that starts an imported stream's timers, if it is missing. */
   void completeImport() {
     if (instance.needsImportCompleted()
-        && executeInput(Inputs.createImportCompleted(System.currentTimeMillis()))
+        && executeInput(Inputs.createImportCompleted(session.getTimeMs()))
             instanceof StepResult.Refused refused) {
       throw new ParkingRequiredException(refused.failure(), false);
     }
@@ -158,10 +163,10 @@ final class StepExecution {
       }
       return new StepResult.Refused(e.getFailure());
     }
-    StepResult result = watchdog.runLogic(() -> instance.executeInput(input));
+    StepResult result = session.stepRunner.executeInput(servingState.getRelease(), instance, input);
     WorkflowInstance shadow = shadowInstance;
     if (shadow != null) {
-      StepResult shadowResult = watchdog.runLogic(() -> shadow.executeInput(input));
+      StepResult shadowResult = session.stepRunner.executeInput(requireNonNull(shadowState).getRelease(), shadow, input);
       Failure refusal = ShadowComparison.compareResults(instance, result, shadow, shadowResult);
       if (refusal != null) {
         return new StepResult.Refused(refusal);
@@ -216,7 +221,7 @@ final class StepExecution {
   }
 
   private StreamRecord downcastInput(StreamRecord input) {
-    WorkflowDefinition definition = instance.getDefinition();
+    if (!instance.hasDefinition()) { return input; } WorkflowDefinition definition = instance.getDefinition();
     boolean isFromProducer =
         input.getKind() == RecordKind.SIGNAL || input.getKind() == RecordKind.EFFECT_FINISHED;
     if (!isFromProducer || !input.hasPayload() || definition.canReadPayload(input.getPayload())) {

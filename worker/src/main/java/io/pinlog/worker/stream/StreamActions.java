@@ -1,6 +1,6 @@
 package io.pinlog.worker.stream;
 
-import static java.util.Objects.requireNonNull;
+import java.util.Objects;
 
 import com.google.protobuf.ByteString;
 import io.pinlog.api.Deployments;
@@ -32,8 +32,7 @@ final class StreamActions {
   static GetWorkflowResponse getWorkflow(StreamSession session) {
     requireRecords(session);
     StepExecution execution = session.isOpen() ? StepExecution.beginUnlessParked(session) : null;
-    ByteString state =
-        execution != null
+    ByteString state = execution != null
             ? session.services.watchdog().runLogic(execution.getInstance()::getStateJson)
             : readStateIfReplayable(session);
     return GetWorkflowResponse.newBuilder().setHead(session.getHead()).setState(state).build();
@@ -57,7 +56,7 @@ final class StreamActions {
     VersionAssignment assignment = session.findAssignment();
     StreamRecord.Builder record =
         Inputs.createCancellation(
-                request.getRequestId(), request.getReason(), System.currentTimeMillis())
+                request.getRequestId(), request.getReason(), session.getTimeMs())
             .toBuilder()
             .setPosition(head.getNextPosition())
             .setRelease(assignment == null ? ByteString.EMPTY : assignment.getRelease());
@@ -114,8 +113,8 @@ final class StreamActions {
         && execution.getInstance().hasEarlierSignal(task)) {
       return Optional.empty();
     }
-    return Optional.of(
-        new TaskContext(session.getDeployment(), requireNonNull(session.findAssignment())));
+    VersionAssignment assignment = Deployments.findReplayAssignment(session.getDeployment(), session.streamType, session.getHead().getPin().getLogicVersion());
+return Optional.of(new TaskContext(session.getDeployment(), Objects.requireNonNullElse(assignment, VersionAssignment.getDefaultInstance())));
   }
 
   /** Parks the stream, unless a deployment after {@code generation} may have removed the cause. */

@@ -19,15 +19,14 @@ import java.util.UUID;
  * too, which unparks it.
  */
 final class StreamMigration {
-  private final String requestId =
-      Tasks.RESERVED_REQUEST_ID_PREFIX + "migration:" + UUID.randomUUID();
+  private final String requestId;
   private final Set<Integer> sourceVersions;
   private final int targetVersion;
   private final boolean dryRun;
   private boolean importIncomplete;
 
-  StreamMigration(Set<Integer> sourceVersions, int targetVersion, boolean dryRun) {
-    this.sourceVersions = sourceVersions;
+  StreamMigration(UUID id, Set<Integer> sourceVersions, int targetVersion, boolean dryRun) {
+    this.requestId = Tasks.RESERVED_REQUEST_ID_PREFIX + "migration:" + id; this.sourceVersions = sourceVersions;
     this.targetVersion = targetVersion;
     this.dryRun = dryRun;
   }
@@ -75,7 +74,7 @@ final class StreamMigration {
     Pin pin = StepExecution.selectPin(session, target);
     StreamRecord record =
         switch (watchdog.runLogic(
-            () -> source.migrateTo(definition, pin, requestId, System.currentTimeMillis()))) {
+            () -> source.migrateTo(definition, pin, requestId, session.getTimeMs()))) {
           case StepResult.Accepted accepted -> accepted.record();
           case StepResult.Refused refused -> throw new PinlogException(refused.failure());
         };

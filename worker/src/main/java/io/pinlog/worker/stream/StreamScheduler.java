@@ -1,5 +1,6 @@
 package io.pinlog.worker.stream;
 
+import io.pinlog.worker.logic.CallAbandonedError;
 import static java.util.Objects.requireNonNull;
 
 import io.pinlog.api.PinlogException;
@@ -97,20 +98,23 @@ final class StreamScheduler {
   private void drainQueue(String streamId) {
     try {
       for (StreamQueue batch = takeBatch(streamId); batch != null; batch = takeBatch(streamId)) {
-        try {
-          runBatch(streamId, batch);
-        } catch (RuntimeException | Error e) {
-          failOperations(streamId, batch.operations, e);
-        } finally {
-          admittedBytes.addAndGet(-batch.byteCount);
-        }
+        if (!completeBatch(streamId, batch, createStepRunner(streamId, batch))) { return; }
       }
     } catch (OutOfMemoryError e) {
       abandonQueue(streamId, e);
     }
   }
 
-  /** Removes a queue that has lost its thread, so that the next operation starts another. */
+  private StepRunner createStepRunner(String streamId, StreamQueue batch) {
+return new StepRunner(services.watchdog(), runner -> Thread.startVirtualThread(() -> { if (completeBatch(streamId, batch, runner)) { drainQueue(streamId); } })); }
+
+/** Returns false if another thread has taken over the batch and the queue. */
+private boolean completeBatch(String streamId, StreamQueue batch, StepRunner stepRunner) {
+try { runBatch(streamId, batch, stepRunner); } catch (CallAbandonedError e) { return false; } catch (RuntimeException | Error e) { admittedBytes.addAndGet(-batch.byteCount); failOperations(streamId, batch.operations, e); return true; }
+admittedBytes.addAndGet(-batch.byteCount);
+return true; }
+
+/** Removes a queue that has lost its thread, so that the next operation starts another. */
   private void abandonQueue(String streamId, OutOfMemoryError error) {
     StreamQueue queue = requireNonNull(queues.remove(streamId));
     admittedBytes.addAndGet(-queue.byteCount);
@@ -130,12 +134,12 @@ final class StreamScheduler {
   }
 
   /** The operations of a batch are concurrent, so grouping them by kind is linearizable. */
-  private void runBatch(String streamId, StreamQueue batch) {
+  private void runBatch(String streamId, StreamQueue batch, StepRunner stepRunner) {
     CachedStream stream = cache.getOrCreateStream(streamId);
-    StreamSession session = new StreamSession(services, batch.partition, stream);
+    StreamSession session = new StreamSession(services, batch.partition, stream, stepRunner);
     List<Operation.Step> steps = new ArrayList<>(batch.operations.size());
     List<Operation.Query> queries = new ArrayList<>();
-    for (Operation operation : batch.operations) {
+    for (Operation operation : batch.operations) { if (operation.result().isDone()) { continue; }
       switch (operation) {
         case Operation.Step step -> steps.add(step);
         case Operation.Query query -> queries.add(query);

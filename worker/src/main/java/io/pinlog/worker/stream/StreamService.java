@@ -61,12 +61,10 @@ public final class StreamService {
     scheduler = new StreamScheduler(services, cache, memoryBytes / 8);
   }
 
-  /** Returns whether {@code deployment} serves the stream and is newer than any parking. */
+  /** Returns whether {@code deployment} is newer than any parking, and the stream can run in it. */
   public static boolean canResume(StreamHead head, Deployment deployment) {
     return head.getParking().getGeneration() < deployment.getGeneration()
-        && Deployments.findAssignment(
-                deployment, StreamIds.getType(head.getStreamId()), head.getPin().getLogicVersion())
-            != null;
+        && (head.getStatus() == StreamStatus.STREAM_CANCELLED || Deployments.findAssignment(deployment, StreamIds.getType(head.getStreamId()), head.getPin().getLogicVersion()) != null);
   }
 
   public CompletableFuture<SignalResponse> sendSignal(
@@ -123,7 +121,7 @@ public final class StreamService {
       Set<Integer> sourceVersions,
       int targetVersion,
       boolean dryRun) {
-    var migration = new StreamMigration(sourceVersions, targetVersion, dryRun);
+    var migration = new StreamMigration(partition.getEnvironment().createUniqueId(), sourceVersions, targetVersion, dryRun);
     return submitAction(partition, streamId, migration::migrateStream)
         .thenCompose(
             migrated ->

@@ -47,7 +47,7 @@ final class StreamSession {
   final String streamId;
   final String streamType;
   final StreamServices services;
-  final CachedStream stream;
+  final CachedStream stream; final StepRunner stepRunner;
   private final OwnedPartition partition;
 
   private OwnedApplication application;
@@ -56,10 +56,10 @@ final class StreamSession {
   // The store has confirmed the head during this session, which began after its requests arrived.
   private boolean headConfirmed;
 
-  StreamSession(StreamServices services, OwnedPartition partition, CachedStream stream) {
+  StreamSession(StreamServices services, OwnedPartition partition, CachedStream stream, StepRunner stepRunner) {
     this.services = services;
     this.partition = partition;
-    this.stream = stream;
+    this.stream = stream; this.stepRunner = stepRunner;
     this.streamId = stream.getHead().getStreamId();
     this.streamType = StreamIds.getType(streamId);
     this.application = partition.awaitApplication(streamType);
@@ -75,7 +75,8 @@ final class StreamSession {
     for (int attempt = 1; attempt <= MAX_ATTEMPT_COUNT; attempt++) {
       try {
         application = partition.awaitApplication(streamType);
-        if (stream.invalidated || getHead().hasParking()) {
+        // The cache may hold an epoch of a later term, which a revoked deployment must not use.
+if (stream.invalidated || getHead().hasParking() || partition.isRevoked()) {
           confirmHead();
         }
         try {
@@ -118,7 +119,9 @@ final class StreamSession {
     return application.deployment();
   }
 
-  long getEpoch() {
+  long getTimeMs() { return partition.getEnvironment().getTimeMs(); }
+
+long getEpoch() {
     return Math.max(application.epoch(), stream.minimumEpoch);
   }
 
@@ -253,7 +256,7 @@ final class StreamSession {
           Parking.newBuilder()
               .setReason(reason.substring(0, Math.min(reason.length(), MAX_REASON_LENGTH)))
               .setGeneration(deployment.getGeneration())
-              .setTimeMs(System.currentTimeMillis())
+              .setTimeMs(getTimeMs())
               .build());
       LOG.error("Stream {} parked: {}", streamId, reason);
     }

@@ -1,5 +1,6 @@
 package io.pinlog.worker.task;
 
+import io.pinlog.worker.environment.WorkerEnvironment;
 import static java.util.Objects.requireNonNull;
 
 import com.github.benmanes.caffeine.cache.Caffeine;
@@ -23,7 +24,6 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutionException;
-import java.util.concurrent.Future;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
@@ -43,15 +43,15 @@ public final class EffectRunner {
   record Handler(ByteString release, EffectDefinition definition) {}
 
   private final ReleaseCache releases;
-  private final LogicWatchdog watchdog;
+  private final LogicWatchdog watchdog; private final WorkerEnvironment environment;
   private final LoadingCache<EffectDefinition, Semaphore> permits =
       Caffeine.newBuilder()
           .weakKeys()
           .build(effect -> new Semaphore(effect.getMaxConcurrency(), true));
 
-  public EffectRunner(ReleaseCache releases, LogicWatchdog watchdog) {
+  public EffectRunner(ReleaseCache releases, LogicWatchdog watchdog, WorkerEnvironment environment) {
     this.releases = releases;
-    this.watchdog = watchdog;
+    this.watchdog = watchdog; this.environment = environment;
   }
 
   /** Prefers the current release, except that a ramping release handles its own streams. */
@@ -108,7 +108,7 @@ public final class EffectRunner {
     }
   }
 
-  private Optional<Handler> findInRelease(ByteString release, Task task) {
+  private Optional<Handler> findInRelease(ByteString release, Task task) { if (release.isEmpty()) { return Optional.empty(); }
     return releases
         .getRelease(release)
         .findEffect(task.getDecision().getName())
@@ -130,19 +130,15 @@ public final class EffectRunner {
     }
   }
 
-  private Optional<Payload> awaitResult(Handler handler, Future<Optional<Payload>> result)
+  private Optional<Payload> awaitResult(Handler handler, CompletableFuture<Optional<Payload>> result)
       throws InterruptedException, ExecutionException, TimeoutException {
     Duration timeout = handler.definition().getTimeout();
     for (long remainingNanos = TimeUnit.NANOSECONDS.convert(timeout);
         remainingNanos > 0;
         remainingNanos -= KEEP_ALIVE_INTERVAL_NANOS) {
-      try {
-        return result.get(
-            Math.min(remainingNanos, KEEP_ALIVE_INTERVAL_NANOS), TimeUnit.NANOSECONDS);
-      } catch (TimeoutException e) {
-        // Keeps the release from being closed as idle while its handler runs.
-        releases.getRelease(handler.release());
-      }
+      if (environment.awaitCompletion(result, Duration.ofNanos(Math.min(remainingNanos, KEEP_ALIVE_INTERVAL_NANOS)))) { return result.get(); }
+// Keeps the release from being closed as idle while its handler runs.
+releases.getRelease(handler.release());
     }
     throw new TimeoutException("The handler exceeded its timeout of " + timeout.toMillis() + " ms");
   }

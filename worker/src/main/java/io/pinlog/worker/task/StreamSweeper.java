@@ -68,7 +68,7 @@ public final class StreamSweeper {
         if (!PinlogException.from(e).isRetryable()) {
           LOG.warn("The sweep of partition {} failed", partition.getGroupId(), e);
         }
-        Thread.sleep(RETRY_DELAY);
+        partition.getEnvironment().sleepFor(RETRY_DELAY);
         requestSweep();
       }
     }
@@ -115,7 +115,7 @@ public final class StreamSweeper {
               .map(head -> streams.resumeStream(partition, head.getStreamId()))
               .toList();
       results.forEach(Futures::await);
-      Thread.sleep(DELAY_PER_STREAM.multipliedBy(results.size() + 1L));
+      partition.getEnvironment().sleepFor(DELAY_PER_STREAM.multipliedBy(results.size() + 1L));
       request.setCursor(page.getCursor());
     } while (!request.getCursor().isEmpty());
   }

@@ -1,5 +1,6 @@
 package io.pinlog.worker.task;
 
+import io.pinlog.worker.environment.WorkerEnvironment;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import io.pinlog.api.PinlogException;
@@ -54,7 +55,7 @@ final class TaskDispatcher {
   private record RetryState(int failureCount, long dueNanos) {}
 
   private final OwnedPartition partition;
-  private final TaskRunner runner;
+  private final WorkerEnvironment environment; private final TaskRunner runner;
   private final Runnable scanRequester;
 
   // Guarded by this.
@@ -71,7 +72,7 @@ final class TaskDispatcher {
   /** Calls {@code scanRequester} when there is room for tasks that were left in the store. */
   TaskDispatcher(OwnedPartition partition, TaskRunner runner, Runnable scanRequester) {
     this.partition = partition;
-    this.runner = runner;
+    this.environment = partition.getEnvironment(); this.runner = runner;
     this.scanRequester = scanRequester;
   }
 
@@ -81,7 +82,7 @@ final class TaskDispatcher {
   synchronized void offerTask(Task task) {
     TaskKey key = createKey(task);
     RetryState retry = retryStates.getIfPresent(key);
-    if (runningTasks.contains(key) || (retry != null && retry.dueNanos() - System.nanoTime() > 0)) {
+    if (runningTasks.contains(key) || (retry != null && retry.dueNanos() - environment.getNanoTime() > 0)) {
       return;
     }
     NavigableSet<Task> queue = isSignal(task) ? successors.get(createRoute(task)) : null;
@@ -172,7 +173,7 @@ final class TaskDispatcher {
       delayedBytes += computeWeight(task);
       partition.startThread(
           () -> {
-            TimeUnit.NANOSECONDS.sleep(retry.dueNanos() - System.nanoTime());
+            environment.sleepFor(Duration.ofNanos(retry.dueNanos() - environment.getNanoTime()));
             offerDelayedTask(task);
           });
     }
@@ -183,8 +184,8 @@ final class TaskDispatcher {
     offerTask(task);
   }
 
-  private static RetryState createRetryState(int failureCount, Duration backoff) {
-    return new RetryState(failureCount, System.nanoTime() + TimeUnit.NANOSECONDS.convert(backoff));
+  private RetryState createRetryState(int failureCount, Duration backoff) {
+    return new RetryState(failureCount, environment.getNanoTime() + TimeUnit.NANOSECONDS.convert(backoff));
   }
 
   private static boolean isSignal(Task task) {

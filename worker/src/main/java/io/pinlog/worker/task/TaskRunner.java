@@ -15,14 +15,13 @@ import io.pinlog.worker.stream.StreamService;
 import io.pinlog.worker.stream.TaskContext;
 import java.time.Duration;
 import java.util.Optional;
-import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Makes single attempts at the tasks of one partition. Thread-safe, and every method blocks. */
 final class TaskRunner {
   private static final Logger LOG = LoggerFactory.getLogger(TaskRunner.class);
-  private static final long SIGNAL_TIMEOUT_MS = 5000;
+  private static final Duration SIGNAL_TIMEOUT = Duration.ofSeconds(5);
   private static final long MIN_SIGNAL_BACKOFF_MS = 100;
   private static final long MAX_SIGNAL_BACKOFF_MS = 30_000;
   private static final Duration RECORD_RETRY_DELAY = Duration.ofMillis(100);
@@ -95,17 +94,15 @@ final class TaskRunner {
                 request.getSchemaVersion()));
   }
 
-  private TaskOutcome deliverSignal(Task task, int attempt) {
+  private TaskOutcome deliverSignal(Task task, int attempt) throws InterruptedException {
     if (prepareTask(task).isEmpty()) {
       return new TaskOutcome.Skipped();
     }
     Decision decision = task.getDecision();
     try {
-      Futures.await(
-          workflows
-              .sendSignal(
-                  decision.getName(), Tasks.createIdempotencyKey(task), decision.getPayload())
-              .orTimeout(SIGNAL_TIMEOUT_MS, TimeUnit.MILLISECONDS));
+      var delivery = workflows.sendSignal(decision.getName(), Tasks.createIdempotencyKey(task), decision.getPayload());
+if (!partition.getEnvironment().awaitCompletion(delivery, SIGNAL_TIMEOUT)) { throw new PinlogException(ErrorCode.UNAVAILABLE, "No response within " + SIGNAL_TIMEOUT.toMillis() + " ms"); }
+Futures.await(delivery);
       return new TaskOutcome.Finished(timeMs -> Inputs.createSignalSent(task, null, timeMs));
     } catch (PinlogException e) {
       return switch (e.getCode()) {
@@ -138,7 +135,7 @@ final class TaskRunner {
         if (!e.isRetryable() || partition.isRevoked()) {
           throw e;
         }
-        Thread.sleep(RECORD_RETRY_DELAY);
+        partition.getEnvironment().sleepFor(RECORD_RETRY_DELAY);
       }
     }
   }

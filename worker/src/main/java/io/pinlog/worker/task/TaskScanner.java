@@ -1,5 +1,8 @@
 package io.pinlog.worker.task;
 
+import java.time.Duration;
+import io.pinlog.worker.environment.WakeupSignal;
+import io.pinlog.worker.environment.WorkerEnvironment;
 import com.google.protobuf.ByteString;
 import io.pinlog.api.PinlogException;
 import io.pinlog.api.RequestExecutor;
@@ -14,8 +17,6 @@ import io.pinlog.client.WorkflowClient;
 import io.pinlog.worker.ownership.OwnedPartition;
 import io.pinlog.worker.stream.StreamService;
 import java.util.List;
-import java.util.concurrent.Semaphore;
-import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -28,14 +29,14 @@ import org.slf4j.LoggerFactory;
  */
 public final class TaskScanner {
   private static final Logger LOG = LoggerFactory.getLogger(TaskScanner.class);
-  private static final long RECENT_SCAN_INTERVAL_MS = 100;
-  private static final long FULL_SCAN_INTERVAL_MS = 1000;
-  private static final long MIN_FULL_SCAN_INTERVAL_MS = 10;
+  private static final Duration RECENT_SCAN_INTERVAL = Duration.ofMillis(100);
+  private static final Duration FULL_SCAN_INTERVAL = Duration.ofSeconds(1);
+  private static final long MIN_FULL_SCAN_INTERVAL_NANOS = Duration.ofMillis(10).toNanos();
 
   private final OwnedPartition partition;
   private final StoreClient store;
   private final TaskDispatcher dispatcher;
-  private final Semaphore scanRequests = new Semaphore(0);
+  private final WorkerEnvironment environment; private final WakeupSignal scanRequests;
 
   public TaskScanner(
       OwnedPartition partition,
@@ -43,12 +44,12 @@ public final class TaskScanner {
       StreamService streams,
       EffectRunner effects) {
     this.partition = partition;
-    this.store = new StoreClient(executor);
+    this.environment = partition.getEnvironment(); this.scanRequests = new WakeupSignal(environment); this.store = new StoreClient(executor);
     this.dispatcher =
         new TaskDispatcher(
             partition,
             new TaskRunner(partition, streams, effects, new WorkflowClient(executor)),
-            scanRequests::release);
+            scanRequests::wakeUp);
   }
 
   /** Scans until the partition is revoked. */
@@ -58,7 +59,7 @@ public final class TaskScanner {
   }
 
   public void requestFullScan() {
-    scanRequests.release();
+    scanRequests.wakeUp();
   }
 
   /** Offers the due tasks that committed {@code records} have created. It does not block. */
@@ -66,7 +67,7 @@ public final class TaskScanner {
     if (records.stream().allMatch(record -> record.getDecisionsCount() == 0)) {
       return;
     }
-    long nowMs = System.currentTimeMillis();
+    long nowMs = environment.getTimeMs();
     Tasks.Listener listener =
         new Tasks.Listener() {
           @Override
@@ -87,10 +88,10 @@ public final class TaskScanner {
   }
 
   private void runRecentScans() throws InterruptedException {
-    long scannedTimeMs = System.currentTimeMillis();
+    long scannedTimeMs = environment.getTimeMs();
     while (!partition.isRevoked()) {
-      Thread.sleep(RECENT_SCAN_INTERVAL_MS);
-      long nowMs = System.currentTimeMillis();
+      environment.sleepFor(RECENT_SCAN_INTERVAL);
+      long nowMs = environment.getTimeMs();
       scanTasks(scannedTimeMs, nowMs);
       scannedTimeMs = nowMs;
     }
@@ -98,16 +99,11 @@ public final class TaskScanner {
 
   private void runFullScans() throws InterruptedException {
     while (!partition.isRevoked()) {
-      if (scanRequests.tryAcquire(FULL_SCAN_INTERVAL_MS, TimeUnit.MILLISECONDS)) {
-        scanRequests.drainPermits();
-      }
-      long startNanos = System.nanoTime();
-      scanTasks(Long.MIN_VALUE, System.currentTimeMillis());
+      scanRequests.awaitWakeup(FULL_SCAN_INTERVAL);
+      long startNanos = environment.getNanoTime();
+      scanTasks(Long.MIN_VALUE, environment.getTimeMs());
       // A large backlog is scanned for at most half of the time.
-      Thread.sleep(
-          Math.max(
-              MIN_FULL_SCAN_INTERVAL_MS,
-              TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos)));
+      environment.sleepFor(Duration.ofNanos(Math.max(MIN_FULL_SCAN_INTERVAL_NANOS, environment.getNanoTime() - startNanos)));
     }
   }
 

@@ -1,5 +1,9 @@
 package io.pinlog.worker.deploy.job;
 
+import io.pinlog.worker.environment.WorkerEnvironment;
+import java.util.concurrent.locks.ReentrantLock;
+import java.util.concurrent.locks.Condition;
+import java.util.concurrent.locks.Lock;
 import java.time.Duration;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Future;
@@ -17,34 +21,38 @@ final class BackgroundLimiter {
   static final long TARGET_DELAY_NANOS = Duration.ofMillis(2).toNanos();
   static final long ADJUSTMENT_INTERVAL_NANOS = Duration.ofMillis(10).toNanos();
 
-  private int limit = MAX_CONCURRENCY / 4;
+  private final WorkerEnvironment environment; private final Lock lock = new ReentrantLock(); private final Condition permitAvailable = lock.newCondition(); private volatile int limit = MAX_CONCURRENCY / 4;
   private int runningCount;
   private long intervalStartNanos;
   private long delaySumNanos;
   private int sampleCount;
 
-  /** Blocks until a task may start, then submits it. */
+  BackgroundLimiter(WorkerEnvironment environment) { this.environment = environment; }
+
+/** Blocks until a task may start, then submits it. */
   <T> Future<T> submitTask(ExecutorService threads, Supplier<T> task) {
     acquirePermit();
-    long submitNanos = System.nanoTime();
+    long submitNanos = environment.getNanoTime();
     try {
       return threads.submit(
           () -> {
             try {
-              long startNanos = System.nanoTime();
+              long startNanos = environment.getNanoTime();
               recordDelay(startNanos - submitNanos, startNanos);
+// The limit may have grown.
+releasePermits(0);
               return task.get();
             } finally {
-              releasePermit();
+              releasePermits(1);
             }
           });
     } catch (RuntimeException e) {
-      releasePermit();
+      releasePermits(1);
       throw e;
     }
   }
 
-  synchronized int getLimit() {
+  int getLimit() {
     return limit;
   }
 
@@ -54,29 +62,15 @@ final class BackgroundLimiter {
     }
     delaySumNanos += delayNanos;
     if (nowNanos - intervalStartNanos >= ADJUSTMENT_INTERVAL_NANOS) {
-      limit =
-          delaySumNanos / sampleCount > TARGET_DELAY_NANOS
+      int next = delaySumNanos / sampleCount > TARGET_DELAY_NANOS
               ? Math.max(1, limit / 2)
-              : Math.min(MAX_CONCURRENCY, limit + 1);
+              : Math.min(MAX_CONCURRENCY, limit + 1); limit = next;
       sampleCount = 0;
       delaySumNanos = 0;
-      notifyAll();
     }
   }
 
-  private synchronized void acquirePermit() {
-    try {
-      while (runningCount >= limit) {
-        wait();
-      }
-    } catch (InterruptedException e) {
-      throw Waits.translateInterrupt(e);
-    }
-    runningCount++;
-  }
+  private void acquirePermit() { lock.lock(); try { while (runningCount >= limit) { permitAvailable.await(); } runningCount++; } catch (InterruptedException e) { throw Waits.translateInterrupt(e); } finally { lock.unlock(); } }
 
-  private synchronized void releasePermit() {
-    runningCount--;
-    notifyAll();
-  }
+private void releasePermits(int count) { lock.lock(); try { runningCount -= count; permitAvailable.signalAll(); } finally { lock.unlock(); } }
 }

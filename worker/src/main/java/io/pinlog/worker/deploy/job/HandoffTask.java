@@ -58,12 +58,12 @@ final class HandoffTask implements StreamTask {
                   release,
                   (streamType, pin) ->
                       versions.contains(Map.entry(streamType, pin.getLogicVersion()))));
-      Waits.retryAction(() -> await(store.installDeployment(groupId, deployment)));
+      Waits.retryAction(context.getEnvironment(), () -> await(store.installDeployment(groupId, deployment)));
     } catch (RuntimeException e) {
       versionsByRelease.keySet().forEach(context::cancelWarming);
       throw e;
     }
-    Waits.retryAction(
+    Waits.retryAction(context.getEnvironment(), 
         () ->
             context.awaitOwnership(
                 groupId, deployment.getApplication(), deployment.getGeneration()));
@@ -107,7 +107,7 @@ final class HandoffTask implements StreamTask {
     Parking.Builder parking =
         Parking.newBuilder()
             .setGeneration(deployment.getGeneration())
-            .setTimeMs(System.currentTimeMillis())
+            .setTimeMs(context.getEnvironment().getTimeMs())
             .setReason(
                 "Logic version %d was withdrawn by `rollback --park`"
                     .formatted(head.getPin().getLogicVersion()));

@@ -1,5 +1,6 @@
 package io.pinlog.worker.deploy.job;
 
+import java.util.concurrent.CompletableFuture;
 import io.pinlog.api.PinlogException;
 import io.pinlog.api.Protocol;
 import io.pinlog.api.v1.ErrorCode;
@@ -11,7 +12,6 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Set;
-import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -30,19 +30,19 @@ public final class PartitionJobs {
 
   private static final class RunningJob {
     final ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor();
-    final CountDownLatch end = new CountDownLatch(1);
+    final CompletableFuture<Boolean> end = new CompletableFuture<>();
     final AtomicBoolean polled = new AtomicBoolean(true);
     volatile JobProgress progress = JobProgress.getDefaultInstance();
     volatile @Nullable PinlogException error;
   }
 
   private final WorkerContext context;
-  private final BackgroundLimiter limiter = new BackgroundLimiter();
+  private final BackgroundLimiter limiter;
   private final Map<JobKey, RunningJob> jobs = new HashMap<>();
   private Set<Integer> ledGroupIds = Set.of();
 
   public PartitionJobs(WorkerContext context) {
-    this.context = context;
+    this.context = context; limiter = new BackgroundLimiter(context.getEnvironment());
   }
 
   /** Stops the jobs of every other group. */
@@ -66,7 +66,7 @@ public final class PartitionJobs {
     }
     RunningJob job = findOrStartJob(key, request);
     job.polled.set(true);
-    Waits.awaitLatch(job.end, POLL_DURATION);
+    Waits.awaitCompletion(context.getEnvironment(), job.end, POLL_DURATION);
     PinlogException error = job.error;
     if (error != null) {
       removeJob(key, job);
@@ -87,7 +87,7 @@ public final class PartitionJobs {
     if (existing != null) {
       return existing;
     }
-    if (jobs.values().stream().filter(job -> job.end.getCount() > 0).count()
+    if (jobs.values().stream().filter(job -> !job.end.isDone()).count()
         >= MAX_RUNNING_JOB_COUNT) {
       throw new PinlogException(
           ErrorCode.OVERLOADED, "This worker already runs " + MAX_RUNNING_JOB_COUNT + " jobs");
@@ -103,7 +103,7 @@ public final class PartitionJobs {
   private void runJob(JobKey key, RunningJob job, JobRequest request) {
     try {
       StreamScan scan =
-          new StreamScan(
+          new StreamScan(context.getEnvironment(), 
               new StoreClient(context.getExecutor()),
               key.groupId(),
               limiter,
@@ -132,14 +132,14 @@ public final class PartitionJobs {
               ? new PinlogException(ErrorCode.UNAVAILABLE, "Job " + key.jobId() + " was stopped")
               : PinlogException.from(e);
     } finally {
-      job.end.countDown();
+      job.end.complete(true);
     }
   }
 
   private void expireJob(JobKey key, RunningJob job) {
     try {
       while (job.polled.getAndSet(false)) {
-        Thread.sleep(EXPIRY_INTERVAL);
+        context.getEnvironment().sleepFor(EXPIRY_INTERVAL);
       }
       removeJob(key, job);
     } catch (InterruptedException e) {

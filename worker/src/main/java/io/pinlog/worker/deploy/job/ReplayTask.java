@@ -1,5 +1,7 @@
 package io.pinlog.worker.deploy.job;
 
+import java.util.concurrent.locks.ReentrantLock;
+import java.util.concurrent.locks.Lock;
 import static io.pinlog.client.Futures.await;
 import static java.util.Objects.requireNonNull;
 
@@ -40,7 +42,7 @@ final class ReplayTask implements StreamTask {
   private final ReplayJob job;
   private final Map<String, Map<Integer, ByteString>> targetsByType = new HashMap<>();
   private final Map<String, Deployment> deploymentsByType = new ConcurrentHashMap<>();
-  private final List<Snapshot> unwrittenSnapshots = new ArrayList<>();
+  private final Lock snapshotLock = new ReentrantLock(); private final List<Snapshot> unwrittenSnapshots = new ArrayList<>();
   private int unwrittenBytes;
 
   ReplayTask(WorkerContext context, int groupId, ReplayJob job) {
@@ -122,13 +124,12 @@ final class ReplayTask implements StreamTask {
   }
 
   @Override
-  public synchronized void flushResults() {
+  public void flushResults() { snapshotLock.lock(); try {
     if (!unwrittenSnapshots.isEmpty()) {
       List<Snapshot> batch = List.copyOf(unwrittenSnapshots);
       unwrittenSnapshots.clear();
       unwrittenBytes = 0;
-      Waits.retryAction(() -> await(store.putSnapshots(batch)));
-    }
+      Waits.retryAction(context.getEnvironment(), () -> await(store.putSnapshots(batch))); } } finally { snapshotLock.unlock(); }
   }
 
   @Override
@@ -137,12 +138,12 @@ final class ReplayTask implements StreamTask {
   }
 
   /** One small batch at a time is in the partition's log, so that steps do not queue behind it. */
-  private synchronized void bufferSnapshot(Snapshot snapshot) {
+  private void bufferSnapshot(Snapshot snapshot) { snapshotLock.lock(); try {
     if (unwrittenBytes + snapshot.getSerializedSize() > MAX_SNAPSHOT_BATCH_BYTES) {
       flushResults();
     }
     unwrittenSnapshots.add(snapshot);
-    unwrittenBytes += snapshot.getSerializedSize();
+    unwrittenBytes += snapshot.getSerializedSize(); } finally { snapshotLock.unlock(); }
   }
 
   private ByteString getTargetRelease(String streamType, Pin pin) {

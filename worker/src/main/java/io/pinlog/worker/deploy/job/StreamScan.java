@@ -1,5 +1,6 @@
 package io.pinlog.worker.deploy.job;
 
+import io.pinlog.worker.environment.WorkerEnvironment;
 import static io.pinlog.client.Futures.await;
 
 import com.google.protobuf.ByteString;
@@ -35,23 +36,24 @@ public final class StreamScan {
 
   private record PendingPage(int headCount, ByteString cursor, List<Future<Outcome>> outcomes) {}
 
-  private final StoreClient store;
+  private final WorkerEnvironment environment;
+private final StoreClient store;
   private final int groupId;
   private final BackgroundLimiter limiter;
   private final ExecutorService threads;
   private final Consumer<JobProgress> listener;
   private final JobProgress.Builder progress;
   private final long initialScannedCount;
-  private final long startNanos = System.nanoTime();
+  private final long startNanos;
 
-  StreamScan(
+  StreamScan(WorkerEnvironment environment, 
       StoreClient store,
       int groupId,
       BackgroundLimiter limiter,
       ExecutorService threads,
       JobProgress checkpoint,
       Consumer<JobProgress> listener) {
-    this.store = store;
+    this.environment = environment; startNanos = environment.getNanoTime(); this.store = store;
     this.groupId = groupId;
     this.limiter = limiter;
     this.threads = threads;
@@ -72,7 +74,7 @@ public final class StreamScan {
   }
 
   PartitionState readPartitionState() {
-    return Waits.retryOperation(() -> await(store.getPartitionState(groupId)));
+    return Waits.retryOperation(environment, () -> await(store.getPartitionState(groupId)));
   }
 
   void processSingleStream(StreamHead head, StreamTask task) {
@@ -89,7 +91,7 @@ public final class StreamScan {
       ListStreamsRequest request =
           filter.toBuilder().setCursor(cursor).setMaxStreamCount(PAGE_STREAM_COUNT).build();
       ListStreamsResponse page =
-          Waits.retryOperation(() -> await(store.listStreams(groupId, request)));
+          Waits.retryOperation(environment, () -> await(store.listStreams(groupId, request)));
       cursor = page.getCursor();
       pages.add(submitPage(page, task));
       while (!pages.isEmpty()
@@ -128,7 +130,7 @@ public final class StreamScan {
 
   private Outcome processStream(StreamHead head, StreamTask task) {
     try {
-      return new Outcome(Waits.retryOperation(() -> task.processStream(head)), null);
+      return new Outcome(Waits.retryOperation(environment, () -> task.processStream(head)), null);
     } catch (PinlogException e) {
       // Stopping the job interrupts workflow logic, which then fails through no fault of its own.
       if (threads.isShutdown()) {
@@ -165,7 +167,7 @@ public final class StreamScan {
     progress.setEstimatedScanCount(
         Math.max(progress.getEstimatedScanCount(), progress.getScannedCount()));
     double millisPerStream =
-        (System.nanoTime() - startNanos)
+        (environment.getNanoTime() - startNanos)
             / 1e6
             / Math.max(1, progress.getScannedCount() - initialScannedCount);
     progress.setEstimatedRemainingMs(

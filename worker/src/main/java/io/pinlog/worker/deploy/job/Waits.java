@@ -1,11 +1,11 @@
 package io.pinlog.worker.deploy.job;
 
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import io.pinlog.worker.environment.WorkerEnvironment;
+import java.util.concurrent.CompletableFuture;
 
 import io.pinlog.api.PinlogException;
 import io.pinlog.api.v1.ErrorCode;
 import java.time.Duration;
-import java.util.concurrent.CountDownLatch;
 import java.util.function.Supplier;
 
 /** Blocking waits that report an interrupt as {@code UNAVAILABLE}, as the clients do. */
@@ -14,17 +14,15 @@ public final class Waits {
 
   private Waits() {}
 
-  /** Returns whether {@code latch} opened within {@code timeout}. */
-  public static boolean awaitLatch(CountDownLatch latch, Duration timeout) {
-    try {
-      return latch.await(timeout.toMillis(), MILLISECONDS);
+  /** Waits until {@code future} completes, or for {@code timeout}. */
+public static void awaitCompletion(WorkerEnvironment environment, CompletableFuture<?> future, Duration timeout) { try { environment.awaitCompletion(future, timeout);
     } catch (InterruptedException e) {
       throw translateInterrupt(e);
     }
   }
 
   /** Repeats {@code operation} through failovers and overload, until the thread is interrupted. */
-  public static <T> T retryOperation(Supplier<T> operation) {
+  public static <T> T retryOperation(WorkerEnvironment environment, Supplier<T> operation) {
     while (true) {
       try {
         return operation.get();
@@ -34,15 +32,14 @@ public final class Waits {
         }
       }
       try {
-        Thread.sleep(RETRY_DELAY);
+        environment.sleepFor(RETRY_DELAY);
       } catch (InterruptedException e) {
         throw translateInterrupt(e);
       }
     }
   }
 
-  static void retryAction(Runnable action) {
-    retryOperation(
+  static void retryAction(WorkerEnvironment environment, Runnable action) { retryOperation(environment, 
         () -> {
           action.run();
           return true;

@@ -1,11 +1,12 @@
 package io.pinlog.worker.deploy.job;
 
+import io.pinlog.worker.environment.SystemEnvironment;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.api.Test;
 
 class BackgroundLimiterTest {
-  private final BackgroundLimiter limiter = new BackgroundLimiter();
+  private final BackgroundLimiter limiter = new BackgroundLimiter(new SystemEnvironment());
   private long nowNanos;
 
   @Test

@@ -1,0 +1,44 @@
+package io.pinlog.worker.environment;
+
+import java.util.concurrent.CompletableFuture;
+import io.pinlog.engine.Release;
+import java.time.Duration;
+import java.util.UUID;
+/**
+ * Every source of nondeterminism in a worker, apart from the cluster and the order in which its
+ * virtual threads run. Thread-safe.
+ *
+ * <p>Worker code may start virtual threads and wait without a timeout on futures, locks and
+ * semaphores. It must not use {@link Object#wait}, or block while it holds a monitor: the JVM ends
+ * those waits from a thread that the simulator does not control.
+ */
+public interface WorkerEnvironment {
+  /** Returns the wall-clock time, which may jump in either direction. */
+  long getTimeMs();
+
+  /** Returns the value of a monotonic clock. */
+  long getNanoTime();
+
+  /** Returns an ID that no other call, in any process, returns. */
+  UUID createUniqueId();
+
+  /** Returns whether {@code future} completes, normally or not, within {@code timeout}. */
+  boolean awaitCompletion(CompletableFuture<?> future, Duration timeout) throws InterruptedException;
+
+  default void sleepFor(Duration duration) throws InterruptedException {
+    awaitCompletion(new CompletableFuture<>(), duration);
+  }
+
+  /** Runs {@code task} on a daemon thread that does not occupy a carrier of virtual threads. */
+  void startPlatformThread(String name, Runnable task);
+
+  /**
+   * Calls {@code tick} periodically, even while every carrier thread is busy, until {@code end}
+   * completes.
+   *
+   * @return a future that completes after the last call
+   */
+  CompletableFuture<?> startTicker(Duration interval, Runnable tick, CompletableFuture<?> end);
+
+  Release loadRelease(byte[] jar);
+}
