@@ -1,6 +1,5 @@
 package io.pinlog.engine;
 
-import io.pinlog.engine.json.JsonException;
 import com.google.protobuf.ByteString;
 import io.pinlog.api.Digests;
 import io.pinlog.api.Hashes;
@@ -18,6 +17,7 @@ import io.pinlog.api.v1.StreamRecordOrBuilder;
 import io.pinlog.api.v1.StreamStatus;
 import io.pinlog.api.v1.Task;
 import io.pinlog.engine.json.Codec;
+import io.pinlog.engine.json.JsonException;
 import io.pinlog.sdk.ImportLogic;
 import io.pinlog.sdk.Logic;
 import io.pinlog.sdk.RowChange;
@@ -95,9 +95,10 @@ final class Execution implements Tasks.Listener {
     StreamRecord.Builder record =
         input.toBuilder().clearDecisions().addAllDecisions(runLogic(input, true));
     if (ownsState) {
-// Not checked on replay, where the step has already committed.
-checkState(requireDefinition(definition, pin)); }
-return finishRecord(position == 0 ? record.setPin(pin) : record.clearPin());
+      // Not checked on replay, where the step has already committed.
+      checkState(requireDefinition(definition, pin));
+    }
+    return finishRecord(position == 0 ? record.setPin(pin) : record.clearPin());
   }
 
   StreamRecord executeMigration(
@@ -118,9 +119,16 @@ return finishRecord(position == 0 ? record.setPin(pin) : record.clearPin());
     return finishRecord(record);
   }
 
-  private void checkState(WorkflowDefinition workflow) { try { workflow.getStateCodec().checkEncodable(state); } catch (JsonException e) { throw new PinlogException(ErrorCode.LOGIC_FAILED, "the new state cannot be encoded: " + e.getMessage(), e); } }
+  private void checkState(WorkflowDefinition workflow) {
+    try {
+      workflow.getStateCodec().checkEncodable(state);
+    } catch (JsonException e) {
+      throw new PinlogException(
+          ErrorCode.LOGIC_FAILED, "the new state cannot be encoded: " + e.getMessage(), e);
+    }
+  }
 
-private void checkAdmissible(RecordKind kind) {
+  private void checkAdmissible(RecordKind kind) {
     if (position == 0 && kind != RecordKind.SIGNAL && kind != RecordKind.IMPORTED) {
       throw new PinlogException(ErrorCode.NOT_FOUND, "the workflow does not exist");
     }

@@ -13,6 +13,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.stream.LongStream;
 
@@ -31,6 +32,20 @@ final class Cluster {
 
   /** Bootstraps every group. Group {@code g} starts on the nodes from {@code g + 1} on. */
   Cluster(Scheduler scheduler, Settings settings) {
+    this(
+        scheduler,
+        settings,
+        (groupId, coverage) ->
+            groupId == 0
+                ? new MetadataWorkload(scheduler, coverage)
+                : new PartitionWorkload(scheduler, coverage));
+  }
+
+  /** Gets the workload of each group ID from {@code workloadFactory}. */
+  Cluster(
+      Scheduler scheduler,
+      Settings settings,
+      BiFunction<Integer, Coverage, Workload> workloadFactory) {
     this.scheduler = scheduler;
     this.settings = settings;
     network = new Network(this);
@@ -42,10 +57,7 @@ final class Cluster {
           LongStream.range(groupId, (long) groupId + settings.replicaCount())
               .mapToObj(i -> i % settings.nodeCount() + 1)
               .toList();
-      Workload workload =
-          groupId == 0
-              ? new MetadataWorkload(scheduler, coverage)
-              : new PartitionWorkload(scheduler, coverage);
+      Workload workload = workloadFactory.apply(groupId, coverage);
       groups.add(new GroupHistory(this, groupId, workload, Configuration.ofVoters(voters)));
       for (long voter : voters) {
         requireNonNull(getNode(voter).process).openReplica(groupId, Configuration.ofVoters(voters));

@@ -4,11 +4,12 @@ import io.pinlog.core.replica.ReplicaEvent;
 import io.pinlog.core.replica.ReplicaException;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
 
 /** Counts the faults and recovery paths that runs have reached. */
-final class Coverage {
+public final class Coverage {
   /** The paths that are not a {@link Fault}, a replica event or a refusal. */
   enum Path {
     FRAME_LOST,
@@ -41,26 +42,39 @@ final class Coverage {
 
   private final Map<Enum<?>, Long> counts = new LinkedHashMap<>();
 
+  /** Creates the counts of a replication run. */
   Coverage() {
-    Stream.<Enum<?>[]>of(
-            Fault.values(),
-            Path.values(),
-            ReplicaEvent.Kind.values(),
-            ReplicaException.Reason.values())
-        .flatMap(Arrays::stream)
-        .forEach(key -> counts.put(key, 0L));
+    this(
+        Stream.<Enum<?>[]>of(
+                Fault.values(),
+                Path.values(),
+                ReplicaEvent.Kind.values(),
+                ReplicaException.Reason.values())
+            .flatMap(Arrays::stream)
+            .toList());
   }
 
-  void incrementCount(Enum<?> key) {
+  /** Reports each of {@code keys} even if its count stays 0. */
+  public Coverage(List<? extends Enum<?>> keys) {
+    keys.forEach(key -> counts.put(key, 0L));
+  }
+
+  public void incrementCount(Enum<?> key) {
     counts.merge(key, 1L, Long::sum);
   }
 
-  void addCounts(Coverage other) {
+  void addFaultCounts(Coverage other) {
+    for (Fault fault : Fault.values()) {
+      counts.merge(fault, other.counts.getOrDefault(fault, 0L), Long::sum);
+    }
+  }
+
+  public void addCounts(Coverage other) {
     other.counts.forEach((key, count) -> counts.merge(key, count, Long::sum));
   }
 
   /** Returns every count, zeros included, by a name such as {@code Fault.CRASH}. */
-  Map<String, Long> getCounts() {
+  public Map<String, Long> getCounts() {
     Map<String, Long> namedCounts = new LinkedHashMap<>();
     counts.forEach(
         (key, count) ->

@@ -39,6 +39,10 @@ final class ObservedStateMachine implements StateMachine<List<Response>> {
     return delegate.executeQuery(query);
   }
 
+  long getConfigurationIndex() {
+    return delegate.getConfigurationIndex();
+  }
+
   ByteString exportBytes() {
     ByteString bytes = ByteString.EMPTY;
     try (StateExport export = delegate.exportState()) {

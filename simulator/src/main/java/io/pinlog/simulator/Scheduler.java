@@ -9,7 +9,7 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** The simulated clock, the event queue and the only source of randomness of a run. */
-final class Scheduler {
+public final class Scheduler {
   private record Event(long timeMillis, long sequence, Runnable task) implements Comparable<Event> {
     @Override
     public int compareTo(Event other) {
@@ -21,33 +21,33 @@ final class Scheduler {
 
   private static final int MAX_EVENTS_PER_MILLISECOND = 100_000;
 
-  final SplittableRandom random;
+  public final SplittableRandom random;
 
   private final PriorityQueue<Event> events = new PriorityQueue<>();
   private final @Nullable Consumer<String> traceOutput;
   private long timeMillis;
   private long eventCount;
 
-  Scheduler(long seed, @Nullable Consumer<String> traceOutput) {
+  public Scheduler(long seed, @Nullable Consumer<String> traceOutput) {
     this.traceOutput = traceOutput;
     random = new SplittableRandom(seed);
   }
 
-  long getTimeMillis() {
+  public long getTimeMillis() {
     return timeMillis;
   }
 
   /** Tasks with the same due time run in the order of scheduling. */
-  void scheduleTask(long delayMillis, Runnable task) {
+  public void scheduleTask(long delayMillis, Runnable task) {
     events.add(new Event(timeMillis + delayMillis, eventCount++, task));
   }
 
-  void runFor(long durationMillis) {
+  public void runFor(long durationMillis) {
     runUntil(() -> false, durationMillis);
   }
 
   /** Evaluates {@code condition} after every event. Returns false after the timeout. */
-  boolean runUntil(BooleanSupplier condition, long timeoutMillis) {
+  public boolean runUntil(BooleanSupplier condition, long timeoutMillis) {
     long deadlineMillis = timeMillis + timeoutMillis;
     int simultaneousCount = 0;
     while (!condition.getAsBoolean()) {
@@ -66,20 +66,20 @@ final class Scheduler {
     return true;
   }
 
-  boolean drawBoolean(double probability) {
+  public boolean drawBoolean(double probability) {
     return probability > 0 && random.nextDouble() < probability;
   }
 
-  <T> T drawElement(List<T> elements) {
+  public <T> T drawElement(List<T> elements) {
     return elements.get(random.nextInt(elements.size()));
   }
 
   /** Draws log-uniformly from 1 to {@code maxMillis}, so that every time scale is likely. */
-  long drawDuration(long maxMillis) {
+  public long drawDuration(long maxMillis) {
     return (long) StrictMath.pow((double) maxMillis, random.nextDouble());
   }
 
-  void writeTrace(Supplier<String> line) {
+  public void writeTrace(Supplier<String> line) {
     if (traceOutput != null) {
       traceOutput.accept("%6d %s".formatted(timeMillis, line.get()));
     }

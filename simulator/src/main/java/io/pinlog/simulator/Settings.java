@@ -34,6 +34,18 @@ record Settings(
         new LogOptions(256 << 10, 256 << 10, 1 << 20, true));
   }
 
+  Settings withGroupCount(int count) {
+    return new Settings(
+        replicaCount,
+        nodeCount,
+        count,
+        maxDiskMillis,
+        maxApplyMillis,
+        maxThinkMillis,
+        replicaOptions,
+        logOptions);
+  }
+
   static Settings drawRandom(Scheduler scheduler) {
     int replicaCount = scheduler.drawElement(List.of(1, 3, 3, 3, 3, 3, 3, 5, 5, 5));
     RaftOptions defaults = RaftOptions.DEFAULT;

@@ -2,15 +2,15 @@ package io.pinlog.simulator;
 
 import org.jspecify.annotations.Nullable;
 
-/** A violated {@link Invariant}. */
-final class Violation extends RuntimeException {
-  final Invariant invariant;
+/** A violated invariant. */
+public final class Violation extends RuntimeException {
+  final Enum<?> invariant;
 
-  Violation(Invariant invariant, String description) {
+  public Violation(Enum<?> invariant, String description) {
     this(invariant, description, null);
   }
 
-  Violation(Invariant invariant, String description, @Nullable Throwable cause) {
+  public Violation(Enum<?> invariant, String description, @Nullable Throwable cause) {
     super(invariant + ": " + description, cause);
     this.invariant = invariant;
   }

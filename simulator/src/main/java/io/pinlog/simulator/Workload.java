@@ -9,7 +9,7 @@ import java.util.function.Function;
 import java.util.function.Supplier;
 
 /** The state machine, the clients and the reference model of one group. */
-interface Workload {
+public interface Workload {
   /** A request, and the client's reaction to its response. */
   record Operation(Request request, Consumer<Response> onResponse) {}
 

@@ -1,6 +1,5 @@
 package io.pinlog.worker;
 
-import io.pinlog.worker.environment.WorkerEnvironment;
 import com.google.protobuf.ByteString;
 import io.pinlog.api.PinlogException;
 import io.pinlog.api.RequestExecutor;
@@ -11,6 +10,7 @@ import io.pinlog.api.v1.LoadStreamResponse;
 import io.pinlog.api.v1.Pin;
 import io.pinlog.client.Futures;
 import io.pinlog.engine.Release;
+import io.pinlog.worker.environment.WorkerEnvironment;
 import io.pinlog.worker.extension.OwnedApplication;
 import io.pinlog.worker.extension.ReplaySummary;
 import io.pinlog.worker.extension.WorkerContext;
@@ -29,7 +29,7 @@ import java.util.function.Supplier;
 /** Implements the services that the runtime offers to extensions. */
 final class RuntimeContext implements WorkerContext {
   private final WorkerEnvironment environment;
-private final RequestExecutor executor;
+  private final RequestExecutor executor;
   private final String owner;
   private final AssignedPartitions partitions;
   private final ReleaseCache releases;
@@ -38,14 +38,17 @@ private final RequestExecutor executor;
   // Has permits of its own, so rehydration for a waiting request never queues behind it.
   private final HistoryReplayer replayer;
 
-  RuntimeContext(WorkerEnvironment environment, RequestExecutor executor,
+  RuntimeContext(
+      WorkerEnvironment environment,
+      RequestExecutor executor,
       String owner,
       AssignedPartitions partitions,
       ReleaseCache releases,
       LogicWatchdog watchdog,
       StreamService streams,
       HistoryReplayer replayer) {
-    this.environment = environment; this.executor = executor;
+    this.environment = environment;
+    this.executor = executor;
     this.owner = owner;
     this.partitions = partitions;
     this.releases = releases;
@@ -59,9 +62,12 @@ private final RequestExecutor executor;
     return executor;
   }
 
-  @Override public WorkerEnvironment getEnvironment() { return environment; }
+  @Override
+  public WorkerEnvironment getEnvironment() {
+    return environment;
+  }
 
-@Override
+  @Override
   public String getOwner() {
     return owner;
   }

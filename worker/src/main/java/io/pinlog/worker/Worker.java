@@ -1,11 +1,11 @@
 package io.pinlog.worker;
 
-import java.util.concurrent.CompletableFuture;
-import io.pinlog.worker.environment.SystemEnvironment;
 import io.pinlog.api.RequestExecutor;
 import io.pinlog.client.PinlogClient;
 import io.pinlog.client.ReleaseClient;
+import io.pinlog.worker.environment.SystemEnvironment;
 import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
 
 /** A worker that is connected to its node over the network. */
 public final class Worker implements AutoCloseable {
@@ -25,7 +25,8 @@ public final class Worker implements AutoCloseable {
         WorkerRuntime.start(
             config,
             new ClusterAccess(client, localExecutor, new ReleaseClient(client)::downloadRelease),
-            new SystemEnvironment(), WorkerExtensions.FACTORIES);
+            new SystemEnvironment(),
+            WorkerExtensions.FACTORIES);
     link =
         new NodeLink(
             config,
@@ -44,9 +45,11 @@ public final class Worker implements AutoCloseable {
   }
 
   /** See {@link WorkerRuntime#getRestartRequest}. */
-public CompletableFuture<?> getRestartRequest() { return runtime.getRestartRequest(); }
+  public CompletableFuture<?> getRestartRequest() {
+    return runtime.getRestartRequest();
+  }
 
-@Override
+  @Override
   public void close() {
     link.close();
     runtime.close();

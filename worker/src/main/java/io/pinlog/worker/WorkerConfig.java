@@ -12,9 +12,9 @@ import java.time.Duration;
  */
 public record WorkerConfig(
     String nodeAddress, String secret, Duration stepTimeout, long memoryBytes) {
-  public static WorkerConfig createForProcess(String nodeAddress, String secret, Duration stepTimeout) {
-    return new WorkerConfig(
-        nodeAddress, secret, stepTimeout, Runtime.getRuntime().maxMemory());
+  public static WorkerConfig createForProcess(
+      String nodeAddress, String secret, Duration stepTimeout) {
+    return new WorkerConfig(nodeAddress, secret, stepTimeout, Runtime.getRuntime().maxMemory());
   }
 
   /** Omits the secret. */

@@ -1,6 +1,5 @@
 package io.pinlog.worker;
 
-import io.pinlog.worker.environment.WorkerEnvironment;
 import io.pinlog.api.PinlogException;
 import io.pinlog.api.v1.Assignment;
 import io.pinlog.api.v1.ErrorCode;
@@ -9,6 +8,7 @@ import io.pinlog.api.v1.Request;
 import io.pinlog.api.v1.Response;
 import io.pinlog.api.v1.StreamRecord;
 import io.pinlog.client.StoreClient;
+import io.pinlog.worker.environment.WorkerEnvironment;
 import io.pinlog.worker.extension.OwnedApplication;
 import io.pinlog.worker.extension.ShadowMismatch;
 import io.pinlog.worker.extension.WorkerContext;
@@ -39,7 +39,7 @@ public final class WorkerRuntime implements AutoCloseable {
   private final String owner;
   private final ClusterAccess cluster;
   private final WorkerEnvironment environment;
-private final LogicWatchdog watchdog;
+  private final LogicWatchdog watchdog;
   private final ReleaseCache releases;
   private final EffectRunner effects;
   private final StreamService streams;
@@ -50,8 +50,13 @@ private final LogicWatchdog watchdog;
   private final Semaphore extensionPermits = new Semaphore(MAX_EXTENSION_REQUESTS);
   private boolean closed;
 
-  private WorkerRuntime(WorkerConfig config, ClusterAccess cluster, WorkerEnvironment environment) { this.cluster = cluster; this.environment = environment;
-    owner = "worker@%s#%016x".formatted(config.nodeAddress(), environment.createUniqueId().getLeastSignificantBits());
+  private WorkerRuntime(WorkerConfig config, ClusterAccess cluster, WorkerEnvironment environment) {
+    this.cluster = cluster;
+    this.environment = environment;
+    owner =
+        "worker@%s#%016x"
+            .formatted(
+                config.nodeAddress(), environment.createUniqueId().getLeastSignificantBits());
     watchdog = new LogicWatchdog(config.stepTimeout(), environment);
     releases = new ReleaseCache(cluster.releaseDownloader(), watchdog, environment);
     effects = new EffectRunner(releases, watchdog, environment);
@@ -71,7 +76,8 @@ private final LogicWatchdog watchdog;
             config.memoryBytes());
     workflowHandler = new WorkflowRequestHandler(partitions, streams);
     context =
-        new RuntimeContext(environment, 
+        new RuntimeContext(
+            environment,
             cluster.executor(),
             owner,
             partitions,
@@ -84,7 +90,9 @@ private final LogicWatchdog watchdog;
   /** Starts a runtime without partitions. */
   public static WorkerRuntime start(
       WorkerConfig config,
-      ClusterAccess cluster, WorkerEnvironment environment, List<Function<WorkerContext, WorkerExtension>> extensionFactories) {
+      ClusterAccess cluster,
+      WorkerEnvironment environment,
+      List<Function<WorkerContext, WorkerExtension>> extensionFactories) {
     WorkerRuntime runtime = new WorkerRuntime(config, cluster, environment);
     extensionFactories.forEach(factory -> runtime.extensions.add(factory.apply(runtime.context)));
     return runtime;
@@ -95,9 +103,11 @@ private final LogicWatchdog watchdog;
   }
 
   /** Returns a future that completes when only a new process can end a call of user code. */
-public CompletableFuture<?> getRestartRequest() { return watchdog.getRestartRequest(); }
+  public CompletableFuture<?> getRestartRequest() {
+    return watchdog.getRestartRequest();
+  }
 
-/** Sets the groups that the node leads. */
+  /** Sets the groups that the node leads. */
   public synchronized void applyAssignment(Assignment assignment) {
     if (!closed && !assignment.equals(partitions.getAssignment())) {
       partitions.applyAssignment(assignment, this::createEntry);
@@ -131,7 +141,11 @@ public CompletableFuture<?> getRestartRequest() { return watchdog.getRestartRequ
   private AssignedPartitions.Entry createEntry(LedGroup group) {
     var partition =
         new OwnedPartition(
-            group, owner, new StoreClient(cluster.localExecutor()), this::handleOwnershipChange, environment);
+            group,
+            owner,
+            new StoreClient(cluster.localExecutor()),
+            this::handleOwnershipChange,
+            environment);
     return new AssignedPartitions.Entry(
         partition,
         new TaskScanner(partition, cluster.executor(), streams, effects),

@@ -46,12 +46,19 @@ final class AccountReleases {
                       + " return new State(100 * old.getField(\"balance\").asLong()); }"));
 
   /** Its state has a ratio that is NaN while the balance is 0. */
-static final ByteString WITH_RATIO = compileRelease(SOURCE.replace("State(long balance) {}", "State(long balance, double ratio) {" + " State(long balance) { this(balance, 0.0 / balance); } }"));
+  static final ByteString WITH_RATIO =
+      compileRelease(
+          SOURCE.replace(
+              "State(long balance) {}",
+              "State(long balance, double ratio) {"
+                  + " State(long balance) { this(balance, 0.0 / balance); } }"));
 
-/** Its static initializer waits for the monitor of the string {@code block:initializer}. */
-static final ByteString BLOCKING_INITIALIZER = compileRelease(SOURCE.replace("// MIGRATION", "static { causeFailure(\"block:initializer\"); }"));
+  /** Its static initializer waits for the monitor of the string {@code block:initializer}. */
+  static final ByteString BLOCKING_INITIALIZER =
+      compileRelease(
+          SOURCE.replace("// MIGRATION", "static { causeFailure(\"block:initializer\"); }"));
 
-private AccountReleases() {}
+  private AccountReleases() {}
 
   static byte[] getJar(ByteString release) {
     return JARS.get(release);

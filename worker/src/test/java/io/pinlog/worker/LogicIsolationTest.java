@@ -1,15 +1,16 @@
 package io.pinlog.worker;
 
-import java.time.Duration;
-import io.pinlog.api.v1.SignalResponse;
-import org.junit.jupiter.api.Test;
-import java.util.concurrent.CompletableFuture;
-import io.pinlog.api.v1.ErrorCode;
-import io.pinlog.client.Futures;
-import org.junit.jupiter.api.AfterEach;
+import static io.pinlog.worker.TestPartition.assignVersion;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static io.pinlog.worker.TestPartition.assignVersion;
+
+import io.pinlog.api.v1.ErrorCode;
+import io.pinlog.api.v1.SignalResponse;
+import io.pinlog.client.Futures;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
 
 class LogicIsolationTest extends WorkerTestBase {
   private static final String BLOCKING_INPUT = "{'mode':'block:step'}";
@@ -17,15 +18,21 @@ class LogicIsolationTest extends WorkerTestBase {
   private final CompletableFuture<Boolean> monitorRelease = new CompletableFuture<>();
 
   @AfterEach
-  void releaseMonitor() { monitorRelease.complete(true); }
+  void releaseMonitor() {
+    monitorRelease.complete(true);
+  }
 
   @Test
   void stateWithoutAJsonFormFailsTheSignalAndStoresNothing() {
     partition.deployVersions(assignVersion(1, AccountReleases.WITH_RATIO));
     worker.sendDeposit(STREAM, 1);
-    assertThat(assertFailure(worker.startDeposit(STREAM, "r", -1), ErrorCode.LOGIC_FAILED).getMessage()).contains(STREAM, "ratio", "NaN");
+    assertThat(
+            assertFailure(worker.startDeposit(STREAM, "r", -1), ErrorCode.LOGIC_FAILED)
+                .getMessage())
+        .contains(STREAM, "ratio", "NaN");
     assertThat(partition.readRecords(STREAM)).hasSize(1);
-    assertThat(Futures.await(worker.client.getWorkflow(STREAM)).getState().toStringUtf8()).isEqualTo("{\"balance\":1,\"ratio\":0.0}");
+    assertThat(Futures.await(worker.client.getWorkflow(STREAM)).getState().toStringUtf8())
+        .isEqualTo("{\"balance\":1,\"ratio\":0.0}");
   }
 
   @Test
@@ -36,7 +43,8 @@ class LogicIsolationTest extends WorkerTestBase {
     var retry = worker.startSignal(STREAM, "stored", "Fail", BLOCKING_INPUT);
     var queued = worker.startDeposit(STREAM, "queued", 2);
 
-    assertThat(assertFailure(blocked, ErrorCode.LOGIC_FAILED).getMessage()).contains(STREAM, "cannot be interrupted");
+    assertThat(assertFailure(blocked, ErrorCode.LOGIC_FAILED).getMessage())
+        .contains(STREAM, "cannot be interrupted");
     assertThat(Futures.await(retry)).isEqualTo(original);
     assertThat(Futures.await(queued).getPosition()).isEqualTo(1);
     Futures.await(worker.runtime.getRestartRequest());
@@ -52,7 +60,8 @@ class LogicIsolationTest extends WorkerTestBase {
     blockCalls("block:step");
     worker.sendSignal(STREAM, "StartFailingTimer", BLOCKING_INPUT);
     waitUntil(() -> partition.getHead(STREAM).hasParking());
-    assertThat(partition.getHead(STREAM).getParking().getReason()).contains("cannot be interrupted");
+    assertThat(partition.getHead(STREAM).getParking().getReason())
+        .contains("cannot be interrupted");
   }
 
   @Test
@@ -60,21 +69,35 @@ class LogicIsolationTest extends WorkerTestBase {
     worker.sendDeposit(STREAM, 1);
     worker.sendSignal(STREAM, "Fail", BLOCKING_INPUT);
     blockCalls("block:step");
-    assertThat(assertFailure(worker.startDeposit(STREAM, "r", 1), ErrorCode.STREAM_PARKED).getMessage()).contains("cannot be interrupted");
+    assertThat(
+            assertFailure(worker.startDeposit(STREAM, "r", 1), ErrorCode.STREAM_PARKED)
+                .getMessage())
+        .contains("cannot be interrupted");
   }
 
   @Test
   void staticInitializerThatNeverReturnsFailsTheSignal() {
     blockCalls("block:initializer");
     partition.deployVersions(assignVersion(1, AccountReleases.BLOCKING_INITIALIZER));
-    assertThatThrownBy(() -> worker.sendDeposit(STREAM, 1)).hasMessageContaining("static initializer");
+    assertThatThrownBy(() -> worker.sendDeposit(STREAM, 1))
+        .hasMessageContaining("static initializer");
   }
 
-  /** Holds the monitor of {@code mode}, and replaces the worker with one that has a short timeout. */
+  /**
+   * Holds the monitor of {@code mode}, and replaces the worker with one that has a short timeout.
+   */
   private void blockCalls(String mode) {
     CompletableFuture<Boolean> acquisition = new CompletableFuture<>();
     Object monitor = mode.intern();
-    Thread.ofPlatform().daemon().start(() -> { synchronized (monitor) { acquisition.complete(true); monitorRelease.join(); } });
+    Thread.ofPlatform()
+        .daemon()
+        .start(
+            () -> {
+              synchronized (monitor) {
+                acquisition.complete(true);
+                monitorRelease.join();
+              }
+            });
     acquisition.join();
     worker.runtime.close();
     worker = partition.startWorker(Duration.ofSeconds(1), 256 << 20);

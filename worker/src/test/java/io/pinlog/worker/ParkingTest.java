@@ -1,10 +1,5 @@
 package io.pinlog.worker;
 
-import java.nio.file.Files;
-import io.pinlog.api.v1.RecordKind;
-import java.io.IOException;
-import org.junit.jupiter.api.io.TempDir;
-import java.nio.file.Path;
 import static io.pinlog.worker.AccountReleases.FIXED;
 import static io.pinlog.worker.AccountReleases.ORIGINAL;
 import static io.pinlog.worker.AccountReleases.SECOND_VERSION;
@@ -12,15 +7,20 @@ import static io.pinlog.worker.TestPartition.assignVersion;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.pinlog.api.v1.ErrorCode;
+import io.pinlog.api.v1.RecordKind;
 import io.pinlog.api.v1.SignalResponse;
 import io.pinlog.api.v1.StreamStatus;
 import io.pinlog.client.Futures;
+import java.io.IOException;
 import java.lang.management.ManagementFactory;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import jdk.management.VirtualThreadSchedulerMXBean;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -107,23 +107,31 @@ class ParkingTest extends WorkerTestBase {
         .isEqualTo(3);
   }
 
-  @ParameterizedTest @ValueSource(booleans = {true, false})
-void cancelledStreamFinishesItsEffectsWithoutAUsableRelease(boolean unserved, @TempDir Path directory) throws IOException {
-worker.sendDeposit(STREAM, 13);
-worker.sendSignal(STREAM, "Call", "{'effect':'retried','mode':'block','logFile':'%s'}".formatted(directory.resolve("log")));
-worker.runtime.close();
-partition.deployVersions(unserved ? assignVersion(2, SECOND_VERSION) : assignVersion(1, AccountReleases.DIVERGENT));
-restartWorker();
-waitUntil(() -> partition.getHead(STREAM).hasParking());
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void cancelledStreamFinishesItsEffectsWithoutAUsableRelease(
+      boolean unserved, @TempDir Path directory) throws IOException {
+    worker.sendDeposit(STREAM, 13);
+    worker.sendSignal(
+        STREAM,
+        "Call",
+        "{'effect':'retried','mode':'block','logFile':'%s'}".formatted(directory.resolve("log")));
+    worker.runtime.close();
+    partition.deployVersions(
+        unserved ? assignVersion(2, SECOND_VERSION) : assignVersion(1, AccountReleases.DIVERGENT));
+    restartWorker();
+    waitUntil(() -> partition.getHead(STREAM).hasParking());
 
-Files.createFile(directory.resolve("log.unblock"));
-Futures.await(worker.client.cancelWorkflow(STREAM, "c", "test"));
-waitUntil(() -> partition.readRecords(STREAM).getLast().getKind() == RecordKind.EFFECT_FINISHED);
-assertThat(partition.getHead(STREAM).hasParking()).isFalse();
-assertThat(worker.runtime.getContext().verifyStream(STREAM, _ -> ORIGINAL).recordCount()).isEqualTo(4);
-}
+    Files.createFile(directory.resolve("log.unblock"));
+    Futures.await(worker.client.cancelWorkflow(STREAM, "c", "test"));
+    waitUntil(
+        () -> partition.readRecords(STREAM).getLast().getKind() == RecordKind.EFFECT_FINISHED);
+    assertThat(partition.getHead(STREAM).hasParking()).isFalse();
+    assertThat(worker.runtime.getContext().verifyStream(STREAM, _ -> ORIGINAL).recordCount())
+        .isEqualTo(4);
+  }
 
-private void parkByTimer() {
+  private void parkByTimer() {
     worker.sendDeposit(STREAM, 1);
     worker.sendSignal(STREAM, "StartFailingTimer", "{'mode':'throw'}");
     waitUntil(() -> partition.getHead(STREAM).hasParking());

@@ -1,6 +1,5 @@
 package io.pinlog.worker;
 
-import io.pinlog.worker.environment.SystemEnvironment;
 import com.google.protobuf.ByteString;
 import io.pinlog.api.PinlogException;
 import io.pinlog.api.RequestExecutor;
@@ -13,6 +12,7 @@ import io.pinlog.api.v1.SignalResponse;
 import io.pinlog.api.v1.StoreQuery;
 import io.pinlog.client.Futures;
 import io.pinlog.client.WorkflowClient;
+import io.pinlog.worker.environment.SystemEnvironment;
 import io.pinlog.worker.extension.ShadowMismatch;
 import io.pinlog.worker.extension.WorkerExtension;
 import java.util.List;
@@ -42,7 +42,8 @@ final class TestWorker implements WorkerExtension {
         WorkerRuntime.start(
             config,
             new ClusterAccess(this::executeRouted, this::executeLocally, this::downloadRelease),
-            new SystemEnvironment(), List.of(_ -> this));
+            new SystemEnvironment(),
+            List.of(_ -> this));
     client =
         new WorkflowClient(
             request -> runtime.handleRequest(request).thenCompose(TestPartition::convertResponse));

@@ -1,6 +1,5 @@
 package io.pinlog.cli.node;
 
-import java.time.Duration;
 import com.google.auto.service.AutoService;
 import io.pinlog.api.PinlogException;
 import io.pinlog.api.Protocol;
@@ -17,6 +16,7 @@ import io.pinlog.worker.WorkerConfig;
 import java.io.IOException;
 import java.nio.file.FileSystemException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
@@ -27,8 +27,8 @@ import picocli.CommandLine.Option;
 /** Runs a node in the foreground until the process is terminated. */
 @AutoService(TopLevelCommand.class)
 @Command(name = "node", description = "Run a node: a store process and its worker.")
-public final class NodeCommand implements TopLevelCommand, Callable<Integer> { private static final int MIN_STEP_TIMEOUT_MS = 1000;
-
+public final class NodeCommand implements TopLevelCommand, Callable<Integer> {
+  private static final int MIN_STEP_TIMEOUT_MS = 1000;
 
   @Option(
       names = "--data-dir",
@@ -85,8 +85,13 @@ public final class NodeCommand implements TopLevelCommand, Callable<Integer> { p
       description = "The worker's maximum heap, such as 512m or 4g. Default: ${DEFAULT-VALUE}.")
   private String workerHeap = "1g";
 
-@Option(names = "--step-timeout-ms", paramLabel = "MILLISECONDS", description = "The time limit of workflow logic for one event. Use one value on all nodes." + " Default: ${DEFAULT-VALUE}.")
-private int stepTimeoutMs = 5000;
+  @Option(
+      names = "--step-timeout-ms",
+      paramLabel = "MILLISECONDS",
+      description =
+          "The time limit of workflow logic for one event. Use one value on all nodes."
+              + " Default: ${DEFAULT-VALUE}.")
+  private int stepTimeoutMs = 5000;
 
   @Override
   public Integer call() throws InterruptedException {
@@ -95,8 +100,13 @@ private int stepTimeoutMs = 5000;
           ErrorCode.INVALID_ARGUMENT,
           "Expected a --worker-heap such as 512m or 4g, found \"%s\"".formatted(workerHeap));
     }
-    if (stepTimeoutMs < MIN_STEP_TIMEOUT_MS) { throw new PinlogException(ErrorCode.INVALID_ARGUMENT, "Expected a --step-timeout-ms of at least %d, found %d".formatted(MIN_STEP_TIMEOUT_MS, stepTimeoutMs)); }
-NodeConfig config =
+    if (stepTimeoutMs < MIN_STEP_TIMEOUT_MS) {
+      throw new PinlogException(
+          ErrorCode.INVALID_ARGUMENT,
+          "Expected a --step-timeout-ms of at least %d, found %d"
+              .formatted(MIN_STEP_TIMEOUT_MS, stepTimeoutMs));
+    }
+    NodeConfig config =
         new NodeConfig(
             dataDirectory,
             listenAddress,
@@ -125,7 +135,9 @@ NodeConfig config =
 
   private AutoCloseable startWorker(String localAddress, WorkerLink link) {
     if (inProcessWorker) {
-      return Worker.start(WorkerConfig.createForProcess(localAddress, link.getSecret(), Duration.ofMillis(stepTimeoutMs)));
+      return Worker.start(
+          WorkerConfig.createForProcess(
+              localAddress, link.getSecret(), Duration.ofMillis(stepTimeoutMs)));
     }
     return new WorkerSupervisor(
         WorkerCommand.createCommand(localAddress, workerHeap, stepTimeoutMs),

@@ -1,6 +1,5 @@
 package io.pinlog.cli.node;
 
-import java.time.Duration;
 import com.google.auto.service.AutoService;
 import com.google.common.base.CharMatcher;
 import com.google.common.base.Splitter;
@@ -15,6 +14,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
@@ -30,7 +30,8 @@ public final class WorkerCommand implements TopLevelCommand, Callable<Integer> {
   @Option(names = "--node", required = true, paramLabel = "HOST:PORT")
   private String nodeAddress = "";
 
-@Option(names = "--step-timeout-ms", required = true) private int stepTimeoutMs;
+  @Option(names = "--step-timeout-ms", required = true)
+  private int stepTimeoutMs;
 
   /** Returns the command line of a worker that uses this process's JVM and class path. */
   static List<String> createCommand(String nodeAddress, String heapSize, int stepTimeoutMs) {
@@ -59,9 +60,11 @@ public final class WorkerCommand implements TopLevelCommand, Callable<Integer> {
     // Workflow code must not be able to close or consume the pipe from the store process.
     InputStream storePipe = System.in;
     System.setIn(InputStream.nullInputStream());
-    Worker worker = Worker.start(WorkerConfig.createForProcess(nodeAddress, secret, Duration.ofMillis(stepTimeoutMs)));
-// The node starts a new worker process.
-worker.getRestartRequest().whenComplete((_, _) -> Runtime.getRuntime().halt(1));
+    Worker worker =
+        Worker.start(
+            WorkerConfig.createForProcess(nodeAddress, secret, Duration.ofMillis(stepTimeoutMs)));
+    // The node starts a new worker process.
+    worker.getRestartRequest().whenComplete((_, _) -> Runtime.getRuntime().halt(1));
     Runtime.getRuntime().addShutdownHook(new Thread(worker::close, "worker-shutdown"));
     try {
       storePipe.transferTo(OutputStream.nullOutputStream());

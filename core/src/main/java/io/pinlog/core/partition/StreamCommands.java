@@ -142,10 +142,12 @@ final class StreamCommands {
   }
 
   private void checkRelease(StreamRecord record) {
-    boolean isCancelled = record.getKind() == RecordKind.CANCELLED || writer.getHead().getStatus() == StreamStatus.STREAM_CANCELLED;
-if (isCancelled && record.getRelease().isEmpty()) {
-// A cancellation and the task outcomes after it run no logic, so they need no release.
-return;
+    boolean isCancelled =
+        record.getKind() == RecordKind.CANCELLED
+            || writer.getHead().getStatus() == StreamStatus.STREAM_CANCELLED;
+    if (isCancelled && record.getRelease().isEmpty()) {
+      // A cancellation and the task outcomes after it run no logic, so they need no release.
+      return;
     }
     Pin pin = writer.resolvePin(record);
     long generation = access.ownership().getGeneration();

@@ -56,9 +56,11 @@ public abstract class Codec {
   }
 
   /** Throws what {@link #encodeJson} would, without building the text. */
-public final void checkEncodable(@Nullable Object value) { writeValue(value, new JsonWriter(/* discarding= */ true)); }
+  public final void checkEncodable(@Nullable Object value) {
+    writeValue(value, new JsonWriter(/* discarding= */ true));
+  }
 
-final String formatJson(@Nullable Object value) {
+  final String formatJson(@Nullable Object value) {
     JsonWriter writer = new JsonWriter(/* discarding= */ false);
     writeValue(value, writer);
     return writer.toString();

@@ -8,41 +8,60 @@ final class JsonWriter {
 
   private final StringBuilder text = new StringBuilder(64);
   private final boolean discarding;
-private int depth;
+  private int depth;
   private boolean needsComma;
 
-/** A {@code discarding} writer produces no text. It only checks the nesting depth. */
-JsonWriter(boolean discarding) { this.discarding = discarding; }
+  /** A {@code discarding} writer produces no text. It only checks the nesting depth. */
+  JsonWriter(boolean discarding) {
+    this.discarding = discarding;
+  }
 
-boolean isDiscarding() { return discarding; }
+  boolean isDiscarding() {
+    return discarding;
+  }
 
   void openContainer(char bracket) {
     if (++depth > MAX_DEPTH) {
       throw new JsonException("expected a nesting depth of at most " + MAX_DEPTH + ", found more");
     }
-    if (discarding) { return; } writeSeparator();
+    if (discarding) {
+      return;
+    }
+    writeSeparator();
     text.append(bracket);
     needsComma = false;
   }
 
   void closeContainer(char bracket) {
-    depth--; if (discarding) { return; }
+    depth--;
+    if (discarding) {
+      return;
+    }
     text.append(bracket);
     needsComma = true;
   }
 
   void writeName(String name) {
-    if (discarding) { return; } writeString(name);
+    if (discarding) {
+      return;
+    }
+    writeString(name);
     text.append(':');
     needsComma = false;
   }
 
-  void writeLiteral(String literal) { if (discarding) { return; }
+  void writeLiteral(String literal) {
+    if (discarding) {
+      return;
+    }
     writeSeparator();
     text.append(literal);
   }
 
-  void writeString(String value) { if (discarding) { return; }
+  void writeString(String value) {
+    if (discarding) {
+      return;
+    }
     writeSeparator();
     text.append('"');
     int unwrittenIndex = 0;

@@ -206,8 +206,10 @@ final class ScalarCodec extends Codec {
   @Override
   void writeValue(@Nullable Object value, JsonWriter writer) {
     // Only these formatters can fail.
-boolean hasRange = syntax == Syntax.NUMBER || value instanceof BigInteger;
-if (writer.isDiscarding() && !hasRange) { requireValue(value); } else if (syntax == Syntax.STRING) {
+    boolean hasRange = syntax == Syntax.NUMBER || value instanceof BigInteger;
+    if (writer.isDiscarding() && !hasRange) {
+      requireValue(value);
+    } else if (syntax == Syntax.STRING) {
       writer.writeString(formatText(value));
     } else {
       writer.writeLiteral(formatText(value));

@@ -1,12 +1,11 @@
 package io.pinlog.worker.deploy;
 
-import io.pinlog.worker.environment.WorkerEnvironment;
-import java.util.concurrent.CompletableFuture;
-import io.pinlog.worker.environment.WakeupSignal;
-
 import io.pinlog.api.PinlogException;
 import io.pinlog.worker.deploy.job.Waits;
+import io.pinlog.worker.environment.WakeupSignal;
+import io.pinlog.worker.environment.WorkerEnvironment;
 import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -15,9 +14,11 @@ import org.slf4j.LoggerFactory;
 public final class BackgroundLoop implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(BackgroundLoop.class);
 
-  private final WorkerEnvironment environment; private final WakeupSignal wakeups;
+  private final WorkerEnvironment environment;
+  private final WakeupSignal wakeups;
   private final Thread thread;
-  private volatile CompletableFuture<Boolean> iterationEnd = new CompletableFuture<>(); private volatile boolean closed;
+  private volatile CompletableFuture<Boolean> iterationEnd = new CompletableFuture<>();
+  private volatile boolean closed;
   private volatile String lastError = "";
 
   /**
@@ -26,8 +27,14 @@ public final class BackgroundLoop implements AutoCloseable {
    * @param retryInterval the delay after an exception
    * @param iteration returns the delay before the next iteration
    */
-  public BackgroundLoop(WorkerEnvironment environment, String name, Duration retryInterval, Supplier<Duration> iteration) {
-    this.environment = environment; wakeups = new WakeupSignal(environment); thread = Thread.ofVirtual().name(name).unstarted(() -> runLoop(name, retryInterval, iteration));
+  public BackgroundLoop(
+      WorkerEnvironment environment,
+      String name,
+      Duration retryInterval,
+      Supplier<Duration> iteration) {
+    this.environment = environment;
+    wakeups = new WakeupSignal(environment);
+    thread = Thread.ofVirtual().name(name).unstarted(() -> runLoop(name, retryInterval, iteration));
   }
 
   public void start() {
@@ -41,7 +48,9 @@ public final class BackgroundLoop implements AutoCloseable {
 
   /** Wakes the loop, and waits until an iteration ends or for {@code timeout}. */
   public void awaitIteration(Duration timeout) {
-    CompletableFuture<?> end = iterationEnd; wakeUp(); Waits.awaitCompletion(environment, end, timeout);
+    CompletableFuture<?> end = iterationEnd;
+    wakeUp();
+    Waits.awaitCompletion(environment, end, timeout);
   }
 
   /** Returns the error message of the last iteration, which is empty if it succeeded. */
@@ -72,7 +81,9 @@ public final class BackgroundLoop implements AutoCloseable {
         }
         lastError = message;
       }
-      CompletableFuture<Boolean> end = iterationEnd; iterationEnd = new CompletableFuture<>(); end.complete(true);
+      CompletableFuture<Boolean> end = iterationEnd;
+      iterationEnd = new CompletableFuture<>();
+      end.complete(true);
       try {
         wakeups.awaitWakeup(delay);
       } catch (InterruptedException e) {

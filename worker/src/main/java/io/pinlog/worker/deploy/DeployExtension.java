@@ -1,6 +1,5 @@
 package io.pinlog.worker.deploy;
 
-import io.pinlog.worker.environment.WorkerEnvironment;
 import static io.pinlog.client.Futures.await;
 
 import io.pinlog.api.PinlogException;
@@ -17,6 +16,7 @@ import io.pinlog.api.v1.Response;
 import io.pinlog.worker.deploy.job.PartitionJobs;
 import io.pinlog.worker.deploy.job.StreamScan;
 import io.pinlog.worker.deploy.job.Waits;
+import io.pinlog.worker.environment.WorkerEnvironment;
 import io.pinlog.worker.extension.ShadowMismatch;
 import io.pinlog.worker.extension.WorkerContext;
 import io.pinlog.worker.extension.WorkerExtension;
@@ -35,7 +35,7 @@ public final class DeployExtension implements WorkerExtension {
   private static final Logger LOGGER = LoggerFactory.getLogger(DeployExtension.class);
 
   private final WorkerEnvironment environment;
-private final RequestExecutor executor;
+  private final RequestExecutor executor;
   private final ApplicationRepository repository;
   private final ManifestCatalog catalog;
   private final PartitionJobs jobs;
@@ -44,7 +44,8 @@ private final RequestExecutor executor;
   private @Nullable RolloutCoordinator coordinator;
 
   public DeployExtension(WorkerContext context) {
-    environment = context.getEnvironment(); executor = context.getExecutor();
+    environment = context.getEnvironment();
+    executor = context.getExecutor();
     repository = new ApplicationRepository(executor);
     catalog = new ManifestCatalog(repository, context::getRelease);
     jobs = new PartitionJobs(context);

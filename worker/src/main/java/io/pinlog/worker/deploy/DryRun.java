@@ -1,8 +1,5 @@
 package io.pinlog.worker.deploy;
 
-import java.util.concurrent.locks.ReentrantLock;
-import io.pinlog.worker.environment.WorkerEnvironment;
-import java.util.concurrent.locks.Lock;
 import static io.pinlog.client.Futures.await;
 
 import io.pinlog.api.RequestExecutor;
@@ -17,17 +14,22 @@ import io.pinlog.client.JobPoller;
 import io.pinlog.worker.deploy.plan.RolloutJobs;
 import io.pinlog.worker.deploy.plan.RolloutTransitions;
 import io.pinlog.worker.deploy.plan.Transition;
+import io.pinlog.worker.environment.WorkerEnvironment;
+import java.util.concurrent.locks.Lock;
+import java.util.concurrent.locks.ReentrantLock;
 import org.jspecify.annotations.Nullable;
 
 /** Runs a rollout's checks on a private copy of the state. Each poll advances it. Thread-safe. */
 final class DryRun {
-  private final Lock lock = new ReentrantLock();private final WorkerEnvironment environment;
-private final RequestExecutor executor;
+  private final Lock lock = new ReentrantLock();
+  private final WorkerEnvironment environment;
+  private final RequestExecutor executor;
   private Transition transition;
   private @Nullable JobPoller poller;
 
   DryRun(WorkerEnvironment environment, RequestExecutor executor, Transition start) {
-    this.environment = environment; this.executor = executor;
+    this.environment = environment;
+    this.executor = executor;
     // A pending handoff is the driver's work.
     ApplicationState state =
         start.state().toBuilder()
@@ -36,9 +38,16 @@ private final RequestExecutor executor;
     transition = new Transition(state, start.finishedRollouts(), null);
   }
 
-  Rollout pollRollout(RolloutRequest request) { lock.lock(); try { return advanceRollout(request); } finally { lock.unlock(); } }
+  Rollout pollRollout(RolloutRequest request) {
+    lock.lock();
+    try {
+      return advanceRollout(request);
+    } finally {
+      lock.unlock();
+    }
+  }
 
-private Rollout advanceRollout(RolloutRequest request) {
+  private Rollout advanceRollout(RolloutRequest request) {
     while (true) {
       for (Rollout finished : transition.finishedRollouts()) {
         if (finished.getRequest().equals(request)) {

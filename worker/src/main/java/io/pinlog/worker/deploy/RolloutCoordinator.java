@@ -1,6 +1,5 @@
 package io.pinlog.worker.deploy;
 
-import io.pinlog.worker.environment.WorkerEnvironment;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import io.pinlog.api.PinlogException;
@@ -10,6 +9,7 @@ import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.api.v1.Rollout;
 import io.pinlog.api.v1.RolloutPhase;
 import io.pinlog.api.v1.RolloutRequest;
+import io.pinlog.worker.environment.WorkerEnvironment;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
@@ -22,7 +22,7 @@ final class RolloutCoordinator implements AutoCloseable {
   private static final int MAX_DRY_RUN_COUNT = 64;
 
   private final WorkerEnvironment environment;
-private final RequestExecutor executor;
+  private final RequestExecutor executor;
   private final ApplicationRepository repository;
   private final RolloutStarter starter;
   private final Map<String, RolloutDriver> drivers = new HashMap<>();
@@ -34,13 +34,18 @@ private final RequestExecutor executor;
   private final BackgroundLoop discovery;
   private boolean closed;
 
-  RolloutCoordinator(WorkerEnvironment environment, 
-      RequestExecutor executor, ApplicationRepository repository, ManifestCatalog catalog) {
-    this.environment = environment; this.executor = executor;
+  RolloutCoordinator(
+      WorkerEnvironment environment,
+      RequestExecutor executor,
+      ApplicationRepository repository,
+      ManifestCatalog catalog) {
+    this.environment = environment;
+    this.executor = executor;
     this.repository = repository;
     starter = new RolloutStarter(environment, executor, repository, catalog);
     discovery =
-        new BackgroundLoop(environment, "rollout-discovery", DISCOVERY_RETRY_INTERVAL, this::startDrivers);
+        new BackgroundLoop(
+            environment, "rollout-discovery", DISCOVERY_RETRY_INTERVAL, this::startDrivers);
     discovery.start();
   }
 
@@ -76,7 +81,8 @@ private final RequestExecutor executor;
     DryRun dryRun = dryRuns.getIfPresent(request);
     if (dryRun == null) {
       dryRun =
-          new DryRun(environment, 
+          new DryRun(
+              environment,
               executor,
               starter.planStart(repository.readState(request.getApplication()).state(), request));
       dryRuns.put(request, dryRun);

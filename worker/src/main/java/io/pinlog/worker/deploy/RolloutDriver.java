@@ -1,6 +1,5 @@
 package io.pinlog.worker.deploy;
 
-import io.pinlog.worker.environment.WorkerEnvironment;
 import static io.pinlog.client.Futures.await;
 
 import io.pinlog.api.PinlogException;
@@ -16,6 +15,7 @@ import io.pinlog.client.JobPoller;
 import io.pinlog.worker.deploy.plan.RolloutJobs;
 import io.pinlog.worker.deploy.plan.RolloutTransitions;
 import io.pinlog.worker.deploy.plan.Transition;
+import io.pinlog.worker.environment.WorkerEnvironment;
 import java.time.Duration;
 import java.util.Optional;
 import org.slf4j.Logger;
@@ -34,23 +34,27 @@ final class RolloutDriver implements AutoCloseable {
   private static final Duration FINALIZATION_RETRY_INTERVAL = Duration.ofHours(1);
 
   private final WorkerEnvironment environment;
-private final String application;
+  private final String application;
   private final RequestExecutor executor;
   private final ApplicationRepository repository;
   private final RolloutStarter starter;
   private final BackgroundLoop loop;
   private volatile Rollout latestProgress = Rollout.getDefaultInstance();
 
-  RolloutDriver(WorkerEnvironment environment, 
+  RolloutDriver(
+      WorkerEnvironment environment,
       String application,
       RequestExecutor executor,
       ApplicationRepository repository,
       RolloutStarter starter) {
-    this.environment = environment; this.application = application;
+    this.environment = environment;
+    this.application = application;
     this.executor = executor;
     this.repository = repository;
     this.starter = starter;
-    loop = new BackgroundLoop(environment, "rollout-" + application, RETRY_INTERVAL, this::advanceState);
+    loop =
+        new BackgroundLoop(
+            environment, "rollout-" + application, RETRY_INTERVAL, this::advanceState);
     loop.start();
   }
 

@@ -1,6 +1,5 @@
 package io.pinlog.worker.deploy;
 
-import io.pinlog.worker.environment.WorkerEnvironment;
 import static io.pinlog.client.Futures.await;
 
 import com.google.protobuf.ByteString;
@@ -19,19 +18,24 @@ import io.pinlog.worker.deploy.plan.Plan;
 import io.pinlog.worker.deploy.plan.RollbackPlanner;
 import io.pinlog.worker.deploy.plan.RolloutTransitions;
 import io.pinlog.worker.deploy.plan.Transition;
+import io.pinlog.worker.environment.WorkerEnvironment;
 import java.util.List;
 import java.util.Optional;
 
 /** Gathers the inputs of a rollout's plan, and stores its start. Thread-safe; blocks. */
 final class RolloutStarter {
   private final WorkerEnvironment environment;
-private final RequestExecutor executor;
+  private final RequestExecutor executor;
   private final ApplicationRepository repository;
   private final ManifestCatalog catalog;
 
-  RolloutStarter(WorkerEnvironment environment, 
-      RequestExecutor executor, ApplicationRepository repository, ManifestCatalog catalog) {
-    this.environment = environment; this.executor = executor;
+  RolloutStarter(
+      WorkerEnvironment environment,
+      RequestExecutor executor,
+      ApplicationRepository repository,
+      ManifestCatalog catalog) {
+    this.environment = environment;
+    this.executor = executor;
     this.repository = repository;
     this.catalog = catalog;
   }

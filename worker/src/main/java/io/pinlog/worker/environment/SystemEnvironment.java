@@ -1,28 +1,38 @@
 package io.pinlog.worker.environment;
 
-import java.util.concurrent.CancellationException;
 import com.google.common.util.concurrent.Uninterruptibles;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeoutException;
-import java.time.Duration;
 import io.pinlog.engine.Release;
-import java.util.concurrent.ExecutionException;
+import java.time.Duration;
 import java.util.UUID;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+
 /** The environment of a real process. */
 public final class SystemEnvironment implements WorkerEnvironment {
   @Override
-  public long getTimeMs() { return System.currentTimeMillis(); }
+  public long getTimeMs() {
+    return System.currentTimeMillis();
+  }
 
   @Override
-  public long getNanoTime() { return System.nanoTime(); }
+  public long getNanoTime() {
+    return System.nanoTime();
+  }
 
   @Override
-  public UUID createUniqueId() { return UUID.randomUUID(); }
+  public UUID createUniqueId() {
+    return UUID.randomUUID();
+  }
 
   @Override
-  public boolean awaitCompletion(CompletableFuture<?> future, Duration timeout) throws InterruptedException {
-    if (Thread.interrupted()) { throw new InterruptedException(); }
+  public boolean awaitCompletion(CompletableFuture<?> future, Duration timeout)
+      throws InterruptedException {
+    if (Thread.interrupted()) {
+      throw new InterruptedException();
+    }
     try {
       future.get(TimeUnit.NANOSECONDS.convert(timeout), TimeUnit.NANOSECONDS);
       return true;
@@ -32,7 +42,9 @@ public final class SystemEnvironment implements WorkerEnvironment {
   }
 
   @Override
-  public void sleepFor(Duration duration) throws InterruptedException { Thread.sleep(duration); }
+  public void sleepFor(Duration duration) throws InterruptedException {
+    Thread.sleep(duration);
+  }
 
   @Override
   public void startPlatformThread(String name, Runnable task) {
@@ -40,7 +52,8 @@ public final class SystemEnvironment implements WorkerEnvironment {
   }
 
   @Override
-  public CompletableFuture<?> startTicker(Duration interval, Runnable tick, CompletableFuture<?> end) {
+  public CompletableFuture<?> startTicker(
+      Duration interval, Runnable tick, CompletableFuture<?> end) {
     return CompletableFuture.runAsync(
         () -> {
           while (!end.isDone()) {
@@ -52,5 +65,7 @@ public final class SystemEnvironment implements WorkerEnvironment {
   }
 
   @Override
-  public Release loadRelease(byte[] jar) { return Release.load(jar); }
+  public Release loadRelease(byte[] jar) {
+    return Release.load(jar);
+  }
 }

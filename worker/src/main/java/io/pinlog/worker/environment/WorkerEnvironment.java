@@ -1,9 +1,10 @@
 package io.pinlog.worker.environment;
 
-import java.util.concurrent.CompletableFuture;
 import io.pinlog.engine.Release;
 import java.time.Duration;
 import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+
 /**
  * Every source of nondeterminism in a worker, apart from the cluster and the order in which its
  * virtual threads run. Thread-safe.
@@ -23,7 +24,8 @@ public interface WorkerEnvironment {
   UUID createUniqueId();
 
   /** Returns whether {@code future} completes, normally or not, within {@code timeout}. */
-  boolean awaitCompletion(CompletableFuture<?> future, Duration timeout) throws InterruptedException;
+  boolean awaitCompletion(CompletableFuture<?> future, Duration timeout)
+      throws InterruptedException;
 
   default void sleepFor(Duration duration) throws InterruptedException {
     awaitCompletion(new CompletableFuture<>(), duration);

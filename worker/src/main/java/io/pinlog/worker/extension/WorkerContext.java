@@ -1,11 +1,11 @@
 package io.pinlog.worker.extension;
 
-import io.pinlog.worker.environment.WorkerEnvironment;
 import com.google.protobuf.ByteString;
 import io.pinlog.api.RequestExecutor;
 import io.pinlog.api.v1.Assignment;
 import io.pinlog.api.v1.Pin;
 import io.pinlog.engine.Release;
+import io.pinlog.worker.environment.WorkerEnvironment;
 import java.util.List;
 import java.util.Set;
 import java.util.function.BiPredicate;
@@ -25,7 +25,7 @@ public interface WorkerContext {
 
   WorkerEnvironment getEnvironment();
 
-Assignment getAssignment();
+  Assignment getAssignment();
 
   /** Returns what this worker last acquired in the partitions that are assigned to it. */
   List<OwnedApplication> getOwnedApplications();

@@ -5,5 +5,7 @@ package io.pinlog.worker.logic;
  * thread has taken over the work, so this one must end without changing shared state.
  */
 public final class CallAbandonedError extends Error {
-  CallAbandonedError() { super("The call returned after it had been abandoned"); }
+  CallAbandonedError() {
+    super("The call returned after it had been abandoned");
+  }
 }

@@ -1,17 +1,19 @@
 package io.pinlog.worker.logic;
 
+import com.sun.management.ThreadMXBean;
 import io.pinlog.api.PinlogException;
 import io.pinlog.api.v1.ErrorCode;
-import java.util.function.Consumer;
 import java.lang.management.ManagementFactory;
-import com.sun.management.ThreadMXBean;
+import java.util.function.Consumer;
 
 /** One call of user code on the thread that creates this object, as the watchdog observes it. */
 final class LogicCall {
   static final long TICK_MS = 10;
   static final int BUSY_TICK_COUNT = 2;
+
   /** The time after its deadline that a call has to react to the interrupt. */
   static final int GRACE_TICK_COUNT = 100;
+
   static final long NO_DEADLINE = Long.MAX_VALUE;
 
   /** The heap grew during a call on a virtual thread, whose allocations the JVM does not count. */
@@ -30,7 +32,8 @@ final class LogicCall {
   private boolean heapExceeded;
   private boolean finished;
 
-  LogicCall(long maxTickCount, long maxHeapGrowthBytes, Consumer<PinlogException> abandonmentHandler) {
+  LogicCall(
+      long maxTickCount, long maxHeapGrowthBytes, Consumer<PinlogException> abandonmentHandler) {
     this.maxTickCount = maxTickCount;
     this.maxHeapGrowthBytes = maxHeapGrowthBytes;
     this.abandonmentHandler = abandonmentHandler;
@@ -38,42 +41,63 @@ final class LogicCall {
 
   /** Returns whether the call has occupied a carrier thread for several ticks. */
   synchronized boolean countTick(long heapBytes) {
-    if (finished) { return false; }
+    if (finished) {
+      return false;
+    }
     // A short call can be suspended across one collection, so its first ticks are not compared.
-    if (++tickCount <= BUSY_TICK_COUNT || heapBytes < initialHeapBytes) { initialHeapBytes = heapBytes; }
-    heapExceeded |= maxTickCount != NO_DEADLINE && heapBytes - initialHeapBytes > maxHeapGrowthBytes
-        && (caller.isVirtual() || getAllocatedBytes() > maxHeapGrowthBytes);
+    if (++tickCount <= BUSY_TICK_COUNT || heapBytes < initialHeapBytes) {
+      initialHeapBytes = heapBytes;
+    }
+    heapExceeded |=
+        maxTickCount != NO_DEADLINE
+            && heapBytes - initialHeapBytes > maxHeapGrowthBytes
+            && (caller.isVirtual() || getAllocatedBytes() > maxHeapGrowthBytes);
     if (tickCount > maxTickCount || heapExceeded) {
       caller.interrupt();
       interrupted = true;
     }
     if (tickCount - GRACE_TICK_COUNT > maxTickCount && abandonedTickCount++ == 0) {
-      abandonmentHandler.accept(new PinlogException(ErrorCode.LOGIC_FAILED,
-          "expected the code to return within %d ms, found it in a JDK method or a static initializer that cannot be interrupted".formatted(maxTickCount * TICK_MS)));
+      abandonmentHandler.accept(
+          new PinlogException(
+              ErrorCode.LOGIC_FAILED,
+              "expected the code to return within %d ms, found it in a JDK method or a static initializer that cannot be interrupted"
+                  .formatted(maxTickCount * TICK_MS)));
     }
     runnableTickCount = caller.getState() == Thread.State.RUNNABLE ? runnableTickCount + 1 : 0;
     return caller.isVirtual() && runnableTickCount >= BUSY_TICK_COUNT;
   }
 
   /** Returns the number of ticks for which the call has been running although abandoned. */
-  synchronized long getAbandonedTickCount() { return abandonedTickCount; }
+  synchronized long getAbandonedTickCount() {
+    return abandonedTickCount;
+  }
 
   synchronized void restartDeadline() {
-    if (!interrupted) { tickCount = 0; }
+    if (!interrupted) {
+      tickCount = 0;
+    }
   }
 
   /** Clears the interrupt, and throws if the outcome of the call must be discarded. */
   synchronized void finishCall() {
     finished = true;
-    if (interrupted) { Thread.interrupted(); }
-    if (abandonedTickCount > 0) { throw new CallAbandonedError(); }
+    if (interrupted) {
+      Thread.interrupted();
+    }
+    if (abandonedTickCount > 0) {
+      throw new CallAbandonedError();
+    }
     if (heapExceeded) {
-      throw caller.isVirtual() ? new HeapGrowthException()
-          : new PinlogException(ErrorCode.LOGIC_FAILED, "the logic exceeded its memory limit of " + maxHeapGrowthBytes + " bytes");
+      throw caller.isVirtual()
+          ? new HeapGrowthException()
+          : new PinlogException(
+              ErrorCode.LOGIC_FAILED,
+              "the logic exceeded its memory limit of " + maxHeapGrowthBytes + " bytes");
     }
   }
 
   private long getAllocatedBytes() {
-    return ManagementFactory.getPlatformMXBean(ThreadMXBean.class).getThreadAllocatedBytes(caller.threadId());
+    return ManagementFactory.getPlatformMXBean(ThreadMXBean.class)
+        .getThreadAllocatedBytes(caller.threadId());
   }
 }

@@ -1,33 +1,34 @@
 package io.pinlog.worker.logic;
 
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executor;
-import org.slf4j.Logger;
-import java.util.concurrent.ConcurrentHashMap;
-import io.pinlog.api.PinlogException;
-import java.time.Duration;
-import java.util.function.Supplier;
-import java.util.Set;
-import org.slf4j.LoggerFactory;
-import io.pinlog.api.v1.ErrorCode;
-import java.util.function.Consumer;
-import java.util.concurrent.CompletionException;
-import java.util.List;
-import java.util.function.Function;
-import io.pinlog.worker.environment.WorkerEnvironment;
 import static java.util.Objects.requireNonNull;
+
 import com.google.common.base.Throwables;
-import java.lang.management.ManagementFactory;
-import jdk.management.VirtualThreadSchedulerMXBean;
 import com.google.common.collect.Lists;
+import io.pinlog.api.PinlogException;
+import io.pinlog.api.v1.ErrorCode;
+import io.pinlog.worker.environment.WorkerEnvironment;
+import java.lang.management.ManagementFactory;
+import java.time.Duration;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import jdk.management.VirtualThreadSchedulerMXBean;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Enforces the time and memory limits of user code, and keeps a slow call from delaying other
  * streams. Thread-safe.
  *
  * <p>A call is interrupted at its deadline. If it does not react, it is abandoned: its caller gets
- * {@code LOGIC_FAILED} while its thread keeps running. Java cannot stop that thread, so the watchdog
- * finally requests a restart of the process.
+ * {@code LOGIC_FAILED} while its thread keeps running. Java cannot stop that thread, so the
+ * watchdog finally requests a restart of the process.
  *
  * <p>Virtual threads are not preempted, so each busy call gets an additional carrier thread. Time
  * is counted in ticks, so a paused process or a long garbage collection does not expire a call.
@@ -61,10 +62,14 @@ public final class LogicWatchdog implements AutoCloseable {
     this.heapLimit = heapLimit;
     stepTickCount = Math.max(LogicCall.BUSY_TICK_COUNT, stepTimeout.toMillis() / LogicCall.TICK_MS);
     platformThreads = task -> environment.startPlatformThread("user-code", task);
-    tickerEnd = environment.startTicker(Duration.ofMillis(LogicCall.TICK_MS), this::countTick, closeRequest);
+    tickerEnd =
+        environment.startTicker(
+            Duration.ofMillis(LogicCall.TICK_MS), this::countTick, closeRequest);
   }
 
-  /** Calls {@code logic}, which must be free of side effects, on another thread and waits for it. */
+  /**
+   * Calls {@code logic}, which must be free of side effects, on another thread and waits for it.
+   */
   public <T> T runLogic(Supplier<T> logic) {
     return runOnThread(Thread::startVirtualThread, handler -> runInline(logic, handler));
   }
@@ -81,25 +86,42 @@ public final class LogicWatchdog implements AutoCloseable {
 
   /** Like {@link #runLogic}, with a new deadline whenever {@code logic} reads an item. */
   public <E, T> T runLogicPerItem(List<E> items, Function<List<E>, T> logic) {
-    Function<LogicCall, T> code = call -> logic.apply(Lists.transform(items, item -> { call.restartDeadline(); return item; }));
+    Function<LogicCall, T> code =
+        call ->
+            logic.apply(
+                Lists.transform(
+                    items,
+                    item -> {
+                      call.restartDeadline();
+                      return item;
+                    }));
     return runOnThread(Thread::startVirtualThread, handler -> runRepeatable(code, handler));
   }
 
   /**
- * Calls code with side effects on the current thread, which an abandoned call blocks until the
- * restart. Heap growth gives {@code UNAVAILABLE}, because its cause is unknown.
- */
+   * Calls code with side effects on the current thread, which an abandoned call blocks until the
+   * restart. Heap growth gives {@code UNAVAILABLE}, because its cause is unknown.
+   */
   public <T> T runLogicOnce(Supplier<T> logic) {
     try {
-      return runCall(stepTickCount, _ -> logic.get(), _ -> {}); } catch (CallAbandonedError e) { throw new PinlogException(ErrorCode.LOGIC_FAILED, "The logic exceeded its deadline", e); } catch (LogicCall.HeapGrowthException e) {
-      throw new PinlogException(ErrorCode.UNAVAILABLE,
-          "The worker's heap grew by more than %d bytes during this call or a concurrent one".formatted(heapLimit.maxGrowthBytes()), e);
+      return runCall(stepTickCount, _ -> logic.get(), _ -> {});
+    } catch (CallAbandonedError e) {
+      throw new PinlogException(ErrorCode.LOGIC_FAILED, "The logic exceeded its deadline", e);
+    } catch (LogicCall.HeapGrowthException e) {
+      throw new PinlogException(
+          ErrorCode.UNAVAILABLE,
+          "The worker's heap grew by more than %d bytes during this call or a concurrent one"
+              .formatted(heapLimit.maxGrowthBytes()),
+          e);
     }
   }
 
   /** Loads classes on a platform thread, where that does not delay steps. */
   <T> T runInitialization(Supplier<T> code) {
-    return runOnThread(platformThreads, handler -> runCall(INITIALIZATION_TIMEOUT_FACTOR * stepTickCount, _ -> code.get(), handler));
+    return runOnThread(
+        platformThreads,
+        handler ->
+            runCall(INITIALIZATION_TIMEOUT_FACTOR * stepTickCount, _ -> code.get(), handler));
   }
 
   /** Calls, on the current thread, user code whose timeout the caller enforces. */
@@ -108,7 +130,9 @@ public final class LogicWatchdog implements AutoCloseable {
   }
 
   /** Returns a future that completes when an abandoned call has kept running for too long. */
-  public CompletableFuture<?> getRestartRequest() { return restartRequest; }
+  public CompletableFuture<?> getRestartRequest() {
+    return restartRequest;
+  }
 
   @Override
   public void close() {
@@ -117,7 +141,8 @@ public final class LogicWatchdog implements AutoCloseable {
     setAddedCarrierCount(0);
   }
 
-  private <T> T runRepeatable(Function<LogicCall, T> code, Consumer<PinlogException> abandonmentHandler) {
+  private <T> T runRepeatable(
+      Function<LogicCall, T> code, Consumer<PinlogException> abandonmentHandler) {
     try {
       return runCall(stepTickCount, code, abandonmentHandler);
     } catch (LogicCall.HeapGrowthException e) {
@@ -125,7 +150,10 @@ public final class LogicWatchdog implements AutoCloseable {
     }
   }
 
-  private <T> T runCall(long maxTickCount, Function<LogicCall, T> code, Consumer<PinlogException> abandonmentHandler) {
+  private <T> T runCall(
+      long maxTickCount,
+      Function<LogicCall, T> code,
+      Consumer<PinlogException> abandonmentHandler) {
     LogicCall call = new LogicCall(maxTickCount, heapLimit.maxGrowthBytes(), abandonmentHandler);
     try {
       calls.add(call);
@@ -139,10 +167,14 @@ public final class LogicWatchdog implements AutoCloseable {
   /** Passes an abandonment handler to {@code task}, and waits for its result or that handler. */
   private static <T> T runOnThread(Executor threads, Function<Consumer<PinlogException>, T> task) {
     CompletableFuture<T> result = new CompletableFuture<>();
-    threads.execute(() -> {
-      try { result.complete(task.apply(result::completeExceptionally)); }
-      catch (RuntimeException | Error e) { result.completeExceptionally(e); }
-    });
+    threads.execute(
+        () -> {
+          try {
+            result.complete(task.apply(result::completeExceptionally));
+          } catch (RuntimeException | Error e) {
+            result.completeExceptionally(e);
+          }
+        });
     try {
       return result.join();
     } catch (CompletionException e) {
@@ -157,7 +189,9 @@ public final class LogicWatchdog implements AutoCloseable {
       long heapBytes = heapLimit.usedBytes().getAsLong();
       for (LogicCall call : calls) {
         busyCallCount += call.countTick(heapBytes) ? 1 : 0;
-        if (call.getAbandonedTickCount() > RESTART_DELAY_FACTOR * (stepTickCount + LogicCall.GRACE_TICK_COUNT) && !restartRequest.isDone()) {
+        if (call.getAbandonedTickCount()
+                > RESTART_DELAY_FACTOR * (stepTickCount + LogicCall.GRACE_TICK_COUNT)
+            && !restartRequest.isDone()) {
           LOG.error("A call of user code cannot be interrupted; only a worker restart can end it");
           restartRequest.complete(true);
         }
@@ -169,10 +203,14 @@ public final class LogicWatchdog implements AutoCloseable {
   }
 
   private void setAddedCarrierCount(int count) {
-    if (count == addedCarrierCount) { return; }
+    if (count == addedCarrierCount) {
+      return;
+    }
     var scheduler = ManagementFactory.getPlatformMXBean(VirtualThreadSchedulerMXBean.class);
     // The scheduler is shared by all workers in the process.
-    synchronized (LogicWatchdog.class) { scheduler.setParallelism(scheduler.getParallelism() + count - addedCarrierCount); }
+    synchronized (LogicWatchdog.class) {
+      scheduler.setParallelism(scheduler.getParallelism() + count - addedCarrierCount);
+    }
     addedCarrierCount = count;
     // The scheduler starts a carrier only when a task is submitted.
     Thread.startVirtualThread(() -> {});

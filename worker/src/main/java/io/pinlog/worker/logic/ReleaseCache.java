@@ -1,7 +1,5 @@
 package io.pinlog.worker.logic;
 
-import io.pinlog.worker.environment.WorkerEnvironment;
-import java.util.concurrent.Semaphore;
 import com.github.benmanes.caffeine.cache.AsyncLoadingCache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.github.benmanes.caffeine.cache.RemovalCause;
@@ -12,8 +10,10 @@ import io.pinlog.api.PinlogException;
 import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.client.Futures;
 import io.pinlog.engine.Release;
+import io.pinlog.worker.environment.WorkerEnvironment;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Semaphore;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -22,19 +22,30 @@ public final class ReleaseCache implements AutoCloseable {
   public static final Duration IDLE_TIMEOUT = Duration.ofMinutes(10);
 
   private final Function<ByteString, CompletableFuture<byte[]>> downloader;
-  private final LogicWatchdog watchdog; private final WorkerEnvironment environment;
-private final Semaphore loadPermits = new Semaphore(Math.min(4, Runtime.getRuntime().availableProcessors()));
+  private final LogicWatchdog watchdog;
+  private final WorkerEnvironment environment;
+  private final Semaphore loadPermits =
+      new Semaphore(Math.min(4, Runtime.getRuntime().availableProcessors()));
   private final AsyncLoadingCache<ByteString, Release> releases;
 
   /** Creates a cache that gets the JAR with a given SHA-256 from {@code downloader}. */
-  public ReleaseCache(Function<ByteString, CompletableFuture<byte[]>> downloader, LogicWatchdog watchdog, WorkerEnvironment environment) { this.downloader = downloader; this.watchdog = watchdog; this.environment = environment;
+  public ReleaseCache(
+      Function<ByteString, CompletableFuture<byte[]>> downloader,
+      LogicWatchdog watchdog,
+      WorkerEnvironment environment) {
+    this.downloader = downloader;
+    this.watchdog = watchdog;
+    this.environment = environment;
     releases =
         Caffeine.newBuilder()
             .expireAfterAccess(IDLE_TIMEOUT)
             .scheduler(Scheduler.systemScheduler())
             .executor(Runnable::run)
             .removalListener(ReleaseCache::closeRelease)
-            .buildAsync((id, executor) -> downloadJar(id).thenApplyAsync(jar -> loadRelease(id, jar), Thread::startVirtualThread));
+            .buildAsync(
+                (id, executor) ->
+                    downloadJar(id)
+                        .thenApplyAsync(jar -> loadRelease(id, jar), Thread::startVirtualThread));
   }
 
   /**
@@ -47,7 +58,6 @@ private final Semaphore loadPermits = new Semaphore(Math.min(4, Runtime.getRunti
   @Override
   public void close() {
     releases.synchronous().invalidateAll();
-    
   }
 
   private CompletableFuture<byte[]> downloadJar(ByteString id) {
@@ -64,12 +74,22 @@ private final Semaphore loadPermits = new Semaphore(Math.min(4, Runtime.getRunti
   }
 
   private Release loadRelease(ByteString id, byte[] jar) {
-loadPermits.acquireUninterruptibly();
-try { return watchdog.runInitialization(() -> environment.loadRelease(jar)); }
-catch (PinlogException e) { throw e.getCode() == ErrorCode.LOGIC_FAILED ? new PinlogException(ErrorCode.RELEASE_REFUSED, "Cannot initialize release %s: %s".formatted(Hashes.formatHex(id), e.getMessage()), e) : e; }
-finally { loadPermits.release(); } }
+    loadPermits.acquireUninterruptibly();
+    try {
+      return watchdog.runInitialization(() -> environment.loadRelease(jar));
+    } catch (PinlogException e) {
+      throw e.getCode() == ErrorCode.LOGIC_FAILED
+          ? new PinlogException(
+              ErrorCode.RELEASE_REFUSED,
+              "Cannot initialize release %s: %s".formatted(Hashes.formatHex(id), e.getMessage()),
+              e)
+          : e;
+    } finally {
+      loadPermits.release();
+    }
+  }
 
-private static void closeRelease(
+  private static void closeRelease(
       @Nullable ByteString id, @Nullable Release release, RemovalCause cause) {
     if (release != null) {
       Thread.startVirtualThread(release::close);

@@ -1,7 +1,5 @@
 package io.pinlog.worker.ownership;
 
-import io.pinlog.worker.environment.WakeupSignal;
-import io.pinlog.worker.environment.WorkerEnvironment;
 import io.pinlog.api.PinlogException;
 import io.pinlog.api.v1.ApplicationOwnership;
 import io.pinlog.api.v1.Deployment;
@@ -12,6 +10,8 @@ import io.pinlog.api.v1.PartitionState;
 import io.pinlog.api.v1.SlotRange;
 import io.pinlog.client.Futures;
 import io.pinlog.client.StoreClient;
+import io.pinlog.worker.environment.WakeupSignal;
+import io.pinlog.worker.environment.WorkerEnvironment;
 import io.pinlog.worker.extension.OwnedApplication;
 import java.time.Duration;
 import java.util.HashMap;
@@ -45,8 +45,8 @@ public final class OwnedPartition {
   private final StoreClient localStore;
   private final OwnershipListener listener;
   private final WorkerEnvironment environment;
-private final WakeupSignal roundRequests;
-private final ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor();
+  private final WakeupSignal roundRequests;
+  private final ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor();
   private final Set<OwnedApplication> fenceRequests = ConcurrentHashMap.newKeySet();
 
   private volatile Map<String, OwnedApplication> applicationsByType = Map.of();
@@ -55,18 +55,24 @@ private final ExecutorService threads = Executors.newVirtualThreadPerTaskExecuto
   // A round reflects everything that was committed before it was requested.
   private long requestedRound = 1;
   private volatile long completedRound;
-// Completed and replaced after each round. Revocation also completes it.
-private volatile CompletableFuture<Boolean> roundEnd = new CompletableFuture<>();
+  // Completed and replaced after each round. Revocation also completes it.
+  private volatile CompletableFuture<Boolean> roundEnd = new CompletableFuture<>();
   // Requests wait for this round, because it is expected to change an epoch.
   private volatile long requiredRound = 1;
   private long configurationIndex;
 
   public OwnedPartition(
-      LedGroup group, String owner, StoreClient localStore, OwnershipListener listener, WorkerEnvironment environment) {
+      LedGroup group,
+      String owner,
+      StoreClient localStore,
+      OwnershipListener listener,
+      WorkerEnvironment environment) {
     this.group = group;
     this.owner = owner;
     this.localStore = localStore;
-    this.listener = listener; this.environment = environment; this.roundRequests = new WakeupSignal(environment);
+    this.listener = listener;
+    this.environment = environment;
+    this.roundRequests = new WakeupSignal(environment);
     this.configurationIndex = group.getConfigurationIndex();
   }
 
@@ -86,9 +92,11 @@ private volatile CompletableFuture<Boolean> roundEnd = new CompletableFuture<>()
     return owner;
   }
 
-  public WorkerEnvironment getEnvironment() { return environment; }
+  public WorkerEnvironment getEnvironment() {
+    return environment;
+  }
 
-public boolean isRevoked() {
+  public boolean isRevoked() {
     return revoked;
   }
 
@@ -138,7 +146,8 @@ public boolean isRevoked() {
 
   public synchronized void revoke() {
     revoked = true;
-    threads.shutdownNow(); roundEnd.complete(true);
+    threads.shutdownNow();
+    roundEnd.complete(true);
   }
 
   /**
@@ -167,7 +176,8 @@ public boolean isRevoked() {
   }
 
   private synchronized long requestRound() {
-    roundRequests.wakeUp(); return ++requestedRound;
+    roundRequests.wakeUp();
+    return ++requestedRound;
   }
 
   private void awaitRound(long round) {
@@ -175,15 +185,28 @@ public boolean isRevoked() {
       return;
     }
     long deadline = environment.getNanoTime() + WAIT_TIMEOUT.toNanos();
-// roundEnd is read first, so a round that ends after the comparison completes it.
-for (var end = roundEnd; completedRound < round; end = roundEnd) {
- long remainingNanos = deadline - environment.getNanoTime();
- if (revoked) { throw new PinlogException(ErrorCode.NOT_LEADER, "Worker %s no longer owns partition %d".formatted(owner, getGroupId())); }
- if (remainingNanos <= 0 || Thread.currentThread().isInterrupted()) { throw new PinlogException(ErrorCode.UNAVAILABLE, "Worker %s has not acquired partition %d yet".formatted(owner, getGroupId())); }
- try { environment.awaitCompletion(end, Duration.ofNanos(remainingNanos)); } catch (InterruptedException e) { Thread.currentThread().interrupt(); }
-}}
+    // roundEnd is read first, so a round that ends after the comparison completes it.
+    for (var end = roundEnd; completedRound < round; end = roundEnd) {
+      long remainingNanos = deadline - environment.getNanoTime();
+      if (revoked) {
+        throw new PinlogException(
+            ErrorCode.NOT_LEADER,
+            "Worker %s no longer owns partition %d".formatted(owner, getGroupId()));
+      }
+      if (remainingNanos <= 0 || Thread.currentThread().isInterrupted()) {
+        throw new PinlogException(
+            ErrorCode.UNAVAILABLE,
+            "Worker %s has not acquired partition %d yet".formatted(owner, getGroupId()));
+      }
+      try {
+        environment.awaitCompletion(end, Duration.ofNanos(remainingNanos));
+      } catch (InterruptedException e) {
+        Thread.currentThread().interrupt();
+      }
+    }
+  }
 
-private void runRounds() throws InterruptedException {
+  private void runRounds() throws InterruptedException {
     long retryDelayMs = MIN_RETRY_DELAY_MS;
     while (!revoked) {
       try {
@@ -200,11 +223,16 @@ private void runRounds() throws InterruptedException {
   }
 
   private long awaitRoundRequest() throws InterruptedException {
-long deadline = environment.getNanoTime() + RECONCILE_INTERVAL.toNanos();
-while (getRequestedRound() == completedRound && deadline - environment.getNanoTime() > 0) { roundRequests.awaitWakeup(Duration.ofNanos(deadline - environment.getNanoTime())); }
-return getRequestedRound(); }
+    long deadline = environment.getNanoTime() + RECONCILE_INTERVAL.toNanos();
+    while (getRequestedRound() == completedRound && deadline - environment.getNanoTime() > 0) {
+      roundRequests.awaitWakeup(Duration.ofNanos(deadline - environment.getNanoTime()));
+    }
+    return getRequestedRound();
+  }
 
-private synchronized long getRequestedRound() { return requestedRound; }
+  private synchronized long getRequestedRound() {
+    return requestedRound;
+  }
 
   private void reconcileOwnership(long round) {
     PartitionState state = Futures.await(localStore.getPartitionState(getGroupId()));
@@ -226,7 +254,10 @@ private synchronized long getRequestedRound() { return requestedRound; }
       applications = current;
       applicationsByType = currentByType;
       fenceRequests.retainAll(current);
-      completedRound = round; CompletableFuture<Boolean> end = roundEnd; roundEnd = new CompletableFuture<>(); end.complete(true);
+      completedRound = round;
+      CompletableFuture<Boolean> end = roundEnd;
+      roundEnd = new CompletableFuture<>();
+      end.complete(true);
     }
     for (OwnedApplication application : acquired) {
       LOG.info(

@@ -69,7 +69,8 @@ final class ProjectionRunner implements AutoCloseable {
     store = new StoreClient(context.getExecutor());
     tables = new ProjectionTables(store, context.getOwner(), ownership, manifest.getName());
     loop =
-        new BackgroundLoop(context.getEnvironment(), 
+        new BackgroundLoop(
+            context.getEnvironment(),
             "projection-" + manifest.getName() + "-" + ownership.groupId(),
             MAX_POLL_INTERVAL,
             this::advanceProjection);

@@ -39,7 +39,8 @@ final class SnapshotWriter {
    */
   void writeIfDue(HydratedState state, long minCost) {
     if (state.getReplayCost() < Math.max(minCost, state.getSnapshotBytes())
-        || inFlightBytes.get() > MAX_IN_FLIGHT_BYTES || !state.getInstance().hasDefinition()) {
+        || inFlightBytes.get() > MAX_IN_FLIGHT_BYTES
+        || !state.getInstance().hasDefinition()) {
       return;
     }
     String streamId = state.getInstance().getStreamId();

@@ -150,8 +150,7 @@ final class StepBatch {
   }
 
   private StepResult executeStep(StepExecution execution, Step step) {
-    StepResult result =
-        execution.executeInput(step.inputFactory().apply(session.getTimeMs()));
+    StepResult result = execution.executeInput(step.inputFactory().apply(session.getTimeMs()));
     if (step.task() != null && result instanceof StepResult.Refused(Failure failure)) {
       throw new ParkingRequiredException(failure, false);
     }

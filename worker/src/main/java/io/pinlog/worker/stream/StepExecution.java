@@ -1,6 +1,5 @@
 package io.pinlog.worker.stream;
 
-import io.pinlog.api.v1.StreamStatus;
 import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
@@ -10,6 +9,7 @@ import io.pinlog.api.v1.Pin;
 import io.pinlog.api.v1.RecordKind;
 import io.pinlog.api.v1.StreamHead;
 import io.pinlog.api.v1.StreamRecord;
+import io.pinlog.api.v1.StreamStatus;
 import io.pinlog.api.v1.VersionAssignment;
 import io.pinlog.engine.Inputs;
 import io.pinlog.engine.Release;
@@ -57,15 +57,24 @@ final class StepExecution {
 
   /** Rehydrates the stream, and unparks it if that succeeds. */
   static StepExecution begin(StreamSession session) {
-StepExecution execution;
-try { execution = rehydrateStream(session); } catch (ParkingRequiredException e) {
-if (session.getHead().getStatus() != StreamStatus.STREAM_CANCELLED) { throw e; }
-// The outcomes of a cancelled workflow's tasks do not reach its logic, so they need no release.
-execution = new StepExecution(session, session.getState(ByteString.EMPTY), null); }
-if (session.getHead().hasParking()) { session.unparkStream(); }
-return execution; }
+    StepExecution execution;
+    try {
+      execution = rehydrateStream(session);
+    } catch (ParkingRequiredException e) {
+      if (session.getHead().getStatus() != StreamStatus.STREAM_CANCELLED) {
+        throw e;
+      }
+      // The outcomes of a cancelled workflow's tasks do not reach its logic, so they need no
+      // release.
+      execution = new StepExecution(session, session.getState(ByteString.EMPTY), null);
+    }
+    if (session.getHead().hasParking()) {
+      session.unparkStream();
+    }
+    return execution;
+  }
 
-private static StepExecution rehydrateStream(StreamSession session) {
+  private static StepExecution rehydrateStream(StreamSession session) {
     VersionAssignment assignment = session.findAssignment();
     if (assignment == null) {
       String version =
@@ -166,7 +175,8 @@ private static StepExecution rehydrateStream(StreamSession session) {
     StepResult result = session.stepRunner.executeInput(servingState.getRelease(), instance, input);
     WorkflowInstance shadow = shadowInstance;
     if (shadow != null) {
-      StepResult shadowResult = session.stepRunner.executeInput(requireNonNull(shadowState).getRelease(), shadow, input);
+      StepResult shadowResult =
+          session.stepRunner.executeInput(requireNonNull(shadowState).getRelease(), shadow, input);
       Failure refusal = ShadowComparison.compareResults(instance, result, shadow, shadowResult);
       if (refusal != null) {
         return new StepResult.Refused(refusal);
@@ -221,7 +231,10 @@ private static StepExecution rehydrateStream(StreamSession session) {
   }
 
   private StreamRecord downcastInput(StreamRecord input) {
-    if (!instance.hasDefinition()) { return input; } WorkflowDefinition definition = instance.getDefinition();
+    if (!instance.hasDefinition()) {
+      return input;
+    }
+    WorkflowDefinition definition = instance.getDefinition();
     boolean isFromProducer =
         input.getKind() == RecordKind.SIGNAL || input.getKind() == RecordKind.EFFECT_FINISHED;
     if (!isFromProducer || !input.hasPayload() || definition.canReadPayload(input.getPayload())) {

@@ -1,15 +1,16 @@
 package io.pinlog.worker.stream;
 
-import io.pinlog.api.Failures;
-import java.util.HashMap;
-import io.pinlog.api.PinlogException;
-import java.util.function.Consumer;
 import com.google.protobuf.ByteString;
-import java.util.Map;
-import io.pinlog.engine.StepResult;
-import io.pinlog.worker.logic.LogicWatchdog;
+import io.pinlog.api.Failures;
+import io.pinlog.api.PinlogException;
 import io.pinlog.api.v1.StreamRecord;
+import io.pinlog.engine.StepResult;
 import io.pinlog.engine.WorkflowInstance;
+import io.pinlog.worker.logic.LogicWatchdog;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.function.Consumer;
+
 /**
  * Executes the inputs of one batch on the stream's own thread. If the watchdog abandons a call, the
  * batch starts again on a new thread, where that call is a refusal. The usual rules then decide
@@ -31,19 +32,27 @@ final class StepRunner {
   StepResult executeInput(ByteString release, WorkflowInstance instance, StreamRecord input) {
     CallKey key = new CallKey(release, input.getRequestId());
     PinlogException abandonment = abandonedCalls.get(key);
-    if (abandonment != null) { return createRefusal(instance, abandonment); }
+    if (abandonment != null) {
+      return createRefusal(instance, abandonment);
+    }
     try {
-      return watchdog.runInline(() -> instance.executeInput(input), error -> {
-        abandonedCalls.put(key, error);
-        batchRestarter.accept(this);
-      });
+      return watchdog.runInline(
+          () -> instance.executeInput(input),
+          error -> {
+            abandonedCalls.put(key, error);
+            batchRestarter.accept(this);
+          });
     } catch (PinlogException e) {
       return createRefusal(instance, e);
     }
   }
 
   private static StepResult createRefusal(WorkflowInstance instance, PinlogException error) {
-    return new StepResult.Refused(Failures.createFailure(error.getCode(),
-        "Stream %s at position %d: %s".formatted(instance.getStreamId(), instance.getNextPosition(), error.getMessage())));
+    return new StepResult.Refused(
+        Failures.createFailure(
+            error.getCode(),
+            "Stream %s at position %d: %s"
+                .formatted(
+                    instance.getStreamId(), instance.getNextPosition(), error.getMessage())));
   }
 }

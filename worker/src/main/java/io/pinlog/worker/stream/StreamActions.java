@@ -1,7 +1,5 @@
 package io.pinlog.worker.stream;
 
-import java.util.Objects;
-
 import com.google.protobuf.ByteString;
 import io.pinlog.api.Deployments;
 import io.pinlog.api.Digests;
@@ -23,6 +21,7 @@ import io.pinlog.engine.WorkflowInstance;
 import io.pinlog.worker.logic.HistoryReplayer;
 import io.pinlog.worker.logic.HydratedState;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 
 /** The operations other than steps and migrations. Each may run more than once. */
@@ -32,7 +31,8 @@ final class StreamActions {
   static GetWorkflowResponse getWorkflow(StreamSession session) {
     requireRecords(session);
     StepExecution execution = session.isOpen() ? StepExecution.beginUnlessParked(session) : null;
-    ByteString state = execution != null
+    ByteString state =
+        execution != null
             ? session.services.watchdog().runLogic(execution.getInstance()::getStateJson)
             : readStateIfReplayable(session);
     return GetWorkflowResponse.newBuilder().setHead(session.getHead()).setState(state).build();
@@ -55,8 +55,7 @@ final class StreamActions {
     }
     VersionAssignment assignment = session.findAssignment();
     StreamRecord.Builder record =
-        Inputs.createCancellation(
-                request.getRequestId(), request.getReason(), session.getTimeMs())
+        Inputs.createCancellation(request.getRequestId(), request.getReason(), session.getTimeMs())
             .toBuilder()
             .setPosition(head.getNextPosition())
             .setRelease(assignment == null ? ByteString.EMPTY : assignment.getRelease());
@@ -113,8 +112,15 @@ final class StreamActions {
         && execution.getInstance().hasEarlierSignal(task)) {
       return Optional.empty();
     }
-    VersionAssignment assignment = Deployments.findReplayAssignment(session.getDeployment(), session.streamType, session.getHead().getPin().getLogicVersion());
-return Optional.of(new TaskContext(session.getDeployment(), Objects.requireNonNullElse(assignment, VersionAssignment.getDefaultInstance())));
+    VersionAssignment assignment =
+        Deployments.findReplayAssignment(
+            session.getDeployment(),
+            session.streamType,
+            session.getHead().getPin().getLogicVersion());
+    return Optional.of(
+        new TaskContext(
+            session.getDeployment(),
+            Objects.requireNonNullElse(assignment, VersionAssignment.getDefaultInstance())));
   }
 
   /** Parks the stream, unless a deployment after {@code generation} may have removed the cause. */

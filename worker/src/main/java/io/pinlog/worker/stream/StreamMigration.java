@@ -26,7 +26,8 @@ final class StreamMigration {
   private boolean importIncomplete;
 
   StreamMigration(UUID id, Set<Integer> sourceVersions, int targetVersion, boolean dryRun) {
-    this.requestId = Tasks.RESERVED_REQUEST_ID_PREFIX + "migration:" + id; this.sourceVersions = sourceVersions;
+    this.requestId = Tasks.RESERVED_REQUEST_ID_PREFIX + "migration:" + id;
+    this.sourceVersions = sourceVersions;
     this.targetVersion = targetVersion;
     this.dryRun = dryRun;
   }

@@ -1,11 +1,11 @@
 package io.pinlog.worker.stream;
 
-import io.pinlog.worker.logic.CallAbandonedError;
 import static java.util.Objects.requireNonNull;
 
 import io.pinlog.api.PinlogException;
 import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.api.v1.GetWorkflowResponse;
+import io.pinlog.worker.logic.CallAbandonedError;
 import io.pinlog.worker.ownership.OwnedPartition;
 import java.util.ArrayList;
 import java.util.List;
@@ -98,7 +98,9 @@ final class StreamScheduler {
   private void drainQueue(String streamId) {
     try {
       for (StreamQueue batch = takeBatch(streamId); batch != null; batch = takeBatch(streamId)) {
-        if (!completeBatch(streamId, batch, createStepRunner(streamId, batch))) { return; }
+        if (!completeBatch(streamId, batch, createStepRunner(streamId, batch))) {
+          return;
+        }
       }
     } catch (OutOfMemoryError e) {
       abandonQueue(streamId, e);
@@ -106,15 +108,33 @@ final class StreamScheduler {
   }
 
   private StepRunner createStepRunner(String streamId, StreamQueue batch) {
-return new StepRunner(services.watchdog(), runner -> Thread.startVirtualThread(() -> { if (completeBatch(streamId, batch, runner)) { drainQueue(streamId); } })); }
+    return new StepRunner(
+        services.watchdog(),
+        runner ->
+            Thread.startVirtualThread(
+                () -> {
+                  if (completeBatch(streamId, batch, runner)) {
+                    drainQueue(streamId);
+                  }
+                }));
+  }
 
-/** Returns false if another thread has taken over the batch and the queue. */
-private boolean completeBatch(String streamId, StreamQueue batch, StepRunner stepRunner) {
-try { runBatch(streamId, batch, stepRunner); } catch (CallAbandonedError e) { return false; } catch (RuntimeException | Error e) { admittedBytes.addAndGet(-batch.byteCount); failOperations(streamId, batch.operations, e); return true; }
-admittedBytes.addAndGet(-batch.byteCount);
-return true; }
+  /** Returns false if another thread has taken over the batch and the queue. */
+  private boolean completeBatch(String streamId, StreamQueue batch, StepRunner stepRunner) {
+    try {
+      runBatch(streamId, batch, stepRunner);
+    } catch (CallAbandonedError e) {
+      return false;
+    } catch (RuntimeException | Error e) {
+      admittedBytes.addAndGet(-batch.byteCount);
+      failOperations(streamId, batch.operations, e);
+      return true;
+    }
+    admittedBytes.addAndGet(-batch.byteCount);
+    return true;
+  }
 
-/** Removes a queue that has lost its thread, so that the next operation starts another. */
+  /** Removes a queue that has lost its thread, so that the next operation starts another. */
   private void abandonQueue(String streamId, OutOfMemoryError error) {
     StreamQueue queue = requireNonNull(queues.remove(streamId));
     admittedBytes.addAndGet(-queue.byteCount);
@@ -139,7 +159,10 @@ return true; }
     StreamSession session = new StreamSession(services, batch.partition, stream, stepRunner);
     List<Operation.Step> steps = new ArrayList<>(batch.operations.size());
     List<Operation.Query> queries = new ArrayList<>();
-    for (Operation operation : batch.operations) { if (operation.result().isDone()) { continue; }
+    for (Operation operation : batch.operations) {
+      if (operation.result().isDone()) {
+        continue;
+      }
       switch (operation) {
         case Operation.Step step -> steps.add(step);
         case Operation.Query query -> queries.add(query);

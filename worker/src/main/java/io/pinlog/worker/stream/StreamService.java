@@ -64,7 +64,12 @@ public final class StreamService {
   /** Returns whether {@code deployment} is newer than any parking, and the stream can run in it. */
   public static boolean canResume(StreamHead head, Deployment deployment) {
     return head.getParking().getGeneration() < deployment.getGeneration()
-        && (head.getStatus() == StreamStatus.STREAM_CANCELLED || Deployments.findAssignment(deployment, StreamIds.getType(head.getStreamId()), head.getPin().getLogicVersion()) != null);
+        && (head.getStatus() == StreamStatus.STREAM_CANCELLED
+            || Deployments.findAssignment(
+                    deployment,
+                    StreamIds.getType(head.getStreamId()),
+                    head.getPin().getLogicVersion())
+                != null);
   }
 
   public CompletableFuture<SignalResponse> sendSignal(
@@ -121,7 +126,9 @@ public final class StreamService {
       Set<Integer> sourceVersions,
       int targetVersion,
       boolean dryRun) {
-    var migration = new StreamMigration(partition.getEnvironment().createUniqueId(), sourceVersions, targetVersion, dryRun);
+    var migration =
+        new StreamMigration(
+            partition.getEnvironment().createUniqueId(), sourceVersions, targetVersion, dryRun);
     return submitAction(partition, streamId, migration::migrateStream)
         .thenCompose(
             migrated ->

@@ -47,7 +47,8 @@ final class StreamSession {
   final String streamId;
   final String streamType;
   final StreamServices services;
-  final CachedStream stream; final StepRunner stepRunner;
+  final CachedStream stream;
+  final StepRunner stepRunner;
   private final OwnedPartition partition;
 
   private OwnedApplication application;
@@ -56,10 +57,15 @@ final class StreamSession {
   // The store has confirmed the head during this session, which began after its requests arrived.
   private boolean headConfirmed;
 
-  StreamSession(StreamServices services, OwnedPartition partition, CachedStream stream, StepRunner stepRunner) {
+  StreamSession(
+      StreamServices services,
+      OwnedPartition partition,
+      CachedStream stream,
+      StepRunner stepRunner) {
     this.services = services;
     this.partition = partition;
-    this.stream = stream; this.stepRunner = stepRunner;
+    this.stream = stream;
+    this.stepRunner = stepRunner;
     this.streamId = stream.getHead().getStreamId();
     this.streamType = StreamIds.getType(streamId);
     this.application = partition.awaitApplication(streamType);
@@ -76,7 +82,7 @@ final class StreamSession {
       try {
         application = partition.awaitApplication(streamType);
         // The cache may hold an epoch of a later term, which a revoked deployment must not use.
-if (stream.invalidated || getHead().hasParking() || partition.isRevoked()) {
+        if (stream.invalidated || getHead().hasParking() || partition.isRevoked()) {
           confirmHead();
         }
         try {
@@ -119,9 +125,11 @@ if (stream.invalidated || getHead().hasParking() || partition.isRevoked()) {
     return application.deployment();
   }
 
-  long getTimeMs() { return partition.getEnvironment().getTimeMs(); }
+  long getTimeMs() {
+    return partition.getEnvironment().getTimeMs();
+  }
 
-long getEpoch() {
+  long getEpoch() {
     return Math.max(application.epoch(), stream.minimumEpoch);
   }
 

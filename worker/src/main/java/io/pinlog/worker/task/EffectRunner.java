@@ -1,6 +1,5 @@
 package io.pinlog.worker.task;
 
-import io.pinlog.worker.environment.WorkerEnvironment;
 import static java.util.Objects.requireNonNull;
 
 import com.github.benmanes.caffeine.cache.Caffeine;
@@ -14,6 +13,7 @@ import io.pinlog.api.v1.Task;
 import io.pinlog.engine.EffectDefinition;
 import io.pinlog.engine.Inputs;
 import io.pinlog.sdk.NonRetryableException;
+import io.pinlog.worker.environment.WorkerEnvironment;
 import io.pinlog.worker.logic.LogicWatchdog;
 import io.pinlog.worker.logic.ReleaseCache;
 import io.pinlog.worker.stream.TaskContext;
@@ -43,15 +43,18 @@ public final class EffectRunner {
   record Handler(ByteString release, EffectDefinition definition) {}
 
   private final ReleaseCache releases;
-  private final LogicWatchdog watchdog; private final WorkerEnvironment environment;
+  private final LogicWatchdog watchdog;
+  private final WorkerEnvironment environment;
   private final LoadingCache<EffectDefinition, Semaphore> permits =
       Caffeine.newBuilder()
           .weakKeys()
           .build(effect -> new Semaphore(effect.getMaxConcurrency(), true));
 
-  public EffectRunner(ReleaseCache releases, LogicWatchdog watchdog, WorkerEnvironment environment) {
+  public EffectRunner(
+      ReleaseCache releases, LogicWatchdog watchdog, WorkerEnvironment environment) {
     this.releases = releases;
-    this.watchdog = watchdog; this.environment = environment;
+    this.watchdog = watchdog;
+    this.environment = environment;
   }
 
   /** Prefers the current release, except that a ramping release handles its own streams. */
@@ -108,7 +111,10 @@ public final class EffectRunner {
     }
   }
 
-  private Optional<Handler> findInRelease(ByteString release, Task task) { if (release.isEmpty()) { return Optional.empty(); }
+  private Optional<Handler> findInRelease(ByteString release, Task task) {
+    if (release.isEmpty()) {
+      return Optional.empty();
+    }
     return releases
         .getRelease(release)
         .findEffect(task.getDecision().getName())
@@ -130,15 +136,19 @@ public final class EffectRunner {
     }
   }
 
-  private Optional<Payload> awaitResult(Handler handler, CompletableFuture<Optional<Payload>> result)
+  private Optional<Payload> awaitResult(
+      Handler handler, CompletableFuture<Optional<Payload>> result)
       throws InterruptedException, ExecutionException, TimeoutException {
     Duration timeout = handler.definition().getTimeout();
     for (long remainingNanos = TimeUnit.NANOSECONDS.convert(timeout);
         remainingNanos > 0;
         remainingNanos -= KEEP_ALIVE_INTERVAL_NANOS) {
-      if (environment.awaitCompletion(result, Duration.ofNanos(Math.min(remainingNanos, KEEP_ALIVE_INTERVAL_NANOS)))) { return result.get(); }
-// Keeps the release from being closed as idle while its handler runs.
-releases.getRelease(handler.release());
+      if (environment.awaitCompletion(
+          result, Duration.ofNanos(Math.min(remainingNanos, KEEP_ALIVE_INTERVAL_NANOS)))) {
+        return result.get();
+      }
+      // Keeps the release from being closed as idle while its handler runs.
+      releases.getRelease(handler.release());
     }
     throw new TimeoutException("The handler exceeded its timeout of " + timeout.toMillis() + " ms");
   }

@@ -1,6 +1,5 @@
 package io.pinlog.worker.task;
 
-import io.pinlog.worker.environment.WorkerEnvironment;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import io.pinlog.api.PinlogException;
@@ -8,6 +7,7 @@ import io.pinlog.api.StreamIds;
 import io.pinlog.api.v1.DecisionKind;
 import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.api.v1.Task;
+import io.pinlog.worker.environment.WorkerEnvironment;
 import io.pinlog.worker.ownership.OwnedPartition;
 import java.time.Duration;
 import java.util.Comparator;
@@ -55,7 +55,8 @@ final class TaskDispatcher {
   private record RetryState(int failureCount, long dueNanos) {}
 
   private final OwnedPartition partition;
-  private final WorkerEnvironment environment; private final TaskRunner runner;
+  private final WorkerEnvironment environment;
+  private final TaskRunner runner;
   private final Runnable scanRequester;
 
   // Guarded by this.
@@ -72,7 +73,8 @@ final class TaskDispatcher {
   /** Calls {@code scanRequester} when there is room for tasks that were left in the store. */
   TaskDispatcher(OwnedPartition partition, TaskRunner runner, Runnable scanRequester) {
     this.partition = partition;
-    this.environment = partition.getEnvironment(); this.runner = runner;
+    this.environment = partition.getEnvironment();
+    this.runner = runner;
     this.scanRequester = scanRequester;
   }
 
@@ -82,7 +84,8 @@ final class TaskDispatcher {
   synchronized void offerTask(Task task) {
     TaskKey key = createKey(task);
     RetryState retry = retryStates.getIfPresent(key);
-    if (runningTasks.contains(key) || (retry != null && retry.dueNanos() - environment.getNanoTime() > 0)) {
+    if (runningTasks.contains(key)
+        || (retry != null && retry.dueNanos() - environment.getNanoTime() > 0)) {
       return;
     }
     NavigableSet<Task> queue = isSignal(task) ? successors.get(createRoute(task)) : null;
@@ -185,7 +188,8 @@ final class TaskDispatcher {
   }
 
   private RetryState createRetryState(int failureCount, Duration backoff) {
-    return new RetryState(failureCount, environment.getNanoTime() + TimeUnit.NANOSECONDS.convert(backoff));
+    return new RetryState(
+        failureCount, environment.getNanoTime() + TimeUnit.NANOSECONDS.convert(backoff));
   }
 
   private static boolean isSignal(Task task) {

@@ -100,9 +100,14 @@ final class TaskRunner {
     }
     Decision decision = task.getDecision();
     try {
-      var delivery = workflows.sendSignal(decision.getName(), Tasks.createIdempotencyKey(task), decision.getPayload());
-if (!partition.getEnvironment().awaitCompletion(delivery, SIGNAL_TIMEOUT)) { throw new PinlogException(ErrorCode.UNAVAILABLE, "No response within " + SIGNAL_TIMEOUT.toMillis() + " ms"); }
-Futures.await(delivery);
+      var delivery =
+          workflows.sendSignal(
+              decision.getName(), Tasks.createIdempotencyKey(task), decision.getPayload());
+      if (!partition.getEnvironment().awaitCompletion(delivery, SIGNAL_TIMEOUT)) {
+        throw new PinlogException(
+            ErrorCode.UNAVAILABLE, "No response within " + SIGNAL_TIMEOUT.toMillis() + " ms");
+      }
+      Futures.await(delivery);
       return new TaskOutcome.Finished(timeMs -> Inputs.createSignalSent(task, null, timeMs));
     } catch (PinlogException e) {
       return switch (e.getCode()) {

@@ -1,8 +1,5 @@
 package io.pinlog.worker.task;
 
-import java.time.Duration;
-import io.pinlog.worker.environment.WakeupSignal;
-import io.pinlog.worker.environment.WorkerEnvironment;
 import com.google.protobuf.ByteString;
 import io.pinlog.api.PinlogException;
 import io.pinlog.api.RequestExecutor;
@@ -14,8 +11,11 @@ import io.pinlog.api.v1.Task;
 import io.pinlog.client.Futures;
 import io.pinlog.client.StoreClient;
 import io.pinlog.client.WorkflowClient;
+import io.pinlog.worker.environment.WakeupSignal;
+import io.pinlog.worker.environment.WorkerEnvironment;
 import io.pinlog.worker.ownership.OwnedPartition;
 import io.pinlog.worker.stream.StreamService;
+import java.time.Duration;
 import java.util.List;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -36,7 +36,8 @@ public final class TaskScanner {
   private final OwnedPartition partition;
   private final StoreClient store;
   private final TaskDispatcher dispatcher;
-  private final WorkerEnvironment environment; private final WakeupSignal scanRequests;
+  private final WorkerEnvironment environment;
+  private final WakeupSignal scanRequests;
 
   public TaskScanner(
       OwnedPartition partition,
@@ -44,7 +45,9 @@ public final class TaskScanner {
       StreamService streams,
       EffectRunner effects) {
     this.partition = partition;
-    this.environment = partition.getEnvironment(); this.scanRequests = new WakeupSignal(environment); this.store = new StoreClient(executor);
+    this.environment = partition.getEnvironment();
+    this.scanRequests = new WakeupSignal(environment);
+    this.store = new StoreClient(executor);
     this.dispatcher =
         new TaskDispatcher(
             partition,
@@ -103,7 +106,9 @@ public final class TaskScanner {
       long startNanos = environment.getNanoTime();
       scanTasks(Long.MIN_VALUE, environment.getTimeMs());
       // A large backlog is scanned for at most half of the time.
-      environment.sleepFor(Duration.ofNanos(Math.max(MIN_FULL_SCAN_INTERVAL_NANOS, environment.getNanoTime() - startNanos)));
+      environment.sleepFor(
+          Duration.ofNanos(
+              Math.max(MIN_FULL_SCAN_INTERVAL_NANOS, environment.getNanoTime() - startNanos)));
     }
   }
 

@@ -1,12 +1,12 @@
 package io.pinlog.worker.deploy.job;
 
 import io.pinlog.worker.environment.WorkerEnvironment;
-import java.util.concurrent.locks.ReentrantLock;
-import java.util.concurrent.locks.Condition;
-import java.util.concurrent.locks.Lock;
 import java.time.Duration;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Future;
+import java.util.concurrent.locks.Condition;
+import java.util.concurrent.locks.Lock;
+import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Supplier;
 
 /**
@@ -21,15 +21,20 @@ final class BackgroundLimiter {
   static final long TARGET_DELAY_NANOS = Duration.ofMillis(2).toNanos();
   static final long ADJUSTMENT_INTERVAL_NANOS = Duration.ofMillis(10).toNanos();
 
-  private final WorkerEnvironment environment; private final Lock lock = new ReentrantLock(); private final Condition permitAvailable = lock.newCondition(); private volatile int limit = MAX_CONCURRENCY / 4;
+  private final WorkerEnvironment environment;
+  private final Lock lock = new ReentrantLock();
+  private final Condition permitAvailable = lock.newCondition();
+  private volatile int limit = MAX_CONCURRENCY / 4;
   private int runningCount;
   private long intervalStartNanos;
   private long delaySumNanos;
   private int sampleCount;
 
-  BackgroundLimiter(WorkerEnvironment environment) { this.environment = environment; }
+  BackgroundLimiter(WorkerEnvironment environment) {
+    this.environment = environment;
+  }
 
-/** Blocks until a task may start, then submits it. */
+  /** Blocks until a task may start, then submits it. */
   <T> Future<T> submitTask(ExecutorService threads, Supplier<T> task) {
     acquirePermit();
     long submitNanos = environment.getNanoTime();
@@ -39,8 +44,8 @@ final class BackgroundLimiter {
             try {
               long startNanos = environment.getNanoTime();
               recordDelay(startNanos - submitNanos, startNanos);
-// The limit may have grown.
-releasePermits(0);
+              // The limit may have grown.
+              releasePermits(0);
               return task.get();
             } finally {
               releasePermits(1);
@@ -62,15 +67,37 @@ releasePermits(0);
     }
     delaySumNanos += delayNanos;
     if (nowNanos - intervalStartNanos >= ADJUSTMENT_INTERVAL_NANOS) {
-      int next = delaySumNanos / sampleCount > TARGET_DELAY_NANOS
+      int next =
+          delaySumNanos / sampleCount > TARGET_DELAY_NANOS
               ? Math.max(1, limit / 2)
-              : Math.min(MAX_CONCURRENCY, limit + 1); limit = next;
+              : Math.min(MAX_CONCURRENCY, limit + 1);
+      limit = next;
       sampleCount = 0;
       delaySumNanos = 0;
     }
   }
 
-  private void acquirePermit() { lock.lock(); try { while (runningCount >= limit) { permitAvailable.await(); } runningCount++; } catch (InterruptedException e) { throw Waits.translateInterrupt(e); } finally { lock.unlock(); } }
+  private void acquirePermit() {
+    lock.lock();
+    try {
+      while (runningCount >= limit) {
+        permitAvailable.await();
+      }
+      runningCount++;
+    } catch (InterruptedException e) {
+      throw Waits.translateInterrupt(e);
+    } finally {
+      lock.unlock();
+    }
+  }
 
-private void releasePermits(int count) { lock.lock(); try { runningCount -= count; permitAvailable.signalAll(); } finally { lock.unlock(); } }
+  private void releasePermits(int count) {
+    lock.lock();
+    try {
+      runningCount -= count;
+      permitAvailable.signalAll();
+    } finally {
+      lock.unlock();
+    }
+  }
 }

@@ -58,12 +58,14 @@ final class HandoffTask implements StreamTask {
                   release,
                   (streamType, pin) ->
                       versions.contains(Map.entry(streamType, pin.getLogicVersion()))));
-      Waits.retryAction(context.getEnvironment(), () -> await(store.installDeployment(groupId, deployment)));
+      Waits.retryAction(
+          context.getEnvironment(), () -> await(store.installDeployment(groupId, deployment)));
     } catch (RuntimeException e) {
       versionsByRelease.keySet().forEach(context::cancelWarming);
       throw e;
     }
-    Waits.retryAction(context.getEnvironment(), 
+    Waits.retryAction(
+        context.getEnvironment(),
         () ->
             context.awaitOwnership(
                 groupId, deployment.getApplication(), deployment.getGeneration()));

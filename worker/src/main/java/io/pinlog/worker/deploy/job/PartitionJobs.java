@@ -1,6 +1,5 @@
 package io.pinlog.worker.deploy.job;
 
-import java.util.concurrent.CompletableFuture;
 import io.pinlog.api.PinlogException;
 import io.pinlog.api.Protocol;
 import io.pinlog.api.v1.ErrorCode;
@@ -12,6 +11,7 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -42,7 +42,8 @@ public final class PartitionJobs {
   private Set<Integer> ledGroupIds = Set.of();
 
   public PartitionJobs(WorkerContext context) {
-    this.context = context; limiter = new BackgroundLimiter(context.getEnvironment());
+    this.context = context;
+    limiter = new BackgroundLimiter(context.getEnvironment());
   }
 
   /** Stops the jobs of every other group. */
@@ -87,8 +88,7 @@ public final class PartitionJobs {
     if (existing != null) {
       return existing;
     }
-    if (jobs.values().stream().filter(job -> !job.end.isDone()).count()
-        >= MAX_RUNNING_JOB_COUNT) {
+    if (jobs.values().stream().filter(job -> !job.end.isDone()).count() >= MAX_RUNNING_JOB_COUNT) {
       throw new PinlogException(
           ErrorCode.OVERLOADED, "This worker already runs " + MAX_RUNNING_JOB_COUNT + " jobs");
     }
@@ -103,7 +103,8 @@ public final class PartitionJobs {
   private void runJob(JobKey key, RunningJob job, JobRequest request) {
     try {
       StreamScan scan =
-          new StreamScan(context.getEnvironment(), 
+          new StreamScan(
+              context.getEnvironment(),
               new StoreClient(context.getExecutor()),
               key.groupId(),
               limiter,

@@ -1,7 +1,5 @@
 package io.pinlog.worker.deploy.job;
 
-import java.util.concurrent.locks.ReentrantLock;
-import java.util.concurrent.locks.Lock;
 import static io.pinlog.client.Futures.await;
 import static java.util.Objects.requireNonNull;
 
@@ -30,6 +28,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.locks.Lock;
+import java.util.concurrent.locks.ReentrantLock;
 import org.jspecify.annotations.Nullable;
 
 /** Replays histories to verify them, or to write a release's snapshots before a takeover. */
@@ -42,7 +42,8 @@ final class ReplayTask implements StreamTask {
   private final ReplayJob job;
   private final Map<String, Map<Integer, ByteString>> targetsByType = new HashMap<>();
   private final Map<String, Deployment> deploymentsByType = new ConcurrentHashMap<>();
-  private final Lock snapshotLock = new ReentrantLock(); private final List<Snapshot> unwrittenSnapshots = new ArrayList<>();
+  private final Lock snapshotLock = new ReentrantLock();
+  private final List<Snapshot> unwrittenSnapshots = new ArrayList<>();
   private int unwrittenBytes;
 
   ReplayTask(WorkerContext context, int groupId, ReplayJob job) {
@@ -124,12 +125,18 @@ final class ReplayTask implements StreamTask {
   }
 
   @Override
-  public void flushResults() { snapshotLock.lock(); try {
-    if (!unwrittenSnapshots.isEmpty()) {
-      List<Snapshot> batch = List.copyOf(unwrittenSnapshots);
-      unwrittenSnapshots.clear();
-      unwrittenBytes = 0;
-      Waits.retryAction(context.getEnvironment(), () -> await(store.putSnapshots(batch))); } } finally { snapshotLock.unlock(); }
+  public void flushResults() {
+    snapshotLock.lock();
+    try {
+      if (!unwrittenSnapshots.isEmpty()) {
+        List<Snapshot> batch = List.copyOf(unwrittenSnapshots);
+        unwrittenSnapshots.clear();
+        unwrittenBytes = 0;
+        Waits.retryAction(context.getEnvironment(), () -> await(store.putSnapshots(batch)));
+      }
+    } finally {
+      snapshotLock.unlock();
+    }
   }
 
   @Override
@@ -138,12 +145,17 @@ final class ReplayTask implements StreamTask {
   }
 
   /** One small batch at a time is in the partition's log, so that steps do not queue behind it. */
-  private void bufferSnapshot(Snapshot snapshot) { snapshotLock.lock(); try {
-    if (unwrittenBytes + snapshot.getSerializedSize() > MAX_SNAPSHOT_BATCH_BYTES) {
-      flushResults();
+  private void bufferSnapshot(Snapshot snapshot) {
+    snapshotLock.lock();
+    try {
+      if (unwrittenBytes + snapshot.getSerializedSize() > MAX_SNAPSHOT_BATCH_BYTES) {
+        flushResults();
+      }
+      unwrittenSnapshots.add(snapshot);
+      unwrittenBytes += snapshot.getSerializedSize();
+    } finally {
+      snapshotLock.unlock();
     }
-    unwrittenSnapshots.add(snapshot);
-    unwrittenBytes += snapshot.getSerializedSize(); } finally { snapshotLock.unlock(); }
   }
 
   private ByteString getTargetRelease(String streamType, Pin pin) {

@@ -1,6 +1,5 @@
 package io.pinlog.worker.deploy.job;
 
-import io.pinlog.worker.environment.WorkerEnvironment;
 import static io.pinlog.client.Futures.await;
 
 import com.google.protobuf.ByteString;
@@ -14,6 +13,7 @@ import io.pinlog.api.v1.StreamFailure;
 import io.pinlog.api.v1.StreamHead;
 import io.pinlog.client.JobPoller;
 import io.pinlog.client.StoreClient;
+import io.pinlog.worker.environment.WorkerEnvironment;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
@@ -37,7 +37,7 @@ public final class StreamScan {
   private record PendingPage(int headCount, ByteString cursor, List<Future<Outcome>> outcomes) {}
 
   private final WorkerEnvironment environment;
-private final StoreClient store;
+  private final StoreClient store;
   private final int groupId;
   private final BackgroundLimiter limiter;
   private final ExecutorService threads;
@@ -46,14 +46,17 @@ private final StoreClient store;
   private final long initialScannedCount;
   private final long startNanos;
 
-  StreamScan(WorkerEnvironment environment, 
+  StreamScan(
+      WorkerEnvironment environment,
       StoreClient store,
       int groupId,
       BackgroundLimiter limiter,
       ExecutorService threads,
       JobProgress checkpoint,
       Consumer<JobProgress> listener) {
-    this.environment = environment; startNanos = environment.getNanoTime(); this.store = store;
+    this.environment = environment;
+    startNanos = environment.getNanoTime();
+    this.store = store;
     this.groupId = groupId;
     this.limiter = limiter;
     this.threads = threads;

@@ -1,11 +1,10 @@
 package io.pinlog.worker.deploy.job;
 
-import io.pinlog.worker.environment.WorkerEnvironment;
-import java.util.concurrent.CompletableFuture;
-
 import io.pinlog.api.PinlogException;
 import io.pinlog.api.v1.ErrorCode;
+import io.pinlog.worker.environment.WorkerEnvironment;
 import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 
 /** Blocking waits that report an interrupt as {@code UNAVAILABLE}, as the clients do. */
@@ -15,7 +14,10 @@ public final class Waits {
   private Waits() {}
 
   /** Waits until {@code future} completes, or for {@code timeout}. */
-public static void awaitCompletion(WorkerEnvironment environment, CompletableFuture<?> future, Duration timeout) { try { environment.awaitCompletion(future, timeout);
+  public static void awaitCompletion(
+      WorkerEnvironment environment, CompletableFuture<?> future, Duration timeout) {
+    try {
+      environment.awaitCompletion(future, timeout);
     } catch (InterruptedException e) {
       throw translateInterrupt(e);
     }
@@ -39,7 +41,9 @@ public static void awaitCompletion(WorkerEnvironment environment, CompletableFut
     }
   }
 
-  static void retryAction(WorkerEnvironment environment, Runnable action) { retryOperation(environment, 
+  static void retryAction(WorkerEnvironment environment, Runnable action) {
+    retryOperation(
+        environment,
         () -> {
           action.run();
           return true;

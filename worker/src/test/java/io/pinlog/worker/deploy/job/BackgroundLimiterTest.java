@@ -1,8 +1,8 @@
 package io.pinlog.worker.deploy.job;
 
-import io.pinlog.worker.environment.SystemEnvironment;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.pinlog.worker.environment.SystemEnvironment;
 import org.junit.jupiter.api.Test;
 
 class BackgroundLimiterTest {
