@@ -25,6 +25,7 @@
     <module>cli</module>
     <module>simulator</module>
     <module>benchmarks</module>
+    <module>audit</module>
     <module>system-tests</module>
   </modules>
 

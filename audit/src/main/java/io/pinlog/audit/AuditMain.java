@@ -1,0 +1,137 @@
+package io.pinlog.audit;
+
+import static io.pinlog.harness.cluster.Polling.sleepFor;
+import static java.util.Objects.requireNonNull;
+
+import io.pinlog.audit.checks.Findings;
+import io.pinlog.audit.clients.AuditLoad;
+import io.pinlog.audit.clients.EffectSink;
+import io.pinlog.audit.record.AuditRecord;
+import io.pinlog.audit.record.Promise;
+import io.pinlog.harness.cluster.LocalCluster;
+import io.pinlog.harness.cluster.LocalClusterOptions;
+import io.pinlog.harness.cluster.TemporaryDirectory;
+import io.pinlog.harness.faults.FaultInjector;
+import io.pinlog.harness.faults.FaultKind;
+import io.pinlog.harness.faults.ProxyNetwork;
+import io.pinlog.harness.faults.StallMonitor;
+import io.pinlog.harness.postgres.LocalPostgres;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ThreadLocalRandom;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+/** The entry point of {@code scripts/audit}. */
+@Command(
+    name = "audit",
+    description =
+        "Records clients under load and faults, and checks the record against each promise.",
+    mixinStandardHelpOptions = true,
+    showDefaultValues = true)
+public final class AuditMain implements Callable<Integer> {
+  private static final Logger LOG = LoggerFactory.getLogger(AuditMain.class);
+  private static final Duration FIRST_FAULT_DELAY = Duration.ofSeconds(5);
+
+  @Option(names = "--seed", description = "Seeds the clients and the faults.")
+  private long seed = ThreadLocalRandom.current().nextInt(Integer.MAX_VALUE);
+
+  @Option(
+      names = "--address",
+      paramLabel = "HOST:PORT,...",
+      description = "Audits this cluster, and injects no faults. List every node.")
+  private @Nullable String addresses;
+
+  @Option(
+      names = "--seconds",
+      description = "The duration of the load with --address or --faults 0.")
+  private int loadSeconds = 60;
+
+  @Option(names = "--sink-host", description = "This machine's address, as the workers reach it.")
+  private String sinkHost = "127.0.0.1";
+
+  @Option(names = "--nodes", description = "The size of the local cluster.")
+  private int nodeCount = 5;
+
+  @Option(names = "--replicas", description = "The replicas of each group: 3 or 5.")
+  private int replicaCount = 3;
+
+  @Option(names = "--faults", description = "The fault count.")
+  private int faultCount = FaultKind.values().length;
+
+  @Option(names = "--kinds", split = ",", description = "The fault kinds.")
+  private List<FaultKind> kinds = List.of(FaultKind.values());
+
+  @Option(names = "--data-dir", description = "The parent of the run's temporary directory.")
+  private Path parentDirectory = Path.of(System.getProperty("java.io.tmpdir"));
+
+  private final AuditRecord record = new AuditRecord();
+
+  public static void main(String[] arguments) {
+    System.exit(new CommandLine(new AuditMain()).execute(arguments));
+  }
+
+  @Override
+  public Integer call() throws IOException {
+    System.out.println("Auditing these promises with seed " + seed + ":");
+    for (Promise promise : Promise.values()) {
+      System.out.println("  " + promise + " " + promise.getStatement());
+    }
+    try (TemporaryDirectory directory = new TemporaryDirectory(parentDirectory, "pinlog-audit-");
+        StallMonitor stalls = new StallMonitor(directory.getPath())) {
+      recordClients(directory.getPath());
+      Report report = new Report(record, Findings.checkRecord(record));
+      report.printReport(seed, stalls);
+      if (report.isPassing()) {
+        directory.markSucceeded();
+        return 0;
+      }
+      report.writeEvidence(directory.getPath().resolve("evidence.txt"));
+      return 1;
+    }
+  }
+
+  private void recordClients(Path directory) throws IOException {
+    try (ProxyNetwork network = new ProxyNetwork();
+        EffectSink sink = new EffectSink(sinkHost, record);
+        LocalCluster cluster = addresses == null ? startCluster(directory, network) : null;
+        AuditLoad load =
+            new AuditLoad(
+                cluster == null ? requireNonNull(addresses) : cluster.getAddresses(),
+                record,
+                seed)) {
+      // Nodes connect to the source too, and the local PostgreSQL listens on loopback only.
+      boolean usesPostgres = cluster != null && LocalPostgres.isInstalled();
+      LOG.info(
+          "Import sources: {}", usesPostgres ? "PostgreSQL and a change log" : "a change log only");
+      load.startClients(directory, sink.getUrl(), usesPostgres);
+      if (cluster == null || faultCount == 0) {
+        LOG.info("The load runs for {} s", loadSeconds);
+        sleepFor(Duration.ofSeconds(loadSeconds));
+      } else {
+        sleepFor(FIRST_FAULT_DELAY);
+        try (FaultInjector injector = new FaultInjector(cluster, network, seed)) {
+          injector.injectFaults(kinds, faultCount);
+          record.faults.addAll(injector.getFaults());
+        }
+      }
+      LOG.info("Stopping the clients and reading the histories");
+      load.finishRecord();
+    }
+  }
+
+  private LocalCluster startCluster(Path directory, ProxyNetwork network) {
+    return LocalCluster.start(
+        new LocalClusterOptions(directory)
+            .setNodeCount(nodeCount)
+            .setReplicaCount(replicaCount)
+            .setAdvertisedAddressMapper(network::addProxy));
+  }
+}

@@ -1,0 +1,169 @@
+package io.pinlog.audit.clients;
+
+import static io.pinlog.client.Futures.await;
+import static io.pinlog.harness.cluster.Polling.waitUntil;
+
+import io.pinlog.api.StreamIds;
+import io.pinlog.api.v1.ListDueTasksRequest;
+import io.pinlog.api.v1.ListStreamsRequest;
+import io.pinlog.api.v1.RecordKind;
+import io.pinlog.api.v1.StreamHead;
+import io.pinlog.audit.record.AuditRecord;
+import io.pinlog.audit.record.Check;
+import io.pinlog.audit.record.Operation;
+import io.pinlog.client.ClusterClient;
+import io.pinlog.client.ProjectionClient;
+import io.pinlog.client.StoreClient;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Gatherers;
+
+/** All clients of one audit. Its stream types are new, so any cluster can be audited repeatedly. */
+public final class AuditLoad implements AutoCloseable {
+  private static final int LEDGER_COUNT = 8;
+  private static final int OWNERS_PER_LEDGER = 2;
+
+  /** High enough that requests to one unavailable partition do not stop those to the others. */
+  private static final int MAX_IN_FLIGHT_COUNT = 500;
+
+  private static final Duration DRAIN_TIMEOUT = Duration.ofSeconds(90);
+
+  private final AuditRecord record;
+  private final RecordingClient client;
+  private final String accountType;
+  private final String parkingType;
+  private final String ledgerType;
+  private final ClientScheduler scheduler;
+  private final ClientScheduler subscriberScheduler;
+  private final AccountClient accounts;
+  private final Subscribers subscribers;
+
+  public AuditLoad(String addresses, AuditRecord record, long seed) {
+    String runId = Long.toString(System.currentTimeMillis(), Character.MAX_RADIX);
+    this.record = record;
+    this.client = new RecordingClient(addresses, record);
+    this.accountType = "account-" + runId;
+    this.parkingType = "parking-" + runId;
+    this.ledgerType = "ledger-" + runId;
+    this.scheduler = new ClientScheduler(record, seed);
+    this.subscriberScheduler = new ClientScheduler(record, ~seed);
+    this.accounts = new AccountClient(client, record, accountType);
+    this.subscribers =
+        new Subscribers(client, record, List.of(accountType, parkingType, ledgerType));
+  }
+
+  /** Deploys the first releases, and returns once every client is running. */
+  public void startClients(Path directory, String sinkUrl, boolean usesPostgres) {
+    Releases releases = new Releases(directory.resolve("releases"), sinkUrl, record);
+    UpgradeScript upgrades = new UpgradeScript(client, record, releases, accountType);
+    ParkingScript parking = new ParkingScript(client, record, releases, parkingType);
+    ImportScript imports = new ImportScript(client, record, accountType, directory, usesPostgres);
+    await(new StoreClient(client.getClient()).declareStreamType(ledgerType));
+    accounts.createStreams();
+
+    repeatAtRate("signals", 150, accounts::sendSignal);
+    repeatAtRate("repeated signals", 30, accounts::repeatSignal);
+    repeatAtRate("timed signals", 60, accounts::timeSignal);
+    repeatAtRate("queries", 150, accounts::queryWorkflow);
+    repeatAtRate("reads", 100, accounts::readStream);
+    repeatAtRate("snapshot reads", 5, accounts::readSnapshot);
+    repeatAtRate("projection reads", 5, accounts::readProjection);
+    for (int index = 0; index < LEDGER_COUNT * OWNERS_PER_LEDGER; index++) {
+      String owner = "owner-" + index;
+      LedgerOwner ledger =
+          new LedgerOwner(client, record, ledgerType + "/" + index % LEDGER_COUNT, owner);
+      scheduler.repeatAction(owner, Duration.ofMillis(100), 1, ledger::runAction);
+    }
+    scheduler.repeatAction("upgrades", Duration.ofSeconds(1), 1, upgrades::runCycle);
+    scheduler.repeatAction("parking", Duration.ofSeconds(5), 1, _ -> parking.runCycle());
+    scheduler.repeatAction("cutovers", Duration.ofSeconds(1), 1, imports::runCutover);
+    scheduler.repeatAction("import gaps", Duration.ofMinutes(5), 1, _ -> imports.runGaps());
+    scheduler.repeatAction(
+        "projection rebuilds",
+        Duration.ofSeconds(45),
+        1,
+        _ -> await(new ProjectionClient(client.getClient()).startRebuild(accountType)));
+    subscriberScheduler.repeatAction(
+        "Java subscriber", Duration.ofMillis(50), 1, subscribers::pollJava);
+    subscriberScheduler.repeatAction(
+        "HTTP subscriber", Duration.ofMillis(100), 1, subscribers::pollHttp);
+  }
+
+  /** Stops the clients, lets the cluster finish its own work, and records the final histories. */
+  public void finishRecord() {
+    scheduler.stopActions();
+    // After a timeout, the checkers report what is unfinished.
+    waitUntil(this::isIdle, DRAIN_TIMEOUT);
+    StoreClient store = new StoreClient(client.getClient());
+    for (String streamType : List.of(accountType, parkingType, ledgerType)) {
+      store
+          .scanStreams(ListStreamsRequest.newBuilder().setStreamType(streamType).build())
+          .map(StreamHead::getStreamId)
+          .gather(
+              Gatherers.mapConcurrent(
+                  32, streamId -> Map.entry(streamId, store.scanRecords(streamId, 0).toList())))
+          .forEach(history -> record.histories.put(history.getKey(), history.getValue()));
+    }
+    long recordCount = record.histories.values().stream().mapToLong(List::size).sum();
+    waitUntil(() -> subscribers.getReceivedCount() >= recordCount, DRAIN_TIMEOUT);
+    subscriberScheduler.stopActions();
+    readFinalRows();
+    new Rollouts(client, record, accountType).replayStreams(null);
+    new Rollouts(client, record, parkingType).replayStreams(null);
+  }
+
+  @Override
+  public void close() {
+    client.close();
+  }
+
+  private void repeatAtRate(String name, int ratePerSecond, ClientScheduler.Action action) {
+    scheduler.repeatAction(
+        name, Duration.ofSeconds(1).dividedBy(ratePerSecond), MAX_IN_FLIGHT_COUNT, action);
+  }
+
+  /** No task of the audit's workflow creates another, so an idle cluster stays idle. */
+  private boolean isIdle() {
+    StoreClient store = new StoreClient(client.getClient());
+    ListDueTasksRequest tasks =
+        ListDueTasksRequest.newBuilder()
+            .setMaxDueTimeMs(System.currentTimeMillis() + DRAIN_TIMEOUT.toMillis())
+            .build();
+    return await(new ClusterClient(client.getClient()).listPartitions()).stream()
+            .flatMap(
+                group ->
+                    await(store.listDueTasks(group.getGroupId(), tasks)).getTasksList().stream())
+            .map(task -> StreamIds.getType(task.getStreamId()))
+            .noneMatch(List.of(accountType, parkingType)::contains)
+        && store
+            .scanStreams(
+                ListStreamsRequest.newBuilder()
+                    .setStreamType(accountType)
+                    .setImportedOnly(true)
+                    .build())
+            .noneMatch(head -> record.legacyRevisions.containsKey(head.getStreamId()));
+  }
+
+  /** Reads the row of each stream under load until its watermark covers the whole history. */
+  private void readFinalRows() {
+    long deadlineNanos = System.nanoTime() + DRAIN_TIMEOUT.toNanos();
+    record.histories.forEach(
+        (streamId, history) -> {
+          if (streamId.startsWith(accountType)
+              && history.getFirst().getKind() == RecordKind.SIGNAL) {
+            boolean isCovered =
+                waitUntil(
+                    () -> {
+                      Operation<String, AuditRecord.ProjectionRead> read =
+                          accounts.readRow(streamId);
+                      return read.isSuccessful()
+                          && read.getResponse().watermark() >= history.getLast().getLogIndex();
+                    },
+                    Duration.ofNanos(deadlineNanos - System.nanoTime()));
+            record.addProbe(Check.PROJECTION_CATCHES_UP, streamId, true, isCovered);
+          }
+        });
+  }
+}

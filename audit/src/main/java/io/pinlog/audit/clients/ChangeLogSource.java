@@ -1,0 +1,82 @@
+package io.pinlog.audit.clients;
+
+import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+
+/** A Debezium change log that redelivers some lines, and closes its fence on request. */
+final class ChangeLogSource implements LegacySource {
+  private final Path logFile;
+  private final Path fenceRequestFile;
+  private final long[] revisions = new long[ROW_COUNT];
+  private long lsn;
+  private boolean isFenced;
+
+  ChangeLogSource(Path directory) throws IOException {
+    logFile = Files.createFile(directory.resolve("changes.jsonl"));
+    fenceRequestFile = directory.resolve("fence-request");
+    for (int rowId = 0; rowId < ROW_COUNT; rowId++) {
+      appendChange("r", "null", formatRow(rowId));
+    }
+  }
+
+  @Override
+  public String getSettings() {
+    return JsonNodeFactory.instance
+        .objectNode()
+        .put("type", "changelog")
+        .put("path", logFile.toString())
+        .put("fenceRequestPath", fenceRequestFile.toString())
+        .toString();
+  }
+
+  @Override
+  public synchronized boolean incrementRevision(int rowId) throws IOException {
+    if (!isFenced && Files.exists(fenceRequestFile)) {
+      isFenced = true;
+      Files.writeString(logFile, "{\"pinlog\":\"fence\"}\n", StandardOpenOption.APPEND);
+    }
+    if (isFenced) {
+      return false;
+    }
+    String before = formatRow(rowId);
+    revisions[rowId]++;
+    appendChange("u", before, formatRow(rowId));
+    return true;
+  }
+
+  @Override
+  public synchronized long getRevision(int rowId) {
+    return revisions[rowId];
+  }
+
+  /** Rotates the log, and lets it grow beyond its old size so that its size does not show it. */
+  @Override
+  public synchronized void createGap() throws IOException {
+    incrementRevision(0);
+    long size = Files.size(logFile);
+    Files.writeString(logFile, "");
+    while (Files.size(logFile) <= size && !isFenced) {
+      incrementRevision(0);
+    }
+  }
+
+  @Override
+  public void close() {}
+
+  private String formatRow(int rowId) {
+    return "{\"id\":" + rowId + ",\"revision\":" + revisions[rowId] + "}";
+  }
+
+  private void appendChange(String operation, String before, String after) throws IOException {
+    lsn++;
+    String line =
+        """
+        {"op":"%s","before":%s,"after":%s,"source":{"table":"accounts","lsn":%s,"ts_ms":%s}}
+        """
+            .formatted(operation, before, after, lsn, System.currentTimeMillis());
+    Files.writeString(logFile, line.repeat(lsn % 50 == 0 ? 2 : 1), StandardOpenOption.APPEND);
+  }
+}

@@ -1,0 +1,173 @@
+package io.pinlog.audit.clients;
+
+import static io.pinlog.client.Futures.await;
+import static io.pinlog.harness.cluster.Polling.sleepFor;
+import static io.pinlog.harness.cluster.Polling.waitUntil;
+
+import io.pinlog.api.PinlogException;
+import io.pinlog.api.v1.DeployOptions;
+import io.pinlog.api.v1.Empty;
+import io.pinlog.api.v1.ErrorCode;
+import io.pinlog.api.v1.JobProgress;
+import io.pinlog.api.v1.MigrationJob;
+import io.pinlog.api.v1.ReplayJob;
+import io.pinlog.api.v1.RollbackOptions;
+import io.pinlog.api.v1.RolloutRequest;
+import io.pinlog.api.v1.StreamFailure;
+import io.pinlog.audit.record.AuditRecord;
+import io.pinlog.audit.record.Check;
+import io.pinlog.audit.record.Probe;
+import io.pinlog.client.DeployClient;
+import java.time.Duration;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Runs the rollouts of one application. Each keeps its request ID across retries. */
+final class Rollouts {
+  private static final Logger LOG = LoggerFactory.getLogger(Rollouts.class);
+
+  private final RecordingClient client;
+  private final AuditRecord record;
+  private final String application;
+  private final DeployClient deploys;
+
+  Rollouts(RecordingClient client, AuditRecord record, String application) {
+    this.client = client;
+    this.record = record;
+    this.application = application;
+    this.deploys = new DeployClient(client.getClient());
+  }
+
+  /** Returns {@link Probe#OK} or the error code. */
+  String tryDeploy(Releases.Release release, boolean takeover) {
+    RolloutRequest request =
+        createRequest()
+            .setDeploy(DeployOptions.newBuilder().setRelease(release.hash()).setTakeover(takeover))
+            .build();
+    return runAction(
+        (takeover ? "take over with " : "deploy ") + release.jar().getFileName(),
+        () -> {
+          await(deploys.uploadRelease(release.jar()));
+          return runRollout(request);
+        });
+  }
+
+  void deployRelease(Releases.Release release, boolean takeover) {
+    record.addProbe(
+        Check.ROLLOUT_COMPLETES,
+        "deploy " + release.jar().getFileName(),
+        Probe.OK,
+        tryDeploy(release, takeover));
+  }
+
+  void rollBack(boolean park) {
+    RolloutRequest request =
+        createRequest().setRollback(RollbackOptions.newBuilder().setPark(park)).build();
+    probeAction(Check.ROLLOUT_COMPLETES, "roll back", () -> runRollout(request));
+  }
+
+  void finalizeTakeover() {
+    RolloutRequest request =
+        createRequest().setFinalizeTakeover(Empty.getDefaultInstance()).build();
+    probeAction(Check.ROLLOUT_COMPLETES, "finalize", () -> runRollout(request));
+  }
+
+  void migrateStreams(int targetVersion) {
+    MigrationJob job =
+        MigrationJob.newBuilder()
+            .setStreamType(application)
+            .setMinSourceVersion(1)
+            .setMaxSourceVersion(targetVersion - 1)
+            .setTargetVersion(targetVersion)
+            .build();
+    probeAction(
+        Check.ROLLOUT_COMPLETES,
+        "migrate to version " + targetVersion,
+        () ->
+            // Streams that an import owns cannot migrate yet.
+            await(deploys.migrateStreams(job, _ -> {})).getFailuresList().stream()
+                .filter(stream -> stream.getFailure().getCode() != ErrorCode.NOT_CUT_OVER)
+                .map(StreamFailure::toString)
+                .findFirst()
+                .orElse(Probe.OK));
+  }
+
+  /** Replays on {@code release}, or on each version's serving release if it is null. */
+  void replayStreams(Releases.@Nullable Release release) {
+    ReplayJob job = ReplayJob.newBuilder().setStreamType(application).build();
+    probeAction(
+        Check.REPLAY_HAS_NO_MISMATCH,
+        "replay",
+        () -> {
+          JobProgress replay =
+              await(
+                  release == null
+                      ? deploys.replayStreams(job, _ -> {})
+                      : deploys.replayStreams(job, release.jar(), _ -> {}));
+          return replay.getFailureCount() == 0 && replay.getRecordCount() > 0
+              ? Probe.OK
+              : replay.toString();
+        });
+  }
+
+  /** Waits for a rollout that the cluster started by itself. */
+  void awaitAutomaticRollout() {
+    probeAction(
+        Check.ROLLOUT_COMPLETES,
+        "automatic rollback",
+        () ->
+            waitUntil(
+                    () ->
+                        await(deploys.listApplications()).stream()
+                            .noneMatch(
+                                state ->
+                                    state
+                                        .getRollout()
+                                        .getRequest()
+                                        .getApplication()
+                                        .equals(application)),
+                    RecordingClient.RETRY_TIMEOUT)
+                ? Probe.OK
+                : "an unfinished rollout");
+  }
+
+  private RolloutRequest.Builder createRequest() {
+    return RolloutRequest.newBuilder()
+        .setApplication(application)
+        .setRequestId(client.createRequestId());
+  }
+
+  private String runRollout(RolloutRequest request) {
+    await(deploys.runRollout(request, _ -> {}));
+    return Probe.OK;
+  }
+
+  private void probeAction(Check check, String name, Supplier<String> action) {
+    record.addProbe(check, application + ": " + name, Probe.OK, runAction(name, action));
+  }
+
+  private String runAction(String name, Supplier<String> action) {
+    long startNanos = System.nanoTime();
+    while (true) {
+      try {
+        String outcome = action.get();
+        LOG.debug("{}: {}: {}", application, name, outcome);
+        return outcome;
+      } catch (PinlogException e) {
+        if (!e.isRetryable()
+            || System.nanoTime() - startNanos > RecordingClient.RETRY_TIMEOUT.toNanos()) {
+          LOG.info(
+              "{}: {}: {}: {}",
+              application,
+              name,
+              e.getCode(),
+              e.getFailure().getMessage().lines().findFirst().orElse(""));
+          return e.getCode().name();
+        }
+        sleepFor(Duration.ofMillis(500));
+      }
+    }
+  }
+}
