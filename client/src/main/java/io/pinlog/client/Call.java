@@ -41,6 +41,18 @@ final class Call {
     return nowNanos - startNanos >= timeoutNanos;
   }
 
+  /**
+   * {@code DISK_FULL} is decided before deduplication, so it says nothing about earlier attempts.
+   */
+  void failWithRefusal(Failure failure) {
+    future.completeExceptionally(
+        outcomeUnknown && failure.getCode() == ErrorCode.DISK_FULL
+            ? new PinlogException(
+                ErrorCode.UNAVAILABLE,
+                "An earlier attempt may have executed. " + failure.getMessage())
+            : new PinlogException(failure));
+  }
+
   /** Fails with {@code OVERLOADED} only if no attempt can have executed. */
   void failWithTimeout(String detail) {
     Failure failure = lastFailure;

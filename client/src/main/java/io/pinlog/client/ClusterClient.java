@@ -15,6 +15,8 @@ import io.pinlog.api.v1.NodeStatus;
 import io.pinlog.api.v1.RemoveNode;
 import io.pinlog.api.v1.Request;
 import io.pinlog.api.v1.Response;
+import io.pinlog.api.v1.ScrubReport;
+import io.pinlog.api.v1.ScrubRequest;
 import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -97,6 +99,23 @@ public final class ClusterClient {
                 updateMap(
                     ClusterMapUpdate.newBuilder()
                         .setRemoveNode(RemoveNode.newBuilder().setNodeId(nodeId).setLost(true))));
+  }
+
+  /** Starts or polls a scrub of the answering node's log, node files and releases. */
+  public CompletableFuture<ScrubReport> pollNodeScrub(long scrubId) {
+    return execute(
+            ClusterRequest.newBuilder().setScrub(ScrubRequest.newBuilder().setScrubId(scrubId)))
+        .thenApply(ClusterResponse::getScrub);
+  }
+
+  /** Starts or polls a scrub that verifies, compares and repairs the replicas of a group. */
+  public CompletableFuture<ScrubReport> pollGroupScrub(int groupId, long scrubId) {
+    ClusterRequest.Builder scrub =
+        ClusterRequest.newBuilder()
+            .setScrub(ScrubRequest.newBuilder().setScrubId(scrubId).setGroupId(groupId));
+    return executor
+        .execute(Request.newBuilder().setGroupId(groupId).setCluster(scrub).build())
+        .thenApply(response -> response.getCluster().getScrub());
   }
 
   private CompletableFuture<ClusterMap> updateMap(ClusterMapUpdate.Builder update) {

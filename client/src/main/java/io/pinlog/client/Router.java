@@ -149,7 +149,7 @@ final class Router {
     if (route != null && isRetried(failure)) {
       runOnLoop(call, () -> retryCall(call, route, node, failure));
     } else {
-      call.future.completeExceptionally(new PinlogException(failure));
+      call.failWithRefusal(failure);
     }
   }
 

@@ -178,6 +178,15 @@ class PinlogClientTest {
   }
 
   @Test
+  void failureIsDiskFullOnlyIfNoAttemptCanHaveExecuted() {
+    failRequests(attempt -> ErrorCode.DISK_FULL_VALUE);
+    assertFailure(client.execute(createRequest(0)), ErrorCode.DISK_FULL, "");
+
+    failRequests(attempt -> attempt == 1 ? ErrorCode.UNAVAILABLE_VALUE : ErrorCode.DISK_FULL_VALUE);
+    assertFailure(client.execute(createRequest(0)), ErrorCode.UNAVAILABLE, "earlier attempt");
+  }
+
+  @Test
   void unansweredRequestTimesOut() {
     nodes.get(0).handler = request -> new CompletableFuture<>();
     assertFailure(

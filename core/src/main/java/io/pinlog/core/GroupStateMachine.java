@@ -3,10 +3,13 @@ package io.pinlog.core;
 import com.google.protobuf.ByteString;
 import io.pinlog.api.v1.Request;
 import io.pinlog.api.v1.Response;
+import io.pinlog.core.history.HistoryStore;
+import io.pinlog.core.history.HistoryView;
 import io.pinlog.core.replica.CorruptDataException;
 import io.pinlog.core.replica.StateMachine;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 
 /**
  * A state machine whose log entries are serialized {@code RequestBatch} messages. The result of an
@@ -27,4 +30,13 @@ public interface GroupStateMachine extends StateMachine<List<Response>> {
 
   /** Returns the SHA-256 of every release that the replica's node must hold. */
   Set<ByteString> getReferencedReleases();
+
+  /**
+   * Yields a view of the state at the next entry with {@code markerId}, which the caller closes.
+   * Only the latest call's future completes, and no view is opened if it is already done.
+   */
+  CompletableFuture<HistoryView> openViewAtMarker(long markerId);
+
+  /** See {@link HistoryStore#rejectState}. */
+  void rejectState();
 }

@@ -18,6 +18,7 @@ import io.pinlog.core.replica.StateImport;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,7 +29,10 @@ public abstract class HistoryStateMachine implements GroupStateMachine {
   /** A transaction spans a batch of entries, unless it grows beyond this size. */
   private static final long MAX_TRANSACTION_BYTES = 4 << 20;
 
+  private record Marker(long markerId, CompletableFuture<HistoryView> view) {}
+
   private final HistoryStore store;
+  private volatile @Nullable Marker expectedMarker;
   private @Nullable HistoryTransaction transaction;
   private long appliedIndex;
   private ByteString descriptor;
@@ -60,7 +64,8 @@ public abstract class HistoryStateMachine implements GroupStateMachine {
 
   @Override
   public final List<Response> applyCommand(long index, byte[] command) {
-    List<Request> requests = decodeBatch(index, command);
+    RequestBatch batch = decodeBatch(index, command);
+    List<Request> requests = batch.getRequestsList();
     HistoryTransaction current = getTransaction();
     List<Response> responses = new ArrayList<>(requests.size());
     for (Request request : requests) {
@@ -80,7 +85,22 @@ public abstract class HistoryStateMachine implements GroupStateMachine {
     if (current.getSizeBytes() > MAX_TRANSACTION_BYTES) {
       finishBatch();
     }
+    if (batch.getMarkerId() != 0) {
+      applyMarker(batch.getMarkerId());
+    }
     return responses;
+  }
+
+  @Override
+  public final CompletableFuture<HistoryView> openViewAtMarker(long markerId) {
+    Marker marker = new Marker(markerId, new CompletableFuture<>());
+    expectedMarker = marker;
+    return marker.view();
+  }
+
+  @Override
+  public final void rejectState() {
+    store.rejectState();
   }
 
   @Override
@@ -166,6 +186,17 @@ public abstract class HistoryStateMachine implements GroupStateMachine {
     reloadState();
   }
 
+  private void applyMarker(long markerId) {
+    Marker marker = expectedMarker;
+    if (marker != null && marker.markerId() == markerId) {
+      finishBatch();
+      HistoryView view = store.openView();
+      if (!marker.view().complete(view)) {
+        view.close();
+      }
+    }
+  }
+
   private void reloadState() {
     transaction = null;
     storageFailure = null;
@@ -187,7 +218,7 @@ public abstract class HistoryStateMachine implements GroupStateMachine {
   }
 
   /** Stops the node on an unreadable entry: skipping it could make this replica diverge. */
-  private static List<Request> decodeBatch(long index, byte[] command) {
+  private static RequestBatch decodeBatch(long index, byte[] command) {
     RequestBatch batch;
     try {
       batch = RequestBatch.parseFrom(command);
@@ -199,6 +230,6 @@ public abstract class HistoryStateMachine implements GroupStateMachine {
           "Log entry %d: expected format version %d, found %d"
               .formatted(index, Protocol.FORMAT_VERSION, batch.getFormatVersion()));
     }
-    return batch.getRequestsList();
+    return batch;
   }
 }

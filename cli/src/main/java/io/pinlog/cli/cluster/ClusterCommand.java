@@ -16,6 +16,7 @@ import picocli.CommandLine.Command;
       StopCommand.class,
       InitCommand.class,
       StatusCommand.class,
+      ScrubCommand.class,
       DrainCommand.class,
       RemoveCommand.class
     })

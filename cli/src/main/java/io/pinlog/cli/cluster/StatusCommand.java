@@ -36,12 +36,13 @@ public final class StatusCommand extends ClientCommand {
           + formatNodes(status);
     }
     String health = status.getHealthy() ? "healthy" : "degraded";
-    return "Cluster %s is %s (map version %d).\n\n%s\n\n%s"
+    return "Cluster %s is %s (map version %d).\n\n%s\n\n%s\n\n%s"
         .formatted(
             status.getClusterId(),
             status.getAvailable() ? health : "partly or fully unavailable",
             status.getMapVersion(),
             formatNodes(status),
+            DiskText.formatDisks(status),
             formatGroups(status));
   }
 
@@ -64,6 +65,9 @@ public final class StatusCommand extends ClientCommand {
     String state = node.getReady() ? "ready" : node.getProblem();
     if (node.getNode().getDraining()) {
       return "draining, " + state;
+    }
+    if (node.getDisk().getSlow()) {
+      return state + ", slow disk";
     }
     return node.getReady() && !node.getLeadershipEligible() ? "ready, worker not attached" : state;
   }

@@ -10,7 +10,7 @@ final class CommittedState implements KeyValueReader {
   final ByteString descriptor;
   final QueueCache queueCache;
   final ReferenceCount references;
-  private final KeyValueDatabase.Snapshot snapshot;
+  final KeyValueDatabase.Snapshot snapshot;
 
   CommittedState(
       KeyValueDatabase.Snapshot snapshot,

@@ -42,6 +42,12 @@ public interface HistoryStore extends AutoCloseable {
     importState(0, ByteString.EMPTY).commitImport();
   }
 
+  /**
+   * Durably marks the state as wrong. A restart finds an empty store instead, and the files are
+   * kept for an operator when an import replaces them. Thread-safe.
+   */
+  void rejectState();
+
   /** Releases the store. Open views stay valid. */
   @Override
   void close();

@@ -1,7 +1,9 @@
 package io.pinlog.core.history;
 
+import com.google.protobuf.ByteString;
 import io.pinlog.api.v1.StreamChange;
 import io.pinlog.api.v1.SubscriptionCursor;
+import java.util.function.LongConsumer;
 import java.util.function.Predicate;
 
 /** The immutable state at one commit. One thread at a time may use it. */
@@ -17,6 +19,17 @@ public interface HistoryView extends HistoryReader, AutoCloseable {
    */
   SubscriptionCursor scanChanges(
       SubscriptionCursor cursor, Predicate<String> streamFilter, Predicate<StreamChange> visitor);
+
+  /**
+   * Reads the files under the view, past the store's caches, and throws {@code
+   * CorruptDataException} at a checksum mismatch.
+   *
+   * @param throttle is told the size of each read; it may block, or throw to cancel
+   */
+  void verifyFiles(LongConsumer throttle);
+
+  /** Returns a hash of the content, which is equal on all correct replicas at one applied index. */
+  ByteString computeHash(LongConsumer throttle);
 
   @Override
   void close();

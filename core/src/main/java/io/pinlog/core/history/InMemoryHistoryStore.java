@@ -36,6 +36,7 @@ public final class InMemoryHistoryStore extends KeyValueHistoryStore {
   private static final class Database implements KeyValueDatabase {
     private final Disk disk;
     private TreePMap<byte[], byte[]> entries;
+    private boolean rejected;
 
     Database(Disk disk, TreePMap<byte[], byte[]> entries) {
       this.disk = disk;
@@ -60,7 +61,7 @@ public final class InMemoryHistoryStore extends KeyValueHistoryStore {
 
     @Override
     public void requestFlush() {
-      disk.entries = entries;
+      disk.entries = rejected ? TreePMap.empty(KeyLayout.KEY_ORDER) : entries;
     }
 
     @Override
@@ -70,6 +71,12 @@ public final class InMemoryHistoryStore extends KeyValueHistoryStore {
 
     @Override
     public void activateReplacement() {
+      requestFlush();
+    }
+
+    @Override
+    public void rejectDatabase() {
+      rejected = true;
       requestFlush();
     }
 

@@ -1,6 +1,8 @@
 package io.pinlog.core.history;
 
 import java.util.NavigableMap;
+import java.util.function.BiPredicate;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** The ordered key-value database under a {@link KeyValueHistoryStore}. Calls are serialized. */
@@ -10,6 +12,15 @@ public interface KeyValueDatabase {
 
   /** An immutable, thread-safe view, which stays valid after its database is closed or deleted. */
   interface Snapshot extends KeyValueReader, AutoCloseable {
+    /** Like {@link #scanRange}, for data that is read once and so must not fill a cache. */
+    default boolean scanUncached(
+        byte[] startKey, byte[] endKey, BiPredicate<byte[], byte[]> visitor) {
+      return scanRange(startKey, endKey, visitor);
+    }
+
+    /** See {@link HistoryView#verifyFiles}. */
+    default void verifyFiles(LongConsumer throttle) {}
+
     @Override
     void close();
   }
@@ -32,6 +43,9 @@ public interface KeyValueDatabase {
 
   /** Makes every batch durable, and then makes this the database that a restart opens. */
   void activateReplacement();
+
+  /** See {@link HistoryStore#rejectState}. */
+  void rejectDatabase();
 
   /** Closes the database and deletes its data. */
   void deleteDatabase();

@@ -64,6 +64,11 @@ public class KeyValueHistoryStore implements HistoryStore {
   }
 
   @Override
+  public final synchronized void rejectState() {
+    getDatabase().rejectDatabase();
+  }
+
+  @Override
   public final StateExport exportState() {
     return new StateChunks(retainView());
   }

@@ -1,7 +1,11 @@
 package io.pinlog.core.history;
 
+import com.google.protobuf.ByteString;
+import io.pinlog.api.Hashes;
 import io.pinlog.api.v1.StreamChange;
 import io.pinlog.api.v1.SubscriptionCursor;
+import java.security.MessageDigest;
+import java.util.function.LongConsumer;
 import java.util.function.Predicate;
 
 /** A view that holds one reference to its committed state. */
@@ -23,6 +27,27 @@ final class KeyValueView extends KeyValueHistoryReader implements HistoryView {
   public SubscriptionCursor scanChanges(
       SubscriptionCursor cursor, Predicate<String> streamFilter, Predicate<StreamChange> visitor) {
     return new ChangeScan(this, cursor, streamFilter, visitor).scanEntries();
+  }
+
+  @Override
+  public void verifyFiles(LongConsumer throttle) {
+    state.snapshot.verifyFiles(throttle);
+  }
+
+  @Override
+  public ByteString computeHash(LongConsumer throttle) {
+    MessageDigest digest = Hashes.createSha256();
+    StateChunks chunks = new StateChunks(this);
+    for (byte[] chunk = chunks.readChunk(); chunk != null; chunk = chunks.readChunk()) {
+      // Without the version byte, the hash does not depend on the chunk boundaries.
+      digest.update(chunk, 1, chunk.length - 1);
+      throttle.accept(chunk.length);
+    }
+    return ByteString.copyFrom(digest.digest());
+  }
+
+  KeyValueDatabase.Snapshot getSnapshot() {
+    return state.snapshot;
   }
 
   @Override

@@ -28,7 +28,8 @@ final class StateChunks implements StateExport {
   public byte @Nullable [] readChunk() {
     chunkBytes = 1;
     while (tableId < KeyLayout.TABLE_COUNT
-        && view.source.scanRange(nextKey, KeyLayout.createEndKey(tableId, null), this::addEntry)) {
+        && view.getSnapshot()
+            .scanUncached(nextKey, KeyLayout.createEndKey(tableId, null), this::addEntry)) {
       nextKey = KeyLayout.createKey(++tableId, ByteString.EMPTY);
     }
     if (fields.isEmpty()) {

@@ -45,7 +45,11 @@ public final class ClusterHealth {
             available
                 && groups.stream().allMatch(GroupStatus::getHealthy)
                 && nodes.stream()
-                    .allMatch(node -> node.getReady() && node.getMapVersion() == map.getVersion()))
+                    .allMatch(
+                        node ->
+                            node.getReady()
+                                && node.getScrub().getUnrepairedProblemsCount() == 0
+                                && node.getMapVersion() == map.getVersion()))
         .setBalanced(
             available
                 && groups.stream()

@@ -7,6 +7,7 @@ import io.pinlog.api.v1.ClusterRequest;
 import io.pinlog.api.v1.LedGroup;
 import io.pinlog.api.v1.NodeStatus;
 import io.pinlog.api.v1.Response;
+import io.pinlog.server.scrub.ScrubTarget;
 import java.io.IOException;
 import java.util.List;
 import java.util.Set;
@@ -60,6 +61,9 @@ public interface ClusterNode extends AutoCloseable {
 
   /** Returns the cached map with the leaders of local groups; version 0 before initialization. */
   ClusterMap getClusterMap();
+
+  /** Includes {@code target} in every scrub of this node. */
+  void addScrubTarget(ScrubTarget target);
 
   /** Returns the releases that the local replicas reference. */
   Set<ByteString> getReferencedReleases();

@@ -11,6 +11,7 @@ import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.api.v1.GroupInfo;
 import io.pinlog.api.v1.NodeStatus;
 import io.pinlog.api.v1.Response;
+import io.pinlog.server.scrub.ScrubService;
 import io.pinlog.server.transport.ControlClient;
 import java.time.Duration;
 import java.util.List;
@@ -31,6 +32,7 @@ final class ControlPlane {
   private final MapService maps;
   private final StatusReporter statuses;
   private final ClusterInitializer initializer;
+  private final ScrubService scrubs;
   private final Executor executor;
 
   ControlPlane(
@@ -38,17 +40,20 @@ final class ControlPlane {
       ControlClient control,
       MapService maps,
       StatusReporter statuses,
+      ScrubService scrubs,
       Executor executor) {
     this.membership = membership;
     this.control = control;
     this.maps = maps;
     this.statuses = statuses;
     this.initializer = new ClusterInitializer(membership, control, maps, statuses);
+    this.scrubs = scrubs;
     this.executor = executor;
   }
 
   CompletableFuture<Response> handleClusterRequest(ClusterRequest request) {
-    boolean blocking = !request.hasGetClusterMap() && !request.hasGetNodeStatus();
+    boolean blocking =
+        !request.hasGetClusterMap() && !request.hasScrub() && !request.hasGetNodeStatus();
     return runOperation(
             blocking,
             () -> Response.newBuilder().setCluster(executeClusterRequest(request)).build())
@@ -80,6 +85,7 @@ final class ControlPlane {
         }
         yield response.setClusterMap(maps.forwardUpdate(request.getUpdateMap()));
       }
+      case SCRUB -> response.setScrub(scrubs.pollScrub(request.getScrub()));
       case DECLARE_LOST -> response.setClusterMap(declareLost(request.getDeclareLost()));
       case OPERATION_NOT_SET -> throw createUnknownOperationError();
     };
@@ -98,6 +104,8 @@ final class ControlPlane {
         yield response.setClusterMap(membership.getMap());
       }
       case EXECUTE_UPDATE -> response.setClusterMap(maps.executeUpdate(request.getExecuteUpdate()));
+      case SCRUB_REPLICA ->
+          response.setScrubReplica(scrubs.handleReplicaRequest(request.getScrubReplica()));
       case RECORD_LOST_NODE -> {
         membership.recordLostNode(request.getRecordLostNode());
         yield response;

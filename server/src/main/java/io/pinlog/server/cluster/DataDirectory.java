@@ -9,10 +9,12 @@ import io.pinlog.storage.wal.ChecksummedFile;
 import io.pinlog.storage.wal.DiskDirectory;
 import java.io.Closeable;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.SecureRandom;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -37,6 +39,8 @@ final class DataDirectory implements Closeable {
 
   /** Peers cannot restore the node ID, so the file has two copies. */
   private final List<ChecksummedFile> nodeFiles;
+
+  private byte[] savedContent = new byte[0];
 
   private DataDirectory(Path path, DiskDirectory directory, FileChannel lockChannel) {
     this.path = path;
@@ -94,14 +98,29 @@ final class DataDirectory implements Closeable {
     return NodeFile.newBuilder().setNodeId(new SecureRandom().nextLong(1, Long.MAX_VALUE)).build();
   }
 
-  void saveNodeFile(NodeFile nodeFile) {
-    byte[] content = nodeFile.toByteArray();
-    nodeFiles.forEach(file -> file.saveContent(content));
+  synchronized void saveNodeFile(NodeFile nodeFile) {
+    savedContent = nodeFile.toByteArray();
+    nodeFiles.forEach(file -> file.saveContent(savedContent));
+  }
+
+  /** Rewrites and describes each copy that no longer holds what was saved last. */
+  synchronized List<String> repairNodeFiles() {
+    List<ChecksummedFile> damagedFiles = nodeFiles.stream().filter(this::isDamaged).toList();
+    damagedFiles.forEach(file -> file.saveContent(savedContent));
+    return damagedFiles.stream().map(file -> file + " is corrupt or missing").toList();
   }
 
   @Override
   public void close() throws IOException {
     lockChannel.close();
     OPEN_PATHS.remove(path);
+  }
+
+  private boolean isDamaged(ChecksummedFile file) {
+    try {
+      return !Arrays.equals(file.loadContent(), savedContent);
+    } catch (CorruptDataException | UncheckedIOException e) {
+      return true;
+    }
   }
 }

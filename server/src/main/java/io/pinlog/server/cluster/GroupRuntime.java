@@ -16,6 +16,7 @@ import io.pinlog.core.replica.CorruptDataException;
 import io.pinlog.core.replica.Replica;
 import io.pinlog.core.replica.ReplicaException;
 import io.pinlog.core.replica.ReplicaStatus;
+import io.pinlog.server.disk.FullDiskPolicy;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
@@ -25,7 +26,9 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
 
 /** Executes the commands and queries of one local replica. */
 final class GroupRuntime implements LocalGroup {
@@ -47,6 +50,7 @@ final class GroupRuntime implements LocalGroup {
   private final CommandBatcher batcher;
   private final AtomicInteger pendingQueryCount = new AtomicInteger();
   private volatile long reportedConfigurationIndex;
+  private volatile @Nullable Response diskFullResponse;
 
   /** {@code changeListener} runs when a command has changed the configuration index. */
   GroupRuntime(
@@ -87,6 +91,11 @@ final class GroupRuntime implements LocalGroup {
     return replica.getStatus();
   }
 
+  /** Sets the refusal of the commands that add data; null accepts them. */
+  void setDiskFullResponse(@Nullable Response response) {
+    diskFullResponse = response;
+  }
+
   Optional<LedGroup> createLedGroup() {
     ReplicaStatus status = getStatus();
     return status.leaderReady()
@@ -107,18 +116,23 @@ final class GroupRuntime implements LocalGroup {
 
   @Override
   public CompletableFuture<List<Response>> executeCommands(List<Request> commands) {
-    if (groupId != Protocol.METADATA_GROUP_ID) {
-      return replicateCommands(commands);
+    if (groupId == Protocol.METADATA_GROUP_ID) {
+      return replicateExcept(commands, GroupRuntime::writesReservedKey, RESERVED_KEY_RESPONSE);
     }
-    return replicateCommands(
-            commands.stream().filter(command -> !writesReservedKey(command)).toList())
+    Response diskFull = diskFullResponse;
+    return diskFull == null
+        ? replicateCommands(commands)
+        : replicateExcept(commands, FullDiskPolicy::addsData, diskFull);
+  }
+
+  private CompletableFuture<List<Response>> replicateExcept(
+      List<Request> commands, Predicate<Request> refused, Response refusal) {
+    return replicateCommands(commands.stream().filter(refused.negate()).toList())
         .thenApply(List::iterator)
         .thenApply(
             responses ->
                 commands.stream()
-                    .map(
-                        command ->
-                            writesReservedKey(command) ? RESERVED_KEY_RESPONSE : responses.next())
+                    .map(command -> refused.test(command) ? refusal : responses.next())
                     .toList());
   }
 

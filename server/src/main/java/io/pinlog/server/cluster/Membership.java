@@ -54,6 +54,7 @@ final class Membership {
   private volatile View view;
   private volatile boolean workerEligible = true;
   private volatile boolean stopping;
+  private volatile boolean diskSlow;
   private volatile Runnable changeListener = () -> {};
 
   Membership(DataDirectory directory, ClusterNodeConfig config) throws IOException {
@@ -140,12 +141,19 @@ final class Membership {
   }
 
   boolean isLeadershipEligible() {
-    return workerEligible && !stopping && !isDraining();
+    return workerEligible && !diskSlow && !stopping && !isDraining();
   }
 
   void setWorkerEligible(boolean eligible) {
     if (workerEligible != eligible) {
       workerEligible = eligible;
+      changeListener.run();
+    }
+  }
+
+  void setDiskSlow(boolean slow) {
+    if (diskSlow != slow) {
+      diskSlow = slow;
       changeListener.run();
     }
   }

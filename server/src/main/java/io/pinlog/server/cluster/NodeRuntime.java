@@ -19,6 +19,11 @@ import io.pinlog.core.replica.HostEnvironment;
 import io.pinlog.core.replica.ReplicaEvent;
 import io.pinlog.core.replica.ReplicaHost;
 import io.pinlog.core.replica.ReplicaOptions;
+import io.pinlog.server.disk.DiskMonitor;
+import io.pinlog.server.disk.SyncTimer;
+import io.pinlog.server.scrub.LogScrubTarget;
+import io.pinlog.server.scrub.ScrubService;
+import io.pinlog.server.scrub.ScrubTarget;
 import io.pinlog.server.transport.ControlClient;
 import io.pinlog.server.transport.LocalIdentity;
 import io.pinlog.server.transport.PeerDialer;
@@ -63,6 +68,7 @@ final class NodeRuntime implements ClusterNode, PeerListener {
   private final GroupTable groups = new GroupTable();
   private final PeerTransport transport;
   private final ReplicaHost host;
+  private final DiskSupervisor disk;
   private final StatusReporter statuses;
   private final ControlPlane controlPlane;
   private final LeadershipManager leadership;
@@ -74,7 +80,9 @@ final class NodeRuntime implements ClusterNode, PeerListener {
     membership = new Membership(directory, config);
     threads = new NodeThreads(config.fatalErrorHandler());
     closer.register(threads::close);
-    SegmentedLog log = closer.register(openLog(directory, membership, threads, random.split()));
+    SyncTimer syncTimer = new SyncTimer();
+    SegmentedLog log =
+        closer.register(openLog(directory, syncTimer, membership, threads, random.split()));
     RocksDbEnvironment stores =
         new RocksDbEnvironment(directory.getNativeLibraryDirectory(), STORE_MEMORY_BYTES);
     closer.register(stores::close);
@@ -112,9 +120,15 @@ final class NodeRuntime implements ClusterNode, PeerListener {
 
     ControlClient control = new ControlClient(dialer);
     MapService maps = new MapService(membership, groups, control);
-    statuses = new StatusReporter(membership, groups, control);
+    DiskMonitor monitor =
+        new DiskMonitor(config.dataDirectory(), syncTimer, stores::getLargestStoreBytes);
+    disk = new DiskSupervisor(membership, groups, transport, control, threads, monitor);
+    ScrubService scrubs = closer.register(disk.getScrubService());
+    scrubs.addTarget(new LogScrubTarget(log.getScrubber()));
+    scrubs.addTarget((_, report) -> report.addAllRepairs(directory.repairNodeFiles()));
+    statuses = new StatusReporter(membership, groups, control, disk);
     controlPlane =
-        new ControlPlane(membership, control, maps, statuses, threads.getControlExecutor());
+        new ControlPlane(membership, control, maps, statuses, scrubs, threads.getControlExecutor());
     leadership = new LeadershipManager(membership, groups, transport);
     closer.register(threads::stopControlThreads);
     startTasks(replicas, maps);
@@ -199,6 +213,11 @@ final class NodeRuntime implements ClusterNode, PeerListener {
   }
 
   @Override
+  public void addScrubTarget(ScrubTarget target) {
+    disk.getScrubService().addTarget(target);
+  }
+
+  @Override
   public void handOffLeadership() {
     leadership.handOffLeadership();
   }
@@ -223,7 +242,7 @@ final class NodeRuntime implements ClusterNode, PeerListener {
 
   @Override
   public PeerHeartbeat createHeartbeat() {
-    return membership.createHeartbeat();
+    return membership.createHeartbeat().toBuilder().setDisk(disk.getDiskStatus()).build();
   }
 
   @Override
@@ -240,6 +259,7 @@ final class NodeRuntime implements ClusterNode, PeerListener {
   private void startTasks(ReplicaManager replicas, MapService maps) {
     membership.setChangeListener(() -> threads.runOnLoop(this::onMembershipChange));
     threads.repeatOnLoop(TICK_INTERVAL, host::tick);
+    disk.startTasks();
     replicas.openRecoveredReplicas();
     threads.repeatOnLoop(CONTROL_INTERVAL, () -> leadership.balanceLeaders(getClockMillis()));
     threads.repeatInBackground("Opening replicas", CONTROL_INTERVAL, replicas::openHostedReplicas);
@@ -260,7 +280,11 @@ final class NodeRuntime implements ClusterNode, PeerListener {
   }
 
   private static SegmentedLog openLog(
-      DataDirectory directory, Membership membership, NodeThreads threads, SplittableRandom random)
+      DataDirectory directory,
+      SyncTimer syncTimer,
+      Membership membership,
+      NodeThreads threads,
+      SplittableRandom random)
       throws IOException {
     boolean repairable =
         membership.getHostedGroups().stream().allMatch(group -> group.getReplicaNodeIdsCount() > 1);
@@ -272,7 +296,7 @@ final class NodeRuntime implements ClusterNode, PeerListener {
       long retentionBytes =
           Long.getLong("pinlog.wal.retentionBytes", LogOptions.DEFAULT_RETENTION_BYTES);
       return SegmentedLog.open(
-          logDirectory,
+          syncTimer.wrapDirectory(logDirectory),
           LogOptions.createForRetention(retentionBytes, repairable),
           threads.getLogExecutor(),
           random);

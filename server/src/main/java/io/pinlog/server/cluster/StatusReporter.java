@@ -29,11 +29,14 @@ final class StatusReporter {
   private final Membership membership;
   private final GroupTable groups;
   private final ControlClient control;
+  private final DiskSupervisor disk;
 
-  StatusReporter(Membership membership, GroupTable groups, ControlClient control) {
+  StatusReporter(
+      Membership membership, GroupTable groups, ControlClient control, DiskSupervisor disk) {
     this.membership = membership;
     this.groups = groups;
     this.control = control;
+    this.disk = disk;
   }
 
   ClusterMap createMapWithLeaders() {
@@ -78,6 +81,8 @@ final class StatusReporter {
         .setClusterId(membership.getMap().getClusterId())
         .setMapVersion(membership.getMap().getVersion())
         .setLeadershipEligible(membership.isLeadershipEligible())
+        .setDisk(disk.getDiskStatus())
+        .setScrub(disk.getScrubService().getStatus())
         .addAllReplicas(
             groups.getGroups().stream().map(group -> createReport(group.getStatus())).toList())
         .build();

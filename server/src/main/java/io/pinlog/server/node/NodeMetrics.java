@@ -1,5 +1,6 @@
 package io.pinlog.server.node;
 
+import io.micrometer.core.instrument.FunctionCounter;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.binder.jvm.JvmGcMetrics;
 import io.micrometer.core.instrument.binder.jvm.JvmMemoryMetrics;
@@ -8,7 +9,9 @@ import io.micrometer.core.instrument.binder.system.ProcessorMetrics;
 import io.micrometer.core.instrument.binder.system.UptimeMetrics;
 import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
+import io.pinlog.api.v1.DiskStatus;
 import io.pinlog.api.v1.ReplicaReport;
+import io.pinlog.api.v1.ScrubStatus;
 import io.pinlog.server.cluster.ClusterNode;
 import io.pinlog.server.dispatch.MemoryBudget;
 import io.pinlog.server.worker.WorkerLink;
@@ -41,6 +44,7 @@ final class NodeMetrics implements AutoCloseable {
     addReplicaGauge(
         "pinlog.unapplied.entries",
         replica -> Math.max(0, replica.getCommitIndex() - replica.getAppliedIndex()));
+    addDiskMetrics();
   }
 
   PrometheusMeterRegistry getRegistry() {
@@ -61,6 +65,29 @@ final class NodeMetrics implements AutoCloseable {
   public void close() {
     gcMetrics.close();
     registry.close();
+  }
+
+  private void addDiskMetrics() {
+    Supplier<DiskStatus> disk = () -> node.getNodeStatus().getDisk();
+    addGauge("pinlog.disk.free.bytes", () -> disk.get().getFreeBytes());
+    addGauge("pinlog.disk.reserve.bytes", () -> disk.get().getReserveBytes());
+    addGauge("pinlog.disk.full", () -> disk.get().getFull() ? 1 : 0);
+    addGauge("pinlog.disk.sync.seconds", () -> disk.get().getSyncLatencyMs() / 1000.0);
+    addGauge("pinlog.disk.slow", () -> disk.get().getSlow() ? 1 : 0);
+    Supplier<ScrubStatus> scrub = () -> node.getNodeStatus().getScrub();
+    addGauge(
+        "pinlog.scrub.completion.time.seconds",
+        () -> scrub.get().getLastCompletionTimeMs() / 1000.0);
+    addGauge("pinlog.scrub.unrepaired", () -> scrub.get().getUnrepairedProblemsCount());
+    addScrubCounter("pinlog.scrub.bytes", ScrubStatus::getScrubbedBytes);
+    addScrubCounter("pinlog.scrub.corruptions", ScrubStatus::getCorruptionCount);
+    addScrubCounter("pinlog.scrub.divergences", ScrubStatus::getDivergenceCount);
+  }
+
+  private void addScrubCounter(String name, ToLongFunction<ScrubStatus> value) {
+    FunctionCounter.builder(
+            name, node, source -> (double) value.applyAsLong(source.getNodeStatus().getScrub()))
+        .register(registry);
   }
 
   private void addReplicaGauge(String name, ToLongFunction<ReplicaReport> value) {

@@ -133,6 +133,7 @@ public final class NodeServer implements AutoCloseable {
                 node,
                 config.advertisedAddress(),
                 client));
+    node.addScrubTarget(releases);
     Dispatcher dispatcher =
         new Dispatcher(
             node,

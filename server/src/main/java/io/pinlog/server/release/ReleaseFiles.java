@@ -4,6 +4,7 @@ import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 import static java.nio.file.StandardOpenOption.APPEND;
 import static java.nio.file.StandardOpenOption.CREATE;
 
+import com.google.common.io.MoreFiles;
 import com.google.protobuf.ByteString;
 import io.pinlog.api.Hashes;
 import io.pinlog.api.PinlogException;
@@ -15,13 +16,18 @@ import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
+import java.nio.channels.ClosedChannelException;
 import java.nio.channels.FileChannel;
 import java.nio.file.DirectoryStream;
+import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.security.DigestInputStream;
 import java.time.Instant;
+import java.util.HashSet;
+import java.util.Set;
+import java.util.function.LongSupplier;
 import java.util.zip.ZipException;
 import java.util.zip.ZipFile;
 import org.slf4j.Logger;
@@ -35,8 +41,11 @@ final class ReleaseFiles {
   private static final Logger LOG = LoggerFactory.getLogger(ReleaseFiles.class);
 
   private final Path directory;
+  private final LongSupplier reserveBytes;
 
-  ReleaseFiles(Path directory) throws IOException {
+  /** An upload must leave {@code reserveBytes} free. */
+  ReleaseFiles(Path directory, LongSupplier reserveBytes) throws IOException {
+    this.reserveBytes = reserveBytes;
     this.directory = Files.createDirectories(directory.toAbsolutePath());
     syncPath(this.directory.resolve(".."));
     deleteUploads(Instant.MAX);
@@ -46,16 +55,27 @@ final class ReleaseFiles {
     return Files.exists(getPath(release, ".jar"));
   }
 
+  /** Returns the stored releases, including those whose copy was found corrupt. */
+  Set<ByteString> listReleases() throws IOException {
+    Set<ByteString> releases = new HashSet<>();
+    for (Path path : MoreFiles.listFiles(directory)) {
+      if (directory.relativize(path).toString().matches("[0-9a-f]{64}\\.(jar|corrupt)")) {
+        releases.add(ByteString.fromHex(MoreFiles.getNameWithoutExtension(path)));
+      }
+    }
+    return releases;
+  }
+
   /** Returns whether the JAR is present and intact. A corrupt one is renamed, so it is missing. */
   boolean verifyRelease(ByteString release) throws IOException {
     Path path = getPath(release, ".jar");
     try {
-      if (computeHash(path).equals(release)) {
+      if (hasHash(path, release)) {
         return true;
       }
       synchronized (this) {
         // A repair may have replaced the file since it was hashed.
-        if (computeHash(path).equals(release)) {
+        if (hasHash(path, release)) {
           return true;
         }
         LOG.warn("{} is corrupt and will be fetched from a peer", path);
@@ -141,7 +161,8 @@ final class ReleaseFiles {
       throw createInvalidArgument(release, "a total_size of at least " + end, chunk.getTotalSize());
     }
     if (expectedOffset == 0
-        && Files.getFileStore(directory).getUsableSpace() < chunk.getTotalSize()) {
+        && Files.getFileStore(directory).getUsableSpace()
+            < chunk.getTotalSize() + reserveBytes.getAsLong()) {
       throw new PinlogException(
           ErrorCode.DISK_FULL,
           "The node has no disk space for a release of %d bytes".formatted(chunk.getTotalSize()));
@@ -168,6 +189,18 @@ final class ReleaseFiles {
     return new PinlogException(
         ErrorCode.INVALID_ARGUMENT,
         "Release %s: expected %s, found %s".formatted(Hashes.formatHex(release), expected, found));
+  }
+
+  /** A file that opens but cannot be read, as with a bad sector, is corrupt. */
+  private static boolean hasHash(Path path, ByteString release) throws IOException {
+    try {
+      return computeHash(path).equals(release);
+    } catch (FileSystemException | ClosedChannelException e) {
+      throw e;
+    } catch (IOException e) {
+      LOG.warn("Cannot read {}: {}", path, e.toString());
+      return false;
+    }
   }
 
   private static ByteString computeHash(Path path) throws IOException {

@@ -14,20 +14,21 @@ import io.pinlog.api.v1.NodeInfo;
 import io.pinlog.api.v1.ReadChunkRequest;
 import io.pinlog.api.v1.Request;
 import io.pinlog.api.v1.Response;
+import io.pinlog.api.v1.ScrubReport;
 import io.pinlog.api.v1.WriteChunkRequest;
 import io.pinlog.client.Futures;
 import io.pinlog.client.PinlogClient;
 import io.pinlog.server.cluster.ClusterNode;
+import io.pinlog.server.scrub.ScrubTarget;
+import io.pinlog.server.scrub.ScrubThrottle;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collections;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.Callable;
@@ -45,14 +46,13 @@ import org.slf4j.LoggerFactory;
  * Answers blob requests. A JAR that is missing or corrupt is fetched from a peer, on demand, and in
  * the background if a local replica references it. Thread-safe.
  */
-public final class ReleaseStore implements AutoCloseable {
+public final class ReleaseStore implements ScrubTarget, AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(ReleaseStore.class);
   private static final int HASH_BYTES = 32;
   private static final int PEERS_PER_SEARCH = 8;
   private static final int MAINTENANCE_INTERVAL_SECONDS = 3;
   private static final Duration PEER_TIMEOUT = Duration.ofSeconds(5);
   private static final Duration UPLOAD_TIMEOUT = Duration.ofMinutes(10);
-  private static final Duration SCRUB_INTERVAL = Duration.ofHours(24);
 
   private final ReleaseFiles files;
   private final ClusterNode node;
@@ -69,11 +69,12 @@ public final class ReleaseStore implements AutoCloseable {
       Executors.newSingleThreadScheduledExecutor(
           Thread.ofVirtual().name("release-maintenance").factory());
   private final Map<ByteString, CompletableFuture<Boolean>> fetches = new ConcurrentHashMap<>();
-  private final Map<ByteString, Instant> nextScrubTimes = new HashMap<>();
 
   public ReleaseStore(Path directory, ClusterNode node, String address, PinlogClient client)
       throws IOException {
-    this.files = new ReleaseFiles(directory);
+    // Queries can depend on a fetched release, so releases may use half of the reserve.
+    this.files =
+        new ReleaseFiles(directory, () -> node.getNodeStatus().getDisk().getReserveBytes() / 2);
     this.node = node;
     this.address = address;
     this.client = client;
@@ -90,6 +91,24 @@ public final class ReleaseStore implements AutoCloseable {
         .thenApply(blob -> blob.setAddress(address).setNodeId(node.getNodeId()))
         .thenApply(blob -> Response.newBuilder().setBlob(blob).build())
         .exceptionally(error -> PinlogException.from(error).toResponse());
+  }
+
+  /** Includes the unreferenced releases, which a rollback or a replay may need. */
+  @Override
+  public void scrubFiles(ScrubThrottle throttle, ScrubReport.Builder report) throws IOException {
+    for (ByteString release : files.listReleases()) {
+      if (files.verifyRelease(release)) {
+        throttle.acquireBytes(files.getSize(release));
+        continue;
+      }
+      String problem = "Release " + Hashes.formatHex(release) + " is corrupt";
+      try {
+        throttle.awaitResult(fetchRelease(release, ""));
+        report.addRepairs(problem);
+      } catch (PinlogException e) {
+        report.addUnrepairedProblems(problem + ": " + e.getMessage());
+      }
+    }
   }
 
   @Override
@@ -226,20 +245,11 @@ public final class ReleaseStore implements AutoCloseable {
     return client.executeOnNode(peer, request, PEER_TIMEOUT).thenApply(Response::getBlob);
   }
 
-  /** Fetches every referenced release that is missing, and verifies at most one that is not. */
+  /** Fetches every referenced release that is missing. */
   private void maintainReleases() {
     try {
-      Instant now = Instant.now();
-      files.deleteUploads(now.minus(UPLOAD_TIMEOUT));
-      Set<ByteString> referenced = node.getReferencedReleases();
-      nextScrubTimes.keySet().retainAll(referenced);
-      boolean scrubbed = false;
-      for (ByteString release : referenced) {
-        if (!scrubbed && now.isAfter(nextScrubTimes.getOrDefault(release, Instant.MIN))) {
-          scrubbed = true;
-          nextScrubTimes.put(release, now.plus(SCRUB_INTERVAL));
-          files.verifyRelease(release);
-        }
+      files.deleteUploads(Instant.now().minus(UPLOAD_TIMEOUT));
+      for (ByteString release : node.getReferencedReleases()) {
         if (!files.containsRelease(release) && !fetches.containsKey(release)) {
           fetchRelease(release, "").exceptionally(ReleaseStore::logFetchFailure);
         }

@@ -1,5 +1,6 @@
 package io.pinlog.storage.rocksdb;
 
+import io.pinlog.storage.DiskSpace;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
@@ -39,20 +40,24 @@ final class NativeLibrary {
             "Expected " + resourceName + " in the RocksDB JAR; this platform is not supported");
       }
       if (!Files.exists(library) || computeCrc32(library) != connection.getJarEntry().getCrc()) {
-        Path temporary =
-            Files.createTempFile(Files.createDirectories(directory), "rocksdb", ".tmp");
-        try (InputStream input = connection.getInputStream()) {
-          Files.copy(input, temporary, StandardCopyOption.REPLACE_EXISTING);
-          Files.move(temporary, library, StandardCopyOption.ATOMIC_MOVE);
-        } finally {
-          Files.deleteIfExists(temporary);
-        }
+        DiskSpace.retryWhileFull(directory, () -> extractLibrary(connection, directory, library));
       }
     } catch (IOException e) {
       throw new UncheckedIOException("Cannot extract the RocksDB library to " + library, e);
     }
     RocksDB.loadLibrary(List.of(directory.toAbsolutePath().toString()));
     loaded = true;
+  }
+
+  private static Path extractLibrary(JarURLConnection connection, Path directory, Path library)
+      throws IOException {
+    Path temporary = Files.createTempFile(Files.createDirectories(directory), "rocksdb", ".tmp");
+    try (InputStream input = connection.getInputStream()) {
+      Files.copy(input, temporary, StandardCopyOption.REPLACE_EXISTING);
+      return Files.move(temporary, library, StandardCopyOption.ATOMIC_MOVE);
+    } finally {
+      Files.deleteIfExists(temporary);
+    }
   }
 
   private static long computeCrc32(Path file) throws IOException {

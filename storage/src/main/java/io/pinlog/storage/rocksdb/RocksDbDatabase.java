@@ -5,14 +5,13 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.pinlog.core.history.KeyValueDatabase;
 import io.pinlog.core.history.ReferenceCount;
 import io.pinlog.core.replica.CorruptDataException;
-import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.ColumnFamilyDescriptor;
 import org.rocksdb.ColumnFamilyHandle;
@@ -47,22 +46,30 @@ final class RocksDbDatabase implements KeyValueDatabase {
     if (!create && !Files.exists(path.resolve("CURRENT"))) {
       throw new CorruptDataException("Expected the file CURRENT in " + path + ", found none");
     }
+    if (StoreDirectory.isRejected(path)) {
+      throw new CorruptDataException("A scrub rejected the database " + path);
+    }
     environment.registerDatabase();
     try (DBOptions options = environment.createDatabaseOptions(create)) {
       database =
-          RocksDB.open(
-              options,
-              path.toString(),
-              List.of(
-                  new ColumnFamilyDescriptor(
-                      RocksDB.DEFAULT_COLUMN_FAMILY, environment.stateOptions),
-                  new ColumnFamilyDescriptor(RECORD_FAMILY_NAME, environment.recordOptions)),
-              families);
-    } catch (RocksDBException e) {
+          RocksDbErrors.retryWhileFull(
+              path,
+              () ->
+                  RocksDB.open(
+                      options,
+                      path.toString(),
+                      List.of(
+                          new ColumnFamilyDescriptor(
+                              RocksDB.DEFAULT_COLUMN_FAMILY, environment.stateOptions),
+                          new ColumnFamilyDescriptor(
+                              RECORD_FAMILY_NAME, environment.recordOptions)),
+                      families));
+    } catch (RuntimeException e) {
       environment.unregisterDatabase();
-      throw translateException(path, e);
+      throw e;
     }
     references = new ReferenceCount(this::releaseHandles);
+    environment.databases.add(this);
   }
 
   @Override
@@ -85,7 +92,7 @@ final class RocksDbDatabase implements KeyValueDatabase {
           batch.put(getFamily(key), key, value);
         }
       }
-      database.write(environment.writeOptions, batch);
+      submitBatch(batch);
       unflushedBytes += batch.getDataSize();
     } catch (RocksDBException e) {
       throw translateException(e);
@@ -108,6 +115,11 @@ final class RocksDbDatabase implements KeyValueDatabase {
   public void requestFlush() {
     if (unflushedBytes > 0) {
       flushMemtables(/* blocking= */ false);
+    } else {
+      // An idle database would otherwise never report a failed flush, and would pin the log.
+      try (WriteBatch batch = new WriteBatch()) {
+        submitBatch(batch);
+      }
     }
   }
 
@@ -121,6 +133,11 @@ final class RocksDbDatabase implements KeyValueDatabase {
   public void activateReplacement() {
     flushMemtables(/* blocking= */ true);
     directory.activateDatabase(path);
+  }
+
+  @Override
+  public void rejectDatabase() {
+    StoreDirectory.markRejected(path);
   }
 
   @Override
@@ -141,31 +158,59 @@ final class RocksDbDatabase implements KeyValueDatabase {
   }
 
   RuntimeException translateException(RocksDBException cause) {
-    return translateException(path, cause);
+    return RocksDbErrors.translateException(path, cause);
   }
 
-  private static RuntimeException translateException(Path path, RocksDBException cause) {
-    String message = "RocksDB " + path + ": " + cause.getMessage();
-    Status status = cause.getStatus();
-    // The Java binding does not expose the status subcode of a missing file.
-    boolean corrupt =
-        (status != null && status.getCode() == Status.Code.Corruption)
-            || message.contains("No such file or directory");
-    return corrupt
-        ? new CorruptDataException(message, cause)
-        : new UncheckedIOException(new IOException(message, cause));
+  /** The caller must hold a reference. */
+  void verifyFiles(LongConsumer throttle) {
+    new FileVerifier(database, path).verifyFiles(throttle);
+  }
+
+  /** Returns the size of the live table files, or 0 once closed. Thread-safe. */
+  long getSizeBytes() {
+    if (!references.tryRetain()) {
+      return 0;
+    }
+    try {
+      return database.getAggregatedLongProperty("rocksdb.live-sst-files-size");
+    } catch (RocksDBException e) {
+      throw translateException(e);
+    } finally {
+      references.release();
+    }
+  }
+
+  /** Throws the error of an earlier flush or compaction, even if {@code batch} is empty. */
+  private void submitBatch(WriteBatch batch) {
+    RocksDbErrors.retryWhileFull(
+        path,
+        () -> {
+          database.write(environment.writeOptions, batch);
+          return batch;
+        });
+  }
+
+  /** Returns false if RocksDB refuses to start a flush, as it does during a write stall. */
+  private boolean tryFlush(boolean blocking) throws RocksDBException {
+    try (FlushOptions options = new FlushOptions()) {
+      database.flush(options.setWaitForFlush(blocking).setAllowWriteStall(true), families);
+      return true;
+    } catch (RocksDBException e) {
+      if (!blocking && RocksDbErrors.hasCode(e, Status.Code.TryAgain)) {
+        return false;
+      }
+      throw e;
+    }
   }
 
   private void flushMemtables(boolean blocking) {
-    try (FlushOptions options = new FlushOptions()) {
-      database.flush(options.setWaitForFlush(blocking).setAllowWriteStall(true), families);
+    if (RocksDbErrors.retryWhileFull(path, () -> tryFlush(blocking))) {
       unflushedBytes = 0;
-    } catch (RocksDBException e) {
-      throw translateException(e);
     }
   }
 
   private void releaseHandles() {
+    environment.databases.remove(this);
     families.forEach(ColumnFamilyHandle::close);
     database.close();
     environment.unregisterDatabase();

@@ -5,6 +5,8 @@ import io.pinlog.core.history.KeyValueHistoryStore;
 import io.pinlog.core.history.ReferenceCount;
 import io.pinlog.core.replica.CorruptDataException;
 import java.nio.file.Path;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.rocksdb.BlockBasedTableConfig;
@@ -42,6 +44,7 @@ public final class RocksDbEnvironment implements AutoCloseable {
   private final BloomFilter bloomFilter;
   private final ReferenceCount references;
   private final AtomicBoolean closed = new AtomicBoolean();
+  final Set<RocksDbDatabase> databases = ConcurrentHashMap.newKeySet();
   final ColumnFamilyOptions stateOptions;
   final ColumnFamilyOptions recordOptions;
   final WriteOptions writeOptions;
@@ -111,6 +114,11 @@ public final class RocksDbEnvironment implements AutoCloseable {
             this, storeDirectory, storeDirectory.stageDatabase(), /* create= */ true);
     database.activateReplacement();
     return createStore(database);
+  }
+
+  /** Returns the free space that a full compaction or a rebuild of any one store needs. */
+  public long getLargestStoreBytes() {
+    return databases.stream().mapToLong(RocksDbDatabase::getSizeBytes).max().orElse(0);
   }
 
   /** Releases the shared resources once every store and view is closed. */

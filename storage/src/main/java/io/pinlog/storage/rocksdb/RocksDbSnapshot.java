@@ -3,6 +3,7 @@ package io.pinlog.storage.rocksdb;
 import io.pinlog.core.history.KeyValueDatabase;
 import io.pinlog.core.history.ReferenceCount;
 import java.util.function.BiPredicate;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.ReadOptions;
 import org.rocksdb.RocksDB;
@@ -38,9 +39,27 @@ final class RocksDbSnapshot implements KeyValueDatabase.Snapshot {
 
   @Override
   public boolean scanRange(byte[] startKey, byte[] endKey, BiPredicate<byte[], byte[]> visitor) {
+    return scanKeys(startKey, endKey, /* fillCache= */ true, visitor);
+  }
+
+  @Override
+  public boolean scanUncached(byte[] startKey, byte[] endKey, BiPredicate<byte[], byte[]> visitor) {
+    return scanKeys(startKey, endKey, /* fillCache= */ false, visitor);
+  }
+
+  @Override
+  public void verifyFiles(LongConsumer throttle) {
+    owner.verifyFiles(throttle);
+  }
+
+  private boolean scanKeys(
+      byte[] startKey, byte[] endKey, boolean fillCache, BiPredicate<byte[], byte[]> visitor) {
     try (Slice upperBound = new Slice(endKey);
         ReadOptions options =
-            new ReadOptions().setSnapshot(snapshot).setIterateUpperBound(upperBound);
+            new ReadOptions()
+                .setSnapshot(snapshot)
+                .setFillCache(fillCache)
+                .setIterateUpperBound(upperBound);
         RocksIterator iterator = database.newIterator(owner.getFamily(startKey), options)) {
       for (iterator.seek(startKey); iterator.isValid(); iterator.next()) {
         if (!visitor.test(iterator.key(), iterator.value())) {

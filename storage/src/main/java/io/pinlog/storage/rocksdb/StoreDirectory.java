@@ -4,12 +4,11 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
+import io.pinlog.storage.wal.DiskDirectory;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
 import java.util.TreeSet;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -21,6 +20,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class StoreDirectory {
   private static final String MARKER_SUFFIX = ".incomplete";
+  private static final String REJECTED_NAME = "REJECTED";
   private static final Pattern DATABASE_NAME =
       Pattern.compile("db-([0-9]{1,18})(?:\\.incomplete)?");
 
@@ -37,7 +37,7 @@ final class StoreDirectory {
   synchronized @Nullable Path recoverActiveDatabase() {
     TreeSet<Long> numbers = new TreeSet<>();
     try {
-      createDurableDirectory(directory);
+      DiskDirectory.open(directory);
       for (Path path : MoreFiles.listFiles(directory)) {
         Matcher name = DATABASE_NAME.matcher(directory.relativize(path).toString());
         if (name.matches()) {
@@ -70,9 +70,9 @@ final class StoreDirectory {
   synchronized void activateDatabase(Path database) {
     try {
       // The database's directory entry must be durable before the marker's removal is.
-      syncDirectory(directory);
+      DiskDirectory.open(directory).syncDirectory();
       Files.delete(getMarker(database));
-      syncDirectory(directory);
+      DiskDirectory.open(directory).syncDirectory();
     } catch (IOException e) {
       throw new UncheckedIOException("Cannot activate the database " + database, e);
     }
@@ -82,8 +82,12 @@ final class StoreDirectory {
   synchronized void deleteDatabase(Path database) {
     try {
       markIncomplete(database);
-      deleteRecursively(database);
-      syncDirectory(directory);
+      if (isRejected(database)) {
+        quarantineDatabase(database);
+      } else {
+        deleteRecursively(database);
+      }
+      DiskDirectory.open(directory).syncDirectory();
       Files.delete(getMarker(database));
       if (MoreFiles.listFiles(directory).isEmpty()) {
         Files.delete(directory);
@@ -104,13 +108,16 @@ final class StoreDirectory {
   }
 
   synchronized void markIncomplete(Path database) {
-    try {
-      createDurableDirectory(directory);
-      MoreFiles.touch(getMarker(database));
-      syncDirectory(directory);
-    } catch (IOException e) {
-      throw new UncheckedIOException("Cannot create " + getMarker(database), e);
-    }
+    createMarker(getMarker(database));
+  }
+
+  /** A rejected database is never opened again, and is quarantined instead of deleted. */
+  static void markRejected(Path database) {
+    createMarker(database.resolve(REJECTED_NAME));
+  }
+
+  static boolean isRejected(Path database) {
+    return Files.exists(database.resolve(REJECTED_NAME));
   }
 
   private static Path getMarker(Path database) {
@@ -123,18 +130,14 @@ final class StoreDirectory {
     }
   }
 
-  private static void createDurableDirectory(Path path) throws IOException {
-    if (!Files.isDirectory(path)) {
-      Path parent = requireNonNull(path.getParent());
-      createDurableDirectory(parent);
-      Files.createDirectories(path);
-      syncDirectory(parent);
-    }
-  }
-
-  private static void syncDirectory(Path path) throws IOException {
-    try (FileChannel channel = FileChannel.open(path, StandardOpenOption.READ)) {
-      channel.force(true);
+  private static void createMarker(Path marker) {
+    Path parent = requireNonNull(marker.getParent());
+    try {
+      DiskDirectory markerDirectory = DiskDirectory.open(parent);
+      markerDirectory.openFile(parent.relativize(marker).toString()).close();
+      markerDirectory.syncDirectory();
+    } catch (IOException e) {
+      throw new UncheckedIOException("Cannot create " + marker, e);
     }
   }
 }

@@ -4,6 +4,7 @@ import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 
+import io.pinlog.storage.DiskSpace;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
@@ -13,7 +14,10 @@ import java.nio.file.StandardCopyOption;
 import java.util.List;
 import java.util.stream.Stream;
 
-/** A directory of the real file system. Interrupting a thread that uses a file closes that file. */
+/**
+ * A directory of the real file system, whose writes wait while the disk is full. Interrupting a
+ * thread that uses a file closes that file.
+ */
 public final class DiskDirectory implements LogDirectory {
   /** The JDK copies each heap buffer into a cached, per-thread direct buffer of the same size. */
   private static final int MAX_TRANSFER_BYTES = 256 << 10;
@@ -29,7 +33,7 @@ public final class DiskDirectory implements LogDirectory {
     Path parent = path.toAbsolutePath().getParent();
     if (!Files.isDirectory(path) && parent != null) {
       DiskDirectory parentDirectory = open(parent);
-      Files.createDirectories(path);
+      DiskSpace.retryWhileFull(parent, () -> Files.createDirectories(path));
       parentDirectory.syncDirectory();
     }
     return new DiskDirectory(path);
@@ -44,17 +48,23 @@ public final class DiskDirectory implements LogDirectory {
 
   @Override
   public LogFile openFile(String name) throws IOException {
-    return new DiskFile(FileChannel.open(path.resolve(name), CREATE, READ, WRITE));
+    return new DiskFile(
+        path,
+        DiskSpace.retryWhileFull(
+            path, () -> FileChannel.open(path.resolve(name), CREATE, READ, WRITE)));
   }
 
   @Override
   public void renameFile(String name, String newName) throws IOException {
-    Files.move(path.resolve(name), path.resolve(newName), StandardCopyOption.ATOMIC_MOVE);
+    DiskSpace.retryWhileFull(
+        path,
+        () ->
+            Files.move(path.resolve(name), path.resolve(newName), StandardCopyOption.ATOMIC_MOVE));
   }
 
   @Override
   public void deleteFile(String name) throws IOException {
-    Files.delete(path.resolve(name));
+    Files.deleteIfExists(path.resolve(name));
   }
 
   @Override
@@ -69,7 +79,7 @@ public final class DiskDirectory implements LogDirectory {
     return path.toString();
   }
 
-  private record DiskFile(FileChannel channel) implements LogFile {
+  private record DiskFile(Path directory, FileChannel channel) implements LogFile {
     @Override
     public long getSize() throws IOException {
       return channel.size();
@@ -91,7 +101,10 @@ public final class DiskDirectory implements LogDirectory {
     public void writeBytes(ByteBuffer source, long offset) throws IOException {
       long baseOffset = offset - source.position();
       while (source.hasRemaining()) {
-        int count = channel.write(sliceTransfer(source), baseOffset + source.position());
+        int count =
+            DiskSpace.retryWhileFull(
+                directory,
+                () -> channel.write(sliceTransfer(source), baseOffset + source.position()));
         source.position(source.position() + count);
       }
     }

@@ -19,6 +19,7 @@ final class LogWriter {
   private final AtomicBoolean maintenanceScheduled = new AtomicBoolean();
   private final Object maintenanceLock = new Object();
   private SegmentWriter active;
+  private volatile long durableLocation;
 
   /** Once set, nothing more is written: the content of a file is unknown after a failed fsync. */
   private volatile @Nullable Exception failure;
@@ -43,6 +44,12 @@ final class LogWriter {
             segments.isEmpty() ? 1 : segments.getLast().sequence() + 1,
             recovery.getEndOffset(),
             recovery.getRepairRecords());
+    publishDurableLocation();
+  }
+
+  /** Returns the end of the last synced batch. */
+  long getDurableLocation() {
+    return durableLocation;
   }
 
   synchronized void writeBatch(List<LogRecord> records) throws IOException {
@@ -51,11 +58,14 @@ final class LogWriter {
       throw new IOException(
           "The log in " + directory + " accepts no writes: " + earlierFailure, earlierFailure);
     }
-    if (records.isEmpty()) {
+    boolean activeCorrupt = active.getSegment().sequence() <= pool.getLastCorruptSequence();
+    if (records.isEmpty() && !activeCorrupt) {
+      scheduleMaintenance();
       return;
     }
     try {
-      if (active.getEndOffset() + estimateSize(records) > active.getCapacityBytes()) {
+      if (activeCorrupt
+          || active.getEndOffset() + estimateSize(records) > active.getCapacityBytes()) {
         active = startSegment(active.getSegment().sequence() + 1, active.getEndOffset(), records);
       } else {
         syncBatch(active, records);
@@ -64,6 +74,7 @@ final class LogWriter {
       failure = e;
       throw e;
     }
+    publishDurableLocation();
     scheduleMaintenance();
   }
 
@@ -106,6 +117,11 @@ final class LogWriter {
     }
     writer.syncRecords();
     index.applyRecords(records, locations);
+  }
+
+  private void publishDurableLocation() {
+    durableLocation =
+        Locations.createLocation(active.getSegment().sequence(), active.getEndOffset());
   }
 
   /** The spare is prepared once the active segment is half full, so an idle log has none. */

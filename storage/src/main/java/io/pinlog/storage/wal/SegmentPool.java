@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.util.List;
 import java.util.NavigableMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.atomic.AtomicLong;
@@ -33,6 +34,7 @@ final class SegmentPool {
   private final NavigableMap<Long, SizedSegment> segments = new ConcurrentSkipListMap<>();
   private final AtomicReference<@Nullable Spare> spare = new AtomicReference<>();
   private final AtomicLong spareCount = new AtomicLong();
+  private final AtomicLong lastCorruptSequence = new AtomicLong();
   private volatile long nextCapacityBytes;
 
   SegmentPool(LogDirectory directory, LogOptions options) throws IOException {
@@ -48,6 +50,22 @@ final class SegmentPool {
 
   void putSegment(Segment segment, long sizeBytes) {
     segments.put(segment.sequence(), new SizedSegment(segment, sizeBytes));
+  }
+
+  /** Returns the segments up to {@code lastSequence}, oldest first. */
+  List<Segment> listSegments(long lastSequence) {
+    return segments.headMap(lastSequence, true).values().stream()
+        .map(SizedSegment::segment)
+        .toList();
+  }
+
+  /** Stops retaining the segment and all earlier ones: recovery would end at its corruption. */
+  void markCorrupt(long sequence) {
+    lastCorruptSequence.accumulateAndGet(sequence, Math::max);
+  }
+
+  long getLastCorruptSequence() {
+    return lastCorruptSequence.get();
   }
 
   @Nullable Segment findSegment(long sequence) {
@@ -111,7 +129,10 @@ final class SegmentPool {
       SizedSegment oldest = requireNonNull(segments.pollFirstEntry()).getValue();
       Segment segment = oldest.segment();
       String spareName = createSpareName();
-      boolean recycled = !hasSpare() && oldest.sizeBytes() == options.maxSegmentBytes();
+      boolean recycled =
+          !hasSpare()
+              && segment.sequence() > getLastCorruptSequence()
+              && oldest.sizeBytes() == options.maxSegmentBytes();
       if (recycled) {
         directory.renameFile(segment.getFileName(), spareName);
       } else {

@@ -36,15 +36,21 @@ public final class SegmentedLog implements WriteAheadLog, Closeable {
   private final SegmentPool pool;
   private final LogIndex index;
   private final LogWriter writer;
+  private final LogScrubber scrubber;
   private final Executor executor;
   private final boolean corruptionDetected;
   private List<LogRecord> pendingRecords = new ArrayList<>();
 
   private SegmentedLog(
-      SegmentPool pool, LogRecovery recovery, LogWriter writer, Executor executor) {
+      LogDirectory directory,
+      SegmentPool pool,
+      LogRecovery recovery,
+      LogWriter writer,
+      Executor executor) {
     this.pool = pool;
     this.index = recovery.getIndex();
     this.writer = writer;
+    this.scrubber = new LogScrubber(directory, pool, writer);
     this.executor = executor;
     this.corruptionDetected = recovery.getCorruption() != null;
   }
@@ -81,11 +87,19 @@ public final class SegmentedLog implements WriteAheadLog, Closeable {
         pool.putSegment(segment, segment.file().getSize());
       }
       return new SegmentedLog(
-          pool, recovery, new LogWriter(directory, pool, recovery, executor, random), executor);
+          directory,
+          pool,
+          recovery,
+          new LogWriter(directory, pool, recovery, executor, random),
+          executor);
     } catch (IOException | RuntimeException e) {
       recovery.closeFiles();
       throw e;
     }
+  }
+
+  public LogScrubber getScrubber() {
+    return scrubber;
   }
 
   @Override
@@ -153,7 +167,8 @@ public final class SegmentedLog implements WriteAheadLog, Closeable {
 
   @Override
   public Map<Integer, Long> getCompactionTargets() {
-    return index.findLastIndexesBefore(pool.findFirstRetainedSequence());
+    return index.findLastIndexesBefore(
+        Math.max(pool.findFirstRetainedSequence(), pool.getLastCorruptSequence() + 1));
   }
 
   /** Waits for a running sync. Discards the writes for which no sync has started. */
@@ -183,6 +198,7 @@ public final class SegmentedLog implements WriteAheadLog, Closeable {
         if (pool.findSegment(segment.sequence()) == null) {
           return List.of(); // The segment was deleted or recycled during the read.
         }
+        pool.markCorrupt(segment.sequence());
         throw new CorruptDataException(
             "Cannot read entry %d of group %d from log segment %s: %s"
                 .formatted(

@@ -307,7 +307,7 @@ class RocksDbStoreTest {
     }
   }
 
-  private static void copyDirectory(Path source, Path target) throws IOException {
+  static void copyDirectory(Path source, Path target) throws IOException {
     for (Path path : MoreFiles.fileTraverser().depthFirstPreOrder(source)) {
       Files.copy(path, target.resolve(source.relativize(path)));
     }
@@ -325,7 +325,7 @@ class RocksDbStoreTest {
   }
 
   /** Commits one record per log index. */
-  private static void appendRecords(HistoryStore store, int recordCount) {
+  static void appendRecords(HistoryStore store, int recordCount) {
     for (int remaining = recordCount; remaining > 0; remaining--) {
       long position = store.getAppliedIndex();
       HistoryTransaction transaction = store.beginTransaction();
@@ -339,12 +339,12 @@ class RocksDbStoreTest {
     }
   }
 
-  private static void assertRecords(HistoryStore store, long recordCount) {
+  static void assertRecords(HistoryStore store, long recordCount) {
     assertThat(store.getAppliedIndex()).isEqualTo(recordCount);
     assertConsistentView(store);
   }
 
-  private static void assertConsistentView(HistoryStore store) {
+  static void assertConsistentView(HistoryStore store) {
     try (HistoryView view = store.openView()) {
       long recordCount = view.getAppliedIndex();
       assertThat(view.getStream(STREAM).getHead().getNextPosition()).isEqualTo(recordCount);

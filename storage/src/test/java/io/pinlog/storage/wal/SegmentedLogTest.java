@@ -103,6 +103,44 @@ final class SegmentedLogTest {
   }
 
   @Test
+  void scrubFindsWhatRecoveryWouldAndMakesARestartSafe() throws IOException {
+    int detectedCount = 0;
+    for (int position = 0; position < 3 * 1024; position++) {
+      PowerLossDirectory directory = new PowerLossDirectory();
+      SegmentedLog log = writeEntries(directory);
+      assertThat(log.getScrubber().findCorruptSegments(_ -> {})).isEmpty();
+      flipBit(directory, listSegments(directory).get(position / 1024), position % 1024);
+
+      detectedCount += log.getScrubber().findCorruptSegments(_ -> {}).size();
+
+      assertRestartKeepsEveryEntry(directory, log);
+    }
+    assertThat(detectedCount).isGreaterThan(ENTRY_COUNT * 100);
+  }
+
+  @Test
+  void scrubFindsADeletedSegment() throws IOException {
+    DiskDirectory directory = DiskDirectory.open(path);
+    SegmentedLog log = writeEntries(directory);
+    directory.deleteFile(listSegments(directory).getLast());
+
+    assertThat(log.getScrubber().findCorruptSegments(_ -> {})).hasSize(1);
+
+    assertRestartKeepsEveryEntry(directory, log);
+  }
+
+  @Test
+  void corruptionThatAReadFoundDoesNotCostLaterEntriesAtARestart() throws IOException {
+    DiskDirectory directory = DiskDirectory.open(path);
+    SegmentedLog log = writeEntries(directory);
+    flipBit(directory, FIRST_SEGMENT, 350);
+
+    assertThatThrownBy(() -> readEntries(log)).hasCauseInstanceOf(CorruptDataException.class);
+
+    assertRestartKeepsEveryEntry(directory, log);
+  }
+
+  @Test
   void idleGroupDoesNotPinSegmentsAndKeepsItsState() throws IOException {
     DiskDirectory directory = DiskDirectory.open(path);
     HardState vote = new HardState(1, 2, 3);
@@ -173,6 +211,21 @@ final class SegmentedLogTest {
         .hasMessageContaining("expected version 1, found 2");
     assertThat(directory.listFiles()).hasSameElementsAs(names);
     assertThat(path.resolve(FIRST_SEGMENT)).hasBinaryContent(content.array());
+  }
+
+  private void assertRestartKeepsEveryEntry(LogDirectory directory, SegmentedLog log)
+      throws IOException {
+    log.getCompactionTargets()
+        .forEach((groupId, target) -> log.compactLog(groupId, createCheckpoint(target)));
+    log.appendEntries(GROUP_ID, createEntries(ENTRY_COUNT + 1, ENTRY_COUNT + 1));
+    log.syncWrites().join();
+    assertThat(log.getScrubber().releaseCorruptSegments()).isTrue();
+    log.close();
+    try (SegmentedLog reopened = openLog(directory)) {
+      assertThat(reopened.isCorruptionDetected()).isFalse();
+      assertThat(reopened.getRecoveredGroups().get(GROUP_ID).log().getLastIndex())
+          .isEqualTo(ENTRY_COUNT + 1);
+    }
   }
 
   private SegmentedLog openLog(LogDirectory directory) throws IOException {

@@ -14,7 +14,7 @@ import io.pinlog.harness.load.Violations;
 import java.time.Duration;
 
 /** Signals counters in the background, and compares what was acknowledged with what is stored. */
-final class AuditedLoad implements AutoCloseable {
+public final class AuditedLoad implements AutoCloseable {
   private static final int STREAM_COUNT = 200;
   private static final int SIGNALS_PER_SECOND = 100;
 
@@ -22,24 +22,24 @@ final class AuditedLoad implements AutoCloseable {
   private final RequestExecutor executor;
   private final LoadGenerator generator;
 
-  AuditedLoad(PinlogClient client, String keyPrefix) {
+  public AuditedLoad(PinlogClient client, String keyPrefix) {
     executor = client.withTimeout(Duration.ofMinutes(2));
     generator =
         new LoadGenerator(new CounterWorkload(executor, keyPrefix, STREAM_COUNT, 1), 1, violations);
     writeRecords(STREAM_COUNT);
   }
 
-  static void deployCounter(PinlogClient client) {
+  public static void deployCounter(PinlogClient client) {
     Futures.await(new DeployClient(client).deployRelease(Examples.getReleaseJar("counter-v1")));
   }
 
   /** Returns when the records, of about 512 bytes each, are acknowledged. */
-  void writeRecords(int recordCount) {
+  public void writeRecords(int recordCount) {
     generator.preloadStreams(_ -> recordCount / STREAM_COUNT);
     generator.startOpenLoop(SIGNALS_PER_SECOND);
   }
 
-  void assertNoViolations() {
+  public void assertNoViolations() {
     long acknowledgedCount = generator.auditHistories(new StoreHistoryReader(executor));
     assertThat(violations.getDescriptions()).isEmpty();
     assertThat(acknowledgedCount).isGreaterThan(STREAM_COUNT);

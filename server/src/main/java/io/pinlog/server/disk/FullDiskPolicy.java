@@ -1,0 +1,62 @@
+package io.pinlog.server.disk;
+
+import io.pinlog.api.ClusterMaps;
+import io.pinlog.api.Failures;
+import io.pinlog.api.v1.ClusterMap;
+import io.pinlog.api.v1.DiskStatus;
+import io.pinlog.api.v1.ErrorCode;
+import io.pinlog.api.v1.Request;
+import io.pinlog.api.v1.Response;
+import io.pinlog.api.v1.StoreCommand;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** Decides which commands a group refuses for lack of disk space. */
+public final class FullDiskPolicy {
+  private FullDiskPolicy() {}
+
+  /**
+   * Returns whether {@code command} adds data. The other commands are small, and failover, queries
+   * and the end of a cutover depend on them, so they may use the reserve.
+   */
+  public static boolean addsData(Request command) {
+    StoreCommand store = command.getStoreCommand();
+    return store.hasAppend()
+        || store.hasPutSnapshots()
+        || store.hasWriteValues()
+        || command.getImportCommand().hasAppendFeed()
+        || command.getImportCommand().hasLoadSlice();
+  }
+
+  /**
+   * Returns the refusal of a group that cannot commit without a full disk, or null.
+   *
+   * @param disks the disk of each reachable node, by node ID
+   */
+  public static @Nullable Response findRefusal(
+      int groupId, List<Long> voterIds, Map<Long, DiskStatus> disks, ClusterMap map) {
+    List<String> fullDisks = new ArrayList<>();
+    int writableCount = 0;
+    for (long voterId : voterIds) {
+      DiskStatus disk = disks.get(voterId);
+      if (disk != null && disk.getFull()) {
+        fullDisks.add(
+            "node %s has %d MiB free and reserves %d MiB"
+                .formatted(
+                    ClusterMaps.describeNode(map, voterId),
+                    disk.getFreeBytes() >> 20,
+                    disk.getReserveBytes() >> 20));
+      } else if (disk != null) {
+        writableCount++;
+      }
+    }
+    return fullDisks.isEmpty() || writableCount > voterIds.size() / 2
+        ? null
+        : Failures.createResponse(
+            ErrorCode.DISK_FULL,
+            "Group %d accepts no new data until there is disk space: %s"
+                .formatted(groupId, String.join("; ", fullDisks)));
+  }
+}

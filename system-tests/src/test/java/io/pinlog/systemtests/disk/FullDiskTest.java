@@ -1,0 +1,114 @@
+package io.pinlog.systemtests.disk;
+
+import static io.pinlog.systemtests.disk.DiskTestSupport.countLogLines;
+import static io.pinlog.systemtests.disk.DiskTestSupport.readMetric;
+import static io.pinlog.systemtests.disk.DiskTestSupport.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import io.pinlog.api.PinlogException;
+import io.pinlog.api.v1.ErrorCode;
+import io.pinlog.api.v1.Payload;
+import io.pinlog.client.Futures;
+import io.pinlog.client.WorkflowClient;
+import io.pinlog.harness.cluster.LocalNode;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import org.awaitility.Awaitility;
+import org.junit.jupiter.api.Test;
+
+/** A full disk costs no data and needs no operator action other than freeing space. */
+final class FullDiskTest extends FaultyDiskTestBase {
+  private static final long LOW_FREE_BYTES = 32 << 20;
+  private static final String STREAM_ID = "counter/refused";
+  private static final Payload ADD_ONE =
+      Payload.newBuilder()
+          .setType("Add")
+          .setSchemaVersion(1)
+          .setData(ByteString.copyFromUtf8("{\"amount\":1,\"note\":\"\"}"))
+          .build();
+
+  private int acknowledgedCount;
+
+  @Test
+  void groupWithoutAWritableMajorityRefusesDataAndKeepsAnswering() {
+    load.close();
+    DiskFault.FREE_BYTES.setValue(faultyNode, LOW_FREE_BYTES);
+    waitUntil(() -> readMetric(faultyNode, "pinlog_disk_full") == 1);
+    Awaitility.await()
+        .during(Duration.ofSeconds(2))
+        .atMost(DiskTestSupport.TIMEOUT)
+        .until(() -> sendSignal().isEmpty());
+
+    cluster.getNodes().forEach(node -> DiskFault.FREE_BYTES.setValue(node, LOW_FREE_BYTES));
+    waitUntil(() -> sendSignal().isPresent());
+
+    assertThat(sendSignal().orElseThrow()).contains(faultyNode.getAddress(), "32 MiB free");
+    assertThat(extension.runCommand("cluster", "status").requireSuccess().output())
+        .containsPattern(faultyNode.getAddress() + " +32 MiB .* full");
+    // A new owner needs an election and a handoff, which use the reserve.
+    faultyNode.kill();
+    load.assertNoViolations();
+    faultyNode.start();
+    cluster.waitUntilHealthy();
+
+    DiskFault.clearFaults(cluster.getNodes());
+    waitUntil(() -> sendSignal().isEmpty());
+    assertThat(Futures.await(createClient().getWorkflow(STREAM_ID)).getState().toStringUtf8())
+        .isEqualTo("{\"total\":" + acknowledgedCount + "}");
+  }
+
+  @Test
+  void nodeWaitsForSpaceWhileRunningAndWhileStarting() throws IOException {
+    DiskFault.WRITE_ERRNO.setValue(faultyNode, DiskFault.ENOSPC);
+    waitUntil(() -> countLogLines(faultyNode, "Waiting for disk space") > 0);
+    load.writeRecords(1_000);
+    assertThat(faultyNode.isRunning()).isTrue();
+
+    faultyNode.stop();
+    long waitCount = countLogLines(faultyNode, "Waiting for disk space");
+    faultyNode.start();
+    waitUntil(() -> countLogLines(faultyNode, "Waiting for disk space") > waitCount);
+    DiskFault.clearFaults(cluster.getNodes());
+    cluster.waitUntilHealthy();
+
+    List<LocalNode> majority = cluster.getNodes().subList(0, 2);
+    cluster.getNodes().forEach(node -> DiskFault.WRITE_ERRNO.setValue(node, DiskFault.ENOSPC));
+    majority.forEach(node -> waitUntil(() -> countLogLines(node, "Waiting for disk space") > 0));
+  }
+
+  @Test
+  void storeResumesAfterAFlushRanOutOfSpace() {
+    DiskFault.TABLES_ONLY.setValue(faultyNode, 1);
+    DiskFault.WRITE_ERRNO.setValue(faultyNode, DiskFault.ENOSPC);
+    load.writeRecords(FLUSHING_RECORD_COUNT);
+    waitUntil(() -> countLogLines(faultyNode, "Waiting for disk space in .*/groups/") > 0);
+
+    DiskFault.clearFaults(cluster.getNodes());
+    load.writeRecords(FLUSHING_RECORD_COUNT);
+    cluster.waitUntilHealthy();
+
+    // The comparison of the replicas then covers what the repeated flush wrote.
+    assertThat(faultyNode.isRunning()).isTrue();
+    faultyNode.kill();
+    faultyNode.start();
+  }
+
+  /** Returns the message of a {@code DISK_FULL} refusal. The next call repeats a refused signal. */
+  private Optional<String> sendSignal() {
+    try {
+      Futures.await(createClient().sendSignal(STREAM_ID, "request-" + acknowledgedCount, ADD_ONE));
+      acknowledgedCount++;
+      return Optional.empty();
+    } catch (PinlogException e) {
+      assertThat(e.getCode()).isEqualTo(ErrorCode.DISK_FULL);
+      return Optional.of(e.getMessage());
+    }
+  }
+
+  private WorkflowClient createClient() {
+    return new WorkflowClient(extension.getClient().withTimeout(DiskTestSupport.TIMEOUT));
+  }
+}
