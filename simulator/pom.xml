@@ -19,8 +19,27 @@
       <artifactId>pinlog-storage</artifactId>
     </dependency>
     <dependency>
+      <groupId>io.pinlog</groupId>
+      <artifactId>pinlog-worker</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.pinlog</groupId>
+      <artifactId>pinlog-testkit</artifactId>
+    </dependency>
+    <dependency>
       <groupId>info.picocli</groupId>
       <artifactId>picocli</artifactId>
     </dependency>
   </dependencies>
+  <build>
+    <plugins>
+      <plugin>
+        <artifactId>maven-surefire-plugin</artifactId>
+        <configuration>
+          <!-- The workflow simulation schedules virtual threads itself. -->
+          <argLine>-Xmx2g --sun-misc-unsafe-memory-access=allow --add-opens=java.base/java.lang=ALL-UNNAMED</argLine>
+        </configuration>
+      </plugin>
+    </plugins>
+  </build>
 </project>

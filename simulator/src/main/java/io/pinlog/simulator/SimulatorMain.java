@@ -1,11 +1,14 @@
 package io.pinlog.simulator;
 
+import io.pinlog.simulator.workflow.WorkflowSimulation;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -30,10 +33,13 @@ public final class SimulatorMain implements Callable<Integer> {
   @Option(names = "--trace", description = "Prints every fault and status change. Uses one thread.")
   boolean trace;
 
+  @Option(names = "--workflows", description = "Also runs workers, releases and rollouts.")
+  boolean workflows;
+
   @Option(names = "--help", usageHelp = true, description = "Prints this help.")
   boolean help;
 
-  private final Coverage coverage = new Coverage();
+  private final Coverage coverage = new Coverage(List.of());
   private final AtomicLong startedCount = new AtomicLong();
   private final AtomicInteger failedCount = new AtomicInteger();
   private long passedCount;
@@ -69,7 +75,11 @@ public final class SimulatorMain implements Callable<Integer> {
         i < seedCount && failedCount.get() < MAX_FAILURE_COUNT;
         i = startedCount.getAndIncrement()) {
       try {
-        recordSuccess(Simulation.runSeed(firstSeed + i, trace ? System.out::println : null));
+        Consumer<String> traceOutput = trace ? System.out::println : null;
+        recordSuccess(
+            workflows
+                ? WorkflowSimulation.runSeed(firstSeed + i, traceOutput)
+                : Simulation.runSeed(firstSeed + i, traceOutput));
       } catch (RuntimeException e) {
         recordFailure(firstSeed + i, e);
       }
@@ -86,8 +96,11 @@ public final class SimulatorMain implements Callable<Integer> {
   private synchronized void recordFailure(long seed, RuntimeException failure) {
     failedCount.incrementAndGet();
     System.out.printf(
-        "Seed %d failed: %s%nReproduce it with: scripts/simulate --first-seed %d --trace%n",
-        seed, failure instanceof Violation ? failure.getMessage() : failure, seed);
+        "Seed %d failed: %s%nReproduce it with: scripts/simulate --first-seed %d --trace%s%n",
+        seed,
+        failure instanceof Violation ? failure.getMessage() : failure,
+        seed,
+        workflows ? " --workflows" : "");
     if (trace) {
       failure.printStackTrace(System.out);
     }

@@ -26,6 +26,7 @@ final class ManifestCatalog {
   private final Function<ByteString, Release> releases;
   private final Cache<ByteString, ReleaseManifest> cache =
       Caffeine.newBuilder()
+          .executor(Runnable::run)
           .maximumWeight(MAX_CACHED_BYTES)
           .<ByteString, ReleaseManifest>weigher((release, manifest) -> manifest.getSerializedSize())
           .build();

@@ -26,11 +26,7 @@ final class RolloutCoordinator implements AutoCloseable {
   private final ApplicationRepository repository;
   private final RolloutStarter starter;
   private final Map<String, RolloutDriver> drivers = new HashMap<>();
-  private final Cache<RolloutRequest, DryRun> dryRuns =
-      Caffeine.newBuilder()
-          .maximumSize(MAX_DRY_RUN_COUNT)
-          .expireAfterAccess(Duration.ofMinutes(1))
-          .build();
+  private final Cache<RolloutRequest, DryRun> dryRuns;
   private final BackgroundLoop discovery;
   private boolean closed;
 
@@ -42,6 +38,13 @@ final class RolloutCoordinator implements AutoCloseable {
     this.environment = environment;
     this.executor = executor;
     this.repository = repository;
+    dryRuns =
+        Caffeine.newBuilder()
+            .maximumSize(MAX_DRY_RUN_COUNT)
+            .expireAfterAccess(Duration.ofMinutes(1))
+            .ticker(environment::getNanoTime)
+            .executor(Runnable::run)
+            .build();
     starter = new RolloutStarter(environment, executor, repository, catalog);
     discovery =
         new BackgroundLoop(

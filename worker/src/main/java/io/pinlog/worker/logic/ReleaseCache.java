@@ -3,7 +3,6 @@ package io.pinlog.worker.logic;
 import com.github.benmanes.caffeine.cache.AsyncLoadingCache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.github.benmanes.caffeine.cache.RemovalCause;
-import com.github.benmanes.caffeine.cache.Scheduler;
 import com.google.protobuf.ByteString;
 import io.pinlog.api.Hashes;
 import io.pinlog.api.PinlogException;
@@ -21,7 +20,10 @@ import org.jspecify.annotations.Nullable;
 public final class ReleaseCache implements AutoCloseable {
   public static final Duration IDLE_TIMEOUT = Duration.ofMinutes(10);
 
+  private static final Duration CLEANUP_INTERVAL = Duration.ofSeconds(10);
+
   private final Function<ByteString, CompletableFuture<byte[]>> downloader;
+  private final CompletableFuture<Boolean> closeRequest = new CompletableFuture<>();
   private final LogicWatchdog watchdog;
   private final WorkerEnvironment environment;
   private final Semaphore loadPermits =
@@ -39,13 +41,15 @@ public final class ReleaseCache implements AutoCloseable {
     releases =
         Caffeine.newBuilder()
             .expireAfterAccess(IDLE_TIMEOUT)
-            .scheduler(Scheduler.systemScheduler())
+            .ticker(environment::getNanoTime)
             .executor(Runnable::run)
             .removalListener(ReleaseCache::closeRelease)
             .buildAsync(
                 (id, executor) ->
                     downloadJar(id)
                         .thenApplyAsync(jar -> loadRelease(id, jar), Thread::startVirtualThread));
+    var _ =
+        environment.startTicker(CLEANUP_INTERVAL, releases.synchronous()::cleanUp, closeRequest);
   }
 
   /**
@@ -57,6 +61,7 @@ public final class ReleaseCache implements AutoCloseable {
 
   @Override
   public void close() {
+    closeRequest.complete(true);
     releases.synchronous().invalidateAll();
   }
 

@@ -48,6 +48,7 @@ public final class EffectRunner {
   private final LoadingCache<EffectDefinition, Semaphore> permits =
       Caffeine.newBuilder()
           .weakKeys()
+          .executor(Runnable::run)
           .build(effect -> new Semaphore(effect.getMaxConcurrency(), true));
 
   public EffectRunner(

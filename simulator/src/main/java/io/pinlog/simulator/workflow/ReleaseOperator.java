@@ -1,0 +1,140 @@
+package io.pinlog.simulator.workflow;
+
+import io.pinlog.api.Deployments;
+import io.pinlog.api.PinlogException;
+import io.pinlog.api.Protocol;
+import io.pinlog.api.RequestExecutor;
+import io.pinlog.api.v1.DeployOptions;
+import io.pinlog.api.v1.DeployRequest;
+import io.pinlog.api.v1.Empty;
+import io.pinlog.api.v1.ErrorCode;
+import io.pinlog.api.v1.JobRequest;
+import io.pinlog.api.v1.Request;
+import io.pinlog.api.v1.RollbackOptions;
+import io.pinlog.api.v1.Rollout;
+import io.pinlog.api.v1.RolloutPhase;
+import io.pinlog.api.v1.RolloutRequest;
+import io.pinlog.client.ClusterClient;
+import io.pinlog.client.Futures;
+import io.pinlog.client.JobPoller;
+import io.pinlog.simulator.Scheduler;
+import java.util.List;
+
+/** A client that deploys, takes over, rolls back, finalizes and migrates at random. */
+final class ReleaseOperator {
+  private static final long MAX_THINK_MILLIS = 3_000;
+
+  private final WorkflowCluster cluster;
+  private final Scheduler scheduler;
+  private final RequestExecutor executor;
+  private final String name;
+  private int requestCount;
+
+  ReleaseOperator(WorkflowCluster cluster, RequestExecutor executor, String name) {
+    this.cluster = cluster;
+    this.scheduler = cluster.scheduler;
+    this.executor = executor;
+    this.name = name;
+  }
+
+  /** Starts operations during the faults, and ends when the last one has finished. */
+  void runOperations() {
+    while (cluster.application.getGeneration() == 0) {
+      runRollout(createRequest().setDeploy(createOptions(ReleaseVariant.ORIGINAL)).build());
+    }
+    while (cluster.isInFaultPhase()) {
+      cluster.sleepFor(scheduler.random.nextLong(MAX_THINK_MILLIS));
+      boolean canMigrate =
+          Deployments.findAssignment(
+                  cluster.application.getState().getDeployment(), ReleaseVariant.APPLICATION, 2)
+              != null;
+      if (canMigrate && scheduler.drawBoolean(0.15)) {
+        migrateStreams();
+      } else {
+        runRollout(drawRequest().setDryRun(scheduler.drawBoolean(0.05)).build());
+      }
+    }
+  }
+
+  private RolloutRequest.Builder drawRequest() {
+    RolloutRequest.Builder request = createRequest();
+    return switch (scheduler.random.nextInt(10)) {
+      case 0, 1 -> request.setFinalizeTakeover(Empty.getDefaultInstance());
+      case 2, 3, 4 ->
+          request.setRollback(
+              RollbackOptions.newBuilder()
+                  .setPark(scheduler.drawBoolean(0.3))
+                  .setToGeneration(
+                      scheduler.drawBoolean(0.7)
+                          ? 0
+                          : 1 + scheduler.random.nextLong(cluster.application.getGeneration())));
+      case 5 -> request.setDeploy(createOptions(ReleaseVariant.LATE_DIVERGENT));
+      default ->
+          request.setDeploy(createOptions(scheduler.drawElement(List.of(ReleaseVariant.values()))));
+    };
+  }
+
+  private RolloutRequest.Builder createRequest() {
+    return RolloutRequest.newBuilder()
+        .setApplication(ReleaseVariant.APPLICATION)
+        .setRequestId(createRequestId());
+  }
+
+  private String createRequestId() {
+    return name + "-" + ++requestCount;
+  }
+
+  private static DeployOptions.Builder createOptions(ReleaseVariant variant) {
+    return DeployOptions.newBuilder().setRelease(variant.releaseId).setTakeover(true);
+  }
+
+  /** Sometimes stops polling, after which the cluster must finish the rollout by itself. */
+  private void runRollout(RolloutRequest request) {
+    Request poll =
+        Request.newBuilder()
+            .setGroupId(Protocol.METADATA_GROUP_ID)
+            .setDeploy(DeployRequest.newBuilder().setRollout(request))
+            .build();
+    do {
+      try {
+        Rollout rollout = Futures.await(executor.execute(poll)).getDeploy().getRollout();
+        boolean completed = rollout.getPhase() == RolloutPhase.ROLLOUT_COMPLETED;
+        if (completed && !request.getDryRun()) {
+          cluster.partitions.forEach(
+              partition -> partition.checkInstalled(rollout.getGeneration()));
+        }
+        if (completed || rollout.hasFailure()) {
+          return;
+        }
+      } catch (PinlogException e) {
+        if (!e.isRetryable()) {
+          throw e;
+        }
+      }
+    } while (!cluster.isInFaultPhase() || !scheduler.drawBoolean(0.05));
+  }
+
+  private void migrateStreams() {
+    JobRequest.Builder job = JobRequest.newBuilder().setJobId(createRequestId());
+    job.getMigrationBuilder()
+        .setStreamType(ReleaseVariant.APPLICATION)
+        .setMinSourceVersion(1)
+        .setMaxSourceVersion(1)
+        .setTargetVersion(2);
+    JobPoller poller =
+        new JobPoller(
+            executor, job.build(), Futures.await(new ClusterClient(executor).listPartitions()));
+    boolean finished = false;
+    while (!finished) {
+      try {
+        finished = poller.pollPartitions().getFinished();
+      } catch (PinlogException e) {
+        // A partition may not serve the target version yet, or no longer.
+        finished = e.getCode() == ErrorCode.UNKNOWN_VERSION;
+        if (!finished && !e.isRetryable()) {
+          throw e;
+        }
+      }
+    }
+  }
+}

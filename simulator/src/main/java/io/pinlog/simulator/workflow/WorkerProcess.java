@@ -1,0 +1,149 @@
+package io.pinlog.simulator.workflow;
+
+import com.google.protobuf.ByteString;
+import io.pinlog.api.Protocol;
+import io.pinlog.api.v1.Assignment;
+import io.pinlog.api.v1.Request;
+import io.pinlog.api.v1.Response;
+import io.pinlog.simulator.ReplicatedStore.StoreProcess;
+import io.pinlog.simulator.Scheduler;
+import io.pinlog.worker.ClusterAccess;
+import io.pinlog.worker.WorkerConfig;
+import io.pinlog.worker.WorkerRuntime;
+import io.pinlog.worker.deploy.DeployExtension;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+
+/** One run of a production {@link WorkerRuntime}, and its link to its node. */
+final class WorkerProcess {
+  private static final int MAX_ASSIGNMENT_DELAY_MILLIS = 80;
+  private static final long MAX_DOWNLOAD_MILLIS = 200;
+
+  final ProcessThreads threads;
+
+  private final WorkflowCluster cluster;
+  private final Scheduler scheduler;
+  private final StoreProcess node;
+  private final RequestRouter router;
+  private final WorkerRuntime runtime;
+  private Assignment assignment = Assignment.getDefaultInstance();
+  private long pausedUntilMillis;
+  private long detachedUntilMillis;
+  private boolean running = true;
+
+  WorkerProcess(WorkflowCluster cluster, long nodeId, StoreProcess node) {
+    this.cluster = cluster;
+    this.scheduler = cluster.scheduler;
+    this.node = node;
+    // A pause affects either the whole machine or only its store process.
+    boolean pausesWithNode = scheduler.drawBoolean(0.5);
+    threads =
+        new ProcessThreads(
+            scheduler,
+            () -> Math.max(pausedUntilMillis, pausesWithNode ? node.getPausedUntilMillis() : 0));
+    router = new RequestRouter(cluster, threads, nodeId);
+    runtime =
+        WorkerRuntime.start(
+            new WorkerConfig("node" + nodeId, "", Duration.ofSeconds(5), 64 << 20),
+            new ClusterAccess(this::executeRequest, router::executeLocally, this::downloadRelease),
+            new SimulatedEnvironment(
+                scheduler, threads, () -> cluster.readWallClock(node), cluster.releases),
+            List.of(DeployExtension::new));
+    node.setLeadershipAvoided(false);
+    scheduler.scheduleTask(0, this::pollNode);
+  }
+
+  boolean isRunning() {
+    return running;
+  }
+
+  void handleRequest(Request request, Consumer<Response> responseHandler) {
+    sendAssignment();
+    threads.startThread(
+        () ->
+            runtime
+                .handleRequest(request)
+                .whenComplete(
+                    (response, _) -> {
+                      if (running) {
+                        scheduler.scheduleTask(0, () -> responseHandler.accept(response));
+                      }
+                    }));
+  }
+
+  /** Disconnects first, so nothing that the threads do while they end has any effect. */
+  void crashProcess() {
+    if (running) {
+      running = false;
+      router.closeConnections();
+      threads.startThread(runtime::close);
+      node.setLeadershipAvoided(true);
+    }
+  }
+
+  /** The node gives up its leaderships meanwhile, so the worker resumes as a stale owner. */
+  void pauseProcess(long durationMillis) {
+    pausedUntilMillis = Math.max(pausedUntilMillis, scheduler.getTimeMillis() + durationMillis);
+    node.setLeadershipAvoided(true);
+    scheduler.scheduleTask(durationMillis, () -> node.setLeadershipAvoided(false));
+  }
+
+  /** Breaks the link, after which the worker gets its partitions again in the same terms. */
+  void detachLink(long durationMillis) {
+    detachedUntilMillis = scheduler.getTimeMillis() + durationMillis;
+    sendAssignment();
+  }
+
+  private void pollNode() {
+    if (!node.isRunning()) {
+      crashProcess();
+    }
+    if (running) {
+      if (scheduler.getTimeMillis() >= pausedUntilMillis) {
+        sendAssignment();
+      }
+      scheduler.scheduleTask(
+          scheduler.random.nextInt(1, MAX_ASSIGNMENT_DELAY_MILLIS), this::pollNode);
+    }
+  }
+
+  private void sendAssignment() {
+    Assignment.Builder next = Assignment.newBuilder();
+    if (scheduler.getTimeMillis() >= detachedUntilMillis) {
+      node.findLedGroup(Protocol.METADATA_GROUP_ID).ifPresent(next::addGroups);
+      for (OwnershipModel partition : cluster.partitions) {
+        node.findLedGroup(partition.groupId)
+            .ifPresent(group -> next.addGroups(group.toBuilder().setSlots(partition.slots)));
+      }
+    }
+    if (!next.build().equals(assignment)) {
+      assignment = next.build();
+      threads.startThread(
+          () -> {
+            assignment
+                .getGroupsList()
+                .forEach(group -> router.suggestLocalLeader(group.getGroupId()));
+            runtime.applyAssignment(assignment);
+          });
+    }
+  }
+
+  private CompletableFuture<Response> executeRequest(Request request) {
+    if (request.getStoreCommand().hasAppend()) {
+      cluster
+          .getPartition(request.getSlot())
+          .recordSender(request.getStoreCommand().getAppend(), runtime.getContext().getOwner());
+    }
+    return router.execute(request);
+  }
+
+  private CompletableFuture<byte[]> downloadRelease(ByteString releaseId) {
+    return CompletableFuture.supplyAsync(
+        () -> ReleaseVariant.getById(releaseId).jar.toByteArray(),
+        task ->
+            scheduler.scheduleTask(
+                scheduler.drawDuration(MAX_DOWNLOAD_MILLIS), () -> threads.startThread(task)));
+  }
+}
