@@ -5,11 +5,13 @@ import static io.pinlog.simulator.Scenario.B;
 import static io.pinlog.simulator.Scenario.C;
 import static io.pinlog.simulator.Scenario.D;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnknownFieldSet;
 import io.pinlog.api.v1.Request;
 import io.pinlog.api.v1.Response;
+import io.pinlog.core.replica.CorruptDataException;
 import io.pinlog.core.replica.ReplicaException.Reason;
 import io.pinlog.core.replica.ReplicaOptions;
 import io.pinlog.core.replica.ReplicaStatus;
@@ -213,6 +215,20 @@ class ReplicationTest {
     List.of(A, B, C).forEach(scenario::restartNode);
     scenario.checkRecovery();
     assertThat(scenario.cluster.coverage.getCounts()).containsEntry("Kind.IMPORT_COMPLETED", 1L);
+  }
+
+  @Test
+  void onlyVoterRefusesToOpenWithoutItsState() {
+    Scenario single = new Scenario(1);
+    for (int i = 0; i < 20; i++) {
+      single.awaitSuccess(single.sendRequest(A, createPaddedWrite(200_000)));
+      single.runFor(1_000);
+    }
+    single.crashNode(A);
+    single.cluster.getNode(A).disk.stores().clear();
+    assertThatThrownBy(() -> single.restartNode(A))
+        .isInstanceOf(CorruptDataException.class)
+        .hasMessageContaining("restore it from a backup");
   }
 
   private void stallDisk(long nodeId, long durationMillis) {

@@ -72,6 +72,7 @@ public final class ReplicaHost {
    * deleted: the replica would vote in an obsolete configuration.
    *
    * @param executor runs the state machine; the host submits one task per group at a time
+   * @throws CorruptDataException if the only voter has lost state that its log no longer covers
    */
   public <R> Replica<R> bootstrapReplica(
       int groupId, Configuration configuration, StateMachine<R> stateMachine, Executor executor) {
@@ -88,6 +89,8 @@ public final class ReplicaHost {
             executor);
     maybeStoreInitialDescriptor(group);
     HostedReplica<R> replica = new HostedReplica<>(group, stateMachine);
+    // Removed last: a retry after a failed open must not mistake the group for a new one.
+    unopenedGroups.remove(groupId);
     replicas.put(groupId, replica);
     context.unsyncedGroups.add(group);
     context.requestFlush(group);
@@ -204,7 +207,7 @@ public final class ReplicaHost {
   /** Makes the log contain the state machine's applied index, unless that precedes the log. */
   private RecoveredGroup reconcileLog(
       int groupId, Configuration initialConfiguration, StateMachine<?> stateMachine) {
-    RecoveredGroup recovered = unopenedGroups.remove(groupId);
+    RecoveredGroup recovered = unopenedGroups.get(groupId);
     HardState hardState = recovered == null ? HardState.INITIAL : recovered.hardState();
     long appliedIndex = stateMachine.getAppliedIndex();
     Checkpoint applied = new Checkpoint(0, 0, initialConfiguration);
@@ -222,6 +225,11 @@ public final class ReplicaHost {
           "applied index %d, log from %d to %d"
               .formatted(appliedIndex, metadata.getCheckpoint().index(), metadata.getLastIndex());
       if (appliedIndex < metadata.getCheckpoint().index()) {
+        if (metadata.getConfiguration().voters().equals(List.of(context.nodeId))) {
+          throw new CorruptDataException(
+              "Group %d has lost state (%s) and has no other voter; restore it from a backup"
+                  .formatted(groupId, detail));
+        }
         context.publishEvent(groupId, Kind.STATE_BEHIND_LOG, detail);
         return recovered;
       }
