@@ -6,6 +6,11 @@ run_java() {
   local class_path=$1 examples_directory=$2 java_options
   shift 2
   read -r -a java_options <<<"${PINLOG_JAVA_OPTIONS:-}"
+  # Most commands end before the optimizing compiler pays off.
+  case "$1 ${2:-} ${3:-}" in
+    *" node "* | *" import start" | *" import verify" | *" stream export" | *" backup "*) ;;
+    io.pinlog.cli.Main*) java_options=(-XX:TieredStopAtLevel=1 "${java_options[@]}") ;;
+  esac
   # The JVM decodes arguments and paths with the locale's charset.
   [[ $(locale charmap 2>/dev/null) == UTF-8 ]] || export LC_ALL=C.UTF-8
   exec "$JAVA_HOME/bin/java" -Xmx2g --enable-native-access=ALL-UNNAMED \

@@ -93,7 +93,7 @@ public final class ClusterExtension
         new LocalClusterOptions(
             Files.createTempDirectory(
                 parentDirectory, context.getRequiredTestClass().getSimpleName()));
-    configurer.accept(options);
+    configurer.accept(options.setSmallJvms(true));
     cluster = LocalCluster.start(options);
     client = cluster.connectClient();
   }

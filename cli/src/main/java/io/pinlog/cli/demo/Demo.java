@@ -14,6 +14,7 @@ import io.pinlog.client.PinlogClient;
 import io.pinlog.harness.cluster.LocalCluster;
 import io.pinlog.harness.cluster.LocalNode;
 import io.pinlog.harness.cluster.Processes;
+import io.pinlog.harness.cluster.SmallJvms;
 import io.pinlog.harness.legacy.LegacyAuditResult;
 import io.pinlog.harness.legacy.LegacyDatabase;
 import io.pinlog.harness.load.ClusterAudit;
@@ -162,6 +163,7 @@ final class Demo implements AutoCloseable {
             cluster.getAddresses(),
             cluster.getDirectory(),
             configurationFile,
+            SmallJvms.COMMAND_OPTIONS,
             summary -> progress.printDetail("%s", summary))) {
       ImportStatus lagging =
           importer.awaitStatus(

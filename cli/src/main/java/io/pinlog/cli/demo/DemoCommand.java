@@ -43,7 +43,8 @@ public final class DemoCommand implements Callable<Integer>, TopLevelCommand {
       progress.printStep(
           "Starting 3 nodes and a legacy database in %s (seed %d)", directory.getPath(), seed);
       try (LegacyDatabase legacy = createLegacyDatabase(directory.getPath().resolve("legacy"));
-          LocalCluster cluster = LocalCluster.start(new LocalClusterOptions(directory.getPath()));
+          LocalCluster cluster =
+              LocalCluster.start(new LocalClusterOptions(directory.getPath()).setSmallJvms(true));
           Demo demo = new Demo(cluster, legacy, progress, seed)) {
         DemoReport report = demo.runSteps();
         System.out.println("\n" + report);

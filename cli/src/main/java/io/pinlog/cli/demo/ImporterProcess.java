@@ -9,6 +9,7 @@ import io.pinlog.importer.ImportAdministrator;
 import io.pinlog.importer.ImportStatus;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -31,11 +32,23 @@ public final class ImporterProcess implements AutoCloseable {
       Path configurationFile,
       Consumer<String> progressListener)
       throws InterruptedException {
+    this(executor, addresses, logDirectory, configurationFile, List.of(), progressListener);
+  }
+
+  ImporterProcess(
+      RequestExecutor executor,
+      String addresses,
+      Path logDirectory,
+      Path configurationFile,
+      List<String> javaOptions,
+      Consumer<String> progressListener)
+      throws InterruptedException {
     this.progressListener = progressListener;
     process =
         new CliProcess(
             logDirectory,
             Map.of(),
+            javaOptions,
             "import",
             "start",
             configurationFile.toString(),

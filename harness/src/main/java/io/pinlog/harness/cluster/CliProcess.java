@@ -10,6 +10,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 
 /** One {@code pinlog} command in its own process. It is killed on close and on JVM exit. */
 public final class CliProcess implements AutoCloseable {
@@ -42,12 +43,21 @@ public final class CliProcess implements AutoCloseable {
 
   /** Starts the command, with its output in new files in {@code outputDirectory}. */
   public CliProcess(Path outputDirectory, Map<String, String> environment, String... arguments) {
+    this(outputDirectory, environment, SmallJvms.COMMAND_OPTIONS, arguments);
+  }
+
+  public CliProcess(
+      Path outputDirectory,
+      Map<String, String> environment,
+      List<String> javaOptions,
+      String... arguments) {
     this.arguments = List.of(arguments);
+    List<String> allOptions = Stream.concat(Stream.of("-Xmx2g"), javaOptions.stream()).toList();
     try {
       outputFile = Files.createTempFile(outputDirectory, "command-", ".out");
       errorFile = Path.of(outputFile + ".err");
       ProcessBuilder builder =
-          new ProcessBuilder(Processes.createPinlogCommand(List.of("-Xmx2g"), this.arguments))
+          new ProcessBuilder(Processes.createPinlogCommand(allOptions, this.arguments))
               .redirectInput(new File("/dev/null"))
               .redirectOutput(outputFile.toFile())
               .redirectError(errorFile.toFile());

@@ -30,6 +30,7 @@ import java.util.stream.IntStream;
  * killed on close and when this process exits. Methods block.
  */
 public final class LocalCluster implements AutoCloseable {
+  private static final String WORKER_OPTIONS_VARIABLE = "PINLOG_WORKER_JAVA_OPTIONS";
   private static final Duration READY_TIMEOUT = Duration.ofMinutes(3);
   private static final Duration STATUS_TIMEOUT = Duration.ofSeconds(2);
   private static final String HOST = "127.0.0.1";
@@ -142,7 +143,7 @@ public final class LocalCluster implements AutoCloseable {
   }
 
   private void killNodes() {
-    nodes.forEach(LocalNode::kill);
+    nodes.forEach(LocalNode::killPermanently);
   }
 
   private void waitForNodes(List<LocalNode> runningNodes, String goal, BooleanSupplier condition) {
@@ -237,6 +238,21 @@ public final class LocalCluster implements AutoCloseable {
             .toList();
     List<String> advertisedAddresses =
         addresses.stream().map(options.advertisedAddressMapper).toList();
+    List<String> javaOptions = new ArrayList<>();
+    List<String> commandPrefix = new ArrayList<>(options.commandPrefix);
+    if (options.smallJvms) {
+      List<String> smallOptions = SmallJvms.createNodeOptions(options.nodeCount);
+      javaOptions.addAll(smallOptions);
+      // The variable is part of the command, so that it applies after a restart too.
+      String workerOptions =
+          options.environment.getOrDefault(
+              WORKER_OPTIONS_VARIABLE, System.getenv().getOrDefault(WORKER_OPTIONS_VARIABLE, ""));
+      commandPrefix.add("env");
+      commandPrefix.add(
+          "%s=%s %s"
+              .formatted(WORKER_OPTIONS_VARIABLE, String.join(" ", smallOptions), workerOptions));
+    }
+    javaOptions.addAll(options.javaOptions);
     List<LocalNode> nodes = new ArrayList<>();
     for (int index = 0; index < addresses.size(); index++) {
       Path dataDirectory = options.directory.resolve("node-" + (index + 1));
@@ -246,8 +262,8 @@ public final class LocalCluster implements AutoCloseable {
       arguments.addAll(List.of("--advertise", advertisedAddresses.get(index)));
       arguments.addAll(List.of("--join", String.join(",", advertisedAddresses)));
       arguments.addAll(options.nodeArguments);
-      List<String> command = new ArrayList<>(options.commandPrefix);
-      command.addAll(Processes.createPinlogCommand(options.javaOptions, arguments));
+      List<String> command = new ArrayList<>(commandPrefix);
+      command.addAll(Processes.createPinlogCommand(javaOptions, arguments));
       nodes.add(new LocalNode(addresses.get(index), dataDirectory, command, options.environment));
     }
     return List.copyOf(nodes);

@@ -18,6 +18,7 @@ public final class LocalClusterOptions {
   int basePort;
   int partitionCount;
   int replicaCount;
+  boolean smallJvms;
   UnaryOperator<String> advertisedAddressMapper = UnaryOperator.identity();
 
   public LocalClusterOptions(Path directory) {
@@ -44,6 +45,12 @@ public final class LocalClusterOptions {
   /** With 0, the default, the cluster chooses. */
   public LocalClusterOptions setReplicaCount(int replicaCount) {
     this.replicaCount = replicaCount;
+    return this;
+  }
+
+  /** Runs the stores and workers with the options of {@link SmallJvms}. Not for benchmarks. */
+  public LocalClusterOptions setSmallJvms(boolean smallJvms) {
+    this.smallJvms = smallJvms;
     return this;
   }
 

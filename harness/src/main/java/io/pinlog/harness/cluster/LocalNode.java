@@ -28,6 +28,7 @@ public final class LocalNode {
   private final List<String> command;
   private final Map<String, String> environment;
   private volatile @Nullable ProcessHandle store;
+  private boolean closed;
 
   LocalNode(
       String address, Path dataDirectory, List<String> command, Map<String, String> environment) {
@@ -90,7 +91,10 @@ public final class LocalNode {
   }
 
   /** Starts the store process unless it is running. Does not wait for readiness. */
-  public void start() {
+  public synchronized void start() {
+    if (closed) {
+      throw new IllegalStateException("Cannot start node " + address + ": its cluster is closed");
+    }
     if (isRunning()) {
       return;
     }
@@ -123,6 +127,12 @@ public final class LocalNode {
     List<ProcessHandle> processes = listProcesses();
     processes.forEach(ProcessHandle::destroyForcibly);
     processes.forEach(process -> Processes.awaitExit(process, STOP_TIMEOUT));
+  }
+
+  /** Also refuses later starts, which can race with the cluster's shutdown hook. */
+  synchronized void killPermanently() {
+    closed = true;
+    kill();
   }
 
   /** Sends SIGSTOP to the worker and then to the store. */

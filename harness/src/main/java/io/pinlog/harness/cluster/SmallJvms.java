@@ -1,0 +1,33 @@
+package io.pinlog.harness.cluster;
+
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * JVM options for processes that are short-lived or share few cores. They give up peak throughput,
+ * because the optimizing compiler would use most of the CPU time (journal/failover.md).
+ */
+public final class SmallJvms {
+  public static final List<String> COMMAND_OPTIONS = List.of("-XX:TieredStopAtLevel=1");
+
+  private static final int CORE_COUNT = Runtime.getRuntime().availableProcessors();
+
+  private SmallJvms() {}
+
+  /** Returns whether {@code nodeCount} local nodes have at most one core each. */
+  public static boolean isOversubscribed(int nodeCount) {
+    return CORE_COUNT <= nodeCount;
+  }
+
+  /** Returns the options of each store and worker among {@code nodeCount} local nodes. */
+  static List<String> createNodeOptions(int nodeCount) {
+    List<String> options = new ArrayList<>(COMMAND_OPTIONS);
+    options.add("-XX:ActiveProcessorCount=" + Math.max(2, CORE_COUNT / nodeCount));
+    // Class loading would otherwise trigger several collections during startup.
+    options.add("-XX:MetaspaceSize=128m");
+    if (isOversubscribed(nodeCount)) {
+      options.add("-XX:+UseSerialGC");
+    }
+    return options;
+  }
+}
