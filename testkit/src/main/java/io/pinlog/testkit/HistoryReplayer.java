@@ -46,7 +46,7 @@ public final class HistoryReplayer {
     return instances;
   }
 
-  private static WorkflowDefinition findWorkflow(String type, Pin pin, Release[] releases) {
+  static WorkflowDefinition findWorkflow(String type, Pin pin, Release[] releases) {
     for (Release release : releases) {
       if (release.supportsPin(type, pin)) {
         return release.getWorkflow(type, pin.getLogicVersion());

@@ -3,20 +3,32 @@ package io.pinlog.testkit;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
+import io.pinlog.api.Digests;
 import io.pinlog.api.Hashes;
 import io.pinlog.api.HistoryFile;
+import io.pinlog.api.PinlogException;
+import io.pinlog.api.StreamIds;
 import io.pinlog.api.v1.Decision;
 import io.pinlog.api.v1.DecisionKind;
+import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.api.v1.RecordKind;
 import io.pinlog.api.v1.StreamRecord;
+import io.pinlog.api.v1.StreamStatus;
 import io.pinlog.engine.Release;
+import io.pinlog.engine.WorkflowInstance;
+import io.pinlog.engine.WorkflowResolver;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.EnumSet;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -85,6 +97,74 @@ class GoldenCorpusTest {
         .hasMessageContaining("expected a release with logic version 1");
   }
 
+  @Test
+  void unknownVersionInAnyRecordStopsTheReplay() throws IOException {
+    Release[] releases = loadReleases();
+    Map<String, WorkflowInstance> instances = new HashMap<>();
+    Set<String> unrefusedVariants = new TreeSet<>();
+    HistoryFile.readChanges(
+        CORPUS_DIRECTORY.resolve("streams.history"),
+        change -> {
+          WorkflowInstance instance =
+              instances.computeIfAbsent(change.getStreamId(), WorkflowInstance::createEmpty);
+          WorkflowResolver resolver =
+              pin ->
+                  HistoryReplayer.findWorkflow(
+                      StreamIds.getType(change.getStreamId()), pin, releases);
+          createNewerVariants(change.getRecord(), instance.getStatus())
+              .forEach(
+                  (field, variant) -> {
+                    // A newer writer would have stored a valid digest.
+                    variant.setDigest(Digests.computeDigest(instance.getDigest(), variant.build()));
+                    Throwable error =
+                        catchThrowable(
+                            () -> instance.replayRecords(List.of(variant.build()), resolver));
+                    if (!(error instanceof PinlogException failure
+                        && failure.getCode() == ErrorCode.UNKNOWN_VERSION)) {
+                      unrefusedVariants.add(
+                          field + " of " + change.getRecord().getKind() + ": " + error);
+                    }
+                  });
+          instances.put(
+              change.getStreamId(), instance.replayRecords(List.of(change.getRecord()), resolver));
+        });
+    assertThat(unrefusedVariants).isEmpty();
+  }
+
+  private static Map<String, StreamRecord.Builder> createNewerVariants(
+      StreamRecord record, StreamStatus status) {
+    Map<String, StreamRecord.Builder> variants = new HashMap<>();
+    variants.put("kind", record.toBuilder().setKindValue(99));
+    if (record.hasPin()) {
+      variants.put(
+          "engine version",
+          record.toBuilder().setPin(record.getPin().toBuilder().setEngineVersion(99)));
+      variants.put(
+          "logic version",
+          record.toBuilder().setPin(record.getPin().toBuilder().setLogicVersion(99)));
+    }
+    // A replay reads no other payload.
+    if (record.hasPayload()
+        && status == StreamStatus.STREAM_OPEN
+        && !Set.of(RecordKind.SIGNAL_SENT, RecordKind.IMPORT_COMPLETED, RecordKind.CANCELLED)
+            .contains(record.getKind())) {
+      StreamRecord.Builder variant = record.toBuilder();
+      (record.hasDeliveredPayload()
+              ? variant.getDeliveredPayloadBuilder()
+              : variant.getPayloadBuilder())
+          .setSchemaVersion(99);
+      variants.put("schema version", variant);
+    }
+    return variants;
+  }
+
+  private static Release[] loadReleases() {
+    return Stream.of("ledger.jar", "freight-v1.jar", "freight-v3.jar")
+        .map(CORPUS_DIRECTORY::resolve)
+        .map(Release::load)
+        .toArray(Release[]::new);
+  }
+
   public static void main(String[] arguments) throws IOException {
     assertCorpusReplays();
   }
@@ -96,11 +176,7 @@ class GoldenCorpusTest {
 
   /** Returns one line for each stream, with its digest and state. */
   static String replayCorpus() throws IOException {
-    Release[] releases =
-        Stream.of("ledger.jar", "freight-v1.jar", "freight-v3.jar")
-            .map(CORPUS_DIRECTORY::resolve)
-            .map(Release::load)
-            .toArray(Release[]::new);
+    Release[] releases = loadReleases();
     return HistoryReplayer.replayFile(CORPUS_DIRECTORY.resolve("streams.history"), releases)
         .values()
         .stream()

@@ -221,7 +221,7 @@ class QueryTest extends PartitionFixture {
         .build();
   }
 
-  private static Snapshot createSnapshot(long position, String requestId) {
+  static Snapshot createSnapshot(long position, String requestId) {
     ByteString state = ByteString.copyFromUtf8("state " + requestId);
     return Snapshot.newBuilder()
         .setStreamId(CLAIM)
@@ -233,7 +233,7 @@ class QueryTest extends PartitionFixture {
         .build();
   }
 
-  private static Request createSnapshotRequest(Snapshot snapshot) {
+  static Request createSnapshotRequest(Snapshot snapshot) {
     return createRequest(
         StoreCommand.newBuilder()
             .setPutSnapshots(PutSnapshotsRequest.newBuilder().addSnapshots(snapshot)));

@@ -191,7 +191,7 @@ final class RocksDbDatabase implements KeyValueDatabase {
   }
 
   /** Returns false if RocksDB refuses to start a flush, as it does during a write stall. */
-  private boolean tryFlush(boolean blocking) throws RocksDBException {
+  boolean tryFlush(boolean blocking) throws RocksDBException {
     try (FlushOptions options = new FlushOptions()) {
       database.flush(options.setWaitForFlush(blocking).setAllowWriteStall(true), families);
       return true;

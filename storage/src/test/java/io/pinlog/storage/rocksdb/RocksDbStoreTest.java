@@ -15,6 +15,7 @@ import io.pinlog.core.history.HistoryStore;
 import io.pinlog.core.history.HistoryTransaction;
 import io.pinlog.core.history.HistoryView;
 import io.pinlog.core.history.InMemoryHistoryStore;
+import io.pinlog.core.history.KeyValueHistoryStore;
 import io.pinlog.core.history.StreamKey;
 import io.pinlog.core.replica.CorruptDataException;
 import io.pinlog.core.replica.StateExport;
@@ -46,6 +47,9 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.rocksdb.Env;
+import org.rocksdb.Priority;
+import org.rocksdb.RocksDBException;
 
 class RocksDbStoreTest {
   private static final StreamKey STREAM = new StreamKey("log/1");
@@ -133,6 +137,29 @@ class RocksDbStoreTest {
       appendRecords(store, 2);
       await().atMost(Duration.ofMinutes(1)).until(() -> store.getDurableIndex() > 0);
       assertThat(store.getDurableIndex()).isEqualTo(3);
+    }
+  }
+
+  @Test
+  void flushRequestDuringAWriteStallIsNoError() throws RocksDBException {
+    StoreDirectory storeDirectory = new StoreDirectory(directory);
+    RocksDbDatabase database =
+        new RocksDbDatabase(
+            environment, storeDirectory, storeDirectory.stageDatabase(), /* create= */ true);
+    Env threads = Env.getDefault();
+    int compactionThreadCount = threads.getBackgroundThreads(Priority.LOW);
+    try (HistoryStore store = new KeyValueHistoryStore(database, () -> 1 << 20)) {
+      threads.setBackgroundThreads(0, Priority.LOW);
+      try {
+        while (store.getAppliedIndex() < environment.stateOptions.level0StopWritesTrigger()) {
+          appendRecords(store, 1);
+          assertThat(database.tryFlush(/* blocking= */ true)).isTrue();
+        }
+        assertThat(database.tryFlush(/* blocking= */ false)).isFalse();
+      } finally {
+        threads.setBackgroundThreads(compactionThreadCount, Priority.LOW);
+      }
+      appendRecords(store, 1);
     }
   }
 

@@ -1,0 +1,95 @@
+package io.pinlog.core.partition;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import io.pinlog.api.Slots;
+import io.pinlog.api.v1.KeyValue;
+import io.pinlog.api.v1.Request;
+import io.pinlog.api.v1.StoreCommand;
+import io.pinlog.api.v1.StoreResponse;
+import io.pinlog.api.v1.WriteValuesRequest;
+import io.pinlog.core.history.HistoryView;
+import io.pinlog.core.history.InMemoryHistoryStore;
+import io.pinlog.core.replica.StateExport;
+import io.pinlog.core.replica.StateImport;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.Stream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** Every command's response is lost, and its retry reaches a replica with nothing in memory. */
+class RetryTest extends PartitionFixture {
+  @ParameterizedTest
+  @EnumSource(mode = EnumSource.Mode.EXCLUDE, names = "OPERATION_NOT_SET")
+  void retryGetsTheOriginalResponseAndChangesNothing(StoreCommand.OperationCase operation) {
+    long epoch = deployApplication();
+    long eventEpoch = acquireEventType();
+    applySuccessfully(createAppend(CLAIM, epoch, 0, createStep("a")));
+    Request command = createCommand(operation, epoch);
+    StoreResponse.Builder expected = applySuccessfully(command).toBuilder();
+    if (expected.hasAppend()) {
+      expected.getAppendBuilder().setDuplicate(true);
+    }
+    // These streams evict the command's stream from the cache.
+    for (int key = 0; key < 300; key++) {
+      applySuccessfully(createAppend("log/" + key, eventEpoch, 0, createEvent("e")));
+    }
+    ByteString expectedHash = computeHash();
+
+    for (Runnable failover :
+        List.<Runnable>of(() -> {}, this::restartReplica, this::transferState)) {
+      failover.run();
+      assertThat(applySuccessfully(command)).isEqualTo(expected.build());
+      assertThat(computeHash()).isEqualTo(expectedHash);
+    }
+  }
+
+  private Request createCommand(StoreCommand.OperationCase operation, long epoch) {
+    return switch (operation) {
+      case APPEND -> createAppend(CLAIM, epoch, 1, createStep("b"), createMigration("c"));
+      case HANDOFF -> createRequest(createApplicationHandoff("successor", epoch, 1));
+      case INSTALL_DEPLOYMENT -> createInstallation(2, RELEASE_B);
+      case DECLARE_STREAM_TYPE -> createDeclaration("other");
+      case SET_PARKING -> createParking(CLAIM, epoch, 1, true);
+      case PUT_SNAPSHOTS -> QueryTest.createSnapshotRequest(QueryTest.createSnapshot(0, "a"));
+      case WRITE_VALUES ->
+          createRequest(
+              StoreCommand.newBuilder()
+                  .setWriteValues(
+                      WriteValuesRequest.newBuilder()
+                          .setApplication("freight")
+                          .setOwner("worker")
+                          .setTable("totals")
+                          .addEntries(
+                              KeyValue.newBuilder().setKey(RELEASE_A).setValue(RELEASE_B))));
+      default -> throw new AssertionError("Add a command for " + operation);
+    };
+  }
+
+  private void restartReplica() {
+    machine.requestFlush();
+    store = store.copyDurableState();
+    machine = new PartitionStateMachine(store, Slots.ALL);
+  }
+
+  private void transferState() {
+    PartitionStateMachine source = machine;
+    store = new InMemoryHistoryStore();
+    machine = new PartitionStateMachine(store, Slots.ALL);
+    StateImport stateImport = machine.importState(source.getAppliedIndex(), source.getDescriptor());
+    try (StateExport export = source.exportState()) {
+      Stream.generate(export::readChunk)
+          .takeWhile(Objects::nonNull)
+          .forEach(stateImport::writeChunk);
+    }
+    stateImport.commitImport();
+  }
+
+  private ByteString computeHash() {
+    try (HistoryView view = store.openView()) {
+      return view.computeHash(_ -> {});
+    }
+  }
+}

@@ -1,0 +1,70 @@
+package io.pinlog.server.cluster;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Damaged metadata on one node makes it neither lead with that state nor delete a replica. */
+class MetadataDamageTest {
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "node",
+        "node\\.copy",
+        "wal/.*\\.wal",
+        "groups/0/.*/CURRENT",
+        "groups/0/.*/MANIFEST.*",
+        "groups/0/.*\\.sst"
+      })
+  void nodeRepairsItselfAndKeepsEveryReplica(String filePattern, @TempDir Path directory)
+      throws IOException {
+    try (TestCluster cluster = new TestCluster(directory)) {
+      cluster.startCluster(3);
+      long preferredLeaderId = cluster.getStatus().getGroups(0).getGroup().getReplicaNodeIds(0);
+      TestNode node =
+          cluster.nodes.stream()
+              .filter(candidate -> candidate.node.getNodeId() == preferredLeaderId)
+              .findFirst()
+              .orElseThrow();
+
+      for (boolean truncate : List.of(false, true)) {
+        node.stop();
+        List<Path> partitionFiles = listFiles(node, "groups/[12]/.*/CURRENT");
+        for (Path file : listFiles(node, filePattern)) {
+          byte[] content = Files.readAllBytes(file);
+          content[10] ^= 1;
+          Files.write(file, truncate ? Arrays.copyOf(content, 10) : content);
+        }
+        node.start();
+
+        TestCluster.awaitCondition()
+            .until(
+                () -> node.node.getLedGroups().stream().anyMatch(group -> group.getGroupId() == 0));
+        cluster.writeKeys();
+        cluster.assertKeysArePresent();
+        cluster.waitUntilHealthy(3);
+        assertThat(cluster.getStatus().getMapVersion()).isEqualTo(1);
+        assertThat(partitionFiles).allMatch(Files::exists);
+      }
+    }
+  }
+
+  private static List<Path> listFiles(TestNode node, String pattern) throws IOException {
+    try (Stream<Path> paths = Files.walk(node.dataDirectory)) {
+      List<Path> files =
+          paths
+              .filter(path -> node.dataDirectory.relativize(path).toString().matches(pattern))
+              .toList();
+      assertThat(files).isNotEmpty();
+      return files;
+    }
+  }
+}
