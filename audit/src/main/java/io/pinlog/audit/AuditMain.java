@@ -123,7 +123,7 @@ public final class AuditMain implements Callable<Integer> {
         }
       }
       LOG.info("Stopping the clients and reading the histories");
-      load.finishRecord();
+      load.finishRecord(directory);
     }
   }
 
@@ -132,6 +132,8 @@ public final class AuditMain implements Callable<Integer> {
         new LocalClusterOptions(directory)
             .setNodeCount(nodeCount)
             .setReplicaCount(replicaCount)
+            // A short log makes lagging and wiped replicas catch up by state transfer.
+            .addJavaOptions("-Dpinlog.wal.retentionBytes=" + (2 << 20))
             .setAdvertisedAddressMapper(network::addProxy));
   }
 }

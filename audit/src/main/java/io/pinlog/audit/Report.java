@@ -1,6 +1,7 @@
 package io.pinlog.audit;
 
 import com.google.common.base.Ascii;
+import com.google.common.collect.Maps;
 import io.pinlog.audit.checks.Findings;
 import io.pinlog.audit.checks.Verdict;
 import io.pinlog.audit.record.AuditRecord;
@@ -18,6 +19,7 @@ import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 
@@ -91,8 +93,11 @@ record Report(AuditRecord record, Findings findings) {
   }
 
   private void printLongestDelay(String label, List<WriteDelay> delays, StallMonitor stalls) {
-    delays.stream()
-        .flatMap(delay -> delay.excludeQuorumLoss(record.faults).stream())
+    Map<String, WriteDelay> longestByKind = WriteDelay.findLongestByKind(delays, record.faults);
+    System.out.printf(
+        "%s in ms, by fault: %s%n",
+        label, Maps.transformValues(longestByKind, WriteDelay::getDurationMs));
+    longestByKind.values().stream()
         .max(Comparator.comparingLong(WriteDelay::getDurationMs))
         .ifPresent(
             delay ->

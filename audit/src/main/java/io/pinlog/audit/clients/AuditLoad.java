@@ -11,9 +11,11 @@ import io.pinlog.api.v1.StreamHead;
 import io.pinlog.audit.record.AuditRecord;
 import io.pinlog.audit.record.Check;
 import io.pinlog.audit.record.Operation;
+import io.pinlog.audit.record.Probe;
 import io.pinlog.client.ClusterClient;
 import io.pinlog.client.ProjectionClient;
 import io.pinlog.client.StoreClient;
+import io.pinlog.harness.cluster.CliProcess;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -29,6 +31,8 @@ public final class AuditLoad implements AutoCloseable {
   private static final int MAX_IN_FLIGHT_COUNT = 500;
 
   private static final Duration DRAIN_TIMEOUT = Duration.ofSeconds(90);
+
+  private static final Duration SCRUB_TIMEOUT = Duration.ofMinutes(10);
 
   private final AuditRecord record;
   private final RecordingClient client;
@@ -79,7 +83,7 @@ public final class AuditLoad implements AutoCloseable {
     scheduler.repeatAction("upgrades", Duration.ofSeconds(1), 1, upgrades::runCycle);
     scheduler.repeatAction("parking", Duration.ofSeconds(5), 1, _ -> parking.runCycle());
     scheduler.repeatAction("cutovers", Duration.ofSeconds(1), 1, imports::runCutover);
-    scheduler.repeatAction("import gaps", Duration.ofMinutes(5), 1, _ -> imports.runGaps());
+    scheduler.repeatAction("import gaps", Duration.ofMinutes(5), 1, imports::runGaps);
     scheduler.repeatAction(
         "projection rebuilds",
         Duration.ofSeconds(45),
@@ -92,7 +96,7 @@ public final class AuditLoad implements AutoCloseable {
   }
 
   /** Stops the clients, lets the cluster finish its own work, and records the final histories. */
-  public void finishRecord() {
+  public void finishRecord(Path directory) {
     scheduler.stopActions();
     // After a timeout, the checkers report what is unfinished.
     waitUntil(this::isIdle, DRAIN_TIMEOUT);
@@ -112,6 +116,17 @@ public final class AuditLoad implements AutoCloseable {
     readFinalRows();
     new Rollouts(client, record, accountType).replayStreams(null);
     new Rollouts(client, record, parkingType).replayStreams(null);
+    // Clients read leaders only. A scrub also compares the followers' data.
+    try (CliProcess scrub =
+        new CliProcess(
+            directory, Map.of(), "cluster", "scrub", "--address", client.getAddresses())) {
+      CliProcess.Result result = scrub.awaitResult(SCRUB_TIMEOUT);
+      record.addProbe(
+          Check.REPLICAS_ARE_EQUAL,
+          "cluster scrub",
+          Probe.OK,
+          result.exitCode() == 0 ? Probe.OK : result);
+    }
   }
 
   @Override

@@ -4,18 +4,20 @@ import static io.pinlog.client.Futures.await;
 import static io.pinlog.harness.cluster.Polling.sleepFor;
 import static io.pinlog.harness.cluster.Polling.waitUntil;
 
+import io.pinlog.api.PinlogException;
+import io.pinlog.api.v1.BucketState;
+import io.pinlog.api.v1.Empty;
 import io.pinlog.api.v1.ErrorCode;
-import io.pinlog.api.v1.SignalRequest;
+import io.pinlog.api.v1.ImportQuery;
+import io.pinlog.api.v1.Request;
 import io.pinlog.audit.record.AuditRecord;
 import io.pinlog.audit.record.Check;
 import io.pinlog.audit.record.Probe;
 import io.pinlog.client.StoreClient;
 import io.pinlog.harness.cluster.CliProcess;
 import io.pinlog.harness.cluster.Processes;
-import io.pinlog.harness.faults.WriteDelay;
 import java.io.Closeable;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -25,6 +27,7 @@ import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
+import java.util.random.RandomGenerator;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -63,25 +66,32 @@ final class ImportScript {
     this.usesPostgres = usesPostgres;
   }
 
-  /** Kills or pauses the first importer. A paused one resumes while its successor runs. */
+  /**
+   * Kills or pauses one importer during the copy, and another during the feed or the cutover.
+   * Paused importers resume while the third one runs.
+   */
   void runCutover(SplittableRandom random) throws IOException {
     try (Import legacy = createImport(usesPostgres && cycleCount++ % 2 == 0)) {
+      LegacyApplication application =
+          new LegacyApplication(client, record, legacy.source(), legacy.streamPrefix());
       ClientScheduler writers = new ClientScheduler(record, random.nextLong());
-      writers.repeatAction(
-          legacy.name(),
-          Duration.ofMillis(20),
-          100,
-          writerRandom -> writeEntity(legacy, writerRandom.nextInt(LegacySource.ROW_COUNT)));
+      writers.repeatAction(legacy.name(), Duration.ofMillis(20), 100, application::writeEntity);
+      // Nothing can reopen the fence behind a change log, so its cutover is not interrupted.
+      boolean interruptsCutover = random.nextBoolean() && legacy.source() instanceof PostgresSource;
       String outcome;
-      try (CliProcess first = runCommand("start", legacy.configurationFile().toString())) {
-        awaitFirstRecord(legacy, first);
-        sleepFor(Duration.ofMillis(random.nextInt(2_000)));
-        Processes.sendSignal(first.getHandle(), random.nextBoolean() ? "KILL" : "STOP");
-        try (CliProcess second =
-            runCommand("start", legacy.configurationFile().toString(), "--cutover")) {
-          sleepFor(Duration.ofMillis(random.nextInt(1_000, 5_000)));
-          Processes.sendSignal(first.getHandle(), "CONT");
-          outcome = awaitOutcome(second);
+      try (CliProcess first = startImporter(legacy, false, random)) {
+        awaitProgress(first, () -> hasRecord(legacy, 0));
+        interruptImporter(first, random);
+        try (CliProcess second = startImporter(legacy, interruptsCutover, random)) {
+          if (interruptsCutover) {
+            awaitProgress(second, application::hasMetFence);
+          } else {
+            awaitProgress(second, () -> hasRecord(legacy, LegacySource.ROW_COUNT - 1));
+            application.restartSource();
+            sleepFor(Duration.ofMillis(random.nextInt(3_000)));
+          }
+          interruptImporter(second, random);
+          outcome = finishImport(legacy, List.of(first, second), random);
         }
       } finally {
         writers.stopActions();
@@ -97,17 +107,17 @@ final class ImportScript {
     }
   }
 
-  void runGaps() throws IOException {
-    runGap(false);
+  void runGaps(SplittableRandom random) throws IOException {
+    runGap(false, random);
     if (usesPostgres) {
-      runGap(true);
+      runGap(true, random);
     }
   }
 
-  private void runGap(boolean isPostgres) throws IOException {
+  private void runGap(boolean isPostgres, RandomGenerator random) throws IOException {
     try (Import legacy = createImport(isPostgres)) {
-      try (CliProcess importer = runCommand("start", legacy.configurationFile().toString())) {
-        awaitFirstRecord(legacy, importer);
+      try (CliProcess importer = startImporter(legacy, false, random)) {
+        awaitProgress(importer, () -> hasRecord(legacy, 0));
       }
       legacy.source().createGap();
       try (CliProcess importer =
@@ -125,56 +135,92 @@ final class ImportScript {
     }
   }
 
-  /** Routes one write by the errors of the two systems, as docs/import.md tells callers to. */
-  private void writeEntity(Import legacy, int rowId) {
-    String streamId = legacy.streamPrefix() + rowId;
-    SignalRequest signal = client.createSignal(streamId, Signals.createDeposit(1));
-    long startNanos = System.nanoTime();
-    waitUntil(
-        () -> {
-          try {
-            return legacy.source().incrementRevision(rowId)
-                || client.sendSignal(client.getRoutedConnection(), signal).isSuccessful();
-          } catch (IOException e) {
-            throw new UncheckedIOException(e);
-          }
-        },
-        RecordingClient.RETRY_TIMEOUT);
-    record.importWriteDelays.add(new WriteDelay(streamId, startNanos, System.nanoTime()));
+  private String finishImport(Import legacy, List<CliProcess> predecessors, RandomGenerator random)
+      throws IOException {
+    try (CliProcess importer = startImporter(legacy, true, random)) {
+      sleepFor(Duration.ofMillis(random.nextInt(1_000)));
+      predecessors.forEach(predecessor -> Processes.sendSignal(predecessor.getHandle(), "CONT"));
+      return awaitOutcome(importer);
+    }
+  }
+
+  private static void interruptImporter(CliProcess importer, RandomGenerator random) {
+    Processes.sendSignal(importer.getHandle(), random.nextBoolean() ? "KILL" : "STOP");
   }
 
   private Import createImport(boolean isPostgres) throws IOException {
     String keyPrefix = (isPostgres ? "postgres-" : "changelog-") + importCount.incrementAndGet();
     Path importDirectory = Files.createDirectories(directory.resolve(keyPrefix));
-    Import legacy =
-        new Import(
-            streamType + "-" + keyPrefix,
-            streamType + "/" + keyPrefix + ":",
-            importDirectory.resolve("import.yaml"),
-            isPostgres ? new PostgresSource() : new ChangeLogSource(importDirectory));
-    Files.writeString(
-        legacy.configurationFile(),
-        """
-        name: %s
-        streamPrefix: "%s"
-        source: %s
-        tables: [{name: accounts, streamKey: id}]
-        copy: {chunkRows: 50, maxRowsPerSecond: 200}
-        feed: {spoolDirectory: spool}
-        """
-            .formatted(legacy.name(), legacy.streamPrefix(), legacy.source().getSettings()));
-    return legacy;
+    return new Import(
+        streamType + "-" + keyPrefix,
+        streamType + "/" + keyPrefix + ":",
+        importDirectory.resolve("import.yaml"),
+        isPostgres ? new PostgresSource() : new ChangeLogSource(importDirectory));
   }
 
-  private void awaitFirstRecord(Import legacy, CliProcess importer) {
-    StoreClient store = new StoreClient(client.getClient());
-    BooleanSupplier hasRecord = () -> await(store.loadHead(legacy.streamPrefix() + 0)).hasHead();
-    if (!waitUntil(() -> !importer.isRunning() || hasRecord.getAsBoolean(), IMPORT_TIMEOUT)) {
-      throw new IllegalStateException(
-          "Import " + legacy.name() + " stored no record within " + IMPORT_TIMEOUT);
-    } else if (!importer.isRunning()) {
-      throw new IllegalStateException(
-          "Import " + legacy.name() + " exited: " + awaitOutcome(importer));
+  /** Starts an importer with new rate limits, and returns once it has taken the import over. */
+  private CliProcess startImporter(Import legacy, boolean cutsOver, RandomGenerator random)
+      throws IOException {
+    String file =
+        Files.writeString(
+                legacy.configurationFile(),
+                """
+                name: %s
+                streamPrefix: "%s"
+                source: %s
+                tables: [{name: accounts, streamKey: id}]
+                copy: {chunkRows: 20, connections: %s, maxRowsPerSecond: 200}
+                feed: {spoolDirectory: spool-%s, maxChangesPerSecond: %s}
+                """
+                    .formatted(
+                        legacy.name(),
+                        legacy.streamPrefix(),
+                        legacy.source().getSettings(),
+                        random.nextInt(1, 4),
+                        client.createRequestId(),
+                        random.nextInt(3) * 300))
+            .toString();
+    long previousEpoch = getImporterEpoch(legacy);
+    CliProcess importer =
+        cutsOver ? runCommand("start", file, "--cutover") : runCommand("start", file);
+    awaitProgress(importer, () -> getImporterEpoch(legacy) > previousEpoch);
+    return importer;
+  }
+
+  private long getImporterEpoch(Import legacy) {
+    ImportQuery.Builder query =
+        ImportQuery.newBuilder()
+            .setImportName(legacy.name())
+            .setListBuckets(Empty.getDefaultInstance());
+    try {
+      return await(
+              client
+                  .getClient()
+                  .execute(Request.newBuilder().setSlot(0).setImportQuery(query).build()))
+          .getImportResponse()
+          .getBucketsList()
+          .stream()
+          .mapToLong(BucketState::getImporterEpoch)
+          .max()
+          .orElse(0);
+    } catch (PinlogException e) {
+      if (e.getCode() == ErrorCode.NOT_FOUND) {
+        return 0;
+      }
+      throw e;
+    }
+  }
+
+  private boolean hasRecord(Import legacy, int rowId) {
+    return await(new StoreClient(client.getClient()).loadHead(legacy.streamPrefix() + rowId))
+        .hasHead();
+  }
+
+  private static void awaitProgress(CliProcess importer, BooleanSupplier condition) {
+    waitUntil(() -> !importer.isRunning() || condition.getAsBoolean(), IMPORT_TIMEOUT);
+    if (!condition.getAsBoolean()) {
+      // Throws unless the importer has exited because the import is complete.
+      importer.awaitResult(Duration.ZERO).requireSuccess();
     }
   }
 

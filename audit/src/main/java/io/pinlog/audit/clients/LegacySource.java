@@ -15,6 +15,9 @@ interface LegacySource extends Closeable {
 
   long getRevision(int rowId) throws IOException;
 
+  /** Crashes and restarts the source's server, if it has one. */
+  default void restartServer() throws IOException {}
+
   /** Makes committed changes unreadable, while no importer runs. */
   void createGap() throws IOException;
 }

@@ -15,7 +15,7 @@ final class PostgresSource implements LegacySource {
   private static final String FENCED_SQL_STATE = "PL001";
 
   private final LocalPostgres server;
-  private final Connection connection;
+  private Connection connection;
 
   PostgresSource() throws IOException {
     server = LocalPostgres.start(Map.of());
@@ -66,7 +66,19 @@ final class PostgresSource implements LegacySource {
   }
 
   @Override
-  public void close() throws IOException {
+  public synchronized void restartServer() throws IOException {
+    try {
+      connection.close();
+      server.crashServer();
+      server.startServer();
+      connection = server.openConnection();
+    } catch (SQLException e) {
+      throw new IOException(e);
+    }
+  }
+
+  @Override
+  public synchronized void close() throws IOException {
     try (server) {
       connection.close();
     } catch (SQLException e) {

@@ -21,13 +21,9 @@ import io.pinlog.client.DeployClient;
 import java.time.Duration;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** Runs the rollouts of one application. Each keeps its request ID across retries. */
 final class Rollouts {
-  private static final Logger LOG = LoggerFactory.getLogger(Rollouts.class);
-
   private final RecordingClient client;
   private final AuditRecord record;
   private final String application;
@@ -40,14 +36,22 @@ final class Rollouts {
     this.deploys = new DeployClient(client.getClient());
   }
 
-  /** Returns {@link Probe#OK} or the error code. */
-  String tryDeploy(Releases.Release release, boolean takeover) {
+  void probeRefusal(Check check, Releases.Release release, boolean takeover, ErrorCode expected) {
+    String outcome = tryDeploy(release, takeover);
+    record.addProbe(
+        check,
+        "deploy " + release.jar().getFileName(),
+        expected,
+        outcome.startsWith(expected + ":") ? expected : outcome);
+  }
+
+  /** Returns {@link Probe#OK}, or the error's code and message. */
+  private String tryDeploy(Releases.Release release, boolean takeover) {
     RolloutRequest request =
         createRequest()
             .setDeploy(DeployOptions.newBuilder().setRelease(release.hash()).setTakeover(takeover))
             .build();
     return runAction(
-        (takeover ? "take over with " : "deploy ") + release.jar().getFileName(),
         () -> {
           await(deploys.uploadRelease(release.jar()));
           return runRollout(request);
@@ -145,26 +149,18 @@ final class Rollouts {
   }
 
   private void probeAction(Check check, String name, Supplier<String> action) {
-    record.addProbe(check, application + ": " + name, Probe.OK, runAction(name, action));
+    record.addProbe(check, application + ": " + name, Probe.OK, runAction(action));
   }
 
-  private String runAction(String name, Supplier<String> action) {
+  private String runAction(Supplier<String> action) {
     long startNanos = System.nanoTime();
     while (true) {
       try {
-        String outcome = action.get();
-        LOG.debug("{}: {}: {}", application, name, outcome);
-        return outcome;
+        return action.get();
       } catch (PinlogException e) {
         if (!e.isRetryable()
             || System.nanoTime() - startNanos > RecordingClient.RETRY_TIMEOUT.toNanos()) {
-          LOG.info(
-              "{}: {}: {}: {}",
-              application,
-              name,
-              e.getCode(),
-              e.getFailure().getMessage().lines().findFirst().orElse(""));
-          return e.getCode().name();
+          return e.getCode() + ": " + e.getMessage();
         }
         sleepFor(Duration.ofMillis(500));
       }

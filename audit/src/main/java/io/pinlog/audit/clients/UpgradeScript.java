@@ -39,16 +39,13 @@ final class UpgradeScript {
     Releases.Release refactored = getRelease(Releases.Variant.REFACTORED);
     String streamId = streamType + "/parked-" + logicVersion;
     client.sendSignal(streamId, Signals.createDeposit(1));
-    record.addProbe(
-        Check.CHANGED_VERSION_NEEDS_TAKEOVER,
-        "deploy a changed version " + logicVersion,
-        ErrorCode.RELEASE_REFUSED,
-        rollouts.tryDeploy(refactored, false));
-    record.addProbe(
+    rollouts.probeRefusal(
+        Check.CHANGED_VERSION_NEEDS_TAKEOVER, refactored, false, ErrorCode.RELEASE_REFUSED);
+    rollouts.probeRefusal(
         Check.DIVERGENT_RELEASE_IS_REFUSED,
-        "take over version " + logicVersion,
-        ErrorCode.DIGEST_MISMATCH,
-        rollouts.tryDeploy(getRelease(Releases.Variant.DIVERGENT), true));
+        getRelease(Releases.Variant.DIVERGENT),
+        true,
+        ErrorCode.DIGEST_MISMATCH);
 
     rollouts.deployRelease(refactored, true);
     observeReplacement(original, random);

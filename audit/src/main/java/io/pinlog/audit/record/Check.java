@@ -4,6 +4,7 @@ package io.pinlog.audit.record;
 public enum Check {
   ACKNOWLEDGED_SIGNAL_IS_STORED(Promise.P1),
   ACKNOWLEDGED_APPEND_IS_STORED(Promise.P1),
+  REPLICAS_ARE_EQUAL(Promise.P1),
   RECORDS_ARE_ORDERED(Promise.P2),
   EPOCH_HAS_ONE_WRITER(Promise.P2),
   STORED_APPEND_MET_ITS_CONDITIONS(Promise.P2),

@@ -46,6 +46,7 @@ final class ValidRecord {
   /** The checks whose only evidence is probes. */
   static final Set<Check> PROBED_CHECKS =
       Set.of(
+          Check.REPLICAS_ARE_EQUAL,
           Check.REPLAY_HAS_NO_MISMATCH,
           Check.CHANGED_VERSION_NEEDS_TAKEOVER,
           Check.DIVERGENT_RELEASE_IS_REFUSED,

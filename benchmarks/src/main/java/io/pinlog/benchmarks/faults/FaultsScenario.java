@@ -24,11 +24,9 @@ import io.pinlog.harness.load.LatencySummary;
 import io.pinlog.harness.load.LoadGenerator;
 import io.pinlog.harness.load.StoreHistoryReader;
 import java.time.Duration;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.function.BinaryOperator;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.IDefaultValueProvider;
@@ -156,26 +154,16 @@ public final class FaultsScenario extends Scenario {
 
   private static void reportFailovers(
       ScenarioRun run, List<WriteDelay> delays, List<FaultRecord> faults, StallMonitor stalls) {
-    Map<String, WriteDelay> longestByKind = new TreeMap<>();
-    for (WriteDelay delay : delays) {
-      for (WriteDelay part : delay.excludeQuorumLoss(faults)) {
-        longestByKind.merge(
-            part.findPrecedingFault(faults)
-                .map(fault -> fault.kind().name())
-                .orElse("UNATTRIBUTED"),
-            part,
-            BinaryOperator.maxBy(Comparator.comparingLong(WriteDelay::getDurationMs)));
-      }
-    }
     Map<String, Long> maxMsByKind = new TreeMap<>();
-    longestByKind.forEach(
-        (kind, delay) -> {
-          maxMsByKind.put(kind, delay.getDurationMs());
-          LOG.info(
-              "{}; {}",
-              delay.describeDelay(faults),
-              stalls.describeStalls(delay.startNanos(), delay.endNanos()));
-        });
+    WriteDelay.findLongestByKind(delays, faults)
+        .forEach(
+            (kind, delay) -> {
+              maxMsByKind.put(kind, delay.getDurationMs());
+              LOG.info(
+                  "{}; {}",
+                  delay.describeDelay(faults),
+                  stalls.describeStalls(delay.startNanos(), delay.endNanos()));
+            });
     run.putResult("faultCount", faults.size());
     run.putResult(
         "maxFailoverMs",

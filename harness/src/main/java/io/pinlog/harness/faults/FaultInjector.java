@@ -20,6 +20,7 @@ import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.TreeSet;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -37,6 +38,11 @@ public final class FaultInjector implements AutoCloseable {
   private static final int MIN_FAULT_MS = 2_500;
 
   private static final int MAX_FAULT_MS = 3_500;
+
+  /** Between the steps of a compound fault. */
+  private static final int MAX_STEP_INTERVAL_MS = 1_500;
+
+  private static final int FLAP_COUNT = 8;
 
   private final LocalCluster cluster;
   private final ProxyNetwork network;
@@ -92,6 +98,12 @@ public final class FaultInjector implements AutoCloseable {
     try {
       injection = startFault(kind, placement, target, random);
       sleepFor(duration);
+      // The repair starts every node, which would hide a crash that the fault caused elsewhere.
+      for (int nodeIndex : allNodes) {
+        if (!kind.killsStores() || !injection.failedNodes().contains(nodeIndex)) {
+          Placement.checkRunning(cluster.getNode(nodeIndex));
+        }
+      }
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     } finally {
@@ -156,6 +168,17 @@ public final class FaultInjector implements AutoCloseable {
         network.blockBothDirections(leader, follower);
         details = "from " + formatNode(follower);
       }
+      case PARTITION_FLAPPING -> {
+        failedNodes = allNodes;
+        flapPartitions(random);
+      }
+      case KILL_DURING_REPAIR -> {
+        node.kill();
+        DiskFaults.wipeDirectory(node);
+        startNode(node);
+        sleepFor(Duration.ofMillis(random.nextInt(MAX_STEP_INTERVAL_MS)));
+        node.kill();
+      }
       case WIPE_DISK -> {
         node.kill();
         DiskFaults.wipeDirectory(node);
@@ -202,11 +225,30 @@ public final class FaultInjector implements AutoCloseable {
     sleepFor(Duration.ofMillis(MIN_FAULT_MS));
     killNodes(target.replicas().stream().filter(node -> !laggingNodes.contains(node)).toList());
     DiskFaults.restoreCopy(restoredNode);
-    restoredNode.start();
     network.resetConnections();
     network.healPartitions();
-    waitUntil(() -> restoredNode.isLive() || !restoredNode.isRunning(), RECOVERY_TIMEOUT);
+    startNode(restoredNode);
     return "restored " + formatNode(target.leader());
+  }
+
+  private void flapPartitions(RandomGenerator random) {
+    for (int flap = 0; flap < FLAP_COUNT; flap++) {
+      network.healPartitions();
+      for (int source : allNodes) {
+        for (int destination : allNodes) {
+          if (random.nextInt(3) == 0) {
+            network.blockTraffic(source, destination);
+          }
+        }
+      }
+      sleepFor(Duration.ofMillis(random.nextInt(MAX_STEP_INTERVAL_MS)));
+    }
+  }
+
+  private static void startNode(LocalNode node) {
+    node.start();
+    waitUntil(() -> node.isLive() || !node.isRunning(), RECOVERY_TIMEOUT);
+    Placement.checkRunning(node);
   }
 
   private Injection killMetadataMajority(Placement placement) {

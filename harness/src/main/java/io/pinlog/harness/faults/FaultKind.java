@@ -20,7 +20,11 @@ public enum FaultKind {
   PARTITION_OUTBOUND,
   /** Two nodes exchange nothing, and both reach all others. */
   PARTITION_LINK,
+  /** Random one-way partitions that change faster than elections complete. */
+  PARTITION_FLAPPING,
   WIPE_DISK,
+  /** A wiped node is killed again while it receives its replicas. */
+  KILL_DURING_REPAIR,
   /** A node restarts from an old copy of its data directory. */
   RESTORE_DISK,
   CORRUPT_DISK,
@@ -31,6 +35,10 @@ public enum FaultKind {
   POWER_OFF_WITH_CORRUPTION,
   /** SIGKILL of a majority of the metadata group, and then of a surviving leader's worker. */
   METADATA_LOSS;
+
+  boolean killsStores() {
+    return this != KILL_WORKER && !name().startsWith("PAUSE_") && !name().startsWith("PARTITION_");
+  }
 
   /** Returns whether the cluster must advertise the addresses of a {@link ProxyNetwork}. */
   public boolean needsProxies() {

@@ -69,7 +69,7 @@ record Placement(Group metadataGroup, List<Group> partitions) {
         .toList();
   }
 
-  private static void checkRunning(LocalNode node) {
+  static void checkRunning(LocalNode node) {
     if (!node.isRunning()) {
       throw new IllegalStateException(
           "Node %s exited by itself. The end of %s:\n%s"

@@ -2,11 +2,32 @@ package io.pinlog.harness.faults;
 
 import io.pinlog.api.Slots;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
+import java.util.function.BinaryOperator;
 
 /** An interval, in {@link System#nanoTime}, during which a write to a stream had no answer. */
 public record WriteDelay(String streamId, long startNanos, long endNanos) {
+  /** Returns the longest delay with a quorum, by the name of the preceding fault's kind. */
+  public static Map<String, WriteDelay> findLongestByKind(
+      List<WriteDelay> delays, List<FaultRecord> faults) {
+    Map<String, WriteDelay> longestByKind = new TreeMap<>();
+    for (WriteDelay delay : delays) {
+      for (WriteDelay part : delay.excludeQuorumLoss(faults)) {
+        longestByKind.merge(
+            part.findPrecedingFault(faults)
+                .map(fault -> fault.kind().name())
+                .orElse("UNATTRIBUTED"),
+            part,
+            BinaryOperator.maxBy(Comparator.comparingLong(WriteDelay::getDurationMs)));
+      }
+    }
+    return longestByKind;
+  }
+
   public long getDurationMs() {
     return (endNanos - startNanos) / 1_000_000;
   }
