@@ -15,6 +15,12 @@ public final class Protocol {
    */
   public static final String STREAM_TYPE_KEY_PREFIX = "stream-type/";
 
+  /** The prefix of the metadata key that reserves a projection name for an application. */
+  public static final String PROJECTION_KEY_PREFIX = "application/projection/";
+
+  public static final String IMPORT_KEY_PREFIX = "import/";
+  public static final String IMPORT_PROGRESS_KEY_PREFIX = IMPORT_KEY_PREFIX + "progress/";
+
   public static final int MAX_EVENT_BYTES = 4 << 20;
 
   /** All records of one append, with their decisions. */

@@ -2,7 +2,9 @@ package io.pinlog.cli;
 
 import io.pinlog.api.Protocol;
 import io.pinlog.client.PinlogClient;
+import java.time.Duration;
 import java.util.concurrent.Callable;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** A command that talks to a cluster. Results go to standard output, progress to standard error. */
@@ -17,6 +19,8 @@ public abstract class ClientCommand implements Callable<Integer> {
               + ".")
   private String address = Protocol.DEFAULT_ADDRESS;
 
+  @Mixin private CredentialOptions credentials = new CredentialOptions();
+
   @Option(names = "--json", description = "Print the result as JSON.")
   private boolean json;
 
@@ -25,7 +29,11 @@ public abstract class ClientCommand implements Callable<Integer> {
 
   @Override
   public final Integer call() throws Exception {
-    try (PinlogClient client = PinlogClient.connect(address)) {
+    try (PinlogClient client =
+        PinlogClient.newBuilder(address)
+            .setConnectTimeout(Duration.ofSeconds(2))
+            .setCredentials(credentials.loadCredentials())
+            .build()) {
       runCommand(client);
     }
     return 0;

@@ -40,11 +40,15 @@ public final class Addresses {
     return items;
   }
 
-  /** Every channel to a node starts here, so transport security is configured in one method. */
   public static NettyChannelBuilder createChannelBuilder(String address) {
+    return createChannelBuilder(address, Credentials.NONE);
+  }
+
+  /** Every channel to a node starts here. */
+  public static NettyChannelBuilder createChannelBuilder(String address, Credentials credentials) {
     HostAndPort parsed = parseAddress(address);
-    return NettyChannelBuilder.forAddress(parsed.getHost(), parsed.getPort())
-        .usePlaintext()
+    return credentials
+        .configureChannel(NettyChannelBuilder.forAddress(parsed.getHost(), parsed.getPort()))
         .proxyDetector(target -> null)
         .disableRetry()
         .disableServiceConfigLookUp()

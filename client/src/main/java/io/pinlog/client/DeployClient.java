@@ -25,6 +25,7 @@ import io.pinlog.api.v1.Rollout;
 import io.pinlog.api.v1.RolloutPhase;
 import io.pinlog.api.v1.RolloutRequest;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
@@ -164,10 +165,15 @@ public final class DeployClient {
 
   /** Stores {@code jar} in the cluster without deploying it. */
   public CompletableFuture<ReleaseManifest> uploadRelease(Path jar) {
+    return uploadRelease(() -> ByteBuffer.wrap(readJar(jar)));
+  }
+
+  /** Like {@link #uploadRelease(Path)}. {@code jar} is called once, and may block. */
+  public CompletableFuture<ReleaseManifest> uploadRelease(Supplier<ByteBuffer> jar) {
     ReleaseClient releases = new ReleaseClient(client);
     return runOnThread(
         () -> {
-          ByteString release = Futures.await(releases.uploadRelease(readJar(jar)));
+          ByteString release = Futures.await(releases.uploadRelease(jar.get()));
           Futures.await(releases.replicateRelease(release));
           return Futures.await(getManifest(release));
         });

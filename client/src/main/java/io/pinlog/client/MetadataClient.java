@@ -1,8 +1,10 @@
 package io.pinlog.client;
 
 import com.google.protobuf.ByteString;
+import io.pinlog.api.PinlogException;
 import io.pinlog.api.Protocol;
 import io.pinlog.api.RequestExecutor;
+import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.api.v1.MetadataCommand;
 import io.pinlog.api.v1.MetadataEntry;
 import io.pinlog.api.v1.MetadataQuery;
@@ -33,6 +35,12 @@ public final class MetadataClient {
         .thenApply(response -> response.getEntriesList().stream().findFirst());
   }
 
+  /** Returns the latest revision, which changes with every write to any key. */
+  public CompletableFuture<Long> getRevision() {
+    return execute(Request.newBuilder().setMetadataQuery(MetadataQuery.newBuilder().setKey("")))
+        .thenApply(MetadataResponse::getRevision);
+  }
+
   /** Returns the entries in key order. Each page of about 4 MiB is read atomically. */
   public CompletableFuture<List<MetadataEntry>> listEntries(String keyPrefix) {
     return listPages(keyPrefix, "", new ArrayList<>());
@@ -61,6 +69,18 @@ public final class MetadataClient {
             .addAllEntries(entries);
     return execute(Request.newBuilder().setMetadataCommand(command))
         .thenApply(MetadataResponse::getRevision);
+  }
+
+  /** Like {@link #writeEntries}, but yields false instead of failing with {@code CONFLICT}. */
+  public CompletableFuture<Boolean> writeUnlessChanged(List<MetadataEntry> entries) {
+    return writeEntries(entries)
+        .handle(
+            (revision, error) -> {
+              if (error != null && PinlogException.from(error).getCode() != ErrorCode.CONFLICT) {
+                throw PinlogException.from(error);
+              }
+              return error == null;
+            });
   }
 
   private CompletableFuture<List<MetadataEntry>> listPages(

@@ -228,7 +228,8 @@ final class NodeConnection {
 
   private void failAttempts(List<Call> calls, Failure failure) {
     lastError = failure.getMessage();
-    responsive = false;
+    // A node that refuses the credentials has answered, so later calls must not wait for it.
+    responsive = failure.getCode() == ErrorCode.UNAUTHENTICATED;
     calls.forEach(call -> router.handleFailure(call, this, failure));
   }
 
@@ -248,7 +249,7 @@ final class NodeConnection {
 
     Stream() {
       channel =
-          Addresses.createChannelBuilder(address)
+          Addresses.createChannelBuilder(address, router.getCredentials())
               .eventLoopGroup(loop)
               .channelType(NioSocketChannel.class)
               .executor(loop)

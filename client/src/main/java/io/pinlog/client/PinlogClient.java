@@ -22,6 +22,7 @@ import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
 
 /**
  * A connection to a cluster. It routes each request to the leader of its group, batches the
@@ -36,8 +37,9 @@ public final class PinlogClient implements RequestExecutor, AutoCloseable {
   private final Router router;
   private final Duration requestTimeout;
   private final int maxInFlightRequests;
-  private final AtomicInteger inFlightCount = new AtomicInteger();
-  private final AtomicBoolean closed = new AtomicBoolean();
+  private final AtomicInteger inFlightCount;
+  private final AtomicBoolean closed;
+  private final UnaryOperator<RequestExecutor> interceptor;
 
   private PinlogClient(Builder builder) {
     loops =
@@ -45,9 +47,22 @@ public final class PinlogClient implements RequestExecutor, AutoCloseable {
             builder.ioThreadCount,
             new DefaultThreadFactory("pinlog-client", true),
             NioIoHandler.newFactory());
-    router = new Router(builder.addresses, loops, builder.connectTimeout);
+    router = new Router(builder.addresses, loops, builder.connectTimeout, builder.credentials);
     requestTimeout = builder.requestTimeout;
     maxInFlightRequests = builder.maxInFlightRequests;
+    inFlightCount = new AtomicInteger();
+    closed = new AtomicBoolean();
+    interceptor = UnaryOperator.identity();
+  }
+
+  private PinlogClient(PinlogClient parent, UnaryOperator<RequestExecutor> interceptor) {
+    loops = parent.loops;
+    router = parent.router;
+    requestTimeout = parent.requestTimeout;
+    maxInFlightRequests = parent.maxInFlightRequests;
+    inFlightCount = parent.inFlightCount;
+    closed = parent.closed;
+    this.interceptor = executor -> interceptor.apply(parent.interceptor.apply(executor));
   }
 
   /** Creates a client from a comma-separated list of any nodes. Connections open on first use. */
@@ -78,6 +93,11 @@ public final class PinlogClient implements RequestExecutor, AutoCloseable {
   /** Returns a view of this client whose requests have the given timeout. */
   public RequestExecutor withTimeout(Duration timeout) {
     return request -> execute(request, timeout);
+  }
+
+  /** Returns a view of this client whose requests first pass through {@code interceptor}. */
+  public PinlogClient withInterceptor(UnaryOperator<RequestExecutor> interceptor) {
+    return new PinlogClient(this, interceptor);
   }
 
   /** Sends {@code request} once to the node at {@code address}, without routing or retries. */
@@ -126,6 +146,13 @@ public final class PinlogClient implements RequestExecutor, AutoCloseable {
 
   private CompletableFuture<Response> startCall(
       Request request, Duration timeout, Consumer<Call> sender) {
+    return interceptor
+        .apply(intercepted -> sendCall(intercepted, timeout, sender))
+        .execute(request);
+  }
+
+  private CompletableFuture<Response> sendCall(
+      Request request, Duration timeout, Consumer<Call> sender) {
     Call call = new Call(request, timeout);
     int requestCount = inFlightCount.incrementAndGet();
     call.future.whenComplete((response, error) -> inFlightCount.decrementAndGet());
@@ -168,6 +195,7 @@ public final class PinlogClient implements RequestExecutor, AutoCloseable {
   /** The options of a client. */
   public static final class Builder {
     private final List<String> addresses;
+    private Credentials credentials = Credentials.NONE;
     private Duration requestTimeout = Duration.ofSeconds(30);
     private Duration connectTimeout = Duration.ofSeconds(10);
     private int maxInFlightRequests = 1 << 20;
@@ -179,6 +207,12 @@ public final class PinlogClient implements RequestExecutor, AutoCloseable {
         throw new PinlogException(
             ErrorCode.INVALID_ARGUMENT, "Expected at least one HOST:PORT address, found none");
       }
+    }
+
+    /** Required for a secured cluster. */
+    public Builder setCredentials(Credentials credentials) {
+      this.credentials = credentials;
+      return this;
     }
 
     /** Sets how long a request may take, including its retries. The default is 30 s. */

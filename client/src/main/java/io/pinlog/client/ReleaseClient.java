@@ -21,8 +21,10 @@ import io.pinlog.api.v1.Response;
 import io.pinlog.api.v1.WriteChunkRequest;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.security.MessageDigest;
 import java.time.Duration;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -50,7 +52,14 @@ public final class ReleaseClient {
 
   /** Stores {@code jar} on one node and returns its SHA-256. {@code jar} must not be modified. */
   public CompletableFuture<ByteString> uploadRelease(byte[] jar) {
-    ByteString release = Hashes.computeSha256(jar);
+    return uploadRelease(ByteBuffer.wrap(jar));
+  }
+
+  /** Uploads the bytes of {@code jar} from index 0 to its limit. */
+  public CompletableFuture<ByteString> uploadRelease(ByteBuffer jar) {
+    MessageDigest digest = Hashes.createSha256();
+    digest.update(jar.slice(0, jar.limit()));
+    ByteString release = ByteString.copyFrom(digest.digest());
     Request statusRequest =
         createRequest(release, BlobRequest.newBuilder().setGetStatus(Empty.getDefaultInstance()));
     return retryOperation(
@@ -103,17 +112,17 @@ public final class ReleaseClient {
   }
 
   private CompletableFuture<Response> writeChunks(
-      Response previous, ByteString release, byte[] jar, long uploadId, int offset) {
+      Response previous, ByteString release, ByteBuffer jar, long uploadId, int offset) {
     if (previous.getBlob().getStored()) {
       return completedFuture(previous);
     }
-    int length = Math.min(CHUNK_BYTES, jar.length - offset);
+    int length = Math.min(CHUNK_BYTES, jar.limit() - offset);
     WriteChunkRequest.Builder chunk =
         WriteChunkRequest.newBuilder()
             .setUploadId(uploadId)
             .setOffset(offset)
-            .setTotalSize(jar.length)
-            .setData(ByteString.copyFrom(jar, offset, length));
+            .setTotalSize(jar.limit())
+            .setData(ByteString.copyFrom(jar.slice(offset, length)));
     Request request = createRequest(release, BlobRequest.newBuilder().setWriteChunk(chunk));
     return client
         .executeOnNode(previous.getBlob().getAddress(), request, CHUNK_TIMEOUT)

@@ -58,6 +58,7 @@ final class Router {
   private final EventLoopGroup loops;
   private final EventLoop loop;
   private final long connectTimeoutNanos;
+  private final Credentials credentials;
   private final Map<String, NodeConnection> connections = new ConcurrentHashMap<>();
   private final RoutingTable table;
   private final Queue<Retry> retries =
@@ -72,7 +73,12 @@ final class Router {
   private boolean tickScheduled;
   private long tickCount;
 
-  Router(List<String> seedAddresses, EventLoopGroup loops, Duration connectTimeout) {
+  Router(
+      List<String> seedAddresses,
+      EventLoopGroup loops,
+      Duration connectTimeout,
+      Credentials credentials) {
+    this.credentials = credentials;
     this.loops = loops;
     this.loop = loops.next();
     this.connectTimeoutNanos = connectTimeout.toNanos();
@@ -81,6 +87,10 @@ final class Router {
 
   NodeConnection getConnection(String address) {
     return connections.computeIfAbsent(address, key -> new NodeConnection(key, loops.next(), this));
+  }
+
+  Credentials getCredentials() {
+    return credentials;
   }
 
   String getClusterId() {
@@ -315,6 +325,10 @@ final class Router {
                 refreshError = "The cluster is not initialized; run `pinlog cluster init`";
               } else if (error == null) {
                 refreshError = "The cluster map has no group for the request's target";
+              } else if (PinlogException.from(error).getCode() == ErrorCode.UNAUTHENTICATED) {
+                drainCalls(unroutedCalls)
+                    .forEach(
+                        call -> call.future.completeExceptionally(PinlogException.from(error)));
               }
             },
             loop);

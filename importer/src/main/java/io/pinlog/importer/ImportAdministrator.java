@@ -8,6 +8,7 @@ import io.pinlog.api.v1.BucketState;
 import io.pinlog.api.v1.Empty;
 import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.api.v1.FenceAttempt;
+import io.pinlog.api.v1.ImportAction;
 import io.pinlog.api.v1.ImportCommand;
 import io.pinlog.api.v1.ImportNamespace;
 import io.pinlog.api.v1.ImportPhase;
@@ -28,6 +29,8 @@ import java.util.function.Predicate;
 /** Observes and controls an import from any process. Every method blocks and is safe to repeat. */
 public final class ImportAdministrator {
   private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
+
+  private static final int MAX_RECORDED_ACTIONS = 100;
 
   private final ImportRegistry registry;
   private final ImportNamespace namespace;
@@ -117,7 +120,7 @@ public final class ImportAdministrator {
         progress -> {
           if (progress.getPhase() != ImportPhase.IMPORT_PHASE_COMPLETED) {
             requireInProgress(progress.getPhase());
-            progress
+            recordAction(progress, "cutover")
                 .setPhase(ImportPhase.IMPORT_PHASE_CUTTING_OVER)
                 .setCutoverBucketCount(Math.max(bucketCount, progress.getCutoverBucketCount()));
           }
@@ -126,11 +129,15 @@ public final class ImportAdministrator {
 
   /** Stops the cutover and reopens its fences. Live buckets stay live, and the feed continues. */
   public void abortCutover() {
+    stopCutover("abort");
+  }
+
+  private void stopCutover(String action) {
     registry.updateProgress(
         name,
         progress -> {
           requireInProgress(progress.getPhase());
-          progress
+          recordAction(progress, action)
               .setPhase(ImportPhase.IMPORT_PHASE_IMPORTING)
               .clearCutoverBucketCount()
               .clearWaitingFor();
@@ -150,7 +157,7 @@ public final class ImportAdministrator {
                     buckets.sendCommand(
                         state.getBucket(),
                         ImportCommand.newBuilder().setCheckRollback(Empty.getDefaultInstance()))));
-    abortCutover();
+    stopCutover("rollback");
     List<PinlogException> refusals =
         BucketClient.awaitAll(
                 buckets.listBuckets().stream()
@@ -186,7 +193,7 @@ public final class ImportAdministrator {
               throw createConflict(
                   "has buckets that are cut over; run pinlog import rollback first");
             }
-            progress
+            recordAction(progress, "abandon")
                 .setPhase(ImportPhase.IMPORT_PHASE_ABANDONED)
                 .clearLagMs()
                 .clearSpooledChangeCount()
@@ -214,6 +221,16 @@ public final class ImportAdministrator {
     return buckets
         .sendCommand(state.getBucket(), ImportCommand.newBuilder().setRollback(attempt))
         .handle((_, error) -> Optional.ofNullable(error).map(PinlogException::from));
+  }
+
+  /** The node that receives the write adds the name of the caller's token. */
+  private static ImportProgress.Builder recordAction(
+      ImportProgress.Builder progress, String action) {
+    if (progress.getActionsCount() >= MAX_RECORDED_ACTIONS) {
+      progress.removeActions(0);
+    }
+    return progress.addActions(
+        ImportAction.newBuilder().setAction(action).setTimeMs(System.currentTimeMillis()));
   }
 
   private void resolveAttempts() {

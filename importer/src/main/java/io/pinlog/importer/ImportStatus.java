@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  * @param retainedSourceBytes the size of the WAL that the replication slot retains
  * @param maxFenceMs the longest time for which any bucket was writable in neither system
  * @param failure why the last importer stopped
+ * @param actions what operators have requested, oldest first
  */
 public record ImportStatus(
     String name,
@@ -38,7 +39,8 @@ public record ImportStatus(
     int fencedBucketCount,
     long maxFenceMs,
     @Nullable String waitingFor,
-    @Nullable FailureReport failure) {
+    @Nullable FailureReport failure,
+    List<Action> actions) {
   private static final long REPORT_TIMEOUT_MS = 5_000;
 
   public enum Phase {
@@ -49,6 +51,8 @@ public record ImportStatus(
     COMPLETED,
     ABANDONED
   }
+
+  public record Action(String action, long timeMs, String requestedBy) {}
 
   public record FailureReport(ErrorCode code, String message) {}
 
@@ -104,7 +108,12 @@ public record ImportStatus(
         progress.getWaitingFor().isEmpty() ? null : progress.getWaitingFor(),
         progress.hasFailure()
             ? new FailureReport(progress.getFailure().getCode(), progress.getFailure().getMessage())
-            : null);
+            : null,
+        progress.getActionsList().stream()
+            .map(
+                action ->
+                    new Action(action.getAction(), action.getTimeMs(), action.getRequestedBy()))
+            .toList());
   }
 
   /** Throws if a legacy change bypassed the fence, and so is in no stream. */

@@ -13,6 +13,7 @@ import io.pinlog.api.v1.ResponseBatch;
 import io.pinlog.api.v1.StoreMessage;
 import io.pinlog.api.v1.WorkerLinkServiceGrpc;
 import io.pinlog.client.Addresses;
+import io.pinlog.client.Credentials;
 import io.pinlog.client.WorkerSecret;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
@@ -37,12 +38,16 @@ final class NodeLink implements AutoCloseable {
       Thread.ofPlatform().name("worker-link").daemon().unstarted(this::runSessions);
 
   /** Calls {@code routeUpdater} for each led group, before the runtime sends requests to it. */
-  NodeLink(WorkerConfig config, WorkerRuntime runtime, Consumer<LedGroup> routeUpdater) {
+  NodeLink(
+      WorkerConfig config,
+      Credentials credentials,
+      WorkerRuntime runtime,
+      Consumer<LedGroup> routeUpdater) {
     this.routeUpdater = routeUpdater;
     this.nodeAddress = config.nodeAddress();
     this.runtime = runtime;
     this.channel =
-        Addresses.createChannelBuilder(nodeAddress)
+        Addresses.createChannelBuilder(nodeAddress, credentials)
             .intercept(WorkerSecret.createInterceptor(config.secret()))
             .directExecutor()
             .build();

@@ -1,6 +1,7 @@
 package io.pinlog.worker;
 
 import io.pinlog.api.RequestExecutor;
+import io.pinlog.client.Credentials;
 import io.pinlog.client.PinlogClient;
 import io.pinlog.client.ReleaseClient;
 import io.pinlog.worker.environment.SystemEnvironment;
@@ -16,9 +17,12 @@ public final class Worker implements AutoCloseable {
   private final WorkerRuntime runtime;
   private final NodeLink link;
 
-  private Worker(WorkerConfig config) {
+  private Worker(WorkerConfig config, Credentials credentials) {
     client =
-        PinlogClient.newBuilder(config.nodeAddress()).setRequestTimeout(REQUEST_TIMEOUT).build();
+        PinlogClient.newBuilder(config.nodeAddress())
+            .setRequestTimeout(REQUEST_TIMEOUT)
+            .setCredentials(credentials)
+            .build();
     RequestExecutor localExecutor =
         request -> client.executeOnNode(config.nodeAddress(), request, LOCAL_REQUEST_TIMEOUT);
     runtime =
@@ -30,6 +34,7 @@ public final class Worker implements AutoCloseable {
     link =
         new NodeLink(
             config,
+            credentials,
             runtime,
             group -> client.suggestLeader(group.getGroupId(), config.nodeAddress()));
   }
@@ -37,8 +42,8 @@ public final class Worker implements AutoCloseable {
   /**
    * Returns at once. The worker attaches to its node in the background, and after every failure.
    */
-  public static Worker start(WorkerConfig config) {
-    Worker worker = new Worker(config);
+  public static Worker start(WorkerConfig config, Credentials credentials) {
+    Worker worker = new Worker(config, credentials);
     WorkerWarmup.startWarmup(worker.client, worker.runtime.getContext())
         .whenComplete((_, _) -> worker.link.start());
     return worker;

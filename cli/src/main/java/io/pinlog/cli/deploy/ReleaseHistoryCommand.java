@@ -31,13 +31,15 @@ final class ReleaseHistoryCommand extends ClientCommand {
       throw new PinlogException(
           ErrorCode.NOT_FOUND, "Application " + application + " is not deployed");
     }
-    TextTable table = new TextTable("GENERATION", "TIME", "CURRENT RELEASE", "CAUSE");
+    TextTable table =
+        new TextTable("GENERATION", "TIME", "CURRENT RELEASE", "REQUESTED BY", "CAUSE");
     for (GenerationRecord generation : generations) {
       Deployment deployment = generation.getDeployment();
       table.addRow(
           deployment.getGeneration(),
           Instant.ofEpochMilli(generation.getTimeMs()),
           RolloutText.formatRelease(deployment.getCurrentRelease()),
+          generation.getRequest().getRequestedBy(),
           formatCause(generation.getRequest()));
     }
     printResult(

@@ -1,13 +1,22 @@
 package io.pinlog.cli.local;
 
+import io.pinlog.harness.cluster.SmallJvms;
+import io.pinlog.api.PinlogException;
 import io.pinlog.api.Protocol;
+import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.cli.JsonOutput;
 import io.pinlog.cli.TextTable;
 import io.pinlog.client.Addresses;
+import io.pinlog.client.Credentials;
 import io.pinlog.harness.cluster.ClusterFile;
 import io.pinlog.harness.cluster.LocalCluster;
 import io.pinlog.harness.cluster.LocalClusterOptions;
+import io.pinlog.server.security.CertificateAuthority;
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
@@ -16,7 +25,7 @@ import picocli.CommandLine.Option;
     name = "start",
     description =
         "Start a cluster of local processes, or restart a stopped one, and return when it is ready.")
-public final class StartCommand implements Runnable {
+public final class StartCommand implements Callable<Integer> {
   @Option(names = "--nodes", paramLabel = "N", description = "Default: ${DEFAULT-VALUE}.")
   private int nodeCount = 3;
 
@@ -34,21 +43,52 @@ public final class StartCommand implements Runnable {
           "The first of N consecutive ports; 0 selects free ports. Default: ${DEFAULT-VALUE}.")
   private int basePort = Addresses.parseAddress(Protocol.DEFAULT_ADDRESS).getPort();
 
+  @Option(
+      names = "--secure",
+      description = "Require TLS and tokens. Writes ca.pem and admin.token to DIR/security.")
+  private boolean secure;
+
   @Option(names = "--json", description = "Print the content of cluster.json.")
   private boolean json;
 
   @Override
-  public void run() {
-    LocalCluster.start(
-            new LocalClusterOptions(directory).setNodeCount(nodeCount).setBasePort(basePort))
-        .detach();
+  public Integer call() throws IOException {
+    LocalClusterOptions options =
+        new LocalClusterOptions(directory).setNodeCount(nodeCount).setBasePort(basePort).setSmallJvms(SmallJvms.isOversubscribed(nodeCount));
+    configureSecurity(options);
+    LocalCluster.start(options).detach();
     ClusterFile clusterFile = ClusterFile.readFrom(directory);
     if (json) {
       JsonOutput.printJson(clusterFile);
-      return;
+      return 0;
     }
     TextTable table = new TextTable("NODE", "ADDRESS", "PID");
     clusterFile.nodes().forEach(node -> table.addRow(node.id(), node.address(), node.pid()));
     System.out.println(table);
+    return 0;
+  }
+
+  /** A cluster that was created with {@code --secure} stays secured when it is restarted. */
+  private void configureSecurity(LocalClusterOptions options) throws IOException {
+    CertificateAuthority authority = new CertificateAuthority(directory.resolve("security"));
+    if (!Files.exists(authority.getCaFile())) {
+      if (!secure) {
+        return;
+      }
+      if (ClusterFile.existsIn(directory)) {
+        throw new PinlogException(
+            ErrorCode.CONFLICT,
+            "The cluster in %s was created without --secure".formatted(directory));
+      }
+      authority.createAuthority();
+      authority.issueNodeCertificate(List.of("localhost"));
+    }
+    options.setSecurity(
+        authority.getNodeDirectory("localhost"),
+        Credentials.createForToken(
+            authority.getCaFile(), Files.readString(authority.getAdminTokenFile())));
+    System.err.printf(
+        "Connect with --ca-file %s --token-file %s%n",
+        authority.getCaFile(), authority.getAdminTokenFile());
   }
 }

@@ -6,9 +6,11 @@ import io.pinlog.api.Protocol;
 import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.cli.TopLevelCommand;
 import io.pinlog.client.Addresses;
+import io.pinlog.client.Credentials;
 import io.pinlog.importer.cutover.FenceWatchdog;
 import io.pinlog.server.node.NodeConfig;
 import io.pinlog.server.node.NodeServer;
+import io.pinlog.server.security.NodeSecurity;
 import io.pinlog.server.worker.WorkerLink;
 import io.pinlog.server.worker.WorkerSupervisor;
 import io.pinlog.worker.Worker;
@@ -20,6 +22,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -59,10 +62,17 @@ public final class NodeCommand implements TopLevelCommand, Callable<Integer> {
   private String zone = "";
 
   @Option(
+      names = "--security-dir",
+      paramLabel = "DIR",
+      description =
+          "Require TLS and tokens. DIR is this node's directory from `pinlog security init`.")
+  private @Nullable Path securityDirectory;
+
+  @Option(
       names = "--insecure",
       description =
-          "Allow an address other than loopback. Anyone who can connect can read all data and"
-              + " run code.")
+          "Allow an address other than loopback without --security-dir. Anyone who can connect"
+              + " can read all data and run code.")
   private boolean insecure;
 
   @Option(
@@ -113,6 +123,7 @@ public final class NodeCommand implements TopLevelCommand, Callable<Integer> {
             advertisedAddress.isEmpty() ? listenAddress : advertisedAddress,
             Addresses.splitAddresses(seedAddresses),
             zone,
+            securityDirectory == null ? null : new NodeSecurity(securityDirectory),
             insecure,
             allowedHosts);
     NodeServer server = startServer(config);
@@ -133,14 +144,15 @@ public final class NodeCommand implements TopLevelCommand, Callable<Integer> {
     }
   }
 
-  private AutoCloseable startWorker(String localAddress, WorkerLink link) {
+  private AutoCloseable startWorker(String localAddress, Credentials credentials, WorkerLink link) {
     if (inProcessWorker) {
       return Worker.start(
           WorkerConfig.createForProcess(
-              localAddress, link.getSecret(), Duration.ofMillis(stepTimeoutMs)));
+              localAddress, link.getSecret(), Duration.ofMillis(stepTimeoutMs)),
+          credentials);
     }
     return new WorkerSupervisor(
-        WorkerCommand.createCommand(localAddress, workerHeap, stepTimeoutMs),
+        WorkerCommand.createCommand(localAddress, workerHeap, stepTimeoutMs, securityDirectory),
         link.getSecret(),
         link::isAvailable,
         WorkerSupervisor.DEFAULT_SILENCE_TIMEOUT);

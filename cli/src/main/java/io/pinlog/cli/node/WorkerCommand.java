@@ -8,6 +8,7 @@ import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.cli.Main;
 import io.pinlog.cli.TopLevelCommand;
 import io.pinlog.client.WorkerSecret;
+import io.pinlog.server.security.NodeSecurity;
 import io.pinlog.worker.Worker;
 import io.pinlog.worker.WorkerConfig;
 import java.io.IOException;
@@ -18,6 +19,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
@@ -33,8 +35,12 @@ public final class WorkerCommand implements TopLevelCommand, Callable<Integer> {
   @Option(names = "--step-timeout-ms", required = true)
   private int stepTimeoutMs;
 
+  @Option(names = "--security-dir")
+  private @Nullable Path securityDirectory;
+
   /** Returns the command line of a worker that uses this process's JVM and class path. */
-  static List<String> createCommand(String nodeAddress, String heapSize, int stepTimeoutMs) {
+  static List<String> createCommand(
+      String nodeAddress, String heapSize, int stepTimeoutMs, @Nullable Path securityDirectory) {
     List<String> command = new ArrayList<>();
     command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
     command.add("-Xmx" + heapSize);
@@ -47,6 +53,9 @@ public final class WorkerCommand implements TopLevelCommand, Callable<Integer> {
         .forEach(command::add);
     command.addAll(List.of("-cp", System.getProperty("java.class.path"), Main.class.getName()));
     command.addAll(List.of("worker", "--node", nodeAddress, "--step-timeout-ms=" + stepTimeoutMs));
+    if (securityDirectory != null) {
+      command.add("--security-dir=" + securityDirectory);
+    }
     return command;
   }
 
@@ -62,7 +71,9 @@ public final class WorkerCommand implements TopLevelCommand, Callable<Integer> {
     System.setIn(InputStream.nullInputStream());
     Worker worker =
         Worker.start(
-            WorkerConfig.createForProcess(nodeAddress, secret, Duration.ofMillis(stepTimeoutMs)));
+            WorkerConfig.createForProcess(nodeAddress, secret, Duration.ofMillis(stepTimeoutMs)),
+            NodeSecurity.getCredentials(
+                securityDirectory == null ? null : new NodeSecurity(securityDirectory)));
     // The node starts a new worker process.
     worker.getRestartRequest().whenComplete((_, _) -> Runtime.getRuntime().halt(1));
     Runtime.getRuntime().addShutdownHook(new Thread(worker::close, "worker-shutdown"));

@@ -2,6 +2,7 @@ package io.pinlog.harness.cluster;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import io.pinlog.client.Credentials;
 import java.io.File;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -61,6 +62,9 @@ public final class CliProcess implements AutoCloseable {
               .redirectInput(new File("/dev/null"))
               .redirectOutput(outputFile.toFile())
               .redirectError(errorFile.toFile());
+      // The user's own credentials are for another cluster.
+      builder.environment().remove(Credentials.CA_FILE_VARIABLE);
+      builder.environment().remove(Credentials.TOKEN_VARIABLE);
       builder.environment().putAll(environment);
       process = builder.start();
     } catch (IOException e) {

@@ -9,6 +9,7 @@ import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.api.v1.NodeStatus;
 import io.pinlog.client.Addresses;
 import io.pinlog.client.ClusterClient;
+import io.pinlog.client.Credentials;
 import io.pinlog.client.PinlogClient;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -37,9 +38,11 @@ public final class LocalCluster implements AutoCloseable {
 
   private final Path directory;
   private final List<LocalNode> nodes;
+  private final Credentials credentials;
   private final Thread shutdownHook = new Thread(this::killNodes);
 
-  private LocalCluster(Path directory, List<LocalNode> nodes) {
+  private LocalCluster(Path directory, List<LocalNode> nodes, Credentials credentials) {
+    this.credentials = credentials;
     this.directory = directory;
     this.nodes = nodes;
   }
@@ -59,8 +62,9 @@ public final class LocalCluster implements AutoCloseable {
     List<LocalNode> stoppedNodes = nodes.stream().filter(node -> !node.isRunning()).toList();
     stoppedNodes.forEach(LocalCluster::checkPortIsFree);
     // A failed start kills only the nodes that it started.
-    LocalCluster startedPart = new LocalCluster(options.directory, stoppedNodes);
-    LocalCluster cluster = new LocalCluster(options.directory, nodes);
+    LocalCluster startedPart =
+        new LocalCluster(options.directory, stoppedNodes, options.credentials);
+    LocalCluster cluster = new LocalCluster(options.directory, nodes, options.credentials);
     Runtime.getRuntime().addShutdownHook(startedPart.shutdownHook);
     try (PinlogClient client = cluster.connectClient()) {
       stoppedNodes.forEach(LocalNode::start);
@@ -107,7 +111,7 @@ public final class LocalCluster implements AutoCloseable {
   }
 
   public PinlogClient connectClient() {
-    return PinlogClient.connect(getAddresses());
+    return PinlogClient.newBuilder(getAddresses()).setCredentials(credentials).build();
   }
 
   /** Waits until every node is ready, every replica has recovered and the leaders are balanced. */

@@ -1,5 +1,6 @@
 package io.pinlog.harness.cluster;
 
+import io.pinlog.client.Credentials;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -19,6 +20,7 @@ public final class LocalClusterOptions {
   int partitionCount;
   int replicaCount;
   boolean smallJvms;
+  Credentials credentials = Credentials.NONE;
   UnaryOperator<String> advertisedAddressMapper = UnaryOperator.identity();
 
   public LocalClusterOptions(Path directory) {
@@ -69,6 +71,12 @@ public final class LocalClusterOptions {
   public LocalClusterOptions addJavaOptions(String... options) {
     javaOptions.addAll(List.of(options));
     return this;
+  }
+
+  /** Secures the nodes with {@code securityDirectory}. {@code adminCredentials} must fit it. */
+  public LocalClusterOptions setSecurity(Path securityDirectory, Credentials adminCredentials) {
+    credentials = adminCredentials;
+    return addNodeArguments("--security-dir", securityDirectory.toAbsolutePath().toString());
   }
 
   /** Adds arguments of {@code pinlog node}. */

@@ -3,6 +3,7 @@ package io.pinlog.importer.state;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.Parser;
 import io.pinlog.api.PinlogException;
+import io.pinlog.api.Protocol;
 import io.pinlog.api.RequestExecutor;
 import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.api.v1.ImportDefinition;
@@ -21,8 +22,8 @@ import java.util.function.Consumer;
 public final class ImportRegistry {
   public static final int FORMAT_VERSION = 1;
 
-  private static final String DEFINITION_PREFIX = "import/definition/";
-  private static final String PROGRESS_PREFIX = "import/progress/";
+  private static final String DEFINITION_PREFIX = Protocol.IMPORT_KEY_PREFIX + "definition/";
+  private static final String PROGRESS_PREFIX = Protocol.IMPORT_PROGRESS_KEY_PREFIX;
 
   private final MetadataClient metadata;
 
@@ -100,15 +101,7 @@ public final class ImportRegistry {
   }
 
   private boolean writeUnlessChanged(List<MetadataEntry> entries) {
-    try {
-      Futures.await(metadata.writeEntries(entries));
-      return true;
-    } catch (PinlogException e) {
-      if (e.getCode() != ErrorCode.CONFLICT) {
-        throw e;
-      }
-      return false;
-    }
+    return Futures.await(metadata.writeUnlessChanged(entries));
   }
 
   private MetadataEntry getProgressEntry(String name) {

@@ -1,5 +1,6 @@
 package io.pinlog.server.cluster;
 
+import io.pinlog.client.Credentials;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.function.Consumer;
@@ -10,6 +11,7 @@ import java.util.function.Consumer;
  * @param address the HOST:PORT at which peers and clients reach this node
  * @param seedAddresses the nodes with which to initialize a cluster, or through which to join one
  * @param zone the failure domain; may be empty
+ * @param credentials with which the node connects to its peers
  * @param fatalErrorHandler must stop the process; called after a failed fsync or a violated
  *     invariant
  */
@@ -18,4 +20,15 @@ public record ClusterNodeConfig(
     String address,
     List<String> seedAddresses,
     String zone,
-    Consumer<Throwable> fatalErrorHandler) {}
+    Credentials credentials,
+    Consumer<Throwable> fatalErrorHandler) {
+  /** Creates the settings of a node that is not secured. */
+  public ClusterNodeConfig(
+      Path dataDirectory,
+      String address,
+      List<String> seedAddresses,
+      String zone,
+      Consumer<Throwable> fatalErrorHandler) {
+    this(dataDirectory, address, seedAddresses, zone, Credentials.NONE, fatalErrorHandler);
+  }
+}

@@ -93,7 +93,8 @@ final class NodeRuntime implements ClusterNode, PeerListener {
                 membership.getNodeId(),
                 random.nextLong(),
                 () -> membership.getMap().getClusterId(),
-                membership::isExcluded));
+                membership::isExcluded),
+            config.credentials());
     closer.register(dialer::close);
     transport = new PeerTransport(dialer, this);
     closer.register(transport::close);

@@ -6,6 +6,7 @@ import io.pinlog.api.PinlogException;
 import io.pinlog.api.Protocol;
 import io.pinlog.api.RequestValidator;
 import io.pinlog.api.v1.ErrorCode;
+import io.pinlog.api.v1.Identity;
 import io.pinlog.api.v1.Request;
 import io.pinlog.api.v1.RequestBatch;
 import io.pinlog.api.v1.Response;
@@ -13,11 +14,15 @@ import io.pinlog.client.MessageBatcher;
 import io.pinlog.server.cluster.ClusterNode;
 import io.pinlog.server.cluster.LocalGroup;
 import io.pinlog.server.release.ReleaseStore;
+import io.pinlog.server.security.AccessControl;
+import io.pinlog.server.security.ResponseFilter;
 import io.pinlog.server.worker.WorkerLink;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -36,6 +41,7 @@ public final class Dispatcher {
   private final ClusterNode node;
   private final WorkerLink workerLink;
   private final ReleaseStore releases;
+  private final AccessControl access;
   private final MemoryBudget storeBudget;
   private final MemoryBudget workerBudget;
   private final RequestMetrics metrics;
@@ -48,12 +54,14 @@ public final class Dispatcher {
       ClusterNode node,
       WorkerLink workerLink,
       ReleaseStore releases,
+      AccessControl access,
       MemoryBudget storeBudget,
       MemoryBudget workerBudget,
       MeterRegistry registry) {
     this.node = node;
     this.workerLink = workerLink;
     this.releases = releases;
+    this.access = access;
     this.storeBudget = storeBudget;
     this.workerBudget = workerBudget;
     this.metrics = new RequestMetrics(registry);
@@ -65,20 +73,42 @@ public final class Dispatcher {
   }
 
   /** Sends exactly one response for each request of {@code batch}. Does not block. */
-  public void dispatchBatch(RequestBatch batch, ResponseSink sink) {
-    BatchDispatch dispatch = new BatchDispatch(sink);
+  public void dispatchBatch(Identity caller, RequestBatch batch, ResponseSink sink) {
+    BatchDispatch dispatch = new BatchDispatch(caller, sink);
+    List<Request> authorizedRequests = new ArrayList<>(batch.getRequestsCount());
+    for (Request request : batch.getRequestsList()) {
+      CompletableFuture<Request> decision = access.authorizeRequest(caller, request);
+      if (decision.state() == Future.State.SUCCESS) {
+        authorizedRequests.add(decision.resultNow());
+      } else {
+        int formatVersion = batch.getFormatVersion();
+        decision.whenComplete(
+            (authorized, error) -> {
+              if (error == null) {
+                dispatchRequests(formatVersion, List.of(authorized), dispatch);
+              } else {
+                dispatch.sendResponse(request, PinlogException.from(error).toResponse());
+              }
+            });
+      }
+    }
+    dispatchRequests(batch.getFormatVersion(), authorizedRequests, dispatch);
+  }
+
+  private static void dispatchRequests(
+      int formatVersion, List<Request> requests, BatchDispatch dispatch) {
     Map<LocalGroup, List<Request>> commands = new HashMap<>();
     Map<LocalGroup, List<Request>> queries = new HashMap<>();
-    for (Request request : batch.getRequestsList()) {
+    for (Request request : requests) {
       try {
-        checkFormatVersion(batch);
+        checkFormatVersion(formatVersion);
         RequestValidator.validateRequest(request);
         switch (request.getOperationCase()) {
           case STORE_COMMAND, IMPORT_COMMAND, METADATA_COMMAND ->
               dispatch.addToGroup(request, commands);
           case STORE_QUERY, IMPORT_QUERY, METADATA_QUERY -> dispatch.addToGroup(request, queries);
           case WORKFLOW, DEPLOY, PROJECTION -> dispatch.forwardToWorker(request);
-          case CLUSTER, BLOB -> dispatch.executeOnNode(request);
+          case CLUSTER, BLOB, TOKEN -> dispatch.executeOnNode(request);
           case OPERATION_NOT_SET ->
               throw new PinlogException(
                   ErrorCode.INVALID_ARGUMENT, "The request has no operation that this node knows");
@@ -91,12 +121,12 @@ public final class Dispatcher {
     queries.forEach(dispatch::executeQueries);
   }
 
-  private static void checkFormatVersion(RequestBatch batch) {
-    if (batch.getFormatVersion() != Protocol.FORMAT_VERSION) {
+  private static void checkFormatVersion(int formatVersion) {
+    if (formatVersion != Protocol.FORMAT_VERSION) {
       throw new PinlogException(
           ErrorCode.UNKNOWN_VERSION,
           "Expected a request batch with format_version %d, found %d"
-              .formatted(Protocol.FORMAT_VERSION, batch.getFormatVersion()));
+              .formatted(Protocol.FORMAT_VERSION, formatVersion));
     }
   }
 
@@ -105,10 +135,12 @@ public final class Dispatcher {
   }
 
   private final class BatchDispatch {
+    private final Identity caller;
     private final ResponseSink sink;
     private final long startNanos = System.nanoTime();
 
-    BatchDispatch(ResponseSink sink) {
+    BatchDispatch(Identity caller, ResponseSink sink) {
+      this.caller = caller;
       this.sink = sink;
     }
 
@@ -132,10 +164,13 @@ public final class Dispatcher {
 
     void executeOnNode(Request request) {
       if (admitRequest(request, storeBudget)) {
-        (request.hasCluster()
-                ? node.handleRequest(request.getCluster())
-                : releases.handleRequest(request.getBlob()))
-            .thenAccept(createCallback(request, storeBudget));
+        CompletableFuture<Response> response =
+            switch (request.getOperationCase()) {
+              case CLUSTER -> node.handleRequest(request.getCluster());
+              case TOKEN -> access.handleTokenRequest(request.getToken());
+              default -> releases.handleRequest(request.getBlob());
+            };
+        response.thenAccept(createCallback(request, storeBudget));
       }
     }
 
@@ -222,7 +257,10 @@ public final class Dispatcher {
                   "Expected a response of at most %d bytes, found %d"
                       .formatted(MessageBatcher.MAX_ITEM_BYTES, result.getSerializedSize()));
       metrics.recordResponse(request.getOperationCase(), response, System.nanoTime() - startNanos);
-      sink.sendResponse(response.toBuilder().setCallId(request.getCallId()).build());
+      sink.sendResponse(
+          ResponseFilter.filterResponse(caller, response).toBuilder()
+              .setCallId(request.getCallId())
+              .build());
     }
   }
 }

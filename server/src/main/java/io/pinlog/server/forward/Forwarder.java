@@ -9,9 +9,11 @@ import io.pinlog.api.StreamIds;
 import io.pinlog.api.v1.AcquireStreamRequest;
 import io.pinlog.api.v1.AppendRequest;
 import io.pinlog.api.v1.AppendResponse;
+import io.pinlog.api.v1.ApplicationList;
 import io.pinlog.api.v1.CancelWorkflowRequest;
 import io.pinlog.api.v1.ClusterStatus;
 import io.pinlog.api.v1.ErrorCode;
+import io.pinlog.api.v1.GenerationList;
 import io.pinlog.api.v1.GetProjectionRequest;
 import io.pinlog.api.v1.GetWorkflowResponse;
 import io.pinlog.api.v1.GroupInfo;
@@ -23,11 +25,16 @@ import io.pinlog.api.v1.ListStreamsResponse;
 import io.pinlog.api.v1.ProjectionView;
 import io.pinlog.api.v1.ReadStreamRequest;
 import io.pinlog.api.v1.ReadStreamResponse;
+import io.pinlog.api.v1.Rollout;
+import io.pinlog.api.v1.RolloutRequest;
 import io.pinlog.api.v1.SignalRequest;
 import io.pinlog.api.v1.SignalResponse;
 import io.pinlog.api.v1.SlotRange;
+import io.pinlog.api.v1.SubscribeRequest;
 import io.pinlog.client.ClusterClient;
+import io.pinlog.client.DeployClient;
 import io.pinlog.client.Futures;
+import io.pinlog.client.PinlogClient;
 import io.pinlog.client.ProjectionClient;
 import io.pinlog.client.StoreClient;
 import io.pinlog.client.WorkflowClient;
@@ -51,9 +58,15 @@ public final class Forwarder {
   private final WorkflowClient workflows;
   private final ProjectionClient projections;
   private final ClusterClient cluster;
+  private final DeployClient deploys;
+  private final RequestExecutor executor;
   private final MemoryBudget budget;
+  private final MemoryBudget subscriptionBudget;
 
-  public Forwarder(RequestExecutor executor, MemoryBudget budget) {
+  Forwarder(PinlogClient executor, MemoryBudget budget, MemoryBudget subscriptionBudget) {
+    this.executor = executor;
+    this.subscriptionBudget = subscriptionBudget;
+    deploys = new DeployClient(executor);
     store = new StoreClient(executor);
     workflows = new WorkflowClient(executor);
     projections = new ProjectionClient(executor);
@@ -94,6 +107,31 @@ public final class Forwarder {
 
   public GetWorkflowResponse unparkWorkflow(String streamId) {
     return awaitResponse(workflows.unparkWorkflow(streamId));
+  }
+
+  public SubscriptionReader openSubscription(SubscribeRequest request) {
+    return new SubscriptionReader(executor, subscriptionBudget, request);
+  }
+
+  /** Returns when the rollout has ended. */
+  public Rollout runRollout(RolloutRequest request) {
+    return Futures.await(deploys.runRollout(request, progress -> {}));
+  }
+
+  public ApplicationList listApplications() {
+    return ApplicationList.newBuilder()
+        .addAllApplications(Futures.await(deploys.listApplications()))
+        .build();
+  }
+
+  public GenerationList listGenerations(String application) {
+    return GenerationList.newBuilder()
+        .addAllGenerations(Futures.await(deploys.listGenerations(application)))
+        .build();
+  }
+
+  DeployClient getDeployClient() {
+    return deploys;
   }
 
   public ClusterStatus getClusterStatus() {

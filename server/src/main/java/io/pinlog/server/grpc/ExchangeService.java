@@ -4,6 +4,7 @@ import io.grpc.Status;
 import io.grpc.stub.ServerCallStreamObserver;
 import io.grpc.stub.StreamObserver;
 import io.pinlog.api.v1.ExchangeServiceGrpc;
+import io.pinlog.api.v1.Identity;
 import io.pinlog.api.v1.RequestBatch;
 import io.pinlog.api.v1.Response;
 import io.pinlog.api.v1.ResponseBatch;
@@ -45,6 +46,7 @@ public final class ExchangeService extends ExchangeServiceGrpc.ExchangeServiceIm
   /** One stream. Except for {@link ResponseSink}, it runs on the connection's event loop. */
   private final class Session implements StreamObserver<RequestBatch>, ResponseSink {
     private final ServerCallStreamObserver<ResponseBatch> stream;
+    private final Identity caller = CallAuthenticator.getCaller();
     private final MemoryBudget budget = responseBudget.createShare();
     private final MessageBatcher<Response> batcher;
     private String clusterId = "";
@@ -79,7 +81,7 @@ public final class ExchangeService extends ExchangeServiceGrpc.ExchangeServiceIm
       readRequested = false;
       pendingCount += batch.getRequestsCount();
       if (batch.getRequestsCount() > 0) {
-        dispatcher.dispatchBatch(batch, this);
+        dispatcher.dispatchBatch(caller, batch, this);
       } else if (stream.isReady()) {
         // Otherwise a message is already on its way, and answers the ping.
         stream.onNext(ResponseBatch.getDefaultInstance());

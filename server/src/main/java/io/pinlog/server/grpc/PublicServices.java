@@ -8,35 +8,34 @@ import io.grpc.stub.ServerCalls;
 import io.grpc.stub.StreamObserver;
 import io.pinlog.api.PinlogException;
 import io.pinlog.api.v1.ClusterServiceGrpc;
+import io.pinlog.api.v1.DeployServiceGrpc;
 import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.api.v1.ProjectionServiceGrpc;
+import io.pinlog.api.v1.ReleaseManifest;
 import io.pinlog.api.v1.StreamServiceGrpc;
 import io.pinlog.api.v1.SubscribeRequest;
 import io.pinlog.api.v1.SubscriptionPage;
 import io.pinlog.api.v1.WorkflowServiceGrpc;
 import io.pinlog.server.dispatch.MemoryBudget;
 import io.pinlog.server.forward.Forwarder;
+import io.pinlog.server.forward.ForwarderFactory;
 import io.pinlog.server.forward.SubscriptionReader;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.BiFunction;
 import java.util.function.Function;
 
 /** Implements services.proto. Each call runs on a virtual thread. */
 public final class PublicServices {
   private static final Duration WATERMARK_INTERVAL = Duration.ofSeconds(1);
 
-  private final Forwarder forwarder;
-  private final Function<SubscribeRequest, SubscriptionReader> subscriptions;
+  private final ForwarderFactory forwarders;
   private final MemoryBudget budget;
 
-  public PublicServices(
-      Forwarder forwarder,
-      Function<SubscribeRequest, SubscriptionReader> subscriptions,
-      MemoryBudget budget) {
-    this.forwarder = forwarder;
-    this.subscriptions = subscriptions;
+  public PublicServices(ForwarderFactory forwarders, MemoryBudget budget) {
+    this.forwarders = forwarders;
     this.budget = budget;
   }
 
@@ -44,46 +43,69 @@ public final class PublicServices {
     return List.of(
         ServerServiceDefinition.builder(StreamServiceGrpc.getServiceDescriptor())
             .addMethod(
-                StreamServiceGrpc.getAcquireStreamMethod(), createHandler(forwarder::acquireStream))
-            .addMethod(StreamServiceGrpc.getHandoffMethod(), createHandler(forwarder::handOff))
-            .addMethod(StreamServiceGrpc.getAppendMethod(), createHandler(forwarder::appendRecords))
+                StreamServiceGrpc.getAcquireStreamMethod(), createHandler(Forwarder::acquireStream))
+            .addMethod(StreamServiceGrpc.getHandoffMethod(), createHandler(Forwarder::handOff))
+            .addMethod(StreamServiceGrpc.getAppendMethod(), createHandler(Forwarder::appendRecords))
             .addMethod(
-                StreamServiceGrpc.getReadStreamMethod(), createHandler(forwarder::readStream))
+                StreamServiceGrpc.getReadStreamMethod(), createHandler(Forwarder::readStream))
             .addMethod(
-                StreamServiceGrpc.getListStreamsMethod(), createHandler(forwarder::listStreams))
+                StreamServiceGrpc.getListStreamsMethod(), createHandler(Forwarder::listStreams))
             .addMethod(
                 StreamServiceGrpc.getSubscribeMethod(),
                 ServerCalls.asyncServerStreamingCall(this::startSubscription))
             .build(),
         ServerServiceDefinition.builder(WorkflowServiceGrpc.getServiceDescriptor())
-            .addMethod(WorkflowServiceGrpc.getSignalMethod(), createHandler(forwarder::sendSignal))
+            .addMethod(WorkflowServiceGrpc.getSignalMethod(), createHandler(Forwarder::sendSignal))
             .addMethod(
                 WorkflowServiceGrpc.getGetWorkflowMethod(),
-                createHandler(request -> forwarder.getWorkflow(request.getStreamId())))
+                createHandler((forwarder, request) -> forwarder.getWorkflow(request.getStreamId())))
             .addMethod(
                 WorkflowServiceGrpc.getCancelWorkflowMethod(),
-                createHandler(forwarder::cancelWorkflow))
+                createHandler(Forwarder::cancelWorkflow))
             .addMethod(
                 WorkflowServiceGrpc.getUnparkWorkflowMethod(),
-                createHandler(request -> forwarder.unparkWorkflow(request.getStreamId())))
+                createHandler(
+                    (forwarder, request) -> forwarder.unparkWorkflow(request.getStreamId())))
             .build(),
         ServerServiceDefinition.builder(ProjectionServiceGrpc.getServiceDescriptor())
             .addMethod(
                 ProjectionServiceGrpc.getGetProjectionMethod(),
-                createHandler(forwarder::getProjection))
+                createHandler(Forwarder::getProjection))
+            .build(),
+        ServerServiceDefinition.builder(DeployServiceGrpc.getServiceDescriptor())
+            .addMethod(
+                DeployServiceGrpc.getUploadReleaseMethod(),
+                ServerCalls.asyncClientStreamingCall(
+                    observer ->
+                        new UploadReceiver(
+                            forwarders, (ServerCallStreamObserver<ReleaseManifest>) observer)))
+            .addMethod(
+                DeployServiceGrpc.getRunRolloutMethod(), createHandler(Forwarder::runRollout))
+            .addMethod(
+                DeployServiceGrpc.getListApplicationsMethod(),
+                createHandler((forwarder, request) -> forwarder.listApplications()))
+            .addMethod(
+                DeployServiceGrpc.getListGenerationsMethod(),
+                createHandler(
+                    (forwarder, request) -> forwarder.listGenerations(request.getApplication())))
             .build(),
         ServerServiceDefinition.builder(ClusterServiceGrpc.getServiceDescriptor())
             .addMethod(
                 ClusterServiceGrpc.getGetClusterStatusMethod(),
-                createHandler(request -> forwarder.getClusterStatus()))
+                createHandler((forwarder, request) -> forwarder.getClusterStatus()))
             .build());
   }
 
   private <Q extends Message, R extends Message> ServerCallHandler<Q, R> createHandler(
-      Function<Q, R> operation) {
+      BiFunction<Forwarder, Q, R> operation) {
     return ServerCalls.asyncUnaryCall(
-        (request, observer) ->
-            startCall(request, (ServerCallStreamObserver<R>) observer, operation));
+        (request, observer) -> {
+          Forwarder forwarder = forwarders.getForwarder(CallAuthenticator.getCaller());
+          startCall(
+              request,
+              (ServerCallStreamObserver<R>) observer,
+              input -> operation.apply(forwarder, input));
+        });
   }
 
   private <Q extends Message, R extends Message> void startCall(
@@ -119,15 +141,18 @@ public final class PublicServices {
   private void startSubscription(
       SubscribeRequest request, StreamObserver<SubscriptionPage> observer) {
     var call = (ServerCallStreamObserver<SubscriptionPage>) observer;
-    Thread thread = Thread.ofVirtual().unstarted(() -> runSubscription(request, call));
+    Forwarder forwarder = forwarders.getForwarder(CallAuthenticator.getCaller());
+    Thread thread = Thread.ofVirtual().unstarted(() -> runSubscription(forwarder, request, call));
     call.setOnCancelHandler(thread::interrupt);
     call.setOnReadyHandler(() -> LockSupport.unpark(thread));
     thread.start();
   }
 
   private void runSubscription(
-      SubscribeRequest request, ServerCallStreamObserver<SubscriptionPage> call) {
-    try (SubscriptionReader reader = subscriptions.apply(request)) {
+      Forwarder forwarder,
+      SubscribeRequest request,
+      ServerCallStreamObserver<SubscriptionPage> call) {
+    try (SubscriptionReader reader = forwarder.openSubscription(request)) {
       SubscriptionPage lastProgress = SubscriptionPage.getDefaultInstance();
       while (!call.isCancelled()) {
         if (!call.isReady()) {

@@ -2,51 +2,50 @@ package io.pinlog.server.http;
 
 import static io.netty.handler.codec.http.HttpMethod.GET;
 import static io.netty.handler.codec.http.HttpMethod.POST;
-import static io.pinlog.client.Futures.await;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import com.google.protobuf.ByteString;
 import io.pinlog.api.v1.DeployOptions;
 import io.pinlog.api.v1.Empty;
+import io.pinlog.api.v1.ReleaseManifest;
 import io.pinlog.api.v1.RollbackOptions;
 import io.pinlog.api.v1.RolloutRequest;
-import io.pinlog.client.ClusterClient;
-import io.pinlog.client.DeployClient;
-import io.pinlog.client.PinlogClient;
-import io.pinlog.client.ReleaseClient;
+import io.pinlog.server.forward.ReleaseUpload;
+import java.util.Objects;
 import java.util.UUID;
 
 /** The routes for operators: cluster status and rollouts. A rollout responds when it has ended. */
-public final class AdminRoutes {
-  private final ClusterClient cluster;
-  private final DeployClient deploys;
-  private final ReleaseClient releases;
+final class AdminRoutes {
+  /** The route whose body is a JAR, which is spooled to disk instead of buffered. */
+  static final String DEPLOYMENTS_PATH = "/v1/deployments";
 
-  public AdminRoutes(PinlogClient client) {
-    cluster = new ClusterClient(client);
-    deploys = new DeployClient(client);
-    releases = new ReleaseClient(client);
-  }
+  private AdminRoutes() {}
 
-  public void addRoutes(RouteTable routes) {
+  static void addRoutes(RouteTable routes) {
     routes.addJsonRoute(
-        GET, "/v1/cluster", call -> ApiJson.formatMessage(await(cluster.getStatus())));
-    routes.addJsonRoute(GET, "/v1/applications", call -> listApplications());
+        GET, "/v1/cluster", call -> ApiJson.formatMessage(call.forwarder().getClusterStatus()));
     routes.addJsonRoute(
-        POST, "/v1/deployments", this::deployRelease, "requestId", "takeover", "dryRun", "ramp");
-    routes.addJsonRoute(POST, "/v1/applications/([^/]+)/rollback", this::rollBackApplication);
-    routes.addJsonRoute(POST, "/v1/applications/([^/]+)/finalize", this::finalizeTakeover);
+        GET,
+        "/v1/applications",
+        call -> ApiJson.formatMessage(call.forwarder().listApplications()));
+    routes.addJsonRoute(
+        GET,
+        "/v1/applications/{application}/generations",
+        call -> ApiJson.formatMessage(call.forwarder().listGenerations(call.getPathValue(1))));
+    routes.addJsonRoute(
+        POST,
+        DEPLOYMENTS_PATH,
+        AdminRoutes::deployRelease,
+        "requestId",
+        "takeover",
+        "dryRun",
+        "ramp");
+    routes.addJsonRoute(
+        POST, "/v1/applications/{application}/rollback", AdminRoutes::rollBackApplication);
+    routes.addJsonRoute(
+        POST, "/v1/applications/{application}/finalize", AdminRoutes::finalizeTakeover);
   }
 
-  private JsonNode listApplications() {
-    return JsonText.MAPPER
-        .createObjectNode()
-        .set(
-            "applications",
-            ApiJson.formatList(await(deploys.listApplications()), ApiJson::formatMessage));
-  }
-
-  private JsonNode deployRelease(HttpCall call) {
+  private static JsonNode deployRelease(HttpCall call) {
     InputFields query = call.query();
     RolloutRequest.Builder request = createRequest(query);
     DeployOptions.Builder options =
@@ -54,25 +53,30 @@ public final class AdminRoutes {
     if (query.hasField("ramp")) {
       options.setRampPercent(query.getInt("ramp"));
     }
-    ByteString release = await(releases.uploadRelease(call.body().toByteArray()));
-    await(releases.replicateRelease(release));
-    String application = await(deploys.getManifest(release)).getApplication();
-    return runRollout(application, request.setDeploy(options.setRelease(release)));
+    ReleaseManifest manifest;
+    try (ReleaseUpload upload = Objects.requireNonNull(call.upload())) {
+      upload.appendBytes(call.body());
+      manifest = upload.storeRelease();
+    }
+    return runRollout(
+        call,
+        manifest.getApplication(),
+        request.setDeploy(options.setRelease(manifest.getRelease())));
   }
 
-  private JsonNode rollBackApplication(HttpCall call) {
+  private static JsonNode rollBackApplication(HttpCall call) {
     InputFields body = call.parseBody("requestId", "toGeneration", "park", "dryRun");
     RollbackOptions.Builder options =
         RollbackOptions.newBuilder()
             .setToGeneration(body.getLong("toGeneration", 0))
             .setPark(body.getFlag("park"));
-    return runRollout(call.getPathValue(1), createRequest(body).setRollback(options));
+    return runRollout(call, call.getPathValue(1), createRequest(body).setRollback(options));
   }
 
-  private JsonNode finalizeTakeover(HttpCall call) {
+  private static JsonNode finalizeTakeover(HttpCall call) {
     RolloutRequest.Builder request = createRequest(call.parseBody("requestId"));
     return runRollout(
-        call.getPathValue(1), request.setFinalizeTakeover(Empty.getDefaultInstance()));
+        call, call.getPathValue(1), request.setFinalizeTakeover(Empty.getDefaultInstance()));
   }
 
   private static RolloutRequest.Builder createRequest(InputFields fields) {
@@ -81,8 +85,9 @@ public final class AdminRoutes {
         .setDryRun(fields.getFlag("dryRun"));
   }
 
-  private JsonNode runRollout(String application, RolloutRequest.Builder request) {
+  private static JsonNode runRollout(
+      HttpCall call, String application, RolloutRequest.Builder request) {
     return ApiJson.formatMessage(
-        await(deploys.runRollout(request.setApplication(application).build(), progress -> {})));
+        call.forwarder().runRollout(request.setApplication(application).build()));
   }
 }

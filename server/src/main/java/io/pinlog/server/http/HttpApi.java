@@ -6,6 +6,8 @@ import io.netty.handler.codec.http.HttpServerCodec;
 import io.netty.handler.flow.FlowControlHandler;
 import io.netty.handler.timeout.IdleStateHandler;
 import io.pinlog.server.dispatch.MemoryBudget;
+import io.pinlog.server.forward.ForwarderFactory;
+import io.pinlog.server.security.AccessControl;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 
@@ -22,9 +24,14 @@ public final class HttpApi {
   private final MemoryBudget budget;
 
   /** Creates the API. {@code budget} bounds the request and response bodies in memory. */
-  public HttpApi(RouteTable routes, List<String> allowedHosts, MemoryBudget budget) {
+  public HttpApi(
+      RouteTable routes,
+      List<String> allowedHosts,
+      AccessControl access,
+      ForwarderFactory forwarders,
+      MemoryBudget budget) {
     this.routes = routes;
-    this.guard = new RequestGuard(allowedHosts);
+    this.guard = new RequestGuard(allowedHosts, access, forwarders);
     this.budget = budget;
   }
 

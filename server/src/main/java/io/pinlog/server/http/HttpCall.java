@@ -6,12 +6,25 @@ import com.google.protobuf.ByteString;
 import io.netty.handler.codec.http.QueryStringDecoder;
 import io.pinlog.api.PinlogException;
 import io.pinlog.api.v1.ErrorCode;
+import io.pinlog.server.forward.Forwarder;
+import io.pinlog.server.forward.ReleaseUpload;
 import java.net.URLDecoder;
 import java.util.List;
 import java.util.regex.MatchResult;
+import org.jspecify.annotations.Nullable;
 
-/** A request that has matched a route. Every accessor refuses invalid input. */
-record HttpCall(MatchResult pathMatch, InputFields query, ByteString body) {
+/**
+ * A request that has matched a route. Every accessor refuses invalid input.
+ *
+ * @param forwarder has the rights of the caller
+ * @param upload for a deploy: the part of the JAR that precedes {@code body}
+ */
+record HttpCall(
+    MatchResult pathMatch,
+    InputFields query,
+    ByteString body,
+    Forwarder forwarder,
+    @Nullable ReleaseUpload upload) {
   /** Returns the decoded text of a group of the path pattern. */
   String getPathValue(int group) {
     String encoded = pathMatch.group(group);

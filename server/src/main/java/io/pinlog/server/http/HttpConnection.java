@@ -8,6 +8,7 @@ import io.netty.handler.codec.TooLongFrameException;
 import io.netty.handler.codec.http.DefaultFullHttpResponse;
 import io.netty.handler.codec.http.FullHttpResponse;
 import io.netty.handler.codec.http.HttpContent;
+import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpObject;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpResponseStatus;
@@ -19,6 +20,9 @@ import io.pinlog.api.PinlogException;
 import io.pinlog.api.Protocol;
 import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.server.dispatch.MemoryBudget;
+import io.pinlog.server.forward.ReleaseUpload;
+import io.pinlog.server.security.NodeSecurity;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -31,6 +35,7 @@ import org.slf4j.LoggerFactory;
 final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
   private static final Logger LOG = LoggerFactory.getLogger(HttpConnection.class);
   private static final int MAX_BODY_BYTES = Protocol.MAX_MESSAGE_BYTES;
+  private static final int SPOOL_CHUNK_BYTES = 1 << 20;
   private static final int LINGER_SECONDS = 5;
 
   private final RouteTable routes;
@@ -38,7 +43,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
   private final MemoryBudget budget;
 
   /** The request whose body is being read. */
-  private @Nullable HttpRequest request;
+  private @Nullable AdmittedRequest request;
 
   private ByteString body = ByteString.EMPTY;
   private long chargedBytes;
@@ -78,6 +83,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
 
   @Override
   public void channelInactive(ChannelHandlerContext context) {
+    discardRequest();
     if (!executing) {
       setChargedBytes(0);
     }
@@ -90,18 +96,21 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
   }
 
   private void startRequest(ChannelHandlerContext context, HttpRequest head) {
-    guard.checkHeaders(head.headers());
-    reserveBody(HttpUtil.getContentLength(head, 0L));
+    request = guard.admitRequest(head, NodeSecurity.findSession(context.pipeline()));
+    if (request.upload() == null) {
+      reserveBody(HttpUtil.getContentLength(head, 0L));
+    }
     // Only received bytes stay charged, so a stalled upload does not hold its declared size.
     setChargedBytes(0);
-    request = head;
+
     if (HttpUtil.is100ContinueExpected(head)) {
       context.writeAndFlush(
           new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.CONTINUE));
     }
   }
 
-  private void appendContent(ChannelHandlerContext context, HttpRequest head, HttpContent content) {
+  private void appendContent(
+      ChannelHandlerContext context, AdmittedRequest admitted, HttpContent content) {
     reserveBody((long) body.size() + content.content().readableBytes());
     body = body.concat(ByteString.copyFrom(content.content().nioBuffer()));
     if (content instanceof LastHttpContent) {
@@ -112,10 +121,35 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
       context.channel().config().setAutoRead(false);
       Thread.startVirtualThread(
           () -> {
-            FullHttpResponse response =
-                routes.executeRequest(head.method(), head.uri(), completeBody);
-            context.executor().execute(() -> writeResponse(context, head, response));
+            FullHttpResponse response = routes.executeRequest(admitted, completeBody);
+            admitted.closeUpload();
+            context.executor().execute(() -> writeResponse(context, admitted.head(), response));
           });
+    } else if (admitted.upload() != null && body.size() >= SPOOL_CHUNK_BYTES) {
+      spoolBody(context, admitted.upload());
+    }
+  }
+
+  /** Stops reading until the buffered part of the body is on disk. */
+  private void spoolBody(ChannelHandlerContext context, ReleaseUpload upload) {
+    ByteString chunk = body;
+    body = ByteString.EMPTY;
+    context.channel().config().setAutoRead(false);
+    CompletableFuture.runAsync(() -> upload.appendBytes(chunk), Thread::startVirtualThread)
+        .whenCompleteAsync(
+            (_, error) -> {
+              if (error != null) {
+                refuseRequest(context, PinlogException.from(error));
+              }
+              context.channel().config().setAutoRead(true);
+            },
+            context.executor());
+  }
+
+  private void discardRequest() {
+    if (request != null) {
+      request.closeUpload();
+      request = null;
     }
   }
 
@@ -144,9 +178,15 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
    */
   private void refuseRequest(ChannelHandlerContext context, PinlogException error) {
     refused = true;
+    discardRequest();
     body = ByteString.EMPTY;
     setChargedBytes(0);
     FullHttpResponse response = HttpResponses.createErrorResponse(error.getFailure());
+    if (error.getCode() == ErrorCode.UNAUTHENTICATED
+        && NodeSecurity.findSession(context.pipeline()) != null) {
+      // Makes a browser prompt for the token, which it must not send in plaintext.
+      response.headers().add(HttpHeaderNames.WWW_AUTHENTICATE, "Basic realm=\"Pinlog\"");
+    }
     HttpUtil.setKeepAlive(response, false);
     context
         .writeAndFlush(response)

@@ -27,6 +27,8 @@ final class HttpResponses {
     FullHttpResponse response = createJsonResponse(ApiJson.formatFailure(failure));
     if (Failures.isRetryable(failure.getCode())) {
       response.headers().setInt(HttpHeaderNames.RETRY_AFTER, 1);
+    } else if (failure.getCode() == ErrorCode.UNAUTHENTICATED) {
+      response.headers().add(HttpHeaderNames.WWW_AUTHENTICATE, "Bearer realm=\"Pinlog\"");
     }
     return response.setStatus(HttpResponseStatus.valueOf(getStatusCode(failure.getCode())));
   }

@@ -11,14 +11,13 @@ import io.pinlog.api.v1.ErrorCode;
 import java.io.IOException;
 import java.util.Optional;
 import java.util.function.Supplier;
-import java.util.regex.Pattern;
 
 /** The routes that describe this node: health, metrics and the status page. */
-public final class NodeRoutes {
+final class NodeRoutes {
   private NodeRoutes() {}
 
   /** Adds the routes. {@code readinessProblem} returns why the node is not ready, if it is not. */
-  public static void addRoutes(
+  static void addRoutes(
       RouteTable routes,
       Supplier<Optional<String>> readinessProblem,
       PrometheusMeterRegistry registry)
@@ -41,6 +40,7 @@ public final class NodeRoutes {
             HttpResponses.createResponse(
                 "text/plain; version=0.0.4; charset=utf-8",
                 ByteString.copyFromUtf8(registry.scrape())));
+    addFile(routes, "/openapi.yaml", "openapi.yaml", "application/yaml");
     addFile(routes, "/", "index.html", "text/html");
     addFile(routes, "/console.js", "console.js", "text/javascript");
     addFile(routes, "/console.css", "console.css", "text/css");
@@ -55,8 +55,6 @@ public final class NodeRoutes {
     ByteString content =
         ByteString.copyFrom(Resources.toByteArray(Resources.getResource(NodeRoutes.class, name)));
     routes.addRoute(
-        GET,
-        Pattern.quote(path),
-        call -> HttpResponses.createResponse(mediaType + "; charset=utf-8", content));
+        GET, path, call -> HttpResponses.createResponse(mediaType + "; charset=utf-8", content));
   }
 }

@@ -1,28 +1,65 @@
 package io.pinlog.server.http;
 
+import com.google.common.base.CharMatcher;
 import com.google.common.net.HostAndPort;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpHeaders;
+import io.netty.handler.codec.http.HttpMethod;
+import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.HttpUtil;
+import io.netty.handler.codec.http.QueryStringDecoder;
 import io.netty.util.NetUtil;
 import io.pinlog.api.PinlogException;
 import io.pinlog.api.v1.ErrorCode;
+import io.pinlog.api.v1.Identity;
+import io.pinlog.server.forward.ForwarderFactory;
+import io.pinlog.server.forward.ReleaseUpload;
+import io.pinlog.server.security.AccessControl;
 import java.util.List;
+import java.util.Set;
+import javax.net.ssl.SSLSession;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Authorizes every HTTP request from its headers, before its body is read.
+ * Authenticates every HTTP request from its headers, before its body is read.
  *
  * <p>A web page can make a browser send requests to a loopback port, and a deploy runs code. A
  * cross-origin request is recognized by Origin or Sec-Fetch-Site. After DNS rebinding a request is
  * same-origin, but its Host is the page's domain, which is not one of the node's names.
  */
 final class RequestGuard {
-  private final List<String> allowedHosts;
+  /** Load balancers and service managers probe these without credentials. */
+  private static final Set<String> PUBLIC_PATHS = Set.of("/health/live", "/health/ready");
 
-  RequestGuard(List<String> allowedHosts) {
+  private final List<String> allowedHosts;
+  private final AccessControl access;
+  private final ForwarderFactory forwarders;
+
+  RequestGuard(List<String> allowedHosts, AccessControl access, ForwarderFactory forwarders) {
+    this.access = access;
+    this.forwarders = forwarders;
     this.allowedHosts = List.copyOf(allowedHosts);
   }
 
-  void checkHeaders(HttpHeaders headers) {
+  /** {@code session} is null on a plaintext connection. */
+  AdmittedRequest admitRequest(HttpRequest head, @Nullable SSLSession session) {
+    checkOrigin(head.headers(), session == null ? "http://" : "https://");
+    String path =
+        CharMatcher.is('/').trimTrailingFrom(new QueryStringDecoder(head.uri()).rawPath());
+    // The default identity has no role.
+    Identity caller =
+        PUBLIC_PATHS.contains(path)
+            ? Identity.getDefaultInstance()
+            : access.authenticateCaller(session, head.headers().get(HttpHeaderNames.AUTHORIZATION));
+    ReleaseUpload upload = null;
+    if (head.method().equals(HttpMethod.POST) && path.equals(AdminRoutes.DEPLOYMENTS_PATH)) {
+      ReleaseUpload.checkSize(HttpUtil.getContentLength(head, 0L));
+      upload = forwarders.startUpload(caller);
+    }
+    return new AdmittedRequest(head, forwarders.getForwarder(caller), upload);
+  }
+
+  private void checkOrigin(HttpHeaders headers, String scheme) {
     for (String host : headers.getAll(HttpHeaderNames.HOST)) {
       if (!isAllowedHost(host)) {
         throw createRefusal(
@@ -31,7 +68,7 @@ final class RequestGuard {
     }
     String host = headers.get(HttpHeaderNames.HOST, "");
     for (String origin : headers.getAll(HttpHeaderNames.ORIGIN)) {
-      if (!origin.equalsIgnoreCase("http://" + host)) {
+      if (!origin.equalsIgnoreCase(scheme + host)) {
         throw createRefusal("Origin", "the node's own origin", origin);
       }
     }

@@ -2,6 +2,7 @@ package io.pinlog.server.http;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.protobuf.ByteString;
+import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import io.netty.handler.codec.http.FullHttpResponse;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpMethod;
@@ -10,9 +11,12 @@ import io.netty.handler.codec.http.QueryStringDecoder;
 import io.pinlog.api.Failures;
 import io.pinlog.api.PinlogException;
 import io.pinlog.api.v1.ErrorCode;
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.slf4j.Logger;
@@ -22,37 +26,79 @@ import org.slf4j.LoggerFactory;
 public final class RouteTable {
   private static final Logger LOG = LoggerFactory.getLogger(RouteTable.class);
 
+  /** A route as OpenAPI names it. */
+  public record Signature(String method, String pathTemplate, List<String> queryNames) {}
+
   private record Route(
       HttpMethod method,
+      String pathTemplate,
       Pattern path,
       List<String> queryNames,
       Function<HttpCall, FullHttpResponse> handler) {}
 
   private final List<Route> routes = new ArrayList<>();
 
-  /** Adds a route whose {@code pathPattern} is a regular expression over the undecoded path. */
+  private RouteTable() {}
+
+  /**
+   * Returns every route. {@code readinessProblem} returns why the node is not ready, if it is not.
+   */
+  public static RouteTable createRoutes(
+      Supplier<Optional<String>> readinessProblem, PrometheusMeterRegistry registry)
+      throws IOException {
+    RouteTable routes = new RouteTable();
+    WorkflowRoutes.addRoutes(routes);
+    StreamRoutes.addRoutes(routes);
+    AdminRoutes.addRoutes(routes);
+    NodeRoutes.addRoutes(routes, readinessProblem, registry);
+    return routes;
+  }
+
+  public List<Signature> listSignatures() {
+    return routes.stream()
+        .map(
+            route -> new Signature(route.method().name(), route.pathTemplate(), route.queryNames()))
+        .toList();
+  }
+
+  /**
+   * Adds a route. Each parameter of {@code pathTemplate} is one path value, except that <code>
+   * {type}/{key}</code> is a single value, the stream ID. Only a key can contain slashes.
+   */
   void addRoute(
       HttpMethod method,
-      String pathPattern,
+      String pathTemplate,
       Function<HttpCall, FullHttpResponse> handler,
       String... queryNames) {
+    String pattern =
+        pathTemplate
+            .replace(".", "\\.")
+            .replace("{type}/{key}", "(.+)")
+            .replace("{key}", "(.+)")
+            .replaceAll("\\{\\w+}", "([^/]+)");
     routes.add(
         new Route(
-            method, Pattern.compile(pathPattern, Pattern.DOTALL), List.of(queryNames), handler));
+            method,
+            pathTemplate,
+            Pattern.compile(pattern + "/?", Pattern.DOTALL),
+            List.of(queryNames),
+            handler));
   }
 
   void addJsonRoute(
       HttpMethod method,
-      String pathPattern,
+      String pathTemplate,
       Function<HttpCall, JsonNode> handler,
       String... queryNames) {
-    addRoute(method, pathPattern, handler.andThen(HttpResponses::createJsonResponse), queryNames);
+    addRoute(method, pathTemplate, handler.andThen(HttpResponses::createJsonResponse), queryNames);
   }
 
-  FullHttpResponse executeRequest(HttpMethod method, String uri, ByteString body) {
+  FullHttpResponse executeRequest(AdmittedRequest request, ByteString body) {
+    HttpMethod method = request.head().method();
+    String uri = request.head().uri();
     try {
       // The codec omits the body of a response to HEAD.
-      return runHandler(method.equals(HttpMethod.HEAD) ? HttpMethod.GET : method, uri, body);
+      return runHandler(method.equals(HttpMethod.HEAD) ? HttpMethod.GET : method, request, body);
     } catch (RuntimeException e) {
       PinlogException failure = PinlogException.from(e);
       if (failure.getCode() == ErrorCode.INTERNAL) {
@@ -62,7 +108,8 @@ public final class RouteTable {
     }
   }
 
-  private FullHttpResponse runHandler(HttpMethod method, String uri, ByteString body) {
+  private FullHttpResponse runHandler(HttpMethod method, AdmittedRequest request, ByteString body) {
+    String uri = request.head().uri();
     QueryStringDecoder target = new QueryStringDecoder(uri);
     List<String> allowedMethods = new ArrayList<>();
     for (Route route : routes) {
@@ -70,7 +117,9 @@ public final class RouteTable {
       if (matcher.matches()) {
         if (route.method().equals(method)) {
           InputFields query = HttpCall.parseQuery(target, route.queryNames());
-          return route.handler().apply(new HttpCall(matcher, query, body));
+          return route
+              .handler()
+              .apply(new HttpCall(matcher, query, body, request.forwarder(), request.upload()));
         }
         allowedMethods.add(route.method().name());
       }

@@ -21,65 +21,61 @@ import io.pinlog.api.v1.SubscribeRequest;
 import io.pinlog.api.v1.SubscriptionCheckpoint;
 import io.pinlog.api.v1.SubscriptionCursor;
 import io.pinlog.api.v1.SubscriptionPage;
-import io.pinlog.server.forward.Forwarder;
 import io.pinlog.server.forward.SubscriptionReader;
 import java.time.Duration;
 import java.util.Base64;
 import java.util.List;
 import java.util.Locale;
-import java.util.function.Function;
 
 /** The routes that a partition answers: reads, lists, appends, handoffs and subscriptions. */
-public final class StreamRoutes {
+final class StreamRoutes {
   private static final long MAX_WAIT_MS = 60_000;
   private static final List<String> RECORD_FIELDS =
       List.of("requestId", "type", "schemaVersion", "data", "dataBase64");
 
-  private final Forwarder forwarder;
-  private final Function<SubscribeRequest, SubscriptionReader> subscriptions;
+  private StreamRoutes() {}
 
-  public StreamRoutes(
-      Forwarder forwarder, Function<SubscribeRequest, SubscriptionReader> subscriptions) {
-    this.forwarder = forwarder;
-    this.subscriptions = subscriptions;
+  static void addRoutes(RouteTable routes) {
+    routes.addJsonRoute(GET, "/v1/streams/{type}/{key}", StreamRoutes::readStream, "from", "limit");
+    routes.addJsonRoute(POST, "/v1/streams/{type}/{key}/records", StreamRoutes::appendRecords);
+    routes.addJsonRoute(POST, "/v1/streams/{type}/{key}/handoff", StreamRoutes::handOff);
+    routes.addJsonRoute(GET, "/v1/changes", StreamRoutes::readChanges, "types", "cursor", "waitMs");
+    for (String collection : List.of("streams", "workflows")) {
+      routes.addJsonRoute(
+          GET,
+          "/v1/" + collection,
+          call -> listStreams(call, collection),
+          "type",
+          "logicVersion",
+          "status",
+          "cursor",
+          "limit");
+    }
   }
 
-  public void addRoutes(RouteTable routes) {
-    routes.addJsonRoute(GET, "/v1/streams/(.+)", this::readStream, "from", "limit");
-    routes.addJsonRoute(POST, "/v1/streams/(.+)/records", this::appendRecords);
-    routes.addJsonRoute(POST, "/v1/streams/(.+)/handoff", this::handOff);
-    routes.addJsonRoute(GET, "/v1/changes", this::readChanges, "types", "cursor", "waitMs");
-    routes.addJsonRoute(
-        GET,
-        "/v1/(streams|workflows)/?",
-        this::listStreams,
-        "type",
-        "logicVersion",
-        "status",
-        "cursor",
-        "limit");
-  }
-
-  private JsonNode readStream(HttpCall call) {
+  private static JsonNode readStream(HttpCall call) {
     return ApiJson.formatRecordPage(
-        forwarder.readStream(
-            ReadStreamRequest.newBuilder()
-                .setStreamId(call.getPathValue(1))
-                .setFromPosition(call.query().getLong("from", 0))
-                .setMaxRecordCount(call.query().getInt("limit", 0))
-                .build()));
+        call.forwarder()
+            .readStream(
+                ReadStreamRequest.newBuilder()
+                    .setStreamId(call.getPathValue(1))
+                    .setFromPosition(call.query().getLong("from", 0))
+                    .setMaxRecordCount(call.query().getInt("limit", 0))
+                    .build()));
   }
 
-  private JsonNode appendRecords(HttpCall call) {
+  private static JsonNode appendRecords(HttpCall call) {
     InputFields body = call.parseBody("epoch", "expectedPosition", "records");
     return ApiJson.formatMessage(
-        forwarder.appendRecords(
-            AppendRequest.newBuilder()
-                .setStreamId(call.getPathValue(1))
-                .setEpoch(body.getLong("epoch"))
-                .setExpectedPosition(body.getLong("expectedPosition"))
-                .addAllRecords(body.getObjects("records", RECORD_FIELDS, StreamRoutes::parseRecord))
-                .build()));
+        call.forwarder()
+            .appendRecords(
+                AppendRequest.newBuilder()
+                    .setStreamId(call.getPathValue(1))
+                    .setEpoch(body.getLong("epoch"))
+                    .setExpectedPosition(body.getLong("expectedPosition"))
+                    .addAllRecords(
+                        body.getObjects("records", RECORD_FIELDS, StreamRoutes::parseRecord))
+                    .build()));
   }
 
   private static StreamRecord parseRecord(InputFields fields) {
@@ -90,26 +86,28 @@ public final class StreamRoutes {
         .build();
   }
 
-  private JsonNode handOff(HttpCall call) {
+  private static JsonNode handOff(HttpCall call) {
     InputFields body = call.parseBody("owner", "requestId", "expectedEpoch");
     String streamId = call.getPathValue(1);
     String owner = body.getString("owner");
     if (!body.hasField("requestId") && !body.hasField("expectedEpoch")) {
       return ApiJson.formatMessage(
-          forwarder.acquireStream(
-              AcquireStreamRequest.newBuilder().setStreamId(streamId).setOwner(owner).build()));
+          call.forwarder()
+              .acquireStream(
+                  AcquireStreamRequest.newBuilder().setStreamId(streamId).setOwner(owner).build()));
     }
     return ApiJson.formatMessage(
-        forwarder.handOff(
-            HandoffRequest.newBuilder()
-                .setStreamId(streamId)
-                .setNewOwner(owner)
-                .setRequestId(body.getString("requestId"))
-                .setExpectedEpoch(body.getLong("expectedEpoch"))
-                .build()));
+        call.forwarder()
+            .handOff(
+                HandoffRequest.newBuilder()
+                    .setStreamId(streamId)
+                    .setNewOwner(owner)
+                    .setRequestId(body.getString("requestId"))
+                    .setExpectedEpoch(body.getLong("expectedEpoch"))
+                    .build()));
   }
 
-  private JsonNode listStreams(HttpCall call) {
+  private static JsonNode listStreams(HttpCall call, String collection) {
     InputFields query = call.query();
     ListStreamsRequest.Builder request =
         ListStreamsRequest.newBuilder()
@@ -126,14 +124,14 @@ public final class StreamRoutes {
     if (query.hasField("cursor")) {
       request.setCursor(query.decodeString("cursor", "a page's cursor", StreamRoutes::parseCursor));
     }
-    ListStreamsResponse page = forwarder.listStreams(request.build());
+    ListStreamsResponse page = call.forwarder().listStreams(request.build());
     // The store counts a parked stream as open, but its status in JSON is PARKED.
     List<StreamHead> heads =
         page.getHeadsList().stream()
             .filter(head -> !head.hasParking() || request.getStatusesCount() == 0)
             .toList();
     ObjectNode json = JsonText.MAPPER.createObjectNode();
-    json.set(call.getPathValue(1), ApiJson.formatList(heads, ApiJson::formatHead));
+    json.set(collection, ApiJson.formatList(heads, ApiJson::formatHead));
     return json.put("cursor", page.getCursor().isEmpty() ? null : formatCursor(page.getCursor()));
   }
 
@@ -145,7 +143,7 @@ public final class StreamRoutes {
         : filter.addStatuses(StreamStatus.valueOf("STREAM_" + status)).build();
   }
 
-  private JsonNode readChanges(HttpCall call) {
+  private static JsonNode readChanges(HttpCall call) {
     InputFields query = call.query();
     Duration idleTimeout = Duration.ofMillis(Math.min(query.getLong("waitMs", 0), MAX_WAIT_MS));
     SubscribeRequest.Builder request =
@@ -157,7 +155,7 @@ public final class StreamRoutes {
           query.<SubscriptionCheckpoint>decodeString(
               "cursor", "a page's cursor", StreamRoutes::parseCheckpoint));
     }
-    try (SubscriptionReader reader = subscriptions.apply(request.build())) {
+    try (SubscriptionReader reader = call.forwarder().openSubscription(request.build())) {
       SubscriptionPage page = reader.readPage(idleTimeout);
       ObjectNode json = JsonText.MAPPER.createObjectNode();
       json.set("changes", ApiJson.formatList(page.getChangesList(), ApiJson::formatChange));

@@ -5,17 +5,20 @@ import com.google.common.net.InetAddresses;
 import io.pinlog.api.PinlogException;
 import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.client.Addresses;
+import io.pinlog.server.security.NodeSecurity;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The settings of a node.
  *
  * @param listenAddress the HOST:PORT to bind
  * @param advertisedAddress the HOST:PORT at which peers and clients reach the node
- * @param insecure allows a {@code listenAddress} other than loopback
+ * @param security null if the node is not secured
+ * @param insecure allows a {@code listenAddress} other than loopback without {@code security}
  * @param allowedHosts names that HTTP requests may use in addition to those of the two addresses
  */
 public record NodeConfig(
@@ -24,6 +27,7 @@ public record NodeConfig(
     String advertisedAddress,
     List<String> seedAddresses,
     String zone,
+    @Nullable NodeSecurity security,
     boolean insecure,
     List<String> allowedHosts) {
 
@@ -35,12 +39,15 @@ public record NodeConfig(
     if (resolved.isUnresolved()) {
       throw createError("Cannot resolve the host of --listen " + listenAddress);
     }
-    if (!resolved.getAddress().isLoopbackAddress() && !insecure) {
+    if (security != null && insecure) {
+      throw createError("Expected --security-dir or --insecure, found both");
+    }
+    if (!resolved.getAddress().isLoopbackAddress() && security == null && !insecure) {
       throw createError(
           "--listen "
               + listenAddress
-              + " is not a loopback address. Connections are not authenticated, and a deploy runs"
-              + " code on this machine; pass --insecure if the network is trusted");
+              + " is not a loopback address, and a deploy runs code on this machine. Pass"
+              + " --security-dir (see `pinlog security init`), or --insecure if the network is trusted");
     }
     if (listen.getPort() == 0 || advertised.getPort() == 0) {
       throw createError("Expected a port in 1..65535 in --listen and --advertise, found 0");

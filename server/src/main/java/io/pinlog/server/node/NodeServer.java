@@ -2,29 +2,29 @@ package io.pinlog.server.node;
 
 import com.google.common.base.Throwables;
 import com.google.common.net.HostAndPort;
+import io.grpc.ServerInterceptors;
 import io.grpc.ServerServiceDefinition;
 import io.grpc.protobuf.services.ProtoReflectionServiceV1;
 import io.pinlog.api.PinlogException;
 import io.pinlog.api.v1.ErrorCode;
-import io.pinlog.api.v1.SubscribeRequest;
 import io.pinlog.client.Addresses;
+import io.pinlog.client.Credentials;
 import io.pinlog.client.PinlogClient;
 import io.pinlog.server.cluster.ClusterNode;
 import io.pinlog.server.cluster.ClusterNodeConfig;
 import io.pinlog.server.dispatch.Dispatcher;
 import io.pinlog.server.dispatch.MemoryBudget;
-import io.pinlog.server.forward.Forwarder;
-import io.pinlog.server.forward.SubscriptionReader;
+import io.pinlog.server.forward.ForwarderFactory;
+import io.pinlog.server.grpc.CallAuthenticator;
 import io.pinlog.server.grpc.ExchangeService;
 import io.pinlog.server.grpc.HealthReporter;
 import io.pinlog.server.grpc.PublicServices;
-import io.pinlog.server.http.AdminRoutes;
 import io.pinlog.server.http.HttpApi;
-import io.pinlog.server.http.NodeRoutes;
 import io.pinlog.server.http.RouteTable;
-import io.pinlog.server.http.StreamRoutes;
-import io.pinlog.server.http.WorkflowRoutes;
 import io.pinlog.server.release.ReleaseStore;
+import io.pinlog.server.security.AccessControl;
+import io.pinlog.server.security.NodeSecurity;
+import io.pinlog.server.security.TokenAccessControl;
 import io.pinlog.server.worker.WorkerLink;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -36,7 +36,6 @@ import java.util.Deque;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
-import java.util.function.Function;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -49,7 +48,7 @@ public final class NodeServer implements AutoCloseable {
 
   /** Starts the worker, which attaches to the node at {@code localAddress}. */
   public interface WorkerLauncher {
-    AutoCloseable startWorker(String localAddress, WorkerLink link);
+    AutoCloseable startWorker(String localAddress, Credentials credentials, WorkerLink link);
   }
 
   /** Closed in the reverse of the order in which they were added. */
@@ -70,8 +69,9 @@ public final class NodeServer implements AutoCloseable {
       throws IOException {
     InetSocketAddress bindAddress = config.resolveListenAddress();
     String localAddress = formatLocalAddress(bindAddress);
+    Credentials credentials = NodeSecurity.getCredentials(config.security());
     try {
-      listener = addResource(new PortListener());
+      listener = addResource(new PortListener(config.security()));
       node =
           addResource(
               ClusterNode.open(
@@ -80,14 +80,18 @@ public final class NodeServer implements AutoCloseable {
                       config.advertisedAddress(),
                       config.seedAddresses(),
                       config.zone(),
+                      credentials,
                       fatalErrorHandler)));
       workerLink = new WorkerLink(node::setLeadershipEligible, listener::getCurrentLoop);
       node.addLedGroupsListener(workerLink::updateAssignment);
       client =
           addResource(
-              PinlogClient.newBuilder(localAddress).setRequestTimeout(FORWARDING_TIMEOUT).build());
+              PinlogClient.newBuilder(localAddress)
+                  .setRequestTimeout(FORWARDING_TIMEOUT)
+                  .setCredentials(credentials)
+                  .build());
       // The worker's JVM starts while this one loads the services; it retries until it attaches.
-      addResource(launcher.startWorker(localAddress, workerLink));
+      addResource(launcher.startWorker(localAddress, credentials, workerLink));
       startServices(config, bindAddress);
       addResource(node::handOffLeadership);
     } catch (IOException | RuntimeException e) {
@@ -134,11 +138,23 @@ public final class NodeServer implements AutoCloseable {
                 config.advertisedAddress(),
                 client));
     node.addScrubTarget(releases);
+    NodeSecurity security = config.security();
+    AccessControl access =
+        security == null
+            ? AccessControl.UNSECURED
+            : addResource(
+                new TokenAccessControl(
+                    security,
+                    config.dataDirectory(),
+                    client,
+                    () -> node.getClusterMap().getVersion() > 0,
+                    metrics.createBudget("authorization")));
     Dispatcher dispatcher =
         new Dispatcher(
             node,
             workerLink,
             releases,
+            access,
             metrics.createBudget("store_requests"),
             metrics.createBudget("worker_requests"),
             metrics.getRegistry());
@@ -155,22 +171,22 @@ public final class NodeServer implements AutoCloseable {
             .createService());
 
     MemoryBudget forwardingBudget = metrics.createBudget("forwarding");
-    MemoryBudget subscriptionBudget = metrics.createBudget("subscriptions");
-    Forwarder forwarder = new Forwarder(client, forwardingBudget);
-    Function<SubscribeRequest, SubscriptionReader> subscriptions =
-        request -> new SubscriptionReader(client, subscriptionBudget, request);
-    services.addAll(
-        new PublicServices(forwarder, subscriptions, forwardingBudget).createServices());
+    ForwarderFactory forwarders =
+        new ForwarderFactory(
+            client,
+            access,
+            forwardingBudget,
+            metrics.createBudget("subscriptions"),
+            config.dataDirectory());
+    services.addAll(new PublicServices(forwarders, forwardingBudget).createServices());
+    services.replaceAll(
+        service -> ServerInterceptors.intercept(service, new CallAuthenticator(access)));
 
-    RouteTable routes = new RouteTable();
-    new WorkflowRoutes(forwarder).addRoutes(routes);
-    new StreamRoutes(forwarder, subscriptions).addRoutes(routes);
-    new AdminRoutes(client).addRoutes(routes);
-    NodeRoutes.addRoutes(routes, this::findReadinessProblem, metrics.getRegistry());
+    RouteTable routes = RouteTable.createRoutes(this::findReadinessProblem, metrics.getRegistry());
     List<String> allowedHosts = new ArrayList<>(config.allowedHosts());
     allowedHosts.add(Addresses.parseAddress(config.listenAddress()).getHost());
     allowedHosts.add(Addresses.parseAddress(config.advertisedAddress()).getHost());
-    HttpApi http = new HttpApi(routes, allowedHosts, forwardingBudget);
+    HttpApi http = new HttpApi(routes, allowedHosts, access, forwarders, forwardingBudget);
 
     try {
       listener.bindPort(

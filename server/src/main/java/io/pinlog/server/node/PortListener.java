@@ -4,13 +4,17 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import io.grpc.Attributes;
+import io.grpc.Grpc;
 import io.grpc.Server;
 import io.grpc.ServerServiceDefinition;
 import io.grpc.netty.GrpcHttp2ConnectionHandler;
 import io.grpc.netty.InternalNettyServerCredentials;
+import io.grpc.netty.InternalProtocolNegotiationEvent;
 import io.grpc.netty.InternalProtocolNegotiator.ProtocolNegotiator;
 import io.grpc.netty.InternalProtocolNegotiators;
 import io.grpc.netty.NettyServerBuilder;
+import io.grpc.netty.ProtocolNegotiationEvent;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.ChannelHandler;
 import io.netty.channel.ChannelHandlerContext;
@@ -30,22 +34,27 @@ import io.netty.util.concurrent.DefaultThreadFactory;
 import io.netty.util.concurrent.EventExecutor;
 import io.pinlog.api.Protocol;
 import io.pinlog.client.Addresses;
+import io.pinlog.server.security.NodeSecurity;
 import java.io.IOException;
 import java.net.InetSocketAddress;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Future;
 import java.util.function.Consumer;
+import javax.net.ssl.SSLSession;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Serves gRPC, HTTP/1.1 and the peer protocol on one port. The gRPC server accepts every
- * connection, and its protocol negotiation step selects the protocol from the first four bytes.
- * That step is also where a TLS handler belongs, in front of {@link ProtocolDetector}.
+ * connection, and its protocol negotiation step selects the protocol from the first four bytes. If
+ * those start a TLS handshake, it is repeated on the decrypted bytes.
+ *
+ * <p>A secured node accepts plaintext gRPC and HTTP connections only to answer health checks, and
+ * to tell other callers that they need TLS.
  */
 final class PortListener implements AutoCloseable {
   private static final String HTTP2_PREFIX = "PRI ";
   private static final String PEER_PREFIX = "PLOG";
+  private static final byte TLS_HANDSHAKE_RECORD = 22;
   private static final int PREFIX_BYTES = 4;
   private static final int PREFIX_TIMEOUT_SECONDS = 60;
   private static final int KEEP_ALIVE_SECONDS = 60;
@@ -60,7 +69,12 @@ final class PortListener implements AutoCloseable {
   /** The connections that gRPC has accepted but does not serve, and therefore cannot close. */
   private final ChannelGroup otherChannels = new DefaultChannelGroup(loops.next(), true);
 
+  private final @Nullable NodeSecurity security;
   private @Nullable Server server;
+
+  PortListener(@Nullable NodeSecurity security) {
+    this.security = security;
+  }
 
   /** Binds the port. Services are called on the event loops, so they must not block. */
   void bindPort(
@@ -147,7 +161,7 @@ final class PortListener implements AutoCloseable {
     private final GrpcHttp2ConnectionHandler grpcHandler;
 
     /** Holds gRPC's negotiation event until the connection is known to be gRPC. */
-    private final List<Object> events = new ArrayList<>();
+    private ProtocolNegotiationEvent negotiation = InternalProtocolNegotiationEvent.getDefault();
 
     private @Nullable Future<?> timeout;
 
@@ -171,7 +185,9 @@ final class PortListener implements AutoCloseable {
 
     @Override
     public void userEventTriggered(ChannelHandlerContext context, Object event) {
-      events.add(event);
+      if (event instanceof ProtocolNegotiationEvent received) {
+        negotiation = received;
+      }
     }
 
     @Override
@@ -181,10 +197,23 @@ final class PortListener implements AutoCloseable {
       }
       String prefix = input.toString(input.readerIndex(), PREFIX_BYTES, US_ASCII);
       ChannelPipeline pipeline = context.pipeline();
-      if (prefix.equals(HTTP2_PREFIX)) {
+      SSLSession session = NodeSecurity.findSession(pipeline);
+      boolean startsTls =
+          session == null && input.getByte(input.readerIndex()) == TLS_HANDSHAKE_RECORD;
+      if (startsTls && security != null) {
+        ProtocolDetector next = new ProtocolDetector(negotiator, grpcHandler);
+        next.negotiation = negotiation;
+        pipeline.addAfter(context.name(), null, next);
+        pipeline.addAfter(
+            context.name(), null, security.getServerContext().newHandler(context.alloc()));
+      } else if (startsTls || (prefix.equals(PEER_PREFIX) && !isPeerAllowed(session))) {
+        input.skipBytes(input.readableBytes());
+        context.close();
+        return;
+      } else if (prefix.equals(HTTP2_PREFIX)) {
         otherChannels.remove(context.channel());
         pipeline.addAfter(context.name(), null, negotiator.plaintext.newHandler(grpcHandler));
-        events.forEach(context::fireUserEventTriggered);
+        context.fireUserEventTriggered(createNegotiationEvent(session));
       } else {
         while (!equals(pipeline.last())) {
           pipeline.removeLast();
@@ -194,6 +223,21 @@ final class PortListener implements AutoCloseable {
       }
       // Removal passes the buffered bytes to the new handlers.
       pipeline.remove(this);
+    }
+
+    private boolean isPeerAllowed(@Nullable SSLSession session) {
+      return security == null || (session != null && NodeSecurity.isNodeSession(session));
+    }
+
+    private ProtocolNegotiationEvent createNegotiationEvent(@Nullable SSLSession session) {
+      if (session == null) {
+        return negotiation;
+      }
+      Attributes attributes =
+          InternalProtocolNegotiationEvent.getAttributes(negotiation).toBuilder()
+              .set(Grpc.TRANSPORT_ATTR_SSL_SESSION, session)
+              .build();
+      return InternalProtocolNegotiationEvent.withAttributes(negotiation, attributes);
     }
   }
 }

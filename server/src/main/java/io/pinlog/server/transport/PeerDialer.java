@@ -13,6 +13,7 @@ import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.pinlog.api.v1.PeerHandshake;
 import io.pinlog.client.Addresses;
+import io.pinlog.client.Credentials;
 import java.net.InetAddress;
 import java.net.UnknownHostException;
 import java.util.concurrent.CompletableFuture;
@@ -24,11 +25,13 @@ public final class PeerDialer implements AutoCloseable {
   private static final int CONNECT_TIMEOUT_MILLIS = 1_500;
 
   private final LocalIdentity identity;
+  private final Credentials credentials;
   private final EventLoopGroup ioThreads =
       new MultiThreadIoEventLoopGroup(
           1, new DefaultThreadFactory("pinlog-peer", true), NioIoHandler.newFactory());
 
-  public PeerDialer(LocalIdentity identity) {
+  public PeerDialer(LocalIdentity identity, Credentials credentials) {
+    this.credentials = credentials;
     this.identity = identity;
   }
 
@@ -67,6 +70,7 @@ public final class PeerDialer implements AutoCloseable {
               new ChannelInitializer<>() {
                 @Override
                 protected void initChannel(Channel channel) {
+                  credentials.addTlsHandler(channel, target.getPort());
                   handshake.addToPipeline(channel.pipeline());
                 }
               })

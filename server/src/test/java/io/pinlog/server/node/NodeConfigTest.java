@@ -44,7 +44,8 @@ class NodeConfigTest {
 
   private static InetSocketAddress resolveAddress(
       String listen, String advertised, boolean insecure) {
-    return new NodeConfig(Path.of("unused"), listen, advertised, List.of(), "", insecure, List.of())
+    return new NodeConfig(
+            Path.of("unused"), listen, advertised, List.of(), "", null, insecure, List.of())
         .resolveListenAddress();
   }
 }

@@ -18,6 +18,7 @@ import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.pinlog.api.v1.ControlRequest;
 import io.pinlog.api.v1.ControlResponse;
 import io.pinlog.api.v1.PeerHeartbeat;
+import io.pinlog.client.Credentials;
 import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.List;
@@ -170,7 +171,8 @@ final class PeerTransportTest {
     Endpoint(long nodeId, String clusterId) {
       dialer =
           new PeerDialer(
-              new LocalIdentity(nodeId, 1, () -> clusterId, id -> id == REMOVED_NODE_ID));
+              new LocalIdentity(nodeId, 1, () -> clusterId, id -> id == REMOVED_NODE_ID),
+              Credentials.NONE);
       transport = new PeerTransport(dialer, this);
       Channel server =
           new ServerBootstrap()

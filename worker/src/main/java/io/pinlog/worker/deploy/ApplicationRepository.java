@@ -35,7 +35,7 @@ final class ApplicationRepository {
   private static final String STATE_PREFIX = "application/state/";
   private static final String GENERATION_PREFIX = "application/generation/";
   private static final String ROLLOUT_PREFIX = "application/rollout/";
-  private static final String PROJECTION_PREFIX = "application/projection/";
+
   private static final String RELEASE_PREFIX = "release/";
 
   private final MetadataClient metadata;
@@ -138,7 +138,7 @@ final class ApplicationRepository {
                     projection ->
                         createReservation(
                             application,
-                            PROJECTION_PREFIX + projection.getName(),
+                            Protocol.PROJECTION_KEY_PREFIX + projection.getName(),
                             "projection name " + projection.getName())))
         .flatMap(Optional::stream)
         .toList();
@@ -165,15 +165,7 @@ final class ApplicationRepository {
   }
 
   private boolean writeEntries(List<MetadataEntry> entries) {
-    try {
-      await(metadata.writeEntries(entries));
-      return true;
-    } catch (PinlogException e) {
-      if (e.getCode() == ErrorCode.CONFLICT) {
-        return false;
-      }
-      throw e;
-    }
+    return await(metadata.writeUnlessChanged(entries));
   }
 
   private static MetadataEntry.Builder createEntry(String key) {

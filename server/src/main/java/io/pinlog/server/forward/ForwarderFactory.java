@@ -1,0 +1,62 @@
+package io.pinlog.server.forward;
+
+import com.google.common.cache.CacheBuilder;
+import com.google.common.cache.CacheLoader;
+import com.google.common.cache.LoadingCache;
+import io.pinlog.api.PinlogException;
+import io.pinlog.api.v1.ErrorCode;
+import io.pinlog.api.v1.Identity;
+import io.pinlog.api.v1.TokenRole;
+import io.pinlog.client.PinlogClient;
+import io.pinlog.server.dispatch.MemoryBudget;
+import io.pinlog.server.security.AccessControl;
+import io.pinlog.server.security.Identities;
+import java.nio.file.Path;
+import java.util.concurrent.Semaphore;
+
+/** Creates the forwarders of a node, each of which has the rights of one caller. Thread-safe. */
+public final class ForwarderFactory {
+  private static final int MAX_CACHED_FORWARDERS = 1024;
+  private static final int MAX_CONCURRENT_UPLOADS = 16;
+
+  private final LoadingCache<Identity, Forwarder> forwarders;
+  private final Semaphore uploadPermits = new Semaphore(MAX_CONCURRENT_UPLOADS);
+  private final Path spoolDirectory;
+
+  public ForwarderFactory(
+      PinlogClient client,
+      AccessControl access,
+      MemoryBudget forwardingBudget,
+      MemoryBudget subscriptionBudget,
+      Path spoolDirectory) {
+    this.spoolDirectory = spoolDirectory;
+    forwarders =
+        CacheBuilder.newBuilder()
+            .maximumSize(MAX_CACHED_FORWARDERS)
+            .build(
+                CacheLoader.from(
+                    caller ->
+                        new Forwarder(
+                            client.withInterceptor(
+                                executor -> access.restrictExecutor(caller, executor)),
+                            forwardingBudget,
+                            subscriptionBudget)));
+  }
+
+  public Forwarder getForwarder(Identity caller) {
+    return forwarders.getUnchecked(caller);
+  }
+
+  /** Does not block. The upload must be closed. */
+  public ReleaseUpload startUpload(Identity caller) {
+    // Storing the release is authorized too, but only after the whole JAR has been received.
+    Identities.checkRole(caller, TokenRole.ROLE_DEPLOY);
+    if (!uploadPermits.tryAcquire()) {
+      throw new PinlogException(
+          ErrorCode.OVERLOADED,
+          "The node is already receiving " + MAX_CONCURRENT_UPLOADS + " releases");
+    }
+    return new ReleaseUpload(
+        spoolDirectory, getForwarder(caller).getDeployClient(), uploadPermits::release);
+  }
+}

@@ -1,0 +1,80 @@
+package io.pinlog.server.grpc;
+
+import com.google.common.util.concurrent.MoreExecutors;
+import io.grpc.stub.ServerCallStreamObserver;
+import io.grpc.stub.StreamObserver;
+import io.pinlog.api.PinlogException;
+import io.pinlog.api.v1.ReleaseChunk;
+import io.pinlog.api.v1.ReleaseManifest;
+import io.pinlog.server.forward.ForwarderFactory;
+import io.pinlog.server.forward.ReleaseUpload;
+import java.util.Optional;
+import java.util.concurrent.Executor;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Receives one UploadRelease call. Chunks are written in order, off the event loop, and the next
+ * one is requested only when the last is on disk.
+ */
+final class UploadReceiver implements StreamObserver<ReleaseChunk> {
+  private final Executor tasks = MoreExecutors.newSequentialExecutor(Thread::startVirtualThread);
+  private final ServerCallStreamObserver<ReleaseManifest> call;
+
+  /** Null once the call has ended. */
+  private volatile @Nullable ReleaseUpload upload;
+
+  UploadReceiver(ForwarderFactory forwarders, ServerCallStreamObserver<ReleaseManifest> call) {
+    this.call = call;
+    call.disableAutoRequest();
+    call.setOnCancelHandler(() -> runStep(_ -> closeUpload()));
+    try {
+      upload = forwarders.startUpload(CallAuthenticator.getCaller());
+      call.request(1);
+    } catch (PinlogException e) {
+      call.onError(GrpcErrors.convertError(e));
+    }
+  }
+
+  @Override
+  public void onNext(ReleaseChunk chunk) {
+    runStep(
+        current -> {
+          current.appendBytes(chunk.getData());
+          call.request(1);
+        });
+  }
+
+  @Override
+  public void onError(Throwable error) {
+    runStep(_ -> closeUpload());
+  }
+
+  @Override
+  public void onCompleted() {
+    runStep(
+        current -> {
+          ReleaseManifest manifest = current.storeRelease();
+          closeUpload();
+          call.onNext(manifest);
+          call.onCompleted();
+        });
+  }
+
+  private void runStep(Consumer<ReleaseUpload> step) {
+    tasks.execute(
+        () -> {
+          try {
+            Optional.ofNullable(upload).ifPresent(step);
+          } catch (RuntimeException e) {
+            closeUpload();
+            call.onError(GrpcErrors.convertError(e));
+          }
+        });
+  }
+
+  private void closeUpload() {
+    Optional.ofNullable(upload).ifPresent(ReleaseUpload::close);
+    upload = null;
+  }
+}

@@ -1,0 +1,131 @@
+package io.pinlog.server.security;
+
+import com.google.common.util.concurrent.Uninterruptibles;
+import io.pinlog.api.PinlogException;
+import io.pinlog.api.Protocol;
+import io.pinlog.api.v1.MetadataEntry;
+import io.pinlog.api.v1.MetadataResponse;
+import io.pinlog.client.Futures;
+import io.pinlog.client.MetadataClient;
+import io.pinlog.core.replica.CorruptDataException;
+import io.pinlog.storage.wal.ChecksummedFile;
+import io.pinlog.storage.wal.DiskDirectory;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A node's durable copy of the metadata entries on which authorization depends: revocations, and
+ * the applications of stream types and projections. Those entries never change once written, so the
+ * copy can be incomplete but not wrong. Thread-safe.
+ */
+final class AccessCache implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(AccessCache.class);
+  private static final int FORMAT_VERSION = 1;
+  private static final Duration POLL_INTERVAL = Duration.ofSeconds(1);
+
+  private final Map<String, String> values = new ConcurrentHashMap<>();
+  private final Set<String> revokedNames = ConcurrentHashMap.newKeySet();
+  private final String revocationPrefix;
+  private final ChecksummedFile file;
+  private final MetadataClient metadata;
+  private final List<String> keyPrefixes;
+  private final Thread poller =
+      Thread.ofVirtual().name("access-cache").unstarted(this::pollEntries);
+  private volatile boolean loaded;
+  private long polledRevision = -1;
+  private int savedCount = -1;
+
+  AccessCache(Path dataDirectory, MetadataClient metadata, String revocationPrefix)
+      throws IOException {
+    this.metadata = metadata;
+    this.revocationPrefix = revocationPrefix;
+    keyPrefixes =
+        List.of(revocationPrefix, Protocol.STREAM_TYPE_KEY_PREFIX, Protocol.PROJECTION_KEY_PREFIX);
+    file = new ChecksummedFile(DiskDirectory.open(dataDirectory), "access", FORMAT_VERSION);
+    try {
+      byte[] content = file.loadContent();
+      if (content != null) {
+        MetadataResponse.parseFrom(content).getEntriesList().forEach(this::addEntry);
+        loaded = true;
+      }
+    } catch (CorruptDataException e) {
+      LOG.warn("{}; its content will be read from the metadata group", e.getMessage());
+    }
+    poller.start();
+  }
+
+  /** Returns whether the node has ever read all entries, in this process or an earlier one. */
+  boolean isLoaded() {
+    return loaded;
+  }
+
+  boolean isRevoked(String tokenName) {
+    return revokedNames.contains(tokenName);
+  }
+
+  @Nullable String findValue(String key) {
+    return values.get(key);
+  }
+
+  /** Reads {@code key} from the metadata group, and caches it if it exists. */
+  CompletableFuture<?> fetchEntry(String key) {
+    return metadata.getEntry(key).thenAccept(entry -> entry.ifPresent(this::addEntry));
+  }
+
+  @Override
+  public void close() {
+    poller.interrupt();
+    Uninterruptibles.joinUninterruptibly(poller);
+  }
+
+  private void addEntry(MetadataEntry entry) {
+    if (entry.getKey().startsWith(revocationPrefix)) {
+      revokedNames.add(entry.getKey().substring(revocationPrefix.length()));
+    } else {
+      values.put(entry.getKey(), entry.getValue().toStringUtf8());
+    }
+  }
+
+  private void pollEntries() {
+    try {
+      while (true) {
+        try {
+          refreshEntries();
+        } catch (PinlogException e) {
+          LOG.debug("Cannot read the token revocations: {}", e.getMessage());
+        } catch (RuntimeException e) {
+          LOG.warn("Cannot save the token revocations: {}", e.toString());
+        }
+        Thread.sleep(POLL_INTERVAL);
+      }
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    }
+  }
+
+  private void refreshEntries() {
+    long revision = Futures.await(metadata.getRevision());
+    if (revision == polledRevision) {
+      return;
+    }
+    List<MetadataEntry> entries = new ArrayList<>();
+    keyPrefixes.forEach(prefix -> entries.addAll(Futures.await(metadata.listEntries(prefix))));
+    entries.forEach(this::addEntry);
+    loaded = true;
+    if (entries.size() != savedCount) {
+      file.saveContent(MetadataResponse.newBuilder().addAllEntries(entries).build().toByteArray());
+      savedCount = entries.size();
+    }
+    polledRevision = revision;
+  }
+}

@@ -1,0 +1,205 @@
+package io.pinlog.server.security;
+
+import static io.pinlog.api.v1.TokenRole.ROLE_ADMIN;
+import static io.pinlog.api.v1.TokenRole.ROLE_DEPLOY;
+import static io.pinlog.api.v1.TokenRole.ROLE_READ;
+import static io.pinlog.api.v1.TokenRole.ROLE_WRITE;
+import static io.pinlog.server.security.Permission.NODE_ONLY;
+import static io.pinlog.server.security.Permission.forAnyScope;
+import static io.pinlog.server.security.Permission.forApplication;
+import static io.pinlog.server.security.Permission.forCluster;
+import static io.pinlog.server.security.Permission.forProjection;
+import static io.pinlog.server.security.Permission.forReservation;
+import static io.pinlog.server.security.Permission.forStream;
+import static io.pinlog.server.security.Permission.forStreamType;
+import static io.pinlog.server.security.Permission.forStreamTypes;
+
+import io.pinlog.api.Protocol;
+import io.pinlog.api.v1.AppendRequest;
+import io.pinlog.api.v1.BlobRequest;
+import io.pinlog.api.v1.ClusterRequest;
+import io.pinlog.api.v1.DeployRequest;
+import io.pinlog.api.v1.MetadataCommand;
+import io.pinlog.api.v1.MetadataEntry;
+import io.pinlog.api.v1.MetadataQuery;
+import io.pinlog.api.v1.ProjectionRequest;
+import io.pinlog.api.v1.RecordKind;
+import io.pinlog.api.v1.ReplayJob;
+import io.pinlog.api.v1.Request;
+import io.pinlog.api.v1.StoreCommand;
+import io.pinlog.api.v1.StoreQuery;
+import io.pinlog.api.v1.StreamRecord;
+import io.pinlog.api.v1.VersionRelease;
+import io.pinlog.api.v1.WorkflowRequest;
+import java.util.List;
+
+/**
+ * The permission that each operation of the request envelope needs. An operation or a metadata key
+ * without a case here is refused to every token.
+ */
+final class AccessPolicy {
+  private AccessPolicy() {}
+
+  static Permission getPermission(Request request) {
+    return switch (request.getOperationCase()) {
+      case STORE_COMMAND -> getPermission(request.getStoreCommand());
+      case STORE_QUERY -> getPermission(request.getStoreQuery());
+      case METADATA_COMMAND -> getPermission(request.getMetadataCommand());
+      case METADATA_QUERY -> getPermission(request.getMetadataQuery());
+      case IMPORT_COMMAND -> forCluster(ROLE_ADMIN);
+      case IMPORT_QUERY -> forCluster(ROLE_READ);
+      case WORKFLOW -> getPermission(request.getWorkflow());
+      case DEPLOY -> getPermission(request.getDeploy());
+      case PROJECTION -> getPermission(request.getProjection());
+      case CLUSTER -> getPermission(request.getCluster());
+      case BLOB -> getPermission(request.getBlob());
+      // TokenService limits the caller to the tokens within its own scope.
+      case TOKEN -> forAnyScope(ROLE_ADMIN);
+      default -> NODE_ONLY;
+    };
+  }
+
+  private static Permission getPermission(StoreCommand command) {
+    return switch (command.getOperationCase()) {
+      // The store refuses EVENT records in workflows, so a token cannot forge a step.
+      case APPEND ->
+          hasOnlyEvents(command.getAppend())
+              ? forStream(ROLE_WRITE, command.getAppend().getStreamId())
+              : NODE_ONLY;
+      case HANDOFF ->
+          switch (command.getHandoff().getScopeCase()) {
+            case STREAM_ID -> forStream(ROLE_WRITE, command.getHandoff().getStreamId());
+            case STREAM_TYPE -> forStreamType(ROLE_WRITE, command.getHandoff().getStreamType());
+            default -> NODE_ONLY;
+          };
+      case DECLARE_STREAM_TYPE ->
+          forStreamType(ROLE_WRITE, command.getDeclareStreamType().getStreamType());
+      default -> NODE_ONLY;
+    };
+  }
+
+  private static Permission getPermission(StoreQuery query) {
+    return switch (query.getOperationCase()) {
+      case READ_STREAM -> forStream(ROLE_READ, query.getReadStream().getStreamId());
+      case LOAD_STREAM -> forStream(ROLE_READ, query.getLoadStream().getStreamId());
+      case FIND_RECORD -> forStream(ROLE_READ, query.getFindRecord().getStreamId());
+      case LIST_STREAMS -> forStreamType(ROLE_READ, query.getListStreams().getStreamType());
+      case READ_CHANGES -> forStreamTypes(ROLE_READ, query.getReadChanges().getStreamTypesList());
+      // ResponseFilter removes the other applications.
+      case GET_PARTITION_STATE -> forAnyScope(ROLE_READ);
+      default -> NODE_ONLY;
+    };
+  }
+
+  private static Permission getPermission(MetadataCommand command) {
+    List<MetadataEntry> entries = command.getEntriesList();
+    if (entries.size() == 1 && reservesPlainStreamType(entries.getFirst())) {
+      return forReservation(ROLE_WRITE, entries.getFirst().getKey());
+    }
+    return !entries.isEmpty()
+            && entries.stream()
+                .allMatch(entry -> entry.getKey().startsWith(Protocol.IMPORT_KEY_PREFIX))
+        ? forCluster(ROLE_ADMIN)
+        : NODE_ONLY;
+  }
+
+  private static Permission getPermission(MetadataQuery query) {
+    if (query.getKey().startsWith(Protocol.STREAM_TYPE_KEY_PREFIX)) {
+      return forReservation(ROLE_READ, query.getKey());
+    }
+    String selector = query.hasKey() ? query.getKey() : query.getKeyPrefix();
+    return selector.startsWith(Protocol.IMPORT_KEY_PREFIX) ? forCluster(ROLE_READ) : NODE_ONLY;
+  }
+
+  private static Permission getPermission(WorkflowRequest request) {
+    return switch (request.getOperationCase()) {
+      case GET -> forStream(ROLE_READ, request.getGet().getStreamId());
+      case SIGNAL -> forStream(ROLE_WRITE, request.getSignal().getStreamId());
+      case CANCEL -> forStream(ROLE_WRITE, request.getCancel().getStreamId());
+      case UNPARK -> forStream(ROLE_WRITE, request.getUnpark().getStreamId());
+      default -> NODE_ONLY;
+    };
+  }
+
+  private static Permission getPermission(DeployRequest request) {
+    return switch (request.getOperationCase()) {
+      // ResponseFilter removes the other applications.
+      case LIST_APPLICATIONS -> forAnyScope(ROLE_READ);
+      case LIST_GENERATIONS -> forApplication(ROLE_READ, request.getListGenerations());
+      case INSPECT_RELEASE -> forAnyScope(ROLE_DEPLOY);
+      case ROLLOUT ->
+          switch (request.getRollout().getOperationCase()) {
+            case DEPLOY, ROLLBACK, FINALIZE_TAKEOVER, PATCH ->
+                forApplication(ROLE_DEPLOY, request.getRollout().getApplication());
+            default -> NODE_ONLY;
+          };
+      case JOB ->
+          switch (request.getJob().getJobCase()) {
+            case REPLAY -> getPermission(request.getJob().getReplay());
+            case MIGRATION ->
+                forStreamType(ROLE_DEPLOY, request.getJob().getMigration().getStreamType());
+            default -> NODE_ONLY;
+          };
+      default -> NODE_ONLY;
+    };
+  }
+
+  private static Permission getPermission(ReplayJob job) {
+    if (job.getWriteSnapshots()) {
+      return NODE_ONLY;
+    } else if (!job.getStreamId().isEmpty()) {
+      return forStream(ROLE_DEPLOY, job.getStreamId());
+    } else if (!job.getStreamType().isEmpty()) {
+      return forStreamType(ROLE_DEPLOY, job.getStreamType());
+    }
+    return forStreamTypes(
+        ROLE_DEPLOY, job.getTargetsList().stream().map(VersionRelease::getStreamType).toList());
+  }
+
+  private static Permission getPermission(ProjectionRequest request) {
+    return switch (request.getOperationCase()) {
+      case GET_ROW, LIST_ROWS, MERGE_ROWS, OPERATION_NOT_SET ->
+          forProjection(ROLE_READ, request.getName());
+      case REBUILD -> forProjection(ROLE_DEPLOY, request.getName());
+      default -> NODE_ONLY;
+    };
+  }
+
+  private static Permission getPermission(ClusterRequest request) {
+    return switch (request.getOperationCase()) {
+      case GET_CLUSTER_MAP, GET_CLUSTER_STATUS, GET_NODE_STATUS -> forAnyScope(ROLE_READ);
+      case INITIALIZE_CLUSTER, DECLARE_LOST, SCRUB -> forCluster(ROLE_ADMIN);
+      case UPDATE_MAP ->
+          switch (request.getUpdateMap().getChangeCase()) {
+            case DRAIN_NODE, REMOVE_NODE -> forCluster(ROLE_ADMIN);
+            default -> NODE_ONLY;
+          };
+      default -> NODE_ONLY;
+    };
+  }
+
+  /** A JAR has no application until it is inspected. */
+  private static Permission getPermission(BlobRequest request) {
+    return switch (request.getOperationCase()) {
+      case GET_STATUS, WRITE_CHUNK, READ_CHUNK, FETCH -> forAnyScope(ROLE_DEPLOY);
+      default -> NODE_ONLY;
+    };
+  }
+
+  private static boolean hasOnlyEvents(AppendRequest append) {
+    for (StreamRecord record : append.getRecordsList()) {
+      if (record.getKind() != RecordKind.EVENT) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  /** Returns whether {@code entry} reserves a free stream type for use without an application. */
+  private static boolean reservesPlainStreamType(MetadataEntry entry) {
+    return entry.getKey().startsWith(Protocol.STREAM_TYPE_KEY_PREFIX)
+        && entry.getRevision() == 0
+        && entry.hasValue()
+        && entry.getValue().isEmpty();
+  }
+}

@@ -1,0 +1,62 @@
+package io.pinlog.server.security;
+
+import com.google.common.collect.Iterables;
+import io.pinlog.api.v1.Identity;
+import io.pinlog.api.v1.PartitionState;
+import io.pinlog.api.v1.Response;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+
+/** Removes the applications outside a token's scope from the responses that list applications. */
+public final class ResponseFilter {
+  private ResponseFilter() {}
+
+  public static Response filterResponse(Identity caller, Response response) {
+    List<String> scope = caller.getApplicationsList();
+    if (scope.isEmpty()) {
+      return response;
+    } else if (response.getDeploy().hasApplications()) {
+      Response.Builder filtered = response.toBuilder();
+      filtered
+          .getDeployBuilder()
+          .getApplicationsBuilder()
+          .clearApplications()
+          .addAllApplications(
+              Iterables.filter(
+                  response.getDeploy().getApplications().getApplicationsList(),
+                  state -> scope.contains(state.getDeployment().getApplication())));
+      return filtered.build();
+    } else if (response.getStore().hasPartitionState()) {
+      Response.Builder filtered = response.toBuilder();
+      filtered
+          .getStoreBuilder()
+          .setPartitionState(filterState(scope, response.getStore().getPartitionState()));
+      return filtered.build();
+    }
+    return response;
+  }
+
+  private static PartitionState.Builder filterState(List<String> scope, PartitionState state) {
+    PartitionState.Builder filtered =
+        PartitionState.newBuilder()
+            .setSlots(state.getSlots())
+            .setAppliedIndex(state.getAppliedIndex())
+            .addAllApplications(
+                Iterables.filter(
+                    state.getApplicationsList(),
+                    application -> scope.contains(application.getApplication())))
+            .addAllStreamTypes(
+                Iterables.filter(
+                    state.getStreamTypesList(), type -> scope.contains(type.getStreamType())));
+    Set<String> streamTypes = new HashSet<>();
+    filtered.getStreamTypesList().forEach(type -> streamTypes.add(type.getStreamType()));
+    filtered.getApplicationsList().stream()
+        .flatMap(application -> application.getDeploymentsList().stream())
+        .flatMap(deployment -> deployment.getStreamTypesList().stream())
+        .forEach(type -> streamTypes.add(type.getStreamType()));
+    return filtered.addAllVersionCounts(
+        Iterables.filter(
+            state.getVersionCountsList(), count -> streamTypes.contains(count.getStreamType())));
+  }
+}

@@ -1,0 +1,192 @@
+package io.pinlog.server.security;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.base.Splitter;
+import com.google.common.io.BaseEncoding;
+import io.pinlog.api.PinlogException;
+import io.pinlog.api.Protocol;
+import io.pinlog.api.v1.ErrorCode;
+import io.pinlog.api.v1.Identity;
+import io.pinlog.api.v1.Request;
+import io.pinlog.api.v1.Response;
+import io.pinlog.api.v1.TokenRequest;
+import io.pinlog.api.v1.TokenRole;
+import io.pinlog.client.MetadataClient;
+import io.pinlog.client.PinlogClient;
+import io.pinlog.server.dispatch.MemoryBudget;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+import javax.net.ssl.SSLSession;
+import org.jspecify.annotations.Nullable;
+
+/** The access control of a secured node: certificates for nodes, and tokens for everyone else. */
+public final class TokenAccessControl implements AccessControl, AutoCloseable {
+  private static final Duration METADATA_TIMEOUT = Duration.ofSeconds(5);
+  private static final int MAX_LOOKUPS_PER_REQUEST = 64;
+
+  private final TokenKey key;
+  private final String revocationPrefix;
+  private final AccessCache cache;
+  private final TokenService tokens;
+  private final BooleanSupplier initialized;
+  private final MemoryBudget lookupBudget;
+
+  /**
+   * Starts polling the metadata group.
+   *
+   * @param initialized returns whether the node is in a cluster
+   * @param lookupBudget bounds the requests that wait for a metadata entry
+   */
+  public TokenAccessControl(
+      NodeSecurity security,
+      Path dataDirectory,
+      PinlogClient client,
+      BooleanSupplier initialized,
+      MemoryBudget lookupBudget)
+      throws IOException {
+    this.initialized = initialized;
+    this.lookupBudget = lookupBudget;
+    key = security.getTokenKey();
+    revocationPrefix = key.getRevocationPrefix();
+    MetadataClient metadata = new MetadataClient(client.withTimeout(METADATA_TIMEOUT));
+    tokens = new TokenService(key, metadata);
+    cache = new AccessCache(dataDirectory, metadata, revocationPrefix);
+  }
+
+  @Override
+  public Identity authenticateCaller(@Nullable SSLSession session, @Nullable String authorization) {
+    if (session == null) {
+      throw createRefusal(
+          "The node requires TLS and a token. Set PINLOG_CA_FILE and PINLOG_TOKEN, or use https://");
+    } else if (authorization != null) {
+      Identity caller = key.verifyToken(extractToken(authorization));
+      checkNotRevoked(caller);
+      return caller;
+    } else if (NodeSecurity.isNodeSession(session)) {
+      return Identities.NODE;
+    }
+    throw createRefusal("Expected the header \"Authorization: Bearer TOKEN\", found none");
+  }
+
+  @Override
+  public CompletableFuture<Request> authorizeRequest(Identity caller, Request request) {
+    try {
+      if (caller.getRole() == TokenRole.ROLE_NODE) {
+        return CompletableFuture.completedFuture(Attribution.attributeRequest(caller, request));
+      }
+      checkNotRevoked(caller);
+      Permission permission = AccessPolicy.getPermission(request);
+      Identities.checkRole(caller, permission.role());
+      List<String> missingKeys = listMissingKeys(caller, permission);
+      return missingKeys.isEmpty()
+          ? CompletableFuture.completedFuture(admitRequest(caller, permission, request))
+          : fetchEntries(missingKeys, request)
+              .thenApply(
+                  _ -> {
+                    checkNotRevoked(caller);
+                    return admitRequest(caller, permission, request);
+                  });
+    } catch (PinlogException e) {
+      return CompletableFuture.failedFuture(e);
+    }
+  }
+
+  @Override
+  public CompletableFuture<Response> handleTokenRequest(TokenRequest request) {
+    return CompletableFuture.supplyAsync(
+            () -> tokens.handleRequest(request), Thread::startVirtualThread)
+        .exceptionally(error -> PinlogException.from(error).toResponse());
+  }
+
+  @Override
+  public void close() {
+    cache.close();
+  }
+
+  private List<String> listMissingKeys(Identity caller, Permission permission) {
+    List<String> keys = new ArrayList<>(0);
+    // Before initialization there is no metadata group, and so no revocation.
+    if (!cache.isLoaded() && initialized.getAsBoolean()) {
+      keys.add(revocationPrefix + caller.getName());
+    }
+    if (caller.getApplicationsCount() > 0) {
+      for (String reservationKey : permission.reservationKeys()) {
+        if (cache.findValue(reservationKey) == null) {
+          keys.add(reservationKey);
+        }
+      }
+    }
+    return keys;
+  }
+
+  private CompletableFuture<?> fetchEntries(List<String> keys, Request request) {
+    if (keys.size() > MAX_LOOKUPS_PER_REQUEST) {
+      throw new PinlogException(
+          ErrorCode.LIMIT_EXCEEDED,
+          "Expected at most %d unknown stream types in a request, found %d"
+              .formatted(MAX_LOOKUPS_PER_REQUEST, keys.size()));
+    } else if (lookupBudget.isExhausted()) {
+      throw new PinlogException(ErrorCode.OVERLOADED, "The node's authorization buffer is full");
+    }
+    long cost = keys.size() * MemoryBudget.computeRequestCost(request.getSerializedSize());
+    lookupBudget.chargeBytes(cost);
+    return CompletableFuture.allOf(
+            keys.stream().map(cache::fetchEntry).toArray(CompletableFuture<?>[]::new))
+        .whenComplete((_, _) -> lookupBudget.releaseBytes(cost));
+  }
+
+  private Request admitRequest(Identity caller, Permission permission, Request request) {
+    if (caller.getApplicationsCount() > 0) {
+      if (permission.clusterWide() || !permission.applications().isEmpty()) {
+        Identities.checkScope(caller, permission.applications());
+      }
+      for (String reservationKey : permission.reservationKeys()) {
+        Identities.checkScope(caller, List.of(getApplication(reservationKey)));
+      }
+    }
+    return Attribution.attributeRequest(caller, request);
+  }
+
+  /** A name that no application has reserved counts as an application of its own. */
+  private String getApplication(String reservationKey) {
+    String application = cache.findValue(reservationKey);
+    if (application != null && !application.isEmpty()) {
+      return application;
+    }
+    String prefix =
+        reservationKey.startsWith(Protocol.STREAM_TYPE_KEY_PREFIX)
+            ? Protocol.STREAM_TYPE_KEY_PREFIX
+            : Protocol.PROJECTION_KEY_PREFIX;
+    return reservationKey.substring(prefix.length());
+  }
+
+  private void checkNotRevoked(Identity caller) {
+    if (cache.isRevoked(caller.getName())) {
+      throw createRefusal("Token " + caller.getName() + " is revoked");
+    }
+  }
+
+  /** Basic authentication, with the token as the password, lets a browser prompt for the token. */
+  private static String extractToken(String authorization) {
+    List<String> words = Splitter.on(' ').omitEmptyStrings().splitToList(authorization);
+    if (words.size() == 2 && words.getFirst().equalsIgnoreCase("Bearer")) {
+      return words.getLast();
+    } else if (words.size() == 2
+        && words.getFirst().equalsIgnoreCase("Basic")
+        && BaseEncoding.base64().canDecode(words.getLast())) {
+      String login = new String(BaseEncoding.base64().decode(words.getLast()), UTF_8);
+      return login.substring(login.indexOf(':') + 1).strip();
+    }
+    throw createRefusal("Expected the header \"Authorization: Bearer TOKEN\", found another form");
+  }
+
+  private static PinlogException createRefusal(String message) {
+    return new PinlogException(ErrorCode.UNAUTHENTICATED, message);
+  }
+}

@@ -1,0 +1,621 @@
+openapi: 3.1.0
+info:
+  title: Pinlog HTTP API
+  version: "1"
+  description: >-
+    Every node serves this API and forwards each request to the right leader. Unknown fields and
+    query parameters are errors. A request that is repeated with the same requestId gets its
+    original result. On a secured cluster, x-role is the lowest role that an operation needs.
+servers:
+  - url: /
+security:
+  - token: []
+paths:
+  /v1/workflows/{type}/{key}/signals:
+    post:
+      operationId: sendSignal
+      summary: Send a signal. A start signal creates the workflow.
+      x-role: write
+      parameters:
+        - $ref: "#/components/parameters/type"
+        - $ref: "#/components/parameters/key"
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/Signal"}}}
+      responses:
+        "200":
+          description: Success.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Step"}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/workflows/{type}/{key}:
+    get:
+      operationId: getWorkflow
+      summary: Read a workflow's head and state.
+      x-role: read
+      parameters:
+        - $ref: "#/components/parameters/type"
+        - $ref: "#/components/parameters/key"
+      responses:
+        "200":
+          description: Success.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Workflow"}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/workflows/{type}/{key}/cancel:
+    post:
+      operationId: cancelWorkflow
+      summary: Close a workflow without running its logic.
+      x-role: write
+      parameters:
+        - $ref: "#/components/parameters/type"
+        - $ref: "#/components/parameters/key"
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/Cancellation"}}}
+      responses:
+        "200":
+          description: Success.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Step"}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/workflows/{type}/{key}/unpark:
+    post:
+      operationId: unparkWorkflow
+      summary: Let a parked workflow run again.
+      x-role: write
+      parameters:
+        - $ref: "#/components/parameters/type"
+        - $ref: "#/components/parameters/key"
+      responses:
+        "200":
+          description: Success.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Workflow"}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/workflows:
+    get:
+      operationId: listWorkflows
+      summary: List heads. Continue until cursor is null.
+      x-role: read
+      parameters:
+        - $ref: "#/components/parameters/typeFilter"
+        - $ref: "#/components/parameters/logicVersion"
+        - $ref: "#/components/parameters/status"
+        - $ref: "#/components/parameters/cursor"
+        - $ref: "#/components/parameters/limit"
+      responses:
+        "200":
+          description: Success.
+          content: {application/json: {schema: {$ref: "#/components/schemas/WorkflowPage"}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/streams/{type}/{key}:
+    get:
+      operationId: readStream
+      summary: Read a page of records.
+      x-role: read
+      parameters:
+        - $ref: "#/components/parameters/type"
+        - $ref: "#/components/parameters/key"
+        - $ref: "#/components/parameters/from"
+        - $ref: "#/components/parameters/limit"
+      responses:
+        "200":
+          description: Success.
+          content: {application/json: {schema: {$ref: "#/components/schemas/RecordPage"}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/streams/{type}/{key}/handoff:
+    post:
+      operationId: handOffStream
+      summary: Give a stream to a new writer, and fence the old one.
+      x-role: write
+      parameters:
+        - $ref: "#/components/parameters/type"
+        - $ref: "#/components/parameters/key"
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/Handoff"}}}
+      responses:
+        "200":
+          description: Success.
+          content: {application/json: {schema: {$ref: "#/components/schemas/HandoffResult"}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/streams/{type}/{key}/records:
+    post:
+      operationId: appendRecords
+      summary: Append all records or none.
+      x-role: write
+      parameters:
+        - $ref: "#/components/parameters/type"
+        - $ref: "#/components/parameters/key"
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/Append"}}}
+      responses:
+        "200":
+          description: Success.
+          content: {application/json: {schema: {$ref: "#/components/schemas/AppendResult"}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/streams:
+    get:
+      operationId: listStreams
+      summary: List heads. Continue until cursor is null.
+      x-role: read
+      parameters:
+        - $ref: "#/components/parameters/typeFilter"
+        - $ref: "#/components/parameters/logicVersion"
+        - $ref: "#/components/parameters/status"
+        - $ref: "#/components/parameters/cursor"
+        - $ref: "#/components/parameters/limit"
+      responses:
+        "200":
+          description: Success.
+          content: {application/json: {schema: {$ref: "#/components/schemas/StreamPage"}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/changes:
+    get:
+      operationId: readChanges
+      summary: Read the next page of a subscription.
+      x-role: read
+      parameters:
+        - $ref: "#/components/parameters/types"
+        - $ref: "#/components/parameters/cursor"
+        - $ref: "#/components/parameters/waitMs"
+      responses:
+        "200":
+          description: Success.
+          content: {application/json: {schema: {$ref: "#/components/schemas/ChangePage"}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/projections/{name}:
+    get:
+      operationId: getProjection
+      summary: Read a projection's watermarks and lag.
+      x-role: read
+      parameters:
+        - $ref: "#/components/parameters/name"
+      responses:
+        "200":
+          description: Success.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Projection"}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/projections/{name}/rows:
+    get:
+      operationId: listProjectionRows
+      summary: Read a page of rows.
+      x-role: read
+      parameters:
+        - $ref: "#/components/parameters/name"
+        - $ref: "#/components/parameters/after"
+        - $ref: "#/components/parameters/limit"
+      responses:
+        "200":
+          description: Success.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Projection"}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/projections/{name}/rows/{key}:
+    get:
+      operationId: getProjectionRow
+      summary: Read one row, or none.
+      x-role: read
+      parameters:
+        - $ref: "#/components/parameters/name"
+        - $ref: "#/components/parameters/key"
+      responses:
+        "200":
+          description: Success.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Projection"}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/deployments:
+    post:
+      operationId: deployRelease
+      summary: Deploy a JAR of at most 512 MiB, and await the rollout.
+      x-role: deploy
+      parameters:
+        - $ref: "#/components/parameters/requestId"
+        - $ref: "#/components/parameters/takeover"
+        - $ref: "#/components/parameters/dryRun"
+        - $ref: "#/components/parameters/ramp"
+      requestBody:
+        required: true
+        content: {application/java-archive: {schema: {type: string, format: binary}}}
+      responses:
+        "200":
+          description: Success.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Rollout"}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/applications/{application}/rollback:
+    post:
+      operationId: rollBackApplication
+      summary: Undo a deploy, and await the rollout.
+      x-role: deploy
+      parameters:
+        - $ref: "#/components/parameters/application"
+      requestBody:
+        required: false
+        content: {application/json: {schema: {$ref: "#/components/schemas/Rollback"}}}
+      responses:
+        "200":
+          description: Success.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Rollout"}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/applications/{application}/finalize:
+    post:
+      operationId: finalizeTakeover
+      summary: End shadow execution, and await the rollout.
+      x-role: deploy
+      parameters:
+        - $ref: "#/components/parameters/application"
+      requestBody:
+        required: false
+        content: {application/json: {schema: {$ref: "#/components/schemas/Finalization"}}}
+      responses:
+        "200":
+          description: Success.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Rollout"}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/applications/{application}/generations:
+    get:
+      operationId: listGenerations
+      summary: List an application's generations, and who requested each.
+      x-role: read
+      parameters:
+        - $ref: "#/components/parameters/application"
+      responses:
+        "200":
+          description: Success.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Generations"}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/applications:
+    get:
+      operationId: listApplications
+      summary: List deployments and unfinished rollouts.
+      x-role: read
+      responses:
+        "200":
+          description: Success.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Applications"}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/cluster:
+    get:
+      operationId: getClusterStatus
+      summary: Report the health of nodes and groups.
+      x-role: read
+      responses:
+        "200":
+          description: Success.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Cluster"}}}
+        default: {$ref: "#/components/responses/Error"}
+  /health/live:
+    get:
+      operationId: checkLiveness
+      summary: Succeed while the process serves requests.
+      security: []
+      responses:
+        "200":
+          description: Success.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Health"}}}
+        default: {$ref: "#/components/responses/Error"}
+  /health/ready:
+    get:
+      operationId: checkReadiness
+      summary: Succeed once the replicas have recovered and the worker is attached.
+      security: []
+      responses:
+        "200":
+          description: Success.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Health"}}}
+        default: {$ref: "#/components/responses/Error"}
+  /metrics:
+    get:
+      operationId: getMetrics
+      summary: Read this node's Prometheus metrics.
+      x-role: read
+      responses:
+        "200":
+          description: Success.
+          content: {text/plain: {schema: {type: string}}}
+        default: {$ref: "#/components/responses/Error"}
+  /openapi.yaml:
+    get:
+      operationId: getApiDescription
+      summary: Read this description.
+      x-role: read
+      responses:
+        "200":
+          description: Success.
+          content: {application/yaml: {schema: {type: string}}}
+        default: {$ref: "#/components/responses/Error"}
+components:
+  securitySchemes:
+    token: {type: http, scheme: bearer, description: From `pinlog token create`. Unused on a cluster that is not secured.}
+  responses:
+    Error:
+      description: A failure. If retryable is true, send the same request again.
+      content: {application/json: {schema: {$ref: "#/components/schemas/Error"}}}
+  parameters:
+    type: {name: type, in: path, required: true, description: The stream type., schema: {type: string}}
+    key: {name: key, in: path, required: true, description: Percent-encoded UTF-8., schema: {type: string}}
+    name: {name: name, in: path, required: true, description: The projection., schema: {type: string}}
+    application: {name: application, in: path, required: true, schema: {type: string}}
+    typeFilter: {name: type, in: query, description: Required with a token that is limited to applications., schema: {type: string}}
+    types: {name: types, in: query, description: Comma-separated stream types., schema: {type: string}}
+    logicVersion: {name: logicVersion, in: query, schema: {type: integer, format: int32}}
+    status: {name: status, in: query, schema: {$ref: "#/components/schemas/Status"}}
+    cursor: {name: cursor, in: query, description: The cursor of the previous page., schema: {type: string}}
+    limit: {name: limit, in: query, description: The most items in the page., schema: {type: integer, format: int32}}
+    from: {name: from, in: query, description: The first position., schema: {type: integer, format: int64}}
+    after: {name: after, in: query, description: The next of the previous page., schema: {type: string}}
+    waitMs: {name: waitMs, in: query, description: How long to wait for a change once caught up., schema: {type: integer, maximum: 60000}}
+    requestId: {name: requestId, in: query, schema: {type: string}}
+    takeover: {name: takeover, in: query, description: Take over the deployed versions that the JAR changes., schema: {type: boolean}}
+    dryRun: {name: dryRun, in: query, description: Run every check and change nothing., schema: {type: boolean}}
+    ramp: {name: ramp, in: query, description: The percentage of new streams that start on the new versions., schema: {type: integer, format: int32}}
+  schemas:
+    Status: {type: string, enum: [OPEN, PARKED, COMPLETED, CANCELLED]}
+    Error:
+      type: object
+      required: [code, message, retryable]
+      properties:
+        code: {type: string}
+        message: {type: string}
+        retryable: {type: boolean}
+        reason: {type: string}
+    Signal:
+      type: object
+      required: [requestId, type, schemaVersion, data]
+      properties:
+        requestId: {type: string}
+        type: {type: string}
+        schemaVersion: {type: integer, format: int32}
+        data: {description: Any JSON value.}
+    Cancellation:
+      type: object
+      required: [requestId]
+      properties:
+        requestId: {type: string}
+        reason: {type: string}
+    Step:
+      type: object
+      required: [position, epoch, logicVersion, digest]
+      properties:
+        position: {type: integer, format: int64}
+        epoch: {type: integer, format: int64}
+        logicVersion: {type: integer, format: int32}
+        digest: {type: [string, "null"]}
+    Head:
+      type: object
+      required: [streamId, status, position, logicVersion, schemaVersion, digest]
+      properties:
+        streamId: {type: string}
+        status: {$ref: "#/components/schemas/Status"}
+        position: {type: integer, format: int64}
+        logicVersion: {type: integer, format: int32}
+        schemaVersion: {type: integer, format: int32}
+        digest: {type: [string, "null"]}
+        parking: {$ref: "#/components/schemas/Parking"}
+    Parking:
+      type: object
+      required: [reason, generation, timeMs]
+      properties:
+        reason: {type: string}
+        generation: {type: integer, format: int64}
+        timeMs: {type: integer, format: int64}
+    Workflow:
+      type: object
+      allOf: [{$ref: "#/components/schemas/Head"}]
+      required: [state]
+      properties:
+        state: {description: Any JSON value.}
+    WorkflowPage:
+      type: object
+      required: [workflows, cursor]
+      properties:
+        workflows: {type: array, items: {$ref: "#/components/schemas/Head"}}
+        cursor: {type: [string, "null"]}
+    StreamPage:
+      type: object
+      required: [streams, cursor]
+      properties:
+        streams: {type: array, items: {$ref: "#/components/schemas/Head"}}
+        cursor: {type: [string, "null"]}
+    Payload:
+      type: object
+      description: A payload that is not JSON uses dataBase64.
+      required: [type, schemaVersion]
+      properties:
+        type: {type: string}
+        schemaVersion: {type: integer, format: int32}
+        data: {description: Any JSON value.}
+        dataBase64: {type: string}
+    Decision:
+      type: object
+      required: [kind]
+      properties:
+        kind: {type: string}
+        name: {type: string}
+        dueTimeMs: {type: integer, format: int64}
+        type: {type: string}
+        schemaVersion: {type: integer, format: int32}
+        data: {description: Any JSON value.}
+    Pin:
+      type: object
+      required: [logicVersion, schemaVersion, engineVersion]
+      properties:
+        logicVersion: {type: integer, format: int32}
+        schemaVersion: {type: integer, format: int32}
+        engineVersion: {type: integer, format: int32}
+    Record:
+      type: object
+      allOf: [{$ref: "#/components/schemas/Payload"}]
+      required: [position, epoch, logIndex, release, requestId, kind, timeMs, decisions, digest]
+      properties:
+        position: {type: integer, format: int64}
+        epoch: {type: integer, format: int64}
+        logIndex: {type: integer, format: int64}
+        release: {type: [string, "null"]}
+        requestId: {type: string}
+        kind: {type: string}
+        timeMs: {type: integer, format: int64}
+        decisions: {type: array, items: {$ref: "#/components/schemas/Decision"}}
+        digest: {type: [string, "null"]}
+        pin: {$ref: "#/components/schemas/Pin"}
+        taskId: {type: string}
+        delivered: {$ref: "#/components/schemas/Payload"}
+    RecordPage:
+      type: object
+      required: [records, next]
+      properties:
+        records: {type: array, items: {$ref: "#/components/schemas/Record"}}
+        next: {type: [integer, "null"], format: int64}
+    Handoff:
+      type: object
+      description: With expectedEpoch and requestId, a compare-and-set. With neither, it takes the stream from any owner.
+      required: [owner]
+      properties:
+        owner: {type: string}
+        expectedEpoch: {type: integer, format: int64}
+        requestId: {type: string}
+    HandoffResult:
+      type: object
+      required: [epoch]
+      properties:
+        epoch: {type: integer, format: int64}
+    NewRecord:
+      type: object
+      allOf: [{$ref: "#/components/schemas/Payload"}]
+      required: [requestId]
+      properties:
+        requestId: {type: string}
+    Append:
+      type: object
+      required: [epoch, expectedPosition, records]
+      properties:
+        epoch: {type: integer, format: int64}
+        expectedPosition: {type: integer, format: int64}
+        records: {type: array, items: {$ref: "#/components/schemas/NewRecord"}}
+    AppendResult:
+      type: object
+      required: [position, epoch, logIndex, duplicate]
+      properties:
+        position: {type: integer, format: int64}
+        epoch: {type: integer, format: int64}
+        logIndex: {type: integer, format: int64}
+        duplicate: {type: boolean}
+    Change:
+      type: object
+      allOf: [{$ref: "#/components/schemas/Record"}]
+      required: [streamId]
+      properties:
+        streamId: {type: string}
+    SlotRange:
+      type: object
+      required: [start, end]
+      properties:
+        start: {type: integer, format: int32}
+        end: {type: integer, format: int32}
+    Watermark:
+      type: object
+      required: [slots, logIndex]
+      properties:
+        slots: {$ref: "#/components/schemas/SlotRange"}
+        logIndex: {type: integer, format: int64}
+    ChangePage:
+      type: object
+      required: [changes, watermarks, caughtUp, cursor]
+      properties:
+        changes: {type: array, items: {$ref: "#/components/schemas/Change"}}
+        watermarks: {type: array, items: {$ref: "#/components/schemas/Watermark"}}
+        caughtUp: {type: boolean}
+        cursor: {type: string}
+    Row:
+      type: object
+      required: [key, value]
+      properties:
+        key: {type: string}
+        value: {description: Any JSON value.}
+    Projection:
+      type: object
+      required: [name, rows, next, lagMs, watermark, partitions]
+      properties:
+        name: {type: string}
+        rows: {type: array, items: {$ref: "#/components/schemas/Row"}}
+        next: {type: [string, "null"]}
+        lagMs: {type: integer, format: int64}
+        watermark: {type: object, description: A log index for each group ID., additionalProperties: {type: integer, format: int64}}
+        partitions: {type: array, items: {type: object}}
+    Rollback:
+      type: object
+      properties:
+        toGeneration: {type: integer, format: int64}
+        park: {type: boolean}
+        dryRun: {type: boolean}
+        requestId: {type: string}
+    Finalization:
+      type: object
+      properties:
+        requestId: {type: string}
+    RolloutRequest:
+      type: object
+      required: [requestId, application, dryRun, requestedBy]
+      properties:
+        requestId: {type: string}
+        application: {type: string}
+        dryRun: {type: boolean}
+        requestedBy: {type: string}
+    Rollout:
+      type: object
+      description: The message Rollout of deployment.proto.
+      required: [request, phase, generation, unchanged, changes, notes]
+      properties:
+        request: {$ref: "#/components/schemas/RolloutRequest"}
+        phase: {type: string}
+        generation: {type: integer, format: int64}
+        unchanged: {type: boolean}
+        changes: {type: array, items: {type: object}}
+        notes: {type: array, items: {type: string}}
+    Deployment:
+      type: object
+      description: The message Deployment of deployment.proto.
+      required: [application, generation, currentRelease, streamTypes, projections]
+      properties:
+        application: {type: string}
+        generation: {type: integer, format: int64}
+        currentRelease: {type: [string, "null"]}
+        streamTypes: {type: array, items: {type: object}}
+        projections: {type: array, items: {type: object}}
+    Generation:
+      type: object
+      required: [deployment, request, timeMs]
+      properties:
+        deployment: {$ref: "#/components/schemas/Deployment"}
+        request: {$ref: "#/components/schemas/RolloutRequest"}
+        timeMs: {type: integer, format: int64}
+    Generations:
+      type: object
+      required: [generations]
+      properties:
+        generations: {type: array, items: {$ref: "#/components/schemas/Generation"}}
+    Application:
+      type: object
+      required: [deployment, installedGeneration]
+      properties:
+        deployment: {$ref: "#/components/schemas/Deployment"}
+        installedGeneration: {type: integer, format: int64}
+        rollout: {$ref: "#/components/schemas/Rollout"}
+    Applications:
+      type: object
+      required: [applications]
+      properties:
+        applications: {type: array, items: {$ref: "#/components/schemas/Application"}}
+    Cluster:
+      type: object
+      description: The message ClusterStatus of cluster.proto.
+      required: [clusterId, available, healthy, balanced, nodes, groups]
+      properties:
+        clusterId: {type: string}
+        available: {type: boolean}
+        healthy: {type: boolean}
+        balanced: {type: boolean}
+        nodes: {type: array, items: {type: object}}
+        groups: {type: array, items: {type: object}}
+    Health:
+      type: object
+      required: [status]
+      properties:
+        status: {type: string}
