@@ -1,6 +1,5 @@
 package io.pinlog.cli.local;
 
-import io.pinlog.harness.cluster.SmallJvms;
 import io.pinlog.api.PinlogException;
 import io.pinlog.api.Protocol;
 import io.pinlog.api.v1.ErrorCode;
@@ -11,6 +10,7 @@ import io.pinlog.client.Credentials;
 import io.pinlog.harness.cluster.ClusterFile;
 import io.pinlog.harness.cluster.LocalCluster;
 import io.pinlog.harness.cluster.LocalClusterOptions;
+import io.pinlog.harness.cluster.SmallJvms;
 import io.pinlog.server.security.CertificateAuthority;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -54,7 +54,10 @@ public final class StartCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException {
     LocalClusterOptions options =
-        new LocalClusterOptions(directory).setNodeCount(nodeCount).setBasePort(basePort).setSmallJvms(SmallJvms.isOversubscribed(nodeCount));
+        new LocalClusterOptions(directory)
+            .setNodeCount(nodeCount)
+            .setBasePort(basePort)
+            .setSmallJvms(SmallJvms.isOversubscribed(nodeCount));
     configureSecurity(options);
     LocalCluster.start(options).detach();
     ClusterFile clusterFile = ClusterFile.readFrom(directory);
