@@ -58,6 +58,10 @@ final class AccountReleases {
       compileRelease(
           SOURCE.replace("// MIGRATION", "static { causeFailure(\"block:initializer\"); }"));
 
+  /** Its transfers send a signal that waits for the monitor of the string {@code block:step}. */
+  static final ByteString BLOCKING_TRANSFER =
+      compileRelease(SOURCE.replace("new Deposit(amount)", "new Fail(\"block:step\")"));
+
   private AccountReleases() {}
 
   static byte[] getJar(ByteString release) {

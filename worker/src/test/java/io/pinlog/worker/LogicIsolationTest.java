@@ -65,6 +65,21 @@ class LogicIsolationTest extends WorkerTestBase {
   }
 
   @Test
+  void uninterruptibleSignalFromAWorkflowParksTheSenderInsteadOfBeingRetried() {
+    partition.deployVersions(assignVersion(1, AccountReleases.BLOCKING_TRANSFER));
+    worker.sendDeposit(STREAM, 1);
+    worker.sendDeposit(OTHER_STREAM, 1);
+    blockCalls("block:step");
+    worker.sendSignal(STREAM, "Transfer", "{'target':'" + OTHER_STREAM + "','count':1}");
+    waitUntil(() -> partition.getHead(STREAM).hasParking());
+    assertThat(partition.getHead(STREAM).getParking().getReason()).contains(OTHER_STREAM);
+
+    releaseMonitor();
+    Futures.await(worker.client.unparkWorkflow(STREAM));
+    waitForBalance(OTHER_STREAM, 500);
+  }
+
+  @Test
   void uninterruptibleReplayParksItsStream() {
     worker.sendDeposit(STREAM, 1);
     worker.sendSignal(STREAM, "Fail", BLOCKING_INPUT);
@@ -100,6 +115,6 @@ class LogicIsolationTest extends WorkerTestBase {
             });
     acquisition.join();
     worker.runtime.close();
-    worker = partition.startWorker(Duration.ofSeconds(1), 256 << 20);
+    worker = partition.startWorker(Duration.ofSeconds(2), 256 << 20);
   }
 }

@@ -26,10 +26,35 @@ class ShadowTest extends WorkerTestBase {
                 .getMessage())
         .contains("position 2", "{\"amount\":13}", "{\"amount\":0}");
     assertThat(partition.readRecords(STREAM)).hasSize(2);
-    assertThat(worker.mismatches).extracting(ShadowMismatch::release).containsExactly(DIVERGENT);
+    assertThat(worker.mismatches).extracting(ShadowMismatch::release).containsOnly(DIVERGENT);
 
     partition.deployVersions(assignVersion(1, ORIGINAL));
     assertThat(Futures.await(worker.startDeposit(STREAM, "r", 13)).getPosition()).isEqualTo(2);
+  }
+
+  @Test
+  void nextOwnerReportsTheMismatchAgain() {
+    worker.sendDeposit(STREAM, 1);
+    deployTakeover(DIVERGENT);
+    assertFailure(worker.startDeposit(STREAM, "r", 13), ErrorCode.STREAM_PARKED);
+    restartWorker();
+    waitUntil(() -> !worker.mismatches.isEmpty());
+    assertThat(worker.mismatches.getFirst().release()).isEqualTo(DIVERGENT);
+  }
+
+  @Test
+  void mismatchIsReportedAlthoughTheOutcomeOfParkingIsUnknown() {
+    worker.sendDeposit(STREAM, 1);
+    deployTakeover(DIVERGENT);
+    worker.interceptNext(
+        request -> request.getStoreCommand().hasSetParking(),
+        request ->
+            partition
+                .execute(request)
+                .thenCompose(_ -> TestWorker.createFailure(ErrorCode.UNAVAILABLE)));
+    assertFailure(worker.startDeposit(STREAM, "r", 13), ErrorCode.UNAVAILABLE);
+    waitUntil(() -> !worker.mismatches.isEmpty());
+    assertThat(worker.mismatches.getFirst().streamId()).isEqualTo(STREAM);
   }
 
   @Test
@@ -39,7 +64,7 @@ class ShadowTest extends WorkerTestBase {
 
     assertFailure(
         worker.startSignal(STREAM, "w", "Withdraw", "{'amount':5}"), ErrorCode.STREAM_PARKED);
-    assertThat(worker.mismatches).hasSize(1);
+    assertThat(worker.mismatches).extracting(ShadowMismatch::streamId).containsOnly(STREAM);
   }
 
   @Test
@@ -48,7 +73,7 @@ class ShadowTest extends WorkerTestBase {
 
     assertFailure(worker.startDeposit(STREAM, "r", 13), ErrorCode.DIGEST_MISMATCH);
     assertThat(partition.getHead(STREAM).getNextPosition()).isZero();
-    assertThat(worker.mismatches).hasSize(1);
+    assertThat(worker.mismatches).extracting(ShadowMismatch::streamId).containsOnly(STREAM);
   }
 
   @Test
@@ -76,7 +101,7 @@ class ShadowTest extends WorkerTestBase {
     deployTakeover(DIVERGENT);
 
     assertFailure(worker.startDeposit(STREAM, "r", 1), ErrorCode.STREAM_PARKED);
-    assertThat(worker.mismatches).hasSize(1);
+    assertThat(worker.mismatches).extracting(ShadowMismatch::streamId).containsOnly(STREAM);
   }
 
   @Test

@@ -22,7 +22,6 @@ import java.util.List;
 
 /** A client that deploys, takes over, rolls back, finalizes and migrates at random. */
 final class ReleaseOperator {
-  private static final long MAX_THINK_MILLIS = 3_000;
 
   private final WorkflowCluster cluster;
   private final Scheduler scheduler;
@@ -42,8 +41,12 @@ final class ReleaseOperator {
     while (cluster.application.getGeneration() == 0) {
       runRollout(createRequest().setDeploy(createOptions(ReleaseVariant.ORIGINAL)).build());
     }
-    while (cluster.isInFaultPhase()) {
-      cluster.sleepFor(scheduler.random.nextLong(MAX_THINK_MILLIS));
+    // An early end leaves time in which no further rollout can conceal a stuck one.
+    int maxRequestCount =
+        scheduler.drawElement(List.of(3, 6, Integer.MAX_VALUE, Integer.MAX_VALUE));
+    int maxThinkMillis = scheduler.drawElement(List.of(300, 3_000));
+    while (cluster.isInFaultPhase() && requestCount < maxRequestCount) {
+      cluster.sleepFor(scheduler.random.nextLong(maxThinkMillis));
       boolean canMigrate =
           Deployments.findAssignment(
                   cluster.application.getState().getDeployment(), ReleaseVariant.APPLICATION, 2)

@@ -3,6 +3,7 @@ package io.pinlog.simulator.workflow;
 import io.pinlog.api.Failures;
 import io.pinlog.api.PinlogException;
 import io.pinlog.api.RequestExecutor;
+import io.pinlog.api.v1.BlobResponse;
 import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.api.v1.Request;
 import io.pinlog.api.v1.Response;
@@ -50,6 +51,11 @@ final class RequestRouter implements RequestExecutor {
   public CompletableFuture<Response> execute(Request request) {
     if (request.hasCluster()) {
       return CompletableFuture.completedFuture(cluster.createMapResponse());
+    }
+    if (request.hasBlob()) {
+      // Every simulated node already has every release.
+      return CompletableFuture.completedFuture(
+          Response.newBuilder().setBlob(BlobResponse.getDefaultInstance()).build());
     }
     Request.Builder seeded = request.toBuilder();
     if (request.hasMetadataCommand()) {

@@ -12,7 +12,9 @@ import io.pinlog.client.Futures;
 import io.pinlog.client.WorkflowClient;
 import io.pinlog.simulator.Scheduler;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -21,6 +23,7 @@ import java.util.stream.Stream;
 /** A client that signals, queries, cancels and unparks workflows, and checks each response. */
 final class WalletUser {
   private static final long MILLIS_PER_NEW_STREAM = 1_500;
+  private static final double BURST_PROBABILITY = 0.01;
   private static final Set<ErrorCode> EXPECTED_FAILURES =
       Set.of(
           ErrorCode.UNAVAILABLE,
@@ -60,11 +63,15 @@ final class WalletUser {
 
   private void sendRandomRequest() {
     StreamModel stream = cluster.application.getStream(drawStreamId());
+    int initialCount = stream.records.size();
     int percentile = scheduler.random.nextInt(100);
-    if (percentile < 20) {
-      int initialCount = stream.records.size();
+    if (scheduler.drawBoolean(BURST_PROBABILITY)) {
+      sendBurst(stream.streamId);
+    } else if (percentile < 20) {
+
       awaitResponse(
               stream,
+              initialCount,
               percentile < 2
                   ? client.unparkWorkflow(stream.streamId)
                   : client.getWorkflow(stream.streamId))
@@ -74,7 +81,7 @@ final class WalletUser {
                 cluster.coverage.incrementCount(WorkflowPath.QUERY_ANSWERED);
               });
     } else if (percentile < 21) {
-      awaitResponse(stream, client.cancelWorkflow(stream.streamId, name, "simulated"))
+      awaitResponse(stream, initialCount, client.cancelWorkflow(stream.streamId, name, "simulated"))
           .ifPresent(response -> stream.checkAcknowledgement(name, response));
     } else if (percentile < 35 && !sentSignals.isEmpty()) {
       sendSignal(percentile < 28 ? sentSignals.getLast() : scheduler.drawElement(sentSignals));
@@ -83,11 +90,34 @@ final class WalletUser {
     }
   }
 
+  /** Either fills one stream's queue, or creates more streams than one page of a job holds. */
+  private void sendBurst(String streamId) {
+    boolean createsStreams = scheduler.drawBoolean(0.04);
+    Map<SignalRequest, CompletableFuture<SignalResponse>> responses = new LinkedHashMap<>();
+    int initialCount = createsStreams ? 0 : cluster.application.getStream(streamId).records.size();
+    for (int index = 0; index < (createsStreams ? 600 : 12); index++) {
+      SignalRequest signal =
+          createsStreams
+              ? createSignal(streamId + "-" + index, createDeposit(2))
+              : createSignal(streamId, drawPayload());
+      responses.put(signal, client.sendSignal(signal));
+    }
+    responses.forEach((signal, response) -> checkSignal(signal, initialCount, response));
+  }
+
   private boolean sendSignal(SignalRequest signal) {
+    return checkSignal(
+        signal,
+        cluster.application.getStream(signal.getStreamId()).records.size(),
+        client.sendSignal(signal));
+  }
+
+  /** Returns whether the signal was acknowledged. */
+  private boolean checkSignal(
+      SignalRequest signal, int initialCount, CompletableFuture<SignalResponse> result) {
     StreamModel stream = cluster.application.getStream(signal.getStreamId());
-    int initialCount = stream.records.size();
     try {
-      Optional<SignalResponse> acknowledgement = awaitResponse(stream, client.sendSignal(signal));
+      Optional<SignalResponse> acknowledgement = awaitResponse(stream, initialCount, result);
       acknowledgement.ifPresent(
           response -> {
             stream.checkAcknowledgement(signal.getRequestId(), response);
@@ -104,9 +134,12 @@ final class WalletUser {
     }
   }
 
-  /** Waits for a request that has just been sent. The result is empty after an expected failure. */
-  private static <T> Optional<T> awaitResponse(StreamModel stream, CompletableFuture<T> response) {
-    boolean existed = !stream.records.isEmpty();
+  /**
+   * Waits for a request sent after {@code initialCount} records. Empty after an expected failure.
+   */
+  private static <T> Optional<T> awaitResponse(
+      StreamModel stream, int initialCount, CompletableFuture<T> response) {
+
     try {
       return Optional.of(Futures.await(response));
     } catch (PinlogException e) {
@@ -117,7 +150,7 @@ final class WalletUser {
       boolean impliesAbsence =
           e.getCode() == ErrorCode.NOT_FOUND || e.getCode() == ErrorCode.DIGEST_MISMATCH;
       WorkflowInvariant.LINEARIZABLE_QUERY.checkCondition(
-          !existed || !impliesAbsence,
+          initialCount == 0 || !impliesAbsence,
           () -> stream.streamId + " exists, but a request got " + e.getFailure());
       return Optional.empty();
     }

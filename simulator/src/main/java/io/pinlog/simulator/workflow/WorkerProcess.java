@@ -25,6 +25,7 @@ final class WorkerProcess {
 
   private final WorkflowCluster cluster;
   private final Scheduler scheduler;
+  private final long nodeId;
   private final StoreProcess node;
   private final RequestRouter router;
   private final WorkerRuntime runtime;
@@ -36,6 +37,7 @@ final class WorkerProcess {
   WorkerProcess(WorkflowCluster cluster, long nodeId, StoreProcess node) {
     this.cluster = cluster;
     this.scheduler = cluster.scheduler;
+    this.nodeId = nodeId;
     this.node = node;
     // A pause affects either the whole machine or only its store process.
     boolean pausesWithNode = scheduler.drawBoolean(0.5);
@@ -135,6 +137,10 @@ final class WorkerProcess {
       cluster
           .getPartition(request.getSlot())
           .recordSender(request.getStoreCommand().getAppend(), runtime.getContext().getOwner());
+    } else if (request.hasMetadataCommand()
+        || request.getStoreCommand().hasSetParking()
+        || request.getStoreCommand().hasInstallDeployment()) {
+      cluster.scheduleTargetedFault(nodeId);
     }
     return router.execute(request);
   }

@@ -46,6 +46,7 @@ final class WorkflowCluster {
 
   private final Map<Long, WorkerProcess> workersByNodeId = new HashMap<>();
   private final double messageFaultProbability;
+  private final double targetedFaultProbability;
   private final long faultPhaseTimeoutMillis;
   private final int maxFaultIntervalMillis;
   private long maxClockOffsetMillis;
@@ -70,6 +71,7 @@ final class WorkflowCluster {
             Stream.<Workload>concat(Stream.of(application), partitions.stream()).toList(),
             FAULT_PHASE_MILLIS);
     messageFaultProbability = scheduler.drawElement(List.of(0.0, 0.002, 0.01, 0.04));
+    targetedFaultProbability = scheduler.drawElement(List.of(0.0, 0.03, 0.15));
     faultPhaseTimeoutMillis = scheduler.drawElement(List.of(400L, 2_500L, REQUEST_TIMEOUT_MILLIS));
     maxFaultIntervalMillis = scheduler.drawElement(List.of(1_000, 3_000, 10_000));
     scheduler.scheduleTask(0, this::superviseWorkers);
@@ -152,6 +154,13 @@ final class WorkflowCluster {
     end.join();
   }
 
+  /** Sometimes disturbs a worker just after it has sent one of its rare, multi-step commands. */
+  void scheduleTargetedFault(long nodeId) {
+    if (scheduler.drawBoolean(targetedFaultProbability)) {
+      scheduler.scheduleTask(scheduler.drawDuration(100), () -> injectWorkerFault(nodeId));
+    }
+  }
+
   void stopWorkers() {
     stopped = true;
     startedWorkers.forEach(WorkerProcess::crashProcess);
@@ -196,9 +205,12 @@ final class WorkflowCluster {
     }
     scheduler.scheduleTask(
         1L + scheduler.random.nextInt(maxFaultIntervalMillis), this::injectFaults);
-    long nodeId = drawLeaderHint(scheduler.random.nextInt(partitions.size() + 1));
+    injectWorkerFault(drawLeaderHint(scheduler.random.nextInt(partitions.size() + 1)));
+  }
+
+  private void injectWorkerFault(long nodeId) {
     WorkerProcess worker = findWorker(nodeId);
-    if (worker == null) {
+    if (worker == null || !isInFaultPhase()) {
       return;
     }
     WorkflowPath fault =

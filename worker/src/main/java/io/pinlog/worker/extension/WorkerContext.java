@@ -39,7 +39,7 @@ public interface WorkerContext {
   /** Returns a release from the cache, and blocks while it loads. The caller must not close it. */
   Release getRelease(ByteString release);
 
-  /** Calls user code once, and waits for it until the step timeout. */
+  /** Calls user code on the current thread, and interrupts it after the step timeout. */
   <T> T runLogic(Supplier<T> logic);
 
   /**

@@ -3,8 +3,10 @@ package io.pinlog.worker.logic;
 import com.sun.management.ThreadMXBean;
 import io.pinlog.api.PinlogException;
 import io.pinlog.api.v1.ErrorCode;
+import io.pinlog.api.v1.Failure;
 import java.lang.management.ManagementFactory;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** One call of user code on the thread that creates this object, as the watchdog observes it. */
 final class LogicCall {
@@ -22,7 +24,7 @@ final class LogicCall {
   private final Thread caller = Thread.currentThread();
   private final long maxTickCount;
   private final long maxHeapGrowthBytes;
-  private final Consumer<PinlogException> abandonmentHandler;
+  private final @Nullable Consumer<PinlogException> abandonmentHandler;
 
   private long tickCount;
   private long runnableTickCount;
@@ -32,8 +34,11 @@ final class LogicCall {
   private boolean heapExceeded;
   private boolean finished;
 
+  /** Without an {@code abandonmentHandler}, the call is only interrupted. */
   LogicCall(
-      long maxTickCount, long maxHeapGrowthBytes, Consumer<PinlogException> abandonmentHandler) {
+      long maxTickCount,
+      long maxHeapGrowthBytes,
+      @Nullable Consumer<PinlogException> abandonmentHandler) {
     this.maxTickCount = maxTickCount;
     this.maxHeapGrowthBytes = maxHeapGrowthBytes;
     this.abandonmentHandler = abandonmentHandler;
@@ -56,20 +61,26 @@ final class LogicCall {
       caller.interrupt();
       interrupted = true;
     }
-    if (tickCount - GRACE_TICK_COUNT > maxTickCount && abandonedTickCount++ == 0) {
+    if (abandonmentHandler != null
+        && tickCount - GRACE_TICK_COUNT > maxTickCount
+        && abandonedTickCount++ == 0) {
       abandonmentHandler.accept(
           new PinlogException(
-              ErrorCode.LOGIC_FAILED,
-              "expected the code to return within %d ms, found it in a JDK method or a static initializer that cannot be interrupted"
-                  .formatted(maxTickCount * TICK_MS)));
+              Failure.newBuilder()
+                  .setCode(ErrorCode.LOGIC_FAILED)
+                  .setReason(LogicWatchdog.ABANDONED_REASON)
+                  .setMessage(
+                      "expected the code to return within %d ms, found it in a JDK method or a static initializer that cannot be interrupted"
+                          .formatted(maxTickCount * TICK_MS))
+                  .build()));
     }
     runnableTickCount = caller.getState() == Thread.State.RUNNABLE ? runnableTickCount + 1 : 0;
     return caller.isVirtual() && runnableTickCount >= BUSY_TICK_COUNT;
   }
 
-  /** Returns the number of ticks for which the call has been running although abandoned. */
-  synchronized long getAbandonedTickCount() {
-    return abandonedTickCount;
+  /** Returns whether the call has kept running for {@code delayTickCount} after its abandonment. */
+  synchronized boolean needsRestart(long delayTickCount) {
+    return abandonedTickCount > delayTickCount;
   }
 
   synchronized void restartDeadline() {

@@ -19,6 +19,7 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import jdk.management.VirtualThreadSchedulerMXBean;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -37,9 +38,12 @@ import org.slf4j.LoggerFactory;
  * too much is therefore repeated on a platform thread, and fails only if it is the cause.
  */
 public final class LogicWatchdog implements AutoCloseable {
+  /** The reason in the failure of an abandoned call. Repeating such a call costs a restart. */
+  public static final String ABANDONED_REASON = "CALL_ABANDONED";
+
   private static final Logger LOG = LoggerFactory.getLogger(LogicWatchdog.class);
   private static final int MAX_ADDED_CARRIERS = 128;
-  private static final int INITIALIZATION_TIMEOUT_FACTOR = 4;
+  private static final long CLASS_LOADING_TICK_COUNT = 15_000 / LogicCall.TICK_MS;
   // A stream parks after at most this many failed calls: two attempts on each of two releases.
   private static final int RESTART_DELAY_FACTOR = 4;
 
@@ -99,14 +103,14 @@ public final class LogicWatchdog implements AutoCloseable {
   }
 
   /**
-   * Calls code with side effects on the current thread, which an abandoned call blocks until the
-   * restart. Heap growth gives {@code UNAVAILABLE}, because its cause is unknown.
+   * Calls code with side effects on the current thread. Heap growth gives {@code UNAVAILABLE},
+   * because its cause is unknown. The call is never abandoned: a projector would repeat it after
+   * each restart.
    */
   public <T> T runLogicOnce(Supplier<T> logic) {
     try {
-      return runCall(stepTickCount, _ -> logic.get(), _ -> {});
-    } catch (CallAbandonedError e) {
-      throw new PinlogException(ErrorCode.LOGIC_FAILED, "The logic exceeded its deadline", e);
+      return runCall(stepTickCount, _ -> logic.get(), null);
+
     } catch (LogicCall.HeapGrowthException e) {
       throw new PinlogException(
           ErrorCode.UNAVAILABLE,
@@ -120,13 +124,12 @@ public final class LogicWatchdog implements AutoCloseable {
   <T> T runInitialization(Supplier<T> code) {
     return runOnThread(
         platformThreads,
-        handler ->
-            runCall(INITIALIZATION_TIMEOUT_FACTOR * stepTickCount, _ -> code.get(), handler));
+        handler -> runCall(CLASS_LOADING_TICK_COUNT + stepTickCount, _ -> code.get(), handler));
   }
 
   /** Calls, on the current thread, user code whose timeout the caller enforces. */
   public <T> T runWithoutDeadline(Supplier<T> code) {
-    return runCall(LogicCall.NO_DEADLINE, _ -> code.get(), _ -> {});
+    return runCall(LogicCall.NO_DEADLINE, _ -> code.get(), null);
   }
 
   /** Returns a future that completes when an abandoned call has kept running for too long. */
@@ -153,7 +156,7 @@ public final class LogicWatchdog implements AutoCloseable {
   private <T> T runCall(
       long maxTickCount,
       Function<LogicCall, T> code,
-      Consumer<PinlogException> abandonmentHandler) {
+      @Nullable Consumer<PinlogException> abandonmentHandler) {
     LogicCall call = new LogicCall(maxTickCount, heapLimit.maxGrowthBytes(), abandonmentHandler);
     try {
       calls.add(call);
@@ -189,8 +192,7 @@ public final class LogicWatchdog implements AutoCloseable {
       long heapBytes = heapLimit.usedBytes().getAsLong();
       for (LogicCall call : calls) {
         busyCallCount += call.countTick(heapBytes) ? 1 : 0;
-        if (call.getAbandonedTickCount()
-                > RESTART_DELAY_FACTOR * (stepTickCount + LogicCall.GRACE_TICK_COUNT)
+        if (call.needsRestart(RESTART_DELAY_FACTOR * (stepTickCount + LogicCall.GRACE_TICK_COUNT))
             && !restartRequest.isDone()) {
           LOG.error("A call of user code cannot be interrupted; only a worker restart can end it");
           restartRequest.complete(true);

@@ -1,7 +1,6 @@
 package io.pinlog.worker.stream;
 
 import com.google.protobuf.ByteString;
-import io.pinlog.api.Failures;
 import io.pinlog.api.PinlogException;
 import io.pinlog.api.v1.StreamRecord;
 import io.pinlog.engine.StepResult;
@@ -49,10 +48,11 @@ final class StepRunner {
 
   private static StepResult createRefusal(WorkflowInstance instance, PinlogException error) {
     return new StepResult.Refused(
-        Failures.createFailure(
-            error.getCode(),
-            "Stream %s at position %d: %s"
-                .formatted(
-                    instance.getStreamId(), instance.getNextPosition(), error.getMessage())));
+        error.getFailure().toBuilder()
+            .setMessage(
+                "Stream %s at position %d: %s"
+                    .formatted(
+                        instance.getStreamId(), instance.getNextPosition(), error.getMessage()))
+            .build());
   }
 }

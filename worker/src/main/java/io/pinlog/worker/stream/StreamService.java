@@ -10,6 +10,7 @@ import io.pinlog.api.v1.CancelWorkflowRequest;
 import io.pinlog.api.v1.Deployment;
 import io.pinlog.api.v1.Failure;
 import io.pinlog.api.v1.GetWorkflowResponse;
+import io.pinlog.api.v1.Parking;
 import io.pinlog.api.v1.Pin;
 import io.pinlog.api.v1.SignalRequest;
 import io.pinlog.api.v1.SignalResponse;
@@ -17,9 +18,11 @@ import io.pinlog.api.v1.StreamHead;
 import io.pinlog.api.v1.StreamRecord;
 import io.pinlog.api.v1.StreamStatus;
 import io.pinlog.api.v1.Task;
+import io.pinlog.api.v1.VersionAssignment;
 import io.pinlog.client.Futures;
 import io.pinlog.client.StoreClient;
 import io.pinlog.engine.Inputs;
+import io.pinlog.worker.extension.ShadowMismatch;
 import io.pinlog.worker.logic.HistoryReplayer;
 import io.pinlog.worker.logic.HydratedState;
 import io.pinlog.worker.logic.LogicWatchdog;
@@ -35,6 +38,7 @@ import java.util.concurrent.Semaphore;
 import java.util.function.BiPredicate;
 import java.util.function.Function;
 import java.util.function.LongFunction;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -43,6 +47,7 @@ public final class StreamService {
   private static final Logger LOG = LoggerFactory.getLogger(StreamService.class);
   private static final int WARMING_CONCURRENCY = 32;
 
+  private final StreamListener listener;
   private final StreamCache cache;
   private final StreamScheduler scheduler;
 
@@ -57,6 +62,7 @@ public final class StreamService {
     var services =
         new StreamServices(
             store, releases, watchdog, replayer, new SnapshotWriter(store, watchdog), listener);
+    this.listener = listener;
     cache = new StreamCache(memoryBytes / 3, watchdog);
     scheduler = new StreamScheduler(services, cache, memoryBytes / 8);
   }
@@ -65,11 +71,7 @@ public final class StreamService {
   public static boolean canResume(StreamHead head, Deployment deployment) {
     return head.getParking().getGeneration() < deployment.getGeneration()
         && (head.getStatus() == StreamStatus.STREAM_CANCELLED
-            || Deployments.findAssignment(
-                    deployment,
-                    StreamIds.getType(head.getStreamId()),
-                    head.getPin().getLogicVersion())
-                != null);
+            || findAssignment(head, deployment) != null);
   }
 
   public CompletableFuture<SignalResponse> sendSignal(
@@ -110,6 +112,26 @@ public final class StreamService {
    */
   public CompletableFuture<Boolean> resumeStream(OwnedPartition partition, String streamId) {
     return submitAction(partition, streamId, StreamActions::resumeStream);
+  }
+
+  /**
+   * Reports again the shadow mismatch, if any, that parked a stream under {@code deployment}. The
+   * owner that found it may have failed before its report arrived.
+   */
+  public void repeatMismatchReport(StreamHead head, Deployment deployment) {
+    Parking parking = head.getParking();
+    VersionAssignment assignment = findAssignment(head, deployment);
+    if (parking.getShadowMismatch()
+        && parking.getGeneration() == deployment.getGeneration()
+        && assignment != null) {
+      listener.onShadowMismatch(
+          new ShadowMismatch(
+              deployment.getApplication(),
+              deployment.getGeneration(),
+              assignment.getRelease(),
+              head.getStreamId(),
+              parking.getReason()));
+    }
   }
 
   /** Parks a stream, unless its deployment is no longer at {@code generation}. */
@@ -226,6 +248,12 @@ public final class StreamService {
                 .join();
           }
         });
+  }
+
+  private static @Nullable VersionAssignment findAssignment(
+      StreamHead head, Deployment deployment) {
+    return Deployments.findAssignment(
+        deployment, StreamIds.getType(head.getStreamId()), head.getPin().getLogicVersion());
   }
 
   private <T> CompletableFuture<T> submitAction(

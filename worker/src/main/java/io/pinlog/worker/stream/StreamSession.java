@@ -265,6 +265,7 @@ final class StreamSession {
               .setReason(reason.substring(0, Math.min(reason.length(), MAX_REASON_LENGTH)))
               .setGeneration(deployment.getGeneration())
               .setTimeMs(getTimeMs())
+              .setShadowMismatch(cause.isShadowMismatch())
               .build());
       LOG.error("Stream {} parked: {}", streamId, reason);
     }

@@ -14,6 +14,7 @@ import io.pinlog.api.v1.StreamHead;
 import io.pinlog.api.v1.StreamStatus;
 import io.pinlog.client.Futures;
 import io.pinlog.client.StoreClient;
+import io.pinlog.worker.extension.OwnedApplication;
 import io.pinlog.worker.ownership.OwnedPartition;
 import io.pinlog.worker.stream.StreamService;
 import java.time.Duration;
@@ -25,7 +26,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Finds the streams of one partition that need attention although no request addresses them: parked
- * streams after a deploy, and imported streams whose timers have not started.
+ * streams after a deploy or a failover, and imported streams whose timers have not started.
  */
 public final class StreamSweeper {
   private static final Logger LOG = LoggerFactory.getLogger(StreamSweeper.class);
@@ -109,6 +110,10 @@ public final class StreamSweeper {
     do {
       ListStreamsResponse page =
           Futures.await(store.listStreams(partition.getGroupId(), request.build()));
+      for (OwnedApplication application : partition.getApplications()) {
+        page.getHeadsList()
+            .forEach(head -> streams.repeatMismatchReport(head, application.deployment()));
+      }
       var results =
           page.getHeadsList().stream()
               .filter(this::canResume)

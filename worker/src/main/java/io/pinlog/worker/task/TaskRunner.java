@@ -10,6 +10,7 @@ import io.pinlog.client.Futures;
 import io.pinlog.client.WorkflowClient;
 import io.pinlog.engine.Inputs;
 import io.pinlog.worker.logic.HistoryReplayer;
+import io.pinlog.worker.logic.LogicWatchdog;
 import io.pinlog.worker.ownership.OwnedPartition;
 import io.pinlog.worker.stream.StreamService;
 import io.pinlog.worker.stream.TaskContext;
@@ -21,7 +22,7 @@ import org.slf4j.LoggerFactory;
 /** Makes single attempts at the tasks of one partition. Thread-safe, and every method blocks. */
 final class TaskRunner {
   private static final Logger LOG = LoggerFactory.getLogger(TaskRunner.class);
-  private static final Duration SIGNAL_TIMEOUT = Duration.ofSeconds(5);
+
   private static final long MIN_SIGNAL_BACKOFF_MS = 100;
   private static final long MAX_SIGNAL_BACKOFF_MS = 30_000;
   private static final Duration RECORD_RETRY_DELAY = Duration.ofMillis(100);
@@ -75,11 +76,18 @@ final class TaskRunner {
       if (!HistoryReplayer.isReplayFailure(e)) {
         throw e;
       }
-      Futures.await(
-          streams.parkStream(
-              partition, task.getStreamId(), context.deployment().getGeneration(), e.getFailure()));
-      return new TaskOutcome.Skipped();
+      return parkStream(task, context, e);
     }
+  }
+
+  private TaskOutcome parkStream(Task task, TaskContext context, PinlogException cause) {
+    Futures.await(
+        streams.parkStream(
+            partition,
+            task.getStreamId(),
+            context.deployment().getGeneration(),
+            cause.getFailure()));
+    return new TaskOutcome.Skipped();
   }
 
   private static PinlogException createMissingHandlerException(Task task) {
@@ -94,22 +102,23 @@ final class TaskRunner {
                 request.getSchemaVersion()));
   }
 
-  private TaskOutcome deliverSignal(Task task, int attempt) throws InterruptedException {
-    if (prepareTask(task).isEmpty()) {
+  private TaskOutcome deliverSignal(Task task, int attempt) {
+    TaskContext context = prepareTask(task).orElse(null);
+    if (context == null) {
       return new TaskOutcome.Skipped();
     }
     Decision decision = task.getDecision();
     try {
-      var delivery =
+      // Waits for as long as the client retries, so that two attempts never run at once.
+      Futures.await(
           workflows.sendSignal(
-              decision.getName(), Tasks.createIdempotencyKey(task), decision.getPayload());
-      if (!partition.getEnvironment().awaitCompletion(delivery, SIGNAL_TIMEOUT)) {
-        throw new PinlogException(
-            ErrorCode.UNAVAILABLE, "No response within " + SIGNAL_TIMEOUT.toMillis() + " ms");
-      }
-      Futures.await(delivery);
+              decision.getName(), Tasks.createIdempotencyKey(task), decision.getPayload()));
       return new TaskOutcome.Finished(timeMs -> Inputs.createSignalSent(task, null, timeMs));
     } catch (PinlogException e) {
+      if (e.getCode() == ErrorCode.LOGIC_FAILED
+          && e.getFailure().getReason().equals(LogicWatchdog.ABANDONED_REASON)) {
+        return parkStream(task, context, e);
+      }
       return switch (e.getCode()) {
         case REJECTED, NOT_FOUND, INVALID_ARGUMENT, LIMIT_EXCEEDED, UNKNOWN_VERSION ->
             new TaskOutcome.Finished(
