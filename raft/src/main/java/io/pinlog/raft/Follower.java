@@ -61,6 +61,23 @@ final class Follower implements RoleState {
     }
   }
 
+  /** Campaigns early. Voters take turns, so that they do not split the vote. */
+  void onLeaderDown(int rotation) {
+    long downId = leaderId;
+    leaderId = 0;
+    List<Long> voters = log.getConfiguration().withoutMember(downId).voters();
+    if (voters.contains(context.nodeId)) {
+      long rank =
+          Math.floorMod(voters.indexOf(context.nodeId) + rotation, voters.size())
+              + (context.isLeadershipAvoided() ? voters.size() : 0L);
+      int heartbeatMillis = context.options.heartbeatMillis();
+      electionDeadlineMillis =
+          Math.min(
+              electionDeadlineMillis,
+              context.getTimeMillis() + heartbeatMillis / 5 + rank * heartbeatMillis);
+    }
+  }
+
   void maybeCampaign(boolean preVote) {
     if (log.getConfiguration().isVoter(context.nodeId)) {
       context.becomeCandidate(preVote);

@@ -125,6 +125,13 @@ public final class RaftNode {
     }
   }
 
+  /** Campaigns early if {@code peerId} leads. {@code rotation} selects the first candidate. */
+  public void onPeerDown(long peerId, int rotation) {
+    if (context.getRoleState() instanceof Follower follower && follower.getLeaderId() == peerId) {
+      follower.onLeaderDown(rotation);
+    }
+  }
+
   public void flushMessages() {
     context.getRoleState().flushMessages();
   }

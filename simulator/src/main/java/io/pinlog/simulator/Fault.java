@@ -10,6 +10,8 @@ enum Fault {
   LINK_STALL,
   /** A node's transport reports back-pressure. */
   CONGESTION,
+  /** Some peers are told that a node is down, whether or not it is. */
+  PEER_DOWN_REPORT,
   PAUSE,
   CLOCK_JUMP,
   /** The process ends, and its unsynced writes stay in the page cache. */

@@ -121,6 +121,13 @@ final class FaultInjector {
             durationMillis + scheduler.drawDuration(MAX_FAULT_MILLIS),
             () -> network.releaseFrames(node.nodeId));
       }
+      case PEER_DOWN_REPORT -> {
+        for (Node peer : cluster.nodes) {
+          if (peer.process != null && scheduler.drawBoolean(0.7)) {
+            peer.process.host.reportPeerDown(node.nodeId);
+          }
+        }
+      }
       case CONGESTION -> node.congestedUntilMillis = untilMillis;
       case PAUSE -> node.pausedUntilMillis = Math.max(node.pausedUntilMillis, untilMillis);
       case CLOCK_JUMP ->

@@ -231,6 +231,21 @@ class ReplicationTest {
         .hasMessageContaining("restore it from a backup");
   }
 
+  @Test
+  void reportedLeaderCrashShortensTheElection() {
+    long startMillis = scenario.getTimeMillis();
+    scenario.crashNode(A);
+    List.of(B, C).forEach(nodeId -> scenario.getProcess(nodeId).host.reportPeerDown(A));
+    scenario.waitUntil(() -> scenario.getStatus(B).leaderReady());
+    assertThat(scenario.getTimeMillis() - startMillis).isLessThan(150);
+  }
+
+  @Test
+  void oneWrongCrashReportDoesNotCauseAnElection() {
+    scenario.getProcess(B).host.reportPeerDown(A);
+    scenario.assertNever(() -> !scenario.getStatus(A).isLeader(), 5_000);
+  }
+
   private void stallDisk(long nodeId, long durationMillis) {
     scenario.cluster.getNode(nodeId).diskStalledUntilMillis =
         scenario.getTimeMillis() + durationMillis;

@@ -169,6 +169,14 @@ public final class ReplicaHost {
         });
   }
 
+  /**
+   * Reports that a peer's process has probably ended. Its followers campaign without waiting for
+   * the election timeout. A wrong report costs at most an election.
+   */
+  public void reportPeerDown(long nodeId) {
+    replicas.forEach((groupId, replica) -> replica.group.node.onPeerDown(nodeId, groupId));
+  }
+
   /** Excludes a node from "all voters" in every group, until this host stops. */
   public void declareLost(long nodeId) {
     context.lostNodeIds.add(nodeId);
