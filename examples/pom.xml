@@ -26,6 +26,7 @@
             <goals><goal>jar</goal></goals>
             <configuration>
               <outputDirectory>${project.build.directory}/releases</outputDirectory>
+              <attach>false</attach>
               <finalName>counter</finalName>
               <classifier>v1</classifier>
               <includes><include>**/counter/*.class</include><include>**/counter/v1/*.class</include></includes>
@@ -36,6 +37,7 @@
             <goals><goal>jar</goal></goals>
             <configuration>
               <outputDirectory>${project.build.directory}/releases</outputDirectory>
+              <attach>false</attach>
               <finalName>counter</finalName>
               <classifier>v2</classifier>
               <includes><include>**/counter/*.class</include><include>**/counter/v2/*.class</include></includes>
@@ -46,6 +48,7 @@
             <goals><goal>jar</goal></goals>
             <configuration>
               <outputDirectory>${project.build.directory}/releases</outputDirectory>
+              <attach>false</attach>
               <finalName>counter</finalName>
               <classifier>divergent</classifier>
               <includes><include>**/counter/*.class</include><include>**/counter/divergent/*.class</include></includes>
@@ -56,6 +59,7 @@
             <goals><goal>jar</goal></goals>
             <configuration>
               <outputDirectory>${project.build.directory}/releases</outputDirectory>
+              <attach>false</attach>
               <finalName>freight</finalName>
               <classifier>v1</classifier>
               <includes><include>**/freight/**/*.class</include></includes>
@@ -67,6 +71,7 @@
             <goals><goal>jar</goal></goals>
             <configuration>
               <outputDirectory>${project.build.directory}/releases</outputDirectory>
+              <attach>false</attach>
               <finalName>freight</finalName>
               <classifier>v2</classifier>
               <includes><include>**/freight/**/*.class</include></includes>
@@ -78,6 +83,7 @@
             <goals><goal>jar</goal></goals>
             <configuration>
               <outputDirectory>${project.build.directory}/releases</outputDirectory>
+              <attach>false</attach>
               <finalName>freight</finalName>
               <classifier>v3</classifier>
               <includes><include>**/freight/**/*.class</include></includes>

@@ -27,7 +27,10 @@ public final class Protocol {
   public static final int MAX_APPEND_BYTES = 16 << 20;
 
   public static final int MAX_MESSAGE_BYTES = 32 << 20;
-  public static final int MAX_RELEASE_BYTES = 512 << 20;
+
+  /** A worker briefly holds three copies of a JAR while it loads it, in a default heap of 1 GiB. */
+  public static final int MAX_RELEASE_BYTES = 128 << 20;
+
   public static final int MAX_NAME_LENGTH = 128;
   public static final int MAX_KEY_LENGTH = 1024;
   public static final int MAX_REQUEST_ID_LENGTH = 256;

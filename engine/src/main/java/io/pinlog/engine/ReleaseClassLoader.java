@@ -95,7 +95,7 @@ final class ReleaseClassLoader extends ClassLoader {
   @Override
   protected Enumeration<URL> findResources(String name) {
     return Collections.enumeration(
-        archive.readEntries(name).stream().map(content -> createUrl(name, content)).toList());
+        archive.readEntries(name).map(content -> createUrl(name, content)).toList());
   }
 
   private static URL createUrl(String name, byte[] content) {

@@ -5,18 +5,22 @@ import static java.util.Objects.requireNonNull;
 
 import io.pinlog.sdk.Logic;
 import java.io.ByteArrayOutputStream;
+import java.io.File;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.StringWriter;
 import java.io.UncheckedIOException;
 import java.net.URI;
 import java.net.URISyntaxException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.LocalDateTime;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import java.util.zip.ZipEntry;
 import java.util.zip.ZipOutputStream;
 import javax.tools.FileObject;
@@ -38,8 +42,25 @@ public final class ReleaseCompiler {
     return createJar(compileClasses(sources));
   }
 
+  /** Also compiles against {@code libraries}, and nests them under {@code lib/}. */
+  public static byte[] compileRelease(List<Path> libraries, String... sources) throws IOException {
+    Map<String, byte[]> entries = compileClasses(libraries, sources);
+    for (Path library : libraries) {
+      entries.put("lib/" + library.getFileName(), Files.readAllBytes(library));
+    }
+    return createJar(entries);
+  }
+
   /** Returns a modifiable map from JAR entry name to class file. */
   public static Map<String, byte[]> compileClasses(String... sources) {
+    return compileClasses(List.of(), sources);
+  }
+
+  private static Map<String, byte[]> compileClasses(List<Path> libraries, String... sources) {
+    String classPath =
+        Stream.concat(Stream.of(locateSdk()), libraries.stream())
+            .map(Path::toString)
+            .collect(Collectors.joining(File.pathSeparator));
     JavaCompiler compiler =
         requireNonNull(ToolProvider.getSystemJavaCompiler(), "Compiling a release needs a JDK");
     Map<String, byte[]> classes = new TreeMap<>();
@@ -50,7 +71,7 @@ public final class ReleaseCompiler {
     StringWriter diagnostics = new StringWriter();
     try (JavaFileManager manager =
         new ClassCollector(compiler.getStandardFileManager(null, null, UTF_8), classes)) {
-      List<String> options = List.of("-proc:none", "-classpath", locateSdk().toString());
+      List<String> options = List.of("-proc:none", "-classpath", classPath);
       if (!compiler.getTask(diagnostics, manager, null, options, null, files).call()) {
         throw new IllegalArgumentException("Compilation failed:\n" + diagnostics);
       }

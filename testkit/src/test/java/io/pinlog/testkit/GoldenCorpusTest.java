@@ -20,6 +20,7 @@ import io.pinlog.engine.Release;
 import io.pinlog.engine.WorkflowInstance;
 import io.pinlog.engine.WorkflowResolver;
 import java.io.IOException;
+import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -47,10 +48,18 @@ class GoldenCorpusTest {
   }
 
   @Test
-  void corpusCoversEveryRecordAndDecisionKind() throws IOException {
+  void frozenAndGeneratedCorporaCoverEveryRecordAndDecisionKind(@TempDir Path directory)
+      throws IOException {
+    Path generated = directory.resolve("corpus");
+    GoldenCorpusGenerator.main(new String[] {CORPUS_DIRECTORY.toString(), generated.toString()});
+    assertEveryKindIsCovered(CORPUS_DIRECTORY);
+    assertEveryKindIsCovered(generated);
+  }
+
+  private static void assertEveryKindIsCovered(Path corpus) throws IOException {
     List<StreamRecord> records = new ArrayList<>();
     HistoryFile.readChanges(
-        CORPUS_DIRECTORY.resolve("streams.history"), change -> records.add(change.getRecord()));
+        corpus.resolve("streams.history"), change -> records.add(change.getRecord()));
     assertThat(records.stream().map(StreamRecord::getKind))
         .containsAll(EnumSet.range(RecordKind.SIGNAL, RecordKind.CANCELLED));
     assertThat(
@@ -99,7 +108,7 @@ class GoldenCorpusTest {
 
   @Test
   void unknownVersionInAnyRecordStopsTheReplay() throws IOException {
-    Release[] releases = loadReleases();
+    Release[] releases = loadReleases(CORPUS_DIRECTORY);
     Map<String, WorkflowInstance> instances = new HashMap<>();
     Set<String> unrefusedVariants = new TreeSet<>();
     HistoryFile.readChanges(
@@ -158,9 +167,9 @@ class GoldenCorpusTest {
     return variants;
   }
 
-  private static Release[] loadReleases() {
+  private static Release[] loadReleases(Path corpus) {
     return Stream.of("ledger.jar", "freight-v1.jar", "freight-v3.jar")
-        .map(CORPUS_DIRECTORY::resolve)
+        .map(corpus::resolve)
         .map(Release::load)
         .toArray(Release[]::new);
   }
@@ -170,16 +179,17 @@ class GoldenCorpusTest {
   }
 
   private static void assertCorpusReplays() throws IOException {
-    assertThat(replayCorpus())
-        .isEqualTo(Files.readString(CORPUS_DIRECTORY.resolve("expected.txt")));
+    try (DirectoryStream<Path> corpora =
+        Files.newDirectoryStream(Ledgers.GOLDEN_DIRECTORY, Files::isDirectory)) {
+      for (Path corpus : corpora) {
+        assertThat(replayCorpus(corpus))
+            .isEqualTo(Files.readString(corpus.resolve("expected.txt")));
+      }
+    }
   }
 
   /** Returns one line for each stream, with its digest and state. */
-  static String replayCorpus() throws IOException {
-    Release[] releases = loadReleases();
-    return HistoryReplayer.replayFile(CORPUS_DIRECTORY.resolve("streams.history"), releases)
-        .values()
-        .stream()
+static String replayCorpus(Path corpus) throws IOException { return HistoryReplayer.replayFile(corpus.resolve("streams.history"), loadReleases(corpus)).values().stream()
         .map(
             instance ->
                 "%s %s %s\n"

@@ -12,11 +12,13 @@ import io.pinlog.api.v1.EventSchema;
 import io.pinlog.api.v1.LogicManifest;
 import io.pinlog.api.v1.ReleaseManifest;
 import io.pinlog.engine.Release;
+import io.pinlog.engine.ReleaseArchive;
 import java.lang.ref.WeakReference;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
@@ -204,5 +206,34 @@ class ReleaseLoadingTest {
         .isInstanceOfSatisfying(
             PinlogException.class,
             error -> assertThat(error.getCode()).isEqualTo(ErrorCode.RELEASE_REFUSED));
+  }
+
+  @Test
+  void holdsFilesCompressedAndEqualLibrariesOnce() {
+    byte[] table = new byte[1 << 20];
+    new Random(1).nextBytes(table);
+    Map<String, byte[]> entries = ReleaseCompiler.compileClasses(Ledgers.readSource());
+    entries.put("lib/table.jar", ReleaseCompiler.createJar(Map.of("table", table)));
+    entries.put("zeros", new byte[20 << 20]);
+    byte[] jar = ReleaseCompiler.createJar(entries);
+    ReleaseArchive first = Release.load(jar).getArchive();
+    ReleaseArchive second = Release.load(jar).getArchive();
+
+    assertThat(first.getAllocatedBytes()).isBetween(1L << 20, 2L << 20);
+    assertThat(second.getAllocatedBytes()).isLessThan(1 << 20);
+    assertThat(second.readEntry("zeros")).hasSize(20 << 20);
+    assertThat(second.readEntry("table")).isEqualTo(table).isEqualTo(first.readEntry("table"));
+  }
+
+  @Test
+  void refusesReleaseAboveTheUncompressedLimit() {
+    Map<String, byte[]> entries = ReleaseCompiler.compileClasses(Ledgers.readSource());
+    byte[] library = ReleaseCompiler.createJar(Map.of("zeros", new byte[16 << 20]));
+    for (int index = 0; index < 32; index++) {
+      entries.put("lib/" + index + ".jar", library);
+    }
+
+    assertThatThrownBy(() -> Release.load(ReleaseCompiler.createJar(entries)))
+        .hasMessageContaining("at most 536870912 uncompressed bytes");
   }
 }

@@ -9,7 +9,6 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -23,7 +22,6 @@ import org.objectweb.asm.Type;
 import org.objectweb.asm.tree.ClassNode;
 import org.objectweb.asm.tree.FieldInsnNode;
 import org.objectweb.asm.tree.FieldNode;
-import org.objectweb.asm.tree.InvokeDynamicInsnNode;
 import org.objectweb.asm.tree.MethodNode;
 
 /** The parsed classes of one release. JDK and SDK classes are external. Not thread-safe. */
@@ -90,43 +88,8 @@ final class ClassHierarchy {
     return callbacks;
   }
 
-  /** Returns whether the hash code of a value of {@code type} differs between JVM runs. */
-  boolean hasIdentityHash(Type type) {
-    return hasIdentityHash(type, new HashSet<>());
-  }
-
-  private boolean hasIdentityHash(Type type, Set<String> visited) {
-    if (type.getSort() != Type.OBJECT) {
-      return type.getSort() == Type.ARRAY;
-    }
-    ClassNode node = findClass(type.getInternalName());
-    if (node == null) {
-      return loadExternalClass(type.getInternalName())
-          .filter(
-              external -> external.isEnum() || external == Enum.class || external == Class.class)
-          .isPresent();
-    }
-    if ("java/lang/Record".equals(node.superName)) {
-      MethodBody hashCode = resolveMethod(node.name, "hashCode", "()I");
-      boolean generated =
-          hashCode != null
-              && Stream.of(hashCode.node().instructions.toArray())
-                  .anyMatch(
-                      instruction ->
-                          instruction instanceof InvokeDynamicInsnNode call
-                              && call.name.equals("hashCode"));
-      return generated
-          && visited.add(node.name)
-          && node.fields.stream()
-              .anyMatch(
-                  field ->
-                      (field.access & Opcodes.ACC_STATIC) == 0
-                          && hasIdentityHash(Type.getType(field.desc), visited));
-    }
-    return (node.access & Opcodes.ACC_ENUM) != 0
-        || ((node.access & Opcodes.ACC_ABSTRACT) == 0
-            && "java/lang/Object".equals(node.superName)
-            && resolveMethod(node.name, "hashCode", "()I") == null);
+  boolean isLibraryClass(String name) {
+    return !archive.containsEntryOutsideLibraries(name + ".class");
   }
 
   private List<ClassNode> listInternalSupertypes(String name) {
@@ -183,7 +146,7 @@ final class ClassHierarchy {
     return methods;
   }
 
-  private static Optional<Class<?>> loadExternalClass(String name) {
+  static Optional<Class<?>> loadExternalClass(String name) {
     try {
       return Optional.of(
           Class.forName(name.replace('/', '.'), false, ClassHierarchy.class.getClassLoader()));

@@ -10,10 +10,11 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.objectweb.asm.Opcodes;
-import org.objectweb.asm.Type;
 import org.objectweb.asm.tree.AbstractInsnNode;
+import org.objectweb.asm.tree.FieldInsnNode;
 import org.objectweb.asm.tree.LdcInsnNode;
 import org.objectweb.asm.tree.MethodInsnNode;
 
@@ -32,22 +33,30 @@ final class DeterminismScan {
   private static final Pattern STRING_FORMAT =
       Pattern.compile("java/lang/String\\.(formatted\\(|format\\(Ljava/lang/String;)");
 
+  private static final Pattern STRING_CONVERSION =
+      Pattern.compile(
+          ".*\\.toString\\(\\)|java/(lang/String\\.valueOf|lang/StringBuilder\\.append|util/Objects\\.toString)\\(Ljava/lang/Object;\\)|.*\\.makeConcat");
+
   private final ClassHierarchy hierarchy;
+  private final Reachability reachability;
   private final Map<MethodBody, MethodFlow> flows = new LinkedHashMap<>();
   private final List<CallPath> paths;
-  private final IterationOrderAnalysis iterationOrder;
+  private final IdentityHashes identityHashes;
+  private final ValueFlow valueFlow;
   private final StaticMutationAnalysis staticMutation;
 
   /** Skips the code of the classes whose internal names {@code isTrusted} accepts. */
   DeterminismScan(
       ClassHierarchy hierarchy, Reachability reachability, Predicate<String> isTrusted) {
     this.hierarchy = hierarchy;
+    this.reachability = reachability;
     paths =
         reachability.getPaths().stream()
             .filter(path -> !isTrusted.test(path.method().owner().name))
             .toList();
     paths.forEach(path -> flows.computeIfAbsent(path.method(), MethodFlow::new));
-    iterationOrder = new IterationOrderAnalysis(hierarchy, flows);
+    identityHashes = new IdentityHashes(hierarchy, reachability);
+    valueFlow = new ValueFlow(hierarchy, reachability, identityHashes, flows);
     staticMutation = new StaticMutationAnalysis(hierarchy, flows);
   }
 
@@ -73,14 +82,20 @@ final class DeterminismScan {
     for (String member : members) {
       Optional<Hazard> hazard =
           findMemberHazard(member).or(() -> findOperandHazard(method, flow, instruction, member));
-      if (hazard.isPresent()) {
+      if (hazard.isPresent() && !isExempt(method, instruction, member, hazard.get())) {
         return Optional.of(describeViolation(member, hazard.get()));
       }
     }
-    if (iterationOrder.observesOrder(method, instruction)) {
-      return Optional.of(
-          describeViolation(
-              members.isEmpty() ? "String concatenation" : members.get(0), Hazard.ITERATION_ORDER));
+    String operation = members.isEmpty() ? "String concatenation" : members.get(0);
+    AbstractCall call = valueFlow.findExternalCall(instruction);
+    if (call != null && IterationOrderAnalysis.observesOrder(flow, instruction, call)) {
+      return Optional.of(describeViolation(operation, Hazard.ITERATION_ORDER));
+    }
+    // A hashCode method may combine identity hashes, because table lookups do not observe them.
+    if ((!method.node().name.equals("hashCode")
+            && valueFlow.computesIdentityHash(method, instruction))
+        || (call != null && printsIdentityHash(method, flow, instruction, call))) {
+      return Optional.of(describeViolation(operation, Hazard.IDENTITY_HASH));
     }
     return path.initializing()
         ? Optional.empty()
@@ -89,6 +104,39 @@ final class DeterminismScan {
             .map(
                 access ->
                     describeViolation(access.owner + "." + access.name, Hazard.MUTABLE_STATIC));
+  }
+
+  /**
+   * Exempts the diagnostics and unused constants of libraries, which their users cannot rewrite.
+   */
+  private boolean isExempt(
+      MethodBody method, AbstractInsnNode instruction, String member, Hazard hazard) {
+    if (hazard == Hazard.IDENTITY_HASH && method.node().name.equals("hashCode")) {
+      return true;
+    }
+    return hierarchy.isLibraryClass(method.owner().name)
+        && (member.startsWith("java/util/logging/")
+            || (hazard != Hazard.CLOCK
+                && hazard != Hazard.RANDOMNESS
+                && requireNonNull(flows.get(method)).isOnErrorPath(instruction))
+            || initializesUnreadField(instruction));
+  }
+
+  private boolean initializesUnreadField(AbstractInsnNode instruction) {
+    AbstractInsnNode consumer = instruction.getNext();
+    while (consumer.getOpcode() >= Opcodes.I2L && consumer.getOpcode() <= Opcodes.I2S) {
+      consumer = consumer.getNext();
+    }
+    if (!(consumer instanceof FieldInsnNode store) || store.getOpcode() != Opcodes.PUTSTATIC) {
+      return false;
+    }
+    return reachability.getPaths().stream()
+        .flatMap(path -> Stream.of(path.method().node().instructions.toArray()))
+        .noneMatch(
+            other ->
+                other instanceof FieldInsnNode load
+                    && load.getOpcode() == Opcodes.GETSTATIC
+                    && load.name.equals(store.name));
   }
 
   /** Also checks a method that a release class inherits from the JDK. */
@@ -130,22 +178,19 @@ final class DeterminismScan {
       if (callee != null && (callee.node().access & Opcodes.ACC_NATIVE) != 0) {
         return Optional.of(Hazard.REFLECTION);
       }
-      // A hashCode method may combine identity hashes, because table lookups do not observe them.
-      if (member.endsWith(".hashCode()I")
-          && call.getOpcode() != Opcodes.INVOKESTATIC
-          && !method.node().name.equals("hashCode")
-          && flow.getArgumentSources(call, 0).stream()
-              .anyMatch(source -> producesIdentityHash(flow, source))) {
-        return Optional.of(Hazard.IDENTITY_HASH);
-      }
     }
     return Optional.empty();
   }
 
-  private boolean producesIdentityHash(MethodFlow flow, AbstractInsnNode source) {
-    Type type = flow.getSourceType(source);
-    return hierarchy.hasIdentityHash(type)
-        || (source.getOpcode() == Opcodes.NEW && type.equals(Type.getType(Object.class)));
+  private boolean printsIdentityHash(
+      MethodBody method, MethodFlow flow, AbstractInsnNode instruction, AbstractCall call) {
+    return !hierarchy.isLibraryClass(method.owner().name)
+        && STRING_CONVERSION.matcher(call.formatMember()).lookingAt()
+        && IntStream.range(0, MethodFlow.countArguments(instruction))
+            .boxed()
+            .flatMap(index -> flow.getArgumentSources(instruction, index).stream())
+            .map(flow::getSourceType)
+            .anyMatch(identityHashes::hasIdentityString);
   }
 
   private static boolean hasLiteralArgument(

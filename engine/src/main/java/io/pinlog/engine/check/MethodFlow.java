@@ -2,6 +2,12 @@ package io.pinlog.engine.check;
 
 import io.pinlog.api.PinlogException;
 import io.pinlog.api.v1.ErrorCode;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import org.objectweb.asm.Opcodes;
 import org.objectweb.asm.Type;
@@ -50,13 +56,26 @@ final class MethodFlow {
     }
   }
 
+  /** Records the control flow without exception edges. */
+  private final class EdgeRecorder extends Analyzer<SourceValue> {
+    EdgeRecorder() {
+      super(new SourceTracer());
+    }
+
+    @Override
+    protected void newControlFlowEdge(int index, int successorIndex) {
+      successors.computeIfAbsent(index, key -> new HashSet<>()).add(successorIndex);
+    }
+  }
+
+  private final Map<Integer, Set<Integer>> successors = new HashMap<>();
   private final MethodNode method;
   private final Frame<SourceValue>[] frames;
 
   MethodFlow(ClassHierarchy.MethodBody body) {
     method = body.node();
     try {
-      frames = new Analyzer<>(new SourceTracer()).analyze(body.owner().name, method);
+      frames = new EdgeRecorder().analyze(body.owner().name, method);
     } catch (AnalyzerException e) {
       throw new PinlogException(
           ErrorCode.RELEASE_REFUSED,
@@ -64,6 +83,27 @@ final class MethodFlow {
               .formatted(body.owner().name, method.name, e.getMessage()),
           e);
     }
+  }
+
+  /** Returns whether {@code instruction} runs only in an exception handler or before a throw. */
+  boolean isOnErrorPath(AbstractInsnNode instruction) {
+    int index = method.instructions.indexOf(instruction);
+    return !findReachableIndexes(0).contains(index)
+        || findReachableIndexes(index).stream()
+            .map(reachable -> method.instructions.get(reachable).getOpcode())
+            .noneMatch(opcode -> opcode >= Opcodes.IRETURN && opcode <= Opcodes.RETURN);
+  }
+
+  private Set<Integer> findReachableIndexes(int startIndex) {
+    Set<Integer> reachable = new HashSet<>();
+    Deque<Integer> pending = new ArrayDeque<>(List.of(startIndex));
+    while (!pending.isEmpty()) {
+      int index = pending.remove();
+      if (reachable.add(index)) {
+        pending.addAll(successors.getOrDefault(index, Set.of()));
+      }
+    }
+    return reachable;
   }
 
   /** Returns the sources of the operand at {@code depth} below the top of the stack. */

@@ -85,6 +85,10 @@ final class Reachability {
         || paths.containsKey(new Visit<>(method, true));
   }
 
+  Set<String> getInstantiatedSubtypes(String name) {
+    return instantiatedSubtypes.getOrDefault(name, Set.of());
+  }
+
   boolean isAccessed(FieldNode field) {
     return accessedFields.contains(field);
   }
@@ -166,7 +170,7 @@ final class Reachability {
             .computeIfAbsent(owner, key -> new LinkedHashMap<>())
             .putIfAbsent(call, site)
         == null) {
-      for (String subtype : instantiatedSubtypes.getOrDefault(owner, Set.of())) {
+      for (String subtype : getInstantiatedSubtypes(owner)) {
         reachMethod(hierarchy.resolveMethod(subtype, name, descriptor), site);
       }
     }

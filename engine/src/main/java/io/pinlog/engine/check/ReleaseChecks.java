@@ -52,14 +52,25 @@ public final class ReleaseChecks {
             hierarchy,
             new Reachability(hierarchy, roots),
             readTrustedClasses(release.getArchive()));
-    refuseViolations("is not deterministic", scan.findViolations());
+    List<String> violations = scan.findViolations();
+    if (!violations.isEmpty()) {
+      throw new PinlogException(
+          ErrorCode.RELEASE_REFUSED,
+          formatViolations("is not deterministic", violations)
+              + "\nIf this code cannot affect decisions, list its class or package in "
+              + TRUSTED_CLASSES_RESOURCE
+              + ".");
+    }
   }
 
   /** Throws {@code RELEASE_REFUSED} unless {@code violations} is empty. */
   public static void refuseViolations(String summary, List<String> violations) {
-    if (violations.isEmpty()) {
-      return;
+    if (!violations.isEmpty()) {
+      throw new PinlogException(ErrorCode.RELEASE_REFUSED, formatViolations(summary, violations));
     }
+  }
+
+  private static String formatViolations(String summary, List<String> violations) {
     StringBuilder message = new StringBuilder("The release " + summary + ":");
     violations.stream()
         .limit(MAX_REPORTED_VIOLATIONS)
@@ -70,7 +81,7 @@ public final class ReleaseChecks {
           .append(violations.size() - MAX_REPORTED_VIOLATIONS)
           .append(" more");
     }
-    throw new PinlogException(ErrorCode.RELEASE_REFUSED, message.toString());
+    return message.toString();
   }
 
   private static Predicate<String> readTrustedClasses(ReleaseArchive archive) {

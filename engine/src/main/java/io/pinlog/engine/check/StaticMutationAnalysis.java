@@ -31,10 +31,12 @@ final class StaticMutationAnalysis {
               "java/lang/StringBu(ilder|ffer)\\.(append|insert|delete|replace|reverse|set)"));
 
   private final ClassHierarchy hierarchy;
+  private final Set<FieldNode> emptyArrayFields = new HashSet<>();
   private final Map<MethodBody, Set<Integer>> mutatedParameters = new HashMap<>();
 
   StaticMutationAnalysis(ClassHierarchy hierarchy, Map<MethodBody, MethodFlow> flows) {
     this.hierarchy = hierarchy;
+    flows.forEach(this::recordEmptyArrays);
     boolean changed;
     do {
       changed = false;
@@ -54,6 +56,7 @@ final class StaticMutationAnalysis {
         .filter(FieldInsnNode.class::isInstance)
         .map(FieldInsnNode.class::cast)
         .filter(access -> isDeclaredStatic(access, 0))
+        .filter(access -> !emptyArrayFields.contains(hierarchy.resolveField(access)))
         .findFirst();
   }
 
@@ -63,6 +66,24 @@ final class StaticMutationAnalysis {
     return field != null
         && (field.access & (Opcodes.ACC_STATIC | Opcodes.ACC_SYNTHETIC | excludedFlags))
             == Opcodes.ACC_STATIC;
+  }
+
+  private void recordEmptyArrays(MethodBody method, MethodFlow flow) {
+    for (AbstractInsnNode instruction : method.node().instructions) {
+      if (instruction instanceof FieldInsnNode store
+          && store.getOpcode() == Opcodes.PUTSTATIC
+          && flow.getOperandSources(store, 0).stream()
+              .allMatch(source -> createsEmptyArray(flow, source))) {
+        Optional.ofNullable(hierarchy.resolveField(store)).ifPresent(emptyArrayFields::add);
+      }
+    }
+  }
+
+  private static boolean createsEmptyArray(MethodFlow flow, AbstractInsnNode instruction) {
+    return (instruction.getOpcode() == Opcodes.NEWARRAY
+            || instruction.getOpcode() == Opcodes.ANEWARRAY)
+        && flow.getOperandSources(instruction, 0).stream()
+            .allMatch(length -> length.getOpcode() == Opcodes.ICONST_0);
   }
 
   private boolean recordMutatedParameters(MethodBody method, MethodFlow flow) {

@@ -10,13 +10,15 @@ import io.pinlog.engine.Release;
 import io.pinlog.testkit.ReleaseCompiler;
 import java.util.Map;
 import java.util.stream.Stream;
+import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 
 class DeterminismScanTest {
-  private static final String SOURCE =
+  static final String SOURCE =
       """
       import io.pinlog.sdk.*;
       import java.math.*;
@@ -104,6 +106,85 @@ class DeterminismScanTest {
             Hazard.IDENTITY_HASH,
             "return new Paint(Color.RED).hashCode();",
             "record Paint(Color color) {}"),
+        arguments(Hazard.IDENTITY_HASH, "return Objects.hash(add.amount(), Color.RED);", ""),
+        arguments(Hazard.IDENTITY_HASH, "return Objects.hashCode(Color.RED);", ""),
+        arguments(Hazard.IDENTITY_HASH, "return Arrays.hashCode(Color.values());", ""),
+        arguments(
+            Hazard.IDENTITY_HASH, "return List.of(Optional.of(DayOfWeek.MONDAY)).hashCode();", ""),
+        arguments(Hazard.IDENTITY_HASH, "return EnumSet.allOf(Color.class).hashCode();", ""),
+        arguments(
+            Hazard.IDENTITY_HASH,
+            "return Stream.of(Color.RED).map(Object::hashCode).toList();",
+            ""),
+        arguments(
+            Hazard.IDENTITY_HASH,
+            "return selectShard(Color.RED);",
+            "int selectShard(Object key) { return key.hashCode() % 4; }"),
+        arguments(
+            Hazard.IDENTITY_HASH,
+            "return new Palette(null).hashCode();",
+            "record Palette(List<Color> colors) {}"),
+        arguments(
+            Hazard.IDENTITY_HASH,
+            "return selectShard(Size.SMALL);",
+            "interface Label {} enum Size implements Label { SMALL } int selectShard(Label label) { return label.hashCode(); }"),
+        arguments(Hazard.IDENTITY_HASH, "return \"id-\" + new Plain();", "static class Plain {}"),
+        arguments(Hazard.IDENTITY_HASH, "return \"id-\" + new int[] {1};", ""),
+        arguments(
+            Hazard.IDENTITY_HASH,
+            "return new Key().hashCode();",
+            "static class Key { Color color = Color.RED; public int hashCode() { return Objects.hash(color); } }"),
+        arguments(
+            Hazard.ITERATION_ORDER,
+            "return List.copyOf(ZONES.get(\"eu\"));",
+            "static final Map<String, Set<String>> ZONES = Map.of(\"eu\", Set.of(\"de\", \"fr\"));"),
+        arguments(
+            Hazard.ITERATION_ORDER,
+            "for (var entry : new TreeMap<>(Map.of(\"eu\", Set.of(1, 2))).entrySet()) return entry.getValue().iterator().next(); return null;",
+            ""),
+        arguments(Hazard.ITERATION_ORDER, "return List.of(Set.of(1, 2)).toString();", ""),
+        arguments(
+            Hazard.ITERATION_ORDER,
+            "return List.of(Set.of(1, 2)).stream().flatMap(Set::stream).toList();",
+            ""),
+        arguments(
+            Hazard.ITERATION_ORDER, "return Optional.of(Set.of(1, 2)).map(ArrayList::new);", ""),
+        arguments(
+            Hazard.ITERATION_ORDER,
+            "List<Object> all = new ArrayList<>(); List.of(Set.of(1, 2)).forEach(set -> all.addAll(set)); return all;",
+            ""),
+        arguments(
+            Hazard.ITERATION_ORDER,
+            "Set<?>[] sets = {Set.of(1, 2)}; return sets[0].toArray();",
+            ""),
+        arguments(
+            Hazard.ITERATION_ORDER,
+            "Map<String, Set<Color>> groups = new TreeMap<>(); groups.computeIfAbsent(\"a\", key -> new HashSet<>()).add(Color.RED); return groups.get(\"a\").toArray();",
+            ""),
+        arguments(
+            Hazard.ITERATION_ORDER,
+            "Source source = new Fixed(); return source.read().toArray();",
+            "interface Source { Set<Integer> read(); } static class Fixed implements Source { public Set<Integer> read() { return Set.of(1, 2); } }"),
+        arguments(
+            Hazard.ITERATION_ORDER,
+            "Sink sink = new First(); return sink.accept(Set.of(1, 2));",
+            "interface Sink { int accept(Iterable<Integer> values); } static class First implements Sink { public int accept(Iterable<Integer> values) { return values.iterator().next(); } }"),
+        arguments(
+            Hazard.ITERATION_ORDER,
+            "Supplier<Set<Integer>> source = () -> Set.of(1, 2); return source.get().toArray();",
+            ""),
+        arguments(
+            Hazard.ITERATION_ORDER,
+            "return Stream.of(Color.values()).collect(Collectors.toSet()).toArray();",
+            ""),
+        arguments(
+            Hazard.ITERATION_ORDER,
+            "return new HashSet<>(new Palette(null).colors()).toArray();",
+            "record Palette(List<Color> colors) {}"),
+        arguments(
+            Hazard.ITERATION_ORDER,
+            "return new HashSet<>(List.of(new Key())).toArray();",
+            "static class Key { Color color = Color.RED; public int hashCode() { return Objects.hash(color); } }"),
         arguments(Hazard.DEFAULT_LOCALE, "return context.getKey().toUpperCase();", ""),
         arguments(Hazard.DEFAULT_LOCALE, "return String.format(\"%.2f\", 1.5);", ""),
         arguments(Hazard.DEFAULT_LOCALE, "return DateTimeFormatter.ofPattern(\"d MMM\");", ""),
@@ -140,6 +221,30 @@ class DeterminismScanTest {
 
   static Stream<Arguments> listDeterministicCode() {
     return Stream.of(
+        arguments(
+            "return Objects.hash(add, Color.RED.name(), Color.RED.ordinal()) + Arrays.hashCode(new int[] {1}) + Set.of(\"a\", \"b\").hashCode();",
+            ""),
+        arguments(
+            "for (Set<Integer> set : List.of(Set.of(1, 2))) if (set.contains(1)) return set.size(); return null;",
+            ""),
+        arguments(
+            "return List.copyOf(ROUTES.get(\"a\"));",
+            "static final Map<String, List<String>> ROUTES = Map.of(\"a\", List.of(\"x\", \"y\"), \"b\", List.of());"),
+        arguments(
+            "Map<String, Color> colors = new HashMap<>(); colors.put(\"a\", Color.RED); return colors.toString() + colors.keySet().hashCode();",
+            ""),
+        arguments(
+            "return new LinkedHashSet<>(List.of(Color.values())).toString() + Stream.of(Color.values()).map(Color::name).collect(Collectors.toSet());",
+            ""),
+        arguments(
+            "return check(Set.of(1, 2)).size() + check(List.of(1, 2)).toString();",
+            "static <T> T check(T value) { return value; }"),
+        arguments(
+            "return new HashSet<>(List.of(new Key())).contains(new Key());",
+            "static class Key { Color color = Color.RED; public int hashCode() { return Objects.hash(color); } }"),
+        arguments(
+            "return new Key().hashCode();",
+            "static class Key { Color color = Color.RED; public int hashCode() { return Objects.hash(color.name()); } }"),
         arguments(
             "Object value = add; return switch (value) { case Add(int amount) when amount > 0 -> add.toString() + add.hashCode(); case Color.RED -> \"red\"; default -> \"\"; };",
             ""),
@@ -230,6 +335,43 @@ class DeterminismScanTest {
     assertThatCode(
             () -> ReleaseChecks.checkDeterminism(Release.load(ReleaseCompiler.createJar(entries))))
         .doesNotThrowAnyException();
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "true | java.util.logging.Logger.getGlobal().fine(\"call\"); return 1;",
+        "true | throw new IllegalStateException(String.format(\"%d\", 1));",
+        "true | try { return value.toString(); } catch (Exception e) { return System.identityHashCode(value); }",
+        "true | return Constants.LIMIT;",
+        "false | return Constants.SEED;",
+        "false | return String.format(\"%d\", 1);",
+        "false | try { return value.toString(); } catch (Exception e) { return Math.random(); }"
+      })
+  void exemptsDiagnosticsOnlyInLibraries(boolean acceptedInLibrary, String body) {
+    Map<String, byte[]> entries =
+        ReleaseCompiler.compileClasses(
+            SOURCE.formatted("return Library.call(add);", ""),
+            "class Library { static Object call(Object value) { " + body + " } }",
+            "class Constants { static final int SEED = (int) System.nanoTime(); static final Integer LIMIT = 1; }");
+    ThrowingCallable scan =
+        () -> ReleaseChecks.checkDeterminism(Release.load(ReleaseCompiler.createJar(entries)));
+    assertThatThrownBy(scan).hasMessageContaining("is not deterministic");
+
+    entries.put(
+        "lib/library.jar",
+        ReleaseCompiler.createJar(
+            Map.of(
+                "Library.class",
+                entries.remove("Library.class"),
+                "Constants.class",
+                entries.remove("Constants.class"))));
+    if (acceptedInLibrary) {
+      assertThatCode(scan).doesNotThrowAnyException();
+    } else {
+      assertThatThrownBy(scan).hasMessageContaining("deterministic-classes");
+    }
   }
 
   private static Release compileRelease(String body, String members) {
