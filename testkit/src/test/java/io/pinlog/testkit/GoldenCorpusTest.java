@@ -189,7 +189,10 @@ class GoldenCorpusTest {
   }
 
   /** Returns one line for each stream, with its digest and state. */
-static String replayCorpus(Path corpus) throws IOException { return HistoryReplayer.replayFile(corpus.resolve("streams.history"), loadReleases(corpus)).values().stream()
+  static String replayCorpus(Path corpus) throws IOException {
+    return HistoryReplayer.replayFile(corpus.resolve("streams.history"), loadReleases(corpus))
+        .values()
+        .stream()
         .map(
             instance ->
                 "%s %s %s\n"
