@@ -1,6 +1,8 @@
 package io.pinlog.benchmarks;
 
+import io.pinlog.cli.CredentialOptions;
 import io.pinlog.cli.JsonOutput;
+import io.pinlog.client.Credentials;
 import io.pinlog.client.PinlogClient;
 import io.pinlog.harness.cluster.LocalCluster;
 import io.pinlog.harness.cluster.LocalClusterOptions;
@@ -15,6 +17,7 @@ import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** Starts or connects to a cluster, runs a measurement, and exits with 1 if its audit fails. */
@@ -32,6 +35,8 @@ public abstract class Scenario implements Callable<Integer> {
       paramLabel = "HOST:PORT",
       description = "Use this cluster instead of a local one.")
   private @Nullable String address;
+
+  @Mixin private CredentialOptions credentials = new CredentialOptions();
 
   @Option(names = "--data-dir", description = "The parent of the run's temporary directory.")
   private Path parentDirectory = Path.of(System.getProperty("java.io.tmpdir"));
@@ -52,7 +57,10 @@ public abstract class Scenario implements Callable<Integer> {
         LocalCluster cluster = address == null ? startCluster(directory.getPath()) : null) {
       String addresses = cluster == null ? String.valueOf(address) : cluster.getAddresses();
       String keyPrefix = Long.toString(System.currentTimeMillis(), Character.MAX_RADIX);
-      try (PinlogClient client = PinlogClient.connect(addresses)) {
+      try (PinlogClient client =
+          PinlogClient.newBuilder(addresses)
+              .setCredentials(cluster == null ? credentials.loadCredentials() : Credentials.NONE)
+              .build()) {
         ScenarioRun run =
             new ScenarioRun(
                 client,

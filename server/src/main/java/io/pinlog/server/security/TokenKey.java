@@ -3,7 +3,6 @@ package io.pinlog.server.security;
 import com.auth0.jwt.JWT;
 import com.auth0.jwt.JWTVerifier;
 import com.auth0.jwt.algorithms.Algorithm;
-import com.auth0.jwt.exceptions.JWTVerificationException;
 import com.auth0.jwt.interfaces.DecodedJWT;
 import com.google.common.base.Preconditions;
 import io.pinlog.api.Hashes;
@@ -63,7 +62,8 @@ final class TokenKey {
           .setRole(Identities.parseRole(claims.getClaim(ROLE_CLAIM).asString()))
           .addAllApplications(claims.getClaim(APPLICATIONS_CLAIM).asList(String.class))
           .build();
-    } catch (JWTVerificationException e) {
+    } catch (RuntimeException e) {
+      // For some malformed tokens the library does not throw JWTVerificationException.
       throw new PinlogException(
           ErrorCode.UNAUTHENTICATED,
           "Invalid token: expected one of format version %d that this cluster has signed"

@@ -1,0 +1,33 @@
+package com.example.order;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+
+import com.example.order.Order.Status;
+import com.example.order.OrderEvent.PaymentReceived;
+import com.example.order.OrderEvent.Placed;
+import io.pinlog.testkit.WorkflowTester;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+
+class OrderLogicTest {
+  @AutoClose private final WorkflowTester tester = WorkflowTester.fromClasses(OrderLogic.class);
+
+  @Test
+  void fullPaymentCompletesTheOrder() {
+    tester.sendSignal("order/1", new Placed(500));
+    tester.sendSignal("order/1", new PaymentReceived(getOrder().dueCents()));
+    assertEquals(new Order(Status.PAID, 0), getOrder());
+  }
+
+  @Test
+  void partlyPaidOrderExpires() {
+    tester.sendSignal("order/1", new Placed(500));
+    tester.sendSignal("order/1", new PaymentReceived(200));
+    tester.advanceTime(OrderLogic.PAYMENT_TIMEOUT);
+    assertEquals(Status.EXPIRED, getOrder().status());
+  }
+
+  private Order getOrder() {
+    return tester.getState("order/1", Order.class);
+  }
+}

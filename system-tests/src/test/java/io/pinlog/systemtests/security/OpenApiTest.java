@@ -1,0 +1,246 @@
+package io.pinlog.systemtests.security;
+
+import static io.pinlog.client.Futures.await;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.fasterxml.jackson.dataformat.yaml.YAMLMapper;
+import com.networknt.schema.SchemaRegistry;
+import com.networknt.schema.SpecificationVersion;
+import io.micrometer.prometheusmetrics.PrometheusConfig;
+import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
+import io.pinlog.client.DeployClient;
+import io.pinlog.harness.cluster.Examples;
+import io.pinlog.server.http.RouteTable;
+import io.pinlog.server.security.Identities;
+import io.pinlog.systemtests.ClusterExtension;
+import io.pinlog.systemtests.security.AccessMatrix.Access;
+import io.pinlog.systemtests.security.AccessMatrix.Scope;
+import java.io.IOException;
+import java.net.http.HttpRequest.BodyPublisher;
+import java.net.http.HttpRequest.BodyPublishers;
+import java.net.http.HttpResponse;
+import java.time.Duration;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.awaitility.Awaitility;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.DynamicTest;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestFactory;
+import org.junit.jupiter.api.extension.RegisterExtension;
+
+/**
+ * Checks the route table, the served description and each route's authorization against one
+ * another.
+ */
+class OpenApiTest {
+  private static final SecuredCluster CLUSTER = SecuredCluster.createSingleNode();
+  @RegisterExtension static final ClusterExtension EXTENSION = CLUSTER.extension;
+
+  private static final ObjectMapper MAPPER = new YAMLMapper();
+  private static final Pattern CONSOLE_PATH = Pattern.compile("/|/[\\w/-]+\\.(js|css)");
+
+  /** A valid body for each operation that has a JSON body, as YAML. */
+  private static final Map<String, String> BODIES =
+      Map.of(
+          "sendSignal",
+              "{requestId: r1, type: Filed, schemaVersion: 1, data: {shipmentId: s, claimant: c, amountCents: 5}}",
+          "cancelWorkflow", "{requestId: r2}",
+          "handOffStream", "{owner: test}",
+          "appendRecords",
+              "{epoch: 1, expectedPosition: 0, records: [{requestId: r3, type: T, schemaVersion: 1, data: 1}]}",
+          "rollBackApplication", "{dryRun: true}",
+          "finalizeTakeover", "{}");
+
+  private static AccessMatrix matrix;
+  private static JsonNode description;
+  private static List<RouteTable.Signature> routes;
+
+  private final Set<String> calledOperations = new HashSet<>();
+  private long epoch = 1;
+
+  @BeforeAll
+  static void readDescription() throws Exception {
+    matrix = new AccessMatrix(CLUSTER);
+    description = MAPPER.readTree(CLUSTER.sendGet(CLUSTER.adminToken, "/openapi.yaml").body());
+    routes =
+        RouteTable.createRoutes(
+                Optional::empty, new PrometheusMeterRegistry(PrometheusConfig.DEFAULT))
+            .listSignatures();
+  }
+
+  @Test
+  void describesExactlyTheRoutesAndTheirQueryParameters() {
+    Map<String, Set<String>> described = new TreeMap<>();
+    description
+        .get("paths")
+        .forEachEntry(
+            (path, item) ->
+                item.forEachEntry(
+                    (method, operation) ->
+                        described.put(
+                            method.toUpperCase(Locale.ROOT) + " " + path,
+                            listQueryNames(operation))));
+
+    assertThat(described)
+        .containsExactlyInAnyOrderEntriesOf(
+            routes.stream()
+                .filter(route -> !CONSOLE_PATH.matcher(route.pathTemplate()).matches())
+                .collect(
+                    Collectors.toMap(
+                        route -> route.method() + " " + route.pathTemplate(),
+                        route -> Set.copyOf(route.queryNames()))));
+  }
+
+  @TestFactory
+  Stream<DynamicTest> everyRouteChecksTokenRoleAndApplication() {
+    return routes.stream()
+        .map(
+            route ->
+                DynamicTest.dynamicTest(
+                    route.method() + " " + route.pathTemplate(), () -> checkAccess(route)));
+  }
+
+  @Test
+  void bodiesOfEveryOperationMatchTheirSchemas() throws Exception {
+    CLUSTER.deployExample("counter-v1");
+    await(
+        new DeployClient(EXTENSION.getClient())
+            .deployTakeover(Examples.getReleaseJar("counter-v2")));
+    epoch = callOperation("handOffStream", "ledger").get("epoch").asLong();
+    callOperation("appendRecords", "ledger");
+    for (String operationId : List.of("sendSignal", "unparkWorkflow")) {
+      callOperation(operationId, "claim");
+    }
+    for (String operationId : description.findValuesAsText("operationId")) {
+      if (!calledOperations.contains(operationId)) {
+        callOperation(operationId, "claim");
+      }
+    }
+  }
+
+  private void checkAccess(RouteTable.Signature route) throws Exception {
+    JsonNode operation = getOperation(route);
+    String path = fillPath(route, "claim", "access", "freight");
+    AccessMatrix.Operation request =
+        token ->
+            switch (CLUSTER
+                .sendRequest(token, route.method(), path, createBody(operation))
+                .statusCode()) {
+              case 401 -> "UNAUTHENTICATED";
+              case 403 -> "PERMISSION_DENIED";
+              default -> "OK";
+            };
+    if (path.startsWith("/health/")) {
+      assertThat(request.sendRequest("")).isEqualTo("OK");
+      return;
+    }
+    boolean namesApplication =
+        path.startsWith("/v1/") && !List.of("/v1/cluster", "/v1/applications").contains(path);
+    matrix.checkOperation(
+        new Access(
+            Identities.parseRole(operation.path("x-role").asText("read")),
+            namesApplication ? Scope.APPLICATION : Scope.ANY),
+        request);
+  }
+
+  private JsonNode callOperation(String operationId, String streamType) throws Exception {
+    calledOperations.add(operationId);
+    RouteTable.Signature route =
+        routes.stream()
+            .filter(
+                candidate ->
+                    getOperation(candidate).path("operationId").asText().equals(operationId))
+            .findFirst()
+            .orElseThrow();
+    JsonNode operation = getOperation(route);
+    HttpResponse<String> response =
+        Awaitility.await()
+            .atMost(SecuredCluster.TIMEOUT)
+            .pollDelay(Duration.ZERO)
+            .until(
+                () ->
+                    CLUSTER.sendRequest(
+                        CLUSTER.adminToken,
+                        route.method(),
+                        fillPath(route, streamType, "schema", "counter"),
+                        createBody(operation)),
+                attempt -> attempt.headers().firstValue("Retry-After").isEmpty());
+    assertThat(response.statusCode()).as("%s: %s", operationId, response.body()).isEqualTo(200);
+    JsonNode content = operation.at("/responses/200/content");
+    assertThat(response.headers().firstValue("Content-Type").orElseThrow())
+        .startsWith(content.fieldNames().next());
+    return content.has("application/json")
+        ? validateBody(content, new ObjectMapper().readTree(response.body()))
+        : MAPPER.nullNode();
+  }
+
+  private BodyPublisher createBody(JsonNode operation) throws IOException {
+    JsonNode content = operation.at("/requestBody/content");
+    if (content.isMissingNode()) {
+      return BodyPublishers.noBody();
+    } else if (!content.has("application/json")) {
+      return BodyPublishers.ofFile(Examples.getReleaseJar("freight-v1"));
+    }
+    String body =
+        BODIES.get(operation.get("operationId").asText()).replace("epoch: 1", "epoch: " + epoch);
+    return BodyPublishers.ofString(validateBody(content, MAPPER.readTree(body)).toString());
+  }
+
+  private static JsonNode validateBody(JsonNode content, JsonNode body) {
+    ObjectNode schema = content.get("application/json").get("schema").deepCopy();
+    schema.set("components", description.get("components"));
+    assertThat(
+            SchemaRegistry.withDefaultDialect(SpecificationVersion.DRAFT_2020_12)
+                .getSchema(schema)
+                .validate(body))
+        .as("%s", body)
+        .isEmpty();
+    return body;
+  }
+
+  private static String fillPath(
+      RouteTable.Signature route, String streamType, String key, String application) {
+    String query =
+        route.queryNames().stream()
+            .filter(name -> name.matches("types?"))
+            .map(name -> "?" + name + "=" + streamType)
+            .findFirst()
+            .orElse("");
+    return route
+            .pathTemplate()
+            .replace("{type}", streamType)
+            .replace("{key}", key)
+            .replace("{application}", application)
+            .replace("{name}", "claim-totals")
+        + query;
+  }
+
+  private static JsonNode getOperation(RouteTable.Signature route) {
+    return description
+        .get("paths")
+        .path(route.pathTemplate())
+        .path(route.method().toLowerCase(Locale.ROOT));
+  }
+
+  private static Set<String> listQueryNames(JsonNode operation) {
+    return operation
+        .path("parameters")
+        .valueStream()
+        .map(reference -> description.at(reference.get("$ref").asText().substring(1)))
+        .filter(parameter -> parameter.get("in").asText().equals("query"))
+        .map(parameter -> parameter.get("name").asText())
+        .collect(Collectors.toSet());
+  }
+}
