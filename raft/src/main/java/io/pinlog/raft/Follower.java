@@ -55,26 +55,28 @@ final class Follower implements RoleState {
 
   @Override
   public void onTick() {
-    if (context.getTimeMillis() >= electionDeadlineMillis) {
-      leaderId = 0;
+    if (leaderId != 0) {
+      if (context.getTimeMillis() - leaderContactMillis >= context.options.minElectionMillis()) {
+        onLeaderDown();
+      }
+    } else if (context.getTimeMillis() >= electionDeadlineMillis) {
       maybeCampaign(/* preVote= */ true);
     }
   }
 
-  /** Campaigns early. Voters take turns, so that they do not split the vote. */
-  void onLeaderDown(int rotation) {
+  /** Schedules a campaign. Voters take turns, so that they do not split the vote. */
+  void onLeaderDown() {
     long downId = leaderId;
     leaderId = 0;
     List<Long> voters = log.getConfiguration().withoutMember(downId).voters();
     if (voters.contains(context.nodeId)) {
       long rank =
-          Math.floorMod(voters.indexOf(context.nodeId) + rotation, voters.size())
+          Math.floorMod(
+                  voters.indexOf(context.nodeId) + context.environment.getElectionRotation(),
+                  voters.size())
               + (context.isLeadershipAvoided() ? voters.size() : 0L);
       int heartbeatMillis = context.options.heartbeatMillis();
-      electionDeadlineMillis =
-          Math.min(
-              electionDeadlineMillis,
-              context.getTimeMillis() + heartbeatMillis / 5 + rank * heartbeatMillis);
+      scheduleElection(heartbeatMillis / 5 + rank * heartbeatMillis);
     }
   }
 

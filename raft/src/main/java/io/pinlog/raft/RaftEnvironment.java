@@ -8,6 +8,9 @@ public interface RaftEnvironment {
   /** Returns a positive, monotonic time. Safety does not depend on it. */
   long getTimeMillis();
 
+  /** Selects the first candidate, so that the groups of a failed leader spread over its peers. */
+  int getElectionRotation();
+
   RandomGenerator getRandom();
 
   boolean isDeclaredLost(long nodeId);

@@ -125,10 +125,10 @@ public final class RaftNode {
     }
   }
 
-  /** Campaigns early if {@code peerId} leads. {@code rotation} selects the first candidate. */
-  public void onPeerDown(long peerId, int rotation) {
+  /** Campaigns early if {@code peerId} leads. */
+  public void onPeerDown(long peerId) {
     if (context.getRoleState() instanceof Follower follower && follower.getLeaderId() == peerId) {
-      follower.onLeaderDown(rotation);
+      follower.onLeaderDown();
     }
   }
 

@@ -49,7 +49,7 @@ final class NodeLink implements AutoCloseable {
     this.channel =
         Addresses.createChannelBuilder(nodeAddress, credentials)
             .intercept(WorkerSecret.createInterceptor(config.secret()))
-            .directExecutor()
+            // Callbacks run off the I/O thread, where a backlog would delay the heartbeats.
             .build();
   }
 

@@ -38,9 +38,15 @@ final class Demo implements AutoCloseable {
   private static final int SIGNALS_PER_SECOND =
       Math.min(250 * Runtime.getRuntime().availableProcessors(), 5_000);
 
+  private static final int COPIED_ROWS_PER_SECOND = 10 * SIGNALS_PER_SECOND;
   private static final int LEGACY_CHANGES_PER_SECOND = SIGNALS_PER_SECOND / 2;
+
+  /** On few cores, one network message and one fsync per signal would use all the CPU time. */
+  private static final Duration LINGER = Duration.ofMillis(100);
+
   private static final Duration PAUSE_DURATION = Duration.ofSeconds(10);
   private static final Duration WORKER_PAUSE_OFFSET = Duration.ofMillis(100);
+  private static final Duration WORKER_RESUME_OFFSET = Duration.ofMillis(500);
   private static final long MIN_CUTOVER_LAG_MS = 3_000;
   private static final long HANDOFF_LIMIT_MS = 2_000;
 
@@ -51,6 +57,7 @@ final class Demo implements AutoCloseable {
   private final DeployClient deploys;
   private final LoadGenerator load;
   private final String busiestStreamId;
+  private final Duration linger;
   private final Violations violations = new Violations();
   private final DemoReport report = new DemoReport();
 
@@ -63,6 +70,7 @@ final class Demo implements AutoCloseable {
     CounterWorkload workload = new CounterWorkload(client, "demo", WORKFLOW_COUNT, seed);
     load = new LoadGenerator(workload, seed, violations);
     busiestStreamId = workload.getStreamId(0);
+    linger = SmallJvms.isOversubscribed(cluster.getNodes().size()) ? LINGER : Duration.ZERO;
   }
 
   DemoReport runSteps() throws IOException, InterruptedException {
@@ -89,7 +97,7 @@ final class Demo implements AutoCloseable {
     await(deploys.deployRelease(getReleaseJar("counter-v1")));
     await(deploys.deployRelease(getReleaseJar("freight-v1")));
     load.preloadStreams(streamIndex -> 1);
-    load.startOpenLoop(SIGNALS_PER_SECOND);
+    load.startOpenLoop(SIGNALS_PER_SECOND, linger);
     progress.printDetail(
         "Sending %,d signals/s, Zipf-distributed, until the audit", SIGNALS_PER_SECOND);
   }
@@ -101,9 +109,10 @@ final class Demo implements AutoCloseable {
         node.getAddress(), PAUSE_DURATION.toSeconds());
     LoadGenerator.Measurement measurement = load.startMeasurement();
     // The worker stops first, so it holds accepted signals that it executes when it resumes.
-    Processes.sendSignal(node.findWorkerProcess().orElseThrow(), "STOP");
-    Thread.sleep(WORKER_PAUSE_OFFSET);
-    node.pause();
+    ProcessHandle worker = node.findWorkerProcess().orElseThrow();
+    Processes.sendSignal(worker, "STOP");
+    Thread.sleep(WORKER_PAUSE_OFFSET.plus(linger));
+    Processes.sendSignal(node.findStoreProcess().orElseThrow(), "STOP");
     CompletableFuture<?> takeover =
         deploys
             .deployTakeover(getReleaseJar("counter-v2"))
@@ -113,6 +122,9 @@ final class Demo implements AutoCloseable {
                         "Verified %,d histories and handed off to generation %d",
                         rollout.getPreparation().getStreamCount(), rollout.getGeneration()));
     Thread.sleep(PAUSE_DURATION);
+    // The worker also resumes first, so it appends before its store revokes its partitions.
+    Processes.sendSignal(worker, "CONT");
+    Thread.sleep(WORKER_RESUME_OFFSET);
     node.resume();
     progress.printDetail("The node resumed, with counter-v1 and its old epochs");
     await(takeover);
@@ -156,6 +168,7 @@ final class Demo implements AutoCloseable {
     // The feed is slower than the writers, so the lag grows until the cutover.
     Path configurationFile =
         legacy.writeConfiguration(
+            "copy: {chunkRows: 2000, maxRowsPerSecond: " + COPIED_ROWS_PER_SECOND + "}",
             "feed: {maxChangesPerSecond: " + LEGACY_CHANGES_PER_SECOND / 2 + "}");
     try (ImporterProcess importer =
         new ImporterProcess(

@@ -17,32 +17,55 @@ public final class LeaderBalancer {
   /** The delay is reset after this long without a transfer. */
   private static final long RESET_MILLIS = 60_000;
 
+  private static final long MAX_PACING_INTERVAL_MILLIS = 5_000;
+
   private record Backoff(long transferMillis, long delayMillis) {}
 
   private final Map<Integer, Long> eligibleSinceMillis = new HashMap<>();
+  private final Map<Integer, Long> caughtUpSinceMillis = new HashMap<>();
   private final Map<Integer, Backoff> backoffs = new HashMap<>();
+
+  /**
+   * Returns an additional delay that makes busy groups return one at a time, because a node with
+   * cold code and caches cannot absorb its whole load at once. Each group adds one millisecond for
+   * each of its commands per second.
+   *
+   * @param groupRank the group's position, from 1, among those with the same preferred leader
+   */
+  public static long computePacingMillis(long groupRank, long groupCommandsPerSecond) {
+    return groupRank * Math.min(groupCommandsPerSecond, MAX_PACING_INTERVAL_MILLIS);
+  }
 
   /**
    * Records one observation of a group, and returns whether to transfer its leadership now.
    *
    * @param eligible whether this node leads the group while its preferred leader is eligible
    * @param caughtUp whether the preferred leader could take over without delaying commands
+   * @param pacingMillis see {@link #computePacingMillis}
    */
-  public boolean pollTransfer(int groupId, boolean eligible, boolean caughtUp, long nowMillis) {
+  public boolean pollTransfer(
+      int groupId, boolean eligible, boolean caughtUp, long pacingMillis, long nowMillis) {
     if (!eligible) {
       eligibleSinceMillis.remove(groupId);
+      caughtUpSinceMillis.remove(groupId);
       return false;
     }
+    // A paused node still appears eligible, so pacing starts when it first catches up.
+    boolean due =
+        caughtUp
+            && nowMillis - caughtUpSinceMillis.computeIfAbsent(groupId, _ -> nowMillis)
+                >= pacingMillis;
     Backoff backoff = backoffs.get(groupId);
     long delayMillis =
         backoff == null || nowMillis - backoff.transferMillis() > RESET_MILLIS
             ? INITIAL_DELAY_MILLIS
             : backoff.delayMillis();
     if (nowMillis - eligibleSinceMillis.computeIfAbsent(groupId, _ -> nowMillis) < delayMillis
-        || !caughtUp) {
+        || !due) {
       return false;
     }
     eligibleSinceMillis.remove(groupId);
+    caughtUpSinceMillis.remove(groupId);
     backoffs.put(groupId, new Backoff(nowMillis, Math.min(2 * delayMillis, MAX_DELAY_MILLIS)));
     return true;
   }

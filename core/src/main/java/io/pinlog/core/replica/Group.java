@@ -185,6 +185,11 @@ final class Group implements RaftEnvironment {
   }
 
   @Override
+  public int getElectionRotation() {
+    return groupId;
+  }
+
+  @Override
   public RandomGenerator getRandom() {
     return host.environment.random();
   }

@@ -174,7 +174,7 @@ public final class ReplicaHost {
    * the election timeout. A wrong report costs at most an election.
    */
   public void reportPeerDown(long nodeId) {
-    replicas.forEach((groupId, replica) -> replica.group.node.onPeerDown(nodeId, groupId));
+    replicas.values().forEach(replica -> replica.group.node.onPeerDown(nodeId));
   }
 
   /** Excludes a node from "all voters" in every group, until this host stops. */

@@ -25,12 +25,29 @@ final class LeaderBalancerTest {
         .containsExactly(900L, 200_500L);
   }
 
+  @Test
+  void busyGroupsReturnInOrderOfRank() {
+    assertThat(getPacedTransferTime(3, 0)).isEqualTo(500);
+    assertThat(getPacedTransferTime(1, 2_000)).isEqualTo(2_000);
+    assertThat(getPacedTransferTime(2, 2_000)).isEqualTo(4_000);
+    assertThat(getPacedTransferTime(2, 1_000_000)).isEqualTo(10_000);
+  }
+
+  private static long getPacedTransferTime(int groupRank, int commandsPerSecond) {
+    LeaderBalancer balancer = new LeaderBalancer();
+    long pacingMillis = LeaderBalancer.computePacingMillis(groupRank, commandsPerSecond);
+    return LongStream.range(0, 60_000)
+        .filter(millis -> balancer.pollTransfer(1, true, true, pacingMillis, millis))
+        .findFirst()
+        .orElseThrow();
+  }
+
   private static List<Long> listTransferTimes(LongPredicate eligible, LongPredicate caughtUp) {
     LeaderBalancer balancer = new LeaderBalancer();
     return LongStream.iterate(0, millis -> millis < 300_000, millis -> millis + 100)
         .filter(
             millis ->
-                balancer.pollTransfer(1, eligible.test(millis), caughtUp.test(millis), millis))
+                balancer.pollTransfer(1, eligible.test(millis), caughtUp.test(millis), 0, millis))
         .boxed()
         .toList();
   }

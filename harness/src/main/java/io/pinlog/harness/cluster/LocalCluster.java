@@ -242,7 +242,7 @@ public final class LocalCluster implements AutoCloseable {
             .toList();
     List<String> advertisedAddresses =
         addresses.stream().map(options.advertisedAddressMapper).toList();
-    List<String> javaOptions = new ArrayList<>();
+    List<String> javaOptions = new ArrayList<>(Processes.NODE_COMPILER_OPTIONS);
     List<String> commandPrefix = new ArrayList<>(options.commandPrefix);
     if (options.smallJvms) {
       List<String> smallOptions = SmallJvms.createNodeOptions(options.nodeCount);

@@ -13,6 +13,18 @@ import java.util.stream.Collectors;
 
 /** Starts and signals Pinlog processes. */
 public final class Processes {
+  /**
+   * The JIT options of stores and workers, also in scripts/lib/run-java.sh. A failover takes
+   * branches that have never run. By default each would discard a large compiled method, just when
+   * the node has the most work (journal/failover.md).
+   */
+  public static final List<String> NODE_COMPILER_OPTIONS =
+      List.of(
+          "-XX:PerMethodTrapLimit=0",
+          "-XX:PerBytecodeTrapLimit=0",
+          "-XX:FreqInlineSize=70",
+          "-XX:InlineSmallCode=700");
+
   private Processes() {}
 
   /** Returns the command that runs {@code pinlog} with this process's JVM and class path. */

@@ -1,6 +1,7 @@
 package io.pinlog.harness.load;
 
 import io.pinlog.api.PinlogException;
+import java.time.Duration;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
@@ -74,6 +75,11 @@ public final class LoadGenerator implements AutoCloseable {
 
   /** Sends at a fixed rate, whatever the cluster's speed, until {@link #stopLoad}. */
   public void startOpenLoop(double ratePerSecond) {
+    startOpenLoop(ratePerSecond, Duration.ZERO);
+  }
+
+  /** Delays writes by up to {@code linger} to batch them. The delay counts as their latency. */
+  public void startOpenLoop(double ratePerSecond, Duration linger) {
     startRun(
         () -> {
           Semaphore permits = new Semaphore(MAX_IN_FLIGHT_COUNT);
@@ -81,7 +87,7 @@ public final class LoadGenerator implements AutoCloseable {
           for (long sentCount = 0; !stopping; sentCount++) {
             long intendedNanos = startNanos + (long) (sentCount * 1e9 / ratePerSecond);
             while (intendedNanos - System.nanoTime() > 0) {
-              LockSupport.parkNanos(intendedNanos - System.nanoTime());
+              LockSupport.parkNanos(intendedNanos + linger.toNanos() - System.nanoTime());
             }
             permits.acquireUninterruptibly();
             sendWrite(reserveStream(), intendedNanos, permits);

@@ -38,7 +38,11 @@ final class CommandBatcher {
       RequestBatch.newBuilder().setFormatVersion(Protocol.FORMAT_VERSION).build().toByteArray();
 
   @SuppressWarnings("ArrayRecordComponent") // The bytes are never compared or modified.
-  private record Chunk(byte[] bytes, int commandCount, CompletableFuture<List<Response>> result) {
+  private record Chunk(
+      byte[] bytes,
+      int commandCount,
+      boolean startsEntry,
+      CompletableFuture<List<Response>> result) {
     long getWeight() {
       return bytes.length + (long) commandCount * COMMAND_OVERHEAD_BYTES;
     }
@@ -48,6 +52,7 @@ final class CommandBatcher {
   private final BiFunction<byte[], Integer, CompletableFuture<List<Response>>> proposer;
   private final Response overloadedResponse;
   private final Deque<Chunk> queue = new ArrayDeque<>();
+  private long acceptedCommandCount;
   private long queuedBytes;
   private int inFlightEntries;
   private long inFlightBytes;
@@ -80,19 +85,31 @@ final class CommandBatcher {
     long sizeBytes = commands.getFirst().getSerializedSize();
     for (; count < commands.size(); count++) {
       sizeBytes += commands.get(count).getSerializedSize();
-      if (sizeBytes > TARGET_ENTRY_BYTES) {
+      if (sizeBytes > TARGET_ENTRY_BYTES || isRangeHandoff(commands.get(count))) {
         break;
       }
     }
     byte[] bytes =
         RequestBatch.newBuilder().addAllRequests(commands.subList(0, count)).build().toByteArray();
     CompletableFuture<List<Response>> first =
-        enqueueChunk(new Chunk(bytes, count, new CompletableFuture<>()));
+        enqueueChunk(
+            new Chunk(
+                bytes, count, isRangeHandoff(commands.getFirst()), new CompletableFuture<>()));
     return count == commands.size()
         ? first
         : first.thenCombine(
             submitCommands(commands.subList(count, commands.size())),
             (head, tail) -> Stream.concat(head.stream(), tail.stream()).toList());
+  }
+
+  synchronized long getAcceptedCommandCount() {
+    return acceptedCommandCount;
+  }
+
+  /** Such a handoff starts an entry, because it is refused after a migration in the same entry. */
+  private static boolean isRangeHandoff(Request command) {
+    return command.getStoreCommand().hasHandoff()
+        && !command.getStoreCommand().getHandoff().hasStreamId();
   }
 
   private synchronized CompletableFuture<List<Response>> enqueueChunk(Chunk chunk) {
@@ -101,6 +118,7 @@ final class CommandBatcher {
           Collections.nCopies(chunk.commandCount(), overloadedResponse));
     }
     queue.add(chunk);
+    acceptedCommandCount += chunk.commandCount();
     queuedBytes += chunk.getWeight();
     scheduleDrain();
     return chunk.result();
@@ -138,7 +156,9 @@ final class CommandBatcher {
       chunks.add(chunk);
       sizeBytes += chunk.bytes().length;
       queuedBytes -= chunk.getWeight();
-    } while (!queue.isEmpty() && sizeBytes + queue.getFirst().bytes().length <= TARGET_ENTRY_BYTES);
+    } while (!queue.isEmpty()
+        && !queue.getFirst().startsEntry()
+        && sizeBytes + queue.getFirst().bytes().length <= TARGET_ENTRY_BYTES);
     inFlightEntries++;
     inFlightBytes += sizeBytes;
     return chunks;

@@ -87,6 +87,10 @@ final class GroupRuntime implements LocalGroup {
     return stateMachine;
   }
 
+  long getAcceptedCommandCount() {
+    return batcher.getAcceptedCommandCount();
+  }
+
   ReplicaStatus getStatus() {
     return replica.getStatus();
   }

@@ -1,6 +1,7 @@
 package io.pinlog.server.cluster;
 
 import com.google.common.util.concurrent.Uninterruptibles;
+import io.pinlog.api.Protocol;
 import io.pinlog.api.v1.GroupInfo;
 import io.pinlog.api.v1.PeerHeartbeat;
 import io.pinlog.core.placement.LeaderBalancer;
@@ -12,6 +13,7 @@ import java.util.Map;
 
 /** Moves each group's leadership to its preferred leader, and away from a node that stops. */
 final class LeadershipManager {
+  private static final long RATE_SAMPLE_MILLIS = 1_000;
   private static final Duration HANDOFF_TIMEOUT = Duration.ofSeconds(3);
   private static final Duration HANDOFF_POLL_INTERVAL = Duration.ofMillis(5);
 
@@ -19,6 +21,9 @@ final class LeadershipManager {
   private final GroupTable groups;
   private final PeerTransport transport;
   private final LeaderBalancer balancer = new LeaderBalancer();
+  private long sampleMillis;
+  private long sampledCommandCount;
+  private long groupCommandsPerSecond;
 
   LeadershipManager(Membership membership, GroupTable groups, PeerTransport transport) {
     this.membership = membership;
@@ -28,6 +33,7 @@ final class LeadershipManager {
 
   /** Runs on the event loop. */
   void balanceLeaders(long nowMillis) {
+    sampleCommandRate(nowMillis);
     Map<Long, PeerHeartbeat> heartbeats = transport.getHeartbeats();
     for (GroupInfo group : membership.getHostedGroups()) {
       GroupRuntime runtime = groups.findGroup(group.getGroupId());
@@ -44,6 +50,9 @@ final class LeadershipManager {
           group.getGroupId(),
           eligible,
           status.caughtUpMembers().contains(preferredId),
+          eligible
+              ? LeaderBalancer.computePacingMillis(computeRank(group), groupCommandsPerSecond)
+              : 0,
           nowMillis)) {
         runtime.getReplica().transferLeadership(preferredId);
       } else if (status.term() == 0
@@ -65,6 +74,36 @@ final class LeadershipManager {
         && System.nanoTime() - deadlineNanos < 0) {
       Uninterruptibles.sleepUninterruptibly(HANDOFF_POLL_INTERVAL);
     }
+  }
+
+  /**
+   * Estimates the mean rate of the led groups. It decays slowly, so that a stall does not hide it.
+   */
+  private void sampleCommandRate(long nowMillis) {
+    if (sampleMillis != 0 && nowMillis - sampleMillis < RATE_SAMPLE_MILLIS) {
+      return;
+    }
+    long commandCount =
+        groups.getGroups().stream().mapToLong(GroupRuntime::getAcceptedCommandCount).sum();
+    long groupMillis =
+        Math.max(1, groups.getLedGroups().size())
+            * Math.max(RATE_SAMPLE_MILLIS, nowMillis - sampleMillis);
+    groupCommandsPerSecond =
+        Math.max(
+            groupCommandsPerSecond * 3 / 4,
+            (commandCount - sampledCommandCount) * 1_000 / groupMillis);
+    sampleMillis = nowMillis;
+    sampledCommandCount = commandCount;
+  }
+
+  private long computeRank(GroupInfo group) {
+    return membership.getMap().getGroupsList().stream()
+        .filter(
+            other ->
+                other.getGroupId() != Protocol.METADATA_GROUP_ID
+                    && other.getGroupId() <= group.getGroupId()
+                    && other.getReplicaNodeIds(0) == group.getReplicaNodeIds(0))
+        .count();
   }
 
   private boolean isHandoffPending(ReplicaStatus status) {

@@ -253,6 +253,11 @@ final class NodeRuntime implements ClusterNode, PeerListener {
   }
 
   @Override
+  public void onConnectionLost(long peerId) {
+    threads.runOnLoop(() -> host.reportPeerDown(peerId));
+  }
+
+  @Override
   public CompletableFuture<ControlResponse> onControlRequest(ControlRequest request) {
     return controlPlane.handleControlRequest(request);
   }

@@ -32,7 +32,7 @@ public final class MemoryBudget {
     return serializedBytes + REQUEST_OVERHEAD_BYTES;
   }
 
-  /** Returns a budget for one client, which can use a quarter of this one. */
+  /** Returns a budget for one client, which can use a quarter of what the other clients leave. */
   public MemoryBudget createShare() {
     return new MemoryBudget(limitBytes / 4, this);
   }
@@ -42,7 +42,9 @@ public final class MemoryBudget {
   }
 
   public boolean isOwnLimitReached() {
-    return usedBytes.get() >= limitBytes;
+    long ownBytes = usedBytes.get();
+    long otherBytes = parent == null ? 0 : parent.usedBytes.get() - ownBytes;
+    return ownBytes > 0 && ownBytes >= limitBytes - otherBytes / 4;
   }
 
   /** Refuses a large response while the budget is exhausted. The request is safe to repeat. */

@@ -15,6 +15,9 @@ public interface PeerListener {
   /** Completes when the frame is consumed. A failure closes the connection. */
   CompletableFuture<?> onReplicationFrame(long peerId, byte[] frame);
 
+  /** Called when the connection to a peer has ended without a replacement. */
+  default void onConnectionLost(long peerId) {}
+
   /** The future must not fail: an error is a failure response. */
   CompletableFuture<ControlResponse> onControlRequest(ControlRequest request);
 }

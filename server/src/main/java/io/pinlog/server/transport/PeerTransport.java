@@ -111,7 +111,9 @@ public final class PeerTransport implements Transport, AutoCloseable {
   }
 
   void removeConnection(PeerConnection connection) {
-    connections.remove(connection.getPeerId(), connection);
+    if (connections.remove(connection.getPeerId(), connection) && !closed) {
+      listener.onConnectionLost(connection.getPeerId());
+    }
   }
 
   private void connectPeer(long peerId) {

@@ -14,6 +14,7 @@ import io.grpc.stub.ServerCallStreamObserver;
 import io.grpc.stub.StreamObserver;
 import io.pinlog.api.Failures;
 import io.pinlog.api.Protocol;
+import io.pinlog.api.Slots;
 import io.pinlog.api.v1.Assignment;
 import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.api.v1.LedGroup;
@@ -26,14 +27,15 @@ import io.pinlog.api.v1.WorkerLinkServiceGrpc;
 import io.pinlog.client.MessageBatcher;
 import io.pinlog.client.WorkerSecret;
 import java.security.MessageDigest;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -50,6 +52,14 @@ public final class WorkerLink {
   /** Silence is counted in ticks, so that a pause of this process is not blamed on the worker. */
   private static final int MAX_SILENT_TICKS = 7;
 
+  /** How long the worker may still answer requests for a group that the node no longer leads. */
+  private static final int REVOCATION_GRACE_MS = 50;
+
+  private static final int MAX_REFUSAL_DELAY_MS = 500;
+
+  private static final Response GROUP_REVOKED =
+      Failures.createResponse(
+          ErrorCode.UNAVAILABLE, "Leadership ended before the worker responded");
   private static final Response WORKER_UNAVAILABLE =
       Failures.createResponse(ErrorCode.UNAVAILABLE, "The leader's worker is not responding");
 
@@ -61,6 +71,7 @@ public final class WorkerLink {
   private volatile Assignment assignment = Assignment.getDefaultInstance();
   private volatile @Nullable Session session;
   private volatile boolean available;
+  private volatile CompletableFuture<Boolean> stateChange = CompletableFuture.completedFuture(true);
 
   /**
    * Creates a link whose worker is not yet available.
@@ -99,7 +110,9 @@ public final class WorkerLink {
     Session current = session;
     if (current != null) {
       current.loop.execute(current::sendAssignment);
+      current.loop.schedule(current::failRevokedCalls, REVOCATION_GRACE_MS, MILLISECONDS);
     }
+    stateChange.complete(true);
   }
 
   /** Calls {@code callback} once, with the worker's response or with {@code UNAVAILABLE}. */
@@ -108,12 +121,46 @@ public final class WorkerLink {
     if (current != null && available) {
       current.batcher.addItem(new WorkerCall(request, callback));
     } else {
-      callback.accept(WORKER_UNAVAILABLE);
+      refuseRequest(request, callback);
     }
   }
 
   public ServerServiceDefinition createService() {
     return ServerInterceptors.intercept(new AttachService(), new SecretCheck());
+  }
+
+  /**
+   * Delays the refusal until a retry could succeed. Otherwise the retries of a whole backlog would
+   * compete for the CPU with the worker that is starting.
+   */
+  private void refuseRequest(Request request, Consumer<Response> callback) {
+    CompletableFuture<Boolean> change = getNextStateChange();
+    if (available || !isTargetAssigned(request)) {
+      callback.accept(WORKER_UNAVAILABLE);
+    } else {
+      change.thenRun(() -> callback.accept(WORKER_UNAVAILABLE));
+    }
+  }
+
+  private synchronized CompletableFuture<Boolean> getNextStateChange() {
+    if (stateChange.isDone()) {
+      stateChange =
+          new CompletableFuture<Boolean>()
+              .completeOnTimeout(false, MAX_REFUSAL_DELAY_MS, MILLISECONDS);
+    }
+    return stateChange;
+  }
+
+  private boolean isTargetAssigned(Request request) {
+    if (!request.hasSlot()) {
+      return isAssigned(request.getGroupId());
+    }
+    for (LedGroup group : assignment.getGroupsList()) {
+      if (Slots.containsSlot(group.getSlots(), request.getSlot())) {
+        return true;
+      }
+    }
+    return false;
   }
 
   private synchronized void replaceSession(Session attached) {
@@ -129,6 +176,7 @@ public final class WorkerLink {
       LOG.info("The worker is {}", newValue ? "available" : "unavailable");
       available = newValue;
       availabilityListener.accept(newValue);
+      stateChange.complete(true);
     }
   }
 
@@ -245,12 +293,20 @@ public final class WorkerLink {
       failCalls();
     }
 
+    /** The worker of an isolated node cannot reach the new leader, but its clients may. */
+    void failRevokedCalls() {
+      failMatchingCalls(call -> !isTargetAssigned(call.request()), GROUP_REVOKED);
+    }
+
     private void failCalls() {
       setAvailable(this, false);
-      List<WorkerCall> calls = new ArrayList<>(sentCalls.values());
-      sentCalls.clear();
-      calls.addAll(batcher.removeItems(call -> true));
-      calls.forEach(call -> call.callback().accept(WORKER_UNAVAILABLE));
+      failMatchingCalls(call -> true, WORKER_UNAVAILABLE);
+    }
+
+    private void failMatchingCalls(Predicate<WorkerCall> filter, Response failure) {
+      List<WorkerCall> calls = batcher.removeItems(filter);
+      sentCalls.values().removeIf(call -> filter.test(call) && calls.add(call));
+      calls.forEach(call -> call.callback().accept(failure));
     }
   }
 }

@@ -5,10 +5,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.ByteString;
 import io.pinlog.api.Protocol;
 import io.pinlog.api.v1.ErrorCode;
+import io.pinlog.api.v1.HandoffRequest;
 import io.pinlog.api.v1.MetadataCommand;
 import io.pinlog.api.v1.Request;
 import io.pinlog.api.v1.RequestBatch;
 import io.pinlog.api.v1.Response;
+import io.pinlog.api.v1.StoreCommand;
 import io.pinlog.core.history.StoredMessages;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -59,6 +61,22 @@ final class CommandBatcherTest {
     commitEntries();
     submitCommands(10, 4);
     assertThat(proposedCallIds).containsExactly(List.of(1L), List.of(2L), List.of(4L));
+  }
+
+  @Test
+  void rangeHandoffIsTheFirstCommandOfItsEntry() {
+    LongStream.range(0, CommandBatcher.MAX_IN_FLIGHT_ENTRIES).forEach(id -> submitCommands(10, id));
+    Request.Builder handoff =
+        Request.newBuilder()
+            .setStoreCommand(
+                StoreCommand.newBuilder()
+                    .setHandoff(HandoffRequest.newBuilder().setApplication("a")));
+    submitCommands(10, 10);
+    batcher.submitCommands(List.of(handoff.setCallId(11).build(), handoff.setCallId(12).build()));
+    submitCommands(10, 13);
+    commitEntries();
+
+    assertThat(proposedCallIds).endsWith(List.of(10L), List.of(11L), List.of(12L, 13L));
   }
 
   private CompletableFuture<List<Response>> submitCommands(int sizeBytes, long... callIds) {

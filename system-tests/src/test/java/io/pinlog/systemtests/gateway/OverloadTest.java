@@ -39,6 +39,7 @@ class OverloadTest {
 
   private static final Duration TIMEOUT = Duration.ofMinutes(2);
   private static final int EVENT_BYTES = 1 << 20;
+  private static final int STALLED_CLIENT_COUNT = 16;
   private static final int REQUEST_COUNT = 400;
   private static final Payload PAYLOAD =
       Payload.newBuilder().setType("T").setData(ByteString.copyFrom(new byte[EVENT_BYTES])).build();
@@ -73,7 +74,7 @@ class OverloadTest {
   }
 
   @Test
-  void clientThatDoesNotReadDelaysNoOtherClient() throws Exception {
+  void clientsThatDoNotReadDelayNoOtherClient() throws Exception {
     appendEvent("stalled/a");
     Request read =
         Request.newBuilder()
@@ -84,13 +85,15 @@ class OverloadTest {
             .build();
     ManagedChannel channel = Addresses.createChannelBuilder(node.getAddress()).build();
     try {
-      ExchangeServiceGrpc.newBlockingV2Stub(channel)
-          .exchange()
-          .write(
-              RequestBatch.newBuilder()
-                  .setFormatVersion(Protocol.FORMAT_VERSION)
-                  .addAllRequests(Collections.nCopies(REQUEST_COUNT, read))
-                  .build());
+      for (int count = 0; count < STALLED_CLIENT_COUNT; count++) {
+        ExchangeServiceGrpc.newBlockingV2Stub(channel)
+            .exchange()
+            .write(
+                RequestBatch.newBuilder()
+                    .setFormatVersion(Protocol.FORMAT_VERSION)
+                    .addAllRequests(Collections.nCopies(REQUEST_COUNT, read))
+                    .build());
+      }
       IntStream.range(0, REQUEST_COUNT)
           .mapToObj(index -> store.readStream("stalled/a", 0))
           .map(page -> page.thenApply(result -> result.getRecords(0).getPayload().equals(PAYLOAD)))

@@ -35,7 +35,7 @@ public final class HistoryReplayer {
   private static final Logger LOG = LoggerFactory.getLogger(HistoryReplayer.class);
 
   // A first page is usually a small snapshot and a short tail.
-  private static final int FIRST_PAGES_PER_PAGE = 32;
+  private static final long HEAP_BYTES_PER_FIRST_PAGE = 2 << 20;
 
   private final StoreClient store;
   private final ReleaseCache releases;
@@ -48,7 +48,10 @@ public final class HistoryReplayer {
     this.store = store;
     this.releases = releases;
     this.watchdog = watchdog;
-    this.firstPagePermits = new Semaphore(FIRST_PAGES_PER_PAGE * maxPageCount, true);
+    // After a failover, this many streams are rehydrated per round trip.
+    int maxFirstPageCount =
+        Math.clamp(Runtime.getRuntime().maxMemory() / HEAP_BYTES_PER_FIRST_PAGE, 64, 4096);
+    this.firstPagePermits = new Semaphore(maxFirstPageCount, true);
     this.pagePermits = new Semaphore(maxPageCount, true);
   }
 

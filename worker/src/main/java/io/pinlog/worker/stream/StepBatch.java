@@ -26,7 +26,7 @@ import java.util.Set;
  * of a retry and confirms that the refusal was computed from the current state.
  */
 final class StepBatch {
-  private static final int MAX_RECORD_COUNT = 512;
+  private static final int MAX_RECORD_COUNT = 4096;
   private static final int MAX_BYTES = 1 << 20;
 
   private record Acceptance(Step step, SignalResponse response) {}

@@ -205,6 +205,8 @@ final class StreamSession {
       response = awaitWrite(() -> services.store().appendRecords(request));
     } catch (PinlogException e) {
       if (e.getCode() == ErrorCode.CONFLICT) {
+        // Nothing was written, so the head need not be read again.
+        stream.invalidated = false;
         return false;
       }
       throw e.getCode() == ErrorCode.STREAM_PARKED ? createOutdatedException() : e;
