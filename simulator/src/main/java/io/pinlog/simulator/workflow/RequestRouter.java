@@ -127,6 +127,10 @@ final class RequestRouter implements RequestExecutor {
         return;
       }
       int attempt = attemptCount;
+      if (nodeId == EXTERNAL_NODE_ID && scheduler.drawBoolean(0.5)) {
+        // Stands for other clients, some of which still route to a deposed leader.
+        presumedLeaderIds.remove(groupId);
+      }
       long targetId = presumedLeaderIds.computeIfAbsent(groupId, cluster::drawLeaderHint);
       scheduler.scheduleTask(ATTEMPT_TIMEOUT_MILLIS, () -> scheduleRetry(attempt, targetId));
       sendRequest(

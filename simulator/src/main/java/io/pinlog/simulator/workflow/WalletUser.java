@@ -5,6 +5,7 @@ import io.pinlog.api.PinlogException;
 import io.pinlog.api.RequestExecutor;
 import io.pinlog.api.v1.ApplicationState;
 import io.pinlog.api.v1.ErrorCode;
+import io.pinlog.api.v1.GetWorkflowResponse;
 import io.pinlog.api.v1.Payload;
 import io.pinlog.api.v1.SignalRequest;
 import io.pinlog.api.v1.SignalResponse;
@@ -18,6 +19,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.stream.Stream;
 
 /** A client that signals, queries, cancels and unparks workflows, and checks each response. */
@@ -61,6 +63,25 @@ final class WalletUser {
     }
   }
 
+  /** Only queries, often. Unlike a signal, a query is not held up by a deposed leader's log. */
+  void sendQueries() {
+    while (cluster.isInFaultPhase()) {
+      cluster.sleepFor(scheduler.drawDuration(100));
+      sendQuery(cluster.application.getStream(drawStreamId()), client::getWorkflow);
+    }
+  }
+
+  private void sendQuery(
+      StreamModel stream, Function<String, CompletableFuture<GetWorkflowResponse>> query) {
+    int initialCount = stream.records.size();
+    awaitResponse(stream, initialCount, query.apply(stream.streamId))
+        .ifPresent(
+            response -> {
+              stream.checkQuery(initialCount, response);
+              cluster.coverage.incrementCount(WorkflowPath.QUERY_ANSWERED);
+            });
+  }
+
   private void sendRandomRequest() {
     StreamModel stream = cluster.application.getStream(drawStreamId());
     int initialCount = stream.records.size();
@@ -68,18 +89,7 @@ final class WalletUser {
     if (scheduler.drawBoolean(BURST_PROBABILITY)) {
       sendBurst(stream.streamId);
     } else if (percentile < 20) {
-
-      awaitResponse(
-              stream,
-              initialCount,
-              percentile < 2
-                  ? client.unparkWorkflow(stream.streamId)
-                  : client.getWorkflow(stream.streamId))
-          .ifPresent(
-              response -> {
-                stream.checkQuery(initialCount, response);
-                cluster.coverage.incrementCount(WorkflowPath.QUERY_ANSWERED);
-              });
+      sendQuery(stream, percentile < 2 ? client::unparkWorkflow : client::getWorkflow);
     } else if (percentile < 21) {
       awaitResponse(stream, initialCount, client.cancelWorkflow(stream.streamId, name, "simulated"))
           .ifPresent(response -> stream.checkAcknowledgement(name, response));

@@ -30,6 +30,7 @@ public final class WorkflowSimulation {
     for (int index = 0; index < USER_COUNT; index++) {
       clients.startThread(new WalletUser(cluster, routers.get(), "user" + index)::sendRequests);
     }
+    clients.startThread(new WalletUser(cluster, routers.get(), "reader")::sendQueries);
     for (int index = 0; index < OPERATOR_COUNT; index++) {
       clients.startThread(
           new ReleaseOperator(cluster, routers.get(), "operator" + index)::runOperations);
