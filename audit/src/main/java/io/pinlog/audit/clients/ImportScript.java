@@ -120,19 +120,32 @@ final class ImportScript {
         awaitProgress(importer, () -> hasRecord(legacy, 0));
       }
       legacy.source().createGap();
-      try (CliProcess importer =
-          runCommand("start", legacy.configurationFile().toString(), "--cutover")) {
-        record.addProbe(
-            Check.GAP_STOPS_THE_IMPORT,
-            legacy.name(),
-            ErrorCode.IMPORT_GAP,
-            awaitOutcome(importer));
-      }
-      try (CliProcess abort = runCommand("abort", legacy.name(), "--abandon")) {
-        record.addProbe(
-            Check.GAP_STOPS_THE_IMPORT, "abandon " + legacy.name(), Probe.OK, awaitOutcome(abort));
-      }
+      record.addProbe(
+          Check.GAP_STOPS_THE_IMPORT,
+          legacy.name(),
+          ErrorCode.IMPORT_GAP,
+          runUntilAnswered("start", legacy.configurationFile().toString(), "--cutover"));
+      record.addProbe(
+          Check.GAP_STOPS_THE_IMPORT,
+          "abandon " + legacy.name(),
+          Probe.OK,
+          runUntilAnswered("abort", legacy.name(), "--abandon"));
     }
+  }
+
+  /** A command that starts while every node is down exits with the retryable UNAVAILABLE. */
+  private String runUntilAnswered(String... arguments) {
+    return RecordingClient.retryUntil(
+        () -> {
+          try (CliProcess command = runCommand(arguments)) {
+            return awaitOutcome(command);
+          }
+        },
+        outcome -> !isUnavailable(outcome));
+  }
+
+  private static boolean isUnavailable(String outcome) {
+    return outcome.contains(ErrorCode.UNAVAILABLE.name());
   }
 
   private String finishImport(Import legacy, List<CliProcess> predecessors, RandomGenerator random)
@@ -181,10 +194,16 @@ final class ImportScript {
                         random.nextInt(3) * 300))
             .toString();
     long previousEpoch = getImporterEpoch(legacy);
-    CliProcess importer =
-        cutsOver ? runCommand("start", file, "--cutover") : runCommand("start", file);
-    awaitProgress(importer, () -> getImporterEpoch(legacy) > previousEpoch);
-    return importer;
+    BooleanSupplier hasTakenOver = () -> getImporterEpoch(legacy) > previousEpoch;
+    // Once it has taken over, an importer must survive an unavailable cluster by itself.
+    return RecordingClient.retryUntil(
+        () -> {
+          CliProcess importer =
+              cutsOver ? runCommand("start", file, "--cutover") : runCommand("start", file);
+          waitUntil(() -> !importer.isRunning() || hasTakenOver.getAsBoolean(), IMPORT_TIMEOUT);
+          return importer;
+        },
+        importer -> hasTakenOver.getAsBoolean() || !isUnavailable(awaitOutcome(importer)));
   }
 
   private long getImporterEpoch(Import legacy) {
