@@ -47,3 +47,19 @@ instead of closed, because "connection reset" does not tell a user that `PINLOG_
   `UNAUTHENTICATED` now counts as an answer, and also fails the calls that wait for the cluster map.
 - java-jwt 4.6.2 throws an exception other than `JWTVerificationException` for a token whose header is JSON `null`. The
   node closed the connection instead of answering 401. The malformed-token test found it.
+- The first starter project used pattern switches, and failed under Debian's Maven, which runs on JDK 17. It now targets 17.
+
+## Cost
+
+A token is verified once per Exchange stream. Each request then costs one call of `authorizeRequest`. A throwaway loop
+measured that call for one-record appends, in thread CPU time: five rounds of 3 million calls after one warm-up round, at
+commit b6fb95e, on 32 shared cores with a load average of 92.
+
+| Caller | ns per request |
+|---|---|
+| Node that is not secured | 2 to 3 |
+| Token for the whole cluster | 48 to 58 |
+| Token limited to an application | 104 to 129 |
+
+The cost of TLS (the JDK's provider) has not been measured. BoringSSL through netty-tcnative is the first thing to try if it
+matters.
