@@ -24,12 +24,22 @@ public final class Main {
   private Main() {}
 
   public static void main(String[] arguments) {
-    System.exit(createCommandLine().execute(arguments));
+    System.exit(createCommandLine(arguments).execute(arguments));
   }
 
-  public static CommandLine createCommandLine() {
+  /** Omits the commands that {@code arguments} do not select, which shortens every start. */
+  public static CommandLine createCommandLine(String... arguments) {
     CommandLine commandLine = new CommandLine(new Main());
-    ServiceLoader.load(TopLevelCommand.class).stream()
+    var providers = ServiceLoader.load(TopLevelCommand.class).stream().toList();
+    var selected =
+        providers.stream()
+            .filter(
+                provider ->
+                    arguments.length > 0
+                        && provider.type().getAnnotation(Command.class).name().equals(arguments[0]))
+            .toList();
+    var subcommands = selected.isEmpty() ? providers : selected;
+    subcommands.stream()
         .map(provider -> new CommandLine(provider.get()))
         .sorted(Comparator.comparing(CommandLine::getCommandName))
         .forEach(commandLine::addSubcommand);

@@ -1,7 +1,8 @@
 package io.pinlog.client;
 
-import java.util.ArrayDeque;
+import java.util.Comparator;
 import java.util.List;
+import java.util.PriorityQueue;
 import java.util.Queue;
 import org.jspecify.annotations.Nullable;
 
@@ -12,8 +13,12 @@ final class GroupRoute {
 
   List<String> replicaAddresses = List.of();
 
-  /** Calls that wait for a leader. One of them at a time probes the replicas. */
-  final Queue<Call> waitingCalls = new ArrayDeque<>();
+  /**
+   * Calls that wait for a leader. One of them at a time probes the replicas. The oldest are sent
+   * first, because a new leader can take as long for the backlog as the election took.
+   */
+  final Queue<Call> waitingCalls =
+      new PriorityQueue<>(Comparator.comparingLong(call -> call.startNanos));
 
   int nextReplicaIndex;
 }

@@ -382,6 +382,7 @@ final class Router {
   private static List<Call> drainCalls(Collection<Call> calls) {
     List<Call> drained = new ArrayList<>(calls);
     calls.clear();
+    drained.sort(Comparator.comparingLong(call -> call.startNanos));
     return drained;
   }
 }

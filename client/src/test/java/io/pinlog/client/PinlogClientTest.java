@@ -24,6 +24,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
@@ -97,6 +98,23 @@ class PinlogClientTest {
     nodes.get(0).resumeNode();
     leaderBySlot = slot -> 0;
     assertAnsweredBy(0, sendRequests(100));
+  }
+
+  @Test
+  void oldestRequestStaysFirstAfterAFailedProbe() {
+    AtomicInteger oldestProbeCount = new AtomicInteger();
+    leaderBySlot =
+        slot -> {
+          oldestProbeCount.addAndGet(slot == 0 ? 1 : 0);
+          return 0;
+        };
+    nodes.get(0).pauseNode();
+    List<CompletableFuture<Response>> responses = sendRequests(5_000);
+
+    // At the end of the queue, the request would probe only once in 50 s.
+    await().atMost(Duration.ofSeconds(25)).until(() -> oldestProbeCount.get() > 10);
+    leaderBySlot = slot -> 2;
+    assertAnsweredBy(2, responses);
   }
 
   @Test

@@ -168,7 +168,7 @@ final class Demo implements AutoCloseable {
     // The feed is slower than the writers, so the lag grows until the cutover.
     Path configurationFile =
         legacy.writeConfiguration(
-            "copy: {chunkRows: 2000, maxRowsPerSecond: " + COPIED_ROWS_PER_SECOND + "}",
+            "copy: {maxRowsPerSecond: " + COPIED_ROWS_PER_SECOND + "}",
             "feed: {maxChangesPerSecond: " + LEGACY_CHANGES_PER_SECOND / 2 + "}");
     try (ImporterProcess importer =
         new ImporterProcess(
