@@ -73,7 +73,9 @@ public final class LoadGenerator implements AutoCloseable {
     permits.acquireUninterruptibly(PRELOAD_IN_FLIGHT_COUNT);
   }
 
-  /** Sends at a fixed rate, whatever the cluster's speed, until {@link #stopLoad}. */
+  /**
+   * Sends at a fixed rate, whatever the cluster's speed, at least once and until {@link #stopLoad}.
+   */
   public void startOpenLoop(double ratePerSecond) {
     startOpenLoop(ratePerSecond, Duration.ZERO);
   }
@@ -84,7 +86,7 @@ public final class LoadGenerator implements AutoCloseable {
         () -> {
           Semaphore permits = new Semaphore(MAX_IN_FLIGHT_COUNT);
           long startNanos = System.nanoTime();
-          for (long sentCount = 0; !stopping; sentCount++) {
+          for (long sentCount = 0; sentCount == 0 || !stopping; sentCount++) {
             long intendedNanos = startNanos + (long) (sentCount * 1e9 / ratePerSecond);
             while (intendedNanos - System.nanoTime() > 0) {
               LockSupport.parkNanos(intendedNanos + linger.toNanos() - System.nanoTime());
