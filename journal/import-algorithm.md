@@ -77,6 +77,25 @@ partition's log decides between marker and abort, and only a committed abort reo
   long `REPEATABLE READ` writer then stalled the whole cutover: its `FOR SHARE` lock blocked the abort's
   update of a fence that had never closed.
 
+## Second review
+
+- **The watchdog was never tested against the source**, so a node without the password left a dead
+  importer's fence closed. Asking only leaders fails after an election, and a request to each node needs
+  new routing and opens hundreds of connections at once. Chosen: every replica probes by itself and stores
+  the result in its partition. A new leader also aborts inherited attempts at once.
+- **Starting over.** A "reset" event would be cheaper to write, but a projection that counts rows would
+  count them twice. A retraction lists the rows, so consumers need no new concept. The generation is
+  applied to a bucket on read, which fences the old importer in the whole partition with one entry. The
+  first version dropped the new log's lines as redeliveries; request IDs now include the generation.
+- **Missing change log lines.** Running `verify` before activation would read the whole log inside the
+  fence. Chosen: partitions keep an 8-byte fingerprint per current row, deleted at the end. It also exposed
+  that a restarted Debezium snapshot stored rows twice. The marker waits until all buckets have applied
+  what precedes it.
+- **Silent gaps without the DDL guard.** A table that left the publication and came back, or
+  `ALTER TYPE ... USING`, passed every check. Catalog row versions now reveal both, before each wave.
+- **A 4 MiB limit per change** stopped at rows of 2 MiB. Splitting an update into a delete and an insert
+  changes its meaning, so imported records got the 16 MiB limit of an append instead.
+
 ## First run on a replicated cluster
 
 One functional run, not a benchmark: three local nodes on a 32-core machine with a load average of 45,

@@ -11,7 +11,11 @@ import io.pinlog.api.v1.TransactionSnapshot;
 public final class Imports {
   public static final String BASELINE_TYPE = "LegacyBaseline";
   public static final String CHANGE_TYPE = "LegacyChange";
+  public static final String RETRACTION_TYPE = "LegacyRetraction";
   public static final int PAYLOAD_SCHEMA_VERSION = 1;
+
+  /** Exceeds the limit of an event, because a change holds two images of its row. */
+  public static final int MAX_PAYLOAD_BYTES = Protocol.MAX_APPEND_BYTES;
 
   /** Marks a feed record that carries an existing row, which must precede its stream's changes. */
   public static final String SNAPSHOT_ROW_REQUEST_ID_PREFIX =

@@ -148,7 +148,11 @@ public final class RequestValidator {
     validatePayload(
         checker,
         record.getPayload(),
-        kind == RecordKind.MIGRATED ? Protocol.MAX_APPEND_BYTES : Protocol.MAX_EVENT_BYTES);
+        switch (kind) {
+          case MIGRATED -> Protocol.MAX_APPEND_BYTES;
+          case IMPORTED -> Imports.MAX_PAYLOAD_BYTES;
+          default -> Protocol.MAX_EVENT_BYTES;
+        });
     validatePayload(checker, record.getDeliveredPayload(), Protocol.MAX_EVENT_BYTES);
     for (Decision decision : record.getDecisionsList()) {
       if (decision.getKind() == DecisionKind.UNRECOGNIZED

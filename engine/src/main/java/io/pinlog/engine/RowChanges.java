@@ -1,5 +1,6 @@
 package io.pinlog.engine;
 
+import io.pinlog.api.Imports;
 import io.pinlog.api.PinlogException;
 import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.api.v1.Payload;
@@ -12,23 +13,26 @@ import java.util.Map;
 
 /** Converts between row changes and the payloads of {@code IMPORTED} records. */
 final class RowChanges {
-  private static final String BASELINE_TYPE = "LegacyBaseline";
-  private static final String CHANGE_TYPE = "LegacyChange";
+  private static final List<String> PAYLOAD_TYPES =
+      List.of(Imports.BASELINE_TYPE, Imports.CHANGE_TYPE, Imports.RETRACTION_TYPE);
 
   private RowChanges() {}
 
-  /** A baseline gives one insert per row, with its tables in name order. */
+  /** A baseline gives one insert per row and a retraction one delete, with tables in name order. */
   static List<RowChange> parsePayload(Payload payload) {
-    boolean isBaseline = payload.getType().equals(BASELINE_TYPE);
-    if (payload.getSchemaVersion() != 1 || !(isBaseline || payload.getType().equals(CHANGE_TYPE))) {
+    if (payload.getSchemaVersion() != Imports.PAYLOAD_SCHEMA_VERSION
+        || !PAYLOAD_TYPES.contains(payload.getType())) {
       throw new PinlogException(
           ErrorCode.UNKNOWN_VERSION,
-          "expected %s or %s with schema version 1, found %s with schema version %s"
+          "expected one of %s with schema version %s, found %s with schema version %s"
               .formatted(
-                  BASELINE_TYPE, CHANGE_TYPE, payload.getType(), payload.getSchemaVersion()));
+                  PAYLOAD_TYPES,
+                  Imports.PAYLOAD_SCHEMA_VERSION,
+                  payload.getType(),
+                  payload.getSchemaVersion()));
     }
     JsonValue json = JsonValueCodec.parseJson(payload.getData());
-    if (!isBaseline) {
+    if (payload.getType().equals(Imports.CHANGE_TYPE)) {
       String operation = json.getField("operation").asString();
       return List.of(
           new RowChange(
@@ -39,10 +43,14 @@ final class RowChanges {
               json.findField("before").orElse(JsonValue.NULL),
               json.findField("after").orElse(JsonValue.NULL)));
     }
+    boolean isBaseline = payload.getType().equals(Imports.BASELINE_TYPE);
     List<RowChange> changes = new ArrayList<>();
     for (Map.Entry<String, JsonValue> table : json.getField("tables").asMap().entrySet()) {
       for (JsonValue row : table.getValue().asList()) {
-        changes.add(new RowChange(table.getKey(), RowChange.Operation.INSERT, JsonValue.NULL, row));
+        changes.add(
+            isBaseline
+                ? new RowChange(table.getKey(), RowChange.Operation.INSERT, JsonValue.NULL, row)
+                : new RowChange(table.getKey(), RowChange.Operation.DELETE, row, JsonValue.NULL));
       }
     }
     return changes;
@@ -50,7 +58,7 @@ final class RowChanges {
 
   static Payload createPayload(RowChange change) {
     return Inputs.createPayload(
-        CHANGE_TYPE,
+        Imports.CHANGE_TYPE,
         Map.of(
             "table",
             JsonValue.of(change.table()),

@@ -187,9 +187,13 @@ public final class ImportAdministrator {
       registry.updateProgress(
           name,
           progress -> {
+            ImportRegistry.requireGeneration(namespace, progress.getGeneration());
             if (progress.getPhase() != ImportPhase.IMPORT_PHASE_IMPORTING
                 || buckets.listBuckets().stream()
-                    .anyMatch(state -> state.getPhase() != BucketPhase.BUCKET_IMPORTING)) {
+                    .anyMatch(
+                        state ->
+                            state.getPhase() == BucketPhase.BUCKET_ARMED
+                                || Imports.isLive(state.getPhase()))) {
               throw createConflict(
                   "has buckets that are cut over; run pinlog import rollback first");
             }
@@ -206,7 +210,8 @@ public final class ImportAdministrator {
                 state ->
                     buckets.sendCommand(
                         state.getBucket(),
-                        ImportCommand.newBuilder().setAbandon(Empty.getDefaultInstance()))));
+                        ImportCommand.newBuilder()
+                            .setAbandonGeneration(namespace.getGeneration()))));
     try (ChangeSource source = ChangeSources.createSource(namespace)) {
       source.removeFeed();
       source.removeFence();
@@ -224,8 +229,7 @@ public final class ImportAdministrator {
   }
 
   /** The node that receives the write adds the name of the caller's token. */
-  private static ImportProgress.Builder recordAction(
-      ImportProgress.Builder progress, String action) {
+  static ImportProgress.Builder recordAction(ImportProgress.Builder progress, String action) {
     if (progress.getActionsCount() >= MAX_RECORDED_ACTIONS) {
       progress.removeActions(0);
     }

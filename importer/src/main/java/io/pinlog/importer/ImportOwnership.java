@@ -2,6 +2,7 @@ package io.pinlog.importer;
 
 import io.pinlog.api.PinlogException;
 import io.pinlog.api.v1.ErrorCode;
+import io.pinlog.api.v1.ImportNamespace;
 import io.pinlog.api.v1.ImportPhase;
 import io.pinlog.api.v1.ImportProgress;
 import io.pinlog.importer.state.ImportRegistry;
@@ -17,11 +18,18 @@ final class ImportOwnership {
   private final long epoch;
 
   /** Raises the importer epoch. */
-  ImportOwnership(ImportRegistry registry, String importName) {
+  ImportOwnership(ImportRegistry registry, ImportNamespace namespace) {
     this.registry = registry;
-    this.importName = importName;
+    this.importName = namespace.getImportName();
     this.epoch =
-        registry.updateProgress(importName, ImportOwnership::recordTakeover).getImporterEpoch();
+        registry
+            .updateProgress(
+                importName,
+                progress -> {
+                  ImportRegistry.requireGeneration(namespace, progress.getGeneration());
+                  recordTakeover(progress);
+                })
+            .getImporterEpoch();
   }
 
   long getEpoch() {
@@ -71,9 +79,7 @@ final class ImportOwnership {
     if (progress.getPhase() == ImportPhase.IMPORT_PHASE_ABANDONED) {
       throw new PinlogException(
           ErrorCode.CONFLICT,
-          "Import "
-              + importName
-              + " was abandoned; a new import needs another name and streamPrefix");
+          "Import " + importName + " was abandoned; pinlog import resync starts it over");
     }
     if (progress.getImporterEpoch() != epoch) {
       throw new PinlogException(

@@ -12,6 +12,8 @@ import io.pinlog.api.v1.ClusterMap;
 import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.api.v1.ImportDefinition;
 import io.pinlog.api.v1.ImportNamespace;
+import io.pinlog.api.v1.ImportPhase;
+import io.pinlog.api.v1.ImportProgress;
 import io.pinlog.api.v1.PartitionState;
 import io.pinlog.api.v1.Pin;
 import io.pinlog.api.v1.SourceDescription;
@@ -24,14 +26,15 @@ import io.pinlog.importer.config.ConfigurationParser;
 import io.pinlog.importer.config.ImportConfiguration;
 import io.pinlog.importer.config.ImportMapping;
 import io.pinlog.importer.connector.ChangeSources;
+import io.pinlog.importer.cutover.AttemptResolver;
 import io.pinlog.importer.source.ChangeSource;
 import io.pinlog.importer.source.CheckReport;
+import io.pinlog.importer.source.Fence;
 import io.pinlog.importer.source.SourceSetup;
 import io.pinlog.importer.state.BucketClient;
 import io.pinlog.importer.state.ImportRegistry;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Optional;
 
 /** Checks a configuration against the cluster and the source, and creates its import. */
 public final class ImportPlanner {
@@ -54,9 +57,11 @@ public final class ImportPlanner {
     SourceSetup setup = createSetup();
     List<String> errors = new ArrayList<>();
     try {
-      if (findExistingImport().isEmpty()) {
-        new BucketClient(executor, createNamespace(setup)).checkNamespace();
-      }
+      registry
+          .findDefinition(mapping.name())
+          .ifPresentOrElse(
+              this::applySourceSettings,
+              () -> new BucketClient(executor, createNamespace(setup)).checkNamespace());
     } catch (PinlogException e) {
       if (e.isRetryable()) {
         throw e;
@@ -70,9 +75,61 @@ public final class ImportPlanner {
     }
   }
 
+  /**
+   * Starts the next generation of an import that has a gap or was abandoned. The next importer
+   * retracts the rows of every bucket that is not live, and copies it again.
+   */
+  public void resynchronizeImport() {
+    ImportDefinition previous = registry.getDefinition(mapping.name());
+    ImportNamespace previousNamespace = previous.getNamespace();
+    requireResynchronizable(previous, registry.getProgress(mapping.name()).getPhase());
+    SourceSetup setup =
+        new SourceSetup(
+            createSetup().clusterId(),
+            previousNamespace.getBucketCount(),
+            configuration.copy().chunkRowCount());
+    ImportNamespace namespace =
+        createNamespace(setup).toBuilder()
+            .setGeneration(previousNamespace.getGeneration() + 1)
+            .build();
+    BucketClient buckets = new BucketClient(executor, previousNamespace);
+    try (ChangeSource source = ChangeSources.createSource(mapping)) {
+      source.checkPreconditions(setup).requireNoErrors();
+      if (source.getFence() instanceof Fence.Manual
+          && buckets.listBuckets().stream().anyMatch(state -> Imports.isLive(state.getPhase()))) {
+        throw new PinlogException(
+            ErrorCode.CONFLICT,
+            "Import "
+                + mapping.name()
+                + " has passed its fence marker; run pinlog import start to complete it, or roll it back");
+      }
+      source.removeFeed();
+      ImportDefinition next = createDefinition(namespace, source.prepareImport(setup));
+      new AttemptResolver(buckets, source.getFence()).restoreFences();
+      registry.replaceDefinition(
+          previous,
+          next,
+          progress -> {
+            requireResynchronizable(previous, progress.getPhase());
+            ImportProgress ended = ImportAdministrator.recordAction(progress, "resync").build();
+            progress
+                .clear()
+                .addAllActions(ended.getActionsList())
+                .setImporterEpoch(ended.getImporterEpoch() + 1)
+                .setGeneration(namespace.getGeneration())
+                .setCheckpoint(next.getSource().getStartOffset());
+          });
+    }
+  }
+
   /** Returns the existing import, or prepares the source and registers a new one. */
   ImportDefinition getOrCreateImport() {
-    return findExistingImport().orElseGet(this::createImport);
+    ImportDefinition stored = registry.findDefinition(mapping.name()).orElseGet(this::createImport);
+    ImportDefinition definition = applySourceSettings(stored);
+    if (!definition.equals(stored)) {
+      registry.replaceDefinition(stored, definition, _ -> {});
+    }
+    return definition;
   }
 
   private ImportDefinition createImport() {
@@ -80,31 +137,64 @@ public final class ImportPlanner {
     ImportNamespace namespace = createNamespace(setup);
     new BucketClient(executor, namespace).checkNamespace();
     try (ChangeSource source = ChangeSources.createSource(mapping)) {
-      SourceDescription description = source.prepareImport(setup);
-      registry.createImport(
-          ImportDefinition.newBuilder()
-              .setFormatVersion(ImportRegistry.FORMAT_VERSION)
-              .setNamespace(namespace.toBuilder().setChunkCount(description.getChunkCount()))
-              .setSource(description)
-              .build());
+      registry.createImport(createDefinition(namespace, source.prepareImport(setup)));
     }
-    return findExistingImport().orElseThrow();
+    return registry.getDefinition(mapping.name());
   }
 
-  private Optional<ImportDefinition> findExistingImport() {
-    Optional<ImportDefinition> definition = registry.findDefinition(mapping.name());
-    definition
-        .map(existing -> existing.getNamespace().getConfiguration())
-        .filter(stored -> !ConfigurationParser.parseMapping(stored).equals(mapping))
-        .ifPresent(
-            stored -> {
-              throw new PinlogException(
-                  ErrorCode.CONFLICT,
-                  "Import %s has started, so only its copy, feed and cutover settings may change: expected %s, found %s"
-                      .formatted(
-                          mapping.name(), stored, ConfigurationParser.formatMapping(mapping)));
-            });
-    return definition;
+  private static ImportDefinition createDefinition(
+      ImportNamespace namespace, SourceDescription description) {
+    return ImportDefinition.newBuilder()
+        .setFormatVersion(ImportRegistry.FORMAT_VERSION)
+        .setNamespace(namespace.toBuilder().setChunkCount(description.getChunkCount()))
+        .setSource(description)
+        .build();
+  }
+
+  /** Returns {@code stored} with the configured source settings, if they reach the same source. */
+  private ImportDefinition applySourceSettings(ImportDefinition stored) {
+    ImportMapping storedMapping =
+        ConfigurationParser.parseMapping(stored.getNamespace().getConfiguration());
+    if (storedMapping.equals(mapping)) {
+      return stored;
+    }
+    requireSameStreams(storedMapping);
+    try (ChangeSource source = ChangeSources.createSource(mapping)) {
+      source.requireIntactSource(stored, registry.getProgress(mapping.name()));
+    }
+    return stored.toBuilder()
+        .setNamespace(
+            stored.getNamespace().toBuilder()
+                .setConfiguration(ConfigurationParser.formatMapping(mapping)))
+        .build();
+  }
+
+  private void requireResynchronizable(ImportDefinition previous, ImportPhase phase) {
+    if (phase == ImportPhase.IMPORT_PHASE_COMPLETED) {
+      throw new PinlogException(
+          ErrorCode.CONFLICT,
+          "Import " + mapping.name() + " is completed: workflows own its streams");
+    }
+    ImportMapping storedMapping =
+        ConfigurationParser.parseMapping(previous.getNamespace().getConfiguration());
+    if (phase != ImportPhase.IMPORT_PHASE_ABANDONED
+        || !storedMapping.streamPrefix().equals(mapping.streamPrefix())) {
+      requireSameStreams(storedMapping);
+    }
+  }
+
+  private void requireSameStreams(ImportMapping stored) {
+    if (!stored.streamPrefix().equals(mapping.streamPrefix())
+        || !stored.tables().equals(mapping.tables())
+        || stored.source().getClass() != mapping.source().getClass()) {
+      throw new PinlogException(
+          ErrorCode.CONFLICT,
+          "Import %s has started, so its streamPrefix is fixed, and its tables and source.type change only through pinlog import abort --abandon and pinlog import resync: expected %s, found %s"
+              .formatted(
+                  mapping.name(),
+                  ConfigurationParser.formatMapping(stored),
+                  ConfigurationParser.formatMapping(mapping)));
+    }
   }
 
   private SourceSetup createSetup() {

@@ -11,6 +11,7 @@ import io.pinlog.client.Futures;
 import io.pinlog.importer.config.ImportConfiguration;
 import io.pinlog.importer.connector.ChangeSources;
 import io.pinlog.importer.copy.ChunkCopier;
+import io.pinlog.importer.copy.RowRetractor;
 import io.pinlog.importer.cutover.CutoverCoordinator;
 import io.pinlog.importer.feed.FeedSender;
 import io.pinlog.importer.feed.Spool;
@@ -42,9 +43,11 @@ final class ImportSession implements AutoCloseable {
   private final ImportOwnership ownership;
   private final BucketClient buckets;
   private final ImportProgress initialProgress;
+  private final List<BucketState> initialStates;
   private final ChangeSource source;
   private final Spool spool;
   private final FeedSender sender;
+  private final RowRetractor retractor;
   private final ChunkCopier copier;
   private final CutoverCoordinator coordinator;
   private final ExecutorService threads =
@@ -65,6 +68,7 @@ final class ImportSession implements AutoCloseable {
     this.ownership = ownership;
     this.buckets = buckets;
     this.initialProgress = progress;
+    this.initialStates = states;
     this.source = ChangeSources.createSource(configuration.mapping());
     // Until the first heartbeat arrives, the lag must not pass the cutover gate.
     long heartbeatTimeMs =
@@ -74,6 +78,7 @@ final class ImportSession implements AutoCloseable {
     this.spool = new Spool(configuration.feed(), states, progress.getCheckpoint(), heartbeatTimeMs);
     this.sender =
         new FeedSender(spool, buckets, states, configuration.feed().maxChangesPerSecond());
+    this.retractor = new RowRetractor(buckets, configuration.copy().maxRowsPerSecond());
     this.copier =
         new ChunkCopier(
             source,
@@ -88,22 +93,18 @@ final class ImportSession implements AutoCloseable {
             source.getFence(),
             spool,
             sender,
-            ownership::readProgress);
+            ownership::readProgress,
+            this::checkSource);
   }
 
   /** Returns when every bucket is completed. */
   void runUntilCompleted() {
-    source.requireIntactSource(definition, initialProgress);
-    startPeriodicTask(
-        () -> source.requireIntactSource(definition, initialProgress), SOURCE_CHECK_INTERVAL);
+    checkSource();
+    startPeriodicTask(this::checkSource, SOURCE_CHECK_INTERVAL);
     startTask(() -> source.readFeed(definition, initialProgress.getCheckpoint(), spool));
-    startTask(sender::sendBatches);
     startPeriodicTask(source::emitHeartbeat, HEARTBEAT_INTERVAL);
     startPeriodicTask(this::storeProgress, REPORT_INTERVAL);
-    for (int index = 0; index < configuration.copy().connectionCount(); index++) {
-      startTask(copier::copyChunks);
-    }
-    startTask(this::completeBuckets);
+    startTask(this::startWriters);
     Futures.await(outcome);
     storeProgress();
   }
@@ -114,6 +115,19 @@ final class ImportSession implements AutoCloseable {
     source.close();
     threads.close();
     spool.close();
+  }
+
+  private void checkSource() {
+    source.requireIntactSource(definition, initialProgress);
+  }
+
+  private void startWriters() throws InterruptedException {
+    retractor.retractRows(initialStates);
+    startTask(sender::sendBatches);
+    for (int index = 0; index < configuration.copy().connectionCount(); index++) {
+      startTask(copier::copyChunks);
+    }
+    startTask(this::completeBuckets);
   }
 
   private void completeBuckets() throws InterruptedException {
@@ -155,7 +169,12 @@ final class ImportSession implements AutoCloseable {
               .setLagMs(spool.getMaxLagMs())
               .setSpooledChangeCount(spool.getRecordCount())
               .setRetainedSourceBytes(retainedBytes)
-              .setWaitingFor(copier.describeWait().or(coordinator::describeWait).orElse(""));
+              .setWaitingFor(
+                  retractor
+                      .describeWait()
+                      .or(copier::describeWait)
+                      .or(coordinator::describeWait)
+                      .orElse(""));
           copier.estimateRemainingMs().ifPresent(progress::setCopyRemainingMs);
         });
     source.acknowledgeCheckpoint(checkpoint);

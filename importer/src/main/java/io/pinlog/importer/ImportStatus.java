@@ -61,13 +61,20 @@ public record ImportStatus(
       ImportProgress progress,
       List<BucketState> buckets,
       String watermark) {
+    // The partitions learn of a resynchronization from the next importer.
+    List<BucketState> current =
+        buckets.stream()
+            .filter(
+                bucket ->
+                    bucket.getGeneration() == namespace.getGeneration() && !bucket.getRetracting())
+            .toList();
     long sliceCount = (long) namespace.getChunkCount() * namespace.getBucketCount();
     int copyPercent =
         sliceCount == 0
-            ? 100
+            ? 100 * current.size() / namespace.getBucketCount()
             : (int)
                 (100
-                    * buckets.stream().mapToLong(BucketState::getLoadedSliceCount).sum()
+                    * current.stream().mapToLong(BucketState::getLoadedSliceCount).sum()
                     / sliceCount);
     Phase phase =
         switch (progress.getPhase()) {
@@ -91,8 +98,8 @@ public record ImportStatus(
         progress.getImporterEpoch(),
         copyPercent,
         progress.hasCopyRemainingMs() ? progress.getCopyRemainingMs() : null,
-        buckets.stream().mapToLong(BucketState::getCopiedRowCount).sum(),
-        buckets.stream().mapToLong(BucketState::getAppendedChangeCount).sum(),
+        current.stream().mapToLong(BucketState::getCopiedRowCount).sum(),
+        current.stream().mapToLong(BucketState::getAppendedChangeCount).sum(),
         progress.getSpooledChangeCount(),
         buckets.stream().mapToLong(BucketState::getQuarantinedChangeCount).sum(),
         progress.getLagMs() + (reporting && !running ? reportAgeMs : 0),

@@ -34,8 +34,7 @@ public final class Importer {
     this.executor = executor;
     this.configuration = configuration;
     this.definition = new ImportPlanner(executor, configuration).getOrCreateImport();
-    this.ownership =
-        new ImportOwnership(new ImportRegistry(executor), configuration.mapping().name());
+    this.ownership = new ImportOwnership(new ImportRegistry(executor), definition.getNamespace());
   }
 
   /** Creates the import if it does not exist, and takes it over under a new epoch. Blocks. */
@@ -92,6 +91,7 @@ public final class Importer {
     try (ChangeSource source = ChangeSources.createSource(configuration.mapping())) {
       source.removeFeed();
     }
+    buckets.deleteFingerprints();
     ownership.updateProgress(
         builder ->
             builder

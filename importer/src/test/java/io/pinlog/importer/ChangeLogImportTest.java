@@ -171,13 +171,70 @@ final class ChangeLogImportTest extends ImportTestBase {
   }
 
   @Test
-  void verifyFindsAMissingLineByItsBeforeImage() throws Exception {
+  void restartedSnapshotIsAGap() throws Exception {
+    appendText(formatEvent("r", 1, null, "a") + formatEvent("r", 50, null, "a"));
+    assertFails(ErrorCode.IMPORT_GAP, "one snapshot only", startImporter()::awaitExit);
+  }
+
+  @Test
+  void missingLineStopsTheCutoverUntilAResynchronization() throws Exception {
+    RunningImporter importer = startImporter();
+    administrator.requestCutover(256);
+    administrator.awaitStatus(status -> status.waitingFor() != null);
+    appendText(formatEvent("r", 0, null, "a"));
+    assertVerified();
+    appendText(formatEvent("u", 2, "b", "a") + MARKER);
+    assertFails(ErrorCode.IMPORT_GAP, "a change is missing", importer::awaitExit);
+    assertThat(administrator.getStatus().failure().message())
+        .contains(PREFIX + 1, "source position", "\"table\":\"public.claims\"");
+    assertThat(administrator.getStatus().liveBucketCount()).isZero();
+
+    Files.writeString(logFile, HISTORY + MARKER);
+    resynchronizeImport();
+    startImporter();
+    administrator.cutOverImport(_ -> {});
+    assertVerified();
+    assertThat(readField("1", "/after/note")).containsExactly("a", "", "a", "b", "a", "b");
+    assertThat(readTypes("1").get(1)).isEqualTo("LegacyRetraction");
+  }
+
+  @Test
+  void withoutTheBeforeImageCheckOnlyVerifyFindsAMissingLine() throws Exception {
     appendText(formatEvent("c", 1, null, "a") + formatEvent("u", 3, "b", "c"));
+    assertFails(ErrorCode.IMPORT_GAP, "checkBeforeImages", startImporter()::awaitExit);
+
+    editConfiguration("type: changelog", "type: changelog, checkBeforeImages: false");
     startImporter();
     assertThat(verifyImport().mismatches())
         .singleElement()
         .asString()
         .contains("claim/legacy:1", "before-image at position 1");
+  }
+
+  @Test
+  void addedNullColumnAndKeyOnlyImageAreNoGap() throws Exception {
+    appendText(
+        formatEvent("c", 1, null, "a")
+            + formatEvent("u", 2, "a", "b").replace("\"id\"", "\"added\":null,\"id\"")
+            + formatEvent("d", 3, "b", null).replace(formatRow("b"), "{\"id\":1,\"note\":null}")
+            + MARKER);
+    startImporter();
+    assertThat(administrator.cutOverImport(_ -> {}).appliedChangeCount()).isEqualTo(3);
+  }
+
+  @Test
+  void transactionEndsAtItsLastChangeDespiteRedelivery() throws Exception {
+    String first =
+        (formatEvent("c", 1, null, "a") + "null\n" + formatEvent("u", 2, "a", "b"))
+            .replace("\"lsn\"", "\"txId\":7,\"lsn\"");
+    String second =
+        (formatEvent("u", 3, "b", "c") + formatEvent("u", 4, "c", "d"))
+            .replace("\"lsn\"", "\"txId\":8,\"lsn\"");
+    appendText(first + first + second);
+    startImporter();
+    assertVerified();
+    assertThat(readField("1", "/endsTransaction"))
+        .containsExactly("false", "true", "false", "true");
   }
 
   @Test
@@ -187,10 +244,7 @@ final class ChangeLogImportTest extends ImportTestBase {
     Path file = directory.resolve("import.yaml");
     String original = Files.readString(file);
     Files.writeString(file, original.replace("streamKey: id", "streamKey: note"));
-    assertFails(
-        ErrorCode.CONFLICT,
-        "only its copy, feed and cutover settings may change",
-        this::startImporter);
+    assertFails(ErrorCode.CONFLICT, "its streamPrefix is fixed", this::startImporter);
     Files.writeString(
         file, original.replace("name: test", "name: other").replace("legacy:", "legacy:1"));
     assertFails(ErrorCode.CONFLICT, "overlaps import test", this::startImporter);

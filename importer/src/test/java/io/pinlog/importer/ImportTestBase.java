@@ -15,11 +15,13 @@ import io.pinlog.client.StoreClient;
 import io.pinlog.harness.legacy.LegacyDatabase;
 import io.pinlog.importer.config.ConfigurationParser;
 import io.pinlog.importer.config.ImportConfiguration;
+import io.pinlog.importer.cutover.SourceProber;
 import io.pinlog.importer.source.CheckReport;
 import io.pinlog.importer.source.LegacyPayloads;
 import io.pinlog.importer.verify.ImportVerifier;
 import io.pinlog.importer.verify.VerificationReport;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -39,6 +41,8 @@ abstract class ImportTestBase {
   final InMemoryCluster cluster = new InMemoryCluster();
   final StoreClient store = new StoreClient(cluster);
   private final List<RunningImporter> importers = new ArrayList<>();
+  final List<SourceProber> probers = new ArrayList<>();
+
   @TempDir Path directory;
   ImportAdministrator administrator;
 
@@ -58,11 +62,19 @@ abstract class ImportTestBase {
     Futures.await(store.declareStreamType("claim"));
   }
 
+  @BeforeEach
+  void startProbers() {
+    InMemoryCluster.NODE_IDS.forEach(
+        nodeId ->
+            probers.add(SourceProber.start(cluster, nodeId, cluster::getConfigurationIndexes)));
+  }
+
   @AfterEach
   void stopImporters() throws InterruptedException {
     for (RunningImporter importer : importers) {
       importer.stopImporter();
     }
+    probers.forEach(SourceProber::close);
     cluster.close();
   }
 
@@ -98,12 +110,26 @@ abstract class ImportTestBase {
     return ConfigurationParser.parseFile(directory.resolve("import.yaml"));
   }
 
+  void resynchronizeImport() throws IOException {
+    new ImportPlanner(cluster, readConfiguration()).resynchronizeImport();
+  }
+
+  void editConfiguration(String original, String replacement) throws IOException {
+    Path file = directory.resolve("import.yaml");
+    Files.writeString(file, Files.readString(file).replace(original, replacement));
+  }
+
+  List<String> readTypes(String key) {
+    return store.scanRecords(PREFIX + key, 0).map(record -> record.getPayload().getType()).toList();
+  }
+
   CheckReport checkImport() throws IOException {
     return new ImportPlanner(cluster, readConfiguration()).checkImport();
   }
 
   /** Also waits until every change committed so far is applied. */
   VerificationReport verifyImport() throws IOException, InterruptedException {
+    administrator.awaitStatus(status -> status.copyPercent() == 100);
     return ImportVerifier.verifyImport(cluster, readConfiguration().mapping().name(), _ -> {});
   }
 

@@ -27,12 +27,14 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 
 /**
  * The real partition and metadata state machines, without replication. Like a network, it delivers
  * some import commands a second time, after a delay.
  */
 final class InMemoryCluster implements RequestExecutor, AutoCloseable {
+  static final List<Long> NODE_IDS = List.of(1L, 2L, 3L);
   private static final int PARTITION_COUNT = 4;
 
   private final Map<Integer, GroupStateMachine> groups = new TreeMap<>();
@@ -44,13 +46,25 @@ final class InMemoryCluster implements RequestExecutor, AutoCloseable {
   /** Runs on the sender's thread before each import command, and may throw to fail it. */
   volatile Consumer<ImportCommand> commandInterceptor = _ -> {};
 
+  /** Runs after a request is applied, and may throw to lose its response. */
+  volatile Consumer<Request> responseInterceptor = _ -> {};
+
   InMemoryCluster() {
     groups.put(Protocol.METADATA_GROUP_ID, new MetadataStateMachine(new InMemoryHistoryStore()));
     for (int index = 0; index < PARTITION_COUNT; index++) {
       SlotRange slots = Imports.computeSlots(PARTITION_COUNT, index);
       groups.put(index + 1, new PartitionStateMachine(new InMemoryHistoryStore(), slots));
-      map.addGroups(GroupInfo.newBuilder().setGroupId(index + 1).setSlots(slots));
+      map.addGroups(
+          GroupInfo.newBuilder()
+              .setGroupId(index + 1)
+              .setSlots(slots)
+              .addAllReplicaNodeIds(NODE_IDS));
     }
+  }
+
+  Map<Integer, Long> getConfigurationIndexes() {
+    return getLedGroups().stream()
+        .collect(Collectors.toMap(LedGroup::getGroupId, LedGroup::getConfigurationIndex));
   }
 
   List<LedGroup> getLedGroups() {
@@ -80,6 +94,7 @@ final class InMemoryCluster implements RequestExecutor, AutoCloseable {
                 () -> handleRequest(request), random.nextInt(500), TimeUnit.MILLISECONDS);
           }
           Response response = handleRequest(request);
+          responseInterceptor.accept(request);
           if (response.hasFailure()) {
             throw new PinlogException(response.getFailure());
           }

@@ -9,6 +9,7 @@ import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.api.v1.StreamRecord;
 import io.pinlog.importer.connector.ChangeSources;
 import io.pinlog.importer.cutover.FenceWatchdog;
+import io.pinlog.importer.cutover.SourceProber;
 import io.pinlog.importer.source.ChangeSource;
 import io.pinlog.importer.source.Fence;
 import java.sql.Connection;
@@ -188,18 +189,67 @@ final class PostgresCutoverTest extends PostgresTestBase {
   }
 
   @Test
-  void verifyFindsALostChangeThatALaterOneOverwrote() throws Exception {
-    startStreaming();
-    removeDdlGuard();
+  void nothingIsFencedUntilAMajorityOfReplicasHasReachedTheSource() throws Exception {
+    probers.removeLast().close();
+    probers.removeLast().close();
+    RunningImporter importer = startStreaming();
+    administrator.requestCutover(256);
+    administrator.awaitStatus(
+        status -> String.valueOf(status.waitingFor()).contains("has not reported"));
+    assertThat(queryLong("SELECT max(attempt) FROM pinlog_test.last_attempt")).isZero();
+
+    // The third node stays down, which only delays the cutover.
+    probers.add(SourceProber.start(cluster, 2, cluster::getConfigurationIndexes));
+    importer.awaitExit();
+  }
+
+  @Test
+  void resynchronizationKeepsLiveBucketsAndCopiesTheOthersAgain() throws Exception {
+    RunningImporter importer = startStreaming();
+    administrator.cutOverBuckets(64, _ -> {});
+    int liveClaim = findClaim(bucket -> bucket < 64);
+    int changedClaim = findClaim(bucket -> bucket >= 64 && bucket < 128);
+    int deletedClaim = findClaim(bucket -> bucket >= 128);
+    appendEvent("" + liveClaim);
+    stopAndDropSlot(importer);
     executeSql(
-        "ALTER PUBLICATION pinlog_test DROP TABLE claims; "
-            + formatUpdate(1, "lost")
-            + " ALTER PUBLICATION pinlog_test ADD TABLE claims");
-    executeSql(formatUpdate(1, "final"));
-    assertThat(verifyImport().mismatches())
-        .anyMatch(
-            text ->
-                text.startsWith(
-                    "Stream claim/legacy:1: the before-image at position 1 (table claims"));
+        formatUpdate(changedClaim, "missed")
+            + "DELETE FROM claims WHERE id = %1$d; DELETE FROM items WHERE claim_id = %1$d"
+                .formatted(deletedClaim));
+    assertFails(ErrorCode.IMPORT_GAP, "pinlog import resync", startImporter()::awaitExit);
+    Importer staleImporter = Importer.acquireImport(cluster, readConfiguration());
+
+    resynchronizeImport();
+    assertFails(ErrorCode.STALE_EPOCH, "taken over", staleImporter::runImport);
+    assertSqlState("PL001", () -> executeSql(formatUpdate(liveClaim, "late")));
+    startStreaming();
+    executeSql(formatUpdate(changedClaim, "seen"));
+    administrator.cutOverImport(_ -> {});
+
+    assertVerified();
+    assertThat(readTypes("" + liveClaim)).containsExactly("LegacyBaseline", "Noted");
+    assertThat(readTypes("" + deletedClaim)).containsExactly("LegacyBaseline", "LegacyRetraction");
+    assertThat(readTypes("" + changedClaim))
+        .containsExactly("LegacyBaseline", "LegacyRetraction", "LegacyBaseline", "LegacyChange");
+    assertThat(readField("" + changedClaim, "/tables/claims/0/note"))
+        .containsExactly("initial", "initial", "missed", "");
+    assertFails(ErrorCode.CONFLICT, "completed", this::resynchronizeImport);
+  }
+
+  @Test
+  void abandonedImportStartsOverWithOtherTables() throws Exception {
+    RunningImporter importer = startStreaming();
+    administrator.abandonImport();
+    assertFails(ErrorCode.CONFLICT, "abandoned", importer::awaitExit);
+    writeConfiguration("[{name: claims, streamKey: id}]", "");
+
+    resynchronizeImport();
+    startImporter();
+    administrator.cutOverImport(_ -> {});
+
+    assertVerified();
+    assertThat(readField("1", "/tables/items/0/note")).containsExactly("initial", "initial", "");
+    executeSql("DELETE FROM items");
+    appendEvent("1");
   }
 }

@@ -9,13 +9,14 @@ import io.pinlog.api.Slots;
 import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.harness.postgres.LocalPostgres;
 import io.pinlog.importer.source.StreamKeys;
+import io.pinlog.importer.state.ImportRegistry;
 import io.pinlog.importer.verify.VerificationReport;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.sql.Connection;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Values, keys and table layouts survive both the copy and the feed. */
 final class PostgresDataTest extends PostgresTestBase {
@@ -107,6 +108,44 @@ final class PostgresDataTest extends PostgresTestBase {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "(n * 100 - 15000)::smallint",
+        "(n - 150) * 60000000000000000",
+        "md5(n::text)::uuid",
+        "(chr(n * 150 + 200) || n)::varchar(40)"
+      })
+  void keyOfEachTypeIsChunkedAndFenced(String keyExpression) throws Exception {
+    executeSql(
+        "CREATE TABLE keyed AS SELECT %s AS id, 0 AS revision FROM generate_series(1, 300) n"
+            .formatted(keyExpression));
+    writeConfiguration("[{name: keyed, streamKey: id}]", "");
+    cluster.commandInterceptor =
+        command -> {
+          if (command.getBucket() == 0 && (command.hasOpenSlice() || command.hasLoadSlice())) {
+            assertDoesNotThrow(() -> executeSql("UPDATE keyed SET revision = revision + 1"));
+          }
+        };
+    startStreaming();
+    administrator.cutOverImport(_ -> {});
+
+    assertThat(verifyImport())
+        .extracting(VerificationReport::streamCount, VerificationReport::mismatches)
+        .containsExactly(300L, List.of());
+    assertSqlState("PL001", () -> executeSql("DELETE FROM keyed"));
+  }
+
+  @Test
+  void wideRowsShortenTheChunks() throws Exception {
+    executeSql(
+        "ALTER TABLE claims ALTER note SET STORAGE EXTERNAL; UPDATE claims SET note = repeat('x', 500000)");
+    editConfiguration("chunkRows: 50", "chunkRows: 50000");
+    Importer.acquireImport(cluster, readConfiguration());
+    assertThat(new ImportRegistry(cluster).getDefinition("test").getSource().getChunkCount())
+        .isGreaterThan(1);
+  }
+
   @Test
   void unchangedToastValueIsFilledFromTheOldRow() throws Exception {
     executeSql(
@@ -169,8 +208,8 @@ final class PostgresDataTest extends PostgresTestBase {
   }
 
   @Test
-  void rowLargerThanAnEventStopsTheCopyUntilItIsRepaired() throws Exception {
-    executeSql("UPDATE items SET note = repeat('x', 5000000) WHERE id = 7");
+  void rowAboveTheLimitStopsTheCopyUntilItIsRepaired() throws Exception {
+    executeSql("UPDATE items SET note = repeat('x', 17000000) WHERE id = 7");
     assertFails(ErrorCode.LIMIT_EXCEEDED, "Table items, key 7", startImporter()::awaitExit);
     executeSql("UPDATE items SET note = 'repaired' WHERE id = 7");
     startStreaming();
@@ -191,10 +230,19 @@ final class PostgresDataTest extends PostgresTestBase {
   }
 
   @Test
-  void changeLargerThanAnEventStopsTheFeed() throws Exception {
+  void changeAboveTheLimitStopsTheFeedUntilAResynchronization() throws Exception {
     RunningImporter importer = startStreaming();
-    executeSql("UPDATE items SET note = repeat('x', 5000000) WHERE id = 7");
+    executeSql("UPDATE items SET note = repeat('x', 8000000) WHERE id = 7");
+    executeSql("UPDATE items SET note = repeat('y', 8000000) WHERE id = 7");
+    assertVerified();
+
+    executeSql("UPDATE items SET note = repeat('z', 9000000) WHERE id = 7");
     assertFails(ErrorCode.LIMIT_EXCEEDED, "Table items, key 7, position", importer::awaitExit);
+
+    resynchronizeImport();
+    startStreaming();
+    assertVerified();
+    assertThat(readField("7", "/tables/items/0/note").getLast()).hasSize(9_000_000);
   }
 
   @Test
@@ -248,9 +296,7 @@ final class PostgresDataTest extends PostgresTestBase {
         ALTER TABLE claims OWNER TO migrator; ALTER TABLE items OWNER TO migrator;
         CREATE ROLE application; GRANT SELECT, UPDATE ON claims TO application;
         """);
-    Path file = directory.resolve("import.yaml");
-    Files.writeString(
-        file, Files.readString(file).replace("user: " + LocalPostgres.USER, "user: migrator"));
+    editConfiguration("user: " + LocalPostgres.USER, "user: migrator");
     assertThat(checkImport().warnings()).singleElement().asString().contains("Only a superuser");
     startStreaming();
     executeSql("SET ROLE application; " + formatUpdate(1, "changed"));

@@ -5,11 +5,19 @@ import static org.awaitility.Awaitility.await;
 
 import io.pinlog.api.PinlogException;
 import io.pinlog.api.v1.ErrorCode;
+import io.pinlog.api.v1.FeedRecord;
+import io.pinlog.api.v1.ImportDefinition;
 import io.pinlog.client.Futures;
 import io.pinlog.client.StoreClient;
+import io.pinlog.importer.connector.ChangeSources;
+import io.pinlog.importer.source.ChangeSource;
+import io.pinlog.importer.source.FeedListener;
+import io.pinlog.importer.state.BucketClient;
+import io.pinlog.importer.state.ImportRegistry;
 import java.io.StringReader;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -118,11 +126,13 @@ final class PostgresFeedTest extends PostgresTestBase {
       SELECT pg_replication_slot_advance('pinlog_test', pg_current_wal_lsn()) | confirmed_flush_lsn
       SELECT pg_drop_replication_slot('pinlog_test')                          | does not exist
       ALTER TABLE items REPLICA IDENTITY DEFAULT; DELETE FROM items           | REPLICA IDENTITY
-      DROP TABLE items; CREATE TABLE items (id int)                           | was replaced
+      DROP TABLE items; CREATE TABLE items (id int, claim_id int)             | was replaced
       ALTER PUBLICATION pinlog_test DROP TABLE items                          | publication
       ALTER TABLE items DISABLE TRIGGER pinlog_test_fence                     | fence trigger
+          ALTER TABLE claims ALTER amount TYPE int USING amount + 1               | altered and rewritten
+          ALTER PUBLICATION pinlog_test DROP TABLE items; ALTER PUBLICATION pinlog_test ADD TABLE items | was altered
       """)
-  void gapStopsTheImport(String sql, String messagePart) throws Exception {
+  void gapStopsTheImportUntilAResynchronization(String sql, String messagePart) throws Exception {
     startStreaming().stopImporter();
     await()
         .forever()
@@ -133,6 +143,84 @@ final class PostgresFeedTest extends PostgresTestBase {
     assertFails(ErrorCode.IMPORT_GAP, messagePart, startImporter()::awaitExit);
     assertFails(ErrorCode.IMPORT_GAP, messagePart, () -> administrator.cutOverImport(_ -> {}));
     assertThat(administrator.getStatus().liveBucketCount()).isZero();
+
+    resynchronizeImport();
+    startImporter();
+    administrator.cutOverImport(_ -> {});
+    assertVerified();
+    assertSqlState("PL001", () -> executeSql("INSERT INTO items VALUES (999, 1)"));
+  }
+
+  /**
+   * The driver's automatic flush takes a message with a low LSN, from a transaction that began
+   * early, as proof that everything before it is acknowledged. The driver also closes a connection
+   * that the garbage collector finds unreachable.
+   */
+  @Test
+  void driverNeitherAcknowledgesNorClosesTheFeedByItself() throws Exception {
+    Importer.acquireImport(cluster, readConfiguration());
+    ImportDefinition definition = new ImportRegistry(cluster).getDefinition("test");
+    Connection early =
+        openSession(
+            "BEGIN; INSERT INTO items SELECT id, 3, 'bulk' FROM generate_series(1001, 61000) id");
+    executeSql(formatUpdate(1, "acknowledged"));
+    executeSql(formatUpdate(2, "unacknowledged"));
+    executeSql(early, "COMMIT");
+    List<Long> endOffsets = new ArrayList<>();
+
+    try (ChangeSource source = ChangeSources.createSource(readConfiguration().mapping())) {
+      source.readFeed(
+          definition,
+          definition.getSource().getStartOffset(),
+          new FeedListener() {
+            @Override
+            public void onRecord(int bucket, FeedRecord record) throws InterruptedException {
+              if (record.getPosition().getOrdinal() % 15_000 == 14_000) {
+                System.gc();
+                Thread.sleep(1_100); // Exceeds the interval of the driver's status updates.
+              }
+            }
+
+            @Override
+            public void onCommit(long endOffset) {
+              endOffsets.add(endOffset);
+              source.acknowledgeCheckpoint(endOffsets.getFirst());
+            }
+
+            @Override
+            public void onHeartbeat(long timeMs) {}
+
+            @Override
+            public boolean isFinished() {
+              return endOffsets.size() == 3;
+            }
+          });
+    }
+
+    await()
+        .forever()
+        .until(() -> queryLong("SELECT count(*) FROM pg_replication_slots WHERE active") == 0);
+    assertThat(queryLong("SELECT confirmed_flush_lsn - '0/0' FROM pg_replication_slots"))
+        .isEqualTo(endOffsets.getFirst());
+  }
+
+  @Test
+  void urlMayChangeOnlyToTheSameDatabase() throws Exception {
+    startStreaming().stopImporter();
+    editConfiguration("/legacy\"", "/postgres\"");
+    assertFails(ErrorCode.IMPORT_GAP, "database postgres", this::startImporter);
+
+    editConfiguration("/postgres\"", "/legacy?connectTimeout=20\"");
+    startImporter();
+    executeSql(formatUpdate(1, "moved"));
+    administrator.cutOverImport(_ -> {});
+
+    assertThat(readField("1", "/after/note")).containsExactly("", "moved");
+    assertThat(
+            Futures.await(BucketClient.listNamespaces(cluster, 1))
+                .getNamespaces(0)
+                .getConfiguration())
+        .contains("connectTimeout=20");
   }
 
   @Test
@@ -168,6 +256,10 @@ final class PostgresFeedTest extends PostgresTestBase {
     server.startServer();
     executeSql("SELECT pg_promote()");
     assertFails(ErrorCode.IMPORT_GAP, "timeline", startImporter()::awaitExit);
+
+    resynchronizeImport();
+    startStreaming();
+    assertVerified();
   }
 
   @Test
@@ -188,6 +280,8 @@ final class PostgresFeedTest extends PostgresTestBase {
     }
     executeSql(
         "CREATE TABLE unrelated (id int); ALTER TABLE unrelated ADD note text; DROP TABLE unrelated; CREATE INDEX ON claims (amount)");
+    executeSql("VACUUM FULL claims");
+    assertVerified();
     removeDdlGuard();
     executeSql(
         "ALTER TABLE claims ADD extra int; "

@@ -131,6 +131,13 @@ abstract class PostgresTestBase extends ImportTestBase {
     }
   }
 
+  void stopAndDropSlot(RunningImporter importer) throws InterruptedException, SQLException {
+    importer.stopImporter();
+    executeSql(
+        "SELECT pg_terminate_backend(active_pid, 60000) FROM pg_replication_slots WHERE active");
+    executeSql("SELECT pg_drop_replication_slot('pinlog_test')");
+  }
+
   void removeDdlGuard() throws SQLException {
     executeSql("DROP EVENT TRIGGER pinlog_test_ddl, pinlog_test_drop");
   }

@@ -8,6 +8,7 @@ import io.pinlog.benchmarks.ScenarioRun;
 import io.pinlog.cli.demo.ImporterProcess;
 import io.pinlog.client.DeployClient;
 import io.pinlog.harness.cluster.Processes;
+import io.pinlog.harness.legacy.CutoverProbe;
 import io.pinlog.harness.legacy.LegacyAuditResult;
 import io.pinlog.harness.legacy.LegacyDatabase;
 import io.pinlog.harness.load.LatencySummary;
@@ -15,25 +16,43 @@ import io.pinlog.harness.load.LoadGenerator;
 import io.pinlog.harness.load.StoreHistoryReader;
 import io.pinlog.harness.load.Violations;
 import io.pinlog.harness.postgres.LocalPostgres;
+import io.pinlog.importer.ImportAdministrator;
 import io.pinlog.importer.ImportStatus;
 import java.io.IOException;
-import java.nio.file.Path;
+import java.sql.SQLException;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
-/** {@code scripts/bench import}. */
+/** {@code scripts/bench import}. Each case imports the same tables under its own prefix. */
 @Command(
     name = "import",
     description =
         "Copy, feed and cutover of a changing PostgreSQL database, beside workflow traffic.")
 public final class ImportScenario extends Scenario {
   private static final int WORKFLOW_COUNT = 100_000;
-  private static final Duration BACKLOG_DURATION = Duration.ofSeconds(10);
+  private static final Duration BASELINE_DURATION = Duration.ofSeconds(5);
+  private static final long CUTOVER_LAG_MS = 10_000;
   private static final long CAUGHT_UP_LAG_MS = 1_000;
   private static final Map<String, String> POSTGRES_SETTINGS =
-      Map.of("shared_buffers", "4GB", "max_wal_size", "4GB");
+      Map.of(
+          "shared_buffers",
+          "4GB",
+          "max_wal_size",
+          "4GB",
+          "log_min_messages",
+          "log",
+          "log_min_error_statement",
+          "panic");
+
+  enum Case {
+    /** The default copy limit, and a cutover with a backlog. */
+    LIMITED,
+    /** The copy and a backlog at full speed, beside Debezium, and the fence trigger's cost. */
+    UNTHROTTLED
+  }
 
   @Option(names = "--rows", description = "The total of the three tables.")
   private int rowCount = 10_000_000;
@@ -41,85 +60,192 @@ public final class ImportScenario extends Scenario {
   @Option(names = "--change-rate", description = "Legacy changes per second.")
   private int changeRate = 15_000;
 
-  @Option(names = "--copy-limit", description = "The copy's limit in rows per second.")
-  private int copyLimit = 10_000_000;
+  @Option(names = "--backlog", description = "The changes that the unthrottled feed drains.")
+  private int backlogCount = 1_000_000;
 
   @Option(names = "--rate", description = "Steps per second of the other workflows.")
   private int stepRate = 10_000;
 
+  @Option(names = "--cases", split = ",", description = "Any of ${COMPLETION-CANDIDATES}.")
+  private List<Case> cases = List.of(Case.values());
+
   @Override
-  protected long runScenario(ScenarioRun run) throws IOException, InterruptedException {
+  protected long runScenario(ScenarioRun run) throws Exception {
     DeployClient deploys = new DeployClient(run.client());
     await(deploys.deployRelease(getReleaseJar("counter-v1")));
     await(deploys.deployRelease(getReleaseJar("freight-v1")));
     LOG.info("Seeding {} rows", rowCount);
-    try (LoadGenerator load = run.createCounterLoad(WORKFLOW_COUNT);
-        LegacyDatabase legacy =
+    LocalPostgres server = LocalPostgres.start(POSTGRES_SETTINGS);
+    try (LegacyDatabase legacy =
             LegacyDatabase.createInPostgres(
-                LocalPostgres.start(POSTGRES_SETTINGS),
+                server,
                 run.directory().resolve("legacy"),
                 rowCount / LegacyDatabase.SEEDED_ROWS_PER_CLAIM,
-                run.seed())) {
-      load.preloadStreams(streamIndex -> 2);
+                run.seed());
+        LoadGenerator load = run.createCounterLoad(WORKFLOW_COUNT)) {
+      load.preloadStreams(_ -> 2);
       load.startOpenLoop(stepRate);
       legacy.startWriters(changeRate);
-      Path configurationFile =
-          legacy.writeConfiguration("copy: {maxRowsPerSecond: " + copyLimit + "}");
-      LoadGenerator.Measurement measurement = load.startMeasurement();
-      try (ImporterProcess importer =
-          new ImporterProcess(
-              run.client(), run.addresses(), run.directory(), configurationFile, LOG::info)) {
-        run.putResult("copyRowsPerSecond", measureCopyRate(importer));
-        run.putResult("feedChangesPerSecond", measureFeedRate(importer, legacy));
-        createBacklog(importer, importer::requestCutover);
-        run.putResult("maxFenceMs", importer.awaitCompletion().maxFenceMs());
-      }
-      load.stopLoad();
-      LatencySummary summary = measurement.finish();
-      run.putResult("p99Ms", summary.p99Ms());
-      run.putResult("maxMs", summary.maxMs());
+      Thread.sleep(BASELINE_DURATION);
+      LoadGenerator.Measurement baseline = load.startMeasurement();
+      Thread.sleep(BASELINE_DURATION);
+      run.putResult("baselineP99Ms", baseline.finish().p99Ms());
 
-      LOG.info("Auditing");
-      LegacyAuditResult audit = legacy.auditImport(run.client());
-      run.violations()
-          .addViolations(Violations.Kind.WRONG_RECORD, audit.getViolationCount(), audit.toString());
-      run.putResult("rowCount", audit.rowCount());
-      run.putResult("changeCount", audit.changeCount());
-      return audit.rowCount()
-          + audit.changeCount()
-          + load.auditHistories(new StoreHistoryReader(run.client()));
+      long importedCount = 0;
+      // The cutover comes last, because it closes the tables.
+      if (cases.contains(Case.UNTHROTTLED)) {
+        importedCount += runUnthrottled(run, server, legacy, load);
+      }
+      if (cases.contains(Case.LIMITED)) {
+        importedCount += runLimited(run, legacy, load);
+      }
+      return importedCount + load.auditHistories(new StoreHistoryReader(run.client()));
     }
+  }
+
+  private long runUnthrottled(
+      ScenarioRun run, LocalPostgres server, LegacyDatabase legacy, LoadGenerator load)
+      throws IOException, InterruptedException, SQLException {
+    String importName = "bulk" + run.keyPrefix();
+    legacy.setImportName(importName);
+    DebeziumBaseline debezium = new DebeziumBaseline(run, server);
+    debezium.measureSnapshot(rowCount);
+    try (ImporterProcess importer = startImporter(run, legacy, "copy: {maxRowsPerSecond: 0}")) {
+      LoadGenerator.Measurement measurement = load.startMeasurement();
+      run.putResult("copyRowsPerSecond", measureCopyRate(importer));
+      LatencySummary summary = measurement.finish();
+      run.putResult("unthrottledP99Ms", summary.p99Ms());
+      run.putResult("unthrottledMaxMs", summary.maxMs());
+
+      awaitCaughtUp(importer);
+      Processes.sendSignal(importer.getHandle(), "STOP");
+      debezium.createSlot();
+      createBacklog(legacy);
+      long appliedCount = importer.getStatus().appliedChangeCount();
+      long startNanos = System.nanoTime();
+      Processes.sendSignal(importer.getHandle(), "CONT");
+      ImportStatus drained =
+          importer.awaitStatus(
+              status -> status.appliedChangeCount() >= appliedCount + backlogCount);
+      run.putResult(
+          "feedChangesPerSecond",
+          computeRate(drained.appliedChangeCount() - appliedCount, startNanos));
+      awaitCaughtUp(importer);
+      debezium.measureFeed(backlogCount);
+
+      load.stopLoad();
+      legacy.stopWriters();
+      awaitCaughtUp(importer);
+      ProcessMemory.reportMemory(run, importer.getHandle());
+    }
+    long importedCount = auditImport(run, legacy);
+    TriggerCost.measureCost(run, server, legacy, importName);
+    new ImportAdministrator(run.client(), importName).abandonImport();
+    load.startOpenLoop(stepRate);
+    legacy.startWriters(changeRate);
+    return importedCount;
+  }
+
+  private long runLimited(ScenarioRun run, LegacyDatabase legacy, LoadGenerator load)
+      throws IOException, InterruptedException {
+    legacy.setImportName("live" + run.keyPrefix());
+    LoadGenerator.Measurement measurement = load.startMeasurement();
+    try (ImporterProcess importer = startImporter(run, legacy, "")) {
+      LoadGenerator.Measurement copy = load.startMeasurement();
+      long initialCount = legacy.getCommittedChangeCount();
+      long startNanos = System.nanoTime();
+      run.putResult("limitedCopyRowsPerSecond", measureCopyRate(importer));
+      run.putResult("limitedCopyP99Ms", copy.finish().p99Ms());
+      run.putResult(
+          "sourceChangesPerSecond",
+          computeRate(legacy.getCommittedChangeCount() - initialCount, startNanos));
+    }
+
+    // A feed that is slower than the source keeps its backlog throughout the cutover.
+    try (ImporterProcess importer =
+        startImporter(
+            run, legacy, "feed: {maxChangesPerSecond: " + Math.ceilDiv(changeRate, 10) + "}")) {
+      ImportStatus lagging =
+          importer.awaitStatus(
+              status ->
+                  status.lagMs() >= CUTOVER_LAG_MS
+                      && status.spooledChangeCount() >= changeRate * CUTOVER_LAG_MS / 1000);
+      run.putResult("cutoverLagMs", lagging.lagMs());
+      run.putResult("cutoverBacklogCount", lagging.spooledChangeCount());
+      try (CutoverProbe probe = legacy.startCutoverProbe(run.client(), lagging.bucketCount())) {
+        long startNanos = System.nanoTime();
+        importer.requestCutover();
+        run.putResult("maxFenceMs", importer.awaitCompletion().maxFenceMs());
+        run.putResult("cutoverSeconds", (System.nanoTime() - startNanos) / 1e9);
+        reportProbe(run, probe);
+      }
+    }
+    load.stopLoad();
+    LatencySummary summary = measurement.finish();
+    run.putResult("p99Ms", summary.p99Ms());
+    run.putResult("maxMs", summary.maxMs());
+    return auditImport(run, legacy);
+  }
+
+  static void reportProbe(ScenarioRun run, CutoverProbe probe) {
+    CutoverProbe.Result result = probe.awaitResult();
+    run.putResult("maxUnwritableMs", result.maxUnwritableMs());
+    run.violations()
+        .addViolations(
+            Violations.Kind.FENCING,
+            result.dualWriteCount(),
+            "The legacy database committed a write to a claim that had accepted a signal");
+  }
+
+  /** Returns the count of imported rows and changes. */
+  static long auditImport(ScenarioRun run, LegacyDatabase legacy)
+      throws IOException, InterruptedException {
+    LOG.info("Auditing the import. So far: {}", run.results());
+    LegacyAuditResult audit = legacy.auditImport(run.client());
+    LOG.info("{}", audit);
+    run.violations()
+        .addViolations(Violations.Kind.WRONG_RECORD, audit.getViolationCount(), audit.toString());
+    return audit.rowCount() + audit.changeCount();
+  }
+
+  private static ImporterProcess startImporter(
+      ScenarioRun run, LegacyDatabase legacy, String settings)
+      throws IOException, InterruptedException {
+    return new ImporterProcess(
+        run.client(),
+        run.addresses(),
+        run.directory(),
+        legacy.writeConfiguration(settings),
+        LOG::info);
+  }
+
+  private void createBacklog(LegacyDatabase legacy) throws IOException, InterruptedException {
+    legacy.stopWriters();
+    long targetCount = legacy.getCommittedChangeCount() + backlogCount;
+    legacy.startWriters(Double.POSITIVE_INFINITY);
+    while (legacy.getCommittedChangeCount() < targetCount) {
+      Thread.sleep(20);
+    }
+    legacy.stopWriters();
+    legacy.startWriters(changeRate);
+  }
+
+  /** Returns once every change that was committed before the call is applied. */
+  private static void awaitCaughtUp(ImporterProcess importer) throws InterruptedException {
+    Thread.sleep(CAUGHT_UP_LAG_MS);
+    String earlierWatermark = importer.getStatus().watermark();
+    importer.awaitStatus(
+        status ->
+            !status.watermark().equals(earlierWatermark) && status.lagMs() < CAUGHT_UP_LAG_MS / 2);
   }
 
   private static long measureCopyRate(ImporterProcess importer) throws InterruptedException {
     long startNanos = System.nanoTime();
-    ImportStatus copied = importer.awaitStatus(status -> status.copyPercent() == 100);
-    return computeRate(copied.copiedRowCount(), startNanos);
+    return computeRate(
+        importer.awaitStatus(status -> status.copyPercent() == 100).copiedRowCount(), startNanos);
   }
 
-  /** Returns the rate at which the importer applies a backlog, from reading it to durability. */
-  private static long measureFeedRate(ImporterProcess importer, LegacyDatabase legacy)
-      throws InterruptedException {
-    importer.awaitStatus(status -> status.lagMs() < CAUGHT_UP_LAG_MS);
-    long committedBefore = legacy.getCommittedChangeCount();
-    createBacklog(importer, () -> {});
-    long startNanos = System.nanoTime();
-    long backlogCount = legacy.getCommittedChangeCount() - committedBefore;
-    long appliedBefore = importer.getStatus().appliedChangeCount();
-    ImportStatus drained =
-        importer.awaitStatus(status -> status.appliedChangeCount() >= appliedBefore + backlogCount);
-    return computeRate(drained.appliedChangeCount() - appliedBefore, startNanos);
-  }
-
-  private static void createBacklog(ImporterProcess importer, Runnable beforeResume)
-      throws InterruptedException {
-    Processes.sendSignal(importer.getHandle(), "STOP");
-    Thread.sleep(BACKLOG_DURATION);
-    beforeResume.run();
-    Processes.sendSignal(importer.getHandle(), "CONT");
-  }
-
-  private static long computeRate(long count, long startNanos) {
+  static long computeRate(long count, long startNanos) {
     return Math.round(count * 1e9 / (System.nanoTime() - startNanos));
   }
 }

@@ -7,6 +7,8 @@ import io.pinlog.harness.cluster.CliProcess;
 import io.pinlog.harness.legacy.LegacyDatabase;
 import io.pinlog.importer.ImportAdministrator;
 import io.pinlog.importer.ImportStatus;
+import io.pinlog.importer.config.ConfigurationParser;
+import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -31,7 +33,7 @@ public final class ImporterProcess implements AutoCloseable {
       Path logDirectory,
       Path configurationFile,
       Consumer<String> progressListener)
-      throws InterruptedException {
+      throws IOException, InterruptedException {
     this(executor, addresses, logDirectory, configurationFile, List.of(), progressListener);
   }
 
@@ -42,7 +44,8 @@ public final class ImporterProcess implements AutoCloseable {
       Path configurationFile,
       List<String> javaOptions,
       Consumer<String> progressListener)
-      throws InterruptedException {
+      throws IOException, InterruptedException {
+    String importName = ConfigurationParser.parseFile(configurationFile).mapping().name();
     this.progressListener = progressListener;
     process =
         new CliProcess(
@@ -54,7 +57,7 @@ public final class ImporterProcess implements AutoCloseable {
             configurationFile.toString(),
             "--address",
             addresses);
-    administrator = awaitImport(executor, process);
+    administrator = awaitImport(executor, process, importName);
   }
 
   public ProcessHandle getHandle() {
@@ -93,12 +96,12 @@ public final class ImporterProcess implements AutoCloseable {
     process.close();
   }
 
-  private static ImportAdministrator awaitImport(RequestExecutor executor, CliProcess process)
-      throws InterruptedException {
+  private static ImportAdministrator awaitImport(
+      RequestExecutor executor, CliProcess process, String importName) throws InterruptedException {
     while (true) {
       checkExitCode(process);
       try {
-        return new ImportAdministrator(executor, LegacyDatabase.IMPORT_NAME);
+        return new ImportAdministrator(executor, importName);
       } catch (PinlogException e) {
         if (e.getCode() != ErrorCode.NOT_FOUND) {
           throw e;

@@ -14,7 +14,7 @@ final class AbortCommand extends ExistingImportCommand {
   @Option(
       names = "--abandon",
       description =
-          "Also end the import permanently and remove its replication slot and triggers. Its name and stream prefix cannot be reused.")
+          "Also end the import and remove its replication slot and triggers. Only resync starts it again.")
   private boolean abandon;
 
   @Override
@@ -24,8 +24,7 @@ final class AbortCommand extends ExistingImportCommand {
       administrator.abandonImport();
     } else {
       administrator.abortCutover();
-      printProgress(
-          "No cutover is in progress now. The import continues; --abandon ends it permanently.");
+      printProgress("No cutover is in progress now. The import continues; --abandon ends it.");
     }
     printSummary(administrator.getStatus());
   }

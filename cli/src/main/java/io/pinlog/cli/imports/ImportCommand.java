@@ -16,6 +16,7 @@ import picocli.CommandLine.Command;
       CutoverCommand.class,
       AbortCommand.class,
       RollbackCommand.class,
+      ResyncCommand.class,
       VerifyCommand.class
     })
 public final class ImportCommand implements TopLevelCommand {}

@@ -8,6 +8,7 @@ import io.pinlog.cli.TopLevelCommand;
 import io.pinlog.client.Addresses;
 import io.pinlog.client.Credentials;
 import io.pinlog.importer.cutover.FenceWatchdog;
+import io.pinlog.importer.cutover.SourceProber;
 import io.pinlog.server.node.NodeConfig;
 import io.pinlog.server.node.NodeServer;
 import io.pinlog.server.security.NodeSecurity;
@@ -129,6 +130,11 @@ public final class NodeCommand implements TopLevelCommand, Callable<Integer> {
     NodeServer server = startServer(config);
     server.addResource(
         FenceWatchdog.start(server.getClient(), server.getClusterNode()::getLedGroups));
+    server.addResource(
+        SourceProber.start(
+            server.getClient(),
+            server.getClusterNode().getNodeId(),
+            server.getClusterNode()::getConfigurationIndexes));
     Runtime.getRuntime().addShutdownHook(new Thread(server::close, "node-shutdown"));
     Thread.currentThread().join();
     return 0;

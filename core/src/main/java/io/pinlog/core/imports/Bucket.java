@@ -20,6 +20,8 @@ import io.pinlog.api.v1.FenceAttempt;
 import io.pinlog.api.v1.ImportNamespace;
 import io.pinlog.api.v1.Payload;
 import io.pinlog.api.v1.RecordKind;
+import io.pinlog.api.v1.RetractRequest;
+import io.pinlog.api.v1.Retraction;
 import io.pinlog.api.v1.SettleRequest;
 import io.pinlog.api.v1.SlotRange;
 import io.pinlog.api.v1.StoredStream;
@@ -44,6 +46,7 @@ import java.util.stream.IntStream;
  * LIVE to IMPORTING       rollback, unless a workflow has appended
  * LIVE to COMPLETED       complete
  * IMPORTING to ABANDONED  abandon
+ * ARMED or ABANDONED to IMPORTING, retracting: a new generation of the namespace
  * </pre>
  *
  * A command for another attempt changes nothing, so delayed and repeated commands are harmless.
@@ -125,6 +128,50 @@ final class Bucket {
     }
   }
 
+  /** Guards the commands of the copy, the feed and the cutover. */
+  void requireImporterAfterRetraction(long importerEpoch) {
+    requireImporter(importerEpoch);
+    if (state.getRetracting()) {
+      throw createError(
+          ErrorCode.CONFLICT, "the rows of the previous generation are not retracted yet");
+    }
+  }
+
+  void retractRows(RetractRequest request) {
+    if (!state.getRetracting()) {
+      return;
+    }
+    for (Retraction retraction : request.getRetractionsList()) {
+      StreamKey stream = resolveStream(retraction.getKey());
+      long nextPosition = context.getTransaction().getStream(stream).getHead().getNextPosition();
+      if (retraction.getPosition() == nextPosition) {
+        appendRecord(
+            stream,
+            Imports.RETRACTION_TYPE,
+            retraction.getData(),
+            request.getTimeMs(),
+            /* requestId= */ "");
+      } else if (retraction.getPosition() < 0
+          || retraction.getPosition() > nextPosition
+          || !context
+              .getTransaction()
+              .getRecord(stream, retraction.getPosition())
+              .getPayload()
+              .getData()
+              .equals(retraction.getData())) {
+        // A delayed command split the rows differently, so the importer must read the stream again.
+        throw createError(
+            ErrorCode.UNAVAILABLE,
+            "stream %s: expected a retraction at position %d, found %d"
+                .formatted(stream, nextPosition, retraction.getPosition()));
+      }
+    }
+    if (request.getLast()) {
+      deleteSlices();
+      state.setRetracting(false).setRetractionLogIndex(context.getLogIndex());
+    }
+  }
+
   void armAttempt(FenceAttempt attempt) {
     requireAllSlicesLoaded();
     if (state.getPhase() == BUCKET_IMPORTING
@@ -202,8 +249,8 @@ final class Bucket {
     }
   }
 
-  void abandonImport() {
-    if (state.getPhase() != BUCKET_ABANDONED) {
+  void abandonImport(int generation) {
+    if (generation == state.getGeneration() && state.getPhase() != BUCKET_ABANDONED) {
       requirePhase(BUCKET_IMPORTING);
       endImport(BUCKET_ABANDONED);
     }
@@ -268,6 +315,12 @@ final class Bucket {
   }
 
   private void endImport(BucketPhase finalPhase) {
+    deleteSlices();
+    state.setPhase(finalPhase);
+    context.raiseConfigurationIndex();
+  }
+
+  private void deleteSlices() {
     HistoryTransaction transaction = context.getTransaction();
     for (Table table :
         List.of(ImportTables.SLICES, ImportTables.STAGED_CHANGES, ImportTables.STAGED_PARTS)) {
@@ -279,11 +332,9 @@ final class Bucket {
             return true;
           });
     }
-    state.setPhase(finalPhase);
-    context.raiseConfigurationIndex();
   }
 
-  private void requirePhase(BucketPhase expectedPhase) {
+  void requirePhase(BucketPhase expectedPhase) {
     if (state.getPhase() != expectedPhase) {
       throw createError(
           ErrorCode.CONFLICT,
@@ -306,11 +357,40 @@ final class Bucket {
             ImportTables.BUCKETS,
             ImportTables.startBucketKey(namespace, index).build(),
             BucketState.parser());
-    return stored != null
-        ? stored
-        : BucketState.newBuilder()
-            .setImportName(namespace.getImportName())
-            .setBucket(index)
-            .build();
+    BucketState state =
+        stored != null
+            ? stored
+            : BucketState.newBuilder()
+                .setImportName(namespace.getImportName())
+                .setBucket(index)
+                .build();
+    return state.getGeneration() == namespace.getGeneration()
+        ? state
+        : startGeneration(state, namespace);
+  }
+
+  /**
+   * Is applied on read, so declaring a generation fences the old importer in all buckets at once. A
+   * live bucket keeps its streams. Attempt numbers continue, because the source's fence keeps them.
+   */
+  private static BucketState startGeneration(BucketState previous, ImportNamespace namespace) {
+    BucketState.Builder state =
+        previous.toBuilder()
+            .setGeneration(namespace.getGeneration())
+            .clearImporterEpoch()
+            .clearLastSequence()
+            .clearLastPosition()
+            .clearLastChecksum()
+            .clearMaxXmax();
+    if (Imports.isLive(previous.getPhase())) {
+      return state.setLoadedSliceCount(namespace.getChunkCount()).build();
+    }
+    return state
+        .setPhase(BUCKET_IMPORTING)
+        .setRetracting(true)
+        .clearLoadedSliceCount()
+        .clearCopiedRowCount()
+        .clearAppendedChangeCount()
+        .build();
   }
 }

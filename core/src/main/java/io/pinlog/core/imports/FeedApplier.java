@@ -8,6 +8,7 @@ import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.api.v1.FeedRecord;
 import io.pinlog.api.v1.ImportNamespace;
 import io.pinlog.api.v1.Parking;
+import io.pinlog.api.v1.StreamRecord;
 import io.pinlog.core.history.HistoryReader;
 import io.pinlog.core.history.HistoryTransaction;
 import io.pinlog.core.history.StreamKey;
@@ -98,6 +99,7 @@ final class FeedApplier {
       if (Imports.isSnapshotRow(change.getRequestId()) && state.getAppendedChangeCount() > 0) {
         requireNoEarlierChange(change);
       }
+      new RowFingerprints(bucket).applyChange(change);
       bucket.appendChange(change);
     }
   }
@@ -111,8 +113,12 @@ final class FeedApplier {
   private void requireNoEarlierChange(FeedRecord row) {
     StreamKey stream = bucket.resolveStream(row);
     long nextPosition = transaction.getStream(stream).getHead().getNextPosition();
-    if (nextPosition > 0
-        && !Imports.isSnapshotRow(transaction.getRecord(stream, nextPosition - 1).getRequestId())) {
+    if (nextPosition == 0) {
+      return;
+    }
+    StreamRecord last = transaction.getRecord(stream, nextPosition - 1);
+    if (last.getLogIndex() > state.getRetractionLogIndex()
+        && !Imports.isSnapshotRow(last.getRequestId())) {
       throw bucket.createError(
           ErrorCode.IMPORT_GAP,
           "stream %s: expected a change at source position %s, found a snapshot row, so changes before it may be missing"

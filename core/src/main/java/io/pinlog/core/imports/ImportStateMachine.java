@@ -22,6 +22,10 @@ import java.util.List;
 public final class ImportStateMachine implements ImportHandler {
   @Override
   public Response applyCommand(ImportContext context, ImportCommand command) {
+    if (command.hasReportProbe()) {
+      SourceProbes.storeProbe(context, command.getReportProbe());
+      return Response.newBuilder().setImportResponse(ImportResponse.getDefaultInstance()).build();
+    }
     if (command.hasAcquire()) {
       Namespaces.declareNamespace(context, command.getAcquire().getNamespace());
     }
@@ -30,31 +34,40 @@ public final class ImportStateMachine implements ImportHandler {
     switch (command.getOperationCase()) {
       case ACQUIRE -> bucket.acquireOwnership(command.getImporterEpoch());
       case APPEND_FEED -> {
-        bucket.requireImporter(command.getImporterEpoch());
+        bucket.requireImporterAfterRetraction(command.getImporterEpoch());
         new FeedApplier(bucket).applyBatch(command.getAppendFeed());
       }
       case OPEN_SLICE -> {
-        bucket.requireImporter(command.getImporterEpoch());
+        bucket.requireImporterAfterRetraction(command.getImporterEpoch());
         response.setSlice(new Slice(bucket, command.getOpenSlice().getChunk()).startStaging());
       }
       case LOAD_SLICE -> {
-        bucket.requireImporter(command.getImporterEpoch());
+        bucket.requireImporterAfterRetraction(command.getImporterEpoch());
         new Slice(bucket, command.getLoadSlice().getChunk()).loadPart(command.getLoadSlice());
       }
       case ARM -> {
-        bucket.requireImporter(command.getImporterEpoch());
+        bucket.requireImporterAfterRetraction(command.getImporterEpoch());
         bucket.armAttempt(command.getArm());
       }
       case COMPLETE -> {
         bucket.requireImporter(command.getImporterEpoch());
         bucket.completeImport();
       }
+      case RETRACT -> {
+        bucket.requireImporter(command.getImporterEpoch());
+        bucket.retractRows(command.getRetract());
+      }
+      case DELETE_FINGERPRINTS ->
+          new RowFingerprints(bucket)
+              .deletePage(command.getDeleteFingerprints())
+              .ifPresent(response::setNextCursor);
       case ABORT -> bucket.abortAttempt(command.getAbort().getAttempt());
       case SETTLE -> bucket.settleAttempt(command.getSettle());
       case ROLLBACK -> bucket.rollBackAttempt(command.getRollback());
       case CHECK_ROLLBACK -> bucket.requireReversible();
-      case ABANDON -> bucket.abandonImport();
-      case OPERATION_NOT_SET -> throw createUnknownOperationError(command.getImportName());
+      case ABANDON_GENERATION -> bucket.abandonImport(command.getAbandonGeneration());
+      case REPORT_PROBE, OPERATION_NOT_SET ->
+          throw createUnknownOperationError(command.getImportName());
     }
     return Response.newBuilder().setImportResponse(response.addBuckets(bucket.saveState())).build();
   }
@@ -67,6 +80,7 @@ public final class ImportStateMachine implements ImportHandler {
         for (ImportNamespace namespace : Namespaces.listNamespaces(view)) {
           List<BucketState> buckets = Bucket.listStates(view, partitionSlots, namespace);
           buckets.stream().filter(Imports::isUnsettled).forEach(response::addBuckets);
+          response.addAllProbes(SourceProbes.listProbes(view, partitionSlots, namespace));
           response.addNamespaces(
               namespace.toBuilder()
                   .setCompleted(

@@ -27,6 +27,12 @@ final class ImportTables {
   /** (Bucket, index) to {@code FeedRecord}. */
   static final Table QUARANTINE = new Table(37);
 
+  /** (Bucket, generation, fingerprint) of each current row, for a source that can lose a change. */
+  static final Table ROW_FINGERPRINTS = new Table(38);
+
+  /** (The partition's first bucket, node ID) to {@code SourceProbe}. */
+  static final Table SOURCE_PROBES = new Table(39);
+
   private ImportTables() {}
 
   static KeyBuilder startBucketKey(ImportNamespace namespace, int bucket) {

@@ -27,18 +27,24 @@ final class Namespaces {
   /** Fences all of the partition's buckets at once, so no workflow can start in one of them. */
   static void declareNamespace(ImportContext context, ImportNamespace namespace) {
     HistoryTransaction transaction = context.getTransaction();
-    if (namespace.equals(findNamespace(transaction, namespace.getImportName()))) {
+    ImportNamespace previous = findNamespace(transaction, namespace.getImportName());
+    if (namespace.equals(previous)) {
       return;
     }
-    checkDeclaration(transaction, context.getPartitionSlots(), namespace);
+    if (previous == null) {
+      checkDeclaration(transaction, context.getPartitionSlots(), namespace);
+      for (BucketState bucket :
+          Bucket.listStates(transaction, context.getPartitionSlots(), namespace)) {
+        context.fenceBucket(
+            namespace.getStreamPrefix(),
+            Imports.computeSlots(namespace.getBucketCount(), bucket.getBucket()));
+      }
+    } else {
+      validateNamespace(namespace, context.getPartitionSlots());
+      checkReplacement(previous, namespace);
+    }
     transaction.putValue(
         ImportTables.NAMESPACES, namespace.getImportNameBytes(), namespace.toByteString());
-    for (BucketState bucket :
-        Bucket.listStates(transaction, context.getPartitionSlots(), namespace)) {
-      context.fenceBucket(
-          namespace.getStreamPrefix(),
-          Imports.computeSlots(namespace.getBucketCount(), bucket.getBucket()));
-    }
     context.raiseConfigurationIndex();
   }
 
@@ -53,7 +59,7 @@ final class Namespaces {
           || prefix.startsWith(other.getStreamPrefix())) {
         throw new PinlogException(
             ErrorCode.CONFLICT,
-            "Import %s with prefix %s overlaps import %s with prefix %s"
+            "Import %s with prefix %s overlaps import %s with prefix %s; pinlog import resync restarts an import under its own name"
                 .formatted(name, prefix, other.getImportName(), other.getStreamPrefix()));
       }
     }
@@ -88,6 +94,33 @@ final class Namespaces {
           "Import %.200s is not declared in this partition".formatted(importName));
     }
     return namespace;
+  }
+
+  private static void checkReplacement(ImportNamespace previous, ImportNamespace next) {
+    if (next.getGeneration() < previous.getGeneration()) {
+      throw new PinlogException(
+          ErrorCode.STALE_EPOCH,
+          "Import %s was resynchronized: expected generation %d, found %d"
+              .formatted(next.getImportName(), previous.getGeneration(), next.getGeneration()));
+    }
+    ImportNamespace.Builder allowed =
+        previous.toBuilder().setConfiguration(next.getConfiguration());
+    if (next.getGeneration() > previous.getGeneration()) {
+      allowed
+          .setGeneration(next.getGeneration())
+          .setChunkCount(next.getChunkCount())
+          .setPin(next.getPin());
+    }
+    if (!next.equals(allowed.build())) {
+      throw new PinlogException(
+          ErrorCode.CONFLICT,
+          "Import %s: expected the prefix %s and %d buckets, and within generation %d the same chunks and pin"
+              .formatted(
+                  previous.getImportName(),
+                  previous.getStreamPrefix(),
+                  previous.getBucketCount(),
+                  previous.getGeneration()));
+    }
   }
 
   private static void validateNamespace(ImportNamespace namespace, SlotRange partitionSlots) {

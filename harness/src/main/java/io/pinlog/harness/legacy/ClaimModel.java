@@ -41,7 +41,7 @@ record ClaimModel(long seed) {
     addRow(rows, "claims", claimId)
         .put("shipment_id", "SHP-" + computeHash(claimId, -2) % 100_000_000)
         .put("claimant", "Spedition Müller \"" + claimId % 977 + "\" GmbH")
-        .put("status", STATUSES.get((int) (computeHash(claimId, -3) % STATUSES.size())))
+        .put("status", getStatus(claimId))
         .put("amount_cents", computeHash(claimId, revision) % 5_000_000)
         .put("filed_at_ms", 1_790_000_000_000L + claimId)
         .put("revision", (long) revision);
@@ -79,6 +79,10 @@ record ClaimModel(long seed) {
     previousRows.forEach(
         (rowId, row) -> changes.add(new RowChange(rowId.table(), row, NullNode.getInstance())));
     return changes;
+  }
+
+  String getStatus(long claimId) {
+    return STATUSES.get((int) (computeHash(claimId, -3) % STATUSES.size()));
   }
 
   private void addNote(Map<RowId, JsonNode> rows, long claimId, long noteId, long revision) {

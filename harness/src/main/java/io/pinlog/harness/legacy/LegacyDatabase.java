@@ -34,7 +34,7 @@ public final class LegacyDatabase implements AutoCloseable {
   public static final String STREAM_PREFIX = "claim/legacy:";
   public static final int SEEDED_ROWS_PER_CLAIM = 5;
 
-  private static final int AUDIT_CONCURRENCY = 128;
+  private static final int AUDIT_CONCURRENCY = 512;
 
   private final Path directory;
   private final LegacyBackend backend;
@@ -44,6 +44,9 @@ public final class LegacyDatabase implements AutoCloseable {
   private final AtomicIntegerArray revisions;
 
   private final LegacyWriters writers;
+  private String importName = IMPORT_NAME;
+  private String streamPrefix = STREAM_PREFIX;
+  private Map<Integer, Integer> probedRevisions = Map.of();
 
   private LegacyDatabase(Path directory, LegacyBackend backend, ClaimModel model, int claimCount)
       throws IOException {
@@ -86,6 +89,19 @@ public final class LegacyDatabase implements AutoCloseable {
         claimCount);
   }
 
+  /** Makes later configurations and audits refer to a separate import of the same tables. */
+  public void setImportName(String name) {
+    importName = name;
+    streamPrefix = "claim/" + name + ":";
+  }
+
+  /** Starts writing to one extra claim per bucket, in whichever system accepts it. */
+  public CutoverProbe startCutoverProbe(RequestExecutor executor, int bucketCount) {
+    CutoverProbe probe = new CutoverProbe(backend, model, executor, streamPrefix);
+    probedRevisions = probe.startThreads(revisions.length(), bucketCount);
+    return probe;
+  }
+
   public String getSourceName() {
     return backend instanceof PostgresBackend ? "PostgreSQL" : "change log";
   }
@@ -108,8 +124,8 @@ public final class LegacyDatabase implements AutoCloseable {
         %s
         """
             .formatted(
-                IMPORT_NAME,
-                STREAM_PREFIX,
+                importName,
+                streamPrefix,
                 new ObjectMapper().writeValueAsString(new TreeMap<>(backend.getSourceSettings())),
                 String.join("\n", extraYaml));
     return Files.writeString(directory.resolve("import.yaml"), yaml);
@@ -166,6 +182,15 @@ public final class LegacyDatabase implements AutoCloseable {
           threads.invokeAll(Collections.nCopies(AUDIT_CONCURRENCY, task))) {
         total = total.addResult(result.get());
       }
+      for (Map.Entry<Integer, Integer> claim : probedRevisions.entrySet()) {
+        total =
+            total.addResult(
+                ClaimAuditor.auditClaim(
+                    model,
+                    claim.getKey(),
+                    claim.getValue(),
+                    readImportedPayloads(store, claim.getKey())));
+      }
       return total;
     } catch (ExecutionException e) {
       throw PinlogException.from(e);
@@ -179,10 +204,10 @@ public final class LegacyDatabase implements AutoCloseable {
     }
   }
 
-  private static List<Payload> readImportedPayloads(StoreClient store, int claimId) {
+  private List<Payload> readImportedPayloads(StoreClient store, int claimId) {
     try {
       return store
-          .scanRecords(STREAM_PREFIX + claimId, 0)
+          .scanRecords(streamPrefix + claimId, 0)
           .filter(record -> record.getKind() == RecordKind.IMPORTED)
           .map(StreamRecord::getPayload)
           .toList();

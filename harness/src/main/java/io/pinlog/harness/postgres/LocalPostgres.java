@@ -13,6 +13,7 @@ import java.nio.file.StandardOpenOption;
 import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.SQLException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
@@ -20,6 +21,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
@@ -85,6 +87,19 @@ public final class LocalPostgres implements AutoCloseable {
 
   public int getPort() {
     return port;
+  }
+
+  /** Returns the CPU time of each running server process, by PID. */
+  public Map<Long, Duration> readCpuTimes() throws IOException {
+    long pid =
+        Long.parseLong(Files.readAllLines(directory.resolve("data/postmaster.pid")).getFirst());
+    return ProcessHandle.of(pid)
+        .orElseThrow()
+        .children()
+        .collect(
+            Collectors.toMap(
+                ProcessHandle::pid,
+                process -> process.info().totalCpuDuration().orElse(Duration.ZERO)));
   }
 
   public String getJdbcUrl() {

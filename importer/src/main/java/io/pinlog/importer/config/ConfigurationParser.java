@@ -103,10 +103,11 @@ public final class ConfigurationParser {
       case "postgres", "postgresql" ->
           parsePostgres(source.allowSettings("type", "url", "user", "passwordVariable"));
       case "changelog" -> {
-        source.allowSettings("type", "path", "fenceRequestPath");
+        source.allowSettings("type", "path", "fenceRequestPath", "checkBeforeImages");
         yield new ImportMapping.ChangeLog(
             resolvePath(file, source.getText("path")),
-            source.findText("fenceRequestPath").map(path -> resolvePath(file, path)).orElse(null));
+            source.findText("fenceRequestPath").map(path -> resolvePath(file, path)).orElse(null),
+            source.getBoolean("checkBeforeImages", true));
       }
       default -> throw source.createError("type", "expected postgres or changelog, found " + type);
     };

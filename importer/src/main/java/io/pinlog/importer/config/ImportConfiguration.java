@@ -2,7 +2,7 @@ package io.pinlog.importer.config;
 
 import java.nio.file.Path;
 
-/** A validated configuration file. Only {@code mapping} is fixed when the import starts. */
+/** A validated configuration file. The cluster stores only {@code mapping}. */
 public record ImportConfiguration(ImportMapping mapping, Copy copy, Feed feed, Cutover cutover) {
   /** A {@code maxRowsPerSecond} of 0 means no limit. */
   public record Copy(int connectionCount, int chunkRowCount, int maxRowsPerSecond) {}

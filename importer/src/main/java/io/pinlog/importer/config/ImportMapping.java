@@ -20,5 +20,6 @@ public record ImportMapping(String name, String streamPrefix, Source source, Lis
 
   /** Both paths are absolute. */
   @JsonTypeName("changelog")
-  public record ChangeLog(String path, @Nullable String fenceRequestPath) implements Source {}
+  public record ChangeLog(String path, @Nullable String fenceRequestPath, boolean checkBeforeImages)
+      implements Source {}
 }

@@ -76,6 +76,14 @@ final class Section {
     return value.asInt();
   }
 
+  boolean getBoolean(String name, boolean defaultValue) {
+    JsonNode value = node.path(name);
+    if (!isAbsent(value) && !value.isBoolean()) {
+      throw createError(name, "expected true or false, found " + value);
+    }
+    return value.asBoolean(defaultValue);
+  }
+
   IllegalArgumentException createError(String name, String message) {
     return new IllegalArgumentException(qualifyName(name) + ": " + message);
   }

@@ -1,8 +1,10 @@
 package io.pinlog.importer.cutover;
 
 import io.pinlog.api.Imports;
+import io.pinlog.api.PinlogException;
 import io.pinlog.api.v1.BucketPhase;
 import io.pinlog.api.v1.BucketState;
+import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.api.v1.FenceAttempt;
 import io.pinlog.api.v1.ImportCommand;
 import io.pinlog.api.v1.SettleRequest;
@@ -69,6 +71,24 @@ public final class AttemptResolver {
         return states;
       }
       resolveAttempts(unsettled);
+    }
+  }
+
+  /** Repeats the outcome of each decided attempt, which a restored or promoted source may lack. */
+  public void restoreFences() {
+    if (fence instanceof Fence.Automatic automaticFence) {
+      List<BucketState> states = buckets.listBuckets();
+      automaticFence.reopenBuckets(
+          states.stream()
+              .filter(
+                  state ->
+                      state.getPhase() == BucketPhase.BUCKET_IMPORTING && state.getAttempt() > 0)
+              .toList());
+      if (!automaticFence.closeBuckets(
+          states.stream().filter(state -> Imports.isLive(state.getPhase())).toList())) {
+        throw new PinlogException(
+            ErrorCode.UNAVAILABLE, "Timed out while closing the fences of the live buckets");
+      }
     }
   }
 

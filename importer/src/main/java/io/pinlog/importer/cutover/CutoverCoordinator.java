@@ -29,7 +29,9 @@ import org.jspecify.annotations.Nullable;
 public final class CutoverCoordinator {
   private static final long IDLE_INTERVAL_MS = 100;
   private static final Duration GATE_TIMEOUT = Duration.ofMillis(500);
-  private static final Duration ACTIVATION_TIMEOUT = Duration.ofMillis(750);
+
+  /** Counts from the request to close the fence, and leaves time to reopen it within a second. */
+  private static final Duration ACTIVATION_TIMEOUT = Duration.ofMillis(800);
 
   private final ImportConfiguration.Cutover settings;
   private final BucketClient buckets;
@@ -37,18 +39,24 @@ public final class CutoverCoordinator {
   private final Spool spool;
   private final FeedSender sender;
   private final Supplier<ImportProgress> progressReader;
+  private final Runnable sourceCheck;
   private final AttemptResolver resolver;
+  private final WatchdogGate watchdogGate;
   private int waveSize;
   private volatile @Nullable String waitDescription;
 
-  /** {@code progressReader} must read linearizably. */
+  /**
+   * {@code progressReader} must read linearizably. {@code sourceCheck} throws if the source shows a
+   * gap that its feed does not.
+   */
   public CutoverCoordinator(
       ImportConfiguration.Cutover settings,
       BucketClient buckets,
       Fence fence,
       Spool spool,
       FeedSender sender,
-      Supplier<ImportProgress> progressReader) {
+      Supplier<ImportProgress> progressReader,
+      Runnable sourceCheck) {
     this.settings = settings;
     this.buckets = buckets;
     this.fence = fence;
@@ -56,6 +64,8 @@ public final class CutoverCoordinator {
     this.sender = sender;
     this.progressReader = progressReader;
     this.resolver = new AttemptResolver(buckets, fence);
+    this.sourceCheck = sourceCheck;
+    this.watchdogGate = new WatchdogGate(buckets.getExecutor(), buckets.getNamespace());
     this.waveSize = settings.bucketsPerWave();
   }
 
@@ -100,19 +110,31 @@ public final class CutoverCoordinator {
 
   private void runWave(Fence.Automatic automaticFence, List<BucketState> wave)
       throws InterruptedException {
+    Optional<String> blocker = watchdogGate.findBlocker();
+    if (blocker.isPresent()) {
+      sender.setPriorityBuckets(List.of());
+      waitDescription = blocker.get();
+      Thread.sleep(2 * IDLE_INTERVAL_MS);
+      return;
+    }
+    List<BucketState> caughtUp = catchUpBuckets(wave);
+    sourceCheck.run();
     List<BucketState> armed =
-        AttemptResolver.collectResponses(catchUpBuckets(wave).stream().map(this::armBucket))
-            .stream()
+        AttemptResolver.collectResponses(caughtUp.stream().map(this::armBucket)).stream()
             .filter(state -> state.getPhase() == BucketPhase.BUCKET_ARMED)
             .toList();
     if (armed.isEmpty()) {
       return;
     }
     // A cancellation that this read misses lists the buckets later, and so finds them armed.
+    boolean requested = readRequestedBucketCount() > 0;
+    long startNanos = System.nanoTime();
     boolean activated =
-        readRequestedBucketCount() > 0
+        requested
             && automaticFence.closeBuckets(armed)
-            && waitUntil(() -> armed.stream().allMatch(this::isActivated), ACTIVATION_TIMEOUT);
+            && waitUntil(
+                () -> armed.stream().allMatch(this::isActivated),
+                ACTIVATION_TIMEOUT.minusNanos(System.nanoTime() - startNanos));
     resolver.resolveAttempts(
         armed.stream()
             .map(state -> isActivated(state) ? sender.getLatestState(state.getBucket()) : state)

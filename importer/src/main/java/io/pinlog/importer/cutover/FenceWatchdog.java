@@ -4,13 +4,9 @@ import io.pinlog.api.PinlogException;
 import io.pinlog.api.Protocol;
 import io.pinlog.api.RequestExecutor;
 import io.pinlog.api.v1.BucketState;
-import io.pinlog.api.v1.Empty;
 import io.pinlog.api.v1.ImportNamespace;
-import io.pinlog.api.v1.ImportQuery;
 import io.pinlog.api.v1.ImportResponse;
 import io.pinlog.api.v1.LedGroup;
-import io.pinlog.api.v1.Request;
-import io.pinlog.api.v1.Response;
 import io.pinlog.importer.connector.ChangeSources;
 import io.pinlog.importer.source.ChangeSource;
 import io.pinlog.importer.state.BucketClient;
@@ -96,6 +92,7 @@ public final class FenceWatchdog implements AutoCloseable {
     private Future<?> check = CompletableFuture.completedFuture(true);
     private @Nullable LedGroup idlePartition;
     private String lastWarning = "";
+    private boolean firstCheck = true;
 
     void startCheck(LedGroup partition) {
       // A new namespace raises the configuration index, so the LedGroup differs.
@@ -105,18 +102,10 @@ public final class FenceWatchdog implements AutoCloseable {
     }
 
     private void checkPartition(LedGroup partition) {
-      Request request =
-          Request.newBuilder()
-              .setGroupId(partition.getGroupId())
-              .setImportQuery(
-                  ImportQuery.newBuilder().setListNamespaces(Empty.getDefaultInstance()))
-              .build();
       ImportResponse response =
-          executor
-              .execute(request)
+          BucketClient.listNamespaces(executor, partition.getGroupId())
               .handle((result, _) -> Optional.ofNullable(result))
               .join()
-              .map(Response::getImportResponse)
               .orElse(null);
       if (response == null) {
         return; // The leadership has moved, or the partition has no quorum.
@@ -131,6 +120,9 @@ public final class FenceWatchdog implements AutoCloseable {
           .retainAll(
               response.getBucketsList().stream().map(AttemptId::new).collect(Collectors.toSet()));
       long nowNanos = System.nanoTime();
+      // An attempt from before this leadership has already lasted for an election.
+      long firstSeenNanos = firstCheck ? nowNanos - ATTEMPT_TIMEOUT_NANOS : nowNanos;
+      firstCheck = false;
       for (ImportNamespace namespace : response.getNamespacesList()) {
         List<BucketState> expired =
             response.getBucketsList().stream()
@@ -139,7 +131,7 @@ public final class FenceWatchdog implements AutoCloseable {
                     state ->
                         nowNanos
                                 - firstSeenTimesNanos.computeIfAbsent(
-                                    new AttemptId(state), _ -> nowNanos)
+                                    new AttemptId(state), _ -> firstSeenNanos)
                             >= ATTEMPT_TIMEOUT_NANOS)
                 .toList();
         if (!expired.isEmpty()) {

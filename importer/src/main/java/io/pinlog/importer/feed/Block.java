@@ -7,7 +7,6 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Consecutive records of one bucket, which are sent as one batch. Not thread-safe. */
@@ -65,20 +64,8 @@ final class Block {
     sealed = true;
   }
 
-  /**
-   * Visits the records of the transaction at {@code offset} backwards. {@code laterKeys} collects
-   * the streams for which the transaction has a later record.
-   */
-  void markContinuedRecords(PageFile file, long offset, Set<String> laterKeys) throws IOException {
-    List<FeedRecord> allRecords = readRecords(file);
-    for (int index = recordCount - 1;
-        index >= 0 && allRecords.get(index).getPosition().getOffset() == offset;
-        index--) {
-      FeedRecord record = allRecords.get(index);
-      if (!record.hasFence() && !laterKeys.add(record.getKey())) {
-        continuedRecords.set(index);
-      }
-    }
+  void markContinued(int index) {
+    continuedRecords.set(index);
   }
 
   AppendFeedRequest createBatch(PageFile file) throws IOException {
@@ -104,7 +91,7 @@ final class Block {
     }
   }
 
-  private List<FeedRecord> readRecords(PageFile file) throws IOException {
+  List<FeedRecord> readRecords(PageFile file) throws IOException {
     return extent == null
         ? records
         : AppendFeedRequest.parseFrom(file.readBytes(extent)).getRecordsList();

@@ -11,9 +11,11 @@ import io.pinlog.importer.source.FeedListener;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -39,6 +41,8 @@ public final class Spool implements FeedListener, AutoCloseable {
   private long heartbeatTimeMs;
   private long recordCount;
   private boolean manualFenceAllowed;
+
+  private record RecordLocation(Block block, int index) {}
 
   private static final class BucketQueue {
     final BucketState initialState;
@@ -83,7 +87,10 @@ public final class Spool implements FeedListener, AutoCloseable {
       skipAppliedRecord(queue, record);
       return;
     }
-    while (record.hasFence() && record.getFence().getAttempt() == 0 && !manualFenceAllowed) {
+    // A manual fence covers all buckets, so a gap in any of them must surface before its marker.
+    while (record.hasFence()
+        && record.getFence().getAttempt() == 0
+        && (!manualFenceAllowed || getCheckpoint() < record.getPosition().getOffset())) {
       wait();
     }
     while (file.getUsedBytes() >= maxFileBytes) {
@@ -213,14 +220,35 @@ public final class Spool implements FeedListener, AutoCloseable {
 
   /** Holds the keys of one bucket at a time, so a huge transaction never occupies the heap. */
   private void markContinuedRecords(BucketQueue queue) {
-    long offset = queue.blocks.getLast().getLastOffset();
-    Set<String> laterKeys = new HashSet<>();
+    Deque<Block> uncommittedBlocks = new ArrayDeque<>(1);
+    for (Block block : queue.blocks.reversed()) {
+      if (block.getLastOffset() < committedOffset) {
+        break;
+      }
+      uncommittedBlocks.addFirst(block);
+    }
+    Map<String, RecordLocation> lastRecordsByKey = new HashMap<>();
+    Set<String> deliveredChanges = new HashSet<>();
     try {
-      for (Block block : queue.blocks.reversed()) {
-        if (block.getLastOffset() != offset) {
-          return;
+      for (Block block : uncommittedBlocks) {
+        List<FeedRecord> records = block.readRecords(file);
+        int index = records.size();
+        while (index > 0 && records.get(index - 1).getPosition().getOffset() >= committedOffset) {
+          index--;
         }
-        block.markContinuedRecords(file, offset, laterKeys);
+        for (; index < records.size(); index++) {
+          FeedRecord record = records.get(index);
+          // The partition drops a redelivery, so it cannot end the transaction.
+          if (!record.getData().isEmpty()
+              && (record.getRequestId().isEmpty()
+                  || deliveredChanges.add(record.getRequestId() + "/" + record.getKey()))) {
+            RecordLocation previous =
+                lastRecordsByKey.put(record.getKey(), new RecordLocation(block, index));
+            if (previous != null) {
+              previous.block().markContinued(previous.index());
+            }
+          }
+        }
       }
     } catch (IOException e) {
       throw createFileError(e);

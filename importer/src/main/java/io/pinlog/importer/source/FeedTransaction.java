@@ -40,21 +40,15 @@ public final class FeedTransaction {
     return formattedOffset + ":" + nextOrdinal;
   }
 
-  /**
-   * Emits a change that affects one stream.
-   *
-   * @param requestId equal for every delivery of the change; empty if there is only one
-   */
-  public void emitChange(RowChange change, int chunk, String requestId)
-      throws InterruptedException {
+  /** Emits a change that affects one stream. {@code record} holds the source-specific fields. */
+  public void emitChange(RowChange change, FeedRecord.Builder record) throws InterruptedException {
     String key = change.getKey();
     ByteString data = LegacyPayloads.encodeChange(change, formatPosition(), transactionId);
-    FeedRecord.Builder record =
-        FeedRecord.newBuilder().setChunk(chunk).setChecksum(Hashes.computeCrc32c(data));
+    record.setChecksum(Hashes.computeCrc32c(data));
     try {
       // Clearing endsTransaction adds one byte.
       LegacyPayloads.validateEvent(namespace.getStreamPrefix() + key, data.size() + 1L);
-      record.setKey(key).setData(data).setRequestId(requestId);
+      record.setKey(key).setData(data);
     } catch (PinlogException e) {
       record.setFailure(
           Failures.createFailure(

@@ -8,6 +8,7 @@ import com.fasterxml.jackson.databind.cfg.JsonNodeFeature;
 import com.fasterxml.jackson.databind.json.JsonMapper;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
+import io.pinlog.api.Imports;
 import io.pinlog.api.PinlogException;
 import io.pinlog.api.Protocol;
 import io.pinlog.api.StreamIds;
@@ -83,11 +84,11 @@ public final class LegacyPayloads {
 
   static void validateEvent(String streamId, long sizeBytes) {
     StreamIds.validateStreamId(streamId);
-    if (sizeBytes > Protocol.MAX_EVENT_BYTES) {
+    if (sizeBytes > Imports.MAX_PAYLOAD_BYTES) {
       throw new PinlogException(
           ErrorCode.LIMIT_EXCEEDED,
           "expected an event of at most %d bytes, found %d"
-              .formatted(Protocol.MAX_EVENT_BYTES, sizeBytes));
+              .formatted(Imports.MAX_PAYLOAD_BYTES, sizeBytes));
     }
   }
 

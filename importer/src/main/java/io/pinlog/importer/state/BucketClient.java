@@ -1,5 +1,6 @@
 package io.pinlog.importer.state;
 
+import com.google.protobuf.ByteString;
 import io.pinlog.api.Imports;
 import io.pinlog.api.RequestExecutor;
 import io.pinlog.api.v1.BucketState;
@@ -16,11 +17,14 @@ import io.pinlog.client.ClusterClient;
 import io.pinlog.client.Futures;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** Sends one import's commands and queries to its buckets. Thread-safe. */
 public final class BucketClient {
+  private static final int CONCURRENT_DELETION_COUNT = 8;
+
   private final RequestExecutor executor;
   private final ImportNamespace namespace;
   private final long importerEpoch;
@@ -34,6 +38,10 @@ public final class BucketClient {
     this.executor = executor;
     this.namespace = namespace;
     this.importerEpoch = importerEpoch;
+  }
+
+  public RequestExecutor getExecutor() {
+    return executor;
   }
 
   public ImportNamespace getNamespace() {
@@ -83,9 +91,42 @@ public final class BucketClient {
         .thenApply(ImportResponse::getQuarantinedChange);
   }
 
+  /** Yields a partition's namespaces, probes and unsettled buckets. */
+  public static CompletableFuture<ImportResponse> listNamespaces(
+      RequestExecutor executor, int groupId) {
+    return executor
+        .execute(
+            Request.newBuilder()
+                .setGroupId(groupId)
+                .setImportQuery(
+                    ImportQuery.newBuilder().setListNamespaces(Empty.getDefaultInstance()))
+                .build())
+        .thenApply(Response::getImportResponse);
+  }
+
+  /** Blocks until every bucket, which must be completed, has deleted its row fingerprints. */
+  public void deleteFingerprints() {
+    for (List<Integer> window :
+        IntStream.range(0, namespace.getBucketCount())
+            .boxed()
+            .gather(Gatherers.windowFixed(CONCURRENT_DELETION_COUNT))
+            .toList()) {
+      awaitAll(window.stream().map(bucket -> deleteFingerprintPages(bucket, ByteString.EMPTY)));
+    }
+  }
+
   /** Starts every request before it waits for the first. */
   public static <T> List<T> awaitAll(Stream<CompletableFuture<T>> requests) {
     return requests.toList().stream().map(Futures::await).toList();
+  }
+
+  private CompletableFuture<ImportResponse> deleteFingerprintPages(int bucket, ByteString cursor) {
+    return sendCommand(bucket, ImportCommand.newBuilder().setDeleteFingerprints(cursor))
+        .thenCompose(
+            page ->
+                page.hasNextCursor()
+                    ? deleteFingerprintPages(bucket, page.getNextCursor())
+                    : CompletableFuture.completedFuture(page));
   }
 
   private CompletableFuture<ImportResponse> sendToBucket(int bucket, Request.Builder request) {

@@ -7,6 +7,7 @@ import io.pinlog.api.Protocol;
 import io.pinlog.api.RequestExecutor;
 import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.api.v1.ImportDefinition;
+import io.pinlog.api.v1.ImportNamespace;
 import io.pinlog.api.v1.ImportPhase;
 import io.pinlog.api.v1.ImportProgress;
 import io.pinlog.api.v1.MetadataEntry;
@@ -80,6 +81,40 @@ public final class ImportRegistry {
                 .setKey(PROGRESS_PREFIX + name)
                 .setValue(progress.toByteString())
                 .build()));
+  }
+
+  /** Throws unless {@code namespace} describes the import's current generation. */
+  public static void requireGeneration(ImportNamespace namespace, int currentGeneration) {
+    if (namespace.getGeneration() != currentGeneration) {
+      throw new PinlogException(
+          ErrorCode.STALE_EPOCH,
+          "Import %s was resynchronized: expected generation %d, found %d"
+              .formatted(namespace.getImportName(), namespace.getGeneration(), currentGeneration));
+    }
+  }
+
+  /**
+   * Atomically stores {@code next} and applies {@code update}, unless the import has left the
+   * generation of {@code previous}.
+   */
+  public void replaceDefinition(
+      ImportDefinition previous, ImportDefinition next, Consumer<ImportProgress.Builder> update) {
+    String name = previous.getNamespace().getImportName();
+    while (true) {
+      MetadataEntry definitionEntry =
+          Futures.await(metadata.getEntry(DEFINITION_PREFIX + name)).orElseThrow();
+      MetadataEntry progressEntry = getProgressEntry(name);
+      ImportProgress.Builder progress =
+          parseEntry(ImportProgress.parser(), progressEntry).toBuilder();
+      requireGeneration(previous.getNamespace(), progress.getGeneration());
+      update.accept(progress);
+      if (writeUnlessChanged(
+          List.of(
+              definitionEntry.toBuilder().setValue(next.toByteString()).build(),
+              progressEntry.toBuilder().setValue(progress.build().toByteString()).build()))) {
+        return;
+      }
+    }
   }
 
   public ImportProgress getProgress(String name) {

@@ -18,6 +18,7 @@ import io.pinlog.client.Futures;
 import io.pinlog.client.StoreClient;
 import io.pinlog.importer.connector.ChangeSources;
 import io.pinlog.importer.source.ChangeSource;
+import io.pinlog.importer.source.RowSet;
 import io.pinlog.importer.state.BucketClient;
 import io.pinlog.importer.state.ImportRegistry;
 import java.io.IOException;
@@ -44,6 +45,7 @@ public final class ImportVerifier {
   private final ImportDefinition definition;
   private final ImportNamespace namespace;
   private final BucketClient buckets;
+  private final List<BucketState> initialStates;
   private final Consumer<String> progressListener;
   private final LongAdder streamCount = new LongAdder();
   private final LongAdder recordCount = new LongAdder();
@@ -57,6 +59,7 @@ public final class ImportVerifier {
     this.definition = registry.getDefinition(importName);
     this.namespace = definition.getNamespace();
     this.buckets = new BucketClient(executor, namespace);
+    this.initialStates = buckets.listBuckets();
     this.progressListener = progressListener;
   }
 
@@ -68,7 +71,10 @@ public final class ImportVerifier {
   }
 
   private VerificationReport verifyStreams() throws IOException, InterruptedException {
-    if (buckets.listBuckets().stream()
+    if (initialStates.stream()
+            .filter(
+                bucket ->
+                    bucket.getGeneration() == namespace.getGeneration() && !bucket.getRetracting())
             .filter(bucket -> bucket.getLoadedSliceCount() == namespace.getChunkCount())
             .count()
         < namespace.getBucketCount()) {
@@ -143,6 +149,8 @@ public final class ImportVerifier {
 
   /** Returns the number of imported records. */
   private long verifyStream(String key, SourceComparison comparison, List<Long> fingerprints) {
+    long retractionLogIndex =
+        initialStates.get(Imports.computeBucket(namespace, key)).getRetractionLogIndex();
     Iterator<StreamRecord> records =
         store
             .scanRecords(namespace.getStreamPrefix() + key, 0)
@@ -153,12 +161,18 @@ public final class ImportVerifier {
     }
     SourceComparison.StreamComparison streamComparison = comparison.startStream(key, fingerprints);
     RowSet rows = new RowSet();
+    RowSet earlierRows = new RowSet();
     long importedCount = 0;
     for (; records.hasNext(); importedCount++) {
       StreamRecord record = records.next();
       JsonNode event = RowSet.parseJson(record.getPayload().getData());
+      if (record.getLogIndex() <= retractionLogIndex) {
+        // An earlier generation may have a gap, but must leave no row behind.
+        earlierRows.applyEvent(record.getPayload().getType(), event);
+        continue;
+      }
       streamComparison.addRecord(record, event);
-      if (!rows.applyEvent(event)) {
+      if (!rows.applyEvent(record.getPayload().getType(), event)) {
         reportMismatch(
             key,
             "the before-image at position %d (table %s, source position %s) is not a row that the earlier events produce"
@@ -167,6 +181,11 @@ public final class ImportVerifier {
                     event.path("table").asText(),
                     event.path("position").asText()));
       }
+    }
+    if (earlierRows.getRowCount() > 0) {
+      reportMismatch(
+          key,
+          earlierRows.getRowCount() + " rows from before the resynchronization are not retracted");
     }
     streamComparison.describeMismatch().ifPresent(detail -> reportMismatch(key, detail));
     return importedCount;

@@ -1,11 +1,13 @@
 package io.pinlog.importer.verify;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.pinlog.api.PinlogException;
 import io.pinlog.api.v1.FeedRecord;
 import io.pinlog.api.v1.ImportDefinition;
 import io.pinlog.api.v1.StreamRecord;
 import io.pinlog.importer.source.ChangeSource;
 import io.pinlog.importer.source.FeedListener;
+import io.pinlog.importer.source.RowSet;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -15,7 +17,6 @@ import java.util.Optional;
 final class LogComparison implements SourceComparison {
   private final ChangeSource source;
   private final ImportDefinition definition;
-  private long comparedOffset;
 
   /** Below a fence marker at the end of the log, where the feed waits for the cutover. */
   private long lastChangeOffset = -1;
@@ -35,6 +36,9 @@ final class LogComparison implements SourceComparison {
 
           @Override
           public void onRecord(int bucket, FeedRecord record) {
+            if (record.hasFailure()) {
+              throw new PinlogException(record.getFailure());
+            }
             if (!record.hasFence()) {
               lastChangeOffset = record.getPosition().getOffset();
               files.addFingerprint(
@@ -44,9 +48,7 @@ final class LogComparison implements SourceComparison {
           }
 
           @Override
-          public void onCommit(long endOffset) {
-            comparedOffset = endOffset;
-          }
+          public void onCommit(long endOffset) {}
 
           @Override
           public void onHeartbeat(long timeMs) {
@@ -69,7 +71,7 @@ final class LogComparison implements SourceComparison {
       @Override
       public void addRecord(StreamRecord record, JsonNode event) {
         String position = event.path("position").asText();
-        if (Long.parseLong(position, 0, position.indexOf(':'), 10) < comparedOffset) {
+        if (Long.parseLong(position, 0, position.indexOf(':'), 10) <= lastChangeOffset) {
           found.add(computeFingerprint(record.getRequestId(), event));
         }
       }

@@ -7,6 +7,7 @@ import io.pinlog.api.v1.StreamRecord;
 import io.pinlog.api.v1.TransactionSnapshot;
 import io.pinlog.importer.source.ChangeSource;
 import io.pinlog.importer.source.ChunkReader;
+import io.pinlog.importer.source.RowSet;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -53,7 +54,7 @@ final class RowComparison implements SourceComparison {
       public void addRecord(StreamRecord record, JsonNode event) {
         // A baseline has no transaction ID, and every snapshot contains ID 0.
         if (Imports.containsTransaction(snapshot, event.path("transactionId").asLong())) {
-          rows.applyEvent(event);
+          rows.applyEvent(record.getPayload().getType(), event);
         }
       }
 

@@ -10,6 +10,7 @@ import io.pinlog.api.v1.Response;
 import io.pinlog.server.scrub.ScrubTarget;
 import java.io.IOException;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -42,6 +43,9 @@ public interface ClusterNode extends AutoCloseable {
 
   /** Returns the groups, including the metadata group, in which this node is a serving leader. */
   List<LedGroup> getLedGroups();
+
+  /** Returns the configuration index of every local replica, by group ID. */
+  Map<Integer, Long> getConfigurationIndexes();
 
   /**
    * Calls {@code listener} with the led groups, now and after each change, one call at a time. A

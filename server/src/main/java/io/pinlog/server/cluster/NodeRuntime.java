@@ -39,12 +39,14 @@ import java.nio.ByteBuffer;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -204,6 +206,15 @@ final class NodeRuntime implements ClusterNode, PeerListener {
   @Override
   public ClusterMap getClusterMap() {
     return statuses.createMapWithLeaders();
+  }
+
+  @Override
+  public Map<Integer, Long> getConfigurationIndexes() {
+    return groups.getGroups().stream()
+        .collect(
+            Collectors.toMap(
+                GroupRuntime::getGroupId,
+                group -> group.getStateMachine().getConfigurationIndex()));
   }
 
   @Override

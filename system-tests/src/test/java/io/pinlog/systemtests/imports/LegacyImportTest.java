@@ -26,6 +26,7 @@ import io.pinlog.importer.ImportAdministrator;
 import io.pinlog.importer.ImportStatus;
 import io.pinlog.importer.state.ImportRegistry;
 import io.pinlog.systemtests.ClusterExtension;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.ResultSet;
@@ -47,6 +48,7 @@ import org.junit.jupiter.api.io.TempDir;
 @Timeout(600)
 final class LegacyImportTest {
   private static final int CLAIM_COUNT = 4_000;
+  private static final String IMPORTER_ONLY_VARIABLE = "PINLOG_TEST_LEGACY_PASSWORD";
   private static final Duration EXIT_TIMEOUT = Duration.ofMinutes(3);
   private static final String NEW_CLAIM = LegacyDatabase.STREAM_PREFIX + "new";
 
@@ -82,7 +84,7 @@ final class LegacyImportTest {
                   .runCommand("import", "check", configurationFile.toString())
                   .requireSuccess()
                   .output())
-          .contains("CREATE TRIGGER");
+          .contains("CREATE OR REPLACE TRIGGER");
       legacy.startWriters(1_000);
 
       startImporterUntil(status -> status.copyPercent() >= 15).close();
@@ -136,10 +138,61 @@ final class LegacyImportTest {
     }
   }
 
+  @Test
+  void cutoverWaitsForNodesWithoutThePasswordAndWorkflowsFoldAResynchronization() throws Exception {
+    LocalPostgres server = LocalPostgres.start(Map.of("fsync", "off"));
+    try (LegacyDatabase legacy = LegacyDatabase.createInPostgres(server, directory, 100, 3);
+        Connection connection = server.openConnection();
+        Statement statement = connection.createStatement()) {
+      configurationFile = legacy.writeConfiguration();
+      Files.writeString(
+          configurationFile,
+          Files.readString(configurationFile)
+              .replace("source: {", "source: {passwordVariable: " + IMPORTER_ONLY_VARIABLE + ", "));
+      CliProcess importer = startImporterUntil(status -> status.copyPercent() == 100);
+      administrator.requestCutover(256);
+      administrator.awaitStatus(
+          status ->
+              String.valueOf(status.waitingFor())
+                  .contains(IMPORTER_ONLY_VARIABLE + ", which is not set"));
+      assertThat(queryCount(server, "pinlog_legacy_claims.last_attempt WHERE attempt > 0"))
+          .isZero();
+
+      // The second change holds two images of 8 MB.
+      statement.execute("UPDATE claim_notes SET body = repeat('x', 8000000) WHERE id = 2");
+      statement.execute("UPDATE claim_notes SET author = 'editor' WHERE id = 2");
+      administrator.awaitStatus(status -> status.appliedChangeCount() == 2);
+      importer.close();
+      statement.execute(
+          "DELETE FROM claim_notes WHERE claim_id = 1; DELETE FROM claim_items WHERE id = 4; UPDATE claims SET amount_cents = 77 WHERE id = 1");
+      legacy.writeConfiguration();
+      cluster.runCommand("import", "resync", configurationFile.toString()).requireSuccess();
+      cluster
+          .runCommand("import", "start", configurationFile.toString(), "--cutover")
+          .requireSuccess();
+
+      cluster.runCommand("import", "verify").requireSuccess();
+      JsonNode claim =
+          cluster
+              .runCommand("workflow", "query", LegacyDatabase.STREAM_PREFIX + 1, "--json")
+              .requireSuccess()
+              .parseJson()
+              .get("state");
+      assertThat(claim.get("amountCents").asLong()).isEqualTo(77);
+      assertThat(claim.get("claimant").asText()).isEqualTo("Spedition Müller \"1\" GmbH");
+      assertThat(claim.get("items").fieldNames()).toIterable().containsExactly("3", "5");
+      assertThat(claim.get("notes")).isEmpty();
+    }
+  }
+
   private CliProcess startImporterUntil(Predicate<ImportStatus> condition)
       throws InterruptedException {
     CliProcess importer =
-        cluster.startCommand(Map.of(), "import", "start", configurationFile.toString());
+        cluster.startCommand(
+            Map.of(IMPORTER_ONLY_VARIABLE, "unused"),
+            "import",
+            "start",
+            configurationFile.toString());
     importers.add(importer);
     await()
         .forever()

@@ -1,7 +1,9 @@
 package io.pinlog.importer.connector.changelog;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import io.pinlog.api.PinlogException;
 import io.pinlog.api.v1.ErrorCode;
+import io.pinlog.api.v1.FeedRecord;
 import io.pinlog.api.v1.ImportDefinition;
 import io.pinlog.api.v1.ImportNamespace;
 import io.pinlog.api.v1.ImportProgress;
@@ -14,11 +16,13 @@ import io.pinlog.importer.source.FeedListener;
 import io.pinlog.importer.source.FeedTransaction;
 import io.pinlog.importer.source.Fence;
 import io.pinlog.importer.source.RowChange;
+import io.pinlog.importer.source.RowSet;
 import io.pinlog.importer.source.SourceSetup;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -26,10 +30,13 @@ import java.util.Set;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Tails a change log. An offset is the byte offset of a line, and each line is one transaction. */
+/** Tails a change log. An offset is the byte offset of a line. */
 public final class ChangeLogSource implements ChangeSource, Fence.Manual {
   private static final Logger LOGGER = LoggerFactory.getLogger(ChangeLogSource.class);
   private static final long POLL_INTERVAL_MS = 10;
+
+  /** The last transaction of the log counts as complete after this time without another change. */
+  private static final Duration TRANSACTION_IDLE_TIMEOUT = Duration.ofSeconds(1);
 
   private final ImportMapping mapping;
   private final ImportMapping.ChangeLog settings;
@@ -77,15 +84,38 @@ public final class ChangeLogSource implements ChangeSource, Fence.Manual {
       throws InterruptedException {
     EnvelopeDecoder decoder = new EnvelopeDecoder(mapping.tables(), LOGGER::warn);
     LogFile.Cursor cursor = file.openCursor(checkpoint);
+    String openTransactionKey = "";
+    long transactionDeadlineNanos = 0;
+    long endOffset = checkpoint;
     while (!listener.isFinished()) {
       long readTimeMs = System.currentTimeMillis();
       LogFile.Line line = cursor.readLine();
       if (line == null) {
+        if (!openTransactionKey.isEmpty() && System.nanoTime() - transactionDeadlineNanos > 0) {
+          openTransactionKey = "";
+          listener.onCommit(endOffset);
+        }
         listener.onHeartbeat(readTimeMs);
         Thread.sleep(POLL_INTERVAL_MS);
-      } else {
-        emitEvent(definition.getNamespace(), listener, line.offset(), decodeLine(decoder, line));
-        listener.onCommit(line.offset() + line.content().size());
+        continue;
+      }
+      LogEvent event = decodeLine(decoder, line);
+      String transactionKey =
+          switch (event) {
+            case LogEvent.Change change -> change.transactionKey();
+            case LogEvent.Marker _ -> "";
+            case LogEvent.Ignored _ -> openTransactionKey;
+          };
+      if (!transactionKey.equals(openTransactionKey)) {
+        listener.onCommit(line.offset());
+        openTransactionKey = transactionKey;
+      }
+      emitEvent(definition.getNamespace(), listener, line.offset(), event);
+      endOffset = line.offset() + line.content().size();
+      if (transactionKey.isEmpty()) {
+        listener.onCommit(endOffset);
+      } else if (event instanceof LogEvent.Change) {
+        transactionDeadlineNanos = System.nanoTime() + TRANSACTION_IDLE_TIMEOUT.toNanos();
       }
     }
   }
@@ -168,12 +198,20 @@ public final class ChangeLogSource implements ChangeSource, Fence.Manual {
       ImportNamespace namespace, FeedListener listener, long offset, LogEvent event)
       throws InterruptedException {
     switch (event) {
-      case LogEvent.Change(RowChange change, long transactionId, long timeMs, String requestId) -> {
+      case LogEvent.Change(
+              RowChange change,
+              long transactionId,
+              _,
+              long timeMs,
+              String requestId) -> {
         FeedTransaction transaction =
             new FeedTransaction(
                 namespace, listener, offset, formatOffset(offset), transactionId, timeMs);
+        // A change that an earlier generation stored and retracted is not a redelivery.
         for (RowChange streamChange : change.splitByStream()) {
-          transaction.emitChange(streamChange, /* chunk= */ 0, requestId);
+          transaction.emitChange(
+              streamChange,
+              createRecord(streamChange).setRequestId(requestId + ":" + namespace.getGeneration()));
         }
       }
       case LogEvent.Marker(long timeMs) -> {
@@ -186,6 +224,24 @@ public final class ChangeLogSource implements ChangeSource, Fence.Manual {
       }
       case LogEvent.Ignored _ -> {}
     }
+  }
+
+  /** Returns a record with the fingerprints by which the partition detects a missing line. */
+  private FeedRecord.Builder createRecord(RowChange change) {
+    FeedRecord.Builder record = FeedRecord.newBuilder();
+    if (change.before() != null && settings.checkBeforeImages()) {
+      JsonNode row = RowSet.parseJson(change.before().json());
+      // An image that holds only the stream key says nothing about the earlier changes.
+      if (row.valueStream().filter(value -> !value.isNull()).count()
+          > mapping.tables().getFirst().streamKey().size()) {
+        record.setBeforeFingerprint(RowSet.computeFingerprint(change.table(), row));
+      }
+    }
+    if (change.after() != null) {
+      record.setAfterFingerprint(
+          RowSet.computeFingerprint(change.table(), RowSet.parseJson(change.after().json())));
+    }
+    return record;
   }
 
   private LogEvent decodeLine(EnvelopeDecoder decoder, LogFile.Line line) {

@@ -155,6 +155,7 @@ final class EnvelopeDecoder {
     return new LogEvent.Change(
         change,
         source.path("txId").asLong(),
+        operation == RowChange.Operation.READ ? "" : getTransactionKey(event),
         getTimeMs(event),
         computeRequestId(change, source, offset));
   }
@@ -217,6 +218,20 @@ final class EnvelopeDecoder {
     return prefix
         + Hashes.formatHex(
             Hashes.computeSha256(identity.toString().getBytes(UTF_8)).substring(0, 16));
+  }
+
+  /** {@code transaction.id} is last, because for PostgreSQL it includes each change's LSN. */
+  private static String getTransactionKey(JsonNode event) {
+    JsonNode source = event.path("source");
+    return Stream.of(
+            source.path("txId"),
+            source.path("gtid"),
+            source.path("commit_lsn"),
+            event.path("transaction").path("id"))
+        .map(value -> value.asText(""))
+        .filter(text -> !text.isEmpty())
+        .findFirst()
+        .orElse("");
   }
 
   private static boolean isUnavailable(JsonNode value) {

@@ -4,8 +4,14 @@ import io.pinlog.importer.source.RowChange;
 
 /** The meaning of one line of a change log. */
 sealed interface LogEvent {
-  /** A redelivered change has the same {@code requestId} as the original. */
-  record Change(RowChange change, long transactionId, long timeMs, String requestId)
+  /**
+   * A row change.
+   *
+   * @param transactionKey equal for the changes of one source transaction; empty if unknown
+   * @param requestId equal for a change and its redelivery
+   */
+  record Change(
+      RowChange change, long transactionId, String transactionKey, long timeMs, String requestId)
       implements LogEvent {}
 
   /** The fence marker: the source accepts no more writes. */

@@ -40,7 +40,45 @@ final class Catalog {
       ) checks (passed, message) WHERE NOT passed
       """;
 
+  private static final String PUBLICATION_VERSION_SQL =
+      """
+      SELECT md5(coalesce(string_agg(concat_ws(' ', p.oid, p.xmin, r.oid, r.xmin), ',' ORDER BY r.oid), ''))
+      FROM pg_publication p JOIN pg_publication_rel r ON prpubid = p.oid WHERE pubname = ?
+      """;
+
   private Catalog() {}
+
+  static String readPublicationVersion(Database.Session session, String publicationName) {
+    return session.queryTexts(PUBLICATION_VERSION_SQL, publicationName).getFirst();
+  }
+
+  /** Returns {@code table} with its current storage and column versions. */
+  static SourceTable readTableVersions(Database.Session session, SourceTable table) {
+    String sql =
+        """
+        SELECT md5(string_agg(relfilenode::text, ',' ORDER BY attrelid, attnum)),
+               md5(string_agg(a.xmin::text, ',' ORDER BY attrelid, attnum))
+        FROM pg_class c JOIN pg_attribute a ON attrelid = c.oid
+        WHERE c.oid = ANY (?::oid[]) AND attnum > 0 AND NOT attisdropped
+        """;
+    return session
+        .queryRows(
+            sql,
+            row ->
+                table.toBuilder()
+                    .setStorageVersion(row.getString(1))
+                    .setColumnVersion(row.getString(2))
+                    .build(),
+            (Object) getRelationOids(List.of(table)))
+        .getFirst();
+  }
+
+  static long[] getRelationOids(List<SourceTable> tables) {
+    return tables.stream()
+        .flatMap(table -> table.getRelationOidsList().stream())
+        .mapToLong(Integer::toUnsignedLong)
+        .toArray();
+  }
 
   /** Resolves {@code name} as SQL does, and returns it quoted and schema-qualified. */
   static Optional<String> findSqlName(Database.Session session, String name) {
@@ -94,19 +132,31 @@ final class Catalog {
                 .formatted(table.getName(), table.getRelationOidsList(), leafOids));
       }
       requireSameColumns(table, listColumns(session, table.getSqlName()), "in the catalog");
+      // VACUUM FULL changes only the storage, and SET STATISTICS only the columns.
+      SourceTable current = readTableVersions(session, table);
+      if (!current.getStorageVersion().equals(table.getStorageVersion())
+          && !current.getColumnVersion().equals(table.getColumnVersion())) {
+        throw new PinlogException(
+            ErrorCode.IMPORT_GAP,
+            "Table "
+                + table.getName()
+                + " was altered and rewritten, and the feed does not carry the new values");
+      }
     }
   }
 
   static void requirePublishedAndFenced(
       Database.Session session, SourceDescription description, String objectName) {
-    long[] oids =
-        description.getTablesList().stream()
-            .flatMap(table -> table.getRelationOidsList().stream())
-            .mapToLong(Integer::toUnsignedLong)
-            .toArray();
-    List<String> errors = session.queryTexts(INSTALLATION_ERRORS_SQL, oids, objectName);
+    List<String> errors =
+        session.queryTexts(
+            INSTALLATION_ERRORS_SQL, getRelationOids(description.getTablesList()), objectName);
     if (!errors.isEmpty()) {
       throw new PinlogException(ErrorCode.IMPORT_GAP, String.join("; ", errors));
+    }
+    if (!readPublicationVersion(session, objectName).equals(description.getPublicationVersion())) {
+      throw new PinlogException(
+          ErrorCode.IMPORT_GAP,
+          "The publication " + objectName + " was altered, so the feed may have omitted changes");
     }
   }
 

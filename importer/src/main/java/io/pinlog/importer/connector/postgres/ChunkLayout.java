@@ -15,6 +15,9 @@ final class ChunkLayout {
   private static final int SAMPLES_PER_CHUNK = 32;
   private static final int MAX_CHUNK_COUNT = 20_000;
 
+  /** A chunk is held in memory, so wide rows make it shorter. */
+  private static final long TARGET_CHUNK_BYTES = 32 << 20;
+
   private final List<KeyType> keyTypes;
   private final List<List<String>> boundaries;
 
@@ -30,7 +33,15 @@ final class ChunkLayout {
   static List<ChunkBoundary> sampleBoundaries(
       Database.Session session, List<SourceTable> tables, int chunkRowCount) {
     long rowCount = tables.stream().mapToLong(table -> estimateRowCount(session, table)).sum();
-    long rowsPerChunk = Math.max(chunkRowCount, rowCount / MAX_CHUNK_COUNT);
+    long tableBytes =
+        session.queryLong(
+            "SELECT coalesce(sum(pg_table_size(relation)), 0) FROM unnest(?::oid[]) relation",
+            (Object) Catalog.getRelationOids(tables));
+    long rowBytes = rowCount == 0 ? 1 : Math.max(1, tableBytes / rowCount);
+    long rowsPerChunk =
+        Math.max(
+            Math.clamp(TARGET_CHUNK_BYTES / rowBytes, 1, chunkRowCount),
+            rowCount / MAX_CHUNK_COUNT);
     long samplesPerChunk = Math.min(SAMPLES_PER_CHUNK, rowsPerChunk);
     String samples =
         tables.stream()
@@ -108,13 +119,18 @@ final class ChunkLayout {
     return order;
   }
 
-  /** Uses the planner's statistics, unless a partition has never been analyzed. */
+  /** Scales the planner's statistics to the current size, unless a partition has none. */
   private static long estimateRowCount(Database.Session session, SourceTable table) {
-    long[] oids = table.getRelationOidsList().stream().mapToLong(Integer::toUnsignedLong).toArray();
+
     long estimate =
         session.queryLong(
-            "SELECT CASE WHEN min(reltuples) < 0 THEN -1 ELSE sum(reltuples::bigint) END FROM pg_class WHERE oid::bigint = ANY (?)",
-            (Object) oids);
+            """
+            SELECT CASE WHEN bool_or(page_count > 0 AND (reltuples <= 0 OR relpages = 0)) THEN -1
+                        ELSE sum(reltuples / greatest(relpages, 1) * page_count)::bigint END
+            FROM pg_class, LATERAL (SELECT pg_relation_size(oid) / current_setting('block_size')::int) size (page_count)
+            WHERE oid = ANY (?::oid[])
+            """,
+            (Object) Catalog.getRelationOids(List.of(table)));
     return estimate >= 0
         ? estimate
         : session.queryLong("SELECT count(*) FROM " + table.getSqlName());

@@ -40,11 +40,9 @@ final class Database implements AutoCloseable {
           "synchronous_commit = on",
           "default_transaction_isolation = 'read committed'");
 
-  /**
-   * Connection, rollback, resource, operator intervention, lock timeout and object-in-use errors.
-   */
+  /** Connection, rollback, resource, operator intervention, timeout and object-in-use errors. */
   private static final Pattern TRANSIENT_SQL_STATE =
-      Pattern.compile("(08|40|53|57)...|55P03|55006");
+      Pattern.compile("(08|40|53|57)...|55P03|55006|25P03");
 
   @FunctionalInterface
   interface RowMapper<T> {

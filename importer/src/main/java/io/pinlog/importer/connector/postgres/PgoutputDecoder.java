@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import com.google.protobuf.ByteString;
 import io.pinlog.api.PinlogException;
 import io.pinlog.api.v1.ErrorCode;
+import io.pinlog.api.v1.FeedRecord;
 import io.pinlog.api.v1.ImportDefinition;
 import io.pinlog.api.v1.SourceColumn;
 import io.pinlog.api.v1.SourceTable;
@@ -148,7 +149,8 @@ final class PgoutputDecoder {
             : decodeTuple(relation, 'N', message, values);
     for (RowChange change :
         new RowChange(relation.table().getName(), operation, before, after).splitByStream()) {
-      getTransaction().emitChange(change, layout.findChunk(change.getKey()), /* requestId= */ "");
+      getTransaction()
+          .emitChange(change, FeedRecord.newBuilder().setChunk(layout.findChunk(change.getKey())));
     }
   }
 

@@ -2,6 +2,8 @@ package io.pinlog.importer.connector.postgres;
 
 import static java.util.stream.Collectors.joining;
 
+import io.pinlog.api.PinlogException;
+import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.api.v1.SourceDescription;
 import io.pinlog.api.v1.SourceTable;
 import io.pinlog.api.v1.TransactionSnapshot;
@@ -26,7 +28,7 @@ final class PostgresChunkReader implements ChunkReader {
       SELECT pg_snapshot_xmin(s)::text::bigint, pg_snapshot_xmax(s)::text::bigint,
         ARRAY(SELECT pg_snapshot_xip(s)::text::bigint),
         (extract(epoch FROM clock_timestamp()) * 1000)::bigint
-      FROM pg_current_snapshot() s
+      FROM pg_current_snapshot() s WHERE NOT pg_is_in_recovery()
       """;
 
   private final Database database;
@@ -52,8 +54,14 @@ final class PostgresChunkReader implements ChunkReader {
                     ", ",
                     "BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY; LOCK TABLE ",
                     " IN ACCESS SHARE MODE")));
+    // A URL with several hosts can lead to a standby, whose snapshots omit running transactions.
     Chunk result =
-        session.queryRows(SNAPSHOT_SQL, PostgresChunkReader::createEmptyChunk).getFirst();
+        session.queryRows(SNAPSHOT_SQL, PostgresChunkReader::createEmptyChunk).stream()
+            .findFirst()
+            .orElseThrow(
+                () ->
+                    new PinlogException(
+                        ErrorCode.UNAVAILABLE, "Expected a primary server, found a standby"));
     boolean aboveFloor = result.snapshot().getXmin() > floor;
     if (aboveFloor) {
       Catalog.requireUnchangedTables(session, description);

@@ -1,5 +1,7 @@
 package io.pinlog.importer.connector.postgres;
 
+import static java.util.stream.Collectors.joining;
+
 import com.google.protobuf.ByteString;
 import io.pinlog.api.Hashes;
 import io.pinlog.api.PinlogException;
@@ -8,7 +10,6 @@ import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.api.v1.ImportDefinition;
 import io.pinlog.api.v1.ImportProgress;
 import io.pinlog.api.v1.SourceDescription;
-import io.pinlog.importer.config.ConfigurationParser;
 import io.pinlog.importer.config.ImportMapping;
 import io.pinlog.importer.source.ChangeSource;
 import io.pinlog.importer.source.CheckReport;
@@ -43,6 +44,7 @@ public final class PostgresSource implements ChangeSource {
   private final Database.Session heartbeatSession;
   private final ReplicationSlot slot;
   private final PostgresFence fence;
+  private volatile boolean serverIdentified;
 
   public PostgresSource(ImportMapping mapping, ImportMapping.Postgres settings) {
     String name = "pinlog_" + mapping.name().toLowerCase(Locale.ROOT).replaceAll("[^a-z0-9]", "_");
@@ -77,6 +79,7 @@ public final class PostgresSource implements ChangeSource {
     if (!isInstalled(setup)) {
       executeLockingScript(report.sql());
     }
+    String publicationVersion = Catalog.readPublicationVersion(session, objectName);
     long startLsn = slot.createIfAbsent();
     long initialFloor = session.queryLong("SELECT pg_current_xact_id()::text::bigint");
     List<ChunkBoundary> boundaries =
@@ -85,7 +88,11 @@ public final class PostgresSource implements ChangeSource {
         .setIdentity(slot.readServerIdentity())
         .setStartOffset(startLsn)
         .setInitialFloor(initialFloor)
-        .addAllTables(preconditions.getTables())
+        .setPublicationVersion(publicationVersion)
+        .addAllTables(
+            preconditions.getTables().stream()
+                .map(table -> Catalog.readTableVersions(session, table))
+                .toList())
         .setChunkCount(boundaries.size() + 1)
         .addAllBoundaries(boundaries)
         .build();
@@ -111,6 +118,11 @@ public final class PostgresSource implements ChangeSource {
 
   @Override
   public void requireIntactSource(ImportDefinition definition, ImportProgress progress) {
+    // Once suffices: a replaced server closes the connections, which ends the session.
+    if (!serverIdentified && !ImportRegistry.hasEnded(progress)) {
+      slot.requireSameServer(definition, slot.readServerIdentity());
+      serverIdentified = true;
+    }
     Catalog.requireUnchangedTables(session, definition.getSource());
     if (!ImportRegistry.hasEnded(progress)) {
       Catalog.requirePublishedAndFenced(session, definition.getSource(), objectName);
@@ -210,7 +222,9 @@ public final class PostgresSource implements ChangeSource {
           "Schema %s belongs to another import: expected the comment \"%s\", found \"%s\". Choose another import name"
               .formatted(objectName, describeOwner(setup), owners.getFirst()));
     }
-    return !owners.isEmpty();
+    return !owners.isEmpty()
+        && session.queryLong("SELECT count(*) FROM pg_publication WHERE pubname = ?", objectName)
+            > 0;
   }
 
   private String describeOwner(SourceSetup setup) {
@@ -219,6 +233,11 @@ public final class PostgresSource implements ChangeSource {
             setup.clusterId(),
             setup.bucketCount(),
             Hashes.computeCrc32c(
-                ByteString.copyFromUtf8(ConfigurationParser.formatMapping(mapping))));
+                ByteString.copyFromUtf8(
+                    mapping.tables().stream()
+                        .map(table -> table.name() + table.streamKey())
+                        .collect(
+                            joining(
+                                " ", mapping.name() + " " + mapping.streamPrefix() + " ", "")))));
   }
 }

@@ -63,15 +63,18 @@ final class ReplicationSlot {
         .getFirst();
   }
 
+  void requireSameServer(ImportDefinition definition, String identity) {
+    if (!identity.equals(definition.getSource().getIdentity())) {
+      throw createGapError(
+          "expected the server with %s, found %s"
+              .formatted(definition.getSource().getIdentity(), identity));
+    }
+  }
+
   void readFeed(ImportDefinition definition, long checkpoint, FeedListener listener)
       throws InterruptedException {
     try (Database.Session replication = database.createReplicationSession()) {
-      String identity = readServerIdentity(replication);
-      if (!identity.equals(definition.getSource().getIdentity())) {
-        throw createGapError(
-            "expected the server with %s, found %s"
-                .formatted(definition.getSource().getIdentity(), identity));
-      }
+      requireSameServer(definition, readServerIdentity(replication));
       requireRetained(checkpoint);
       terminateSender();
       PGReplicationStream stream = startStream(replication, checkpoint);
@@ -168,6 +171,10 @@ final class ReplicationSlot {
   private PinlogException createGapError(String detail) {
     return new PinlogException(
         ErrorCode.IMPORT_GAP,
-        "Replication slot " + name + " cannot supply every change: " + detail);
+        "Replication slot "
+            + name
+            + " cannot supply every change: "
+            + detail
+            + ". To start over, run pinlog import resync");
   }
 }

@@ -1,5 +1,5 @@
 -- DDL can change rows without a trace in the feed.
-CREATE FUNCTION ${name}.reject_ddl() RETURNS event_trigger
+CREATE OR REPLACE FUNCTION ${name}.reject_ddl() RETURNS event_trigger
 LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
   object_name text;

@@ -4,20 +4,22 @@ LOCK TABLE ${tables} IN SHARE UPDATE EXCLUSIVE MODE;
 SET LOCAL lock_timeout = '250ms';
 LOCK TABLE ${tables} IN ACCESS EXCLUSIVE MODE;
 
-CREATE SCHEMA ${name};
+-- A resynchronization runs this script again, and must keep the closed fences.
+CREATE SCHEMA IF NOT EXISTS ${name};
 COMMENT ON SCHEMA ${name} IS ${owner};
 CREATE PUBLICATION ${name} FOR TABLE ${tables};
 
 -- Writers can lock rows of fence, so attempt numbers, which every abort updates, are kept apart.
-CREATE TABLE ${name}.fence (bucket integer PRIMARY KEY, closed boolean NOT NULL);
-CREATE TABLE ${name}.last_attempt (bucket integer PRIMARY KEY, attempt bigint NOT NULL);
-INSERT INTO ${name}.fence SELECT generate_series(0, ${bucket_count} - 1), false;
-INSERT INTO ${name}.last_attempt SELECT bucket, 0 FROM ${name}.fence;
+CREATE TABLE IF NOT EXISTS ${name}.fence (bucket integer PRIMARY KEY, closed boolean NOT NULL);
+CREATE TABLE IF NOT EXISTS ${name}.last_attempt (bucket integer PRIMARY KEY, attempt bigint NOT NULL);
+INSERT INTO ${name}.fence SELECT generate_series(0, ${bucket_count} - 1), false
+ON CONFLICT DO NOTHING;
+INSERT INTO ${name}.last_attempt SELECT bucket, 0 FROM ${name}.fence ON CONFLICT DO NOTHING;
 
 -- The shared lock lasts until the writer commits, so close_fences waits for it. The fence is read
 -- in a later statement. A snapshot above READ COMMITTED may predate the closing; FOR SHARE then
 -- raises a serialization failure.
-CREATE FUNCTION ${name}.check_fence(stream_id text) RETURNS void LANGUAGE plpgsql AS $$
+CREATE OR REPLACE FUNCTION ${name}.check_fence(stream_id text) RETURNS void LANGUAGE plpgsql AS $$
 DECLARE
   hash bytea := sha256(convert_to(stream_id, 'UTF8'));
   stream_bucket integer := (get_byte(hash, 0) * 256 + get_byte(hash, 1)) / (65536 / ${bucket_count});
@@ -41,7 +43,7 @@ BEGIN
 END $$;
 
 -- A committed row without a valid stream ID would stop the feed permanently.
-CREATE FUNCTION ${name}.validate_stream_id(stream_id text) RETURNS text LANGUAGE plpgsql AS $$
+CREATE OR REPLACE FUNCTION ${name}.validate_stream_id(stream_id text) RETURNS text LANGUAGE plpgsql AS $$
 BEGIN
   IF stream_id IS NULL OR octet_length(stream_id) > ${max_id_length}
       OR stream_id ~ E'[\\u0001-\\u001f\\u007f-\\u009f]' THEN
@@ -52,7 +54,7 @@ BEGIN
 END $$;
 
 -- Every write to a bucket commits before the bucket's marker.
-CREATE FUNCTION ${name}.close_fences(buckets integer[], attempts bigint[]) RETURNS void
+CREATE OR REPLACE FUNCTION ${name}.close_fences(buckets integer[], attempts bigint[]) RETURNS void
 LANGUAGE plpgsql AS $$
 BEGIN
   FOR i IN 1..cardinality(buckets) LOOP
@@ -67,7 +69,7 @@ BEGIN
 END $$;
 
 -- Storing the attempt makes a delayed close_fences for it do nothing.
-CREATE FUNCTION ${name}.reopen_fences(buckets integer[], attempts bigint[]) RETURNS void
+CREATE OR REPLACE FUNCTION ${name}.reopen_fences(buckets integer[], attempts bigint[]) RETURNS void
 LANGUAGE plpgsql AS $$
 BEGIN
   FOR i IN 1..cardinality(buckets) LOOP
@@ -79,7 +81,7 @@ BEGIN
   END LOOP;
 END $$;
 
-CREATE FUNCTION ${name}.reject_truncate() RETURNS trigger LANGUAGE plpgsql AS $$
+CREATE OR REPLACE FUNCTION ${name}.reject_truncate() RETURNS trigger LANGUAGE plpgsql AS $$
 BEGIN
   RAISE EXCEPTION 'Table % is being imported into Pinlog; use DELETE instead of TRUNCATE',
     TG_TABLE_NAME USING ERRCODE = 'PL002';

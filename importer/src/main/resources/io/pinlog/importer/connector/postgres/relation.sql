@@ -1,4 +1,4 @@
-CREATE TRIGGER ${name}_truncate BEFORE TRUNCATE ON ${relation}
+CREATE OR REPLACE TRIGGER ${name}_truncate BEFORE TRUNCATE ON ${relation}
   EXECUTE FUNCTION ${name}.reject_truncate();
 ALTER TABLE ${relation} REPLICA IDENTITY FULL,
   ENABLE ALWAYS TRIGGER ${name}_fence, ENABLE ALWAYS TRIGGER ${name}_truncate;

@@ -1,0 +1,83 @@
+package io.pinlog.core.imports;
+
+import com.google.protobuf.ByteString;
+import io.pinlog.api.Imports;
+import io.pinlog.api.PinlogException;
+import io.pinlog.api.v1.BucketPhase;
+import io.pinlog.api.v1.ErrorCode;
+import io.pinlog.api.v1.FeedRecord;
+import io.pinlog.core.history.HistoryTransaction;
+import io.pinlog.core.history.Keys;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * The set of a bucket's current rows. The positions in a change log are not consecutive, so a
+ * missing change shows only in the before-image of the next change to its row.
+ */
+final class RowFingerprints {
+  private static final int DELETE_PAGE_SIZE = 1_000;
+  private static final ByteString PRESENT = ByteString.copyFrom(new byte[] {1});
+
+  private final Bucket bucket;
+  private final HistoryTransaction transaction;
+
+  RowFingerprints(Bucket bucket) {
+    this.bucket = bucket;
+    this.transaction = bucket.getContext().getTransaction();
+  }
+
+  void applyChange(FeedRecord change) {
+    if (change.hasBeforeFingerprint()) {
+      ByteString key = createKey(change.getBeforeFingerprint());
+      if (transaction.getValue(ImportTables.ROW_FINGERPRINTS, key) == null) {
+        throw createGapError(
+            change,
+            "expected a before-image that the earlier events produce, so a change is missing. If the source logs partial rows, set source.checkBeforeImages to false");
+      }
+      transaction.deleteValue(ImportTables.ROW_FINGERPRINTS, key);
+    }
+    if (change.hasAfterFingerprint()) {
+      ByteString key = createKey(change.getAfterFingerprint());
+      if (Imports.isSnapshotRow(change.getRequestId())
+          && transaction.getValue(ImportTables.ROW_FINGERPRINTS, key) != null) {
+        throw createGapError(
+            change,
+            "expected each row in one snapshot only; the changes between two snapshots are missing");
+      }
+      transaction.putValue(ImportTables.ROW_FINGERPRINTS, key, PRESENT);
+    }
+  }
+
+  /** Deletes the keys of every generation. Returns the cursor of the next page, if there is one. */
+  Optional<ByteString> deletePage(ByteString cursor) {
+    bucket.requirePhase(BucketPhase.BUCKET_COMPLETED);
+    ByteString prefix = bucket.startKey().build();
+    List<ByteString> keys = new ArrayList<>();
+    transaction.scanRange(
+        ImportTables.ROW_FINGERPRINTS,
+        prefix.concat(cursor),
+        Keys.getPrefixEnd(prefix),
+        (key, _) -> keys.add(key) && keys.size() < DELETE_PAGE_SIZE);
+    keys.forEach(key -> transaction.deleteValue(ImportTables.ROW_FINGERPRINTS, key));
+    return keys.size() < DELETE_PAGE_SIZE
+        ? Optional.empty()
+        : Optional.of(keys.getLast().substring(prefix.size()));
+  }
+
+  private ByteString createKey(long fingerprint) {
+    return bucket.startKey().addInt(bucket.getState().getGeneration()).addLong(fingerprint).build();
+  }
+
+  private PinlogException createGapError(FeedRecord change, String detail) {
+    return bucket.createError(
+        ErrorCode.IMPORT_GAP,
+        "stream %s, source position %s: %s. Found %.300s"
+            .formatted(
+                bucket.resolveStream(change),
+                Imports.formatPosition(change.getPosition()),
+                detail,
+                change.getData().toStringUtf8()));
+  }
+}

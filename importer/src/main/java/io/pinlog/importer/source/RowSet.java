@@ -1,0 +1,101 @@
+package io.pinlog.importer.source;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.google.protobuf.ByteString;
+import io.pinlog.api.Hashes;
+import io.pinlog.api.Imports;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/** The rows that a stream's imported events add up to, as a multiset. */
+public final class RowSet {
+  private record TableRow(String table, JsonNode image) {}
+
+  private final Map<Long, List<TableRow>> rowsByFingerprint = new LinkedHashMap<>();
+
+  public static long computeFingerprint(String text) {
+    return Hashes.computeSha256(text.getBytes(UTF_8)).asReadOnlyByteBuffer().getLong();
+  }
+
+  /**
+   * Ignores the order of the columns, and NULL values, so adding a nullable column changes no row.
+   */
+  public static long computeFingerprint(String table, JsonNode row) {
+    return computeFingerprint(
+        table
+            + row.propertyStream()
+                .filter(column -> !column.getValue().isNull())
+                .sorted(Map.Entry.comparingByKey())
+                .toList());
+  }
+
+  public static JsonNode parseJson(ByteString json) {
+    try {
+      return LegacyPayloads.EXACT_READER.readTree(json.toByteArray());
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  /** Returns false if the event removes or replaces a row that is not in the set. */
+  public boolean applyEvent(String type, JsonNode event) {
+    boolean rowsFound = true;
+    for (Map.Entry<String, JsonNode> table : event.path("tables").properties()) {
+      for (JsonNode row : table.getValue()) {
+        if (type.equals(Imports.RETRACTION_TYPE)) {
+          rowsFound &= removeRow(computeFingerprint(table.getKey(), row));
+        } else {
+          addRow(table.getKey(), row);
+        }
+      }
+    }
+    String table = event.path("table").asText();
+    if (event.hasNonNull("before")) {
+      rowsFound = removeRow(computeFingerprint(table, event.get("before")));
+    }
+    if (event.hasNonNull("after")) {
+      addRow(table, event.get("after"));
+    }
+    return rowsFound;
+  }
+
+  public boolean removeRow(long fingerprint) {
+    List<TableRow> copies = rowsByFingerprint.get(fingerprint);
+    if (copies == null) {
+      return false;
+    }
+    copies.removeLast();
+    if (copies.isEmpty()) {
+      rowsByFingerprint.remove(fingerprint);
+    }
+    return true;
+  }
+
+  public int getRowCount() {
+    return rowsByFingerprint.values().stream().mapToInt(List::size).sum();
+  }
+
+  /** Returns the rows, grouped by table. */
+  public List<ChunkReader.Row> listRows() {
+    return rowsByFingerprint.values().stream()
+        .flatMap(List::stream)
+        .sorted(Comparator.comparing(TableRow::table))
+        .map(
+            row ->
+                new ChunkReader.Row(row.table(), ByteString.copyFromUtf8(row.image().toString())))
+        .toList();
+  }
+
+  private void addRow(String table, JsonNode row) {
+    rowsByFingerprint
+        .computeIfAbsent(computeFingerprint(table, row), _ -> new ArrayList<>(1))
+        .add(new TableRow(table, row));
+  }
+}
