@@ -24,6 +24,7 @@
     <module>importer</module>
     <module>cli</module>
     <module>simulator</module>
+    <module>fuzz</module>
     <module>benchmarks</module>
     <module>audit</module>
     <module>system-tests</module>

@@ -8,6 +8,7 @@ import io.pinlog.api.StreamIds;
 import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.api.v1.PendingTask;
 import io.pinlog.api.v1.Snapshot;
+import io.pinlog.api.v1.StreamStatus;
 import io.pinlog.api.v1.WorkflowSnapshot;
 import io.pinlog.engine.json.Codec;
 import java.util.Map;
@@ -72,7 +73,15 @@ final class Snapshots {
       definition.checkPin(streamId, content.getPin());
       Map<String, PendingTask> tasks =
           content.getTasksList().stream()
-              .collect(Collectors.toUnmodifiableMap(PendingTask::getTaskId, task -> task));
+              .collect(
+                  Collectors.toUnmodifiableMap(
+                      PendingTask::getTaskId,
+                      task -> task,
+                      (task, duplicate) -> {
+                        throw new PinlogException(
+                            ErrorCode.INVALID_ARGUMENT,
+                            "malformed snapshot: duplicate task " + duplicate.getTaskId());
+                      }));
       StreamProgress progress =
           new StreamProgress(
               streamId,
@@ -118,6 +127,11 @@ final class Snapshots {
       throw new PinlogException(
           ErrorCode.UNKNOWN_VERSION,
           "expected snapshot format " + FORMAT_VERSION + ", found " + content.getFormatVersion());
+    }
+    if (content.getStatus() == StreamStatus.UNRECOGNIZED) {
+      throw new PinlogException(
+          ErrorCode.INVALID_ARGUMENT,
+          "malformed snapshot: unknown status " + content.getStatusValue());
     }
     return content;
   }

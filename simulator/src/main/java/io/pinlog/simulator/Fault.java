@@ -30,6 +30,8 @@ enum Fault {
   STATE_CORRUPTION,
   /** A state machine is empty after a restart, while its log survives. */
   STATE_LOSS,
+  /** The log and all stores are deleted, while the node keeps its ID and its map. */
+  LOG_AND_STATE_LOSS,
   MEMBERSHIP_CHANGE,
   LEADERSHIP_TRANSFER,
   LEADERSHIP_AVOIDANCE

@@ -83,7 +83,7 @@ final class FaultInjector {
 
   private boolean isApplicable(Fault fault, Node node, GroupHistory group) {
     return switch (fault) {
-      case OLD_DISK, EMPTY_DISK -> isDamageAllowed(node);
+      case OLD_DISK, EMPTY_DISK, LOG_AND_STATE_LOSS -> isDamageAllowed(node);
       case LOG_BIT_FLIP, STATE_CORRUPTION, STATE_LOSS ->
           node.findReplica(group.groupId) != null && isDamageAllowed(node);
       case KILL, CRASH, FAILED_FSYNC, LEADERSHIP_AVOIDANCE -> node.process != null;
@@ -155,7 +155,7 @@ final class FaultInjector {
               restartNode(node);
             });
       }
-      case OLD_DISK, EMPTY_DISK, LOG_BIT_FLIP, STATE_CORRUPTION, STATE_LOSS ->
+      case OLD_DISK, EMPTY_DISK, LOG_AND_STATE_LOSS, LOG_BIT_FLIP, STATE_CORRUPTION, STATE_LOSS ->
           damageNode(fault, node, group.groupId, durationMillis);
       case MEMBERSHIP_CHANGE ->
           operator.addLearner(group, scheduler.drawElement(cluster.getIntactNodes()));
@@ -176,6 +176,15 @@ final class FaultInjector {
     switch (fault) {
       case OLD_DISK -> {
         node.restoreDisk(scheduler.drawElement(requireNonNull(backups.get(node.nodeId))));
+        scheduleRepair(durationMillis, node::startProcess);
+      }
+      case LOG_AND_STATE_LOSS -> {
+        node.restoreDisk(node.disk.copyWithoutReplicas());
+        if (scheduler.drawBoolean(0.5)) {
+          // A move while the node is down leaves it with an outdated map.
+          operator.addLearner(
+              cluster.groups.get(groupId), scheduler.drawElement(cluster.getIntactNodes()));
+        }
         scheduleRepair(durationMillis, node::startProcess);
       }
       case LOG_BIT_FLIP -> {
@@ -202,7 +211,7 @@ final class FaultInjector {
       case STATE_LOSS -> {
         node.stopProcess(/* powerFailure= */ false);
         node.disk.stores().remove(groupId);
-        node.stateLost = true;
+        node.deletedStoreGroupIds.add(groupId);
         scheduleRepair(durationMillis, node::startProcess);
       }
       default -> cluster.wipeNode(node);
@@ -216,7 +225,12 @@ final class FaultInjector {
             damage ->
                 scheduler.getTimeMillis() > damage.getValue()
                     && isRepaired(cluster.getNode(damage.getKey())));
-    cluster.nodes.forEach(other -> other.stateLost &= damagedNodes.containsKey(other.nodeId));
+    for (Node other : cluster.nodes) {
+      if (!damagedNodes.containsKey(other.nodeId)) {
+        other.lostGroupIds.clear();
+        other.deletedStoreGroupIds.clear();
+      }
+    }
     return damagedNodes.containsKey(node.nodeId)
         || damagedNodes.size() < (cluster.settings.replicaCount() - 1) / 2;
   }

@@ -56,6 +56,7 @@ final class GroupHistory {
 
   private final List<AppliedEntry> entries = new ArrayList<>();
   private final Map<ByteString, Proposal> proposals = new HashMap<>();
+  private final Configuration initialConfiguration;
   private Configuration configuration;
   private boolean reconfigured;
 
@@ -63,6 +64,7 @@ final class GroupHistory {
     this.groupId = groupId;
     this.workload = workload;
     this.configuration = configuration;
+    initialConfiguration = configuration;
     electionChecker = new ElectionChecker(cluster);
   }
 
@@ -72,10 +74,17 @@ final class GroupHistory {
   }
 
   /**
-   * Like the server, a member without state bootstraps again until the membership first changes.
+   * Like the server, an initial member without state bootstraps again until its own map shows that
+   * the group has moved.
    */
-  Configuration getBootstrapConfiguration() {
-    return reconfigured ? Configuration.EMPTY : configuration;
+  Configuration getBootstrapConfiguration(Node node) {
+    return initialConfiguration.isVoter(node.nodeId) && !node.disk.movedGroupIds().contains(groupId)
+        ? initialConfiguration
+        : Configuration.EMPTY;
+  }
+
+  boolean hasMoved() {
+    return reconfigured;
   }
 
   long getLastIndex() {

@@ -3,6 +3,8 @@ package io.pinlog.simulator;
 import io.pinlog.core.replica.ReplicaStatus;
 import io.pinlog.simulator.Coverage.Path;
 import java.io.IOException;
+import java.util.HashSet;
+import java.util.Set;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -15,8 +17,11 @@ final class Node {
   /** Whether the disk was wiped. The machine then continues as another node with a new ID. */
   boolean wiped;
 
-  /** Whether a restore or the loss of a store may have left a voter without any state. */
-  boolean stateLost;
+  /** The groups for which a restored disk had no state. Cleared once the node is repaired. */
+  final Set<Integer> lostGroupIds = new HashSet<>();
+
+  /** The groups whose store was deleted, but not their log. Cleared likewise. */
+  final Set<Integer> deletedStoreGroupIds = new HashSet<>();
 
   long clockOffsetMillis;
   long pausedUntilMillis;
@@ -80,7 +85,16 @@ final class Node {
   void restoreDisk(Disk backup) {
     stopProcess(/* powerFailure= */ false);
     disk = backup.createBackup();
-    stateLost = true;
+    cluster.groups.stream()
+        .map(group -> group.groupId)
+        .filter(groupId -> !disk.hasState(groupId))
+        .forEach(lostGroupIds::add);
+  }
+
+  /** Returns whether faults can have removed both the store and the log of the group. */
+  boolean hasLostReplica(int groupId) {
+    return lostGroupIds.contains(groupId)
+        || (deletedStoreGroupIds.contains(groupId) && cluster.corruptedNodeIds.contains(nodeId));
   }
 
   void onFatalError(Throwable error) {

@@ -71,7 +71,15 @@ final class NodeProcess implements Transport {
         .toList()
         .forEach(
             groupId ->
-                openReplica(groupId, cluster.groups.get(groupId).getBootstrapConfiguration()));
+                openReplica(groupId, cluster.groups.get(groupId).getBootstrapConfiguration(node)));
+    for (GroupHistory group : cluster.groups) {
+      Configuration configuration = group.getBootstrapConfiguration(node);
+      if (configuration.isVoter(node.nodeId) && !replicas.containsKey(group.groupId)) {
+        cluster.coverage.incrementCount(
+            group.hasMoved() ? Path.BOOTSTRAPPED_WITH_OUTDATED_MAP : Path.BOOTSTRAPPED_AGAIN);
+        openReplica(group.groupId, configuration);
+      }
+    }
     scheduleTick();
   }
 

@@ -41,8 +41,12 @@ final class Operator {
           cluster.wipeNode(node);
           cluster.declareLost(node.nodeId);
         } else if (node.process != null && node.pausedUntilMillis <= scheduler.getTimeMillis()) {
+          // A new map is durable before the node opens or deletes a replica because of it.
+          if (group.hasMoved()) {
+            node.disk.movedGroupIds().add(group.groupId);
+          }
           if (configuration.isMember(node.nodeId)) {
-            node.process.openReplica(group.groupId, group.getBootstrapConfiguration());
+            node.process.openReplica(group.groupId, group.getBootstrapConfiguration(node));
           } else if (scheduler.drawBoolean(0.2)) {
             node.process.deleteReplica(group.groupId);
           }
@@ -58,10 +62,13 @@ final class Operator {
     scheduler.scheduleTask(scheduler.random.nextInt(50, 400), this::reconcileGroups);
   }
 
-  /** A voter without state never votes, so a quorum of all voters needs it declared lost. */
+  /**
+   * A voter without state never votes, so a quorum of all voters needs it declared lost. A voter
+   * that is empty without a fault that explains it is left alone, and fails the liveness check.
+   */
   private boolean isBlockingElection(GroupHistory group, Node node) {
     boolean empty =
-        node.stateLost
+        node.hasLostReplica(group.groupId)
             && node.matchesStatus(
                 group.groupId, status -> status.configuration().voters().isEmpty());
     return (node.wiped || empty)

@@ -15,7 +15,7 @@ import java.util.TreeMap;
 import java.util.stream.IntStream;
 
 /** A directory with a page cache: unsynced writes and names may not survive a power failure. */
-final class SimulatedDirectory implements LogDirectory {
+public final class SimulatedDirectory implements LogDirectory {
   /** An I/O error that the simulation caused. */
   static final class InjectedException extends IOException {
     InjectedException(String message) {
@@ -37,7 +37,7 @@ final class SimulatedDirectory implements LogDirectory {
   /** The durable names, followed by the names after each unsynced change. */
   private final List<NavigableMap<String, SimulatedFile>> nameHistory = new ArrayList<>();
 
-  SimulatedDirectory() {
+  public SimulatedDirectory() {
     makeNamesDurable();
   }
 
@@ -58,6 +58,9 @@ final class SimulatedDirectory implements LogDirectory {
 
   /** Flips a bit in a byte that is not zero, because preallocated space is zero-filled. */
   void flipBit(Scheduler scheduler) {
+    if (files.isEmpty()) {
+      return;
+    }
     SimulatedFile file = scheduler.drawElement(List.copyOf(files.values()));
     int[] offsets =
         IntStream.range(0, file.durableContent.length)

@@ -154,7 +154,6 @@ class PeerFailureTest {
     Node node = scenario.cluster.getNode(nodeId);
     scenario.crashNode(nodeId);
     scenario.cluster.corruptedNodeIds.add(nodeId);
-    node.stateLost = true;
     SimulatedDirectory log = node.disk.logDirectory();
     switch (damage) {
       case FLIPPED_BITS -> {

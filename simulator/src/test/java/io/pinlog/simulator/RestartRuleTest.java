@@ -23,6 +23,8 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The first five tests are the schedules in which simpler restart rules lose data. */
 class RestartRuleTest {
@@ -117,13 +119,7 @@ class RestartRuleTest {
   void deletedReplicaDoesNotVoteInAnObsoleteConfiguration() {
     Scenario scenario = new Scenario(3);
     Disk backup = scenario.createBackup(A);
-    scenario.connectOnly(A, B, D);
-    scenario.getProcess(D).openReplica(0, Configuration.EMPTY);
-    scenario.awaitSuccess(scenario.getReplica(A).addLearner(D));
-    scenario.waitUntil(() -> scenario.getStatus(A).caughtUpMembers().contains(D));
-    scenario.awaitSuccess(scenario.getReplica(A).promoteLearner(D));
-    scenario.awaitSuccess(scenario.getReplica(A).removeMember(B));
-    scenario.commitWrite(A);
+    replaceBWithoutC(scenario);
     scenario.getProcess(B).deleteReplica(0);
     scenario.runFor(100);
     scenario.getProcess(B).openReplica(0, Configuration.EMPTY);
@@ -201,6 +197,52 @@ class RestartRuleTest {
     scenario.restartNode(A);
     scenario.cluster.declareLost(B);
     scenario.assertNever(() -> scenario.getStatus(A).isLeader(), 10_000);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void initialMemberWithoutAStoreVotesOnlyTogetherWithAllOthers(boolean logLost) {
+    Scenario scenario = new Scenario(3);
+    scenario.connectOnly(A, B);
+    scenario.commitWrite(A);
+    scenario.crashNode(A);
+    Disk disk = scenario.createBackup(B);
+    disk.stores().clear();
+    scenario.restoreNode(B, logLost ? disk.copyWithoutReplicas() : disk);
+
+    scenario.setFilter(null);
+    scenario.assertNever(() -> !scenario.cluster.findLeaders(0).isEmpty(), 10_000);
+
+    scenario.restartNode(A);
+    scenario.waitUntil(() -> !scenario.getStatus(B).recovering());
+    scenario.checkRecovery();
+    assertThat(scenario.cluster.lostNodeIds).isEmpty();
+  }
+
+  @Test
+  void memberThatBootstrapsWithAnOutdatedMapElectsNobodyInTheInitialConfiguration() {
+    Scenario scenario = new Scenario(3);
+    replaceBWithoutC(scenario);
+    scenario.restoreNode(C, scenario.createBackup(C).copyWithoutReplicas());
+    assertThat(scenario.getStatus(C).configuration().voters()).containsExactly(A, B, C);
+
+    scenario.connectOnly(B, C);
+    scenario.assertNever(
+        () -> scenario.getStatus(B).isLeader() || scenario.getStatus(C).isLeader(), 10_000);
+
+    scenario.checkRecovery();
+    assertThat(scenario.getStatus(C).configuration().voters()).containsExactly(A, C, D);
+  }
+
+  /** Changes the voters from ABC to ACD and commits a write, while C is disconnected. */
+  private static void replaceBWithoutC(Scenario scenario) {
+    scenario.connectOnly(A, B, D);
+    scenario.getProcess(D).openReplica(0, Configuration.EMPTY);
+    scenario.awaitSuccess(scenario.getReplica(A).addLearner(D));
+    scenario.waitUntil(() -> scenario.getStatus(A).caughtUpMembers().contains(D));
+    scenario.awaitSuccess(scenario.getReplica(A).promoteLearner(D));
+    scenario.awaitSuccess(scenario.getReplica(A).removeMember(B));
+    scenario.commitWrite(A);
   }
 
   /** Makes B a candidate with C's vote, while A remains the leader of the previous term. */

@@ -39,6 +39,19 @@ public final class MapUpdates {
     return updated.equals(unchanged) ? map : updated;
   }
 
+  /**
+   * Returns why no node can be added to {@code map}. A copy of a single node's disk is a quorum by
+   * itself, so restoring it after the cluster had grown would start a second history.
+   */
+  public static Optional<String> findGrowthRefusal(ClusterMap map) {
+    return map.getNodesCount() == 1
+        ? Optional.of(
+            ("Cluster %s has a single node, which is for development and cannot grow. Create a"
+                    + " cluster of 3 nodes, and move the data by backup and restore")
+                .formatted(map.getClusterId()))
+        : Optional.empty();
+  }
+
   /** A new ID at a known address is that node with another disk, and inherits its replicas. */
   private static void joinNode(ClusterMap map, NodeInfo joining, ClusterMap.Builder next) {
     long nodeId = joining.getNodeId();
@@ -60,6 +73,10 @@ public final class MapUpdates {
             .setDraining(predecessor.map(NodeInfo::getDraining).orElse(false))
             .build();
     if (predecessor.isEmpty()) {
+      Optional<String> refusal = findGrowthRefusal(map);
+      if (refusal.isPresent()) {
+        throw new PinlogException(ErrorCode.CONFLICT, refusal.get());
+      }
       ReplicaAssignment.reassignReplicas(next.addNodes(node), Map.of());
       return;
     }

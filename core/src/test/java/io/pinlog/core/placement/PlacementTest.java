@@ -153,6 +153,16 @@ final class PlacementTest {
         .hasMessageContaining("was removed from the cluster");
   }
 
+  @Test
+  void singleNodeCannotGrow() {
+    assertThatThrownBy(
+            () ->
+                applyTwice(
+                    createMap(1, 1, 3),
+                    ClusterMapUpdate.newBuilder().setJoinNode(createNode(2, 1))))
+        .hasMessageContaining("cannot grow");
+  }
+
   /** Also checks that the update is idempotent. */
   private static ClusterMap applyTwice(ClusterMap map, ClusterMapUpdate.Builder update) {
     ClusterMap updated = MapUpdates.applyUpdate(map, update.build());

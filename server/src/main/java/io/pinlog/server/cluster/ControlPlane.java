@@ -129,7 +129,8 @@ final class ControlPlane {
       if (reachableNodes.stream().anyMatch(status -> status.getNode().getNodeId() == nodeId)) {
         throw new PinlogException(
             ErrorCode.CONFLICT,
-            "Node %s is running, so it is not lost; remove it without --lost"
+            ("Node %s is running; remove it without --lost. If a group waits for it because it"
+                    + " has no data, stop the node and repeat this command")
                 .formatted(ClusterMaps.describeNode(map, nodeId)));
       }
       hostedGroups.forEach(group -> checkMajorityRemains(map, group, nodeId));

@@ -13,6 +13,7 @@ import io.pinlog.api.v1.NodeInfo;
 import io.pinlog.api.v1.NodeStatus;
 import io.pinlog.api.v1.ReplicaReport;
 import io.pinlog.core.placement.ClusterHealth;
+import io.pinlog.core.placement.MapUpdates;
 import io.pinlog.core.replica.ReplicaStatus;
 import io.pinlog.server.transport.ControlClient;
 import java.time.Duration;
@@ -59,7 +60,8 @@ final class StatusReporter {
     } else if (membership.isExcluded(membership.getNodeId())) {
       return Optional.of("removed from the cluster");
     } else if (membership.findNode(membership.getNodeId()).isEmpty()) {
-      return Optional.of("waiting for the metadata group to admit this node");
+      return MapUpdates.findGrowthRefusal(membership.getMap())
+          .or(() -> Optional.of("waiting for the metadata group to admit this node"));
     }
     return membership.getHostedGroups().stream()
         .filter(group -> group.getReplicaNodeIdsList().contains(membership.getNodeId()))
@@ -127,7 +129,11 @@ final class StatusReporter {
       return Optional.of("is opening");
     }
     ReplicaStatus status = runtime.getStatus();
-    if (!status.configuration().isVoter(membership.getNodeId())) {
+    if (status.configuration().voters().isEmpty() && status.leaderId() == 0) {
+      return Optional.of(
+          "has no data and no leader to copy from; if the group keeps waiting for only this node,"
+              + " stop the node and run `pinlog cluster remove NODE --lost`");
+    } else if (!status.configuration().isVoter(membership.getNodeId())) {
       return Optional.of("is copying from its leader");
     } else if (status.leaderId() != 0) {
       return status.recovering() ? Optional.of("is recovering") : Optional.empty();

@@ -5,6 +5,7 @@ import static io.pinlog.server.cluster.TestCluster.callWithRetries;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.io.MoreFiles;
 import io.pinlog.api.v1.ClusterStatus;
 import io.pinlog.client.ClusterClient;
 import io.pinlog.client.Futures;
@@ -33,10 +34,21 @@ final class ClusterMembershipTest {
   }
 
   @Test
-  void singleNodeGrowsToThreeReplicas() throws IOException {
+  void nodeThatJoinsASingleNodeReportsTheRefusal() throws IOException {
     cluster.startCluster(1);
 
-    cluster.addNode();
+    TestNode joining = cluster.addNode();
+
+    awaitCondition()
+        .during(Duration.ofSeconds(2))
+        .until(() -> joining.node.getNodeStatus().getProblem().contains("cannot grow"));
+    assertThat(cluster.getStatus().getNodesCount()).isEqualTo(1);
+  }
+
+  @Test
+  void twoNodesGrowToThreeReplicas() throws IOException {
+    cluster.startCluster(2);
+
     cluster.addNode();
 
     cluster.waitUntilHealthy(3);
@@ -165,6 +177,30 @@ final class ClusterMembershipTest {
     lost.start();
     cluster.waitUntilHealthy(3);
     cluster.nodes.getFirst().stop();
+    cluster.assertKeysArePresent();
+  }
+
+  @Test
+  void runningVoterWithoutDataNamesTheCommandThatUnblocksItsGroups() throws IOException {
+    // Only in a group that has moved does a replica without state not vote.
+    cluster.startCluster(2);
+    TestNode empty = cluster.addNode();
+    cluster.waitUntilHealthy(3);
+    long emptyId = empty.node.getNodeId();
+    cluster.nodes.forEach(TestNode::stop);
+    MoreFiles.deleteRecursively(empty.dataDirectory.resolve("wal"));
+    MoreFiles.deleteRecursively(empty.dataDirectory.resolve("groups"));
+    cluster.startNodes();
+
+    awaitCondition().until(() -> isEveryGroupWaitingFor(cluster.getStatus(), emptyId));
+    assertThat(empty.node.getNodeStatus().getProblem())
+        .contains("has no data", "stop the node", "--lost");
+    assertThatThrownBy(() -> Futures.await(empty.createClient().removeLostNode(emptyId)))
+        .hasMessageContaining("stop the node");
+
+    empty.stop();
+    callWithRetries(() -> cluster.nodes.getFirst().createClient().removeLostNode(emptyId));
+    cluster.waitUntilHealthy(2);
     cluster.assertKeysArePresent();
   }
 

@@ -12,6 +12,7 @@ import io.pinlog.storage.wal.LogRecord.Reset;
 import io.pinlog.storage.wal.LogRecord.SaveHardState;
 import io.pinlog.storage.wal.LogRecord.SyncMarker;
 import java.io.IOException;
+import java.nio.BufferUnderflowException;
 import java.nio.ByteBuffer;
 import java.util.zip.CRC32C;
 
@@ -74,6 +75,14 @@ final class RecordCodec {
 
   /** Decodes a body whose checksum is valid. */
   static LogRecord decodeRecord(ByteBuffer body) throws IOException {
+    try {
+      return readRecord(body);
+    } catch (BufferUnderflowException | IllegalArgumentException e) {
+      throw new IOException("A log record has a valid checksum but an unknown format: " + e, e);
+    }
+  }
+
+  private static LogRecord readRecord(ByteBuffer body) throws IOException {
     byte type = body.get();
     return switch (type) {
       case SYNC_MARKER -> new SyncMarker(body.getLong());

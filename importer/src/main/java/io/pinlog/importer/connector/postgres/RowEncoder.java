@@ -1,11 +1,14 @@
 package io.pinlog.importer.connector.postgres;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.core.io.SerializedString;
 import com.fasterxml.jackson.core.util.ByteArrayBuilder;
+import com.google.common.base.Utf8;
+import com.google.common.primitives.Longs;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import io.pinlog.api.PinlogException;
@@ -60,7 +63,7 @@ final class RowEncoder {
       generator.writeStartObject();
       for (int column = 0; column < values.length; column++) {
         generator.writeFieldName(columnNames.get(column));
-        writeValue(table.getColumns(column).getTypeOid(), values[column]);
+        writeValue(table.getColumns(column), values[column]);
       }
       generator.writeEndObject();
       generator.flush();
@@ -83,15 +86,35 @@ final class RowEncoder {
     return new RowChange.Image(StreamKeys.formatKey(keyValues), json);
   }
 
-  private void writeValue(int typeOid, byte @Nullable [] value) throws IOException {
+  private void writeValue(SourceColumn column, byte @Nullable [] value) throws IOException {
     if (value == null) {
       generator.writeNull();
       return;
     }
-    switch (typeOid) {
-      case Oid.INT2, Oid.INT4, Oid.INT8 -> generator.writeNumber(new String(value, UTF_8));
-      case Oid.BOOL -> generator.writeBoolean(value[0] == 't');
-      default -> generator.writeUTF8String(value, 0, value.length);
+    // The generator copies numbers and UTF-8 without validating them.
+    switch (column.getTypeOid()) {
+      case Oid.INT2, Oid.INT4, Oid.INT8 -> {
+        Long number = Longs.tryParse(new String(value, UTF_8));
+        checkValue(number != null, column, "an integer");
+        generator.writeNumber(requireNonNull(number).longValue());
+      }
+      case Oid.BOOL -> {
+        checkValue(value.length > 0 && (value[0] == 't' || value[0] == 'f'), column, "t or f");
+        generator.writeBoolean(value[0] == 't');
+      }
+      default -> {
+        checkValue(Utf8.isWellFormed(value), column, "UTF-8");
+        generator.writeUTF8String(value, 0, value.length);
+      }
+    }
+  }
+
+  private void checkValue(boolean valid, SourceColumn column, String expected) {
+    if (!valid) {
+      throw new PinlogException(
+          ErrorCode.INVALID_ARGUMENT,
+          "Table %s: expected %s in column %s, found a malformed value"
+              .formatted(table.getName(), expected, column.getName()));
     }
   }
 }
