@@ -14,5 +14,9 @@
       <groupId>io.pinlog</groupId>
       <artifactId>pinlog-cli</artifactId>
     </dependency>
+    <dependency>
+      <groupId>io.pinlog</groupId>
+      <artifactId>pinlog-testkit</artifactId>
+    </dependency>
   </dependencies>
 </project>

@@ -4,9 +4,18 @@
 
 A worker holds about 1,040 releases, and their classes load lazily, possibly months into a run. With open `ZipFile`s, each
 nested library needs a temporary file and a descriptor, and closing an idle release while a step still runs turns into a
-`NoClassDefFoundError` that parks a healthy stream. Holding the inflated files on the heap removes both problems: a release
+`NoClassDefFoundError` that parks a healthy stream. Holding the files on the heap removes both problems: a release
 is unloaded by the garbage collector, and needs no reference counting. The cost is heap for large dependencies, so nested
 libraries are shared between releases by SHA-256. Their classes are not shared, since static state must stay separate.
+
+The files were first held inflated, under a limit of 512 MiB that a 1 GiB worker could not have loaded. They now stay as the
+JAR compressed them, and the limit is 128 MiB, since loading briefly needs three copies. A memory-mapped temporary file
+would lift the limit, but a full disk would then stop a worker from loading any release.
+
+The cache is limited to a third of the heap. Eviction alone frees nothing, because cached stream states reference their
+release, and the next step would load a second copy. So eviction also drops those states, and an evicted release that is
+still reachable is reused. A shared library is charged to the release that loaded it first. Charging every release would
+make 1,040 releases with one 3 MB library weigh 3 GB; the price is that a library is uncounted once that release is gone.
 
 ## Stopping an infinite loop
 

@@ -1,5 +1,6 @@
 package io.pinlog.benchmarks;
 
+import io.pinlog.benchmarks.deploy.VersionsScenario;
 import io.pinlog.benchmarks.deploy.DeployScenario;
 import io.pinlog.benchmarks.faults.FaultsScenario;
 import io.pinlog.benchmarks.imports.ImportScenario;
@@ -21,7 +22,7 @@ import picocli.CommandLine.ScopeType;
       DeployScenario.class,
       FaultsScenario.class,
       ImportScenario.class,
-      StepsScenario.class,
+      StepsScenario.class, VersionsScenario.class,
     })
 public final class BenchMain {
   private BenchMain() {}

@@ -42,7 +42,11 @@ public abstract class Scenario implements Callable<Integer> {
   private Path parentDirectory = Path.of(System.getProperty("java.io.tmpdir"));
 
   @Option(names = "--heap", description = "The heap limit of each local store and worker.")
-  private String heapSize = "3g";
+  private String heapSize;
+
+protected Scenario() { this("3g"); }
+
+protected Scenario(String defaultHeapSize) { heapSize = defaultHeapSize; }
 
   /** Measures and audits, and returns the count of acknowledged writes. */
   protected abstract long runScenario(ScenarioRun run) throws Exception;

@@ -1,5 +1,9 @@
 package io.pinlog.client;
 
+import io.pinlog.api.v1.DeleteSnapshotsRequest;
+import io.pinlog.api.v1.ListUnusedSnapshotsRequest;
+import io.pinlog.api.v1.ListUnusedSnapshotsResponse;
+import io.pinlog.api.v1.SnapshotKey;
 import com.google.protobuf.ByteString;
 import io.pinlog.api.PinlogException;
 import io.pinlog.api.RequestExecutor;
@@ -127,7 +131,13 @@ public final class StoreClient {
             .setPutSnapshots(PutSnapshotsRequest.newBuilder().addAllSnapshots(snapshots)));
   }
 
-  public CompletableFuture<Empty> writeValues(int groupId, WriteValuesRequest request) {
+  public CompletableFuture<ListUnusedSnapshotsResponse> listUnusedSnapshots(int groupId, ListUnusedSnapshotsRequest request) {
+ return executeQuery(targetGroup(groupId), StoreQuery.newBuilder().setListUnusedSnapshots(request), StoreResponse::getListUnusedSnapshots); }
+
+public CompletableFuture<Empty> deleteSnapshots(int groupId, List<SnapshotKey> keys) {
+ return executeCommand(targetGroup(groupId), StoreCommand.newBuilder().setDeleteSnapshots(DeleteSnapshotsRequest.newBuilder().addAllKeys(keys))); }
+
+public CompletableFuture<Empty> writeValues(int groupId, WriteValuesRequest request) {
     return executeCommand(targetGroup(groupId), StoreCommand.newBuilder().setWriteValues(request));
   }
 
@@ -277,7 +287,8 @@ public final class StoreClient {
 
   private <T> CompletableFuture<T> executeQuery(
       Request.Builder target, StoreQuery.Builder query, Function<StoreResponse, T> getResult) {
-    return executeRequest(target.setStoreQuery(query), getResult);
+    boolean upcast = query.getReadStream().getUpcast() || query.getReadChanges().getUpcast();
+return executeRequest(upcast ? target.setUpcastQuery(query) : target.setStoreQuery(query), getResult);
   }
 
   private <T> CompletableFuture<T> executeRequest(

@@ -60,7 +60,9 @@ public final class Subscription {
       new PriorityQueue<>((left, right) -> Long.signum(left.nextReadNanos - right.nextReadNanos));
   private final BlockingQueue<Page> completedPages = new ArrayBlockingQueue<>(MAX_PENDING_COUNT);
 
-  private Subscription(RequestExecutor executor, SubscriptionCheckpoint checkpoint) {
+  private boolean upcast;
+
+private Subscription(RequestExecutor executor, SubscriptionCheckpoint checkpoint) {
     store = new StoreClient(executor);
     streamTypes = checkpoint.getStreamTypesList();
     List<GroupInfo> groups = Futures.await(new ClusterClient(executor).listPartitions());
@@ -113,7 +115,10 @@ public final class Subscription {
     return new Subscription(executor, checkpoint);
   }
 
-  /**
+  /** Adds to each change its input in the current shape. Call it before the first poll. */
+public void setUpcast(boolean upcast) { this.upcast = upcast; }
+
+/**
    * Returns the next records of one partition, or an empty list if none arrive within {@code
    * timeout}. After a {@link PinlogException}, polling again continues without loss.
    */
@@ -164,7 +169,7 @@ public final class Subscription {
       CompletableFuture<ReadChangesResponse> response =
           store.readChanges(
               ReadChangesRequest.newBuilder()
-                  .setCursor(partition.cursor)
+                  .setCursor(partition.cursor).setUpcast(upcast)
                   .addAllStreamTypes(streamTypes)
                   .build());
       response.whenComplete((result, error) -> completedPages.add(new Page(partition, response)));

@@ -156,7 +156,10 @@ public final class WorkflowDefinition {
         () -> eventReader.readPayload(payload).stream().map(codecs::encodeEvent).toList());
   }
 
-  /** Returns the classes that the engine calls or instantiates by reflection, logic first. */
+  /** Returns whether the payload has an old shape for which this version has an upcaster. */
+public boolean needsUpcasting(Payload payload) { return canReadPayload(payload) && eventReader.needsUpcasting(payload); }
+
+/** Returns the classes that the engine calls or instantiates by reflection, logic first. */
   public List<Class<?>> getRootClasses() {
     Set<Class<?>> classes = new LinkedHashSet<>();
     codecs.collectClasses(stateType, classes);

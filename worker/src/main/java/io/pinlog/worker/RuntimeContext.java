@@ -146,12 +146,11 @@ final class RuntimeContext implements WorkerContext {
 
   @Override
   public boolean migrateStream(
-      String streamId, Set<Integer> sourceVersions, int targetVersion, boolean dryRun) {
+      String streamId, String requestId, Set<Integer> sourceVersions, int targetVersion, boolean dryRun) {
     return Futures.await(
         streams.migrateStream(
             partitions.getPartitionOfSlot(Slots.computeSlot(streamId)),
-            streamId,
-            sourceVersions,
+            streamId, requestId, sourceVersions,
             targetVersion,
             dryRun));
   }

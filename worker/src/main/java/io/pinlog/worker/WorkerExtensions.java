@@ -10,7 +10,7 @@ import java.util.function.Function;
 /** Lists the extensions that every worker runs. */
 final class WorkerExtensions {
   static final List<Function<WorkerContext, WorkerExtension>> FACTORIES =
-      List.of(DeployExtension::new, ProjectionExtension::new);
+      List.of(DeployExtension::new, ProjectionExtension::new, UpcastExtension::new);
 
   private WorkerExtensions() {}
 }

@@ -1,5 +1,6 @@
 package io.pinlog.worker;
 
+import java.util.UUID;
 import static io.pinlog.worker.AccountReleases.ORIGINAL;
 import static io.pinlog.worker.AccountReleases.SECOND_VERSION;
 import static io.pinlog.worker.TestPartition.assignVersion;
@@ -57,7 +58,7 @@ class SignalTest extends WorkerTestBase {
     assertFailure(worker.startDeposit(STREAM, "d", 1), ErrorCode.STREAM_PARKED);
     assertThat(withdrawal.get()).as("parked").isEqualTo(original);
     partition.deployVersions(assignVersion(1, ORIGINAL), assignVersion(2, SECOND_VERSION));
-    assertThat(worker.runtime.getContext().migrateStream(STREAM, Set.of(1), 2, false)).isTrue();
+    assertThat(worker.runtime.getContext().migrateStream(STREAM, UUID.randomUUID().toString(), Set.of(1), 2, false)).isTrue();
     assertThat(withdrawal.get()).as("migrated").isEqualTo(original);
     worker.sendSignal(STREAM, "Close", "{}");
     assertThat(withdrawal.get()).as("closed").isEqualTo(original);

@@ -1,5 +1,6 @@
 package io.pinlog.cli.deploy;
 
+import picocli.CommandLine.Option;
 import static io.pinlog.client.Futures.await;
 
 import com.google.auto.service.AutoService;
@@ -18,9 +19,11 @@ public final class FinalizeCommand extends ProgressCommand implements TopLevelCo
   @Parameters(paramLabel = "APP", description = "The application.")
   private String application = "";
 
-  @Override
+  @Option(names = "--skip-unreplayable", description = "Skip closed streams that the previous release cannot replay either.") private boolean skipUnreplayable;
+
+@Override
   protected void runCommand(PinlogClient client) {
     printRollout(
-        await(new DeployClient(client).finalizeTakeover(application, this::printRolloutProgress)));
+        await(new DeployClient(client).finalizeTakeover(application, skipUnreplayable, this::printRolloutProgress)));
   }
 }

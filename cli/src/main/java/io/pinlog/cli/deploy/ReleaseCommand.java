@@ -13,6 +13,6 @@ import picocli.CommandLine.Command;
       ReleaseListCommand.class,
       ReleaseShowCommand.class,
       ReleaseHistoryCommand.class,
-      ReleasePatchCommand.class
+      ReleasePatchCommand.class, ReleaseRetireCommand.class, ReleasePruneCommand.class
     })
 public final class ReleaseCommand implements TopLevelCommand {}

@@ -1,5 +1,6 @@
 package io.pinlog.cli.deploy;
 
+import java.util.TreeMap;
 import static io.pinlog.client.Futures.await;
 
 import com.google.protobuf.ByteString;
@@ -37,10 +38,12 @@ final class ReleaseListCommand extends ClientCommand {
       long closedCount,
       long parkedCount) {}
 
+record Result(List<Version> versions, Map<String, List<String>> rollbackReleases) {}
+
   @Override
   protected void runCommand(PinlogClient client) {
     VersionCounts counts = await(VersionCounts.fetchCounts(client));
-    List<Version> versions = new ArrayList<>();
+    List<Version> versions = new ArrayList<>(); Map<String, List<String>> rollbackReleases = new TreeMap<>(); StringBuilder footer = new StringBuilder();
     TextTable table =
         new TextTable(
             "APPLICATION",
@@ -54,7 +57,9 @@ final class ReleaseListCommand extends ClientCommand {
             "CLOSED",
             "PARKED");
     for (ApplicationState state : await(new DeployClient(client).listApplications())) {
-      Deployment deployment = state.getDeployment();
+      Deployment deployment = state.getDeployment(); rollbackReleases.put(deployment.getApplication(), state.getRollbackReleasesList().stream().map(Hashes::formatHex).toList());
+if (state.getRollbackReleasesCount() > 0) { footer.append("\nReleases of ").append(deployment.getApplication()).append(" kept only for rollback:");
+state.getRollbackReleasesList().forEach(release -> footer.append(' ').append(RolloutText.formatRelease(release))); }
       for (StreamTypeDeployment type : deployment.getStreamTypesList()) {
         for (VersionAssignment assignment : Deployments.listAssignments(type)) {
           int version = assignment.getLogicVersion();
@@ -90,7 +95,7 @@ final class ReleaseListCommand extends ClientCommand {
         }
       }
     }
-    printResult(Map.of("versions", versions), table.toString());
+    printResult(new Result(versions, rollbackReleases), table.toString() + footer);
   }
 
   private static int getNewStreamPercent(StreamTypeDeployment type, int version) {

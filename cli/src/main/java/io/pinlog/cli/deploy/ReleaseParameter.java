@@ -23,7 +23,7 @@ final class ReleaseParameter {
   ReleaseManifest fetchManifest(DeployClient deploys) {
     List<ByteString> matches =
         await(deploys.listApplications()).stream()
-            .flatMap(state -> Deployments.getReferencedReleases(state.getDeployment()).stream())
+            .flatMap(state -> Deployments.getRetainedReleases(state).stream())
             .filter(
                 release -> Hashes.formatHex(release).startsWith(prefix.toLowerCase(Locale.ROOT)))
             .toList();

@@ -33,7 +33,9 @@ public final class RolloutText {
     if (rollout.hasVerification()) {
       lines.add("Verified " + formatCounts(rollout.getVerification()) + "; every digest matches.");
     }
-    rollout.getNotesList().forEach(lines::add);
+    if (rollout.getVerification().getUnreplayableCount() > 0) {
+ lines.add("Skipped %s that neither release can replay, among them: %s".formatted(formatCount(rollout.getVerification().getUnreplayableCount(), "closed stream"), String.join(", ", rollout.getVerification().getUnreplayableStreamIdsList()))); }
+rollout.getNotesList().forEach(lines::add);
     boolean takeover =
         rollout.getChangesList().stream()
             .anyMatch(change -> change.getKind() == VersionChangeKind.VERSION_TAKEN_OVER);
@@ -73,7 +75,9 @@ public final class RolloutText {
               "withdrawn; %s left running on release %s".formatted(openStreams, release);
           case VERSION_SUSPENDED -> "withdrawn; %s parked".formatted(openStreams);
           case VERSION_RESUMED -> "resumed on release %s (%s)".formatted(release, openStreams);
-          case UNRECOGNIZED -> "change of unknown kind " + change.getKindValue();
+          case VERSION_RETIRING -> "unused, and can be retired";
+case VERSION_RETIRED -> "retired";
+case UNRECOGNIZED -> "change of unknown kind " + change.getKindValue();
         };
     return "%s version %d: %s"
         .formatted(change.getStreamType(), change.getLogicVersion(), description);

@@ -1,5 +1,6 @@
 package io.pinlog.cli.stream;
 
+import java.util.List;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.pinlog.api.v1.Payload;
 import io.pinlog.api.v1.ReadStreamRequest;
@@ -34,7 +35,9 @@ final class ReadCommand extends ClientCommand {
       description = "The maximum record count. Default: 1000. A page also ends at 1 MiB.")
   private int maxRecordCount;
 
-  @Override
+  @Option(names = "--upcast", description = "Print each input in its current shape: zero or more events for each record.") private boolean upcast;
+
+@Override
   protected void runCommand(PinlogClient client) {
     ReadStreamResponse page =
         Futures.await(
@@ -43,13 +46,12 @@ final class ReadCommand extends ClientCommand {
                     ReadStreamRequest.newBuilder()
                         .setStreamId(streamId)
                         .setFromPosition(fromPosition)
-                        .setMaxRecordCount(maxRecordCount)
+                        .setMaxRecordCount(maxRecordCount).setUpcast(upcast)
                         .build()));
     ObjectNode json = ApiJson.formatRecordPage(page);
     TextTable table =
         new TextTable("POSITION", "EPOCH", "KIND", "TYPE", "SCHEMA", "REQUEST ID", "DATA");
-    for (StreamRecord record : page.getRecordsList()) {
-      Payload payload = record.getPayload();
+    for (int index = 0; index < page.getRecordsCount(); index++) { StreamRecord record = page.getRecords(index); for (Payload payload : upcast ? page.getUpcast(index).getEventsList() : List.of(record.getPayload())) {
       table.addRow(
           record.getPosition(),
           record.getEpoch(),
@@ -59,7 +61,7 @@ final class ReadCommand extends ClientCommand {
           abbreviateText(record.getRequestId()),
           payload.getData().isValidUtf8()
               ? abbreviateText(payload.getData().toStringUtf8())
-              : "(" + payload.getData().size() + " binary bytes)");
+              : "(" + payload.getData().size() + " binary bytes)"); }
     }
     printResult(json, table.toString());
     if (page.hasNext() && !isJson()) {

@@ -122,14 +122,15 @@ final class Catalog {
     return rangesByType.containsKey(streamType);
   }
 
-  @Nullable ByteString findServingRelease(String streamType, long generation, Pin pin) {
+  @Nullable ByteString findServingRelease(String streamType, long generation, Pin pin) { VersionAssignment assignment = findAssignment(streamType, generation, pin);
+return assignment == null ? null : assignment.getRelease(); }
+
+@Nullable VersionAssignment findAssignment(String streamType, long generation, Pin pin) {
     ApplicationOwnership application =
         applicationsByType.getOrDefault(streamType, ApplicationOwnership.getDefaultInstance());
     for (Deployment deployment : application.getDeploymentsList()) {
       if (deployment.getGeneration() == generation) {
-        VersionAssignment assignment =
-            Deployments.findAssignment(deployment, streamType, pin.getLogicVersion());
-        return assignment == null ? null : assignment.getRelease();
+        return Deployments.findAssignment(deployment, streamType, pin.getLogicVersion());
       }
     }
     return null;

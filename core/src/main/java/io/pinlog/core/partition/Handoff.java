@@ -1,5 +1,6 @@
 package io.pinlog.core.partition;
 
+import io.pinlog.core.history.Keys;
 import static io.pinlog.core.partition.Refusals.createRefusal;
 
 import com.google.protobuf.ByteString;
@@ -20,7 +21,10 @@ import java.util.List;
 
 /** Applies one compare-and-set of ownership. */
 final class Handoff {
-  private final CommandContext context;
+  /** The latest handoffs, whose retries get the original result. Older ones fail the epoch check. */
+static final int RETAINED_REQUEST_COUNT = 65_536;
+
+private final CommandContext context;
   private final HandoffRequest request;
   private final Ownership newOwnership;
 
@@ -74,7 +78,7 @@ final class Handoff {
     StoredHandoff original =
         context.transaction.getMessage(Tables.HANDOFFS, key, StoredHandoff.parser());
     if (original == null) {
-      change.run();
+      change.run(); replaceOldestRequest(key);
       context.transaction.putValue(
           Tables.HANDOFFS,
           key,
@@ -97,7 +101,14 @@ final class Handoff {
     return original.getEpoch();
   }
 
-  private void handOffApplication(SlotRange slots) {
+  private void replaceOldestRequest(ByteString key) {
+ ByteString ringKey = Keys.encodeLong(Statistics.countHandoff(context.transaction) % RETAINED_REQUEST_COUNT);
+ ByteString oldestKey = context.transaction.getValue(Tables.HANDOFF_RING, ringKey);
+ if (oldestKey != null) { context.transaction.deleteValue(Tables.HANDOFFS, oldestKey); }
+ context.transaction.putValue(Tables.HANDOFF_RING, ringKey, key);
+}
+
+private void handOffApplication(SlotRange slots) {
     String name = request.getApplication();
     Catalog current = context.getCatalog();
     for (String streamType : context.raisedStreamTypes) {

@@ -154,7 +154,8 @@ public final class PartitionStateMachine extends HistoryStateMachine {
               .getPutSnapshots()
               .getSnapshotsList()
               .forEach(snapshot -> Snapshots.putSnapshot(context, snapshot));
-      case WRITE_VALUES -> Values.writeValues(context, command.getWriteValues());
+      case DELETE_SNAPSHOTS -> Snapshots.deleteSnapshots(context, command.getDeleteSnapshots());
+case WRITE_VALUES -> Values.writeValues(context, command.getWriteValues());
       case OPERATION_NOT_SET ->
           throw new IllegalStateException("A command without an operation passed validation");
     }
@@ -185,7 +186,8 @@ public final class PartitionStateMachine extends HistoryStateMachine {
           response.setReadValues(Values.readValues(view, slots, query.getReadValues()));
       case READ_CHANGES ->
           response.setReadChanges(Subscriptions.readChanges(view, slots, query.getReadChanges()));
-      case GET_PARTITION_STATE -> response.setPartitionState(getPartitionState(view));
+      case LIST_UNUSED_SNAPSHOTS -> response.setListUnusedSnapshots(Snapshots.listUnusedSnapshots(view, loadCatalog(view), query.getListUnusedSnapshots()));
+case GET_PARTITION_STATE -> response.setPartitionState(getPartitionState(view));
       case OPERATION_NOT_SET ->
           throw new IllegalStateException("A query without an operation passed validation");
     };

@@ -17,19 +17,24 @@ import java.util.List;
 final class Statistics {
   private static final ByteString STALE_APPENDS_KEY = ByteString.copyFromUtf8("stale-appends");
 
-  private Statistics() {}
+  private static final ByteString HANDOFFS_KEY = ByteString.copyFromUtf8("handoffs");
 
-  static long getStaleAppendCount(HistoryReader reader) {
-    ByteString count = reader.getValue(Tables.COUNTERS, STALE_APPENDS_KEY);
-    return count == null ? 0 : Keys.decodeLong(count, 0);
-  }
+private Statistics() {}
 
-  static void countStaleAppend(HistoryTransaction transaction) {
-    transaction.putValue(
-        Tables.COUNTERS, STALE_APPENDS_KEY, Keys.encodeLong(getStaleAppendCount(transaction) + 1));
-  }
+static long getStaleAppendCount(HistoryReader reader) { return getCounter(reader, STALE_APPENDS_KEY); }
 
-  /** Returns the versions that have streams, by stream type and logic version. */
+static void countStaleAppend(HistoryTransaction transaction) { incrementCounter(transaction, STALE_APPENDS_KEY); }
+
+/** Returns the number of handoffs, including this one. */
+static long countHandoff(HistoryTransaction transaction) { return incrementCounter(transaction, HANDOFFS_KEY); }
+
+private static long getCounter(HistoryReader reader, ByteString key) {
+ ByteString count = reader.getValue(Tables.COUNTERS, key); return count == null ? 0 : Keys.decodeLong(count, 0); }
+
+private static long incrementCounter(HistoryTransaction transaction, ByteString key) {
+ long count = getCounter(transaction, key) + 1; transaction.putValue(Tables.COUNTERS, key, Keys.encodeLong(count)); return count; }
+
+/** Returns the versions that any history uses, by stream type and logic version. */
   static List<VersionCount> listVersionCounts(HistoryReader reader) {
     List<VersionCount> counts = new ArrayList<>();
     reader.scanPrefix(
@@ -40,17 +45,12 @@ final class Statistics {
   }
 
   static void countHeadChange(HistoryTransaction transaction, StreamHead before, StreamHead after) {
-    if (before.getNextPosition() == 0) {
-      addStreams(transaction, after, 1);
-    } else if (before.getStatus() != after.getStatus()
-        || before.hasParking() != after.hasParking()
-        || before.getPin().getLogicVersion() != after.getPin().getLogicVersion()) {
-      addStreams(transaction, before, -1);
-      addStreams(transaction, after, 1);
-    }
-  }
+    boolean migrated = before.getPin().getLogicVersion() != after.getPin().getLogicVersion();
+if (before.getNextPosition() == 0) { addStreams(transaction, after, 1, 0); }
+else if (migrated || before.getStatus() != after.getStatus() || before.hasParking() != after.hasParking()) {
+ addStreams(transaction, before, -1, migrated ? 1 : 0); addStreams(transaction, after, 1, 0); } }
 
-  private static void addStreams(HistoryTransaction transaction, StreamHead head, int delta) {
+private static void addStreams(HistoryTransaction transaction, StreamHead head, int delta, int migratedCount) {
     String streamType = StreamIds.getType(head.getStreamId());
     int logicVersion = head.getPin().getLogicVersion();
     ByteString key = new KeyBuilder().addString(streamType).addInt(logicVersion).build();
@@ -67,10 +67,6 @@ final class Statistics {
     if (head.hasParking()) {
       count.setParkedCount(count.getParkedCount() + delta);
     }
-    if (count.getOpenCount() + count.getClosedCount() == 0) {
-      transaction.deleteValue(Tables.VERSION_COUNTS, key);
-    } else {
-      transaction.putValue(Tables.VERSION_COUNTS, key, count.build().toByteString());
-    }
+    count.setMigratedCount(count.getMigratedCount() + migratedCount); transaction.putValue(Tables.VERSION_COUNTS, key, count.build().toByteString());
   }
 }

@@ -1,5 +1,6 @@
 package io.pinlog.core.partition;
 
+import io.pinlog.api.v1.VersionAssignment;
 import static io.pinlog.core.partition.Refusals.createRefusal;
 
 import com.google.protobuf.ByteString;
@@ -151,8 +152,7 @@ final class StreamCommands {
     }
     Pin pin = writer.resolvePin(record);
     long generation = access.ownership().getGeneration();
-    ByteString release = context.getCatalog().findServingRelease(streamType, generation, pin);
-    if (release == null) {
+    VersionAssignment assignment = context.getCatalog().findAssignment(streamType, generation, pin); if (assignment == null) {
       throw createRefusal(
           ErrorCode.UNKNOWN_VERSION,
           "Stream %s: expected a release for logic version %d in generation %d, found none",
@@ -160,7 +160,10 @@ final class StreamCommands {
           pin.getLogicVersion(),
           generation);
     }
-    if (!release.equals(record.getRelease())) {
+    if (assignment.getRetiring() && (record.getKind() == RecordKind.MIGRATED || writer.getHead().getNextPosition() == 0)) {
+ throw createRefusal(ErrorCode.UNKNOWN_VERSION, "Stream %s: expected a logic version that accepts streams, found the retiring version %d", stream, pin.getLogicVersion()); }
+ByteString release = assignment.getRelease();
+if (!release.equals(record.getRelease())) {
       throw createRefusal(
           ErrorCode.CONFLICT,
           "Stream %s: expected release %s for logic version %d, found \"%s\"",

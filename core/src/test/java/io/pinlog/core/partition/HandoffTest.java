@@ -1,5 +1,6 @@
 package io.pinlog.core.partition;
 
+import java.util.stream.IntStream;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.pinlog.api.Slots;
@@ -142,4 +143,17 @@ class HandoffTest extends PartitionFixture {
     return createRequest(
         scope.contains("/") ? handoff.setStreamId(scope) : handoff.setStreamType(scope));
   }
+
+
+@Test void retainsOnlyTheLatestRequestIds() {
+ HandoffRequest.Builder oldest = createHandoff("first", acquireEventType()).setStreamId("log/1");
+ long originalEpoch = handOff(oldest);
+ for (int count = 1; count < Handoff.RETAINED_REQUEST_COUNT; count += 257) {
+  applyEntry(IntStream.range(count, count + 257).mapToObj(index -> createRequest(createHandoff("other", oldest.getExpectedEpoch()).setStreamId("log/other-" + index))).toArray(Request[]::new)).forEach(PartitionFixture::getResult);
+ }
+ assertThat(handOff(oldest)).isEqualTo(originalEpoch);
+
+ handOff(createHandoff("second", originalEpoch).setStreamId("log/1"));
+ assertRefused(ErrorCode.CONFLICT, createRequest(oldest));
+}
 }

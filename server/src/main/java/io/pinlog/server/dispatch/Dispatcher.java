@@ -107,7 +107,7 @@ public final class Dispatcher {
           case STORE_COMMAND, IMPORT_COMMAND, METADATA_COMMAND ->
               dispatch.addToGroup(request, commands);
           case STORE_QUERY, IMPORT_QUERY, METADATA_QUERY -> dispatch.addToGroup(request, queries);
-          case WORKFLOW, DEPLOY, PROJECTION -> dispatch.forwardToWorker(request);
+          case WORKFLOW, DEPLOY, PROJECTION, UPCAST_QUERY -> dispatch.forwardToWorker(request);
           case CLUSTER, BLOB, TOKEN -> dispatch.executeOnNode(request);
           case OPERATION_NOT_SET ->
               throw new PinlogException(

@@ -1,5 +1,11 @@
 package io.pinlog.server.release;
 
+import java.util.stream.Collectors;
+import io.pinlog.client.DeployClient;
+import io.pinlog.api.Deployments;
+import io.pinlog.client.ReleaseClient;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.google.common.collect.Lists;
@@ -54,7 +60,7 @@ public final class ReleaseStore implements ScrubTarget, AutoCloseable {
   private static final Duration PEER_TIMEOUT = Duration.ofSeconds(5);
   private static final Duration UPLOAD_TIMEOUT = Duration.ofMinutes(10);
 
-  private final ReleaseFiles files;
+  private final ReleaseFiles files; private final ReleaseCollector collector;
   private final ClusterNode node;
   private final String address;
   private final PinlogClient client;
@@ -77,7 +83,7 @@ public final class ReleaseStore implements ScrubTarget, AutoCloseable {
         new ReleaseFiles(directory, () -> node.getNodeStatus().getDisk().getReserveBytes() / 2);
     this.node = node;
     this.address = address;
-    this.client = client;
+    this.client = client; collector = new ReleaseCollector(files); maintenanceExecutor.scheduleWithFixedDelay(this::collectReleases, 1, 1, TimeUnit.HOURS);
     maintenanceExecutor.scheduleWithFixedDelay(
         this::maintainReleases,
         MAINTENANCE_INTERVAL_SECONDS,
@@ -124,7 +130,7 @@ public final class ReleaseStore implements ScrubTarget, AutoCloseable {
       return refuseRequest(
           "Expected a release ID of %d bytes, found %d".formatted(HASH_BYTES, release.size()));
     }
-    BlobResponse.Builder response = BlobResponse.newBuilder();
+    collector.markUsed(release); BlobResponse.Builder response = BlobResponse.newBuilder();
     return switch (request.getOperationCase()) {
       case GET_STATUS -> verifyRelease(release).thenApply(response::setStored);
       case WRITE_CHUNK ->
@@ -134,7 +140,8 @@ public final class ReleaseStore implements ScrubTarget, AutoCloseable {
       case FETCH ->
           ensureStored(release, request.getFetch().getSourceAddress())
               .thenCompose(stored -> runTask(diskExecutor, () -> confirmDurable(response)));
-      case OPERATION_NOT_SET -> refuseRequest("The blob request has no known operation");
+      case REPLICATE -> new ReleaseClient(client).replicateRelease(release).thenApply(_ -> response);
+case OPERATION_NOT_SET -> refuseRequest("The blob request has no known operation");
     };
   }
 
@@ -250,16 +257,26 @@ public final class ReleaseStore implements ScrubTarget, AutoCloseable {
     try {
       files.deleteUploads(Instant.now().minus(UPLOAD_TIMEOUT));
       for (ByteString release : node.getReferencedReleases()) {
-        if (!files.containsRelease(release) && !fetches.containsKey(release)) {
-          fetchRelease(release, "").exceptionally(ReleaseStore::logFetchFailure);
-        }
+        fetchIfMissing(release);
       }
     } catch (IOException | RuntimeException e) {
       LOG.warn("Release maintenance failed", e);
     }
   }
 
-  private static boolean logFetchFailure(Throwable error) {
+  /** Also fetches the releases that only a rollback needs, so that they outlive replaced nodes. */
+private void collectReleases() {
+ try {
+  Set<ByteString> retained = Futures.await(new DeployClient(client).listApplications()).stream()
+   .flatMap(state -> Deployments.getRetainedReleases(state).stream()).collect(Collectors.toSet());
+  collector.runPass(retained, node.getReferencedReleases());
+  retained.forEach(this::fetchIfMissing);
+ } catch (IOException | RuntimeException e) { LOG.warn("Release collection failed: {}", e.toString()); }
+}
+
+private void fetchIfMissing(ByteString release) {if (!files.containsRelease(release) && !fetches.containsKey(release)) { fetchRelease(release, "").exceptionally(ReleaseStore::logFetchFailure); }}
+
+private static boolean logFetchFailure(Throwable error) {
     LOG.warn("{}", PinlogException.from(error).getMessage());
     return false;
   }

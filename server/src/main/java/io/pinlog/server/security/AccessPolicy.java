@@ -44,7 +44,8 @@ final class AccessPolicy {
     return switch (request.getOperationCase()) {
       case STORE_COMMAND -> getPermission(request.getStoreCommand());
       case STORE_QUERY -> getPermission(request.getStoreQuery());
-      case METADATA_COMMAND -> getPermission(request.getMetadataCommand());
+      case UPCAST_QUERY -> switch (request.getUpcastQuery().getOperationCase()) { case READ_STREAM, READ_CHANGES -> getPermission(request.getUpcastQuery()); default -> NODE_ONLY; };
+case METADATA_COMMAND -> getPermission(request.getMetadataCommand());
       case METADATA_QUERY -> getPermission(request.getMetadataQuery());
       case IMPORT_COMMAND -> forCluster(ROLE_ADMIN);
       case IMPORT_QUERY -> forCluster(ROLE_READ);
@@ -129,14 +130,15 @@ final class AccessPolicy {
       case INSPECT_RELEASE -> forAnyScope(ROLE_DEPLOY);
       case ROLLOUT ->
           switch (request.getRollout().getOperationCase()) {
-            case DEPLOY, ROLLBACK, FINALIZE_TAKEOVER, PATCH ->
+            case DEPLOY, ROLLBACK, FINALIZE_TAKEOVER, PATCH, RETIREMENT ->
                 forApplication(ROLE_DEPLOY, request.getRollout().getApplication());
             default -> NODE_ONLY;
           };
       case JOB ->
           switch (request.getJob().getJobCase()) {
             case REPLAY -> getPermission(request.getJob().getReplay());
-            case MIGRATION ->
+            case COLLECT_SNAPSHOTS -> forCluster(ROLE_DEPLOY);
+case MIGRATION ->
                 forStreamType(ROLE_DEPLOY, request.getJob().getMigration().getStreamType());
             default -> NODE_ONLY;
           };

@@ -94,6 +94,7 @@ paths:
         - $ref: "#/components/parameters/type"
         - $ref: "#/components/parameters/key"
         - $ref: "#/components/parameters/from"
+        - $ref: "#/components/parameters/upcast"
         - $ref: "#/components/parameters/limit"
       responses:
         "200":
@@ -157,6 +158,7 @@ paths:
         - $ref: "#/components/parameters/types"
         - $ref: "#/components/parameters/cursor"
         - $ref: "#/components/parameters/waitMs"
+        - $ref: "#/components/parameters/upcast"
       responses:
         "200":
           description: Success.
@@ -204,7 +206,7 @@ paths:
   /v1/deployments:
     post:
       operationId: deployRelease
-      summary: Deploy a JAR of at most 512 MiB, and await the rollout.
+      summary: Deploy a JAR of at most 128 MiB, and await the rollout.
       x-role: deploy
       parameters:
         - $ref: "#/components/parameters/requestId"
@@ -341,6 +343,7 @@ components:
     limit: {name: limit, in: query, description: The most items in the page., schema: {type: integer, format: int32}}
     from: {name: from, in: query, description: The first position., schema: {type: integer, format: int64}}
     after: {name: after, in: query, description: The next of the previous page., schema: {type: string}}
+    upcast: {name: upcast, in: query, description: Add events to each record., schema: {type: boolean}}
     waitMs: {name: waitMs, in: query, description: How long to wait for a change once caught up., schema: {type: integer, maximum: 60000}}
     requestId: {name: requestId, in: query, schema: {type: string}}
     takeover: {name: takeover, in: query, description: Take over the deployed versions that the JAR changes., schema: {type: boolean}}
@@ -457,6 +460,10 @@ components:
         pin: {$ref: "#/components/schemas/Pin"}
         taskId: {type: string}
         delivered: {$ref: "#/components/schemas/Payload"}
+        events:
+          type: array
+          description: With upcast, the input in its current shape.
+          items: {$ref: "#/components/schemas/Payload"}
     RecordPage:
       type: object
       required: [records, next]

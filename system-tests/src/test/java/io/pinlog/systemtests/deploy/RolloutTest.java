@@ -1,5 +1,8 @@
 package io.pinlog.systemtests.deploy;
 
+import static io.pinlog.systemtests.deploy.SampleApplication.ORIGINAL;
+import static io.pinlog.systemtests.deploy.SampleApplication.REFACTORED;
+import static io.pinlog.systemtests.deploy.SampleApplication.TIMEOUT;
 import static io.pinlog.client.Futures.await;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -30,8 +33,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 
 class RolloutTest {
-  private static final String ORIGINAL = "total + amount";
-  private static final String REFACTORED = "amount + total";
+  
   private static final String DIVERGES_ON_13 = "total + (amount == 13 ? 0 : amount)";
 
   @RegisterExtension static final ClusterExtension CLUSTER = new ClusterExtension();
@@ -45,7 +47,7 @@ class RolloutTest {
     await(application.sendAdd("7", 13));
     Path refactored = application.buildRelease(REFACTORED, ORIGINAL);
     Path divergent = application.buildRelease(DIVERGES_ON_13);
-    ApplicationState original = readState(application);
+    ApplicationState original = application.readState();
 
     assertThatThrownBy(() -> await(deploys.deployRelease(refactored)))
         .hasMessageContaining("--takeover");
@@ -60,11 +62,11 @@ class RolloutTest {
                 .requireSuccess()
                 .output())
         .contains("would move to generation 2", "50 streams with 51 records");
-    assertThat(readState(application)).isEqualTo(original);
+    assertThat(application.readState()).isEqualTo(original);
 
     await(deploys.deployTakeover(refactored));
     assertThat(await(application.sendAdd("new", 1)).getLogicVersion()).isEqualTo(2);
-    ApplicationState takenOver = readState(application);
+    ApplicationState takenOver = application.readState();
     assertThat(await(deploys.deployTakeover(refactored)).getUnchanged()).isTrue();
     assertThatThrownBy(() -> await(deploys.deployTakeover(divergent)))
         .hasMessageContainingAll("refusals/7 at position 1", "{\"value\":14}", "{\"value\":1}");
@@ -73,7 +75,7 @@ class RolloutTest {
     assertThat(replay.exitCode()).isNotZero();
     assertThat(replay.output())
         .startsWith("{\"streamCount\":50,\"recordCount\":49,\"mismatchCount\":1,");
-    assertThat(readState(application)).isEqualTo(takenOver);
+    assertThat(application.readState()).isEqualTo(takenOver);
 
     Rollout rollback = await(deploys.rollBackApplication(application.name));
     assertThat(rollback.hasPreparation()).isFalse();
@@ -90,7 +92,7 @@ class RolloutTest {
   void shadowMismatchRevertsTakeover() {
     SampleApplication application = deployApplication("shadow");
     application.incrementStreams(5);
-    Deployment original = readState(application).getDeployment();
+    Deployment original = application.readState().getDeployment();
     await(deploys.deployTakeover(application.buildRelease(DIVERGES_ON_13)));
 
     assertThatThrownBy(() -> await(application.sendAdd("0", 13)))
@@ -99,11 +101,11 @@ class RolloutTest {
     assertThat(
             Polling.waitUntil(
                 () ->
-                    readState(application).getInstalledGeneration() == 3
+                    application.readState().getInstalledGeneration() == 3
                         && !application.isParked("0"),
                 SampleApplication.TIMEOUT))
         .isTrue();
-    assertThat(readState(application).getDeployment())
+    assertThat(application.readState().getDeployment())
         .isEqualTo(original.toBuilder().setGeneration(3).build());
     assertThat(await(application.sendAdd("0", 13)).getPosition()).isEqualTo(1);
     assertThat(
@@ -217,7 +219,7 @@ class RolloutTest {
       await(deploys.deployRelease(application.buildReleaseWithLibrary(version)));
       await(application.sendAdd("version-" + version, 13));
     }
-    Deployment original = readState(application).getDeployment();
+    Deployment original = application.readState().getDeployment();
     Function<String, CliProcess.Result> patchLibrary =
         expression ->
             CLUSTER.runCommand(
@@ -234,23 +236,13 @@ class RolloutTest {
         .contains("generation 3", "Prepared 2 streams");
 
     assertThat(Deployments.getReferencedReleases(original))
-        .doesNotContain(readState(application).getDeployment().getCurrentRelease());
+        .doesNotContain(application.readState().getDeployment().getCurrentRelease());
     assertThat(await(application.sendAdd("version-1", 1)).getPosition()).isEqualTo(1);
     await(deploys.rollBackApplication(application.name));
-    assertThat(readState(application).getDeployment())
+    assertThat(application.readState().getDeployment())
         .isEqualTo(original.toBuilder().setGeneration(4).build());
   }
 
   private SampleApplication deployApplication(String name) {
-    SampleApplication application = new SampleApplication(CLUSTER, name);
-    await(deploys.deployRelease(application.buildRelease(ORIGINAL)));
-    return application;
-  }
-
-  private ApplicationState readState(SampleApplication application) {
-    return await(deploys.listApplications()).stream()
-        .filter(state -> state.getDeployment().getApplication().equals(application.name))
-        .findFirst()
-        .orElseThrow();
-  }
+    return new SampleApplication(CLUSTER, name).deployOriginal(); }
 }

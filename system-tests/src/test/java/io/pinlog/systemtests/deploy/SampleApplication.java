@@ -1,5 +1,12 @@
 package io.pinlog.systemtests.deploy;
 
+import io.pinlog.api.v1.ApplicationState;
+import io.pinlog.client.DeployClient;
+import io.pinlog.api.v1.JobProgress;
+import io.pinlog.api.v1.MigrationJob;
+import io.pinlog.harness.cluster.Polling;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
 import static io.pinlog.client.Futures.await;
 
 import com.google.protobuf.ByteString;
@@ -31,15 +38,56 @@ final class SampleApplication {
       record Total(long value) {}
       """;
 
-  final String name;
+  /** Lets a test control logic from outside. The releases exempt it from the determinism scan. */
+private static final String HOST_SOURCE = """
+      import java.io.File;
+      class Host {
+        static boolean isFlagSet() {
+          return new File("FLAG_FILE").exists();
+        }
+        static long awaitFlag() {
+          new File("FLAG_FILE.awaited").mkdir();
+          while (!isFlagSet()) {
+            java.util.concurrent.locks.LockSupport.parkNanos(20_000_000);
+          }
+          return 0;
+        }
+        static long getOffset() {
+          return Long.getLong("sample.offset", 0);
+        }
+      }
+      """;
+
+static final String ORIGINAL = "total + amount";
+static final String REFACTORED = "amount + total";
+
+final String name;
   private final Path outputDirectory;
-  private final WorkflowClient workflows;
+  private final WorkflowClient workflows; private final DeployClient deploys;
 
   SampleApplication(ClusterExtension cluster, String name) {
     this.name = name;
     outputDirectory = cluster.getCluster().getDirectory();
-    workflows = new WorkflowClient(cluster.getClient());
-  }
+    workflows = new WorkflowClient(cluster.getClient().withTimeout(TIMEOUT)); deploys = new DeployClient(cluster.getClient()); }
+
+/** Deploys logic version 1 with the {@link #ORIGINAL} expression. */
+SampleApplication deployOriginal() { await(deploys.deployRelease(buildRelease(ORIGINAL))); return this; }
+
+ApplicationState readState() {
+ return await(deploys.listApplications()).stream().filter(state -> state.getDeployment().getApplication().equals(name)).findFirst().orElseThrow(); }
+
+/** Builds a release with only one logic version, which has a migration from any other. */
+Path buildVersion(int version, String totalExpression) { return writeJar(formatLogic(version, totalExpression)); }
+
+/** Creates or deletes the file that {@code Host.isFlagSet} and {@code Host.awaitFlag} test. */
+void setFlag(boolean set) throws IOException { if (set) { Files.createFile(getFlagFile()); } else { Files.delete(getFlagFile()); } }
+
+/** Waits until workflow logic has called {@code Host.awaitFlag}. */
+void waitUntilLogicIsBlocked() { assertThat(Polling.waitUntil(() -> Files.exists(Path.of(getFlagFile() + ".awaited")), TIMEOUT)).isTrue(); }
+
+private Path getFlagFile() { return outputDirectory.resolve(name + ".flag"); }
+
+long readTotal(String key) { return Long.parseLong(await(workflows.getWorkflow(name + "/" + key)).getState().toStringUtf8().replaceAll("\\D", "")); }
 
   /** Builds a release in which logic version N computes the next total with expression N. */
   Path buildRelease(String... totalExpressions) {
@@ -100,7 +148,9 @@ final class SampleApplication {
   }
 
   private Path writeJar(String source) {
-    return writeFile(ReleaseCompiler.compileRelease(COMMON_SOURCE + source));
+    Map<String, byte[]> entries = ReleaseCompiler.compileClasses(COMMON_SOURCE + source, HOST_SOURCE.replace("FLAG_FILE", getFlagFile().toString()));
+entries.put("META-INF/pinlog/deterministic-classes", "Host".getBytes(UTF_8));
+return writeFile(ReleaseCompiler.createJar(entries));
   }
 
   private Path writeFile(byte[] jar) {
@@ -116,7 +166,13 @@ final class SampleApplication {
       @Workflow(type = "%1$s", version = %2$s, startsOn = Add.class)
       class Version%2$s implements Logic<Total, Add> {
         public Total createInitialState() { return new Total(0); }
-        public Total applyEvent(Total state, Add add, Context context) {
+        @Migration(from = 1, through = 9)
+          static Total migrateState(Total state) {
+            long total = state.value();
+            long amount = 0;
+            return new Total(%3$s);
+          }
+          public Total applyEvent(Total state, Add add, Context context) {
           long total = state.value();
           long amount = add.amount();
           Total next = new Total(%3$s);
@@ -144,4 +200,8 @@ final class SampleApplication {
       """
         .formatted(name, version, expression);
   }
+
+
+CompletableFuture<JobProgress> migrateStreams(int sourceVersion, int targetVersion) {
+ return deploys.migrateStreams(MigrationJob.newBuilder().setStreamType(name).setMinSourceVersion(sourceVersion).setMaxSourceVersion(sourceVersion).setTargetVersion(targetVersion).build(), _ -> {}); }
 }

@@ -1,5 +1,15 @@
 package io.pinlog.systemtests.engine;
 
+import java.util.ArrayList;
+import java.io.InputStream;
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import java.net.Proxy;
+import io.pinlog.api.v1.ReadStreamRequest;
+import io.pinlog.api.v1.ReadStreamResponse;
+import java.util.stream.Stream;
+import java.net.URI;
+import io.pinlog.api.v1.UpcastEvents;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
@@ -110,7 +120,7 @@ class WorkflowEvolutionTest {
         .isEqualTo(originalRecords);
     assertThat(originalRecords.getFirst().getPin().getLogicVersion()).isEqualTo(1);
     assertThat(originalRecords.getFirst().getPin().getSchemaVersion()).isEqualTo(1);
-    assertHistoriesReplay("shipment");
+    assertReadPathsUpcastEqually("shipment/late", "Venlo", "Mainz", "Kehl", "Weil"); assertHistoriesReplay("shipment");
     assertHistoriesReplay("claim");
   }
 
@@ -118,7 +128,7 @@ class WorkflowEvolutionTest {
   void firstReleaseOfTheManualBuildsWithJavacAndJar() throws IOException {
     Path root = Path.of(System.getProperty("pinlog.root"));
     Matcher listing =
-        Pattern.compile("(?s)```java\n(.*?)```.*?javac -cp (\\S+)")
+        Pattern.compile("(?s)```java\n(.*?)```")
             .matcher(Files.readString(root.resolve("docs/workflows.md")));
     assertThat(listing.find()).isTrue();
     Path source = Files.writeString(directory.resolve("Wallet.java"), listing.group(1));
@@ -127,7 +137,7 @@ class WorkflowEvolutionTest {
     runTool(
         "javac",
         "-cp",
-        root.resolve(listing.group(2)).toString(),
+        root.resolve("sdk/target/classes").toString(),
         "-d",
         classes,
         source.toString());
@@ -143,7 +153,32 @@ class WorkflowEvolutionTest {
     assertThat(readHistory("wallet/ann")).hasSize(1);
   }
 
-  /** Replays in the cluster, and from an export in this JVM. */
+  private static void assertReadPathsUpcastEqually(String streamId, String... expectedLocations) throws IOException {
+ ReadStreamResponse page = Futures.await(new StoreClient(CLUSTER.getClient()).readStream(ReadStreamRequest.newBuilder().setStreamId(streamId).setUpcast(true).build()));
+ assertThat(page.getRecordsList()).isEqualTo(readHistory(streamId));
+ assertThat(page.getUpcastList()).hasSize(page.getRecordsCount()).flatMap(UpcastEvents::getEventsList).filteredOn(event -> event.getType().equals("Scanned"))
+  .containsExactlyElementsOf(Stream.of(expectedLocations).map(location -> createPayload("Scanned", 2, "{'location':'" + location + "'}")).toList());
+
+ JsonNode records = fetchJson("/v1/streams/" + streamId + "?upcast=true").get("records");
+ assertThat(records.findValues("events")).flatMap(events -> events.findValuesAsText("location")).containsExactly(expectedLocations);
+ assertThat(fetchJson("/v1/streams/" + streamId).findValues("events")).isEmpty();
+ assertThat(CLUSTER.runCommand("stream", "read", streamId, "--upcast", "--json").requireSuccess().parseJson().get("records")).isEqualTo(records);
+
+ List<JsonNode> subscribedEvents = new ArrayList<>();
+ JsonNode changes = null;
+ do {
+  changes = fetchJson("/v1/changes?upcast=true&cursor=" + (changes == null ? "" : changes.get("cursor").asText()));
+  for (JsonNode change : changes.get("changes")) { if (change.get("streamId").asText().equals(streamId)) { subscribedEvents.add(change.get("events")); } }
+ } while (!changes.get("caughtUp").asBoolean());
+ assertThat(subscribedEvents).isEqualTo(records.findValues("events"));
+}
+
+private static JsonNode fetchJson(String target) throws IOException {
+ URI uri = URI.create("http://" + CLUSTER.getCluster().getNode(0).getAddress() + target);
+ try (InputStream body = uri.toURL().openConnection(Proxy.NO_PROXY).getInputStream()) { return new ObjectMapper().readTree(body); }
+}
+
+/** Replays in the cluster, and from an export in this JVM. */
   private void assertHistoriesReplay(String type) throws IOException {
     JobProgress replay =
         Futures.await(

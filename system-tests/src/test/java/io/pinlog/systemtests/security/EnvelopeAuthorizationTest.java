@@ -41,6 +41,7 @@ class EnvelopeAuthorizationTest {
       READ APPLICATION store_query.list_streams store_query.read_changes workflow.get
       READ APPLICATION projection.get_row projection.list_rows projection.merge_rows
       READ APPLICATION deploy.list_generations
+      READ APPLICATION upcast_query.read_stream upcast_query.read_changes
       READ CLUSTER import_query
       WRITE APPLICATION store_command.append store_command.declare_stream_type
       WRITE APPLICATION store_command.handoff.stream_id store_command.handoff.stream_type
@@ -48,7 +49,8 @@ class EnvelopeAuthorizationTest {
       DEPLOY ANY blob.get_status blob.write_chunk blob.read_chunk blob.fetch deploy.inspect_release
       DEPLOY APPLICATION deploy.rollout.deploy deploy.rollout.rollback deploy.rollout.patch
       DEPLOY APPLICATION deploy.rollout.finalize_takeover deploy.job.replay deploy.job.migration
-      DEPLOY APPLICATION projection.rebuild
+      DEPLOY APPLICATION projection.rebuild deploy.rollout.retirement
+      DEPLOY CLUSTER deploy.job.collect_snapshots
       ADMIN ANY token.list token.revoke
       ADMIN CLUSTER token.create import_command cluster.initialize_cluster cluster.declare_lost
       ADMIN CLUSTER cluster.update_map.drain_node cluster.update_map.remove_node cluster.scrub

@@ -48,7 +48,7 @@ public final class DeployExtension implements WorkerExtension {
     executor = context.getExecutor();
     repository = new ApplicationRepository(executor);
     catalog = new ManifestCatalog(repository, context::getRelease);
-    jobs = new PartitionJobs(context);
+    jobs = new PartitionJobs(context, repository::listStates);
   }
 
   @Override

@@ -1,5 +1,9 @@
 package io.pinlog.worker.deploy;
 
+import io.pinlog.api.v1.BlobRequest;
+import io.pinlog.api.v1.Empty;
+import io.pinlog.api.v1.Request;
+import io.pinlog.worker.deploy.plan.RetirementPlanner;
 import static io.pinlog.client.Futures.await;
 
 import com.google.protobuf.ByteString;
@@ -65,7 +69,7 @@ final class RolloutStarter {
               state, request, createPlan(state, request), environment.getTimeMs());
       if (!request.getDryRun()) {
         listNewReleases(request)
-            .forEach(release -> repository.storeManifest(catalog.getManifest(release)));
+            .forEach(this::storeRelease);
       }
       return transition;
     } catch (PinlogException e) {
@@ -76,7 +80,13 @@ final class RolloutStarter {
     }
   }
 
-  private static List<ByteString> listNewReleases(RolloutRequest request) {
+  /** A client may have uploaded the JAR to one node only, and every history will depend on it. */
+private void storeRelease(ByteString release) {
+ await(executor.execute(Request.newBuilder().setBlob(BlobRequest.newBuilder().setRelease(release).setReplicate(Empty.getDefaultInstance())).build()));
+ repository.storeManifest(catalog.getManifest(release));
+}
+
+private static List<ByteString> listNewReleases(RolloutRequest request) {
     return request.hasDeploy()
         ? List.of(request.getDeploy().getRelease())
         : request.getPatch().getReplacementsList().stream()
@@ -112,7 +122,8 @@ final class RolloutStarter {
               request.getShadowMismatch(),
               repository.listGenerations(application),
               catalog::getManifest);
-      case FINALIZE_TAKEOVER -> DeployPlanner.planFinalization(state);
+      case RETIREMENT -> RetirementPlanner.planRetirement(state, request.getRetirement(), new StoredVersionUsage(executor, repository));
+case FINALIZE_TAKEOVER -> DeployPlanner.planFinalization(state);
       case OPERATION_NOT_SET ->
           throw new PinlogException(
               ErrorCode.INVALID_ARGUMENT, "The rollout request has no known operation");

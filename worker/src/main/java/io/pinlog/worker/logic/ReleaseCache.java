@@ -1,5 +1,7 @@
 package io.pinlog.worker.logic;
 
+import java.util.function.Consumer;
+import java.util.Map;
 import com.github.benmanes.caffeine.cache.AsyncLoadingCache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.github.benmanes.caffeine.cache.RemovalCause;
@@ -16,9 +18,18 @@ import java.util.concurrent.Semaphore;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
-/** Loads releases on demand and unloads idle ones. Thread-safe. */
+/** Loads releases on demand, and unloads them when idle or above a size limit. Thread-safe. */
 public final class ReleaseCache implements AutoCloseable {
   public static final Duration IDLE_TIMEOUT = Duration.ofMinutes(10);
+
+/** The measured heap of a small release's classes and codecs. */
+private static final int RELEASE_OVERHEAD_BYTES = 192 << 10;
+
+/** An evicted release that is still in use is reused, so that it is never in memory twice. */
+private final Map<ByteString, Release> evictedReleases = Caffeine.newBuilder().weakValues().executor(Runnable::run).<ByteString, Release>build().asMap();
+
+private volatile Consumer<ByteString> evictionListener = _ -> {};
+
 
   private static final Duration CLEANUP_INTERVAL = Duration.ofSeconds(10);
 
@@ -34,7 +45,7 @@ public final class ReleaseCache implements AutoCloseable {
   public ReleaseCache(
       Function<ByteString, CompletableFuture<byte[]>> downloader,
       LogicWatchdog watchdog,
-      WorkerEnvironment environment) {
+      WorkerEnvironment environment, long maxBytes) {
     this.downloader = downloader;
     this.watchdog = watchdog;
     this.environment = environment;
@@ -43,11 +54,10 @@ public final class ReleaseCache implements AutoCloseable {
             .expireAfterAccess(IDLE_TIMEOUT)
             .ticker(environment::getNanoTime)
             .executor(Runnable::run)
-            .removalListener(ReleaseCache::closeRelease)
-            .buildAsync(
-                (id, executor) ->
-                    downloadJar(id)
-                        .thenApplyAsync(jar -> loadRelease(id, jar), Thread::startVirtualThread));
+            .maximumWeight(maxBytes)
+// A release that outweighed the cache would be loaded again for every step.
+.weigher((ByteString id, Release release) -> (int) Math.min(maxBytes / 2, RELEASE_OVERHEAD_BYTES + release.getArchive().getAllocatedBytes()))
+.removalListener(this::closeRelease).buildAsync((id, executor) -> fetchRelease(id));
     var _ =
         environment.startTicker(CLEANUP_INTERVAL, releases.synchronous()::cleanUp, closeRequest);
   }
@@ -59,13 +69,21 @@ public final class ReleaseCache implements AutoCloseable {
     return Futures.await(releases.get(id));
   }
 
-  @Override
+  /** Sets the callback that drops other references to a release that exceeded the size limit. */
+public void setEvictionListener(Consumer<ByteString> listener) { evictionListener = listener; }
+
+@Override
   public void close() {
     closeRequest.complete(true);
     releases.synchronous().invalidateAll();
   }
 
-  private CompletableFuture<byte[]> downloadJar(ByteString id) {
+  private CompletableFuture<Release> fetchRelease(ByteString id) {
+ Release evicted = evictedReleases.remove(id);
+ return evicted != null ? CompletableFuture.completedFuture(evicted) : downloadJar(id).thenApplyAsync(jar -> loadRelease(id, jar), Thread::startVirtualThread);
+}
+
+private CompletableFuture<byte[]> downloadJar(ByteString id) {
     return downloader
         .apply(id)
         .exceptionally(
@@ -94,10 +112,10 @@ public final class ReleaseCache implements AutoCloseable {
     }
   }
 
-  private static void closeRelease(
+  private void closeRelease(
       @Nullable ByteString id, @Nullable Release release, RemovalCause cause) {
     if (release != null) {
-      Thread.startVirtualThread(release::close);
+      Thread.startVirtualThread(release::close); if (cause == RemovalCause.SIZE) { evictedReleases.put(release.getId(), release); Thread.startVirtualThread(() -> evictionListener.accept(release.getId())); }
     }
   }
 }

@@ -1,5 +1,6 @@
 package io.pinlog.worker.stream;
 
+import com.google.protobuf.ByteString;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import io.pinlog.worker.logic.LogicWatchdog;
@@ -43,7 +44,9 @@ final class StreamCache {
     }
   }
 
-  List<String> listStreamIds(Predicate<CachedStream> filter) {
+  void removeStreamsOfRelease(ByteString release) { streams.invalidateAll(listStreamIds(stream -> stream.findState(release) != null)); }
+
+List<String> listStreamIds(Predicate<CachedStream> filter) {
     return streams.asMap().values().stream()
         .filter(filter)
         .map(stream -> stream.getHead().getStreamId())

@@ -25,8 +25,8 @@ final class StreamMigration {
   private final boolean dryRun;
   private boolean importIncomplete;
 
-  StreamMigration(UUID id, Set<Integer> sourceVersions, int targetVersion, boolean dryRun) {
-    this.requestId = Tasks.RESERVED_REQUEST_ID_PREFIX + "migration:" + id;
+  StreamMigration(String requestId, Set<Integer> sourceVersions, int targetVersion, boolean dryRun) {
+    this.requestId = requestId;
     this.sourceVersions = sourceVersions;
     this.targetVersion = targetVersion;
     this.dryRun = dryRun;
@@ -47,7 +47,7 @@ final class StreamMigration {
     }
     VersionAssignment target =
         Deployments.findAssignment(session.getDeployment(), session.streamType, targetVersion);
-    if (target == null) {
+    if (target == null || target.getRetiring()) {
       throw new PinlogException(session.createUnservedFailure("logic version " + targetVersion));
     }
     // The sweep finds only streams whose last record is an imported one.

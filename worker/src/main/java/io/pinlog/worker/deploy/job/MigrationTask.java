@@ -1,5 +1,11 @@
 package io.pinlog.worker.deploy.job;
 
+import io.pinlog.api.v1.FindRecordRequest;
+import io.pinlog.client.StoreClient;
+import io.pinlog.api.Tasks;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import java.util.UUID;
+import static io.pinlog.client.Futures.await;
 import io.pinlog.api.Deployments;
 import io.pinlog.api.PinlogException;
 import io.pinlog.api.v1.ErrorCode;
@@ -19,7 +25,11 @@ final class MigrationTask implements StreamTask {
   private final MigrationJob job;
   private final Set<Integer> sourceVersions = new HashSet<>();
 
-  MigrationTask(WorkerContext context, MigrationJob job) {
+  /** The same after a failover, so that the job recognizes the streams that it has migrated. */
+private final String requestId;
+
+MigrationTask(WorkerContext context, String jobId, MigrationJob job) {
+requestId = Tasks.RESERVED_REQUEST_ID_PREFIX + "migration:" + UUID.nameUUIDFromBytes(jobId.getBytes(UTF_8));
     this.context = context;
     this.job = job;
   }
@@ -61,21 +71,22 @@ final class MigrationTask implements StreamTask {
     scan.processStreams(
         ListStreamsRequest.newBuilder()
             .setStreamType(job.getStreamType())
-            .addAllLogicVersions(sourceVersions)
+            .addAllLogicVersions(sourceVersions).addLogicVersions(job.getTargetVersion())
             .build(),
         this);
   }
 
   @Override
   public boolean selectsStream(StreamHead head) {
-    return head.getStatus() == StreamStatus.STREAM_OPEN;
+    return isOnTargetVersion(head) ? head.getMigrated() : head.getStatus() == StreamStatus.STREAM_OPEN;
   }
 
   @Override
   public long processStream(StreamHead head) {
-    return context.migrateStream(
-            head.getStreamId(), sourceVersions, job.getTargetVersion(), job.getDryRun())
-        ? 1
-        : 0;
-  }
+    String streamId = head.getStreamId();
+if (!isOnTargetVersion(head) && context.migrateStream(streamId, requestId, sourceVersions, job.getTargetVersion(), job.getDryRun())) { return 1; }
+FindRecordRequest request = FindRecordRequest.newBuilder().setStreamId(streamId).setRequestId(requestId).build();
+return !job.getDryRun() && await(new StoreClient(context.getExecutor()).findRecord(request)).hasRecord() ? 1 : 0; }
+
+private boolean isOnTargetVersion(StreamHead head) { return head.getPin().getLogicVersion() == job.getTargetVersion(); }
 }

@@ -1,5 +1,8 @@
 package io.pinlog.worker.deploy.job;
 
+import io.pinlog.api.v1.ApplicationState;
+import java.util.List;
+import java.util.function.Supplier;
 import io.pinlog.api.PinlogException;
 import io.pinlog.api.Protocol;
 import io.pinlog.api.v1.ErrorCode;
@@ -36,12 +39,12 @@ public final class PartitionJobs {
     volatile @Nullable PinlogException error;
   }
 
-  private final WorkerContext context;
+  private final WorkerContext context; private final Supplier<List<ApplicationState>> applications;
   private final BackgroundLimiter limiter;
   private final Map<JobKey, RunningJob> jobs = new HashMap<>();
   private Set<Integer> ledGroupIds = Set.of();
 
-  public PartitionJobs(WorkerContext context) {
+  public PartitionJobs(WorkerContext context, Supplier<List<ApplicationState>> applications) { this.applications = applications;
     this.context = context;
     limiter = new BackgroundLimiter(context.getEnvironment());
   }
@@ -114,10 +117,11 @@ public final class PartitionJobs {
       switch (request.getJobCase()) {
         case REPLAY ->
             new ReplayTask(context, key.groupId(), request.getReplay()).replayStreams(scan);
-        case MIGRATION -> new MigrationTask(context, request.getMigration()).migrateStreams(scan);
+        case MIGRATION -> new MigrationTask(context, key.jobId(), request.getMigration()).migrateStreams(scan);
         case HANDOFF ->
             new HandoffTask(context, key.groupId(), request.getHandoff()).handOffPartition(scan);
-        case CANCEL, JOB_NOT_SET ->
+        case COLLECT_SNAPSHOTS -> scan.setRecordCount(SnapshotCollector.collectSnapshots(context, key.groupId(), applications));
+case CANCEL, JOB_NOT_SET ->
             throw new PinlogException(
                 ErrorCode.INVALID_ARGUMENT, "Job " + key.jobId() + " has no known operation");
       }

@@ -32,7 +32,7 @@ public final class StreamScan {
   private static final int MAX_PENDING_PAGE_COUNT = 16;
   private static final int MAX_MESSAGE_LENGTH = 16_000;
 
-  private record Outcome(long recordCount, @Nullable StreamFailure failure) {}
+  private record Outcome(long recordCount, @Nullable StreamFailure failure, boolean unreplayable) {}
 
   private record PendingPage(int headCount, ByteString cursor, List<Future<Outcome>> outcomes) {}
 
@@ -76,7 +76,9 @@ public final class StreamScan {
     return progress.build();
   }
 
-  PartitionState readPartitionState() {
+  void setRecordCount(long recordCount) { progress.setRecordCount(recordCount); }
+
+PartitionState readPartitionState() {
     return Waits.retryOperation(environment, () -> await(store.getPartitionState(groupId)));
   }
 
@@ -133,8 +135,9 @@ public final class StreamScan {
 
   private Outcome processStream(StreamHead head, StreamTask task) {
     try {
-      return new Outcome(Waits.retryOperation(environment, () -> task.processStream(head)), null);
-    } catch (PinlogException e) {
+      return new Outcome(Waits.retryOperation(environment, () -> task.processStream(head)), null, false); } catch (PinlogException e) {
+boolean unreplayable = Waits.retryOperation(environment, () -> task.isUnreplayable(head, e));
+
       // Stopping the job interrupts workflow logic, which then fails through no fault of its own.
       if (threads.isShutdown()) {
         throw e;
@@ -143,14 +146,17 @@ public final class StreamScan {
           e.getFailure().toBuilder().setMessage(truncateMessage(e.getFailure().getMessage()));
       return new Outcome(
           0,
-          StreamFailure.newBuilder().setStreamId(head.getStreamId()).setFailure(failure).build());
+          StreamFailure.newBuilder().setStreamId(head.getStreamId()).setFailure(failure).build(), unreplayable);
     }
   }
 
   private void completePage(PendingPage page, StreamTask task) {
     for (Future<Outcome> future : page.outcomes()) {
       Outcome outcome = await(future);
-      StreamFailure failure = outcome.failure();
+      StreamFailure failure = outcome.failure(); if (failure != null && outcome.unreplayable()) {
+ progress.setUnreplayableCount(progress.getUnreplayableCount() + 1);
+ if (progress.getUnreplayableCount() <= JobPoller.MAX_REPORTED_FAILURES) { progress.addUnreplayableStreamIds(failure.getStreamId()); }
+ continue; }
       if (failure != null || outcome.recordCount() > 0) {
         progress
             .setStreamCount(progress.getStreamCount() + 1)

@@ -1,5 +1,6 @@
 package io.pinlog.worker.deploy.job;
 
+import io.pinlog.api.PinlogException;
 import io.pinlog.api.v1.StreamHead;
 
 /** What a job does with each stream. Thread-safe; every method may be repeated. */
@@ -16,7 +17,10 @@ interface StreamTask {
   /** Makes the results of the processed streams durable before a checkpoint passes them. */
   default void flushResults() {}
 
-  default boolean stopsOnFailure() {
+  /** Returns whether the stream is exempt from {@code failure}, since no release can replay it. */
+default boolean isUnreplayable(StreamHead head, PinlogException failure) { return false; }
+
+default boolean stopsOnFailure() {
     return false;
   }
 }

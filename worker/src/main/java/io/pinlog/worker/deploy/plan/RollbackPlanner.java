@@ -1,5 +1,7 @@
 package io.pinlog.worker.deploy.plan;
 
+import java.util.stream.IntStream;
+import java.util.Set;
 import com.google.protobuf.ByteString;
 import io.pinlog.api.Deployments;
 import io.pinlog.api.PinlogException;
@@ -60,8 +62,17 @@ public final class RollbackPlanner {
           "Application %s: expected a generation from 1 to %d, found %d"
               .formatted(current.getApplication(), current.getGeneration(), targetGeneration));
     }
-    return restoreGeneration(current, targetGeneration, options.getPark(), generations, manifests);
-  }
+    Set<ByteString> retainedReleases = Deployments.getRetainedReleases(state);
+PinlogException refusal = new PinlogException(ErrorCode.CONFLICT,
+ "Generation %d of application %s needs a retired release. Deploy its JAR again, or choose another generation with --to.".formatted(targetGeneration, current.getApplication()));
+Plan plan = restoreGeneration(current, targetGeneration, options.getPark(), generations, release -> {
+ if (!retainedReleases.contains(release)) { throw refusal; }
+ return manifests.apply(release); });
+if (!retainedReleases.contains(plan.deployment().getCurrentRelease()) || !plan.deployment().getStreamTypesList().stream().allMatch(RollbackPlanner::servesStartVersions)) { throw refusal; }
+return plan; }
+
+private static boolean servesStartVersions(StreamTypeDeployment type) {
+ return IntStream.of(type.getStartVersion(), type.getRampVersion()).allMatch(version -> version == 0 || Deployments.findAssignment(type, version) != null); }
 
   /** Returns whether {@code mismatch} concerns the takeover that is not finalized yet. */
   public static boolean isCurrentMismatch(ApplicationState state, ShadowMismatch mismatch) {

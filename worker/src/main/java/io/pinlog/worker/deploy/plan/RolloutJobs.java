@@ -1,5 +1,9 @@
 package io.pinlog.worker.deploy.plan;
 
+import java.util.ArrayList;
+import io.pinlog.api.Deployments;
+import io.pinlog.api.v1.VersionAssignment;
+import static java.util.Objects.requireNonNull;
 import io.pinlog.api.v1.ApplicationState;
 import io.pinlog.api.v1.Deployment;
 import io.pinlog.api.v1.HandoffJob;
@@ -48,7 +52,7 @@ public final class RolloutJobs {
                     + rollout.getPhase()
                     + "/"
                     + rollout.getRequest().getRequestId())
-            .setReplay(createReplayJob(rollout))
+            .setReplay(createReplayJob(rollout).toBuilder().addAllPreviousTargets(listPreviousTargets(state)))
             .build());
   }
 
@@ -93,4 +97,16 @@ public final class RolloutJobs {
         ? List.of()
         : listTargets(rollout, VersionChangeKind.VERSION_TAKEN_OVER);
   }
+
+
+private static List<VersionRelease> listPreviousTargets(ApplicationState state) {
+ Rollout rollout = state.getRollout();
+ if (!rollout.getRequest().getSkipUnreplayable() || rollout.getPhase() != RolloutPhase.ROLLOUT_VERIFYING) { return List.of(); }
+ List<VersionRelease> previousTargets = new ArrayList<>();
+ for (VersionRelease target : listTargets(rollout, VersionChangeKind.VERSION_FINALIZED)) {
+  VersionAssignment assignment = Deployments.findReplayAssignment(state.getDeployment(), target.getStreamType(), target.getLogicVersion());
+  previousTargets.add(target.toBuilder().setRelease(requireNonNull(assignment).getShadowRelease()).build());
+ }
+ return previousTargets;
+}
 }

@@ -1,5 +1,6 @@
 package io.pinlog.worker.deploy.plan;
 
+import java.util.Set;
 import com.google.protobuf.ByteString;
 import io.pinlog.api.Deployments;
 import io.pinlog.api.Failures;
@@ -150,7 +151,8 @@ public final class RolloutTransitions {
             ? "The takeover is refused, and nothing has changed. "
             : "The takeover of generation %d cannot be finalized, and nothing has changed. "
                 .formatted(state.getTakeoverGeneration());
-    return failRollout(updated, cause.toBuilder().setMessage(summary + cause.getMessage()).build());
+    String advice = "\nIf no release can replay this stream, cancel it" + (preparing ? "." : " and run `pinlog finalize --skip-unreplayable`.");
+return failRollout(updated, cause.toBuilder().setMessage(summary + cause.getMessage() + advice).build());
   }
 
   /** Returns {@code rollout} with the progress of its current phase. */
@@ -189,7 +191,11 @@ public final class RolloutTransitions {
             .setParentGeneration(state.getPlannedParentGeneration())
             .clearPlannedDeployment()
             .clearPlannedParentGeneration();
-    boolean shadowed =
+    Set<ByteString> rollbackReleases = Deployments.getRetainedReleases(state);
+rollbackReleases.removeAll(Deployments.getReferencedReleases(next));
+rollbackReleases.remove(state.getRollout().getRequest().getRetirement().getRelease());
+committed.clearRollbackReleases().addAllRollbackReleases(rollbackReleases);
+boolean shadowed =
         next.getStreamTypesList().stream()
             .flatMap(type -> Deployments.listAssignments(type).stream())
             .anyMatch(assignment -> !assignment.getShadowRelease().isEmpty());

@@ -1,5 +1,7 @@
 package io.pinlog.worker.deploy.plan;
 
+import io.pinlog.api.v1.RetirementOptions;
+import io.pinlog.api.v1.RetirementStep;
 import com.google.protobuf.ByteString;
 import io.pinlog.api.Failures;
 import io.pinlog.api.v1.ApplicationState;
@@ -89,7 +91,14 @@ final class ApplicationModel {
         DeployPlanner.planFinalization(state));
   }
 
-  ApplicationModel reportMismatch(long generation) {
+  void retireRelease(String name, RetirementPlanner.VersionUsage usage) {
+ for (RetirementStep step : List.of(RetirementStep.RETIREMENT_FENCE, RetirementStep.RETIREMENT_REMOVE)) {
+  RetirementOptions options = RetirementOptions.newBuilder().setRelease(ByteString.copyFromUtf8(name)).setStep(step).build();
+  startRollout(RolloutRequest.newBuilder().setRetirement(options), RetirementPlanner.planRetirement(state, options, usage)).completeJobs();
+ }
+}
+
+ApplicationModel reportMismatch(long generation) {
     ShadowMismatch mismatch = ShadowMismatch.newBuilder().setGeneration(generation).build();
     return startRollout(
         RolloutRequest.newBuilder().setShadowMismatch(mismatch),

@@ -1,5 +1,6 @@
 package io.pinlog.worker.deploy.plan;
 
+import java.util.Optional;
 import static io.pinlog.api.v1.RolloutPhase.ROLLOUT_HANDING_OFF;
 import static io.pinlog.api.v1.RolloutPhase.ROLLOUT_PREPARING;
 import static io.pinlog.api.v1.RolloutPhase.ROLLOUT_VERIFYING;
@@ -161,4 +162,22 @@ class RolloutPlanningTest {
             () -> model.startDeploy(releaseC, DeployOptions.newBuilder().setRampPercent(25)))
         .hasMessageContaining("--ramp needs");
   }
+
+
+@Test void retiresOnlyTheUnusedOfTwoThousandVersions() {
+ ApplicationModel large = new ApplicationModel();
+ for (int version = 1; version <= 2000; version++) { large.startDeploy(ApplicationModel.createRelease("r" + version, Map.of(version, "code"))).completeJobs(); }
+ RetirementPlanner.VersionUsage usage = (_, version) -> version % 10 == 0 ? Optional.empty() : Optional.of("has streams");
+
+ for (int version = 10; version < 2000; version += 10) {
+  String usedRelease = "r" + (version + 1);
+  assertThatThrownBy(() -> large.retireRelease(usedRelease, usage)).hasMessageContaining("has streams");
+  large.retireRelease("r" + version, usage);
+ }
+ large.startRollback(0, false).completeJobs();
+
+ assertThat(large.getStreamType().getStartVersion()).isEqualTo(1999);
+ assertThat(large.getStreamType().getVersionsCount()).isEqualTo(1801);
+ assertThat(Deployments.getRetainedReleases(large.state)).hasSize(1801);
+}
 }

@@ -1,0 +1,173 @@
+package io.pinlog.worker;
+
+import com.google.protobuf.ByteString;
+import io.pinlog.client.ClusterClient;
+import java.util.stream.Collectors;
+import io.pinlog.client.DeployClient;
+import io.pinlog.api.Deployments;
+import java.time.Duration;
+import java.io.File;
+import io.pinlog.api.v1.GroupInfo;
+import java.util.HashMap;
+import io.pinlog.api.Hashes;
+import java.util.List;
+import io.pinlog.api.v1.ListStreamsRequest;
+import io.pinlog.api.v1.ListStreamsResponse;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import java.util.Map;
+import io.pinlog.api.v1.PartitionState;
+import java.util.regex.Pattern;
+import io.pinlog.client.PinlogClient;
+import io.pinlog.api.PinlogException;
+import io.pinlog.api.v1.ReplayJob;
+import io.pinlog.api.RequestExecutor;
+import io.pinlog.client.StoreClient;
+import java.util.stream.Stream;
+import io.pinlog.api.v1.StreamHead;
+import io.pinlog.api.StreamIds;
+import io.pinlog.api.v1.StreamStatus;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import io.pinlog.api.v1.VersionAssignment;
+import io.pinlog.api.v1.VersionCount;
+import io.pinlog.worker.extension.WorkerContext;
+import static io.pinlog.client.Futures.await;
+import io.pinlog.worker.logic.HistoryReplayer;
+
+/**
+ * Decides whether a worker may take ownership. If the current owners run another Pinlog build or
+ * JDK, it replays a sample of each live logic version, and is refused if it fails on a history that
+ * the owner replays. Without an owner to compare with it is admitted: refusing would stop the
+ * cluster, and every rehydration checks digests anyway.
+ */
+final class RuntimeCheck {
+  /** Ends the owner names of this build and JDK. */
+  static final String OWNER_SUFFIX = "/runtime-" + computeRuntimeId();
+
+  private static final Logger LOG = LoggerFactory.getLogger(RuntimeCheck.class);
+  private static final Duration DETECTION_TIMEOUT = Duration.ofSeconds(5);
+
+  /** Below the time after which the node replaces a worker that has not attached. */
+  private static final Duration SAMPLING_TIMEOUT = Duration.ofSeconds(80);
+
+  private static final int STREAMS_PER_VERSION = 4;
+  private static final int MAX_RECORDS_PER_STREAM = 50_000;
+
+  private record Version(String streamType, int logicVersion) {}
+
+  private final PinlogClient client;
+  private final WorkerContext context;
+  private final StoreClient store;
+  private final long startNanos;
+  private final Map<Version, Integer> sampleCounts = new HashMap<>();
+
+  RuntimeCheck(PinlogClient client, WorkerContext context) {
+    this.client = client;
+    this.context = context;
+    store = new StoreClient(client);
+    startNanos = context.getEnvironment().getNanoTime();
+  }
+
+  /** Blocks until it has decided. */
+  boolean admitsWorker() {
+    List<GroupInfo> partitions;
+    try {
+      RequestExecutor executor = client.withTimeout(DETECTION_TIMEOUT);
+      partitions = await(new ClusterClient(executor).listPartitions());
+      if (partitions.isEmpty() || !hasOtherRuntime(await(new StoreClient(executor).getPartitionState(partitions.getFirst().getGroupId())))) {
+        return true;
+      }
+    } catch (PinlogException e) {
+      LOG.debug("The runtime of the current owners is unknown", e);
+      return true;
+    }
+    for (GroupInfo partition : partitions) {
+      try {
+        if (hasTimeLeft() && !samplePartition(partition.getGroupId())) {
+          return false;
+        }
+      } catch (PinlogException e) {
+        LOG.warn("Cannot sample partition {}: {}", partition.getGroupId(), e.getMessage());
+      }
+    }
+    LOG.info("This build and JDK replayed a sample of {} logic versions{}", sampleCounts.size(), hasTimeLeft() ? "" : " before the timeout");
+    return true;
+  }
+
+  private static boolean hasOtherRuntime(PartitionState state) {
+    return state.getApplicationsList().stream()
+        .flatMap(application -> application.getRangesList().stream())
+        .map(range -> range.getOwnership().getOwner())
+        .anyMatch(owner -> !owner.isEmpty() && !owner.endsWith(OWNER_SUFFIX));
+  }
+
+  private boolean samplePartition(int groupId) {
+    PartitionState state = await(store.getPartitionState(groupId));
+    ListStreamsRequest.Builder request = ListStreamsRequest.newBuilder().addStatuses(StreamStatus.STREAM_OPEN);
+    do {
+      request.clearLogicVersions();
+      for (VersionCount count : state.getVersionCountsList()) {
+        if (count.getOpenCount() > 0 && needsSample(new Version(count.getStreamType(), count.getLogicVersion()))) {
+          request.addLogicVersions(count.getLogicVersion());
+        }
+      }
+      if (request.getLogicVersionsCount() == 0) {
+        break;
+      }
+      ListStreamsResponse page = await(store.listStreams(groupId, request.build()));
+      if (!page.getHeadsList().stream().allMatch(head -> sampleStream(state, head))) {
+        return false;
+      }
+      request.setCursor(page.getCursor());
+    } while (!request.getCursor().isEmpty() && hasTimeLeft());
+    return true;
+  }
+
+  /** Returns false if the stream's owner replays it and this worker does not. */
+  private boolean sampleStream(PartitionState state, StreamHead head) {
+    String streamId = head.getStreamId();
+    Version version = new Version(StreamIds.getType(streamId), head.getPin().getLogicVersion());
+    if (head.hasParking() || head.getNextPosition() > MAX_RECORDS_PER_STREAM || !needsSample(version) || !hasTimeLeft()) {
+      return true;
+    }
+    ByteString release = state.getApplicationsList().stream()
+        .flatMap(application -> Stream.ofNullable(Deployments.findAssignment(application.getDeploymentsList().getLast(), version.streamType(), version.logicVersion())))
+        .map(VersionAssignment::getRelease).findAny().orElse(ByteString.EMPTY);
+    if (release.isEmpty()) {
+      return true;
+    }
+    sampleCounts.merge(version, 1, Integer::sum);
+    try {
+      context.verifyStream(streamId, pin -> pin.equals(head.getPin()) ? release : ByteString.EMPTY);
+      return true;
+    } catch (PinlogException e) {
+      if (!HistoryReplayer.isReplayFailure(e)) {
+        throw e;
+      }
+      ReplayJob job = ReplayJob.newBuilder().setStreamId(streamId).build();
+      if (await(new DeployClient(client).replayStreams(job, _ -> {})).getFailureCount() > 0) {
+        return true;
+      }
+      LOG.error("This worker takes no ownership, because its build or JDK fails on a history that the current owner replays: {}", e.getMessage());
+      return false;
+    }
+  }
+
+  private boolean needsSample(Version version) {
+    return sampleCounts.getOrDefault(version, 0) < STREAMS_PER_VERSION;
+  }
+
+  private boolean hasTimeLeft() {
+    return context.getEnvironment().getNanoTime() - startNanos < SAMPLING_TIMEOUT.toNanos();
+  }
+
+  /** Uses the names and sizes of the JARs, because reading them would delay every restart. */
+  private static String computeRuntimeId() {
+    String description = Stream.concat(
+            Stream.of("java.runtime.version", "java.vendor", "os.arch").map(System::getProperty),
+            Pattern.compile(File.pathSeparator).splitAsStream(System.getProperty("java.class.path"))
+                .map(File::new).map(file -> file.getName() + ":" + file.length()).sorted())
+        .collect(Collectors.joining("\n"));
+    return Hashes.formatHex(Hashes.computeSha256(description.getBytes(UTF_8)).substring(0, 4));
+  }
+}
