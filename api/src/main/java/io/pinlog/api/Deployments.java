@@ -1,9 +1,9 @@
 package io.pinlog.api;
 
-import io.pinlog.api.v1.ApplicationState;
-import io.pinlog.api.v1.SnapshotKey;
 import com.google.protobuf.ByteString;
+import io.pinlog.api.v1.ApplicationState;
 import io.pinlog.api.v1.Deployment;
+import io.pinlog.api.v1.SnapshotKey;
 import io.pinlog.api.v1.StreamTypeDeployment;
 import io.pinlog.api.v1.VersionAssignment;
 import java.util.LinkedHashSet;
@@ -103,18 +103,21 @@ public final class Deployments {
     return null;
   }
 
+  /** Returns the releases that the application uses, is about to use, or can roll back to. */
+  public static Set<ByteString> getRetainedReleases(ApplicationState state) {
+    Set<ByteString> releases = getReferencedReleases(state.getDeployment());
+    releases.addAll(getReferencedReleases(state.getPlannedDeployment()));
+    releases.addAll(state.getRollbackReleasesList());
+    return releases;
+  }
 
-/** Returns the releases that the application uses, is about to use, or can roll back to. */
-public static Set<ByteString> getRetainedReleases(ApplicationState state) {
- Set<ByteString> releases = getReferencedReleases(state.getDeployment());
- releases.addAll(getReferencedReleases(state.getPlannedDeployment()));
- releases.addAll(state.getRollbackReleasesList());
- return releases;
-}
-
-/** Returns whether the snapshot's release serves or shadows its stream in {@code deployment}. */
-public static boolean usesSnapshot(Deployment deployment, SnapshotKey snapshot) {
- VersionAssignment assignment = findReplayAssignment(deployment, StreamIds.getType(snapshot.getStreamId()), snapshot.getLogicVersion());
- return assignment != null && (assignment.getRelease().equals(snapshot.getRelease()) || assignment.getShadowRelease().equals(snapshot.getRelease()));
-}
+  /** Returns whether the snapshot's release serves or shadows its stream in {@code deployment}. */
+  public static boolean usesSnapshot(Deployment deployment, SnapshotKey snapshot) {
+    VersionAssignment assignment =
+        findReplayAssignment(
+            deployment, StreamIds.getType(snapshot.getStreamId()), snapshot.getLogicVersion());
+    return assignment != null
+        && (assignment.getRelease().equals(snapshot.getRelease())
+            || assignment.getShadowRelease().equals(snapshot.getRelease()));
+  }
 }

@@ -66,15 +66,23 @@ public final class RequestValidator {
                   MAX_PARKING_REASON_LENGTH);
       case PUT_SNAPSHOTS ->
           command.getPutSnapshots().getSnapshotsList().forEach(RequestValidator::validateSnapshot);
-      case DELETE_SNAPSHOTS -> command.getDeleteSnapshots().getKeysList().forEach(key -> validateStream(key.getStreamId()).checkHash("release", key.getRelease()));
-case WRITE_VALUES -> validateWriteValues(command.getWriteValues());
+      case DELETE_SNAPSHOTS ->
+          command
+              .getDeleteSnapshots()
+              .getKeysList()
+              .forEach(
+                  key -> validateStream(key.getStreamId()).checkHash("release", key.getRelease()));
+      case WRITE_VALUES -> validateWriteValues(command.getWriteValues());
       case OPERATION_NOT_SET -> throw checker.createException("a known operation", "none");
     }
     checker.checkLimit("bytes", command.getSerializedSize(), MAX_COMMAND_BYTES);
   }
 
   private static void validateQuery(StoreQuery query) {
-    FieldChecker checker = new FieldChecker("Store", "query"); if (query.getReadStream().getUpcast() || query.getReadChanges().getUpcast()) { throw checker.createException("upcast only in an upcast_query", "it in a store_query"); }
+    FieldChecker checker = new FieldChecker("Store", "query");
+    if (query.getReadStream().getUpcast() || query.getReadChanges().getUpcast()) {
+      throw checker.createException("upcast only in an upcast_query", "it in a store_query");
+    }
     switch (query.getOperationCase()) {
       case READ_STREAM ->
           validateStream(query.getReadStream().getStreamId())

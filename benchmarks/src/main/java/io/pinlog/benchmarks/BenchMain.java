@@ -1,7 +1,7 @@
 package io.pinlog.benchmarks;
 
-import io.pinlog.benchmarks.deploy.VersionsScenario;
 import io.pinlog.benchmarks.deploy.DeployScenario;
+import io.pinlog.benchmarks.deploy.VersionsScenario;
 import io.pinlog.benchmarks.faults.FaultsScenario;
 import io.pinlog.benchmarks.imports.ImportScenario;
 import io.pinlog.benchmarks.throughput.AppendScenario;
@@ -22,7 +22,8 @@ import picocli.CommandLine.ScopeType;
       DeployScenario.class,
       FaultsScenario.class,
       ImportScenario.class,
-      StepsScenario.class, VersionsScenario.class,
+      StepsScenario.class,
+      VersionsScenario.class,
     })
 public final class BenchMain {
   private BenchMain() {}

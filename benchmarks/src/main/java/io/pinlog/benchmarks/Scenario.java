@@ -44,9 +44,13 @@ public abstract class Scenario implements Callable<Integer> {
   @Option(names = "--heap", description = "The heap limit of each local store and worker.")
   private String heapSize;
 
-protected Scenario() { this("3g"); }
+  protected Scenario() {
+    this("3g");
+  }
 
-protected Scenario(String defaultHeapSize) { heapSize = defaultHeapSize; }
+  protected Scenario(String defaultHeapSize) {
+    heapSize = defaultHeapSize;
+  }
 
   /** Measures and audits, and returns the count of acknowledged writes. */
   protected abstract long runScenario(ScenarioRun run) throws Exception;

@@ -1,7 +1,5 @@
 package io.pinlog.client;
 
-import io.pinlog.api.v1.RetirementOptions;
-import io.pinlog.api.v1.RetirementStep;
 import com.google.protobuf.ByteString;
 import io.pinlog.api.PinlogException;
 import io.pinlog.api.Protocol;
@@ -22,6 +20,8 @@ import io.pinlog.api.v1.ReleaseManifest;
 import io.pinlog.api.v1.ReplayJob;
 import io.pinlog.api.v1.Request;
 import io.pinlog.api.v1.Response;
+import io.pinlog.api.v1.RetirementOptions;
+import io.pinlog.api.v1.RetirementStep;
 import io.pinlog.api.v1.RollbackOptions;
 import io.pinlog.api.v1.Rollout;
 import io.pinlog.api.v1.RolloutPhase;
@@ -93,31 +93,48 @@ public final class DeployClient {
   }
 
   /**
- * Verifies every history of the versions that were taken over, then ends shadow execution.
- *
- * @param skipUnreplayable skips closed streams that the previous release cannot replay either
- */
-public CompletableFuture<Rollout> finalizeTakeover(String application, boolean skipUnreplayable, Consumer<Rollout> listener) {
- return runRollout(createRequest(application).setFinalizeTakeover(Empty.getDefaultInstance()).setSkipUnreplayable(skipUnreplayable).build(), listener); }
+   * Verifies every history of the versions that were taken over, then ends shadow execution.
+   *
+   * @param skipUnreplayable skips closed streams that the previous release cannot replay either
+   */
+  public CompletableFuture<Rollout> finalizeTakeover(
+      String application, boolean skipUnreplayable, Consumer<Rollout> listener) {
+    return runRollout(
+        createRequest(application)
+            .setFinalizeTakeover(Empty.getDefaultInstance())
+            .setSkipUnreplayable(skipUnreplayable)
+            .build(),
+        listener);
+  }
 
-/** Removes a release and its logic versions. Fails with {@code CONFLICT} if it is needed. */
-public CompletableFuture<Rollout> retireRelease(String application, ByteString release, boolean dryRun) {
- RolloutRequest template = createRequest(application).setDryRun(dryRun).setRetirement(RetirementOptions.newBuilder().setRelease(release)).build();
-return runOnThread(() -> {
- try {
-  Rollout fence = runRetirementStep(template, RetirementStep.RETIREMENT_FENCE);
-  return dryRun ? fence : runRetirementStep(template, RetirementStep.RETIREMENT_REMOVE);
- } catch (PinlogException e) {
-  if (e.getCode() == ErrorCode.CONFLICT) { runRetirementStep(template, RetirementStep.RETIREMENT_CANCEL); }
-  throw e;
- }
-}); }
+  /** Removes a release and its logic versions. Fails with {@code CONFLICT} if it is needed. */
+  public CompletableFuture<Rollout> retireRelease(
+      String application, ByteString release, boolean dryRun) {
+    RolloutRequest template =
+        createRequest(application)
+            .setDryRun(dryRun)
+            .setRetirement(RetirementOptions.newBuilder().setRelease(release))
+            .build();
+    return runOnThread(
+        () -> {
+          try {
+            Rollout fence = runRetirementStep(template, RetirementStep.RETIREMENT_FENCE);
+            return dryRun ? fence : runRetirementStep(template, RetirementStep.RETIREMENT_REMOVE);
+          } catch (PinlogException e) {
+            if (e.getCode() == ErrorCode.CONFLICT) {
+              runRetirementStep(template, RetirementStep.RETIREMENT_CANCEL);
+            }
+            throw e;
+          }
+        });
+  }
 
-private Rollout runRetirementStep(RolloutRequest template, RetirementStep step) {
- RolloutRequest.Builder request = template.toBuilder().setRequestId(template.getRequestId() + "-" + step.getNumber());
- request.getRetirementBuilder().setStep(step);
- return Futures.await(runRollout(request.build(), rollout -> {}));
-}
+  private Rollout runRetirementStep(RolloutRequest template, RetirementStep step) {
+    RolloutRequest.Builder request =
+        template.toBuilder().setRequestId(template.getRequestId() + "-" + step.getNumber());
+    request.getRetirementBuilder().setStep(step);
+    return Futures.await(runRollout(request.build(), rollout -> {}));
+  }
 
   /** Starts a rollout, or attaches to the one that has the same request ID. */
   public CompletableFuture<Rollout> runRollout(RolloutRequest request, Consumer<Rollout> listener) {
@@ -168,10 +185,12 @@ private Rollout runRetirementStep(RolloutRequest template, RetirementStep step) 
   }
 
   /** Deletes the snapshots that no release reads. The result's record count is their number. */
-public CompletableFuture<JobProgress> collectSnapshots() {
- return runJob(JobRequest.newBuilder().setCollectSnapshots(Empty.getDefaultInstance()), progress -> {}); }
+  public CompletableFuture<JobProgress> collectSnapshots() {
+    return runJob(
+        JobRequest.newBuilder().setCollectSnapshots(Empty.getDefaultInstance()), progress -> {});
+  }
 
-public CompletableFuture<List<ApplicationState>> listApplications() {
+  public CompletableFuture<List<ApplicationState>> listApplications() {
     return callCoordinator(
             DeployRequest.newBuilder().setListApplications(Empty.getDefaultInstance()))
         .thenApply(response -> response.getApplications().getApplicationsList());

@@ -75,7 +75,11 @@ public final class JobPoller {
               Math.max(sum.getEstimatedRemainingMs(), progress.getEstimatedRemainingMs()));
       progress.getFailuresList().stream()
           .limit(MAX_REPORTED_FAILURES - sum.getFailuresCount())
-          .forEach(sum::addFailures); sum.setUnreplayableCount(sum.getUnreplayableCount() + progress.getUnreplayableCount()); progress.getUnreplayableStreamIdsList().stream().limit(MAX_REPORTED_FAILURES - sum.getUnreplayableStreamIdsCount()).forEach(sum::addUnreplayableStreamIds);
+          .forEach(sum::addFailures);
+      sum.setUnreplayableCount(sum.getUnreplayableCount() + progress.getUnreplayableCount());
+      progress.getUnreplayableStreamIdsList().stream()
+          .limit(MAX_REPORTED_FAILURES - sum.getUnreplayableStreamIdsCount())
+          .forEach(sum::addUnreplayableStreamIds);
     }
     return sum.build();
   }

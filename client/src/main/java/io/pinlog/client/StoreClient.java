@@ -1,9 +1,5 @@
 package io.pinlog.client;
 
-import io.pinlog.api.v1.DeleteSnapshotsRequest;
-import io.pinlog.api.v1.ListUnusedSnapshotsRequest;
-import io.pinlog.api.v1.ListUnusedSnapshotsResponse;
-import io.pinlog.api.v1.SnapshotKey;
 import com.google.protobuf.ByteString;
 import io.pinlog.api.PinlogException;
 import io.pinlog.api.RequestExecutor;
@@ -12,6 +8,7 @@ import io.pinlog.api.StreamIds;
 import io.pinlog.api.v1.AppendRequest;
 import io.pinlog.api.v1.AppendResponse;
 import io.pinlog.api.v1.DeclareStreamTypeRequest;
+import io.pinlog.api.v1.DeleteSnapshotsRequest;
 import io.pinlog.api.v1.Deployment;
 import io.pinlog.api.v1.Empty;
 import io.pinlog.api.v1.ErrorCode;
@@ -25,6 +22,8 @@ import io.pinlog.api.v1.ListDueTasksRequest;
 import io.pinlog.api.v1.ListDueTasksResponse;
 import io.pinlog.api.v1.ListStreamsRequest;
 import io.pinlog.api.v1.ListStreamsResponse;
+import io.pinlog.api.v1.ListUnusedSnapshotsRequest;
+import io.pinlog.api.v1.ListUnusedSnapshotsResponse;
 import io.pinlog.api.v1.LoadStreamRequest;
 import io.pinlog.api.v1.LoadStreamResponse;
 import io.pinlog.api.v1.PartitionState;
@@ -39,6 +38,7 @@ import io.pinlog.api.v1.Request;
 import io.pinlog.api.v1.SetParkingRequest;
 import io.pinlog.api.v1.SlotRange;
 import io.pinlog.api.v1.Snapshot;
+import io.pinlog.api.v1.SnapshotKey;
 import io.pinlog.api.v1.StoreCommand;
 import io.pinlog.api.v1.StoreQuery;
 import io.pinlog.api.v1.StoreResponse;
@@ -131,13 +131,22 @@ public final class StoreClient {
             .setPutSnapshots(PutSnapshotsRequest.newBuilder().addAllSnapshots(snapshots)));
   }
 
-  public CompletableFuture<ListUnusedSnapshotsResponse> listUnusedSnapshots(int groupId, ListUnusedSnapshotsRequest request) {
- return executeQuery(targetGroup(groupId), StoreQuery.newBuilder().setListUnusedSnapshots(request), StoreResponse::getListUnusedSnapshots); }
+  public CompletableFuture<ListUnusedSnapshotsResponse> listUnusedSnapshots(
+      int groupId, ListUnusedSnapshotsRequest request) {
+    return executeQuery(
+        targetGroup(groupId),
+        StoreQuery.newBuilder().setListUnusedSnapshots(request),
+        StoreResponse::getListUnusedSnapshots);
+  }
 
-public CompletableFuture<Empty> deleteSnapshots(int groupId, List<SnapshotKey> keys) {
- return executeCommand(targetGroup(groupId), StoreCommand.newBuilder().setDeleteSnapshots(DeleteSnapshotsRequest.newBuilder().addAllKeys(keys))); }
+  public CompletableFuture<Empty> deleteSnapshots(int groupId, List<SnapshotKey> keys) {
+    return executeCommand(
+        targetGroup(groupId),
+        StoreCommand.newBuilder()
+            .setDeleteSnapshots(DeleteSnapshotsRequest.newBuilder().addAllKeys(keys)));
+  }
 
-public CompletableFuture<Empty> writeValues(int groupId, WriteValuesRequest request) {
+  public CompletableFuture<Empty> writeValues(int groupId, WriteValuesRequest request) {
     return executeCommand(targetGroup(groupId), StoreCommand.newBuilder().setWriteValues(request));
   }
 
@@ -288,7 +297,8 @@ public CompletableFuture<Empty> writeValues(int groupId, WriteValuesRequest requ
   private <T> CompletableFuture<T> executeQuery(
       Request.Builder target, StoreQuery.Builder query, Function<StoreResponse, T> getResult) {
     boolean upcast = query.getReadStream().getUpcast() || query.getReadChanges().getUpcast();
-return executeRequest(upcast ? target.setUpcastQuery(query) : target.setStoreQuery(query), getResult);
+    return executeRequest(
+        upcast ? target.setUpcastQuery(query) : target.setStoreQuery(query), getResult);
   }
 
   private <T> CompletableFuture<T> executeRequest(

@@ -62,7 +62,7 @@ public final class Subscription {
 
   private boolean upcast;
 
-private Subscription(RequestExecutor executor, SubscriptionCheckpoint checkpoint) {
+  private Subscription(RequestExecutor executor, SubscriptionCheckpoint checkpoint) {
     store = new StoreClient(executor);
     streamTypes = checkpoint.getStreamTypesList();
     List<GroupInfo> groups = Futures.await(new ClusterClient(executor).listPartitions());
@@ -116,9 +116,11 @@ private Subscription(RequestExecutor executor, SubscriptionCheckpoint checkpoint
   }
 
   /** Adds to each change its input in the current shape. Call it before the first poll. */
-public void setUpcast(boolean upcast) { this.upcast = upcast; }
+  public void setUpcast(boolean upcast) {
+    this.upcast = upcast;
+  }
 
-/**
+  /**
    * Returns the next records of one partition, or an empty list if none arrive within {@code
    * timeout}. After a {@link PinlogException}, polling again continues without loss.
    */
@@ -169,7 +171,8 @@ public void setUpcast(boolean upcast) { this.upcast = upcast; }
       CompletableFuture<ReadChangesResponse> response =
           store.readChanges(
               ReadChangesRequest.newBuilder()
-                  .setCursor(partition.cursor).setUpcast(upcast)
+                  .setCursor(partition.cursor)
+                  .setUpcast(upcast)
                   .addAllStreamTypes(streamTypes)
                   .build());
       response.whenComplete((result, error) -> completedPages.add(new Page(partition, response)));

@@ -45,7 +45,8 @@ public final class VersionCounts {
             left.toBuilder()
                 .setOpenCount(left.getOpenCount() + right.getOpenCount())
                 .setClosedCount(left.getClosedCount() + right.getClosedCount())
-                .setParkedCount(left.getParkedCount() + right.getParkedCount()).setMigratedCount(left.getMigratedCount() + right.getMigratedCount())
+                .setParkedCount(left.getParkedCount() + right.getParkedCount())
+                .setMigratedCount(left.getMigratedCount() + right.getMigratedCount())
                 .build());
   }
 }

@@ -68,11 +68,14 @@ public final class Inputs {
   }
 
   /** Returns whether the record's payload is an application's event, not one of Pinlog's own. */
-public static boolean hasEvent(StreamRecord record) {
- return switch (record.getKind()) { case EVENT, SIGNAL, TIMER_FIRED, EFFECT_FINISHED -> record.hasPayload(); default -> false; };
-}
+  public static boolean hasEvent(StreamRecord record) {
+    return switch (record.getKind()) {
+      case EVENT, SIGNAL, TIMER_FIRED, EFFECT_FINISHED -> record.hasPayload();
+      default -> false;
+    };
+  }
 
-/** Returns the payload that the logic receives: the downcast one, if there is one. */
+  /** Returns the payload that the logic receives: the downcast one, if there is one. */
   public static Payload getDeliveredPayload(StreamRecord record) {
     return record.hasDeliveredPayload() ? record.getDeliveredPayload() : record.getPayload();
   }

@@ -157,9 +157,11 @@ public final class WorkflowDefinition {
   }
 
   /** Returns whether the payload has an old shape for which this version has an upcaster. */
-public boolean needsUpcasting(Payload payload) { return canReadPayload(payload) && eventReader.needsUpcasting(payload); }
+  public boolean needsUpcasting(Payload payload) {
+    return canReadPayload(payload) && eventReader.needsUpcasting(payload);
+  }
 
-/** Returns the classes that the engine calls or instantiates by reflection, logic first. */
+  /** Returns the classes that the engine calls or instantiates by reflection, logic first. */
   public List<Class<?>> getRootClasses() {
     Set<Class<?>> classes = new LinkedHashSet<>();
     codecs.collectClasses(stateType, classes);

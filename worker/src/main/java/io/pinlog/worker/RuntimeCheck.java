@@ -1,38 +1,39 @@
 package io.pinlog.worker;
 
+import static io.pinlog.client.Futures.await;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.google.protobuf.ByteString;
-import io.pinlog.client.ClusterClient;
-import java.util.stream.Collectors;
-import io.pinlog.client.DeployClient;
 import io.pinlog.api.Deployments;
-import java.time.Duration;
-import java.io.File;
-import io.pinlog.api.v1.GroupInfo;
-import java.util.HashMap;
 import io.pinlog.api.Hashes;
-import java.util.List;
+import io.pinlog.api.PinlogException;
+import io.pinlog.api.RequestExecutor;
+import io.pinlog.api.StreamIds;
+import io.pinlog.api.v1.GroupInfo;
 import io.pinlog.api.v1.ListStreamsRequest;
 import io.pinlog.api.v1.ListStreamsResponse;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
-import java.util.Map;
 import io.pinlog.api.v1.PartitionState;
-import java.util.regex.Pattern;
-import io.pinlog.client.PinlogClient;
-import io.pinlog.api.PinlogException;
 import io.pinlog.api.v1.ReplayJob;
-import io.pinlog.api.RequestExecutor;
-import io.pinlog.client.StoreClient;
-import java.util.stream.Stream;
 import io.pinlog.api.v1.StreamHead;
-import io.pinlog.api.StreamIds;
 import io.pinlog.api.v1.StreamStatus;
-import static java.nio.charset.StandardCharsets.UTF_8;
 import io.pinlog.api.v1.VersionAssignment;
 import io.pinlog.api.v1.VersionCount;
+import io.pinlog.client.ClusterClient;
+import io.pinlog.client.DeployClient;
+import io.pinlog.client.PinlogClient;
+import io.pinlog.client.StoreClient;
 import io.pinlog.worker.extension.WorkerContext;
-import static io.pinlog.client.Futures.await;
 import io.pinlog.worker.logic.HistoryReplayer;
+import java.io.File;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Decides whether a worker may take ownership. If the current owners run another Pinlog build or
@@ -74,7 +75,11 @@ final class RuntimeCheck {
     try {
       RequestExecutor executor = client.withTimeout(DETECTION_TIMEOUT);
       partitions = await(new ClusterClient(executor).listPartitions());
-      if (partitions.isEmpty() || !hasOtherRuntime(await(new StoreClient(executor).getPartitionState(partitions.getFirst().getGroupId())))) {
+      if (partitions.isEmpty()
+          || !hasOtherRuntime(
+              await(
+                  new StoreClient(executor)
+                      .getPartitionState(partitions.getFirst().getGroupId())))) {
         return true;
       }
     } catch (PinlogException e) {
@@ -90,7 +95,10 @@ final class RuntimeCheck {
         LOG.warn("Cannot sample partition {}: {}", partition.getGroupId(), e.getMessage());
       }
     }
-    LOG.info("This build and JDK replayed a sample of {} logic versions{}", sampleCounts.size(), hasTimeLeft() ? "" : " before the timeout");
+    LOG.info(
+        "This build and JDK replayed a sample of {} logic versions{}",
+        sampleCounts.size(),
+        hasTimeLeft() ? "" : " before the timeout");
     return true;
   }
 
@@ -103,11 +111,13 @@ final class RuntimeCheck {
 
   private boolean samplePartition(int groupId) {
     PartitionState state = await(store.getPartitionState(groupId));
-    ListStreamsRequest.Builder request = ListStreamsRequest.newBuilder().addStatuses(StreamStatus.STREAM_OPEN);
+    ListStreamsRequest.Builder request =
+        ListStreamsRequest.newBuilder().addStatuses(StreamStatus.STREAM_OPEN);
     do {
       request.clearLogicVersions();
       for (VersionCount count : state.getVersionCountsList()) {
-        if (count.getOpenCount() > 0 && needsSample(new Version(count.getStreamType(), count.getLogicVersion()))) {
+        if (count.getOpenCount() > 0
+            && needsSample(new Version(count.getStreamType(), count.getLogicVersion()))) {
           request.addLogicVersions(count.getLogicVersion());
         }
       }
@@ -127,12 +137,24 @@ final class RuntimeCheck {
   private boolean sampleStream(PartitionState state, StreamHead head) {
     String streamId = head.getStreamId();
     Version version = new Version(StreamIds.getType(streamId), head.getPin().getLogicVersion());
-    if (head.hasParking() || head.getNextPosition() > MAX_RECORDS_PER_STREAM || !needsSample(version) || !hasTimeLeft()) {
+    if (head.hasParking()
+        || head.getNextPosition() > MAX_RECORDS_PER_STREAM
+        || !needsSample(version)
+        || !hasTimeLeft()) {
       return true;
     }
-    ByteString release = state.getApplicationsList().stream()
-        .flatMap(application -> Stream.ofNullable(Deployments.findAssignment(application.getDeploymentsList().getLast(), version.streamType(), version.logicVersion())))
-        .map(VersionAssignment::getRelease).findAny().orElse(ByteString.EMPTY);
+    ByteString release =
+        state.getApplicationsList().stream()
+            .flatMap(
+                application ->
+                    Stream.ofNullable(
+                        Deployments.findAssignment(
+                            application.getDeploymentsList().getLast(),
+                            version.streamType(),
+                            version.logicVersion())))
+            .map(VersionAssignment::getRelease)
+            .findAny()
+            .orElse(ByteString.EMPTY);
     if (release.isEmpty()) {
       return true;
     }
@@ -148,7 +170,9 @@ final class RuntimeCheck {
       if (await(new DeployClient(client).replayStreams(job, _ -> {})).getFailureCount() > 0) {
         return true;
       }
-      LOG.error("This worker takes no ownership, because its build or JDK fails on a history that the current owner replays: {}", e.getMessage());
+      LOG.error(
+          "This worker takes no ownership, because its build or JDK fails on a history that the current owner replays: {}",
+          e.getMessage());
       return false;
     }
   }
@@ -163,11 +187,16 @@ final class RuntimeCheck {
 
   /** Uses the names and sizes of the JARs, because reading them would delay every restart. */
   private static String computeRuntimeId() {
-    String description = Stream.concat(
-            Stream.of("java.runtime.version", "java.vendor", "os.arch").map(System::getProperty),
-            Pattern.compile(File.pathSeparator).splitAsStream(System.getProperty("java.class.path"))
-                .map(File::new).map(file -> file.getName() + ":" + file.length()).sorted())
-        .collect(Collectors.joining("\n"));
+    String description =
+        Stream.concat(
+                Stream.of("java.runtime.version", "java.vendor", "os.arch", "user.language")
+                    .map(System::getProperty),
+                Pattern.compile(File.pathSeparator)
+                    .splitAsStream(System.getProperty("java.class.path"))
+                    .map(File::new)
+                    .map(file -> file.getName() + ":" + file.length())
+                    .sorted())
+            .collect(Collectors.joining("\n"));
     return Hashes.formatHex(Hashes.computeSha256(description.getBytes(UTF_8)).substring(0, 4));
   }
 }

@@ -146,11 +146,17 @@ final class RuntimeContext implements WorkerContext {
 
   @Override
   public boolean migrateStream(
-      String streamId, String requestId, Set<Integer> sourceVersions, int targetVersion, boolean dryRun) {
+      String streamId,
+      String requestId,
+      Set<Integer> sourceVersions,
+      int targetVersion,
+      boolean dryRun) {
     return Futures.await(
         streams.migrateStream(
             partitions.getPartitionOfSlot(Slots.computeSlot(streamId)),
-            streamId, requestId, sourceVersions,
+            streamId,
+            requestId,
+            sourceVersions,
             targetVersion,
             dryRun));
   }

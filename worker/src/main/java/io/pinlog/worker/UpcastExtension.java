@@ -1,35 +1,37 @@
 package io.pinlog.worker;
 
-import java.util.ArrayList;
-import java.util.Comparator;
-import io.pinlog.api.v1.Deployment;
+import static io.pinlog.client.Futures.await;
+import static java.util.Objects.requireNonNull;
+
 import io.pinlog.api.Deployments;
-import io.pinlog.api.v1.ErrorCode;
-import java.util.HashMap;
-import io.pinlog.engine.Inputs;
-import java.util.List;
-import java.util.Map;
-import java.util.Objects;
-import io.pinlog.worker.extension.OwnedApplication;
-import io.pinlog.api.v1.Payload;
 import io.pinlog.api.PinlogException;
+import io.pinlog.api.StreamIds;
+import io.pinlog.api.v1.Deployment;
+import io.pinlog.api.v1.ErrorCode;
+import io.pinlog.api.v1.Payload;
 import io.pinlog.api.v1.RecordKind;
 import io.pinlog.api.v1.Request;
 import io.pinlog.api.v1.Response;
-import java.util.concurrent.Semaphore;
 import io.pinlog.api.v1.StoreQuery;
 import io.pinlog.api.v1.StoreResponse;
 import io.pinlog.api.v1.StreamChange;
-import io.pinlog.api.StreamIds;
 import io.pinlog.api.v1.StreamRecord;
 import io.pinlog.api.v1.StreamTypeDeployment;
 import io.pinlog.api.v1.UpcastEvents;
 import io.pinlog.api.v1.VersionAssignment;
+import io.pinlog.engine.Inputs;
+import io.pinlog.engine.WorkflowDefinition;
+import io.pinlog.worker.extension.OwnedApplication;
 import io.pinlog.worker.extension.WorkerContext;
 import io.pinlog.worker.extension.WorkerExtension;
-import io.pinlog.engine.WorkflowDefinition;
-import static io.pinlog.client.Futures.await;
-import static java.util.Objects.requireNonNull;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.Semaphore;
+
 /**
  * Answers history reads and subscriptions that ask for upcasting. It uses the logic version on
  * which new streams start, so that a reader gets the same shapes from streams of every version.
@@ -57,7 +59,11 @@ final class UpcastExtension implements WorkerExtension {
     pagePermits.acquireUninterruptibly();
     try {
       StoreQuery query = request.getUpcastQuery();
-      return readPage(request, query.hasReadStream() ? query.getReadStream().getMaxRecordCount() : query.getReadChanges().getMaxRecordCount());
+      return readPage(
+          request,
+          query.hasReadStream()
+              ? query.getReadStream().getMaxRecordCount()
+              : query.getReadChanges().getMaxRecordCount());
     } finally {
       pagePermits.release();
     }
@@ -67,10 +73,16 @@ final class UpcastExtension implements WorkerExtension {
   public void close() {}
 
   private Response readPage(Request request, int maxRecordCount) {
-    StoreResponse page = await(context.getExecutor().execute(createStoreRequest(request, maxRecordCount))).getStore();
+    StoreResponse page =
+        await(context.getExecutor().execute(createStoreRequest(request, maxRecordCount)))
+            .getStore();
     List<StreamChange> changes = new ArrayList<>(page.getReadChanges().getChangesList());
     for (StreamRecord record : page.getReadStream().getRecordsList()) {
-      changes.add(StreamChange.newBuilder().setStreamId(page.getReadStream().getHead().getStreamId()).setRecord(record).build());
+      changes.add(
+          StreamChange.newBuilder()
+              .setStreamId(page.getReadStream().getHead().getStreamId())
+              .setRecord(record)
+              .build());
     }
     List<UpcastEvents> results = upcastChanges(changes);
     if (results.size() < changes.size()) {
@@ -91,9 +103,15 @@ final class UpcastExtension implements WorkerExtension {
   private static Request createStoreRequest(Request request, int maxRecordCount) {
     StoreQuery.Builder query = request.getUpcastQuery().toBuilder();
     switch (query.getOperationCase()) {
-      case READ_STREAM -> query.getReadStreamBuilder().clearUpcast().setMaxRecordCount(maxRecordCount);
-      case READ_CHANGES -> query.getReadChangesBuilder().clearUpcast().setMaxRecordCount(maxRecordCount);
-      default -> throw new PinlogException(ErrorCode.INVALID_ARGUMENT, "Expected read_stream or read_changes in upcast_query, found " + query.getOperationCase());
+      case READ_STREAM ->
+          query.getReadStreamBuilder().clearUpcast().setMaxRecordCount(maxRecordCount);
+      case READ_CHANGES ->
+          query.getReadChangesBuilder().clearUpcast().setMaxRecordCount(maxRecordCount);
+      default ->
+          throw new PinlogException(
+              ErrorCode.INVALID_ARGUMENT,
+              "Expected read_stream or read_changes in upcast_query, found "
+                  + query.getOperationCase());
     }
     return request.toBuilder().setStoreQuery(query).build();
   }
@@ -105,43 +123,65 @@ final class UpcastExtension implements WorkerExtension {
     long byteCount = 0;
     for (StreamChange change : changes) {
       try {
-        UpcastEvents result = UpcastEvents.newBuilder().addAllEvents(upcastChange(change, definitionsByType)).build();
+        UpcastEvents result =
+            UpcastEvents.newBuilder().addAllEvents(upcastChange(change, definitionsByType)).build();
         byteCount += result.getSerializedSize();
         if (byteCount > MAX_UPCAST_BYTES && results.isEmpty()) {
-          throw new PinlogException(ErrorCode.LIMIT_EXCEEDED, "expected at most %d bytes of upcast events, found %d".formatted(MAX_UPCAST_BYTES, byteCount));
+          throw new PinlogException(
+              ErrorCode.LIMIT_EXCEEDED,
+              "expected at most %d bytes of upcast events, found %d"
+                  .formatted(MAX_UPCAST_BYTES, byteCount));
         } else if (byteCount > MAX_UPCAST_BYTES) {
           break;
         }
         results.add(result);
       } catch (PinlogException e) {
-        throw new PinlogException(e.getCode(), "Stream %s at position %d: %s".formatted(change.getStreamId(), change.getRecord().getPosition(), e.getMessage()), e);
+        throw new PinlogException(
+            e.getCode(),
+            "Stream %s at position %d: %s"
+                .formatted(change.getStreamId(), change.getRecord().getPosition(), e.getMessage()),
+            e);
       }
     }
     return results;
   }
 
-  private List<Payload> upcastChange(StreamChange change, Map<String, WorkflowDefinition> definitionsByType) {
+  private List<Payload> upcastChange(
+      StreamChange change, Map<String, WorkflowDefinition> definitionsByType) {
     StreamRecord record = change.getRecord();
     if (!Inputs.hasEvent(record)) {
       return List.of();
     } else if (record.getKind() == RecordKind.EVENT) {
       return List.of(record.getPayload());
     }
-    WorkflowDefinition definition = definitionsByType.computeIfAbsent(StreamIds.getType(change.getStreamId()), this::getDefinition);
+    WorkflowDefinition definition =
+        definitionsByType.computeIfAbsent(
+            StreamIds.getType(change.getStreamId()), this::getDefinition);
     Payload payload = record.getPayload();
-    return definition.needsUpcasting(payload) ? context.runLogic(() -> definition.upcastPayload(payload)) : List.of(payload);
+    return definition.needsUpcasting(payload)
+        ? context.runLogic(() -> definition.upcastPayload(payload))
+        : List.of(payload);
   }
 
   private WorkflowDefinition getDefinition(String streamType) {
-    Deployment deployment = context.getOwnedApplications().stream()
-        .map(OwnedApplication::deployment)
-        .filter(candidate -> Deployments.findStreamType(candidate, streamType) != null)
-        .max(Comparator.comparingLong(Deployment::getGeneration))
-        .orElseThrow(() -> new PinlogException(ErrorCode.UNAVAILABLE, "the worker has not acquired stream type " + streamType + " yet"));
+    Deployment deployment =
+        context.getOwnedApplications().stream()
+            .map(OwnedApplication::deployment)
+            .filter(candidate -> Deployments.findStreamType(candidate, streamType) != null)
+            .max(Comparator.comparingLong(Deployment::getGeneration))
+            .orElseThrow(
+                () ->
+                    new PinlogException(
+                        ErrorCode.UNAVAILABLE,
+                        "the worker has not acquired stream type " + streamType + " yet"));
     StreamTypeDeployment type = requireNonNull(Deployments.findStreamType(deployment, streamType));
     // A rollback can leave a type without a version for new streams.
-    VersionAssignment assignment = Objects.requireNonNullElseGet(
-        Deployments.findAssignment(type, type.getStartVersion()), () -> Deployments.listAssignments(type).getLast());
-    return context.getRelease(assignment.getRelease()).getWorkflow(streamType, assignment.getLogicVersion());
+    VersionAssignment assignment =
+        Objects.requireNonNullElseGet(
+            Deployments.findAssignment(type, type.getStartVersion()),
+            () -> Deployments.listAssignments(type).getLast());
+    return context
+        .getRelease(assignment.getRelease())
+        .getWorkflow(streamType, assignment.getLogicVersion());
   }
 }

@@ -44,9 +44,19 @@ public final class Worker implements AutoCloseable {
    */
   public static Worker start(WorkerConfig config, Credentials credentials) {
     Worker worker = new Worker(config, credentials);
-    CompletableFuture<Boolean> admission = CompletableFuture.supplyAsync(new RuntimeCheck(worker.client, worker.runtime.getContext())::admitsWorker, Thread::startVirtualThread);
-WorkerWarmup.startWarmup(worker.client, worker.runtime.getContext())
-        .handle((_, _) -> true).thenAcceptBoth(admission, (_, admitted) -> { if (admitted) { worker.link.start(); } });
+    CompletableFuture<Boolean> admission =
+        CompletableFuture.supplyAsync(
+            new RuntimeCheck(worker.client, worker.runtime.getContext())::admitsWorker,
+            Thread::startVirtualThread);
+    WorkerWarmup.startWarmup(worker.client, worker.runtime.getContext())
+        .handle((_, _) -> true)
+        .thenAcceptBoth(
+            admission,
+            (_, admitted) -> {
+              if (admitted) {
+                worker.link.start();
+              }
+            });
     return worker;
   }
 

@@ -34,7 +34,8 @@ import org.slf4j.LoggerFactory;
 public final class WorkerRuntime implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(WorkerRuntime.class);
   private static final int MAX_EXTENSION_REQUESTS = 1024;
-  private static final long HEAP_BYTES_PER_REPLAY_PAGE = 64 << 20; private static final long MIN_RELEASE_CACHE_BYTES = 16 << 20;
+  private static final long HEAP_BYTES_PER_REPLAY_PAGE = 64 << 20;
+  private static final long MIN_RELEASE_CACHE_BYTES = 16 << 20;
 
   private final String owner;
   private final ClusterAccess cluster;
@@ -55,10 +56,16 @@ public final class WorkerRuntime implements AutoCloseable {
     this.environment = environment;
     owner =
         "worker@%s#%016x"
-            .formatted(
-                config.nodeAddress(), environment.createUniqueId().getLeastSignificantBits()) + RuntimeCheck.OWNER_SUFFIX;
+                .formatted(
+                    config.nodeAddress(), environment.createUniqueId().getLeastSignificantBits())
+            + RuntimeCheck.OWNER_SUFFIX;
     watchdog = new LogicWatchdog(config.stepTimeout(), environment);
-    releases = new ReleaseCache(cluster.releaseDownloader(), watchdog, environment, Math.max(MIN_RELEASE_CACHE_BYTES, config.memoryBytes() / 3));
+    releases =
+        new ReleaseCache(
+            cluster.releaseDownloader(),
+            watchdog,
+            environment,
+            Math.max(MIN_RELEASE_CACHE_BYTES, config.memoryBytes() / 3));
     effects = new EffectRunner(releases, watchdog, environment);
     StoreClient store = new StoreClient(cluster.executor());
     int maxPageCount =

@@ -1,6 +1,5 @@
 package io.pinlog.worker;
 
-import java.util.UUID;
 import static io.pinlog.worker.AccountReleases.FIXED;
 import static io.pinlog.worker.AccountReleases.SECOND_VERSION;
 import static io.pinlog.worker.TestPartition.assignVersion;
@@ -24,6 +23,7 @@ import io.pinlog.api.v1.SourcePosition;
 import io.pinlog.api.v1.StreamRecord;
 import io.pinlog.client.Futures;
 import java.util.Set;
+import java.util.UUID;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -94,7 +94,12 @@ class ImportedStreamTest extends WorkerTestBase {
     assertFailure(worker.startDeposit(FIRST, "r", 1), ErrorCode.STREAM_PARKED);
     partition.deployVersions(assignVersion(1, FIXED), assignVersion(2, SECOND_VERSION));
     assertFailure(worker.startDeposit(FIRST, "r", 1), ErrorCode.STREAM_PARKED);
-    assertThatThrownBy(() -> worker.runtime.getContext().migrateStream(FIRST, UUID.randomUUID().toString(), Set.of(1), 2, false))
+    assertThatThrownBy(
+            () ->
+                worker
+                    .runtime
+                    .getContext()
+                    .migrateStream(FIRST, UUID.randomUUID().toString(), Set.of(1), 2, false))
         .hasMessageContaining("quarantined");
     Futures.await(worker.client.unparkWorkflow(FIRST));
     assertThat(worker.sendDeposit(FIRST, 1).getPosition()).isEqualTo(3);

@@ -1,6 +1,5 @@
 package io.pinlog.worker;
 
-import java.util.UUID;
 import static io.pinlog.worker.AccountReleases.FIXED;
 import static io.pinlog.worker.AccountReleases.ORIGINAL;
 import static io.pinlog.worker.AccountReleases.SECOND_VERSION;
@@ -16,6 +15,7 @@ import io.pinlog.client.Futures;
 import io.pinlog.worker.extension.WorkerContext;
 import java.time.Duration;
 import java.util.Set;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -118,10 +118,13 @@ class RehydrationTest extends WorkerTestBase {
     partition.deployVersions(assignVersion(1, ORIGINAL), assignVersion(2, SECOND_VERSION));
     WorkerContext context = worker.runtime.getContext();
 
-    assertThat(context.migrateStream(STREAM, UUID.randomUUID().toString(), Set.of(1), 2, true)).isTrue();
+    assertThat(context.migrateStream(STREAM, UUID.randomUUID().toString(), Set.of(1), 2, true))
+        .isTrue();
     assertThat(worker.getBalance(STREAM)).isEqualTo(3);
-    assertThat(context.migrateStream(STREAM, UUID.randomUUID().toString(), Set.of(1), 2, false)).isTrue();
-    assertThat(context.migrateStream(STREAM, UUID.randomUUID().toString(), Set.of(1), 2, false)).isFalse();
+    assertThat(context.migrateStream(STREAM, UUID.randomUUID().toString(), Set.of(1), 2, false))
+        .isTrue();
+    assertThat(context.migrateStream(STREAM, UUID.randomUUID().toString(), Set.of(1), 2, false))
+        .isFalse();
     SignalResponse response = worker.sendDeposit(STREAM, 1);
     assertThat(response.getLogicVersion()).isEqualTo(2);
     assertThat(response.getEpoch())

@@ -1,6 +1,5 @@
 package io.pinlog.worker;
 
-import java.util.UUID;
 import static io.pinlog.worker.AccountReleases.ORIGINAL;
 import static io.pinlog.worker.AccountReleases.SECOND_VERSION;
 import static io.pinlog.worker.TestPartition.assignVersion;
@@ -15,6 +14,7 @@ import io.pinlog.api.v1.StreamRecord;
 import io.pinlog.client.Futures;
 import java.time.Duration;
 import java.util.Set;
+import java.util.UUID;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -58,7 +58,12 @@ class SignalTest extends WorkerTestBase {
     assertFailure(worker.startDeposit(STREAM, "d", 1), ErrorCode.STREAM_PARKED);
     assertThat(withdrawal.get()).as("parked").isEqualTo(original);
     partition.deployVersions(assignVersion(1, ORIGINAL), assignVersion(2, SECOND_VERSION));
-    assertThat(worker.runtime.getContext().migrateStream(STREAM, UUID.randomUUID().toString(), Set.of(1), 2, false)).isTrue();
+    assertThat(
+            worker
+                .runtime
+                .getContext()
+                .migrateStream(STREAM, UUID.randomUUID().toString(), Set.of(1), 2, false))
+        .isTrue();
     assertThat(withdrawal.get()).as("migrated").isEqualTo(original);
     worker.sendSignal(STREAM, "Close", "{}");
     assertThat(withdrawal.get()).as("closed").isEqualTo(original);

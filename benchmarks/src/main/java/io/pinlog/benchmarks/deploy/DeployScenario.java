@@ -1,13 +1,9 @@
 package io.pinlog.benchmarks.deploy;
 
-import io.pinlog.api.v1.DeployOptions;
-import java.nio.file.Files;
-import java.io.IOException;
-import org.jspecify.annotations.Nullable;
-import java.nio.file.Path;
 import static io.pinlog.client.Futures.await;
 import static io.pinlog.harness.cluster.Examples.getReleaseJar;
 
+import io.pinlog.api.v1.DeployOptions;
 import io.pinlog.api.v1.Rollout;
 import io.pinlog.benchmarks.Scenario;
 import io.pinlog.benchmarks.ScenarioRun;
@@ -16,9 +12,13 @@ import io.pinlog.harness.load.ClusterAudit;
 import io.pinlog.harness.load.LatencySummary;
 import io.pinlog.harness.load.LoadGenerator;
 import io.pinlog.harness.load.StoreHistoryReader;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
@@ -35,16 +35,20 @@ public final class DeployScenario extends Scenario {
   @Option(names = "--rate", description = "Steps per second.")
   private int rate = 120_000;
 
-  @Option(names = "--skip-preparation", description = "Hand off without replaying any history first.")
-private boolean skipPreparation;
+  @Option(
+      names = "--skip-preparation",
+      description = "Hand off without replaying any history first.")
+  private boolean skipPreparation;
 
-@Option(names = "--skip-shadow", description = "Run without a shadow, so the rollback is a takeover.")
-private boolean skipShadow;
+  @Option(
+      names = "--skip-shadow",
+      description = "Run without a shadow, so the rollback is a takeover.")
+  private boolean skipShadow;
 
-@Option(names = "--plot", paramLabel = "FILE.svg", description = "Write latency over time.")
-private @Nullable Path plotFile;
+  @Option(names = "--plot", paramLabel = "FILE.svg", description = "Write latency over time.")
+  private @Nullable Path plotFile;
 
-@Override
+  @Override
   protected long runScenario(ScenarioRun run) throws InterruptedException, IOException {
     DeployClient deploys = new DeployClient(run.client());
     await(deploys.deployRelease(getReleaseJar("counter-v1")));
@@ -66,27 +70,46 @@ private @Nullable Path plotFile;
   }
 
   /** Returns the latency from the start of the takeover. The baseline is only plotted. */
-private LatencySummary runPhases(ScenarioRun run, DeployClient deploys, LoadGenerator load) throws InterruptedException, IOException {
- DeployOptions options = DeployOptions.newBuilder().setTakeover(true).setSkipPreparation(skipPreparation).setSkipShadow(skipShadow).build();
- try (LatencyPlot plot = new LatencyPlot(load)) {
-  plot.markPhase("Baseline");
-  runSteadyLoad("Baseline", load);
-  LoadGenerator.Measurement measurement = load.startMeasurement(); plot.markPhase("Takeover");
-  run.putResult("deploySeconds", timeRollout("Takeover", load, () -> deploys.deployRelease(getReleaseJar("counter-v2"), options, false, _ -> {})));
-  plot.markPhase("New release");
-  runSteadyLoad("New release", load);
-  plot.markPhase("Rollback");
-  run.putResult("rollbackSeconds", timeRollout("Rollback", load, () -> deploys.rollBackApplication("counter")));
-  plot.markPhase("Previous release");
-  runSteadyLoad("Previous release", load);
-  load.stopLoad();
-  LatencySummary summary = measurement.finish(); if (plotFile != null) {
-   Files.writeString(plotFile, plot.formatSvg("Step latency with %,d streams at %,d steps/s".formatted(streamCount, rate)));
-  } return summary;
- }
-}
+  private LatencySummary runPhases(ScenarioRun run, DeployClient deploys, LoadGenerator load)
+      throws InterruptedException, IOException {
+    DeployOptions options =
+        DeployOptions.newBuilder()
+            .setTakeover(true)
+            .setSkipPreparation(skipPreparation)
+            .setSkipShadow(skipShadow)
+            .build();
+    try (LatencyPlot plot = new LatencyPlot(load)) {
+      plot.markPhase("Baseline");
+      runSteadyLoad("Baseline", load);
+      LoadGenerator.Measurement measurement = load.startMeasurement();
+      plot.markPhase("Takeover");
+      run.putResult(
+          "deploySeconds",
+          timeRollout(
+              "Takeover",
+              load,
+              () -> deploys.deployRelease(getReleaseJar("counter-v2"), options, false, _ -> {})));
+      plot.markPhase("New release");
+      runSteadyLoad("New release", load);
+      plot.markPhase("Rollback");
+      run.putResult(
+          "rollbackSeconds",
+          timeRollout("Rollback", load, () -> deploys.rollBackApplication("counter")));
+      plot.markPhase("Previous release");
+      runSteadyLoad("Previous release", load);
+      load.stopLoad();
+      LatencySummary summary = measurement.finish();
+      if (plotFile != null) {
+        Files.writeString(
+            plotFile,
+            plot.formatSvg(
+                "Step latency with %,d streams at %,d steps/s".formatted(streamCount, rate)));
+      }
+      return summary;
+    }
+  }
 
-/** With 512-byte events, one history in 500,000 has 60 MB, and one in 10,000 has 4 MB. */
+  /** With 512-byte events, one history in 500,000 has 60 MB, and one in 10,000 has 4 MB. */
   private static int getInitialRecordCount(int streamIndex) {
     int streamNumber = streamIndex + 1;
     if (streamNumber % 500_000 == 0) {

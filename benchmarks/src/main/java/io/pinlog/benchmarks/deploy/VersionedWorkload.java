@@ -1,24 +1,26 @@
 package io.pinlog.benchmarks.deploy;
 
-import io.pinlog.harness.load.Acknowledgement;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
-import io.pinlog.harness.load.CounterWorkload;
-import java.nio.file.Files;
-import java.io.IOException;
-import java.util.List;
-import java.nio.file.Path;
 import io.pinlog.api.v1.Payload;
-import io.pinlog.testkit.ReleaseCompiler;
-import io.pinlog.benchmarks.ScenarioRun;
-import java.util.Set;
 import io.pinlog.api.v1.StreamRecord;
-import java.io.UncheckedIOException;
+import io.pinlog.benchmarks.ScenarioRun;
+import io.pinlog.harness.load.Acknowledgement;
+import io.pinlog.harness.load.CounterWorkload;
 import io.pinlog.harness.load.Violations;
 import io.pinlog.harness.load.Workload;
+import io.pinlog.testkit.ReleaseCompiler;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+
 /** Counters that are spread over logic versions, each of which has a release of its own. */
 final class VersionedWorkload implements Workload {
-  private static final String SOURCE = """
+  private static final String SOURCE =
+      """
       import io.pinlog.sdk.*;
       import java.util.Optional;
       record Add(long amount, Optional<String> note) {}
@@ -49,7 +51,11 @@ final class VersionedWorkload implements Workload {
 
   Path buildRelease(int version, List<Path> libraries, Path outputDirectory) {
     try {
-      return Files.write(outputDirectory.resolve("version-" + version + ".jar"), ReleaseCompiler.compileRelease(libraries, SOURCE.replace("TYPE", streamType).replace("VERSION", String.valueOf(version))));
+      return Files.write(
+          outputDirectory.resolve("version-" + version + ".jar"),
+          ReleaseCompiler.compileRelease(
+              libraries,
+              SOURCE.replace("TYPE", streamType).replace("VERSION", String.valueOf(version))));
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
@@ -66,30 +72,58 @@ final class VersionedWorkload implements Workload {
     return count;
   }
 
-  @Override public int getStreamCount() { return counters.getStreamCount(); }
-
-  @Override public String getStreamId(int streamIndex) { return counters.getStreamId(streamIndex); }
-
-  @Override public Payload createPayload(long requestNumber) { return counters.createPayload(requestNumber); }
-
-  @Override public CompletableFuture<Acknowledgement> sendWrite(int streamIndex, String requestId, Payload payload) {
-    return counters.sendWrite(streamIndex, requestId, payload).thenApply(acknowledgement -> { liveVersions.add(getVersion(streamIndex)); return acknowledgement; });
+  @Override
+  public int getStreamCount() {
+    return counters.getStreamCount();
   }
 
-  @Override public StreamChecker createChecker(String streamId, Violations violations) {
+  @Override
+  public String getStreamId(int streamIndex) {
+    return counters.getStreamId(streamIndex);
+  }
+
+  @Override
+  public Payload createPayload(long requestNumber) {
+    return counters.createPayload(requestNumber);
+  }
+
+  @Override
+  public CompletableFuture<Acknowledgement> sendWrite(
+      int streamIndex, String requestId, Payload payload) {
+    return counters
+        .sendWrite(streamIndex, requestId, payload)
+        .thenApply(
+            acknowledgement -> {
+              liveVersions.add(getVersion(streamIndex));
+              return acknowledgement;
+            });
+  }
+
+  @Override
+  public StreamChecker createChecker(String streamId, Violations violations) {
     StreamChecker counterChecker = counters.createChecker(streamId, violations);
     int streamIndex = Integer.parseInt(streamId.substring(streamId.lastIndexOf('-') + 1));
     List<String> expected = List.of("{\"version\":" + getVersion(streamIndex) + "}");
     return new StreamChecker() {
-      @Override public void checkRecord(StreamRecord record, long requestNumber) {
+      @Override
+      public void checkRecord(StreamRecord record, long requestNumber) {
         counterChecker.checkRecord(record, requestNumber);
-        List<String> found = record.getDecisionsList().stream().map(decision -> decision.getPayload().getData().toStringUtf8()).toList();
+        List<String> found =
+            record.getDecisionsList().stream()
+                .map(decision -> decision.getPayload().getData().toStringUtf8())
+                .toList();
         if (!found.equals(expected)) {
-          violations.addViolation(Violations.Kind.WRONG_RECORD, "Stream %s, position %d: expected decisions %s, found %s".formatted(streamId, record.getPosition(), expected, found));
+          violations.addViolation(
+              Violations.Kind.WRONG_RECORD,
+              "Stream %s, position %d: expected decisions %s, found %s"
+                  .formatted(streamId, record.getPosition(), expected, found));
         }
       }
 
-      @Override public void checkEnd(long recordCount) { counterChecker.checkEnd(recordCount); }
+      @Override
+      public void checkEnd(long recordCount) {
+        counterChecker.checkEnd(recordCount);
+      }
     };
   }
 }

@@ -1,26 +1,30 @@
 package io.pinlog.benchmarks.deploy;
 
-import picocli.CommandLine.Command;
-import picocli.CommandLine.Option;
-import java.util.ArrayList;
-import io.pinlog.harness.load.ClusterAudit;
-import io.pinlog.client.DeployClient;
-import java.time.Duration;
-import java.nio.file.Files;
-import java.io.IOException;
-import java.util.stream.IntStream;
-import io.pinlog.harness.load.LatencySummary;
-import java.util.List;
-import io.pinlog.harness.load.LoadGenerator;
-import io.pinlog.harness.cluster.LocalCluster;
-import io.pinlog.harness.cluster.LocalNode;
-import java.nio.file.Path;
+import static io.pinlog.client.Futures.await;
+
 import io.pinlog.benchmarks.Scenario;
 import io.pinlog.benchmarks.ScenarioRun;
+import io.pinlog.client.DeployClient;
+import io.pinlog.harness.cluster.LocalCluster;
+import io.pinlog.harness.cluster.LocalNode;
+import io.pinlog.harness.load.ClusterAudit;
+import io.pinlog.harness.load.LatencySummary;
+import io.pinlog.harness.load.LoadGenerator;
 import io.pinlog.harness.load.StoreHistoryReader;
-import static io.pinlog.client.Futures.await;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
 /** {@code scripts/bench versions}. */
-@Command(name = "versions", description = "Step latency and worker memory with many live releases, while deploys continue.")
+@Command(
+    name = "versions",
+    description = "Step latency and worker memory with many live releases, while deploys continue.")
 public final class VersionsScenario extends Scenario {
   private static final Duration WARM_UP_DURATION = Duration.ofSeconds(15);
   private static final Duration DEPLOY_INTERVAL = Duration.ofSeconds(2);
@@ -47,10 +51,14 @@ public final class VersionsScenario extends Scenario {
 
   @Override
   protected long runScenario(ScenarioRun run) throws InterruptedException, IOException {
-    VersionedWorkload workload = new VersionedWorkload(run, versionCount * streamsPerVersion, versionCount);
+    VersionedWorkload workload =
+        new VersionedWorkload(run, versionCount * streamsPerVersion, versionCount);
     LOG.info("Building {} releases", versionCount + deployCount);
-    List<Path> jars = IntStream.rangeClosed(1, versionCount + deployCount).parallel()
-        .mapToObj(version -> workload.buildRelease(version, libraries, run.directory())).toList();
+    List<Path> jars =
+        IntStream.rangeClosed(1, versionCount + deployCount)
+            .parallel()
+            .mapToObj(version -> workload.buildRelease(version, libraries, run.directory()))
+            .toList();
     DeployClient deploys = new DeployClient(run.client());
     try (LoadGenerator load = new LoadGenerator(workload, run.seed(), run.violations())) {
       for (int index = 0; index < versionCount; index++) {

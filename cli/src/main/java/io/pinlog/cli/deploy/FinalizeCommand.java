@@ -1,6 +1,5 @@
 package io.pinlog.cli.deploy;
 
-import picocli.CommandLine.Option;
 import static io.pinlog.client.Futures.await;
 
 import com.google.auto.service.AutoService;
@@ -8,6 +7,7 @@ import io.pinlog.cli.TopLevelCommand;
 import io.pinlog.client.DeployClient;
 import io.pinlog.client.PinlogClient;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 /** {@code pinlog finalize}. */
@@ -19,11 +19,16 @@ public final class FinalizeCommand extends ProgressCommand implements TopLevelCo
   @Parameters(paramLabel = "APP", description = "The application.")
   private String application = "";
 
-  @Option(names = "--skip-unreplayable", description = "Skip closed streams that the previous release cannot replay either.") private boolean skipUnreplayable;
+  @Option(
+      names = "--skip-unreplayable",
+      description = "Skip closed streams that the previous release cannot replay either.")
+  private boolean skipUnreplayable;
 
-@Override
+  @Override
   protected void runCommand(PinlogClient client) {
     printRollout(
-        await(new DeployClient(client).finalizeTakeover(application, skipUnreplayable, this::printRolloutProgress)));
+        await(
+            new DeployClient(client)
+                .finalizeTakeover(application, skipUnreplayable, this::printRolloutProgress)));
   }
 }

@@ -13,6 +13,8 @@ import picocli.CommandLine.Command;
       ReleaseListCommand.class,
       ReleaseShowCommand.class,
       ReleaseHistoryCommand.class,
-      ReleasePatchCommand.class, ReleaseRetireCommand.class, ReleasePruneCommand.class
+      ReleasePatchCommand.class,
+      ReleaseRetireCommand.class,
+      ReleasePruneCommand.class
     })
 public final class ReleaseCommand implements TopLevelCommand {}

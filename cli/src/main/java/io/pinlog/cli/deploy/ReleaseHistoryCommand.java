@@ -55,8 +55,13 @@ final class ReleaseHistoryCommand extends ClientCommand {
               + (request.getDeploy().getTakeover() ? " --takeover" : "");
       case PATCH -> "release patch";
       case ROLLBACK -> "rollback";
-      case FINALIZE_TAKEOVER -> request.getSkipUnreplayable() ? "finalize --skip-unreplayable" : "finalize";
-case RETIREMENT -> "release retire %s (%s)".formatted(RolloutText.formatRelease(request.getRetirement().getRelease()), request.getRetirement().getStep());
+      case FINALIZE_TAKEOVER ->
+          request.getSkipUnreplayable() ? "finalize --skip-unreplayable" : "finalize";
+      case RETIREMENT ->
+          "release retire %s (%s)"
+              .formatted(
+                  RolloutText.formatRelease(request.getRetirement().getRelease()),
+                  request.getRetirement().getStep());
       case SHADOW_MISMATCH ->
           "shadow mismatch: "
               + request.getShadowMismatch().getDescription().lines().findFirst().orElse("");

@@ -1,6 +1,5 @@
 package io.pinlog.cli.deploy;
 
-import java.util.TreeMap;
 import static io.pinlog.client.Futures.await;
 
 import com.google.protobuf.ByteString;
@@ -19,6 +18,7 @@ import io.pinlog.client.VersionCounts;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 
@@ -38,12 +38,14 @@ final class ReleaseListCommand extends ClientCommand {
       long closedCount,
       long parkedCount) {}
 
-record Result(List<Version> versions, Map<String, List<String>> rollbackReleases) {}
+  record Result(List<Version> versions, Map<String, List<String>> rollbackReleases) {}
 
   @Override
   protected void runCommand(PinlogClient client) {
     VersionCounts counts = await(VersionCounts.fetchCounts(client));
-    List<Version> versions = new ArrayList<>(); Map<String, List<String>> rollbackReleases = new TreeMap<>(); StringBuilder footer = new StringBuilder();
+    List<Version> versions = new ArrayList<>();
+    Map<String, List<String>> rollbackReleases = new TreeMap<>();
+    StringBuilder footer = new StringBuilder();
     TextTable table =
         new TextTable(
             "APPLICATION",
@@ -57,9 +59,19 @@ record Result(List<Version> versions, Map<String, List<String>> rollbackReleases
             "CLOSED",
             "PARKED");
     for (ApplicationState state : await(new DeployClient(client).listApplications())) {
-      Deployment deployment = state.getDeployment(); rollbackReleases.put(deployment.getApplication(), state.getRollbackReleasesList().stream().map(Hashes::formatHex).toList());
-if (state.getRollbackReleasesCount() > 0) { footer.append("\nReleases of ").append(deployment.getApplication()).append(" kept only for rollback:");
-state.getRollbackReleasesList().forEach(release -> footer.append(' ').append(RolloutText.formatRelease(release))); }
+      Deployment deployment = state.getDeployment();
+      rollbackReleases.put(
+          deployment.getApplication(),
+          state.getRollbackReleasesList().stream().map(Hashes::formatHex).toList());
+      if (state.getRollbackReleasesCount() > 0) {
+        footer
+            .append("\nReleases of ")
+            .append(deployment.getApplication())
+            .append(" kept only for rollback:");
+        state
+            .getRollbackReleasesList()
+            .forEach(release -> footer.append(' ').append(RolloutText.formatRelease(release)));
+      }
       for (StreamTypeDeployment type : deployment.getStreamTypesList()) {
         for (VersionAssignment assignment : Deployments.listAssignments(type)) {
           int version = assignment.getLogicVersion();

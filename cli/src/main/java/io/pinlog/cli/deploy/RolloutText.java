@@ -34,8 +34,13 @@ public final class RolloutText {
       lines.add("Verified " + formatCounts(rollout.getVerification()) + "; every digest matches.");
     }
     if (rollout.getVerification().getUnreplayableCount() > 0) {
- lines.add("Skipped %s that neither release can replay, among them: %s".formatted(formatCount(rollout.getVerification().getUnreplayableCount(), "closed stream"), String.join(", ", rollout.getVerification().getUnreplayableStreamIdsList()))); }
-rollout.getNotesList().forEach(lines::add);
+      lines.add(
+          "Skipped %s that neither release can replay, among them: %s"
+              .formatted(
+                  formatCount(rollout.getVerification().getUnreplayableCount(), "closed stream"),
+                  String.join(", ", rollout.getVerification().getUnreplayableStreamIdsList())));
+    }
+    rollout.getNotesList().forEach(lines::add);
     boolean takeover =
         rollout.getChangesList().stream()
             .anyMatch(change -> change.getKind() == VersionChangeKind.VERSION_TAKEN_OVER);
@@ -76,8 +81,8 @@ rollout.getNotesList().forEach(lines::add);
           case VERSION_SUSPENDED -> "withdrawn; %s parked".formatted(openStreams);
           case VERSION_RESUMED -> "resumed on release %s (%s)".formatted(release, openStreams);
           case VERSION_RETIRING -> "unused, and can be retired";
-case VERSION_RETIRED -> "retired";
-case UNRECOGNIZED -> "change of unknown kind " + change.getKindValue();
+          case VERSION_RETIRED -> "retired";
+          case UNRECOGNIZED -> "change of unknown kind " + change.getKindValue();
         };
     return "%s version %d: %s"
         .formatted(change.getStreamType(), change.getLogicVersion(), description);

@@ -1,6 +1,5 @@
 package io.pinlog.cli.stream;
 
-import java.util.List;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.pinlog.api.v1.Payload;
 import io.pinlog.api.v1.ReadStreamRequest;
@@ -12,6 +11,7 @@ import io.pinlog.client.Futures;
 import io.pinlog.client.PinlogClient;
 import io.pinlog.client.StoreClient;
 import io.pinlog.server.http.ApiJson;
+import java.util.List;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -35,9 +35,12 @@ final class ReadCommand extends ClientCommand {
       description = "The maximum record count. Default: 1000. A page also ends at 1 MiB.")
   private int maxRecordCount;
 
-  @Option(names = "--upcast", description = "Print each input in its current shape: zero or more events for each record.") private boolean upcast;
+  @Option(
+      names = "--upcast",
+      description = "Print each input in its current shape: zero or more events for each record.")
+  private boolean upcast;
 
-@Override
+  @Override
   protected void runCommand(PinlogClient client) {
     ReadStreamResponse page =
         Futures.await(
@@ -46,22 +49,27 @@ final class ReadCommand extends ClientCommand {
                     ReadStreamRequest.newBuilder()
                         .setStreamId(streamId)
                         .setFromPosition(fromPosition)
-                        .setMaxRecordCount(maxRecordCount).setUpcast(upcast)
+                        .setMaxRecordCount(maxRecordCount)
+                        .setUpcast(upcast)
                         .build()));
     ObjectNode json = ApiJson.formatRecordPage(page);
     TextTable table =
         new TextTable("POSITION", "EPOCH", "KIND", "TYPE", "SCHEMA", "REQUEST ID", "DATA");
-    for (int index = 0; index < page.getRecordsCount(); index++) { StreamRecord record = page.getRecords(index); for (Payload payload : upcast ? page.getUpcast(index).getEventsList() : List.of(record.getPayload())) {
-      table.addRow(
-          record.getPosition(),
-          record.getEpoch(),
-          record.getKind(),
-          abbreviateText(payload.getType()),
-          payload.getSchemaVersion(),
-          abbreviateText(record.getRequestId()),
-          payload.getData().isValidUtf8()
-              ? abbreviateText(payload.getData().toStringUtf8())
-              : "(" + payload.getData().size() + " binary bytes)"); }
+    for (int index = 0; index < page.getRecordsCount(); index++) {
+      StreamRecord record = page.getRecords(index);
+      for (Payload payload :
+          upcast ? page.getUpcast(index).getEventsList() : List.of(record.getPayload())) {
+        table.addRow(
+            record.getPosition(),
+            record.getEpoch(),
+            record.getKind(),
+            abbreviateText(payload.getType()),
+            payload.getSchemaVersion(),
+            abbreviateText(record.getRequestId()),
+            payload.getData().isValidUtf8()
+                ? abbreviateText(payload.getData().toStringUtf8())
+                : "(" + payload.getData().size() + " binary bytes)");
+      }
     }
     printResult(json, table.toString());
     if (page.hasNext() && !isJson()) {

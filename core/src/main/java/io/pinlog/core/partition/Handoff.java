@@ -1,6 +1,5 @@
 package io.pinlog.core.partition;
 
-import io.pinlog.core.history.Keys;
 import static io.pinlog.core.partition.Refusals.createRefusal;
 
 import com.google.protobuf.ByteString;
@@ -16,15 +15,18 @@ import io.pinlog.api.v1.StoredHandoff;
 import io.pinlog.api.v1.StoredStream;
 import io.pinlog.api.v1.StreamTypeOwnership;
 import io.pinlog.core.history.KeyBuilder;
+import io.pinlog.core.history.Keys;
 import io.pinlog.core.history.StreamKey;
 import java.util.List;
 
 /** Applies one compare-and-set of ownership. */
 final class Handoff {
-  /** The latest handoffs, whose retries get the original result. Older ones fail the epoch check. */
-static final int RETAINED_REQUEST_COUNT = 65_536;
+  /**
+   * The latest handoffs, whose retries get the original result. Older ones fail the epoch check.
+   */
+  static final int RETAINED_REQUEST_COUNT = 65_536;
 
-private final CommandContext context;
+  private final CommandContext context;
   private final HandoffRequest request;
   private final Ownership newOwnership;
 
@@ -78,7 +80,8 @@ private final CommandContext context;
     StoredHandoff original =
         context.transaction.getMessage(Tables.HANDOFFS, key, StoredHandoff.parser());
     if (original == null) {
-      change.run(); replaceOldestRequest(key);
+      change.run();
+      replaceOldestRequest(key);
       context.transaction.putValue(
           Tables.HANDOFFS,
           key,
@@ -102,13 +105,16 @@ private final CommandContext context;
   }
 
   private void replaceOldestRequest(ByteString key) {
- ByteString ringKey = Keys.encodeLong(Statistics.countHandoff(context.transaction) % RETAINED_REQUEST_COUNT);
- ByteString oldestKey = context.transaction.getValue(Tables.HANDOFF_RING, ringKey);
- if (oldestKey != null) { context.transaction.deleteValue(Tables.HANDOFFS, oldestKey); }
- context.transaction.putValue(Tables.HANDOFF_RING, ringKey, key);
-}
+    ByteString ringKey =
+        Keys.encodeLong(Statistics.countHandoff(context.transaction) % RETAINED_REQUEST_COUNT);
+    ByteString oldestKey = context.transaction.getValue(Tables.HANDOFF_RING, ringKey);
+    if (oldestKey != null) {
+      context.transaction.deleteValue(Tables.HANDOFFS, oldestKey);
+    }
+    context.transaction.putValue(Tables.HANDOFF_RING, ringKey, key);
+  }
 
-private void handOffApplication(SlotRange slots) {
+  private void handOffApplication(SlotRange slots) {
     String name = request.getApplication();
     Catalog current = context.getCatalog();
     for (String streamType : context.raisedStreamTypes) {

@@ -155,7 +155,7 @@ public final class PartitionStateMachine extends HistoryStateMachine {
               .getSnapshotsList()
               .forEach(snapshot -> Snapshots.putSnapshot(context, snapshot));
       case DELETE_SNAPSHOTS -> Snapshots.deleteSnapshots(context, command.getDeleteSnapshots());
-case WRITE_VALUES -> Values.writeValues(context, command.getWriteValues());
+      case WRITE_VALUES -> Values.writeValues(context, command.getWriteValues());
       case OPERATION_NOT_SET ->
           throw new IllegalStateException("A command without an operation passed validation");
     }
@@ -186,8 +186,11 @@ case WRITE_VALUES -> Values.writeValues(context, command.getWriteValues());
           response.setReadValues(Values.readValues(view, slots, query.getReadValues()));
       case READ_CHANGES ->
           response.setReadChanges(Subscriptions.readChanges(view, slots, query.getReadChanges()));
-      case LIST_UNUSED_SNAPSHOTS -> response.setListUnusedSnapshots(Snapshots.listUnusedSnapshots(view, loadCatalog(view), query.getListUnusedSnapshots()));
-case GET_PARTITION_STATE -> response.setPartitionState(getPartitionState(view));
+      case LIST_UNUSED_SNAPSHOTS ->
+          response.setListUnusedSnapshots(
+              Snapshots.listUnusedSnapshots(
+                  view, loadCatalog(view), query.getListUnusedSnapshots()));
+      case GET_PARTITION_STATE -> response.setPartitionState(getPartitionState(view));
       case OPERATION_NOT_SET ->
           throw new IllegalStateException("A query without an operation passed validation");
     };

@@ -1,28 +1,28 @@
 package io.pinlog.core.partition;
 
-import io.pinlog.api.v1.ApplicationOwnership;
-import java.util.concurrent.atomic.AtomicLong;
-import io.pinlog.api.v1.DeleteSnapshotsRequest;
+import com.google.protobuf.ByteString;
 import io.pinlog.api.Deployments;
+import io.pinlog.api.StreamIds;
+import io.pinlog.api.v1.ApplicationOwnership;
+import io.pinlog.api.v1.DeleteSnapshotsRequest;
 import io.pinlog.api.v1.ListUnusedSnapshotsRequest;
 import io.pinlog.api.v1.ListUnusedSnapshotsResponse;
-import io.pinlog.api.v1.SnapshotKey;
-import io.pinlog.core.history.StoredMessages;
-import io.pinlog.api.StreamIds;
-import com.google.protobuf.ByteString;
 import io.pinlog.api.v1.Snapshot;
+import io.pinlog.api.v1.SnapshotKey;
 import io.pinlog.api.v1.StreamHead;
 import io.pinlog.core.history.HistoryReader;
 import io.pinlog.core.history.HistoryTransaction;
+import io.pinlog.core.history.StoredMessages;
 import io.pinlog.core.history.StreamKey;
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /** The latest snapshot of each stream and release. */
 final class Snapshots {
   /** Bounds the work of a listing page, and the size of the deletion that follows it. */
-private static final int MAX_EXAMINED_BYTES = 256 << 10;
+  private static final int MAX_EXAMINED_BYTES = 256 << 10;
 
-private Snapshots() {}
+  private Snapshots() {}
 
   /** Stores a snapshot whose digest is the stored record's. Records never change afterwards. */
   static void putSnapshot(CommandContext context, Snapshot snapshot) {
@@ -53,29 +53,52 @@ private Snapshots() {}
     return reader.getMessage(Tables.SNAPSHOTS, createKey(stream, release), Snapshot.parser());
   }
 
-  static ListUnusedSnapshotsResponse listUnusedSnapshots(HistoryReader reader, Catalog catalog, ListUnusedSnapshotsRequest request) {
- ListUnusedSnapshotsResponse.Builder page = ListUnusedSnapshotsResponse.newBuilder();
- AtomicLong examinedBytes = new AtomicLong();
- reader.scanRange(Tables.SNAPSHOTS, request.getCursor(), null, (key, value) -> {
-  if (examinedBytes.getAndAdd(value.size()) > MAX_EXAMINED_BYTES) { page.setCursor(key); return false; }
-  Snapshot snapshot = StoredMessages.parseMessage(Snapshot.parser(), value);
-  String streamId = snapshot.getStreamId();
-  SnapshotKey candidate = SnapshotKey.newBuilder().setStreamId(streamId).setRelease(snapshot.getRelease())
-   .setLogicVersion(reader.getStream(new StreamKey(streamId)).getHead().getPin().getLogicVersion()).build();
-  ApplicationOwnership application = catalog.findApplicationOfType(StreamIds.getType(streamId));
-  if (application != null && application.getDeploymentsList().stream().noneMatch(deployment -> Deployments.usesSnapshot(deployment, candidate))) { page.addKeys(candidate); }
-  return true;
- });
- return page.build();
-}
+  static ListUnusedSnapshotsResponse listUnusedSnapshots(
+      HistoryReader reader, Catalog catalog, ListUnusedSnapshotsRequest request) {
+    ListUnusedSnapshotsResponse.Builder page = ListUnusedSnapshotsResponse.newBuilder();
+    AtomicLong examinedBytes = new AtomicLong();
+    reader.scanRange(
+        Tables.SNAPSHOTS,
+        request.getCursor(),
+        null,
+        (key, value) -> {
+          if (examinedBytes.getAndAdd(value.size()) > MAX_EXAMINED_BYTES) {
+            page.setCursor(key);
+            return false;
+          }
+          Snapshot snapshot = StoredMessages.parseMessage(Snapshot.parser(), value);
+          String streamId = snapshot.getStreamId();
+          SnapshotKey candidate =
+              SnapshotKey.newBuilder()
+                  .setStreamId(streamId)
+                  .setRelease(snapshot.getRelease())
+                  .setLogicVersion(
+                      reader
+                          .getStream(new StreamKey(streamId))
+                          .getHead()
+                          .getPin()
+                          .getLogicVersion())
+                  .build();
+          ApplicationOwnership application =
+              catalog.findApplicationOfType(StreamIds.getType(streamId));
+          if (application != null
+              && application.getDeploymentsList().stream()
+                  .noneMatch(deployment -> Deployments.usesSnapshot(deployment, candidate))) {
+            page.addKeys(candidate);
+          }
+          return true;
+        });
+    return page.build();
+  }
 
-static void deleteSnapshots(CommandContext context, DeleteSnapshotsRequest request) {
- for (SnapshotKey key : request.getKeysList()) {
-  context.transaction.deleteValue(Tables.SNAPSHOTS, createKey(new StreamKey(key.getStreamId()), key.getRelease()));
- }
-}
+  static void deleteSnapshots(CommandContext context, DeleteSnapshotsRequest request) {
+    for (SnapshotKey key : request.getKeysList()) {
+      context.transaction.deleteValue(
+          Tables.SNAPSHOTS, createKey(new StreamKey(key.getStreamId()), key.getRelease()));
+    }
+  }
 
-private static ByteString createKey(StreamKey stream, ByteString release) {
+  private static ByteString createKey(StreamKey stream, ByteString release) {
     return stream.toBytes().concat(release);
   }
 }

@@ -19,22 +19,33 @@ final class Statistics {
 
   private static final ByteString HANDOFFS_KEY = ByteString.copyFromUtf8("handoffs");
 
-private Statistics() {}
+  private Statistics() {}
 
-static long getStaleAppendCount(HistoryReader reader) { return getCounter(reader, STALE_APPENDS_KEY); }
+  static long getStaleAppendCount(HistoryReader reader) {
+    return getCounter(reader, STALE_APPENDS_KEY);
+  }
 
-static void countStaleAppend(HistoryTransaction transaction) { incrementCounter(transaction, STALE_APPENDS_KEY); }
+  static void countStaleAppend(HistoryTransaction transaction) {
+    incrementCounter(transaction, STALE_APPENDS_KEY);
+  }
 
-/** Returns the number of handoffs, including this one. */
-static long countHandoff(HistoryTransaction transaction) { return incrementCounter(transaction, HANDOFFS_KEY); }
+  /** Returns the number of handoffs, including this one. */
+  static long countHandoff(HistoryTransaction transaction) {
+    return incrementCounter(transaction, HANDOFFS_KEY);
+  }
 
-private static long getCounter(HistoryReader reader, ByteString key) {
- ByteString count = reader.getValue(Tables.COUNTERS, key); return count == null ? 0 : Keys.decodeLong(count, 0); }
+  private static long getCounter(HistoryReader reader, ByteString key) {
+    ByteString count = reader.getValue(Tables.COUNTERS, key);
+    return count == null ? 0 : Keys.decodeLong(count, 0);
+  }
 
-private static long incrementCounter(HistoryTransaction transaction, ByteString key) {
- long count = getCounter(transaction, key) + 1; transaction.putValue(Tables.COUNTERS, key, Keys.encodeLong(count)); return count; }
+  private static long incrementCounter(HistoryTransaction transaction, ByteString key) {
+    long count = getCounter(transaction, key) + 1;
+    transaction.putValue(Tables.COUNTERS, key, Keys.encodeLong(count));
+    return count;
+  }
 
-/** Returns the versions that any history uses, by stream type and logic version. */
+  /** Returns the versions that any history uses, by stream type and logic version. */
   static List<VersionCount> listVersionCounts(HistoryReader reader) {
     List<VersionCount> counts = new ArrayList<>();
     reader.scanPrefix(
@@ -46,11 +57,18 @@ private static long incrementCounter(HistoryTransaction transaction, ByteString 
 
   static void countHeadChange(HistoryTransaction transaction, StreamHead before, StreamHead after) {
     boolean migrated = before.getPin().getLogicVersion() != after.getPin().getLogicVersion();
-if (before.getNextPosition() == 0) { addStreams(transaction, after, 1, 0); }
-else if (migrated || before.getStatus() != after.getStatus() || before.hasParking() != after.hasParking()) {
- addStreams(transaction, before, -1, migrated ? 1 : 0); addStreams(transaction, after, 1, 0); } }
+    if (before.getNextPosition() == 0) {
+      addStreams(transaction, after, 1, 0);
+    } else if (migrated
+        || before.getStatus() != after.getStatus()
+        || before.hasParking() != after.hasParking()) {
+      addStreams(transaction, before, -1, migrated ? 1 : 0);
+      addStreams(transaction, after, 1, 0);
+    }
+  }
 
-private static void addStreams(HistoryTransaction transaction, StreamHead head, int delta, int migratedCount) {
+  private static void addStreams(
+      HistoryTransaction transaction, StreamHead head, int delta, int migratedCount) {
     String streamType = StreamIds.getType(head.getStreamId());
     int logicVersion = head.getPin().getLogicVersion();
     ByteString key = new KeyBuilder().addString(streamType).addInt(logicVersion).build();
@@ -67,6 +85,7 @@ private static void addStreams(HistoryTransaction transaction, StreamHead head, 
     if (head.hasParking()) {
       count.setParkedCount(count.getParkedCount() + delta);
     }
-    count.setMigratedCount(count.getMigratedCount() + migratedCount); transaction.putValue(Tables.VERSION_COUNTS, key, count.build().toByteString());
+    count.setMigratedCount(count.getMigratedCount() + migratedCount);
+    transaction.putValue(Tables.VERSION_COUNTS, key, count.build().toByteString());
   }
 }

@@ -1,6 +1,5 @@
 package io.pinlog.core.partition;
 
-import io.pinlog.api.v1.VersionAssignment;
 import static io.pinlog.core.partition.Refusals.createRefusal;
 
 import com.google.protobuf.ByteString;
@@ -19,6 +18,7 @@ import io.pinlog.api.v1.StoreResponse;
 import io.pinlog.api.v1.StoredStream;
 import io.pinlog.api.v1.StreamRecord;
 import io.pinlog.api.v1.StreamStatus;
+import io.pinlog.api.v1.VersionAssignment;
 import io.pinlog.core.history.StreamKey;
 import org.jspecify.annotations.Nullable;
 
@@ -152,7 +152,8 @@ final class StreamCommands {
     }
     Pin pin = writer.resolvePin(record);
     long generation = access.ownership().getGeneration();
-    VersionAssignment assignment = context.getCatalog().findAssignment(streamType, generation, pin); if (assignment == null) {
+    VersionAssignment assignment = context.getCatalog().findAssignment(streamType, generation, pin);
+    if (assignment == null) {
       throw createRefusal(
           ErrorCode.UNKNOWN_VERSION,
           "Stream %s: expected a release for logic version %d in generation %d, found none",
@@ -160,10 +161,16 @@ final class StreamCommands {
           pin.getLogicVersion(),
           generation);
     }
-    if (assignment.getRetiring() && (record.getKind() == RecordKind.MIGRATED || writer.getHead().getNextPosition() == 0)) {
- throw createRefusal(ErrorCode.UNKNOWN_VERSION, "Stream %s: expected a logic version that accepts streams, found the retiring version %d", stream, pin.getLogicVersion()); }
-ByteString release = assignment.getRelease();
-if (!release.equals(record.getRelease())) {
+    if (assignment.getRetiring()
+        && (record.getKind() == RecordKind.MIGRATED || writer.getHead().getNextPosition() == 0)) {
+      throw createRefusal(
+          ErrorCode.UNKNOWN_VERSION,
+          "Stream %s: expected a logic version that accepts streams, found the retiring version %d",
+          stream,
+          pin.getLogicVersion());
+    }
+    ByteString release = assignment.getRelease();
+    if (!release.equals(record.getRelease())) {
       throw createRefusal(
           ErrorCode.CONFLICT,
           "Stream %s: expected release %s for logic version %d, found \"%s\"",

@@ -13,7 +13,7 @@ final class Tables {
   static final Table PREVIOUS_PINS = new Table(22);
   static final Table VERSION_COUNTS = new Table(23);
   static final Table COUNTERS = new Table(24);
-static final Table HANDOFF_RING = new Table(25);
+  static final Table HANDOFF_RING = new Table(25);
 
   private Tables() {}
 }

@@ -139,7 +139,15 @@ class AppendTest extends PartitionFixture {
     assertThat(loadStream(CLAIM).getOwnership().getOwner()).isEqualTo("worker");
     assertRefused(ErrorCode.STALE_EPOCH, createAppend(CLAIM, epoch, 2, createStep("c")));
     assertThat(getPartitionState().getVersionCountsList())
-        .containsExactly(VersionCount.newBuilder().setStreamType("claim").setLogicVersion(1).setMigratedCount(1).build(), VersionCount.newBuilder().setStreamType("claim").setLogicVersion(2)
+        .containsExactly(
+            VersionCount.newBuilder()
+                .setStreamType("claim")
+                .setLogicVersion(1)
+                .setMigratedCount(1)
+                .build(),
+            VersionCount.newBuilder()
+                .setStreamType("claim")
+                .setLogicVersion(2)
                 .setOpenCount(1)
                 .build());
 
@@ -204,16 +212,25 @@ class AppendTest extends PartitionFixture {
         .hasMessageContaining("expected format version 1, found 2");
   }
 
+  @Test
+  void retiringVersionRefusesMigrationsOfEveryEpoch() {
+    long oldEpoch = deployApplication();
+    applySuccessfully(createAppend(CLAIM, oldEpoch, 0, createStep("first")));
+    Request.Builder installation = createInstallation(2, RELEASE_A, RELEASE_B).toBuilder();
+    installation
+        .getStoreCommandBuilder()
+        .getInstallDeploymentBuilder()
+        .getDeploymentBuilder()
+        .getStreamTypesBuilder(0)
+        .getVersionsBuilder(1)
+        .setRetiring(true);
+    applySuccessfully(installation.build());
+    long epoch = handOff(createApplicationHandoff("worker", oldEpoch, 2));
 
-@Test void retiringVersionRefusesMigrationsOfEveryEpoch() {
- long oldEpoch = deployApplication();
- applySuccessfully(createAppend(CLAIM, oldEpoch, 0, createStep("first")));
- Request.Builder installation = createInstallation(2, RELEASE_A, RELEASE_B).toBuilder();
- installation.getStoreCommandBuilder().getInstallDeploymentBuilder().getDeploymentBuilder().getStreamTypesBuilder(0).getVersionsBuilder(1).setRetiring(true);
- applySuccessfully(installation.build());
- long epoch = handOff(createApplicationHandoff("worker", oldEpoch, 2));
-
- assertRefused(ErrorCode.STALE_EPOCH, createAppend(CLAIM, oldEpoch, 1, createMigration("late")));
- assertThat(assertRefused(ErrorCode.UNKNOWN_VERSION, createAppend(CLAIM, epoch, 1, createMigration("new")))).contains("retiring version 2");
-}
+    assertRefused(ErrorCode.STALE_EPOCH, createAppend(CLAIM, oldEpoch, 1, createMigration("late")));
+    assertThat(
+            assertRefused(
+                ErrorCode.UNKNOWN_VERSION, createAppend(CLAIM, epoch, 1, createMigration("new"))))
+        .contains("retiring version 2");
+  }
 }

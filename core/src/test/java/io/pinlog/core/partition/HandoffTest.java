@@ -1,6 +1,5 @@
 package io.pinlog.core.partition;
 
-import java.util.stream.IntStream;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.pinlog.api.Slots;
@@ -12,6 +11,7 @@ import io.pinlog.api.v1.Ownership;
 import io.pinlog.api.v1.Request;
 import io.pinlog.api.v1.Response;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -144,16 +144,24 @@ class HandoffTest extends PartitionFixture {
         scope.contains("/") ? handoff.setStreamId(scope) : handoff.setStreamType(scope));
   }
 
+  @Test
+  void retainsOnlyTheLatestRequestIds() {
+    HandoffRequest.Builder oldest = createHandoff("first", acquireEventType()).setStreamId("log/1");
+    long originalEpoch = handOff(oldest);
+    for (int count = 1; count < Handoff.RETAINED_REQUEST_COUNT; count += 257) {
+      applyEntry(
+              IntStream.range(count, count + 257)
+                  .mapToObj(
+                      index ->
+                          createRequest(
+                              createHandoff("other", oldest.getExpectedEpoch())
+                                  .setStreamId("log/other-" + index)))
+                  .toArray(Request[]::new))
+          .forEach(PartitionFixture::getResult);
+    }
+    assertThat(handOff(oldest)).isEqualTo(originalEpoch);
 
-@Test void retainsOnlyTheLatestRequestIds() {
- HandoffRequest.Builder oldest = createHandoff("first", acquireEventType()).setStreamId("log/1");
- long originalEpoch = handOff(oldest);
- for (int count = 1; count < Handoff.RETAINED_REQUEST_COUNT; count += 257) {
-  applyEntry(IntStream.range(count, count + 257).mapToObj(index -> createRequest(createHandoff("other", oldest.getExpectedEpoch()).setStreamId("log/other-" + index))).toArray(Request[]::new)).forEach(PartitionFixture::getResult);
- }
- assertThat(handOff(oldest)).isEqualTo(originalEpoch);
-
- handOff(createHandoff("second", originalEpoch).setStreamId("log/1"));
- assertRefused(ErrorCode.CONFLICT, createRequest(oldest));
-}
+    handOff(createHandoff("second", originalEpoch).setStreamId("log/1"));
+    assertRefused(ErrorCode.CONFLICT, createRequest(oldest));
+  }
 }

@@ -26,10 +26,13 @@ public final class CounterWorkload implements Workload {
   private final String streamIdPrefix;
 
   /** The streams, {@code counter/KEY_PREFIX-INDEX}, must not exist yet. */
-  public CounterWorkload(RequestExecutor executor, String keyPrefix, int streamCount, long seed) { this(executor, "counter", keyPrefix, streamCount, seed); }
+  public CounterWorkload(RequestExecutor executor, String keyPrefix, int streamCount, long seed) {
+    this(executor, "counter", keyPrefix, streamCount, seed);
+  }
 
-/** Uses another stream type that has the counter's signal and state. */
-public CounterWorkload(RequestExecutor executor, String streamType, String keyPrefix, int streamCount, long seed) {
+  /** Uses another stream type that has the counter's signal and state. */
+  public CounterWorkload(
+      RequestExecutor executor, String streamType, String keyPrefix, int streamCount, long seed) {
     this.workflows = new WorkflowClient(executor);
     this.streamCount = streamCount;
     this.seed = seed;

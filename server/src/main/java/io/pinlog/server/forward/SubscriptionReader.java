@@ -43,7 +43,8 @@ public final class SubscriptionReader implements AutoCloseable {
     subscription =
         request.hasCheckpoint()
             ? Subscription.resume(metered, request.getCheckpoint())
-            : Subscription.open(metered, types); subscription.setUpcast(request.getUpcast());
+            : Subscription.open(metered, types);
+    subscription.setUpcast(request.getUpcast());
   }
 
   /** Returns the next changes. Once caught up, waits at most {@code idleTimeout} for one. */

@@ -75,14 +75,20 @@ public final class ApiJson {
   public static ObjectNode formatRecordPage(ReadStreamResponse page) {
     ObjectNode json = NODES.objectNode();
     ArrayNode records = json.putArray("records");
-for (int index = 0; index < page.getRecordsCount(); index++) { ObjectNode record = formatRecord(page.getRecords(index));
-records.add(page.getUpcastCount() == 0 ? record : record.setAll(formatMessage(page.getUpcast(index)))); }
+    for (int index = 0; index < page.getRecordsCount(); index++) {
+      ObjectNode record = formatRecord(page.getRecords(index));
+      records.add(
+          page.getUpcastCount() == 0
+              ? record
+              : record.setAll(formatMessage(page.getUpcast(index))));
+    }
     return page.hasNext() ? json.put("next", page.getNext()) : json.putNull("next");
   }
 
   public static ObjectNode formatChange(StreamChange change) {
     ObjectNode json = NODES.objectNode().put("streamId", change.getStreamId());
-    json.setAll(formatRecord(change.getRecord())); return change.hasUpcast() ? json.setAll(formatMessage(change.getUpcast())) : json;
+    json.setAll(formatRecord(change.getRecord()));
+    return change.hasUpcast() ? json.setAll(formatMessage(change.getUpcast())) : json;
   }
 
   public static ObjectNode formatRecord(StreamRecord record) {

@@ -36,10 +36,12 @@ final class StreamRoutes {
   private StreamRoutes() {}
 
   static void addRoutes(RouteTable routes) {
-    routes.addJsonRoute(GET, "/v1/streams/{type}/{key}", StreamRoutes::readStream, "from", "limit", "upcast");
+    routes.addJsonRoute(
+        GET, "/v1/streams/{type}/{key}", StreamRoutes::readStream, "from", "limit", "upcast");
     routes.addJsonRoute(POST, "/v1/streams/{type}/{key}/records", StreamRoutes::appendRecords);
     routes.addJsonRoute(POST, "/v1/streams/{type}/{key}/handoff", StreamRoutes::handOff);
-    routes.addJsonRoute(GET, "/v1/changes", StreamRoutes::readChanges, "types", "cursor", "waitMs", "upcast");
+    routes.addJsonRoute(
+        GET, "/v1/changes", StreamRoutes::readChanges, "types", "cursor", "waitMs", "upcast");
     for (String collection : List.of("streams", "workflows")) {
       routes.addJsonRoute(
           GET,
@@ -59,7 +61,8 @@ final class StreamRoutes {
             .readStream(
                 ReadStreamRequest.newBuilder()
                     .setStreamId(call.getPathValue(1))
-                    .setFromPosition(call.query().getLong("from", 0)).setUpcast(call.query().getFlag("upcast"))
+                    .setFromPosition(call.query().getLong("from", 0))
+                    .setUpcast(call.query().getFlag("upcast"))
                     .setMaxRecordCount(call.query().getInt("limit", 0))
                     .build()));
   }
@@ -147,7 +150,8 @@ final class StreamRoutes {
     InputFields query = call.query();
     Duration idleTimeout = Duration.ofMillis(Math.min(query.getLong("waitMs", 0), MAX_WAIT_MS));
     SubscribeRequest.Builder request =
-        SubscribeRequest.newBuilder().setUpcast(query.getFlag("upcast"))
+        SubscribeRequest.newBuilder()
+            .setUpcast(query.getFlag("upcast"))
             .addAllStreamTypes(
                 Splitter.on(',').omitEmptyStrings().split(query.getString("types", "")));
     if (!query.getString("cursor", "").isEmpty()) {

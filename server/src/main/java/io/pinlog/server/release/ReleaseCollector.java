@@ -1,13 +1,14 @@
 package io.pinlog.server.release;
 
 import com.google.protobuf.ByteString;
-import java.util.HashMap;
 import io.pinlog.api.Hashes;
 import java.io.IOException;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
+import java.util.HashMap;
 import java.util.Map;
 import java.util.Set;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
 /**
  * Deletes the JARs of refused deploys, dry runs and retired releases. It counts passes instead of
  * reading a clock, so neither a clock change nor downtime shortens the retention. Thread-safe.

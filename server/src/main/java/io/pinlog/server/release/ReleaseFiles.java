@@ -1,7 +1,5 @@
 package io.pinlog.server.release;
 
-import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 import static java.nio.file.StandardOpenOption.APPEND;
 import static java.nio.file.StandardOpenOption.CREATE;
@@ -89,11 +87,12 @@ final class ReleaseFiles {
     }
   }
 
-  
+  synchronized void deleteRelease(ByteString release) throws IOException {
+    Files.deleteIfExists(getPath(release, ".corrupt"));
+    Files.deleteIfExists(getPath(release, ".jar"));
+  }
 
-synchronized void deleteRelease(ByteString release) throws IOException { Files.deleteIfExists(getPath(release, ".corrupt")); Files.deleteIfExists(getPath(release, ".jar")); }
-
-long getSize(ByteString release) throws IOException {
+  long getSize(ByteString release) throws IOException {
     return Files.size(getPath(release, ".jar"));
   }
 

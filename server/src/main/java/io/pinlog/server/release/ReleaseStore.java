@@ -1,15 +1,10 @@
 package io.pinlog.server.release;
 
-import java.util.stream.Collectors;
-import io.pinlog.client.DeployClient;
-import io.pinlog.api.Deployments;
-import io.pinlog.client.ReleaseClient;
-import java.util.Set;
-import java.util.concurrent.TimeUnit;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
+import io.pinlog.api.Deployments;
 import io.pinlog.api.Hashes;
 import io.pinlog.api.PinlogException;
 import io.pinlog.api.v1.BlobRequest;
@@ -22,8 +17,10 @@ import io.pinlog.api.v1.Request;
 import io.pinlog.api.v1.Response;
 import io.pinlog.api.v1.ScrubReport;
 import io.pinlog.api.v1.WriteChunkRequest;
+import io.pinlog.client.DeployClient;
 import io.pinlog.client.Futures;
 import io.pinlog.client.PinlogClient;
+import io.pinlog.client.ReleaseClient;
 import io.pinlog.server.cluster.ClusterNode;
 import io.pinlog.server.scrub.ScrubTarget;
 import io.pinlog.server.scrub.ScrubThrottle;
@@ -35,6 +32,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.Callable;
@@ -45,6 +43,8 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -60,7 +60,8 @@ public final class ReleaseStore implements ScrubTarget, AutoCloseable {
   private static final Duration PEER_TIMEOUT = Duration.ofSeconds(5);
   private static final Duration UPLOAD_TIMEOUT = Duration.ofMinutes(10);
 
-  private final ReleaseFiles files; private final ReleaseCollector collector;
+  private final ReleaseFiles files;
+  private final ReleaseCollector collector;
   private final ClusterNode node;
   private final String address;
   private final PinlogClient client;
@@ -83,7 +84,9 @@ public final class ReleaseStore implements ScrubTarget, AutoCloseable {
         new ReleaseFiles(directory, () -> node.getNodeStatus().getDisk().getReserveBytes() / 2);
     this.node = node;
     this.address = address;
-    this.client = client; collector = new ReleaseCollector(files); maintenanceExecutor.scheduleWithFixedDelay(this::collectReleases, 1, 1, TimeUnit.HOURS);
+    this.client = client;
+    collector = new ReleaseCollector(files);
+    maintenanceExecutor.scheduleWithFixedDelay(this::collectReleases, 1, 1, TimeUnit.HOURS);
     maintenanceExecutor.scheduleWithFixedDelay(
         this::maintainReleases,
         MAINTENANCE_INTERVAL_SECONDS,
@@ -130,7 +133,8 @@ public final class ReleaseStore implements ScrubTarget, AutoCloseable {
       return refuseRequest(
           "Expected a release ID of %d bytes, found %d".formatted(HASH_BYTES, release.size()));
     }
-    collector.markUsed(release); BlobResponse.Builder response = BlobResponse.newBuilder();
+    collector.markUsed(release);
+    BlobResponse.Builder response = BlobResponse.newBuilder();
     return switch (request.getOperationCase()) {
       case GET_STATUS -> verifyRelease(release).thenApply(response::setStored);
       case WRITE_CHUNK ->
@@ -140,8 +144,9 @@ public final class ReleaseStore implements ScrubTarget, AutoCloseable {
       case FETCH ->
           ensureStored(release, request.getFetch().getSourceAddress())
               .thenCompose(stored -> runTask(diskExecutor, () -> confirmDurable(response)));
-      case REPLICATE -> new ReleaseClient(client).replicateRelease(release).thenApply(_ -> response);
-case OPERATION_NOT_SET -> refuseRequest("The blob request has no known operation");
+      case REPLICATE ->
+          new ReleaseClient(client).replicateRelease(release).thenApply(_ -> response);
+      case OPERATION_NOT_SET -> refuseRequest("The blob request has no known operation");
     };
   }
 
@@ -265,18 +270,26 @@ case OPERATION_NOT_SET -> refuseRequest("The blob request has no known operation
   }
 
   /** Also fetches the releases that only a rollback needs, so that they outlive replaced nodes. */
-private void collectReleases() {
- try {
-  Set<ByteString> retained = Futures.await(new DeployClient(client).listApplications()).stream()
-   .flatMap(state -> Deployments.getRetainedReleases(state).stream()).collect(Collectors.toSet());
-  collector.runPass(retained, node.getReferencedReleases());
-  retained.forEach(this::fetchIfMissing);
- } catch (IOException | RuntimeException e) { LOG.warn("Release collection failed: {}", e.toString()); }
-}
+  private void collectReleases() {
+    try {
+      Set<ByteString> retained =
+          Futures.await(new DeployClient(client).listApplications()).stream()
+              .flatMap(state -> Deployments.getRetainedReleases(state).stream())
+              .collect(Collectors.toSet());
+      collector.runPass(retained, node.getReferencedReleases());
+      retained.forEach(this::fetchIfMissing);
+    } catch (IOException | RuntimeException e) {
+      LOG.warn("Release collection failed: {}", e.toString());
+    }
+  }
 
-private void fetchIfMissing(ByteString release) {if (!files.containsRelease(release) && !fetches.containsKey(release)) { fetchRelease(release, "").exceptionally(ReleaseStore::logFetchFailure); }}
+  private void fetchIfMissing(ByteString release) {
+    if (!files.containsRelease(release) && !fetches.containsKey(release)) {
+      fetchRelease(release, "").exceptionally(ReleaseStore::logFetchFailure);
+    }
+  }
 
-private static boolean logFetchFailure(Throwable error) {
+  private static boolean logFetchFailure(Throwable error) {
     LOG.warn("{}", PinlogException.from(error).getMessage());
     return false;
   }

@@ -44,8 +44,12 @@ final class AccessPolicy {
     return switch (request.getOperationCase()) {
       case STORE_COMMAND -> getPermission(request.getStoreCommand());
       case STORE_QUERY -> getPermission(request.getStoreQuery());
-      case UPCAST_QUERY -> switch (request.getUpcastQuery().getOperationCase()) { case READ_STREAM, READ_CHANGES -> getPermission(request.getUpcastQuery()); default -> NODE_ONLY; };
-case METADATA_COMMAND -> getPermission(request.getMetadataCommand());
+      case UPCAST_QUERY ->
+          switch (request.getUpcastQuery().getOperationCase()) {
+            case READ_STREAM, READ_CHANGES -> getPermission(request.getUpcastQuery());
+            default -> NODE_ONLY;
+          };
+      case METADATA_COMMAND -> getPermission(request.getMetadataCommand());
       case METADATA_QUERY -> getPermission(request.getMetadataQuery());
       case IMPORT_COMMAND -> forCluster(ROLE_ADMIN);
       case IMPORT_QUERY -> forCluster(ROLE_READ);
@@ -138,7 +142,7 @@ case METADATA_COMMAND -> getPermission(request.getMetadataCommand());
           switch (request.getJob().getJobCase()) {
             case REPLAY -> getPermission(request.getJob().getReplay());
             case COLLECT_SNAPSHOTS -> forCluster(ROLE_DEPLOY);
-case MIGRATION ->
+            case MIGRATION ->
                 forStreamType(ROLE_DEPLOY, request.getJob().getMigration().getStreamType());
             default -> NODE_ONLY;
           };

@@ -1,9 +1,8 @@
 package io.pinlog.systemtests.deploy;
 
+import static io.pinlog.client.Futures.await;
 import static io.pinlog.systemtests.deploy.SampleApplication.ORIGINAL;
 import static io.pinlog.systemtests.deploy.SampleApplication.REFACTORED;
-import static io.pinlog.systemtests.deploy.SampleApplication.TIMEOUT;
-import static io.pinlog.client.Futures.await;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.tuple;
@@ -33,7 +32,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 
 class RolloutTest {
-  
+
   private static final String DIVERGES_ON_13 = "total + (amount == 13 ? 0 : amount)";
 
   @RegisterExtension static final ClusterExtension CLUSTER = new ClusterExtension();
@@ -244,5 +243,6 @@ class RolloutTest {
   }
 
   private SampleApplication deployApplication(String name) {
-    return new SampleApplication(CLUSTER, name).deployOriginal(); }
+    return new SampleApplication(CLUSTER, name).deployOriginal();
+  }
 }

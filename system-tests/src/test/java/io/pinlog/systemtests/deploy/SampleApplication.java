@@ -1,19 +1,19 @@
 package io.pinlog.systemtests.deploy;
 
-import io.pinlog.api.v1.ApplicationState;
-import io.pinlog.client.DeployClient;
-import io.pinlog.api.v1.JobProgress;
-import io.pinlog.api.v1.MigrationJob;
-import io.pinlog.harness.cluster.Polling;
+import static io.pinlog.client.Futures.await;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
-import static io.pinlog.client.Futures.await;
 
 import com.google.protobuf.ByteString;
+import io.pinlog.api.v1.ApplicationState;
+import io.pinlog.api.v1.JobProgress;
+import io.pinlog.api.v1.MigrationJob;
 import io.pinlog.api.v1.Payload;
 import io.pinlog.api.v1.SignalResponse;
+import io.pinlog.client.DeployClient;
 import io.pinlog.client.Futures;
 import io.pinlog.client.WorkflowClient;
+import io.pinlog.harness.cluster.Polling;
 import io.pinlog.systemtests.ClusterExtension;
 import io.pinlog.testkit.ReleaseCompiler;
 import java.io.IOException;
@@ -39,7 +39,8 @@ final class SampleApplication {
       """;
 
   /** Lets a test control logic from outside. The releases exempt it from the determinism scan. */
-private static final String HOST_SOURCE = """
+  private static final String HOST_SOURCE =
+      """
       import java.io.File;
       class Host {
         static boolean isFlagSet() {
@@ -58,36 +59,65 @@ private static final String HOST_SOURCE = """
       }
       """;
 
-static final String ORIGINAL = "total + amount";
-static final String REFACTORED = "amount + total";
+  static final String ORIGINAL = "total + amount";
+  static final String REFACTORED = "amount + total";
 
-final String name;
+  final String name;
   private final Path outputDirectory;
-  private final WorkflowClient workflows; private final DeployClient deploys;
+  private final WorkflowClient workflows;
+  private final DeployClient deploys;
 
   SampleApplication(ClusterExtension cluster, String name) {
     this.name = name;
     outputDirectory = cluster.getCluster().getDirectory();
-    workflows = new WorkflowClient(cluster.getClient().withTimeout(TIMEOUT)); deploys = new DeployClient(cluster.getClient()); }
+    workflows = new WorkflowClient(cluster.getClient().withTimeout(TIMEOUT));
+    deploys = new DeployClient(cluster.getClient());
+  }
 
-/** Deploys logic version 1 with the {@link #ORIGINAL} expression. */
-SampleApplication deployOriginal() { await(deploys.deployRelease(buildRelease(ORIGINAL))); return this; }
+  /** Deploys logic version 1 with the {@link #ORIGINAL} expression. */
+  SampleApplication deployOriginal() {
+    await(deploys.deployRelease(buildRelease(ORIGINAL)));
+    return this;
+  }
 
-ApplicationState readState() {
- return await(deploys.listApplications()).stream().filter(state -> state.getDeployment().getApplication().equals(name)).findFirst().orElseThrow(); }
+  ApplicationState readState() {
+    return await(deploys.listApplications()).stream()
+        .filter(state -> state.getDeployment().getApplication().equals(name))
+        .findFirst()
+        .orElseThrow();
+  }
 
-/** Builds a release with only one logic version, which has a migration from any other. */
-Path buildVersion(int version, String totalExpression) { return writeJar(formatLogic(version, totalExpression)); }
+  /** Builds a release with only one logic version, which has a migration from any other. */
+  Path buildVersion(int version, String totalExpression) {
+    return writeJar(formatLogic(version, totalExpression));
+  }
 
-/** Creates or deletes the file that {@code Host.isFlagSet} and {@code Host.awaitFlag} test. */
-void setFlag(boolean set) throws IOException { if (set) { Files.createFile(getFlagFile()); } else { Files.delete(getFlagFile()); } }
+  /** Creates or deletes the file that {@code Host.isFlagSet} and {@code Host.awaitFlag} test. */
+  void setFlag(boolean set) throws IOException {
+    if (set) {
+      Files.createFile(getFlagFile());
+    } else {
+      Files.delete(getFlagFile());
+    }
+  }
 
-/** Waits until workflow logic has called {@code Host.awaitFlag}. */
-void waitUntilLogicIsBlocked() { assertThat(Polling.waitUntil(() -> Files.exists(Path.of(getFlagFile() + ".awaited")), TIMEOUT)).isTrue(); }
+  /** Waits until workflow logic has called {@code Host.awaitFlag}. */
+  void waitUntilLogicIsBlocked() {
+    assertThat(Polling.waitUntil(() -> Files.exists(Path.of(getFlagFile() + ".awaited")), TIMEOUT))
+        .isTrue();
+  }
 
-private Path getFlagFile() { return outputDirectory.resolve(name + ".flag"); }
+  private Path getFlagFile() {
+    return outputDirectory.resolve(name + ".flag");
+  }
 
-long readTotal(String key) { return Long.parseLong(await(workflows.getWorkflow(name + "/" + key)).getState().toStringUtf8().replaceAll("\\D", "")); }
+  long readTotal(String key) {
+    return Long.parseLong(
+        await(workflows.getWorkflow(name + "/" + key))
+            .getState()
+            .toStringUtf8()
+            .replaceAll("\\D", ""));
+  }
 
   /** Builds a release in which logic version N computes the next total with expression N. */
   Path buildRelease(String... totalExpressions) {
@@ -148,9 +178,11 @@ long readTotal(String key) { return Long.parseLong(await(workflows.getWorkflow(n
   }
 
   private Path writeJar(String source) {
-    Map<String, byte[]> entries = ReleaseCompiler.compileClasses(COMMON_SOURCE + source, HOST_SOURCE.replace("FLAG_FILE", getFlagFile().toString()));
-entries.put("META-INF/pinlog/deterministic-classes", "Host".getBytes(UTF_8));
-return writeFile(ReleaseCompiler.createJar(entries));
+    Map<String, byte[]> entries =
+        ReleaseCompiler.compileClasses(
+            COMMON_SOURCE + source, HOST_SOURCE.replace("FLAG_FILE", getFlagFile().toString()));
+    entries.put("META-INF/pinlog/deterministic-classes", "Host".getBytes(UTF_8));
+    return writeFile(ReleaseCompiler.createJar(entries));
   }
 
   private Path writeFile(byte[] jar) {
@@ -201,7 +233,14 @@ return writeFile(ReleaseCompiler.createJar(entries));
         .formatted(name, version, expression);
   }
 
-
-CompletableFuture<JobProgress> migrateStreams(int sourceVersion, int targetVersion) {
- return deploys.migrateStreams(MigrationJob.newBuilder().setStreamType(name).setMinSourceVersion(sourceVersion).setMaxSourceVersion(sourceVersion).setTargetVersion(targetVersion).build(), _ -> {}); }
+  CompletableFuture<JobProgress> migrateStreams(int sourceVersion, int targetVersion) {
+    return deploys.migrateStreams(
+        MigrationJob.newBuilder()
+            .setStreamType(name)
+            .setMinSourceVersion(sourceVersion)
+            .setMaxSourceVersion(sourceVersion)
+            .setTargetVersion(targetVersion)
+            .build(),
+        _ -> {});
+  }
 }

@@ -1,19 +1,11 @@
 package io.pinlog.systemtests.engine;
 
-import java.util.ArrayList;
-import java.io.InputStream;
-import com.fasterxml.jackson.databind.JsonNode;
-import com.fasterxml.jackson.databind.ObjectMapper;
-import java.net.Proxy;
-import io.pinlog.api.v1.ReadStreamRequest;
-import io.pinlog.api.v1.ReadStreamResponse;
-import java.util.stream.Stream;
-import java.net.URI;
-import io.pinlog.api.v1.UpcastEvents;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
 import com.google.protobuf.ByteString;
 import io.pinlog.api.PinlogException;
 import io.pinlog.api.v1.ErrorCode;
@@ -21,10 +13,13 @@ import io.pinlog.api.v1.GetWorkflowResponse;
 import io.pinlog.api.v1.JobProgress;
 import io.pinlog.api.v1.MigrationJob;
 import io.pinlog.api.v1.Payload;
+import io.pinlog.api.v1.ReadStreamRequest;
+import io.pinlog.api.v1.ReadStreamResponse;
 import io.pinlog.api.v1.RecordKind;
 import io.pinlog.api.v1.ReplayJob;
 import io.pinlog.api.v1.SignalResponse;
 import io.pinlog.api.v1.StreamRecord;
+import io.pinlog.api.v1.UpcastEvents;
 import io.pinlog.client.DeployClient;
 import io.pinlog.client.Futures;
 import io.pinlog.client.ProjectionClient;
@@ -39,15 +34,20 @@ import io.pinlog.sdk.JsonValue;
 import io.pinlog.systemtests.ClusterExtension;
 import io.pinlog.testkit.HistoryReplayer;
 import java.io.IOException;
+import java.io.InputStream;
+import java.net.Proxy;
+import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.spi.ToolProvider;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.io.TempDir;
@@ -120,7 +120,8 @@ class WorkflowEvolutionTest {
         .isEqualTo(originalRecords);
     assertThat(originalRecords.getFirst().getPin().getLogicVersion()).isEqualTo(1);
     assertThat(originalRecords.getFirst().getPin().getSchemaVersion()).isEqualTo(1);
-    assertReadPathsUpcastEqually("shipment/late", "Venlo", "Mainz", "Kehl", "Weil"); assertHistoriesReplay("shipment");
+    assertReadPathsUpcastEqually("shipment/late", "Venlo", "Mainz", "Kehl", "Weil");
+    assertHistoriesReplay("shipment");
     assertHistoriesReplay("claim");
   }
 
@@ -153,32 +154,60 @@ class WorkflowEvolutionTest {
     assertThat(readHistory("wallet/ann")).hasSize(1);
   }
 
-  private static void assertReadPathsUpcastEqually(String streamId, String... expectedLocations) throws IOException {
- ReadStreamResponse page = Futures.await(new StoreClient(CLUSTER.getClient()).readStream(ReadStreamRequest.newBuilder().setStreamId(streamId).setUpcast(true).build()));
- assertThat(page.getRecordsList()).isEqualTo(readHistory(streamId));
- assertThat(page.getUpcastList()).hasSize(page.getRecordsCount()).flatMap(UpcastEvents::getEventsList).filteredOn(event -> event.getType().equals("Scanned"))
-  .containsExactlyElementsOf(Stream.of(expectedLocations).map(location -> createPayload("Scanned", 2, "{'location':'" + location + "'}")).toList());
+  private static void assertReadPathsUpcastEqually(String streamId, String... expectedLocations)
+      throws IOException {
+    ReadStreamResponse page =
+        Futures.await(
+            new StoreClient(CLUSTER.getClient())
+                .readStream(
+                    ReadStreamRequest.newBuilder().setStreamId(streamId).setUpcast(true).build()));
+    assertThat(page.getRecordsList()).isEqualTo(readHistory(streamId));
+    assertThat(page.getUpcastList())
+        .hasSize(page.getRecordsCount())
+        .flatMap(UpcastEvents::getEventsList)
+        .filteredOn(event -> event.getType().equals("Scanned"))
+        .containsExactlyElementsOf(
+            Stream.of(expectedLocations)
+                .map(location -> createPayload("Scanned", 2, "{'location':'" + location + "'}"))
+                .toList());
 
- JsonNode records = fetchJson("/v1/streams/" + streamId + "?upcast=true").get("records");
- assertThat(records.findValues("events")).flatMap(events -> events.findValuesAsText("location")).containsExactly(expectedLocations);
- assertThat(fetchJson("/v1/streams/" + streamId).findValues("events")).isEmpty();
- assertThat(CLUSTER.runCommand("stream", "read", streamId, "--upcast", "--json").requireSuccess().parseJson().get("records")).isEqualTo(records);
+    JsonNode records = fetchJson("/v1/streams/" + streamId + "?upcast=true").get("records");
+    assertThat(records.findValues("events"))
+        .flatMap(events -> events.findValuesAsText("location"))
+        .containsExactly(expectedLocations);
+    assertThat(fetchJson("/v1/streams/" + streamId).findValues("events")).isEmpty();
+    assertThat(
+            CLUSTER
+                .runCommand("stream", "read", streamId, "--upcast", "--json")
+                .requireSuccess()
+                .parseJson()
+                .get("records"))
+        .isEqualTo(records);
 
- List<JsonNode> subscribedEvents = new ArrayList<>();
- JsonNode changes = null;
- do {
-  changes = fetchJson("/v1/changes?upcast=true&cursor=" + (changes == null ? "" : changes.get("cursor").asText()));
-  for (JsonNode change : changes.get("changes")) { if (change.get("streamId").asText().equals(streamId)) { subscribedEvents.add(change.get("events")); } }
- } while (!changes.get("caughtUp").asBoolean());
- assertThat(subscribedEvents).isEqualTo(records.findValues("events"));
-}
+    List<JsonNode> subscribedEvents = new ArrayList<>();
+    JsonNode changes = null;
+    do {
+      changes =
+          fetchJson(
+              "/v1/changes?upcast=true&cursor="
+                  + (changes == null ? "" : changes.get("cursor").asText()));
+      for (JsonNode change : changes.get("changes")) {
+        if (change.get("streamId").asText().equals(streamId)) {
+          subscribedEvents.add(change.get("events"));
+        }
+      }
+    } while (!changes.get("caughtUp").asBoolean());
+    assertThat(subscribedEvents).isEqualTo(records.findValues("events"));
+  }
 
-private static JsonNode fetchJson(String target) throws IOException {
- URI uri = URI.create("http://" + CLUSTER.getCluster().getNode(0).getAddress() + target);
- try (InputStream body = uri.toURL().openConnection(Proxy.NO_PROXY).getInputStream()) { return new ObjectMapper().readTree(body); }
-}
+  private static JsonNode fetchJson(String target) throws IOException {
+    URI uri = URI.create("http://" + CLUSTER.getCluster().getNode(0).getAddress() + target);
+    try (InputStream body = uri.toURL().openConnection(Proxy.NO_PROXY).getInputStream()) {
+      return new ObjectMapper().readTree(body);
+    }
+  }
 
-/** Replays in the cluster, and from an export in this JVM. */
+  /** Replays in the cluster, and from an export in this JVM. */
   private void assertHistoriesReplay(String type) throws IOException {
     JobProgress replay =
         Futures.await(

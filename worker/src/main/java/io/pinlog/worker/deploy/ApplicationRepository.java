@@ -1,21 +1,11 @@
 package io.pinlog.worker.deploy;
 
-import java.util.stream.Collectors;
-import java.util.Comparator;
-import io.pinlog.api.Deployments;
-import java.util.HashMap;
-import io.pinlog.api.v1.ImportDefinition;
-import io.pinlog.api.v1.ImportNamespace;
-import io.pinlog.api.v1.ImportPhase;
-import io.pinlog.api.v1.ImportProgress;
-import io.pinlog.api.Imports;
-import java.util.Map;
-import java.util.Set;
 import static io.pinlog.client.Futures.await;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.Parser;
+import io.pinlog.api.Deployments;
 import io.pinlog.api.Hashes;
 import io.pinlog.api.PinlogException;
 import io.pinlog.api.Protocol;
@@ -24,6 +14,10 @@ import io.pinlog.api.v1.ApplicationState;
 import io.pinlog.api.v1.Deployment;
 import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.api.v1.GenerationRecord;
+import io.pinlog.api.v1.ImportDefinition;
+import io.pinlog.api.v1.ImportNamespace;
+import io.pinlog.api.v1.ImportPhase;
+import io.pinlog.api.v1.ImportProgress;
 import io.pinlog.api.v1.MetadataEntry;
 import io.pinlog.api.v1.ReleaseManifest;
 import io.pinlog.api.v1.Rollout;
@@ -32,10 +26,15 @@ import io.pinlog.client.MetadataClient;
 import io.pinlog.worker.deploy.plan.RolloutTransitions;
 import io.pinlog.worker.deploy.plan.Transition;
 import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** Reads and writes the applications' entries in the metadata group. Thread-safe; blocks. */
@@ -85,39 +84,54 @@ final class ApplicationRepository {
   }
 
   List<ImportNamespace> listActiveImports() {
- return await(metadata.listEntries(Protocol.IMPORT_DEFINITION_KEY_PREFIX)).stream()
-  .map(entry -> parseEntry(entry, ImportDefinition.parser()).getNamespace())
-  .filter(namespace -> !isImportFinished(namespace.getImportName())).toList();
-}
+    return await(metadata.listEntries(Protocol.IMPORT_DEFINITION_KEY_PREFIX)).stream()
+        .map(entry -> parseEntry(entry, ImportDefinition.parser()).getNamespace())
+        .filter(namespace -> !isImportFinished(namespace.getImportName()))
+        .toList();
+  }
 
-private boolean isImportFinished(String name) {
- return await(metadata.getEntry(Protocol.IMPORT_PROGRESS_KEY_PREFIX + name))
-  .map(entry -> parseEntry(entry, ImportProgress.parser()).getPhase())
-  .filter(phase -> phase == ImportPhase.IMPORT_PHASE_COMPLETED || phase == ImportPhase.IMPORT_PHASE_ABANDONED).isPresent();
-}
+  private boolean isImportFinished(String name) {
+    return await(metadata.getEntry(Protocol.IMPORT_PROGRESS_KEY_PREFIX + name))
+        .map(entry -> parseEntry(entry, ImportProgress.parser()).getPhase())
+        .filter(
+            phase ->
+                phase == ImportPhase.IMPORT_PHASE_COMPLETED
+                    || phase == ImportPhase.IMPORT_PHASE_ABANDONED)
+        .isPresent();
+  }
 
-/** Deletes all but the latest {@code retainedCount} rollout outcomes of each application. */
-void deleteOldOutcomes(int retainedCount) {
- Map<String, Integer> countsByApplication = new HashMap<>();
- List<MetadataEntry> outcomes = new ArrayList<>(await(metadata.listEntries(ROLLOUT_PREFIX)));
- outcomes.sort(Comparator.comparingLong(MetadataEntry::getRevision).reversed());
- for (MetadataEntry outcome : outcomes) {
-  String application = outcome.getKey().substring(ROLLOUT_PREFIX.length(), outcome.getKey().lastIndexOf('/'));
-  if (countsByApplication.merge(application, 1, Integer::sum) > retainedCount) { deleteEntry(outcome); }
- }
-}
+  /** Deletes all but the latest {@code retainedCount} rollout outcomes of each application. */
+  void deleteOldOutcomes(int retainedCount) {
+    Map<String, Integer> countsByApplication = new HashMap<>();
+    List<MetadataEntry> outcomes = new ArrayList<>(await(metadata.listEntries(ROLLOUT_PREFIX)));
+    outcomes.sort(Comparator.comparingLong(MetadataEntry::getRevision).reversed());
+    for (MetadataEntry outcome : outcomes) {
+      String application =
+          outcome.getKey().substring(ROLLOUT_PREFIX.length(), outcome.getKey().lastIndexOf('/'));
+      if (countsByApplication.merge(application, 1, Integer::sum) > retainedCount) {
+        deleteEntry(outcome);
+      }
+    }
+  }
 
-/** Racing with a deploy is harmless, because a missing manifest is recomputed from its JAR. */
-void deleteUnusedManifests() {
- List<MetadataEntry> manifests = await(metadata.listEntries(RELEASE_PREFIX));
- Set<String> retainedKeys = listStates().stream().flatMap(state -> Deployments.getRetainedReleases(state).stream())
-  .map(release -> RELEASE_PREFIX + Hashes.formatHex(release)).collect(Collectors.toSet());
- manifests.stream().filter(entry -> !retainedKeys.contains(entry.getKey())).forEach(this::deleteEntry);
-}
+  /** Racing with a deploy is harmless, because a missing manifest is recomputed from its JAR. */
+  void deleteUnusedManifests() {
+    List<MetadataEntry> manifests = await(metadata.listEntries(RELEASE_PREFIX));
+    Set<String> retainedKeys =
+        listStates().stream()
+            .flatMap(state -> Deployments.getRetainedReleases(state).stream())
+            .map(release -> RELEASE_PREFIX + Hashes.formatHex(release))
+            .collect(Collectors.toSet());
+    manifests.stream()
+        .filter(entry -> !retainedKeys.contains(entry.getKey()))
+        .forEach(this::deleteEntry);
+  }
 
-private void deleteEntry(MetadataEntry entry) { writeEntries(List.of(entry.toBuilder().clearValue().build())); }
+  private void deleteEntry(MetadataEntry entry) {
+    writeEntries(List.of(entry.toBuilder().clearValue().build()));
+  }
 
-/** Stores a manifest unless it is stored already. */
+  /** Stores a manifest unless it is stored already. */
   void storeManifest(ReleaseManifest manifest) {
     writeEntries(
         List.of(

@@ -1,14 +1,16 @@
 package io.pinlog.worker.deploy;
 
-import io.pinlog.client.ClusterClient;
-import java.time.Duration;
+import static io.pinlog.client.Futures.await;
+
+import io.pinlog.api.RequestExecutor;
 import io.pinlog.api.v1.Empty;
-import io.pinlog.client.JobPoller;
 import io.pinlog.api.v1.JobProgress;
 import io.pinlog.api.v1.JobRequest;
-import io.pinlog.api.RequestExecutor;
+import io.pinlog.client.ClusterClient;
+import io.pinlog.client.JobPoller;
 import io.pinlog.worker.environment.WorkerEnvironment;
-import static io.pinlog.client.Futures.await;
+import java.time.Duration;
+
 /** Deletes what rollouts leave behind: outcomes, manifests and snapshots. Not thread-safe. */
 final class GarbageCollector {
   static final Duration INTERVAL = Duration.ofHours(1);
@@ -21,7 +23,8 @@ final class GarbageCollector {
   private final ApplicationRepository repository;
   private boolean started;
 
-  GarbageCollector(WorkerEnvironment environment, RequestExecutor executor, ApplicationRepository repository) {
+  GarbageCollector(
+      WorkerEnvironment environment, RequestExecutor executor, ApplicationRepository repository) {
     this.environment = environment;
     this.executor = executor;
     this.repository = repository;
@@ -32,8 +35,13 @@ final class GarbageCollector {
     if (started) {
       repository.deleteOldOutcomes(RETAINED_OUTCOME_COUNT);
       repository.deleteUnusedManifests();
-      JobRequest job = JobRequest.newBuilder().setJobId(environment.createUniqueId().toString()).setCollectSnapshots(Empty.getDefaultInstance()).build();
-      JobPoller poller = new JobPoller(executor, job, await(new ClusterClient(executor).listPartitions()));
+      JobRequest job =
+          JobRequest.newBuilder()
+              .setJobId(environment.createUniqueId().toString())
+              .setCollectSnapshots(Empty.getDefaultInstance())
+              .build();
+      JobPoller poller =
+          new JobPoller(executor, job, await(new ClusterClient(executor).listPartitions()));
       JobProgress progress;
       do {
         progress = poller.pollPartitions();

@@ -27,7 +27,8 @@ final class RolloutCoordinator implements AutoCloseable {
   private final RolloutStarter starter;
   private final Map<String, RolloutDriver> drivers = new HashMap<>();
   private final Cache<RolloutRequest, DryRun> dryRuns;
-  private final BackgroundLoop discovery; private final BackgroundLoop collection;
+  private final BackgroundLoop discovery;
+  private final BackgroundLoop collection;
   private boolean closed;
 
   RolloutCoordinator(
@@ -49,7 +50,14 @@ final class RolloutCoordinator implements AutoCloseable {
     discovery =
         new BackgroundLoop(
             environment, "rollout-discovery", DISCOVERY_RETRY_INTERVAL, this::startDrivers);
-    discovery.start(); collection = new BackgroundLoop(environment, "garbage-collection", GarbageCollector.INTERVAL, new GarbageCollector(environment, executor, repository)::collectGarbage); collection.start();
+    discovery.start();
+    collection =
+        new BackgroundLoop(
+            environment,
+            "garbage-collection",
+            GarbageCollector.INTERVAL,
+            new GarbageCollector(environment, executor, repository)::collectGarbage);
+    collection.start();
   }
 
   /** Starts or finds the rollout, and returns its state once it has advanced or after a delay. */
@@ -66,7 +74,8 @@ final class RolloutCoordinator implements AutoCloseable {
   @Override
   public synchronized void close() {
     closed = true;
-    discovery.close(); collection.close();
+    discovery.close();
+    collection.close();
     drivers.values().forEach(RolloutDriver::close);
   }
 

@@ -1,17 +1,16 @@
 package io.pinlog.worker.deploy;
 
-import io.pinlog.api.v1.BlobRequest;
-import io.pinlog.api.v1.Empty;
-import io.pinlog.api.v1.Request;
-import io.pinlog.worker.deploy.plan.RetirementPlanner;
 import static io.pinlog.client.Futures.await;
 
 import com.google.protobuf.ByteString;
 import io.pinlog.api.PinlogException;
 import io.pinlog.api.RequestExecutor;
 import io.pinlog.api.v1.ApplicationState;
+import io.pinlog.api.v1.BlobRequest;
+import io.pinlog.api.v1.Empty;
 import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.api.v1.PatchOptions;
+import io.pinlog.api.v1.Request;
 import io.pinlog.api.v1.Rollout;
 import io.pinlog.api.v1.RolloutRequest;
 import io.pinlog.api.v1.VersionChange;
@@ -19,6 +18,7 @@ import io.pinlog.api.v1.VersionChangeKind;
 import io.pinlog.client.VersionCounts;
 import io.pinlog.worker.deploy.plan.DeployPlanner;
 import io.pinlog.worker.deploy.plan.Plan;
+import io.pinlog.worker.deploy.plan.RetirementPlanner;
 import io.pinlog.worker.deploy.plan.RollbackPlanner;
 import io.pinlog.worker.deploy.plan.RolloutTransitions;
 import io.pinlog.worker.deploy.plan.Transition;
@@ -68,8 +68,7 @@ final class RolloutStarter {
           RolloutTransitions.startRollout(
               state, request, createPlan(state, request), environment.getTimeMs());
       if (!request.getDryRun()) {
-        listNewReleases(request)
-            .forEach(this::storeRelease);
+        listNewReleases(request).forEach(this::storeRelease);
       }
       return transition;
     } catch (PinlogException e) {
@@ -81,12 +80,19 @@ final class RolloutStarter {
   }
 
   /** A client may have uploaded the JAR to one node only, and every history will depend on it. */
-private void storeRelease(ByteString release) {
- await(executor.execute(Request.newBuilder().setBlob(BlobRequest.newBuilder().setRelease(release).setReplicate(Empty.getDefaultInstance())).build()));
- repository.storeManifest(catalog.getManifest(release));
-}
+  private void storeRelease(ByteString release) {
+    await(
+        executor.execute(
+            Request.newBuilder()
+                .setBlob(
+                    BlobRequest.newBuilder()
+                        .setRelease(release)
+                        .setReplicate(Empty.getDefaultInstance()))
+                .build()));
+    repository.storeManifest(catalog.getManifest(release));
+  }
 
-private static List<ByteString> listNewReleases(RolloutRequest request) {
+  private static List<ByteString> listNewReleases(RolloutRequest request) {
     return request.hasDeploy()
         ? List.of(request.getDeploy().getRelease())
         : request.getPatch().getReplacementsList().stream()
@@ -122,8 +128,10 @@ private static List<ByteString> listNewReleases(RolloutRequest request) {
               request.getShadowMismatch(),
               repository.listGenerations(application),
               catalog::getManifest);
-      case RETIREMENT -> RetirementPlanner.planRetirement(state, request.getRetirement(), new StoredVersionUsage(executor, repository));
-case FINALIZE_TAKEOVER -> DeployPlanner.planFinalization(state);
+      case RETIREMENT ->
+          RetirementPlanner.planRetirement(
+              state, request.getRetirement(), new StoredVersionUsage(executor, repository));
+      case FINALIZE_TAKEOVER -> DeployPlanner.planFinalization(state);
       case OPERATION_NOT_SET ->
           throw new PinlogException(
               ErrorCode.INVALID_ARGUMENT, "The rollout request has no known operation");

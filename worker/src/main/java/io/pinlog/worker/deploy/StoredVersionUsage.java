@@ -1,13 +1,15 @@
 package io.pinlog.worker.deploy;
 
-import io.pinlog.api.v1.ImportNamespace;
-import java.util.List;
-import java.util.Optional;
+import static io.pinlog.client.Futures.await;
+
 import io.pinlog.api.RequestExecutor;
-import io.pinlog.worker.deploy.plan.RetirementPlanner;
+import io.pinlog.api.v1.ImportNamespace;
 import io.pinlog.api.v1.VersionCount;
 import io.pinlog.client.VersionCounts;
-import static io.pinlog.client.Futures.await;
+import io.pinlog.worker.deploy.plan.RetirementPlanner;
+import java.util.List;
+import java.util.Optional;
+
 /** The histories and imports that need each logic version, as of this object's construction. */
 final class StoredVersionUsage implements RetirementPlanner.VersionUsage {
   private final List<ImportNamespace> imports;
@@ -23,8 +25,9 @@ final class StoredVersionUsage implements RetirementPlanner.VersionUsage {
   public Optional<String> describeUsage(String streamType, int logicVersion) {
     VersionCount count = counts.getCount(streamType, logicVersion);
     if (count.getOpenCount() + count.getClosedCount() + count.getMigratedCount() > 0) {
-      return Optional.of("is needed to replay %d open, %d closed and %d migrated streams. Another release must take the version over first."
-          .formatted(count.getOpenCount(), count.getClosedCount(), count.getMigratedCount()));
+      return Optional.of(
+          "is needed to replay %d open, %d closed and %d migrated streams. Another release must take the version over first."
+              .formatted(count.getOpenCount(), count.getClosedCount(), count.getMigratedCount()));
     }
     return imports.stream()
         .filter(namespace -> namespace.getStreamPrefix().startsWith(streamType + "/"))

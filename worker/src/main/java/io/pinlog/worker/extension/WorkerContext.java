@@ -75,5 +75,9 @@ public interface WorkerContext {
    * @param dryRun runs the migration function, but stores nothing
    */
   boolean migrateStream(
-      String streamId, String requestId, Set<Integer> sourceVersions, int targetVersion, boolean dryRun);
+      String streamId,
+      String requestId,
+      Set<Integer> sourceVersions,
+      int targetVersion,
+      boolean dryRun);
 }

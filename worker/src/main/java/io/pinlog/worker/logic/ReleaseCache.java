@@ -1,7 +1,5 @@
 package io.pinlog.worker.logic;
 
-import java.util.function.Consumer;
-import java.util.Map;
 import com.github.benmanes.caffeine.cache.AsyncLoadingCache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.github.benmanes.caffeine.cache.RemovalCause;
@@ -13,8 +11,10 @@ import io.pinlog.client.Futures;
 import io.pinlog.engine.Release;
 import io.pinlog.worker.environment.WorkerEnvironment;
 import java.time.Duration;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -22,14 +22,18 @@ import org.jspecify.annotations.Nullable;
 public final class ReleaseCache implements AutoCloseable {
   public static final Duration IDLE_TIMEOUT = Duration.ofMinutes(10);
 
-/** The measured heap of a small release's classes and codecs. */
-private static final int RELEASE_OVERHEAD_BYTES = 192 << 10;
+  /** The measured heap of a small release's classes and codecs. */
+  private static final int RELEASE_OVERHEAD_BYTES = 192 << 10;
 
-/** An evicted release that is still in use is reused, so that it is never in memory twice. */
-private final Map<ByteString, Release> evictedReleases = Caffeine.newBuilder().weakValues().executor(Runnable::run).<ByteString, Release>build().asMap();
+  /** An evicted release that is still in use is reused, so that it is never in memory twice. */
+  private final Map<ByteString, Release> evictedReleases =
+      Caffeine.newBuilder()
+          .weakValues()
+          .executor(Runnable::run)
+          .<ByteString, Release>build()
+          .asMap();
 
-private volatile Consumer<ByteString> evictionListener = _ -> {};
-
+  private volatile Consumer<ByteString> evictionListener = _ -> {};
 
   private static final Duration CLEANUP_INTERVAL = Duration.ofSeconds(10);
 
@@ -45,7 +49,8 @@ private volatile Consumer<ByteString> evictionListener = _ -> {};
   public ReleaseCache(
       Function<ByteString, CompletableFuture<byte[]>> downloader,
       LogicWatchdog watchdog,
-      WorkerEnvironment environment, long maxBytes) {
+      WorkerEnvironment environment,
+      long maxBytes) {
     this.downloader = downloader;
     this.watchdog = watchdog;
     this.environment = environment;
@@ -55,9 +60,15 @@ private volatile Consumer<ByteString> evictionListener = _ -> {};
             .ticker(environment::getNanoTime)
             .executor(Runnable::run)
             .maximumWeight(maxBytes)
-// A release that outweighed the cache would be loaded again for every step.
-.weigher((ByteString id, Release release) -> (int) Math.min(maxBytes / 2, RELEASE_OVERHEAD_BYTES + release.getArchive().getAllocatedBytes()))
-.removalListener(this::closeRelease).buildAsync((id, executor) -> fetchRelease(id));
+            // A release that outweighed the cache would be loaded again for every step.
+            .weigher(
+                (ByteString id, Release release) ->
+                    (int)
+                        Math.min(
+                            maxBytes / 2,
+                            RELEASE_OVERHEAD_BYTES + release.getArchive().getAllocatedBytes()))
+            .removalListener(this::closeRelease)
+            .buildAsync((id, executor) -> fetchRelease(id));
     var _ =
         environment.startTicker(CLEANUP_INTERVAL, releases.synchronous()::cleanUp, closeRequest);
   }
@@ -70,20 +81,24 @@ private volatile Consumer<ByteString> evictionListener = _ -> {};
   }
 
   /** Sets the callback that drops other references to a release that exceeded the size limit. */
-public void setEvictionListener(Consumer<ByteString> listener) { evictionListener = listener; }
+  public void setEvictionListener(Consumer<ByteString> listener) {
+    evictionListener = listener;
+  }
 
-@Override
+  @Override
   public void close() {
     closeRequest.complete(true);
     releases.synchronous().invalidateAll();
   }
 
   private CompletableFuture<Release> fetchRelease(ByteString id) {
- Release evicted = evictedReleases.remove(id);
- return evicted != null ? CompletableFuture.completedFuture(evicted) : downloadJar(id).thenApplyAsync(jar -> loadRelease(id, jar), Thread::startVirtualThread);
-}
+    Release evicted = evictedReleases.remove(id);
+    return evicted != null
+        ? CompletableFuture.completedFuture(evicted)
+        : downloadJar(id).thenApplyAsync(jar -> loadRelease(id, jar), Thread::startVirtualThread);
+  }
 
-private CompletableFuture<byte[]> downloadJar(ByteString id) {
+  private CompletableFuture<byte[]> downloadJar(ByteString id) {
     return downloader
         .apply(id)
         .exceptionally(
@@ -115,7 +130,11 @@ private CompletableFuture<byte[]> downloadJar(ByteString id) {
   private void closeRelease(
       @Nullable ByteString id, @Nullable Release release, RemovalCause cause) {
     if (release != null) {
-      Thread.startVirtualThread(release::close); if (cause == RemovalCause.SIZE) { evictedReleases.put(release.getId(), release); Thread.startVirtualThread(() -> evictionListener.accept(release.getId())); }
+      Thread.startVirtualThread(release::close);
+      if (cause == RemovalCause.SIZE) {
+        evictedReleases.put(release.getId(), release);
+        Thread.startVirtualThread(() -> evictionListener.accept(release.getId()));
+      }
     }
   }
 }

@@ -1,8 +1,8 @@
 package io.pinlog.worker.stream;
 
-import com.google.protobuf.ByteString;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
+import com.google.protobuf.ByteString;
 import io.pinlog.worker.logic.LogicWatchdog;
 import io.pinlog.worker.logic.ReleaseCache;
 import java.util.List;
@@ -44,9 +44,11 @@ final class StreamCache {
     }
   }
 
-  void removeStreamsOfRelease(ByteString release) { streams.invalidateAll(listStreamIds(stream -> stream.findState(release) != null)); }
+  void removeStreamsOfRelease(ByteString release) {
+    streams.invalidateAll(listStreamIds(stream -> stream.findState(release) != null));
+  }
 
-List<String> listStreamIds(Predicate<CachedStream> filter) {
+  List<String> listStreamIds(Predicate<CachedStream> filter) {
     return streams.asMap().values().stream()
         .filter(filter)
         .map(stream -> stream.getHead().getStreamId())

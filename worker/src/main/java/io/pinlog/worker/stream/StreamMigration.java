@@ -2,7 +2,6 @@ package io.pinlog.worker.stream;
 
 import io.pinlog.api.Deployments;
 import io.pinlog.api.PinlogException;
-import io.pinlog.api.Tasks;
 import io.pinlog.api.v1.Pin;
 import io.pinlog.api.v1.StreamRecord;
 import io.pinlog.api.v1.VersionAssignment;
@@ -12,7 +11,6 @@ import io.pinlog.engine.WorkflowInstance;
 import io.pinlog.worker.logic.LogicWatchdog;
 import java.util.List;
 import java.util.Set;
-import java.util.UUID;
 
 /**
  * Moves one open stream to another logic version. A parked stream that can be replayed is migrated
@@ -25,7 +23,8 @@ final class StreamMigration {
   private final boolean dryRun;
   private boolean importIncomplete;
 
-  StreamMigration(String requestId, Set<Integer> sourceVersions, int targetVersion, boolean dryRun) {
+  StreamMigration(
+      String requestId, Set<Integer> sourceVersions, int targetVersion, boolean dryRun) {
     this.requestId = requestId;
     this.sourceVersions = sourceVersions;
     this.targetVersion = targetVersion;

@@ -64,7 +64,8 @@ public final class StreamService {
             store, releases, watchdog, replayer, new SnapshotWriter(store, watchdog), listener);
     this.listener = listener;
     cache = new StreamCache(memoryBytes / 3, watchdog);
-    releases.setEvictionListener(cache::removeStreamsOfRelease); scheduler = new StreamScheduler(services, cache, memoryBytes / 8);
+    releases.setEvictionListener(cache::removeStreamsOfRelease);
+    scheduler = new StreamScheduler(services, cache, memoryBytes / 8);
   }
 
   /** Returns whether {@code deployment} is newer than any parking, and the stream can run in it. */
@@ -144,12 +145,12 @@ public final class StreamService {
   /** The result is false if the stream is closed or is not on one of {@code sourceVersions}. */
   public CompletableFuture<Boolean> migrateStream(
       OwnedPartition partition,
-      String streamId, String requestId, Set<Integer> sourceVersions,
+      String streamId,
+      String requestId,
+      Set<Integer> sourceVersions,
       int targetVersion,
       boolean dryRun) {
-    var migration =
-        new StreamMigration(
-            requestId, sourceVersions, targetVersion, dryRun);
+    var migration = new StreamMigration(requestId, sourceVersions, targetVersion, dryRun);
     return submitAction(partition, streamId, migration::migrateStream)
         .thenCompose(
             migrated ->

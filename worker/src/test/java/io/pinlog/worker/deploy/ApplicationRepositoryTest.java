@@ -1,62 +1,92 @@
 package io.pinlog.worker.deploy;
 
-import io.pinlog.api.v1.ApplicationState;
+import static io.pinlog.client.Futures.await;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import com.google.protobuf.ByteString;
-import java.util.concurrent.CompletableFuture;
-import io.pinlog.api.v1.Failure;
-import io.pinlog.core.history.InMemoryHistoryStore;
-import java.util.List;
-import io.pinlog.core.metadata.MetadataStateMachine;
 import io.pinlog.api.Protocol;
+import io.pinlog.api.v1.ApplicationState;
+import io.pinlog.api.v1.Failure;
 import io.pinlog.api.v1.ReleaseManifest;
 import io.pinlog.api.v1.Request;
 import io.pinlog.api.v1.RequestBatch;
 import io.pinlog.api.v1.Response;
 import io.pinlog.api.v1.RolloutRequest;
+import io.pinlog.core.history.InMemoryHistoryStore;
+import io.pinlog.core.metadata.MetadataStateMachine;
 import io.pinlog.worker.deploy.plan.RolloutTransitions;
+import io.pinlog.worker.deploy.plan.Transition;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-import io.pinlog.worker.deploy.plan.Transition;
-import static org.assertj.core.api.Assertions.assertThat;
-import static io.pinlog.client.Futures.await;
+
 class ApplicationRepositoryTest {
- private final MetadataStateMachine machine = new MetadataStateMachine(new InMemoryHistoryStore());
- private final ApplicationRepository repository = new ApplicationRepository(this::executeRequest);
+  private final MetadataStateMachine machine = new MetadataStateMachine(new InMemoryHistoryStore());
+  private final ApplicationRepository repository = new ApplicationRepository(this::executeRequest);
 
- @Test void keepsTheLatestOutcomesOfEachApplication() {
-  List<RolloutRequest> requests = List.of(storeOutcome("a", "only"), storeOutcome("b", "z"), storeOutcome("b", "y"), storeOutcome("b", "x"));
+  @Test
+  void keepsTheLatestOutcomesOfEachApplication() {
+    List<RolloutRequest> requests =
+        List.of(
+            storeOutcome("a", "only"),
+            storeOutcome("b", "z"),
+            storeOutcome("b", "y"),
+            storeOutcome("b", "x"));
 
-  repository.deleteOldOutcomes(2);
+    repository.deleteOldOutcomes(2);
 
-  assertThat(requests).map(request -> repository.findFinishedRollout(request).isPresent()).containsExactly(true, false, true, true);
- }
+    assertThat(requests)
+        .map(request -> repository.findFinishedRollout(request).isPresent())
+        .containsExactly(true, false, true, true);
+  }
 
- @Test void keepsOnlyTheManifestsOfRetainedReleases() {
-  List<ByteString> releases = Stream.of("current", "planned", "earlier", "refused").map(ByteString::copyFromUtf8).toList();
-  releases.forEach(release -> repository.storeManifest(ReleaseManifest.newBuilder().setRelease(release).build()));
-  ApplicationState.Builder state = RolloutTransitions.createInitialState("a").toBuilder().addRollbackReleases(releases.get(2));
-  state.getDeploymentBuilder().setGeneration(1).setCurrentRelease(releases.get(0));
-  state.getPlannedDeploymentBuilder().setCurrentRelease(releases.get(1));
-  repository.writeTransition(repository.readState("a"), new Transition(state.build(), List.of(), null));
+  @Test
+  void keepsOnlyTheManifestsOfRetainedReleases() {
+    List<ByteString> releases =
+        Stream.of("current", "planned", "earlier", "refused")
+            .map(ByteString::copyFromUtf8)
+            .toList();
+    releases.forEach(
+        release ->
+            repository.storeManifest(ReleaseManifest.newBuilder().setRelease(release).build()));
+    ApplicationState.Builder state =
+        RolloutTransitions.createInitialState("a").toBuilder().addRollbackReleases(releases.get(2));
+    state.getDeploymentBuilder().setGeneration(1).setCurrentRelease(releases.get(0));
+    state.getPlannedDeploymentBuilder().setCurrentRelease(releases.get(1));
+    repository.writeTransition(
+        repository.readState("a"), new Transition(state.build(), List.of(), null));
 
-  repository.deleteUnusedManifests();
+    repository.deleteUnusedManifests();
 
-  assertThat(releases).map(release -> await(repository.findManifest(release)).isPresent()).containsExactly(true, true, true, false);
- }
+    assertThat(releases)
+        .map(release -> await(repository.findManifest(release)).isPresent())
+        .containsExactly(true, true, true, false);
+  }
 
- private RolloutRequest storeOutcome(String application, String requestId) {
-  RolloutRequest request = RolloutRequest.newBuilder().setApplication(application).setRequestId(requestId).build();
-  ApplicationRepository.StoredState stored = repository.readState(application);
-  repository.writeTransition(stored, RolloutTransitions.refuseRequest(stored.state(), request, Failure.getDefaultInstance()));
-  return request;
- }
+  private RolloutRequest storeOutcome(String application, String requestId) {
+    RolloutRequest request =
+        RolloutRequest.newBuilder().setApplication(application).setRequestId(requestId).build();
+    ApplicationRepository.StoredState stored = repository.readState(application);
+    repository.writeTransition(
+        stored,
+        RolloutTransitions.refuseRequest(stored.state(), request, Failure.getDefaultInstance()));
+    return request;
+  }
 
- private CompletableFuture<Response> executeRequest(Request request) {
-  if (request.hasMetadataQuery()) { return CompletableFuture.completedFuture(machine.executeQuery(request)); }
-  RequestBatch entry = RequestBatch.newBuilder().setFormatVersion(Protocol.FORMAT_VERSION).addRequests(request).build();
-  Response response = machine.applyCommand(machine.getAppliedIndex() + 1, entry.toByteArray()).getFirst();
-  machine.finishBatch();
-  assertThat(response.getFailure().getMessage()).isEmpty();
-  return CompletableFuture.completedFuture(response);
- }
+  private CompletableFuture<Response> executeRequest(Request request) {
+    if (request.hasMetadataQuery()) {
+      return CompletableFuture.completedFuture(machine.executeQuery(request));
+    }
+    RequestBatch entry =
+        RequestBatch.newBuilder()
+            .setFormatVersion(Protocol.FORMAT_VERSION)
+            .addRequests(request)
+            .build();
+    Response response =
+        machine.applyCommand(machine.getAppliedIndex() + 1, entry.toByteArray()).getFirst();
+    machine.finishBatch();
+    assertThat(response.getFailure().getMessage()).isEmpty();
+    return CompletableFuture.completedFuture(response);
+  }
 }

@@ -14,12 +14,21 @@ import java.util.function.Supplier;
  *
  * <p>Steps and tasks share the virtual thread scheduler, so the delay between submitting a task and
  * its start is the queueing delay that steps see too. The limit halves when that delay exceeds the
- * target and otherwise grows by one per interval. It is never 0, so jobs always advance.
+ * target and otherwise grows by one per interval.
+ *
+ * <p>On a saturated machine the delay stays high whatever the jobs do. So that they still advance,
+ * the limit grows while they are below a minimum rate, which is a small part of one core.
  */
 final class BackgroundLimiter {
   static final int MAX_CONCURRENCY = 64;
   static final long TARGET_DELAY_NANOS = Duration.ofMillis(2).toNanos();
   static final long ADJUSTMENT_INTERVAL_NANOS = Duration.ofMillis(10).toNanos();
+
+  /** Work is counted in records. Each stream adds {@link #STREAM_WORK}. */
+  static final long MIN_WORK_PER_MS = 10;
+
+  private static final long STREAM_WORK = 10;
+  private static final long MAX_WORK_DEFICIT = 1_000 * MIN_WORK_PER_MS;
 
   private final WorkerEnvironment environment;
   private final Lock lock = new ReentrantLock();
@@ -29,9 +38,12 @@ final class BackgroundLimiter {
   private long intervalStartNanos;
   private long delaySumNanos;
   private int sampleCount;
+  private long adjustmentNanos;
+  private long workDeficit;
 
   BackgroundLimiter(WorkerEnvironment environment) {
     this.environment = environment;
+    adjustmentNanos = environment.getNanoTime();
   }
 
   /** Blocks until a task may start, then submits it. */
@@ -61,14 +73,21 @@ final class BackgroundLimiter {
     return limit;
   }
 
+  synchronized void recordProcessedStream(long recordCount) {
+    workDeficit = Math.max(-MAX_WORK_DEFICIT, workDeficit - STREAM_WORK - recordCount);
+  }
+
   synchronized void recordDelay(long delayNanos, long nowNanos) {
     if (sampleCount++ == 0) {
       intervalStartNanos = nowNanos;
     }
     delaySumNanos += delayNanos;
     if (nowNanos - intervalStartNanos >= ADJUSTMENT_INTERVAL_NANOS) {
+      long elapsedMs = Math.max(0, nowNanos - adjustmentNanos) / 1_000_000;
+      adjustmentNanos = nowNanos;
+      workDeficit = Math.min(MAX_WORK_DEFICIT, workDeficit + elapsedMs * MIN_WORK_PER_MS);
       int next =
-          delaySumNanos / sampleCount > TARGET_DELAY_NANOS
+          delaySumNanos / sampleCount > TARGET_DELAY_NANOS && workDeficit <= 0
               ? Math.max(1, limit / 2)
               : Math.min(MAX_CONCURRENCY, limit + 1);
       limit = next;

@@ -1,23 +1,24 @@
 package io.pinlog.worker.deploy.job;
 
-import io.pinlog.api.v1.FindRecordRequest;
-import io.pinlog.client.StoreClient;
-import io.pinlog.api.Tasks;
-import static java.nio.charset.StandardCharsets.UTF_8;
-import java.util.UUID;
 import static io.pinlog.client.Futures.await;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.pinlog.api.Deployments;
 import io.pinlog.api.PinlogException;
+import io.pinlog.api.Tasks;
 import io.pinlog.api.v1.ErrorCode;
+import io.pinlog.api.v1.FindRecordRequest;
 import io.pinlog.api.v1.ListStreamsRequest;
 import io.pinlog.api.v1.MigrationJob;
 import io.pinlog.api.v1.StreamHead;
 import io.pinlog.api.v1.StreamStatus;
 import io.pinlog.api.v1.StreamTypeDeployment;
 import io.pinlog.api.v1.VersionAssignment;
+import io.pinlog.client.StoreClient;
 import io.pinlog.worker.extension.WorkerContext;
 import java.util.HashSet;
 import java.util.Set;
+import java.util.UUID;
 
 /** Migrates the open streams of a range of logic versions. */
 final class MigrationTask implements StreamTask {
@@ -26,10 +27,13 @@ final class MigrationTask implements StreamTask {
   private final Set<Integer> sourceVersions = new HashSet<>();
 
   /** The same after a failover, so that the job recognizes the streams that it has migrated. */
-private final String requestId;
+  private final String requestId;
 
-MigrationTask(WorkerContext context, String jobId, MigrationJob job) {
-requestId = Tasks.RESERVED_REQUEST_ID_PREFIX + "migration:" + UUID.nameUUIDFromBytes(jobId.getBytes(UTF_8));
+  MigrationTask(WorkerContext context, String jobId, MigrationJob job) {
+    requestId =
+        Tasks.RESERVED_REQUEST_ID_PREFIX
+            + "migration:"
+            + UUID.nameUUIDFromBytes(jobId.getBytes(UTF_8));
     this.context = context;
     this.job = job;
   }
@@ -71,22 +75,36 @@ requestId = Tasks.RESERVED_REQUEST_ID_PREFIX + "migration:" + UUID.nameUUIDFromB
     scan.processStreams(
         ListStreamsRequest.newBuilder()
             .setStreamType(job.getStreamType())
-            .addAllLogicVersions(sourceVersions).addLogicVersions(job.getTargetVersion())
+            .addAllLogicVersions(sourceVersions)
+            .addLogicVersions(job.getTargetVersion())
             .build(),
         this);
   }
 
   @Override
   public boolean selectsStream(StreamHead head) {
-    return isOnTargetVersion(head) ? head.getMigrated() : head.getStatus() == StreamStatus.STREAM_OPEN;
+    return isOnTargetVersion(head)
+        ? head.getMigrated()
+        : head.getStatus() == StreamStatus.STREAM_OPEN;
   }
 
   @Override
   public long processStream(StreamHead head) {
     String streamId = head.getStreamId();
-if (!isOnTargetVersion(head) && context.migrateStream(streamId, requestId, sourceVersions, job.getTargetVersion(), job.getDryRun())) { return 1; }
-FindRecordRequest request = FindRecordRequest.newBuilder().setStreamId(streamId).setRequestId(requestId).build();
-return !job.getDryRun() && await(new StoreClient(context.getExecutor()).findRecord(request)).hasRecord() ? 1 : 0; }
+    if (!isOnTargetVersion(head)
+        && context.migrateStream(
+            streamId, requestId, sourceVersions, job.getTargetVersion(), job.getDryRun())) {
+      return 1;
+    }
+    FindRecordRequest request =
+        FindRecordRequest.newBuilder().setStreamId(streamId).setRequestId(requestId).build();
+    return !job.getDryRun()
+            && await(new StoreClient(context.getExecutor()).findRecord(request)).hasRecord()
+        ? 1
+        : 0;
+  }
 
-private boolean isOnTargetVersion(StreamHead head) { return head.getPin().getLogicVersion() == job.getTargetVersion(); }
+  private boolean isOnTargetVersion(StreamHead head) {
+    return head.getPin().getLogicVersion() == job.getTargetVersion();
+  }
 }

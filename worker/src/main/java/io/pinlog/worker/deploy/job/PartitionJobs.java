@@ -1,10 +1,8 @@
 package io.pinlog.worker.deploy.job;
 
-import io.pinlog.api.v1.ApplicationState;
-import java.util.List;
-import java.util.function.Supplier;
 import io.pinlog.api.PinlogException;
 import io.pinlog.api.Protocol;
+import io.pinlog.api.v1.ApplicationState;
 import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.api.v1.JobProgress;
 import io.pinlog.api.v1.JobRequest;
@@ -12,12 +10,14 @@ import io.pinlog.client.StoreClient;
 import io.pinlog.worker.extension.WorkerContext;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -39,12 +39,14 @@ public final class PartitionJobs {
     volatile @Nullable PinlogException error;
   }
 
-  private final WorkerContext context; private final Supplier<List<ApplicationState>> applications;
+  private final WorkerContext context;
+  private final Supplier<List<ApplicationState>> applications;
   private final BackgroundLimiter limiter;
   private final Map<JobKey, RunningJob> jobs = new HashMap<>();
   private Set<Integer> ledGroupIds = Set.of();
 
-  public PartitionJobs(WorkerContext context, Supplier<List<ApplicationState>> applications) { this.applications = applications;
+  public PartitionJobs(WorkerContext context, Supplier<List<ApplicationState>> applications) {
+    this.applications = applications;
     this.context = context;
     limiter = new BackgroundLimiter(context.getEnvironment());
   }
@@ -117,11 +119,14 @@ public final class PartitionJobs {
       switch (request.getJobCase()) {
         case REPLAY ->
             new ReplayTask(context, key.groupId(), request.getReplay()).replayStreams(scan);
-        case MIGRATION -> new MigrationTask(context, key.jobId(), request.getMigration()).migrateStreams(scan);
+        case MIGRATION ->
+            new MigrationTask(context, key.jobId(), request.getMigration()).migrateStreams(scan);
         case HANDOFF ->
             new HandoffTask(context, key.groupId(), request.getHandoff()).handOffPartition(scan);
-        case COLLECT_SNAPSHOTS -> scan.setRecordCount(SnapshotCollector.collectSnapshots(context, key.groupId(), applications));
-case CANCEL, JOB_NOT_SET ->
+        case COLLECT_SNAPSHOTS ->
+            scan.setRecordCount(
+                SnapshotCollector.collectSnapshots(context, key.groupId(), applications));
+        case CANCEL, JOB_NOT_SET ->
             throw new PinlogException(
                 ErrorCode.INVALID_ARGUMENT, "Job " + key.jobId() + " has no known operation");
       }

@@ -23,10 +23,10 @@ import io.pinlog.api.v1.VersionRelease;
 import io.pinlog.client.StoreClient;
 import io.pinlog.worker.extension.ReplaySummary;
 import io.pinlog.worker.extension.WorkerContext;
+import io.pinlog.worker.logic.HistoryReplayer;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
-import io.pinlog.worker.logic.HistoryReplayer;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.locks.Lock;
@@ -41,7 +41,8 @@ final class ReplayTask implements StreamTask {
   private final StoreClient store;
   private final int groupId;
   private final ReplayJob job;
-  private final Map<String, Map<Integer, ByteString>> targetsByType; private final Map<String, Map<Integer, ByteString>> previousTargetsByType;
+  private final Map<String, Map<Integer, ByteString>> targetsByType;
+  private final Map<String, Map<Integer, ByteString>> previousTargetsByType;
   private final Map<String, Deployment> deploymentsByType = new ConcurrentHashMap<>();
   private final Lock snapshotLock = new ReentrantLock();
   private final List<Snapshot> unwrittenSnapshots = new ArrayList<>();
@@ -52,12 +53,19 @@ final class ReplayTask implements StreamTask {
     this.groupId = groupId;
     this.job = job;
     store = new StoreClient(context.getExecutor());
-    targetsByType = indexTargets(job.getTargetsList()); previousTargetsByType = indexTargets(job.getPreviousTargetsList()); }
+    targetsByType = indexTargets(job.getTargetsList());
+    previousTargetsByType = indexTargets(job.getPreviousTargetsList());
+  }
 
-private static Map<String, Map<Integer, ByteString>> indexTargets(List<VersionRelease> targets) {
- Map<String, Map<Integer, ByteString>> index = new HashMap<>();
- for (VersionRelease target : targets) { index.computeIfAbsent(target.getStreamType(), type -> new HashMap<>()).put(target.getLogicVersion(), target.getRelease()); }
- return index; }
+  private static Map<String, Map<Integer, ByteString>> indexTargets(List<VersionRelease> targets) {
+    Map<String, Map<Integer, ByteString>> index = new HashMap<>();
+    for (VersionRelease target : targets) {
+      index
+          .computeIfAbsent(target.getStreamType(), type -> new HashMap<>())
+          .put(target.getLogicVersion(), target.getRelease());
+    }
+    return index;
+  }
 
   void replayStreams(StreamScan scan) {
     indexDeployments(scan.readPartitionState());
@@ -125,19 +133,29 @@ private static Map<String, Map<Integer, ByteString>> indexTargets(List<VersionRe
     return summary.head().getNextPosition();
   }
 
-  @Override public boolean isUnreplayable(StreamHead head, PinlogException failure) {
- Map<Integer, ByteString> previousReleases = previousTargetsByType.get(StreamIds.getType(head.getStreamId()));
- if (previousReleases == null || head.getStatus() == StreamStatus.STREAM_OPEN || !HistoryReplayer.isReplayFailure(failure)) { return false; }
- try {
-  context.verifyStream(head.getStreamId(), pin -> previousReleases.getOrDefault(pin.getLogicVersion(), ByteString.EMPTY));
-  return false;
- } catch (PinlogException e) {
-  if (e.isRetryable()) { throw e; }
-  return HistoryReplayer.isReplayFailure(e);
- }
-}
+  @Override
+  public boolean isUnreplayable(StreamHead head, PinlogException failure) {
+    Map<Integer, ByteString> previousReleases =
+        previousTargetsByType.get(StreamIds.getType(head.getStreamId()));
+    if (previousReleases == null
+        || head.getStatus() == StreamStatus.STREAM_OPEN
+        || !HistoryReplayer.isReplayFailure(failure)) {
+      return false;
+    }
+    try {
+      context.verifyStream(
+          head.getStreamId(),
+          pin -> previousReleases.getOrDefault(pin.getLogicVersion(), ByteString.EMPTY));
+      return false;
+    } catch (PinlogException e) {
+      if (e.isRetryable()) {
+        throw e;
+      }
+      return HistoryReplayer.isReplayFailure(e);
+    }
+  }
 
-@Override
+  @Override
   public void flushResults() {
     snapshotLock.lock();
     try {

@@ -76,9 +76,11 @@ public final class StreamScan {
     return progress.build();
   }
 
-  void setRecordCount(long recordCount) { progress.setRecordCount(recordCount); }
+  void setRecordCount(long recordCount) {
+    progress.setRecordCount(recordCount);
+  }
 
-PartitionState readPartitionState() {
+  PartitionState readPartitionState() {
     return Waits.retryOperation(environment, () -> await(store.getPartitionState(groupId)));
   }
 
@@ -135,8 +137,11 @@ PartitionState readPartitionState() {
 
   private Outcome processStream(StreamHead head, StreamTask task) {
     try {
-      return new Outcome(Waits.retryOperation(environment, () -> task.processStream(head)), null, false); } catch (PinlogException e) {
-boolean unreplayable = Waits.retryOperation(environment, () -> task.isUnreplayable(head, e));
+      long recordCount = Waits.retryOperation(environment, () -> task.processStream(head));
+      limiter.recordProcessedStream(recordCount);
+      return new Outcome(recordCount, null, false);
+    } catch (PinlogException e) {
+      boolean unreplayable = Waits.retryOperation(environment, () -> task.isUnreplayable(head, e));
 
       // Stopping the job interrupts workflow logic, which then fails through no fault of its own.
       if (threads.isShutdown()) {
@@ -146,17 +151,22 @@ boolean unreplayable = Waits.retryOperation(environment, () -> task.isUnreplayab
           e.getFailure().toBuilder().setMessage(truncateMessage(e.getFailure().getMessage()));
       return new Outcome(
           0,
-          StreamFailure.newBuilder().setStreamId(head.getStreamId()).setFailure(failure).build(), unreplayable);
+          StreamFailure.newBuilder().setStreamId(head.getStreamId()).setFailure(failure).build(),
+          unreplayable);
     }
   }
 
   private void completePage(PendingPage page, StreamTask task) {
     for (Future<Outcome> future : page.outcomes()) {
       Outcome outcome = await(future);
-      StreamFailure failure = outcome.failure(); if (failure != null && outcome.unreplayable()) {
- progress.setUnreplayableCount(progress.getUnreplayableCount() + 1);
- if (progress.getUnreplayableCount() <= JobPoller.MAX_REPORTED_FAILURES) { progress.addUnreplayableStreamIds(failure.getStreamId()); }
- continue; }
+      StreamFailure failure = outcome.failure();
+      if (failure != null && outcome.unreplayable()) {
+        progress.setUnreplayableCount(progress.getUnreplayableCount() + 1);
+        if (progress.getUnreplayableCount() <= JobPoller.MAX_REPORTED_FAILURES) {
+          progress.addUnreplayableStreamIds(failure.getStreamId());
+        }
+        continue;
+      }
       if (failure != null || outcome.recordCount() > 0) {
         progress
             .setStreamCount(progress.getStreamCount() + 1)

@@ -18,9 +18,11 @@ interface StreamTask {
   default void flushResults() {}
 
   /** Returns whether the stream is exempt from {@code failure}, since no release can replay it. */
-default boolean isUnreplayable(StreamHead head, PinlogException failure) { return false; }
+  default boolean isUnreplayable(StreamHead head, PinlogException failure) {
+    return false;
+  }
 
-default boolean stopsOnFailure() {
+  default boolean stopsOnFailure() {
     return false;
   }
 }

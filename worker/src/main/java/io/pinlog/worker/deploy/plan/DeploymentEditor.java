@@ -136,13 +136,24 @@ final class DeploymentEditor {
 
   void resumeVersion(VersionKey key) {
     if (suspendedVersions.remove(key) || getAssignment(key).getRetiring()) {
- applyChange(VersionChangeKind.VERSION_RESUMED, key, getAssignment(key).toBuilder().clearRetiring()); } }
+      applyChange(
+          VersionChangeKind.VERSION_RESUMED, key, getAssignment(key).toBuilder().clearRetiring());
+    }
+  }
 
-void markRetiring(VersionKey key) { applyChange(VersionChangeKind.VERSION_RETIRING, key, getAssignment(key).toBuilder().setRetiring(true)); }
+  void markRetiring(VersionKey key) {
+    applyChange(
+        VersionChangeKind.VERSION_RETIRING, key, getAssignment(key).toBuilder().setRetiring(true));
+  }
 
-void clearRetiring(VersionKey key) { assignments.put(key, getAssignment(key).toBuilder().clearRetiring().build()); }
+  void clearRetiring(VersionKey key) {
+    assignments.put(key, getAssignment(key).toBuilder().clearRetiring().build());
+  }
 
-void removeVersion(VersionKey key) { applyChange(VersionChangeKind.VERSION_RETIRED, key, getAssignment(key).toBuilder()); assignments.remove(key); }
+  void removeVersion(VersionKey key) {
+    applyChange(VersionChangeKind.VERSION_RETIRED, key, getAssignment(key).toBuilder());
+    assignments.remove(key);
+  }
 
   void addNote(String note) {
     notes.add(note);

@@ -1,18 +1,18 @@
 package io.pinlog.worker.deploy.plan;
 
-import io.pinlog.api.v1.ApplicationState;
 import com.google.protobuf.ByteString;
-import io.pinlog.api.v1.Deployment;
 import io.pinlog.api.Deployments;
-import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.api.Hashes;
-import java.util.List;
-import java.util.Optional;
 import io.pinlog.api.PinlogException;
+import io.pinlog.api.v1.ApplicationState;
+import io.pinlog.api.v1.Deployment;
+import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.api.v1.RetirementOptions;
 import io.pinlog.api.v1.StreamTypeDeployment;
 import io.pinlog.api.v1.VersionAssignment;
 import io.pinlog.worker.deploy.plan.DeploymentEditor.VersionKey;
+import java.util.List;
+import java.util.Optional;
 
 /**
  * Plans the steps that retire a release. A stream could migrate to a version right after it was
@@ -28,14 +28,21 @@ public final class RetirementPlanner {
 
   private RetirementPlanner() {}
 
-  public static Plan planRetirement(ApplicationState state, RetirementOptions options, VersionUsage usage) {
+  public static Plan planRetirement(
+      ApplicationState state, RetirementOptions options, VersionUsage usage) {
     ByteString release = options.getRelease();
     Deployment current = state.getDeployment();
     if (!Deployments.getRetainedReleases(state).contains(release)) {
-      throw new PinlogException(ErrorCode.NOT_FOUND, "Application %s has no release %s".formatted(current.getApplication(), Hashes.formatHex(release)));
+      throw new PinlogException(
+          ErrorCode.NOT_FOUND,
+          "Application %s has no release %s"
+              .formatted(current.getApplication(), Hashes.formatHex(release)));
     }
     DeploymentEditor editor = new DeploymentEditor(current);
-    List<VersionKey> keys = editor.listVersions().stream().filter(key -> editor.getAssignment(key).getRelease().equals(release)).toList();
+    List<VersionKey> keys =
+        editor.listVersions().stream()
+            .filter(key -> editor.getAssignment(key).getRelease().equals(release))
+            .toList();
     switch (options.getStep()) {
       case RETIREMENT_CANCEL -> keys.forEach(editor::clearRetiring);
       case RETIREMENT_FENCE -> {
@@ -44,16 +51,24 @@ public final class RetirementPlanner {
       }
       case RETIREMENT_REMOVE -> {
         checkUnused(current, release, usage);
-        if (RolloutJobs.isHandoffPending(state) || !keys.stream().allMatch(key -> editor.getAssignment(key).getRetiring())) {
+        if (RolloutJobs.isHandoffPending(state)
+            || !keys.stream().allMatch(key -> editor.getAssignment(key).getRetiring())) {
           throw createConflict(release, "another rollout has changed the application; retry");
         }
         keys.forEach(editor::removeVersion);
         // Creates a generation even if the release served no version, so that the automatic
         // reversal of a takeover never restores the generation before it.
         Plan plan = editor.buildPlan(state.getParentGeneration());
-        return new Plan(plan.deployment().toBuilder().setGeneration(current.getGeneration() + 1).build(), plan.parentGeneration(), plan.changes(), plan.notes());
+        return new Plan(
+            plan.deployment().toBuilder().setGeneration(current.getGeneration() + 1).build(),
+            plan.parentGeneration(),
+            plan.changes(),
+            plan.notes());
       }
-      case UNRECOGNIZED -> throw new PinlogException(ErrorCode.INVALID_ARGUMENT, "Expected a known retirement step, found " + options.getStepValue());
+      case UNRECOGNIZED ->
+          throw new PinlogException(
+              ErrorCode.INVALID_ARGUMENT,
+              "Expected a known retirement step, found " + options.getStepValue());
     }
     return editor.buildPlan(state.getParentGeneration());
   }
@@ -64,7 +79,8 @@ public final class RetirementPlanner {
     }
     for (StreamTypeDeployment type : deployment.getStreamTypesList()) {
       for (VersionAssignment assignment : Deployments.listAssignments(type)) {
-        if (!assignment.getRelease().equals(release) && !assignment.getShadowRelease().equals(release)) {
+        if (!assignment.getRelease().equals(release)
+            && !assignment.getShadowRelease().equals(release)) {
           continue;
         }
         int version = assignment.getLogicVersion();
@@ -75,13 +91,16 @@ public final class RetirementPlanner {
           reason = Optional.of("gets new streams");
         }
         if (reason.isPresent()) {
-          throw createConflict(release, type.getStreamType() + " version " + version + " " + reason.get());
+          throw createConflict(
+              release, type.getStreamType() + " version " + version + " " + reason.get());
         }
       }
     }
   }
 
   private static PinlogException createConflict(ByteString release, String reason) {
-    return new PinlogException(ErrorCode.CONFLICT, "Release %.12s cannot be retired: %s".formatted(Hashes.formatHex(release), reason));
+    return new PinlogException(
+        ErrorCode.CONFLICT,
+        "Release %.12s cannot be retired: %s".formatted(Hashes.formatHex(release), reason));
   }
 }

@@ -1,7 +1,5 @@
 package io.pinlog.worker.deploy.plan;
 
-import java.util.stream.IntStream;
-import java.util.Set;
 import com.google.protobuf.ByteString;
 import io.pinlog.api.Deployments;
 import io.pinlog.api.PinlogException;
@@ -21,8 +19,10 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 
 /** Plans a rollback, which restores an earlier generation's choices in a new generation. */
 public final class RollbackPlanner {
@@ -63,16 +63,35 @@ public final class RollbackPlanner {
               .formatted(current.getApplication(), current.getGeneration(), targetGeneration));
     }
     Set<ByteString> retainedReleases = Deployments.getRetainedReleases(state);
-PinlogException refusal = new PinlogException(ErrorCode.CONFLICT,
- "Generation %d of application %s needs a retired release. Deploy its JAR again, or choose another generation with --to.".formatted(targetGeneration, current.getApplication()));
-Plan plan = restoreGeneration(current, targetGeneration, options.getPark(), generations, release -> {
- if (!retainedReleases.contains(release)) { throw refusal; }
- return manifests.apply(release); });
-if (!retainedReleases.contains(plan.deployment().getCurrentRelease()) || !plan.deployment().getStreamTypesList().stream().allMatch(RollbackPlanner::servesStartVersions)) { throw refusal; }
-return plan; }
+    PinlogException refusal =
+        new PinlogException(
+            ErrorCode.CONFLICT,
+            "Generation %d of application %s needs a retired release. Deploy its JAR again, or choose another generation with --to."
+                .formatted(targetGeneration, current.getApplication()));
+    Plan plan =
+        restoreGeneration(
+            current,
+            targetGeneration,
+            options.getPark(),
+            generations,
+            release -> {
+              if (!retainedReleases.contains(release)) {
+                throw refusal;
+              }
+              return manifests.apply(release);
+            });
+    if (!retainedReleases.contains(plan.deployment().getCurrentRelease())
+        || !plan.deployment().getStreamTypesList().stream()
+            .allMatch(RollbackPlanner::servesStartVersions)) {
+      throw refusal;
+    }
+    return plan;
+  }
 
-private static boolean servesStartVersions(StreamTypeDeployment type) {
- return IntStream.of(type.getStartVersion(), type.getRampVersion()).allMatch(version -> version == 0 || Deployments.findAssignment(type, version) != null); }
+  private static boolean servesStartVersions(StreamTypeDeployment type) {
+    return IntStream.of(type.getStartVersion(), type.getRampVersion())
+        .allMatch(version -> version == 0 || Deployments.findAssignment(type, version) != null);
+  }
 
   /** Returns whether {@code mismatch} concerns the takeover that is not finalized yet. */
   public static boolean isCurrentMismatch(ApplicationState state, ShadowMismatch mismatch) {

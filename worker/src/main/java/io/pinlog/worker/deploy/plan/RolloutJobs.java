@@ -1,9 +1,8 @@
 package io.pinlog.worker.deploy.plan;
 
-import java.util.ArrayList;
-import io.pinlog.api.Deployments;
-import io.pinlog.api.v1.VersionAssignment;
 import static java.util.Objects.requireNonNull;
+
+import io.pinlog.api.Deployments;
 import io.pinlog.api.v1.ApplicationState;
 import io.pinlog.api.v1.Deployment;
 import io.pinlog.api.v1.HandoffJob;
@@ -12,8 +11,10 @@ import io.pinlog.api.v1.JobRequest;
 import io.pinlog.api.v1.ReplayJob;
 import io.pinlog.api.v1.Rollout;
 import io.pinlog.api.v1.RolloutPhase;
+import io.pinlog.api.v1.VersionAssignment;
 import io.pinlog.api.v1.VersionChangeKind;
 import io.pinlog.api.v1.VersionRelease;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 
@@ -52,7 +53,9 @@ public final class RolloutJobs {
                     + rollout.getPhase()
                     + "/"
                     + rollout.getRequest().getRequestId())
-            .setReplay(createReplayJob(rollout).toBuilder().addAllPreviousTargets(listPreviousTargets(state)))
+            .setReplay(
+                createReplayJob(rollout).toBuilder()
+                    .addAllPreviousTargets(listPreviousTargets(state)))
             .build());
   }
 
@@ -98,15 +101,20 @@ public final class RolloutJobs {
         : listTargets(rollout, VersionChangeKind.VERSION_TAKEN_OVER);
   }
 
-
-private static List<VersionRelease> listPreviousTargets(ApplicationState state) {
- Rollout rollout = state.getRollout();
- if (!rollout.getRequest().getSkipUnreplayable() || rollout.getPhase() != RolloutPhase.ROLLOUT_VERIFYING) { return List.of(); }
- List<VersionRelease> previousTargets = new ArrayList<>();
- for (VersionRelease target : listTargets(rollout, VersionChangeKind.VERSION_FINALIZED)) {
-  VersionAssignment assignment = Deployments.findReplayAssignment(state.getDeployment(), target.getStreamType(), target.getLogicVersion());
-  previousTargets.add(target.toBuilder().setRelease(requireNonNull(assignment).getShadowRelease()).build());
- }
- return previousTargets;
-}
+  private static List<VersionRelease> listPreviousTargets(ApplicationState state) {
+    Rollout rollout = state.getRollout();
+    if (!rollout.getRequest().getSkipUnreplayable()
+        || rollout.getPhase() != RolloutPhase.ROLLOUT_VERIFYING) {
+      return List.of();
+    }
+    List<VersionRelease> previousTargets = new ArrayList<>();
+    for (VersionRelease target : listTargets(rollout, VersionChangeKind.VERSION_FINALIZED)) {
+      VersionAssignment assignment =
+          Deployments.findReplayAssignment(
+              state.getDeployment(), target.getStreamType(), target.getLogicVersion());
+      previousTargets.add(
+          target.toBuilder().setRelease(requireNonNull(assignment).getShadowRelease()).build());
+    }
+    return previousTargets;
+  }
 }

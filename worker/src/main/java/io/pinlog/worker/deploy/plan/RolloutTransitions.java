@@ -1,6 +1,5 @@
 package io.pinlog.worker.deploy.plan;
 
-import java.util.Set;
 import com.google.protobuf.ByteString;
 import io.pinlog.api.Deployments;
 import io.pinlog.api.Failures;
@@ -19,6 +18,7 @@ import io.pinlog.api.v1.VersionAssignment;
 import io.pinlog.api.v1.VersionChangeKind;
 import java.time.Duration;
 import java.util.List;
+import java.util.Set;
 
 /**
  * The state machine of an application's rollout.
@@ -151,8 +151,11 @@ public final class RolloutTransitions {
             ? "The takeover is refused, and nothing has changed. "
             : "The takeover of generation %d cannot be finalized, and nothing has changed. "
                 .formatted(state.getTakeoverGeneration());
-    String advice = "\nIf no release can replay this stream, cancel it" + (preparing ? "." : " and run `pinlog finalize --skip-unreplayable`.");
-return failRollout(updated, cause.toBuilder().setMessage(summary + cause.getMessage() + advice).build());
+    String advice =
+        "\nIf no release can replay this stream, cancel it"
+            + (preparing ? "." : " and run `pinlog finalize --skip-unreplayable`.");
+    return failRollout(
+        updated, cause.toBuilder().setMessage(summary + cause.getMessage() + advice).build());
   }
 
   /** Returns {@code rollout} with the progress of its current phase. */
@@ -192,10 +195,10 @@ return failRollout(updated, cause.toBuilder().setMessage(summary + cause.getMess
             .clearPlannedDeployment()
             .clearPlannedParentGeneration();
     Set<ByteString> rollbackReleases = Deployments.getRetainedReleases(state);
-rollbackReleases.removeAll(Deployments.getReferencedReleases(next));
-rollbackReleases.remove(state.getRollout().getRequest().getRetirement().getRelease());
-committed.clearRollbackReleases().addAllRollbackReleases(rollbackReleases);
-boolean shadowed =
+    rollbackReleases.removeAll(Deployments.getReferencedReleases(next));
+    rollbackReleases.remove(state.getRollout().getRequest().getRetirement().getRelease());
+    committed.clearRollbackReleases().addAllRollbackReleases(rollbackReleases);
+    boolean shadowed =
         next.getStreamTypesList().stream()
             .flatMap(type -> Deployments.listAssignments(type).stream())
             .anyMatch(assignment -> !assignment.getShadowRelease().isEmpty());

@@ -11,15 +11,22 @@ class BackgroundLimiterTest {
 
   @Test
   void yieldsToQueuedStepsAndRecovers() {
-    recordDelays(20, 2 * BackgroundLimiter.TARGET_DELAY_NANOS);
+    recordDelays(20, 2 * BackgroundLimiter.TARGET_DELAY_NANOS, 1_000_000);
     assertThat(limiter.getLimit()).isEqualTo(1);
-    recordDelays(200, 0);
+    recordDelays(200, 0, 1_000_000);
     assertThat(limiter.getLimit()).isEqualTo(BackgroundLimiter.MAX_CONCURRENCY);
   }
 
-  private void recordDelays(int sampleCount, long delayNanos) {
+  @Test
+  void growsWhileJobsAreBelowTheMinimumRate() {
+    recordDelays(200, 2 * BackgroundLimiter.TARGET_DELAY_NANOS, 1);
+    assertThat(limiter.getLimit()).isEqualTo(BackgroundLimiter.MAX_CONCURRENCY);
+  }
+
+  private void recordDelays(int sampleCount, long delayNanos, long recordCount) {
     for (int index = 0; index < sampleCount; index++) {
       nowNanos += BackgroundLimiter.ADJUSTMENT_INTERVAL_NANOS;
+      limiter.recordProcessedStream(recordCount);
       limiter.recordDelay(delayNanos, nowNanos);
     }
   }

@@ -1,7 +1,5 @@
 package io.pinlog.worker.deploy.plan;
 
-import io.pinlog.api.v1.RetirementOptions;
-import io.pinlog.api.v1.RetirementStep;
 import com.google.protobuf.ByteString;
 import io.pinlog.api.Failures;
 import io.pinlog.api.v1.ApplicationState;
@@ -11,6 +9,8 @@ import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.api.v1.GenerationRecord;
 import io.pinlog.api.v1.JobProgress;
 import io.pinlog.api.v1.ReleaseManifest;
+import io.pinlog.api.v1.RetirementOptions;
+import io.pinlog.api.v1.RetirementStep;
 import io.pinlog.api.v1.RollbackOptions;
 import io.pinlog.api.v1.Rollout;
 import io.pinlog.api.v1.RolloutPhase;
@@ -92,13 +92,21 @@ final class ApplicationModel {
   }
 
   void retireRelease(String name, RetirementPlanner.VersionUsage usage) {
- for (RetirementStep step : List.of(RetirementStep.RETIREMENT_FENCE, RetirementStep.RETIREMENT_REMOVE)) {
-  RetirementOptions options = RetirementOptions.newBuilder().setRelease(ByteString.copyFromUtf8(name)).setStep(step).build();
-  startRollout(RolloutRequest.newBuilder().setRetirement(options), RetirementPlanner.planRetirement(state, options, usage)).completeJobs();
- }
-}
+    for (RetirementStep step :
+        List.of(RetirementStep.RETIREMENT_FENCE, RetirementStep.RETIREMENT_REMOVE)) {
+      RetirementOptions options =
+          RetirementOptions.newBuilder()
+              .setRelease(ByteString.copyFromUtf8(name))
+              .setStep(step)
+              .build();
+      startRollout(
+              RolloutRequest.newBuilder().setRetirement(options),
+              RetirementPlanner.planRetirement(state, options, usage))
+          .completeJobs();
+    }
+  }
 
-ApplicationModel reportMismatch(long generation) {
+  ApplicationModel reportMismatch(long generation) {
     ShadowMismatch mismatch = ShadowMismatch.newBuilder().setGeneration(generation).build();
     return startRollout(
         RolloutRequest.newBuilder().setShadowMismatch(mismatch),

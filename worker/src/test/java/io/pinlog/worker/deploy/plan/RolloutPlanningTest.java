@@ -1,6 +1,5 @@
 package io.pinlog.worker.deploy.plan;
 
-import java.util.Optional;
 import static io.pinlog.api.v1.RolloutPhase.ROLLOUT_HANDING_OFF;
 import static io.pinlog.api.v1.RolloutPhase.ROLLOUT_PREPARING;
 import static io.pinlog.api.v1.RolloutPhase.ROLLOUT_VERIFYING;
@@ -17,6 +16,7 @@ import io.pinlog.api.v1.VersionChange;
 import io.pinlog.api.v1.VersionChangeKind;
 import java.time.Duration;
 import java.util.Map;
+import java.util.Optional;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -163,21 +163,27 @@ class RolloutPlanningTest {
         .hasMessageContaining("--ramp needs");
   }
 
+  @Test
+  void retiresOnlyTheUnusedOfTwoThousandVersions() {
+    ApplicationModel large = new ApplicationModel();
+    for (int version = 1; version <= 2000; version++) {
+      large
+          .startDeploy(ApplicationModel.createRelease("r" + version, Map.of(version, "code")))
+          .completeJobs();
+    }
+    RetirementPlanner.VersionUsage usage =
+        (_, version) -> version % 10 == 0 ? Optional.empty() : Optional.of("has streams");
 
-@Test void retiresOnlyTheUnusedOfTwoThousandVersions() {
- ApplicationModel large = new ApplicationModel();
- for (int version = 1; version <= 2000; version++) { large.startDeploy(ApplicationModel.createRelease("r" + version, Map.of(version, "code"))).completeJobs(); }
- RetirementPlanner.VersionUsage usage = (_, version) -> version % 10 == 0 ? Optional.empty() : Optional.of("has streams");
+    for (int version = 10; version < 2000; version += 10) {
+      String usedRelease = "r" + (version + 1);
+      assertThatThrownBy(() -> large.retireRelease(usedRelease, usage))
+          .hasMessageContaining("has streams");
+      large.retireRelease("r" + version, usage);
+    }
+    large.startRollback(0, false).completeJobs();
 
- for (int version = 10; version < 2000; version += 10) {
-  String usedRelease = "r" + (version + 1);
-  assertThatThrownBy(() -> large.retireRelease(usedRelease, usage)).hasMessageContaining("has streams");
-  large.retireRelease("r" + version, usage);
- }
- large.startRollback(0, false).completeJobs();
-
- assertThat(large.getStreamType().getStartVersion()).isEqualTo(1999);
- assertThat(large.getStreamType().getVersionsCount()).isEqualTo(1801);
- assertThat(Deployments.getRetainedReleases(large.state)).hasSize(1801);
-}
+    assertThat(large.getStreamType().getStartVersion()).isEqualTo(1999);
+    assertThat(large.getStreamType().getVersionsCount()).isEqualTo(1801);
+    assertThat(Deployments.getRetainedReleases(large.state)).hasSize(1801);
+  }
 }
