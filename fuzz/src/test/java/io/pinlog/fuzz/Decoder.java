@@ -10,6 +10,8 @@ import io.pinlog.engine.ReleaseArchiveTarget;
 import io.pinlog.engine.SnapshotTarget;
 import io.pinlog.engine.json.CanonicalJsonTarget;
 import io.pinlog.importer.config.ImportConfigurationTarget;
+import io.pinlog.importer.connector.changelog.EnvelopeTarget;
+import io.pinlog.importer.connector.postgres.PgoutputTarget;
 import io.pinlog.importer.feed.SpoolPageTarget;
 import io.pinlog.raft.CheckpointTarget;
 import io.pinlog.server.http.HttpBodyTarget;
@@ -38,6 +40,8 @@ enum Decoder {
   CANONICAL_JSON,
   SNAPSHOT,
   RELEASE_ARCHIVE,
+  PGOUTPUT,
+  CHANGE_LOG_ENVELOPE,
   SPOOL_PAGE,
   IMPORT_CONFIGURATION;
 
@@ -61,6 +65,8 @@ enum Decoder {
           case CANONICAL_JSON -> new CanonicalJsonTarget();
           case SNAPSHOT -> new SnapshotTarget();
           case RELEASE_ARCHIVE -> new ReleaseArchiveTarget();
+          case PGOUTPUT -> new PgoutputTarget();
+          case CHANGE_LOG_ENVELOPE -> new EnvelopeTarget();
           case SPOOL_PAGE -> new SpoolPageTarget();
           case IMPORT_CONFIGURATION -> new ImportConfigurationTarget();
         });

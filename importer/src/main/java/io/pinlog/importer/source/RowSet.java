@@ -87,9 +87,7 @@ public final class RowSet {
     return rowsByFingerprint.values().stream()
         .flatMap(List::stream)
         .sorted(Comparator.comparing(TableRow::table))
-        .map(
-            row ->
-                new ChunkReader.Row(row.table(), ByteString.copyFromUtf8(row.image().toString())))
+        .map(row -> new ChunkReader.Row(row.table(), JsonBytes.encodeJson(row.image())))
         .toList();
   }
 

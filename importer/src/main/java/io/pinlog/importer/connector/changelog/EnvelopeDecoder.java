@@ -12,6 +12,7 @@ import io.pinlog.api.PinlogException;
 import io.pinlog.api.Tasks;
 import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.importer.config.ImportMapping;
+import io.pinlog.importer.source.JsonBytes;
 import io.pinlog.importer.source.LegacyPayloads;
 import io.pinlog.importer.source.RowChange;
 import io.pinlog.importer.source.StreamKeys;
@@ -196,7 +197,7 @@ final class EnvelopeDecoder {
         column.setValue(previousValue);
       }
     }
-    return new RowChange.Image(key, ByteString.copyFromUtf8(row.toString()));
+    return new RowChange.Image(key, JsonBytes.encodeJson(row));
   }
 
   /** Includes the content, because different changes can share a log position. */

@@ -1,7 +1,5 @@
 package io.pinlog.importer.connector.postgres;
 
-import static java.util.Objects.requireNonNull;
-
 import com.google.protobuf.ByteString;
 import io.pinlog.api.PinlogException;
 import io.pinlog.api.v1.ErrorCode;
@@ -12,6 +10,7 @@ import io.pinlog.api.v1.SourceTable;
 import io.pinlog.importer.source.FeedListener;
 import io.pinlog.importer.source.FeedTransaction;
 import io.pinlog.importer.source.RowChange;
+import java.nio.BufferUnderflowException;
 import java.nio.ByteBuffer;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -61,6 +60,14 @@ final class PgoutputDecoder {
   }
 
   void decodeMessage(ByteBuffer message) throws InterruptedException {
+    try {
+      dispatchMessage(message);
+    } catch (BufferUnderflowException | IndexOutOfBoundsException e) {
+      throw createProtocolError("a truncated message", e);
+    }
+  }
+
+  private void dispatchMessage(ByteBuffer message) throws InterruptedException {
     char type = (char) message.get();
     switch (type) {
       case 'B' -> decodeBegin(message);
@@ -82,10 +89,7 @@ final class PgoutputDecoder {
             "it was truncated, and the feed does not name the deleted rows");
       }
       case 'O', 'Y' -> {} // Origins and type names do not affect the rows.
-      default ->
-          throw new PinlogException(
-              ErrorCode.UNKNOWN_VERSION,
-              "Expected a message of pgoutput protocol 1, found type " + type);
+      default -> throw createProtocolError("type " + type, null);
     }
   }
 
@@ -164,7 +168,7 @@ final class PgoutputDecoder {
     for (int column : relation.columnIndexes()) {
       char kind = (char) message.get();
       if (kind == 't') {
-        byte[] value = new byte[message.getInt()];
+        byte[] value = new byte[readLength(message)];
         message.get(value);
         values[column] = value;
       } else if (kind == 'n') {
@@ -185,7 +189,7 @@ final class PgoutputDecoder {
     if (!transactional || !readString(message).equals(messagePrefix)) {
       return;
     }
-    String content = ByteString.copyFrom(message, message.getInt()).toStringUtf8();
+    String content = ByteString.copyFrom(message, readLength(message)).toStringUtf8();
     Matcher heartbeat = HEARTBEAT.matcher(content);
     Matcher marker = FENCE_MARKER.matcher(content);
     if (heartbeat.matches()) {
@@ -197,17 +201,41 @@ final class PgoutputDecoder {
   }
 
   private Relation getRelation(int oid) {
-    return requireNonNull(relations.get(oid), "pgoutput sent a change before its relation");
+    Relation relation = relations.get(oid);
+    if (relation == null) {
+      throw createProtocolError(
+          "a change before its relation " + Integer.toUnsignedString(oid), null);
+    }
+    return relation;
   }
 
   private FeedTransaction getTransaction() {
-    return requireNonNull(transaction, "pgoutput sent a change outside a transaction");
+    if (transaction == null) {
+      throw createProtocolError("a change outside a transaction", null);
+    }
+    return transaction;
   }
 
   private PinlogException createGapError(String table, String detail) {
     return new PinlogException(
         ErrorCode.IMPORT_GAP,
         "Table %s, position %s: %s".formatted(table, getTransaction().formatPosition(), detail));
+  }
+
+  private static PinlogException createProtocolError(String found, @Nullable Throwable cause) {
+    return new PinlogException(
+        ErrorCode.UNKNOWN_VERSION,
+        "Expected a message of pgoutput protocol 1, found " + found,
+        cause);
+  }
+
+  private static int readLength(ByteBuffer message) {
+    int length = message.getInt();
+    if (length < 0 || length > message.remaining()) {
+      throw createProtocolError(
+          "a length of %d with %d bytes remaining".formatted(length, message.remaining()), null);
+    }
+    return length;
   }
 
   private static String readString(ByteBuffer message) {
