@@ -18,6 +18,15 @@ public final class Protocol {
   /** The prefix of the metadata key that reserves a projection name for an application. */
   public static final String PROJECTION_KEY_PREFIX = "application/projection/";
 
+  /** Membership and placement, which only nodes write. */
+  public static final String CLUSTER_KEY_PREFIX = "cluster/";
+
+  public static final String TOKEN_KEY_PREFIX = "token/";
+  public static final String APPLICATION_STATE_KEY_PREFIX = "application/state/";
+
+  /** Followed by a release's SHA-256 in hexadecimal. The value is its manifest. */
+  public static final String RELEASE_KEY_PREFIX = "release/";
+
   public static final String IMPORT_KEY_PREFIX = "import/";
   public static final String IMPORT_PROGRESS_KEY_PREFIX = IMPORT_KEY_PREFIX + "progress/";
   public static final String IMPORT_DEFINITION_KEY_PREFIX = IMPORT_KEY_PREFIX + "definition/";

@@ -81,7 +81,12 @@ public final class Tasks {
 
   /** Returns an effect's idempotency key, or the request ID with which a signal is delivered. */
   public static String createIdempotencyKey(Task task) {
-    byte[] identity = (task.getStreamId() + "\n" + createRequestId(task)).getBytes(UTF_8);
+    return createIdempotencyKey(task.getStreamId(), createRequestId(task));
+  }
+
+  /** Returns the key of the task that the record with {@code requestId} finishes. */
+  public static String createIdempotencyKey(String streamId, String requestId) {
+    byte[] identity = (streamId + "\n" + requestId).getBytes(UTF_8);
     return Hashes.formatHex(Hashes.computeSha256(identity).substring(0, 16));
   }
 

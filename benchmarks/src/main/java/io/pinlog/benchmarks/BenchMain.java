@@ -1,5 +1,6 @@
 package io.pinlog.benchmarks;
 
+import io.pinlog.benchmarks.backup.BackupScenario;
 import io.pinlog.benchmarks.deploy.DeployScenario;
 import io.pinlog.benchmarks.deploy.VersionsScenario;
 import io.pinlog.benchmarks.faults.FaultsScenario;
@@ -19,6 +20,7 @@ import picocli.CommandLine.ScopeType;
     scope = ScopeType.INHERIT,
     subcommands = {
       AppendScenario.class,
+      BackupScenario.class,
       DeployScenario.class,
       FaultsScenario.class,
       ImportScenario.class,

@@ -91,7 +91,7 @@ public abstract class Scenario implements Callable<Integer> {
     return violations.getTotalCount() == 0 ? 0 : 1;
   }
 
-  private LocalCluster startCluster(Path directory) throws IOException {
+  protected final LocalCluster startCluster(Path directory) throws IOException {
     LocalClusterOptions options =
         new LocalClusterOptions(directory)
             .setNodeCount(nodeCount)

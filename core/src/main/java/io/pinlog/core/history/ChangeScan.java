@@ -19,6 +19,7 @@ final class ChangeScan {
 
   private final KeyValueView view;
   private final SubscriptionCursor start;
+  private final long lastLogIndex;
   private final Predicate<String> streamFilter;
   private final Predicate<StreamChange> visitor;
   private SubscriptionCursor next;
@@ -27,6 +28,7 @@ final class ChangeScan {
   ChangeScan(
       KeyValueView view,
       SubscriptionCursor start,
+      long lastLogIndex,
       Predicate<String> streamFilter,
       Predicate<StreamChange> visitor) {
     ByteString lastKey = start.getLastKey();
@@ -40,19 +42,20 @@ final class ChangeScan {
     }
     this.view = view;
     this.start = start;
+    this.lastLogIndex = lastLogIndex;
     this.streamFilter = streamFilter;
     this.visitor = visitor;
     this.next = start;
   }
 
   SubscriptionCursor scanEntries() {
-    if (start.getLowIndex() >= view.getAppliedIndex()) {
+    if (start.getLowIndex() >= lastLogIndex) {
       return start;
     }
     boolean complete =
         view.scanTable(
             KeyLayout.CHANGES, Keys.encodeLong(start.getLowIndex() + 1), null, this::scanEntry);
-    return complete ? createCursor(view.getAppliedIndex(), 0) : next;
+    return complete ? createCursor(lastLogIndex, 0) : next;
   }
 
   private boolean scanEntry(ByteString key, ByteString value) {

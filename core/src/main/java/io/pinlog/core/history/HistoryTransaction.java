@@ -15,6 +15,9 @@ public interface HistoryTransaction extends HistoryReader {
   /** Stores a record whose position and log index are set. Neither may decrease between calls. */
   void appendRecord(StreamKey stream, StreamRecord record);
 
+  /** Must precede {@link #appendRecord} if an earlier commit may have used {@code logIndex}. */
+  void resumeLogEntry(long logIndex);
+
   /** Replaces the savepoint, which is initially the start of the transaction. */
   void setSavepoint();
 

@@ -15,10 +15,14 @@ public interface HistoryView extends HistoryReader, AutoCloseable {
    * the cursor after the last accepted one. Stops at the applied index, when the visitor returns
    * false (that record is offered again by the next scan), or after a bounded amount of work.
    *
+   * @param lastLogIndex the applied index, in the numbering of the records
    * @param streamFilter selects stream IDs
    */
   SubscriptionCursor scanChanges(
-      SubscriptionCursor cursor, Predicate<String> streamFilter, Predicate<StreamChange> visitor);
+      SubscriptionCursor cursor,
+      long lastLogIndex,
+      Predicate<String> streamFilter,
+      Predicate<StreamChange> visitor);
 
   /**
    * Reads the files under the view, past the store's caches, and throws {@code

@@ -80,8 +80,23 @@ final class KeyValueTransaction extends KeyValueHistoryReader implements History
           KeyLayout.createRequestIdKey(stream, record.getRequestId()),
           Keys.encodeLong(record.getPosition()).toByteArray());
     }
-    changes.add(new Change(record.getLogIndex(), stream.getStreamId(), record.getPosition()));
-    buffer.addUndoAction(changes::removeLast);
+    addChange(new Change(record.getLogIndex(), stream.getStreamId(), record.getPosition()));
+  }
+
+  @Override
+  public void resumeLogEntry(long logIndex) {
+    // Log indexes never decrease, so only the transaction's first one can be stored already.
+    byte[] value =
+        changes.isEmpty()
+            ? buffer.getValue(KeyLayout.createKey(KeyLayout.CHANGES, Keys.encodeLong(logIndex)))
+            : null;
+    if (value != null) {
+      StoredChanges stored =
+          StoredMessages.parseMessage(StoredChanges.parser(), ByteString.copyFrom(value));
+      for (int index = 0; index < stored.getStreamIdsCount(); index++) {
+        addChange(new Change(logIndex, stored.getStreamIds(index), stored.getPositions(index)));
+      }
+    }
   }
 
   @Override
@@ -106,6 +121,11 @@ final class KeyValueTransaction extends KeyValueHistoryReader implements History
     encodeChanges();
     store.commitWrites(buffer.getWrites(), appliedIndex, descriptor);
     streamCache.putStreams(changedStreams);
+  }
+
+  private void addChange(Change change) {
+    changes.add(change);
+    buffer.addUndoAction(changes::removeLast);
   }
 
   private void encodeStreams() {

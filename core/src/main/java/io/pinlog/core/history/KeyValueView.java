@@ -25,8 +25,11 @@ final class KeyValueView extends KeyValueHistoryReader implements HistoryView {
 
   @Override
   public SubscriptionCursor scanChanges(
-      SubscriptionCursor cursor, Predicate<String> streamFilter, Predicate<StreamChange> visitor) {
-    return new ChangeScan(this, cursor, streamFilter, visitor).scanEntries();
+      SubscriptionCursor cursor,
+      long lastLogIndex,
+      Predicate<String> streamFilter,
+      Predicate<StreamChange> visitor) {
+    return new ChangeScan(this, cursor, lastLogIndex, streamFilter, visitor).scanEntries();
   }
 
   @Override

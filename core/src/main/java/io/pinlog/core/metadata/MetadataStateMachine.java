@@ -22,6 +22,7 @@ import io.pinlog.core.history.Table;
 import java.util.HashSet;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Predicate;
 
 /**
  * A key-value store with multi-key compare-and-set. Each new, valid command takes the next
@@ -54,8 +55,7 @@ public final class MetadataStateMachine extends HistoryStateMachine {
 
   @Override
   protected Response applyRequest(HistoryTransaction transaction, long index, Request request) {
-    checkOperation(request, Request.OperationCase.METADATA_COMMAND);
-    MetadataCommand command = request.getMetadataCommand();
+    MetadataCommand command = getCommand(request);
     validateCommand(command);
     ByteString requestId = command.getRequestIdBytes();
     Response original =
@@ -74,6 +74,16 @@ public final class MetadataStateMachine extends HistoryStateMachine {
 
   @Override
   protected Response answerQuery(HistoryView view, Request request) {
+    if (request.getBackupQuery().hasReadMetadata()) {
+      MetadataResponse.Builder page = MetadataResponse.newBuilder();
+      String afterKey = request.getBackupQuery().getReadMetadata();
+      readPage(
+          view,
+          MetadataQuery.newBuilder().setAfterKey(afterKey).build(),
+          MetadataStateMachine::isBackedUp,
+          page);
+      return Response.newBuilder().setMetadata(page).build();
+    }
     checkOperation(request, Request.OperationCase.METADATA_QUERY);
     MetadataQuery query = request.getMetadataQuery();
     MetadataResponse.Builder response =
@@ -85,13 +95,36 @@ public final class MetadataStateMachine extends HistoryStateMachine {
           response.addEntries(entry);
         }
       }
-      case KEY_PREFIX -> readPage(view, query, response);
+      case KEY_PREFIX -> readPage(view, query, _ -> true, response);
       case SELECTOR_NOT_SET ->
           throw new PinlogException(
               ErrorCode.INVALID_ARGUMENT,
               "Expected key or key_prefix in a metadata query, found neither");
     }
     return Response.newBuilder().setMetadata(response).build();
+  }
+
+  private static MetadataCommand getCommand(Request request) {
+    if (!request.getRestoreCommand().hasWriteMetadata()) {
+      checkOperation(request, Request.OperationCase.METADATA_COMMAND);
+      return request.getMetadataCommand();
+    }
+    MetadataCommand command = request.getRestoreCommand().getWriteMetadata();
+    for (MetadataEntry entry : command.getEntriesList()) {
+      if (!isBackedUp(entry.getKey())) {
+        throw new PinlogException(
+            ErrorCode.INVALID_ARGUMENT,
+            "Expected a metadata key that a backup contains, found %.200s"
+                .formatted(entry.getKey()));
+      }
+    }
+    return command;
+  }
+
+  /** Membership and tokens are part of a cluster's identity. */
+  private static boolean isBackedUp(String key) {
+    return !key.startsWith(Protocol.CLUSTER_KEY_PREFIX)
+        && !key.startsWith(Protocol.TOKEN_KEY_PREFIX);
   }
 
   private static Response compareAndSet(
@@ -131,7 +164,10 @@ public final class MetadataStateMachine extends HistoryStateMachine {
   }
 
   private static void readPage(
-      HistoryView view, MetadataQuery query, MetadataResponse.Builder page) {
+      HistoryView view,
+      MetadataQuery query,
+      Predicate<String> keyFilter,
+      MetadataResponse.Builder page) {
     ByteString prefix = query.getKeyPrefixBytes();
     if (!query.getAfterKey().isEmpty() && !query.getAfterKeyBytes().startsWith(prefix)) {
       throw new PinlogException(
@@ -145,7 +181,10 @@ public final class MetadataStateMachine extends HistoryStateMachine {
             ENTRIES,
             query.getAfterKey().isEmpty() ? prefix : Keys.getSuccessor(query.getAfterKeyBytes()),
             Keys.getPrefixEnd(prefix),
-            (_, value) -> {
+            (key, value) -> {
+              if (!keyFilter.test(key.toStringUtf8())) {
+                return true;
+              }
               if (pageBytes.getAndAdd(value.size()) >= MAX_PAGE_BYTES) {
                 return false;
               }

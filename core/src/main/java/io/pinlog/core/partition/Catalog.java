@@ -44,6 +44,7 @@ final class Catalog {
   private record BucketLayout(String streamIdPrefix, int slotCount) {}
 
   private final StoredCatalog stored;
+  private final long logIndexOffset;
   private final Map<String, ApplicationOwnership> applications = new HashMap<>();
   private final Map<String, ApplicationOwnership> applicationsByType = new HashMap<>();
   private final Map<String, List<RangeOwnership>> rangesByType = new HashMap<>();
@@ -53,6 +54,8 @@ final class Catalog {
 
   private Catalog(StoredCatalog stored) {
     this.stored = stored;
+    this.logIndexOffset =
+        stored.getLogIndexGapsCount() == 0 ? 0 : stored.getLogIndexGapsList().getLast().getEnd();
     for (ApplicationOwnership application : stored.getApplicationsList()) {
       applications.put(application.getApplication(), application);
     }
@@ -94,6 +97,11 @@ final class Catalog {
 
   StoredCatalog getStored() {
     return stored;
+  }
+
+  /** Returns the log index of records, epochs and watermarks, which a restore has shifted. */
+  long toLogIndex(long raftIndex) {
+    return logIndexOffset + raftIndex;
   }
 
   Set<ByteString> getReferencedReleases() {

@@ -5,6 +5,8 @@ import static io.pinlog.core.partition.Refusals.createRefusal;
 import com.google.protobuf.ByteString;
 import io.pinlog.api.RequestValidator;
 import io.pinlog.api.Slots;
+import io.pinlog.api.v1.BackupQuery;
+import io.pinlog.api.v1.BackupResponse;
 import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.api.v1.HandoffRequest;
 import io.pinlog.api.v1.HandoffResponse;
@@ -21,6 +23,7 @@ import io.pinlog.core.history.HistoryStore;
 import io.pinlog.core.history.HistoryTransaction;
 import io.pinlog.core.history.HistoryView;
 import io.pinlog.core.history.StreamKey;
+import io.pinlog.core.imports.ImportBackup;
 import io.pinlog.core.imports.ImportStateMachine;
 import io.pinlog.core.replica.CorruptDataException;
 import java.util.HashSet;
@@ -78,11 +81,16 @@ public final class PartitionStateMachine extends HistoryStateMachine {
     Catalog catalog =
         appliedCatalog == null ? Catalog.loadCatalog(transaction, Catalog.EMPTY) : appliedCatalog;
     validateRequest(request);
+    if (!request.hasRestoreCommand()) {
+      Restore.checkNotRestoring(catalog);
+    }
     CommandContext context =
-        new CommandContext(transaction, index, slots, raisedStreamTypes, catalog);
+        new CommandContext(
+            transaction, catalog.toLogIndex(index), slots, raisedStreamTypes, catalog);
     Response response =
         switch (request.getOperationCase()) {
           case STORE_COMMAND -> applyStoreCommand(context, request);
+          case RESTORE_COMMAND -> Restore.applyCommand(context, request.getRestoreCommand());
           case IMPORT_COMMAND ->
               importHandler.applyCommand(
                   new PartitionImportContext(context), request.getImportCommand());
@@ -99,7 +107,14 @@ public final class PartitionStateMachine extends HistoryStateMachine {
   @Override
   protected Response answerQuery(HistoryView view, Request request) {
     validateRequest(request);
+    if (!request.hasBackupQuery()) {
+      Restore.checkNotRestoring(committedCatalog);
+    }
     return switch (request.getOperationCase()) {
+      case BACKUP_QUERY ->
+          Response.newBuilder()
+              .setBackup(answerBackupQuery(view, request.getBackupQuery()))
+              .build();
       case STORE_QUERY -> Response.newBuilder().setStore(answerStoreQuery(view, request)).build();
       case IMPORT_QUERY -> importHandler.executeQuery(view, slots, request.getImportQuery());
       default ->
@@ -185,7 +200,8 @@ public final class PartitionStateMachine extends HistoryStateMachine {
       case READ_VALUES ->
           response.setReadValues(Values.readValues(view, slots, query.getReadValues()));
       case READ_CHANGES ->
-          response.setReadChanges(Subscriptions.readChanges(view, slots, query.getReadChanges()));
+          response.setReadChanges(
+              Subscriptions.readChanges(view, loadCatalog(view), slots, query.getReadChanges()));
       case LIST_UNUSED_SNAPSHOTS ->
           response.setListUnusedSnapshots(
               Snapshots.listUnusedSnapshots(
@@ -196,11 +212,28 @@ public final class PartitionStateMachine extends HistoryStateMachine {
     };
   }
 
+  private BackupResponse answerBackupQuery(HistoryView view, BackupQuery query) {
+    Catalog catalog = loadCatalog(view);
+    return switch (query.getOperationCase()) {
+      case GET_CATALOG ->
+          BackupResponse.newBuilder()
+              .setCatalog(catalog.getStored())
+              .setLogIndex(catalog.toLogIndex(view.getAppliedIndex()))
+              .build();
+      case READ_IMPORT_ENTRIES -> ImportBackup.readEntries(view, query.getReadImportEntries());
+      default ->
+          throw createRefusal(
+              ErrorCode.INVALID_ARGUMENT,
+              "Expected a partition's backup query, found %s",
+              query.getOperationCase());
+    };
+  }
+
   private PartitionState getPartitionState(HistoryView view) {
     StoredCatalog catalog = loadCatalog(view).getStored();
     return PartitionState.newBuilder()
         .setSlots(slots)
-        .setAppliedIndex(view.getAppliedIndex())
+        .setAppliedIndex(loadCatalog(view).toLogIndex(view.getAppliedIndex()))
         .addAllApplications(catalog.getApplicationsList())
         .addAllStreamTypes(catalog.getStreamTypesList())
         .addAllVersionCounts(Statistics.listVersionCounts(view))

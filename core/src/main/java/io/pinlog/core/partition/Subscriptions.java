@@ -4,6 +4,7 @@ import static io.pinlog.core.partition.Refusals.createRefusal;
 
 import io.pinlog.api.StreamIds;
 import io.pinlog.api.v1.ErrorCode;
+import io.pinlog.api.v1.LogIndexGap;
 import io.pinlog.api.v1.ReadChangesRequest;
 import io.pinlog.api.v1.ReadChangesResponse;
 import io.pinlog.api.v1.SlotRange;
@@ -19,17 +20,19 @@ final class Subscriptions {
   private Subscriptions() {}
 
   static ReadChangesResponse readChanges(
-      HistoryView view, SlotRange partitionSlots, ReadChangesRequest request) {
+      HistoryView view, Catalog catalog, SlotRange partitionSlots, ReadChangesRequest request) {
     SubscriptionCursor cursor =
         request.getCursor().hasSlots()
             ? request.getCursor()
             : request.getCursor().toBuilder().setSlots(partitionSlots).build();
     Refusals.checkSlots(partitionSlots, cursor.getSlots());
-    if (cursor.getLowIndex() > view.getAppliedIndex()) {
+    checkOutsideGaps(catalog, cursor);
+    long lastLogIndex = catalog.toLogIndex(view.getAppliedIndex());
+    if (cursor.getLowIndex() > lastLogIndex) {
       throw createRefusal(
           ErrorCode.INVALID_ARGUMENT,
           "Expected a subscription watermark of at most the applied index %d, found %d",
-          view.getAppliedIndex(),
+          lastLogIndex,
           cursor.getLowIndex());
     }
     Set<String> streamTypes = Set.copyOf(request.getStreamTypesList());
@@ -38,12 +41,27 @@ final class Subscriptions {
     SubscriptionCursor next =
         view.scanChanges(
             cursor,
+            lastLogIndex,
             streamId -> streamTypes.isEmpty() || streamTypes.contains(StreamIds.getType(streamId)),
             change -> limit.tryAdd(change) && changes.add(change));
     return ReadChangesResponse.newBuilder()
         .addAllChanges(changes)
         .setCursor(next)
-        .setCaughtUp(next.getLowIndex() == view.getAppliedIndex())
+        .setCaughtUp(next.getLowIndex() == lastLogIndex)
         .build();
+  }
+
+  /** A subscriber whose cursor is in a gap may have received records that the restore lost. */
+  private static void checkOutsideGaps(Catalog catalog, SubscriptionCursor cursor) {
+    long index = cursor.getLastKey().isEmpty() ? cursor.getLowIndex() : cursor.getHighIndex();
+    for (LogIndexGap gap : catalog.getStored().getLogIndexGapsList()) {
+      if (index > gap.getStart() && index <= gap.getEnd()) {
+        throw createRefusal(
+            ErrorCode.INVALID_ARGUMENT,
+            "The subscription is ahead of the backup from which this cluster was restored: expected a watermark of at most %d, found %d",
+            gap.getStart(),
+            index);
+      }
+    }
   }
 }

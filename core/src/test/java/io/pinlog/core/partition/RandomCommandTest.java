@@ -91,6 +91,7 @@ class RandomCommandTest extends PartitionFixture {
             ErrorCode.CONFLICT,
             ErrorCode.OVERLOADED);
     auditStreams();
+    new RestoredPartition(this).activateAndCompare();
     assertThat(exportChunks(replayWithCrashes(follower, log, results)))
         .isEqualTo(exportChunks(store));
   }

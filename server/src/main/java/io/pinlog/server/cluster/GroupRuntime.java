@@ -32,7 +32,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Executes the commands and queries of one local replica. */
 final class GroupRuntime implements LocalGroup {
-  static final String RESERVED_KEY_PREFIX = "cluster/";
+  static final String RESERVED_KEY_PREFIX = Protocol.CLUSTER_KEY_PREFIX;
 
   private static final int MAX_PENDING_QUERIES = 32_768;
   private static final Response RESERVED_KEY_RESPONSE =

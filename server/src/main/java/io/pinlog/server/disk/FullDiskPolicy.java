@@ -26,6 +26,7 @@ public final class FullDiskPolicy {
     return store.hasAppend()
         || store.hasPutSnapshots()
         || store.hasWriteValues()
+        || command.getRestoreCommand().hasLoad()
         || command.getImportCommand().hasAppendFeed()
         || command.getImportCommand().hasLoadSlice();
   }

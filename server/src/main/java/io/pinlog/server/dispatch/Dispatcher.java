@@ -104,9 +104,10 @@ public final class Dispatcher {
         checkFormatVersion(formatVersion);
         RequestValidator.validateRequest(request);
         switch (request.getOperationCase()) {
-          case STORE_COMMAND, IMPORT_COMMAND, METADATA_COMMAND ->
+          case STORE_COMMAND, IMPORT_COMMAND, METADATA_COMMAND, RESTORE_COMMAND ->
               dispatch.addToGroup(request, commands);
-          case STORE_QUERY, IMPORT_QUERY, METADATA_QUERY -> dispatch.addToGroup(request, queries);
+          case STORE_QUERY, IMPORT_QUERY, METADATA_QUERY, BACKUP_QUERY ->
+              dispatch.addToGroup(request, queries);
           case WORKFLOW, DEPLOY, PROJECTION, UPCAST_QUERY -> dispatch.forwardToWorker(request);
           case CLUSTER, BLOB, TOKEN -> dispatch.executeOnNode(request);
           case OPERATION_NOT_SET ->

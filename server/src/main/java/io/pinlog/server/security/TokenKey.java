@@ -7,6 +7,7 @@ import com.auth0.jwt.interfaces.DecodedJWT;
 import com.google.common.base.Preconditions;
 import io.pinlog.api.Hashes;
 import io.pinlog.api.PinlogException;
+import io.pinlog.api.Protocol;
 import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.api.v1.Identity;
 import java.util.List;
@@ -32,7 +33,8 @@ final class TokenKey {
     algorithm = Algorithm.HMAC256(key);
     verifier = JWT.require(algorithm).withClaim(VERSION_CLAIM, FORMAT_VERSION).build();
     // A new key starts with no issued and no revoked names.
-    metadataPrefix = "token/" + Hashes.formatHex(Hashes.computeSha256(key).substring(0, 8));
+    metadataPrefix =
+        Protocol.TOKEN_KEY_PREFIX + Hashes.formatHex(Hashes.computeSha256(key).substring(0, 8));
   }
 
   /** Returns the prefix of the metadata keys that hold the tokens' records. */

@@ -226,6 +226,7 @@ class HistoryStoreDifferentialTest {
         cursor =
             view.scanChanges(
                 cursor,
+                view.getAppliedIndex(),
                 streamId -> streamId.startsWith("t0"),
                 change -> random.nextInt(4) > 0 && changes.add(change));
         if (changes.size() < expectedChanges.size()) {

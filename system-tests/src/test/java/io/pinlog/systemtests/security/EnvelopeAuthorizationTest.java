@@ -52,6 +52,7 @@ class EnvelopeAuthorizationTest {
       DEPLOY APPLICATION projection.rebuild deploy.rollout.retirement
       DEPLOY CLUSTER deploy.job.collect_snapshots
       ADMIN ANY token.list token.revoke
+      ADMIN CLUSTER backup_query restore_command
       ADMIN CLUSTER token.create import_command cluster.initialize_cluster cluster.declare_lost
       ADMIN CLUSTER cluster.update_map.drain_node cluster.update_map.remove_node cluster.scrub
       """;

@@ -26,33 +26,39 @@ import java.util.concurrent.CompletableFuture;
 import org.awaitility.Awaitility;
 
 /** Deploys and signals the account workflow of the worker's own tests. */
-final class AccountClient {
+public final class AccountClient {
   private final PinlogClient client;
   final WorkflowClient workflows;
   final StoreClient store;
 
-  AccountClient(PinlogClient client) {
+  public AccountClient(PinlogClient client) {
     this.client = client;
     RequestExecutor executor = client.withTimeout(Duration.ofMinutes(2));
     this.workflows = new WorkflowClient(executor);
     this.store = new StoreClient(executor);
   }
 
-  void deployVersion(int logicVersion, Path outputDirectory) throws IOException {
+  public void deployVersion(int logicVersion, Path outputDirectory) throws IOException {
+    deployVersion(logicVersion, "", outputDirectory);
+  }
+
+  public void deployVersion(int logicVersion, String extraClasses, Path outputDirectory)
+      throws IOException {
     String source =
         Files.readString(
             Path.of(
                 System.getProperty("pinlog.root"),
                 "worker/src/test/resources/releases/Account.java.txt"));
     byte[] jar =
-        ReleaseCompiler.compileRelease(source.replace("version = 1", "version = " + logicVersion));
+        ReleaseCompiler.compileRelease(
+            source.replace("version = 1", "version = " + logicVersion) + extraClasses);
     Futures.await(
         new DeployClient(client)
             .deployRelease(Files.write(outputDirectory.resolve("account.jar"), jar)));
   }
 
   /** In {@code json}, apostrophes stand for quotation marks. */
-  CompletableFuture<SignalResponse> startSignal(
+  public CompletableFuture<SignalResponse> startSignal(
       String streamId, String requestId, String type, String json) {
     return workflows.sendSignal(
         streamId,
@@ -64,15 +70,15 @@ final class AccountClient {
             .build());
   }
 
-  SignalResponse sendSignal(String streamId, String type, String json) {
+  public SignalResponse sendSignal(String streamId, String type, String json) {
     return Futures.await(startSignal(streamId, UUID.randomUUID().toString(), type, json));
   }
 
-  SignalResponse sendDeposit(String streamId, long amount) {
+  public SignalResponse sendDeposit(String streamId, long amount) {
     return sendSignal(streamId, "Deposit", "{'amount':" + amount + "}");
   }
 
-  long getBalance(String streamId) {
+  public long getBalance(String streamId) {
     return Long.parseLong(
         Futures.await(workflows.getWorkflow(streamId))
             .getState()
@@ -80,7 +86,7 @@ final class AccountClient {
             .replaceAll("[^-0-9]", ""));
   }
 
-  StreamHead getHead(String streamId) {
+  public StreamHead getHead(String streamId) {
     return Futures.await(store.loadHead(streamId)).getHead();
   }
 
@@ -97,7 +103,7 @@ final class AccountClient {
         .orElseThrow();
   }
 
-  static void waitUntil(Callable<Boolean> condition) {
+  public static void waitUntil(Callable<Boolean> condition) {
     Awaitility.await().atMost(Duration.ofMinutes(2)).until(condition);
   }
 }

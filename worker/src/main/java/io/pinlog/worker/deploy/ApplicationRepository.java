@@ -42,11 +42,11 @@ final class ApplicationRepository {
   /** An application's state and its revision, which is 0 before the first deploy. */
   record StoredState(ApplicationState state, long revision) {}
 
-  private static final String STATE_PREFIX = "application/state/";
+  private static final String STATE_PREFIX = Protocol.APPLICATION_STATE_KEY_PREFIX;
   private static final String GENERATION_PREFIX = "application/generation/";
   private static final String ROLLOUT_PREFIX = "application/rollout/";
 
-  private static final String RELEASE_PREFIX = "release/";
+  private static final String RELEASE_PREFIX = Protocol.RELEASE_KEY_PREFIX;
 
   private final MetadataClient metadata;
 

@@ -1,0 +1,180 @@
+package io.pinlog.cli.backup;
+
+import static io.pinlog.client.Futures.await;
+
+import io.pinlog.api.PinlogException;
+import io.pinlog.api.Protocol;
+import io.pinlog.api.v1.BackupFile;
+import io.pinlog.api.v1.BackupManifest;
+import io.pinlog.api.v1.BackupResponse;
+import io.pinlog.api.v1.Empty;
+import io.pinlog.api.v1.ErrorCode;
+import io.pinlog.api.v1.GroupInfo;
+import io.pinlog.api.v1.ImportPhase;
+import io.pinlog.api.v1.ImportProgress;
+import io.pinlog.api.v1.MetadataCommand;
+import io.pinlog.api.v1.MetadataEntry;
+import io.pinlog.api.v1.PartitionBackup;
+import io.pinlog.api.v1.Request;
+import io.pinlog.api.v1.RestoreCommand;
+import io.pinlog.api.v1.StoredCatalog;
+import io.pinlog.client.ClusterClient;
+import io.pinlog.client.Futures;
+import io.pinlog.client.PinlogClient;
+import io.pinlog.client.ReleaseClient;
+import io.pinlog.importer.state.ImportRegistry;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.UUID;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/** Restores one backup. No partition is activated until everything has been loaded. */
+final class BackupRestorer {
+  private static final Duration COMMAND_TIMEOUT = Duration.ofMinutes(5);
+
+  private final PinlogClient client;
+  private final ClusterReader reader;
+  private final BackupDirectory directory;
+  private final BackupManifest manifest;
+
+  BackupRestorer(PinlogClient client, BackupDirectory directory, BackupManifest manifest) {
+    this.client = client;
+    this.reader = new ClusterReader(client);
+    this.directory = directory;
+    this.manifest = manifest;
+  }
+
+  void restoreBackup(Consumer<String> progress) throws IOException {
+    checkTarget();
+    progress.accept("Verifying the files of backup " + manifest.getNumber());
+    directory.verifyFiles(manifest);
+    // The verification can take long.
+    checkTarget();
+    List<PartitionBackup> partitions = manifest.getPartitionsList();
+    // In sequence, so that of two concurrent restores, one fails before it has changed anything.
+    for (PartitionBackup partition : partitions) {
+      executeCommand(
+          partition, RestoreCommand.newBuilder().setBegin(Empty.getDefaultInstance()).build());
+    }
+    progress.accept("Restoring releases");
+    ReleaseClient releases = new ReleaseClient(client);
+    for (BackupFile file : manifest.getReleaseFilesList()) {
+      Futures.<@Nullable Void>await(
+          releases.replicateRelease(await(releases.uploadRelease(directory.readBytes(file)))));
+    }
+    progress.accept("Restoring records");
+    Parallel.runAll(
+        partitions,
+        partition -> {
+          for (BackupFile file : partition.getRecordFilesList()) {
+            executeFile(partition, file);
+          }
+          executeFile(partition, partition.getStateFile());
+        });
+    restoreMetadata();
+    progress.accept("Activating partitions");
+    Parallel.runAll(partitions, partition -> executeFile(partition, partition.getCatalogFile()));
+  }
+
+  /** Accepts an empty cluster, or one with an unfinished restore of this backup. */
+  private void checkTarget() {
+    List<GroupInfo> partitions = await(new ClusterClient(client).listPartitions());
+    if (!partitions.stream()
+        .map(GroupInfo::getSlots)
+        .toList()
+        .equals(manifest.getPartitionsList().stream().map(PartitionBackup::getSlots).toList())) {
+      throw new PinlogException(
+          ErrorCode.CONFLICT,
+          "Expected a cluster with %d partitions, found %d; create one with `pinlog cluster init --partitions %d`"
+              .formatted(
+                  manifest.getPartitionsCount(), partitions.size(), manifest.getPartitionsCount()));
+    }
+    List<StoredCatalog> catalogs =
+        reader.readCatalogs(partitions).stream()
+            .map(BackupResponse::getCatalog)
+            .filter(catalog -> catalog.getRevision() > 0)
+            .toList();
+    Optional<String> unfinishedBackupId =
+        catalogs.stream()
+            .filter(StoredCatalog::getRestoring)
+            .map(StoredCatalog::getBackupId)
+            .findAny();
+    boolean acceptable =
+        unfinishedBackupId.isPresent()
+            ? catalogs.stream()
+                .allMatch(catalog -> catalog.getBackupId().equals(manifest.getBackupId()))
+            : catalogs.isEmpty() && reader.readMetadata().isEmpty();
+    if (!acceptable) {
+      throw new PinlogException(
+          ErrorCode.CONFLICT,
+          "Expected an empty cluster, found %s; restore into a new cluster"
+              .formatted(
+                  unfinishedBackupId
+                      .map(id -> "an unfinished restore of backup " + id)
+                      .orElse("releases, deployments or stream types")));
+    }
+  }
+
+  private void restoreMetadata() throws IOException {
+    List<MetadataEntry> entries = new ArrayList<>();
+    directory.readCommands(
+        manifest.getMetadataFile(),
+        command -> entries.addAll(command.getWriteMetadata().getEntriesList()));
+    Set<String> restoredKeys =
+        reader.readMetadata().stream()
+            .map(MetadataEntry::getKey)
+            .collect(Collectors.toUnmodifiableSet());
+    entries.removeIf(entry -> restoredKeys.contains(entry.getKey()));
+    // The rollout coordinator acts on an application's state as soon as it exists.
+    Predicate<MetadataEntry> isState =
+        entry -> entry.getKey().startsWith(Protocol.APPLICATION_STATE_KEY_PREFIX);
+    Parallel.runAll(entries.stream().filter(isState.negate()).toList(), this::writeMetadataEntry);
+    Parallel.runAll(entries.stream().filter(isState).toList(), this::writeMetadataEntry);
+  }
+
+  private void writeMetadataEntry(MetadataEntry entry) throws IOException {
+    MetadataEntry.Builder write = entry.toBuilder().clearRevision();
+    if (entry.getKey().startsWith(Protocol.IMPORT_PROGRESS_KEY_PREFIX)) {
+      ImportProgress progress = ImportProgress.parseFrom(entry.getValue());
+      if (!ImportRegistry.hasEnded(progress)) {
+        write.setValue(
+            progress.toBuilder()
+                .setPhase(ImportPhase.IMPORT_PHASE_ABANDONED)
+                .build()
+                .toByteString());
+      }
+    }
+    executeCommand(
+        Request.newBuilder().setGroupId(Protocol.METADATA_GROUP_ID),
+        RestoreCommand.newBuilder()
+            .setWriteMetadata(
+                MetadataCommand.newBuilder()
+                    .setRequestId(UUID.randomUUID().toString())
+                    .addEntries(write))
+            .build());
+  }
+
+  private void executeFile(PartitionBackup partition, BackupFile file) throws IOException {
+    directory.readCommands(file, command -> executeCommand(partition, command));
+  }
+
+  private void executeCommand(PartitionBackup partition, RestoreCommand command) {
+    executeCommand(Request.newBuilder().setSlot(partition.getSlots().getStart()), command);
+  }
+
+  private void executeCommand(Request.Builder target, RestoreCommand command) {
+    await(
+        client.execute(
+            target
+                .setRestoreCommand(command.toBuilder().setBackupId(manifest.getBackupId()))
+                .build(),
+            COMMAND_TIMEOUT));
+  }
+}

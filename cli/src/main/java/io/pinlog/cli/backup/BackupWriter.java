@@ -1,0 +1,274 @@
+package io.pinlog.cli.backup;
+
+import static io.pinlog.client.Futures.await;
+import static java.util.Objects.requireNonNull;
+
+import com.google.protobuf.ByteString;
+import io.pinlog.api.Deployments;
+import io.pinlog.api.Hashes;
+import io.pinlog.api.PinlogException;
+import io.pinlog.api.Protocol;
+import io.pinlog.api.v1.BackupFile;
+import io.pinlog.api.v1.BackupManifest;
+import io.pinlog.api.v1.BackupResponse;
+import io.pinlog.api.v1.ErrorCode;
+import io.pinlog.api.v1.GroupInfo;
+import io.pinlog.api.v1.MetadataCommand;
+import io.pinlog.api.v1.MetadataEntry;
+import io.pinlog.api.v1.PartitionBackup;
+import io.pinlog.api.v1.RestoreBatch;
+import io.pinlog.api.v1.RestoreCommand;
+import io.pinlog.client.ClusterClient;
+import io.pinlog.client.PinlogClient;
+import io.pinlog.client.ReleaseClient;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.UUID;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+
+/** Adds one backup to a locked directory. The cluster keeps no state for it. */
+final class BackupWriter {
+  private static final int MAX_ATTEMPT_COUNT = 100;
+  private static final Duration RETRY_DELAY = Duration.ofMillis(500);
+
+  private final PinlogClient client;
+  private final ClusterReader reader;
+  private final BackupDirectory directory;
+  private final List<GroupInfo> partitions;
+  private final BackupManifest previous;
+  private final BackupManifest.Builder manifest;
+
+  BackupWriter(PinlogClient client, BackupDirectory directory) throws IOException {
+    this.client = client;
+    this.reader = new ClusterReader(client);
+    this.directory = directory;
+    this.partitions = await(new ClusterClient(client).listPartitions());
+    this.previous =
+        directory.findLatestNumber() == 0
+            ? BackupManifest.getDefaultInstance()
+            : directory.readManifest(0);
+    this.manifest =
+        BackupManifest.newBuilder()
+            .setBackupId(UUID.randomUUID().toString())
+            .setNumber(previous.getNumber() + 1)
+            .setClusterId(await(client.getClusterMap()).getClusterId())
+            .setStartTimeMs(System.currentTimeMillis());
+  }
+
+  BackupManifest writeBackup() throws IOException, InterruptedException {
+    if (previous.getNumber() > 0) {
+      checkPreviousBackup();
+    }
+    for (int attempt = 0; attempt < MAX_ATTEMPT_COUNT; attempt++) {
+      if (tryWriteFiles()) {
+        directory.writeManifest(manifest.build());
+        return manifest.build();
+      }
+      Thread.sleep(RETRY_DELAY);
+    }
+    throw new PinlogException(
+        ErrorCode.UNAVAILABLE,
+        "Deployments or import fences changed during each of %d attempts; repeat the backup after the rollout or cutover"
+            .formatted(MAX_ATTEMPT_COUNT));
+  }
+
+  private void checkPreviousBackup() throws IOException {
+    if (!previous.getClusterId().equals(manifest.getClusterId())
+        || previous.getPartitionsCount() != partitions.size()) {
+      throw new PinlogException(
+          ErrorCode.CONFLICT,
+          "The directory has backups of cluster %s (%d partitions), not of cluster %s (%d partitions); use a new directory"
+              .formatted(
+                  previous.getClusterId(),
+                  previous.getPartitionsCount(),
+                  manifest.getClusterId(),
+                  partitions.size()));
+    }
+    directory.checkFileSizes(previous);
+  }
+
+  /** Returns false, before it copies any record, if the configuration changed around the cut. */
+  private boolean tryWriteFiles() throws IOException {
+    List<MetadataEntry> metadata = reader.readMetadata();
+    List<BackupResponse> initial = reader.readCatalogs(partitions);
+    if (initial.stream().anyMatch(response -> response.getCatalog().getRestoring())) {
+      throw new PinlogException(ErrorCode.CONFLICT, "The cluster has an unfinished restore");
+    }
+    List<BackupFile> stateFiles = Parallel.mapAll(partitions, this::writeState);
+    // The cluster's state at an instant between the first two rounds is a consistent cut. The third
+    // round covers everything on which a record in the second can depend.
+    List<BackupResponse> low = reader.readCatalogs(partitions);
+    List<BackupResponse> middle = reader.readCatalogs(partitions);
+    List<BackupResponse> high = reader.readCatalogs(partitions);
+    if (!listConfigurationIndexes(initial).equals(listConfigurationIndexes(high))
+        || !removeImportProgress(metadata).equals(removeImportProgress(reader.readMetadata()))) {
+      return false;
+    }
+    writeReleases(metadata, high);
+    writeMetadata(metadata);
+    Map<Integer, Long> cut = findCut(low, middle, high);
+    manifest.addAllPartitions(
+        Parallel.mapAll(
+            listPartitionIndexes(),
+            index -> {
+              long logIndex = requireNonNull(cut.get(partitions.get(index).getGroupId()));
+              return writePartition(
+                      index, high.get(index).toBuilder().setLogIndex(logIndex).build())
+                  .setStateFile(stateFiles.get(index))
+                  .build();
+            }));
+    return true;
+  }
+
+  private Map<Integer, Long> findCut(
+      List<BackupResponse> low, List<BackupResponse> middle, List<BackupResponse> high) {
+    SignalDependencies dependencies = new SignalDependencies();
+    Map<Integer, Long> maximum = new ConcurrentHashMap<>();
+    Parallel.runAll(
+        listPartitionIndexes(),
+        index -> {
+          GroupInfo partition = partitions.get(index);
+          maximum.put(partition.getGroupId(), middle.get(index).getLogIndex());
+          reader.readChanges(
+              partition,
+              low.get(index).getLogIndex(),
+              high.get(index).getLogIndex(),
+              page ->
+                  page.forEach(change -> dependencies.addChange(partition.getGroupId(), change)));
+        });
+    return dependencies.findConsistentCut(maximum);
+  }
+
+  private BackupFile writeState(GroupInfo partition) throws IOException {
+    return directory.writeCommands(
+        formatFileName(partition, "state"),
+        output -> {
+          reader.readParkedHeads(
+              partition,
+              page -> writeBatch(output, RestoreBatch.newBuilder().addAllParkedHeads(page)));
+          reader.readImportEntries(
+              partition,
+              page -> writeBatch(output, RestoreBatch.newBuilder().addAllImportEntries(page)));
+        });
+  }
+
+  private PartitionBackup.Builder writePartition(int index, BackupResponse catalog)
+      throws IOException {
+    GroupInfo partition = partitions.get(index);
+    PartitionBackup.Builder backup =
+        previous.getNumber() > 0
+            ? previous.getPartitions(index).toBuilder()
+            : PartitionBackup.newBuilder()
+                .setGroupId(partition.getGroupId())
+                .setSlots(partition.getSlots());
+    if (catalog.getLogIndex() > backup.getLogIndex()) {
+      backup.addRecordFiles(
+          directory.writeCommands(
+              formatFileName(partition, "records"),
+              output ->
+                  reader.readChanges(
+                      partition,
+                      backup.getLogIndex(),
+                      catalog.getLogIndex(),
+                      page -> {
+                        backup.setRecordCount(backup.getRecordCount() + page.size());
+                        writeBatch(output, RestoreBatch.newBuilder().addAllChanges(page));
+                      })));
+    } else if (catalog.getLogIndex() < backup.getLogIndex()) {
+      throw new PinlogException(
+          ErrorCode.CONFLICT,
+          "Partition %d is behind the previous backup: expected a log index of at least %d, found %d"
+              .formatted(partition.getGroupId(), backup.getLogIndex(), catalog.getLogIndex()));
+    }
+    return backup
+        .setLogIndex(catalog.getLogIndex())
+        .setCatalogFile(
+            directory.writeCommands(
+                formatFileName(partition, "catalog"),
+                output -> output.accept(RestoreCommand.newBuilder().setActivate(catalog))));
+  }
+
+  private void writeMetadata(List<MetadataEntry> metadata) throws IOException {
+    manifest.setMetadataFile(
+        directory.writeCommands(
+            BackupDirectory.formatFileName(manifest.getNumber(), "metadata"),
+            output ->
+                metadata.forEach(
+                    entry ->
+                        output.accept(
+                            RestoreCommand.newBuilder()
+                                .setWriteMetadata(
+                                    MetadataCommand.newBuilder().addEntries(entry))))));
+  }
+
+  private void writeReleases(List<MetadataEntry> metadata, List<BackupResponse> catalogs)
+      throws IOException {
+    Set<ByteString> deployed =
+        catalogs.stream()
+            .flatMap(response -> response.getCatalog().getApplicationsList().stream())
+            .flatMap(application -> application.getDeploymentsList().stream())
+            .flatMap(deployment -> Deployments.getReferencedReleases(deployment).stream())
+            .collect(Collectors.toUnmodifiableSet());
+    Set<ByteString> releases = new HashSet<>(deployed);
+    metadata.stream()
+        .map(MetadataEntry::getKey)
+        .filter(key -> key.startsWith(Protocol.RELEASE_KEY_PREFIX))
+        .forEach(
+            key ->
+                releases.add(
+                    ByteString.fromHex(key.substring(Protocol.RELEASE_KEY_PREFIX.length()))));
+    for (BackupFile file : previous.getReleaseFilesList()) {
+      if (releases.remove(file.getSha256())) {
+        manifest.addReleaseFiles(file);
+      }
+    }
+    for (ByteString release : releases) {
+      try {
+        byte[] jar = await(new ReleaseClient(client).downloadRelease(release));
+        manifest.addReleaseFiles(directory.writeBytes(Hashes.formatHex(release) + ".jar", jar));
+      } catch (PinlogException e) {
+        // A manifest can outlive a JAR that no deployment uses.
+        if (e.getCode() != ErrorCode.NOT_FOUND || deployed.contains(release)) {
+          throw e;
+        }
+      }
+    }
+  }
+
+  private List<Integer> listPartitionIndexes() {
+    return IntStream.range(0, partitions.size()).boxed().toList();
+  }
+
+  private String formatFileName(GroupInfo partition, String kind) {
+    return BackupDirectory.formatFileName(
+        manifest.getNumber(), "partition-" + partition.getGroupId() + "." + kind);
+  }
+
+  private static void writeBatch(
+      Consumer<RestoreCommand.Builder> output, RestoreBatch.Builder builder) {
+    RestoreBatch batch = builder.build();
+    if (batch.getSerializedSize() > 0) {
+      output.accept(RestoreCommand.newBuilder().setLoad(batch));
+    }
+  }
+
+  private static List<Long> listConfigurationIndexes(List<BackupResponse> catalogs) {
+    return catalogs.stream()
+        .map(response -> response.getCatalog().getConfigurationIndex())
+        .toList();
+  }
+
+  /** A running import rewrites its progress continuously. */
+  private static List<MetadataEntry> removeImportProgress(List<MetadataEntry> metadata) {
+    return metadata.stream()
+        .filter(entry -> !entry.getKey().startsWith(Protocol.IMPORT_PROGRESS_KEY_PREFIX))
+        .toList();
+  }
+}

@@ -1,0 +1,81 @@
+package io.pinlog.core.imports;
+
+import com.google.protobuf.ByteString;
+import io.pinlog.api.PinlogException;
+import io.pinlog.api.v1.BackupResponse;
+import io.pinlog.api.v1.BucketPhase;
+import io.pinlog.api.v1.BucketState;
+import io.pinlog.api.v1.ErrorCode;
+import io.pinlog.api.v1.TableEntry;
+import io.pinlog.core.history.HistoryReader;
+import io.pinlog.core.history.HistoryTransaction;
+import io.pinlog.core.history.StoredMessages;
+import io.pinlog.core.history.Table;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
+
+/**
+ * Reads and restores the import state that outlives an import. A restore ends every import: its
+ * source has discarded the changes since the backup, and may still serve the original cluster.
+ */
+public final class ImportBackup {
+  private static final int MAX_PAGE_BYTES = 1 << 20;
+
+  /** In order of ID. */
+  private static final List<Table> TABLES =
+      List.of(ImportTables.NAMESPACES, ImportTables.BUCKETS, ImportTables.QUARANTINE);
+
+  private ImportBackup() {}
+
+  public static BackupResponse readEntries(HistoryReader reader, TableEntry start) {
+    BackupResponse.Builder page = BackupResponse.newBuilder();
+    AtomicLong pageBytes = new AtomicLong();
+    for (Table table : TABLES) {
+      if (table.id() >= start.getTableId() && !page.hasNext()) {
+        reader.scanRange(
+            table,
+            table.id() == start.getTableId() ? start.getKey() : ByteString.EMPTY,
+            null,
+            (key, value) -> {
+              TableEntry.Builder entry = TableEntry.newBuilder().setTableId(table.id()).setKey(key);
+              if (pageBytes.getAndAdd((long) key.size() + value.size()) >= MAX_PAGE_BYTES) {
+                page.setNext(entry);
+                return false;
+              }
+              page.addImportEntries(entry.setValue(value));
+              return true;
+            });
+      }
+    }
+    return page.build();
+  }
+
+  public static void restoreEntry(HistoryTransaction transaction, TableEntry entry) {
+    Table table =
+        TABLES.stream()
+            .filter(candidate -> candidate.id() == entry.getTableId())
+            .findAny()
+            .orElseThrow(
+                () ->
+                    new PinlogException(
+                        ErrorCode.INVALID_ARGUMENT,
+                        "Expected the ID of an import table, found " + entry.getTableId()));
+    transaction.putValue(
+        table,
+        entry.getKey(),
+        table.equals(ImportTables.BUCKETS) ? endBucket(entry.getValue()) : entry.getValue());
+  }
+
+  /** A settled attempt keeps the fence watchdog from connecting to the source. */
+  private static ByteString endBucket(ByteString value) {
+    BucketState state = StoredMessages.parseMessage(BucketState.parser(), value);
+    boolean live =
+        state.getPhase() == BucketPhase.BUCKET_LIVE
+            || state.getPhase() == BucketPhase.BUCKET_COMPLETED;
+    return state.toBuilder()
+        .setPhase(live ? BucketPhase.BUCKET_COMPLETED : BucketPhase.BUCKET_ABANDONED)
+        .setSettledAttempt(state.getAttempt())
+        .build()
+        .toByteString();
+  }
+}

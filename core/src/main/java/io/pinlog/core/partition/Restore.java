@@ -1,0 +1,149 @@
+package io.pinlog.core.partition;
+
+import static io.pinlog.core.partition.Refusals.createRefusal;
+
+import io.pinlog.api.StreamIds;
+import io.pinlog.api.v1.BackupResponse;
+import io.pinlog.api.v1.ErrorCode;
+import io.pinlog.api.v1.LogIndexGap;
+import io.pinlog.api.v1.RangeOwnership;
+import io.pinlog.api.v1.Response;
+import io.pinlog.api.v1.RestoreBatch;
+import io.pinlog.api.v1.RestoreCommand;
+import io.pinlog.api.v1.StoredCatalog;
+import io.pinlog.api.v1.StreamChange;
+import io.pinlog.api.v1.StreamHead;
+import io.pinlog.api.v1.StreamRecord;
+import io.pinlog.core.history.StreamKey;
+import io.pinlog.core.imports.ImportBackup;
+import java.util.List;
+
+/**
+ * Fills an empty partition from a backup: empty, then restoring, then active. Every command is
+ * idempotent, so an interrupted restore is resumed by repeating it.
+ */
+final class Restore {
+  /**
+   * The original cluster may have run on after the backup. Skipping more log indexes than it can
+   * have used keeps its epochs and watermarks distinct from the new ones.
+   */
+  private static final long SKIPPED_INDEX_COUNT = 1L << 40;
+
+  private static final String OWNER = "restore";
+
+  private Restore() {}
+
+  /** The refusal is retryable, so that a signal from an already active partition is not dropped. */
+  static void checkNotRestoring(Catalog catalog) {
+    if (catalog.getStored().getRestoring()) {
+      throw createRefusal(
+          ErrorCode.UNAVAILABLE,
+          "The partition is being restored from backup %s; if `pinlog backup restore` was interrupted, run it again",
+          catalog.getStored().getBackupId());
+    }
+  }
+
+  static Response applyCommand(CommandContext context, RestoreCommand command) {
+    StoredCatalog stored = context.getCatalog().getStored();
+    StreamIds.validateName("backup ID", command.getBackupId());
+    // Every stream needs a catalog entry, so a partition without a catalog is empty.
+    if (command.hasBegin() && stored.getRevision() == 0) {
+      context.updateCatalog(
+          catalog -> catalog.setBackupId(command.getBackupId()).setRestoring(true));
+    } else if (!stored.getBackupId().equals(command.getBackupId())) {
+      throw createRefusal(
+          ErrorCode.CONFLICT,
+          "Expected a partition that was empty when the restore of backup %s began, found another state",
+          command.getBackupId());
+    } else if (stored.getRestoring()) {
+      switch (command.getOperationCase()) {
+        case BEGIN -> {}
+        case LOAD -> loadBatch(context, command.getLoad());
+        case ACTIVATE -> activatePartition(context, command.getActivate());
+        default ->
+            throw createRefusal(
+                ErrorCode.INVALID_ARGUMENT,
+                "Expected a partition's restore command, found %s",
+                command.getOperationCase());
+      }
+    }
+    return Response.newBuilder().setBackup(BackupResponse.getDefaultInstance()).build();
+  }
+
+  private static void loadBatch(CommandContext context, RestoreBatch batch) {
+    batch.getChangesList().forEach(change -> loadRecord(context, change));
+    for (StreamHead head : batch.getParkedHeadsList()) {
+      StreamWriter writer = openWriter(context, head.getStreamId());
+      if (head.getNextPosition() > 0
+          && writer.getHead().getNextPosition() == head.getNextPosition()) {
+        writer.setParking(head.getParking());
+        writer.saveStream();
+      }
+    }
+    batch
+        .getImportEntriesList()
+        .forEach(entry -> ImportBackup.restoreEntry(context.transaction, entry));
+  }
+
+  private static void loadRecord(CommandContext context, StreamChange change) {
+    StreamRecord record = change.getRecord();
+    StreamWriter writer =
+        openWriter(
+            new CommandContext(
+                context.transaction,
+                record.getLogIndex(),
+                context.slots,
+                context.raisedStreamTypes,
+                context.getCatalog()),
+            change.getStreamId());
+    if (record.getPosition() < writer.getHead().getNextPosition()) {
+      return;
+    }
+    context.transaction.resumeLogEntry(record.getLogIndex());
+    StreamRecord stored = writer.appendRecord(record, record.getEpoch());
+    if (!stored.equals(record)) {
+      throw createRefusal(
+          ErrorCode.CONFLICT,
+          "Stream %s: expected a record that can be stored unchanged at position %d, found another with position %d",
+          change.getStreamId(),
+          stored.getPosition(),
+          record.getPosition());
+    }
+    writer.saveStream();
+  }
+
+  private static StreamWriter openWriter(CommandContext context, String streamId) {
+    StreamIds.validateStreamId(streamId);
+    StreamKey stream = new StreamKey(streamId);
+    Refusals.checkStream(context.slots, stream);
+    return new StreamWriter(context, stream, context.transaction.getStream(stream));
+  }
+
+  /** Installs the backup's catalog, with one new epoch that fences every earlier owner. */
+  private static void activatePartition(CommandContext context, BackupResponse backup) {
+    StoredCatalog current = context.getCatalog().getStored();
+    long offset = Math.addExact(backup.getLogIndex(), SKIPPED_INDEX_COUNT);
+    long epoch = offset + context.logIndex;
+    context.updateCatalog(
+        catalog -> {
+          catalog
+              .clear()
+              .mergeFrom(backup.getCatalog())
+              .setRevision(current.getRevision())
+              .setBackupId(current.getBackupId())
+              .setConfigurationIndex(epoch)
+              .addLogIndexGaps(
+                  LogIndexGap.newBuilder().setStart(backup.getLogIndex()).setEnd(offset));
+          catalog
+              .getApplicationsBuilderList()
+              .forEach(application -> fenceOwners(application.getRangesBuilderList(), epoch));
+          catalog
+              .getStreamTypesBuilderList()
+              .forEach(type -> fenceOwners(type.getRangesBuilderList(), epoch));
+        });
+  }
+
+  private static void fenceOwners(List<RangeOwnership.Builder> ranges, long epoch) {
+    ranges.forEach(range -> range.getOwnershipBuilder().setEpoch(epoch).setOwner(OWNER));
+  }
+}

@@ -1,0 +1,44 @@
+# Backup and restore
+
+## Problem
+
+A backup must be online and incremental, and restore into a cluster with another identity. Records contain their epoch and log index
+and must not change, but a new cluster's Raft log starts at 1.
+
+## What to copy
+
+These options were compared on paper; only the last was built.
+
+| Option | Verdict |
+|---|---|
+| Copy RocksDB files | Needs access to every node's disk, and compaction rewrites files, so increments are large. |
+| State export, as for a new replica | Exact, but always full. It pins a view on one leader for the whole copy, and a failover restarts it. |
+| Records through the subscription query, plus the little state that records do not determine | Incremental by log index, stateless in the cluster, and unaffected by failover. |
+
+The restore passes each record through `StreamWriter`, which derives heads, pins, tasks and counts, and it refuses a record that would be
+stored differently. `RandomCommandTest` restores each of its random histories and compares the tables. The cost is that snapshots and
+projection rows are recomputed, and that every record goes through Raft.
+
+The change index has one value per log entry, written at commit. A restore batch can end inside an original log entry, and the next
+commit would then overwrite the first part, which subscribers would never see. `resumeLogEntry` reloads that part; appends do not call it.
+
+## Log indexes
+
+Starting the new Raft log at a high index would have touched bootstrap and the restart rule. Instead, the partition adds an offset from its
+catalog to the Raft index. An append pays one addition and one flag test.
+
+The first idea was an offset equal to the backup's log index. That is not enough: the old cluster runs on after the backup, so one of its
+later epochs could equal a new one, and a subscriber with a later watermark would silently skip new records. The offset is 2^40 higher
+(3.5 years at 10,000 entries/s), and a cursor inside the gap is refused.
+
+## The cut
+
+Independent cuts lose signals between workflows: if the receiver is cut before the delivery and the sender after its confirmation, nothing
+sends the signal again. Pausing all partitions would break the handoff bound. The backup instead reads every partition's log index in three
+rounds, and examines the records between the first and the third. Starting from the second round, it lowers the cut below each record
+whose dependency is excluded. The real state between the first two rounds is consistent, so the result never falls below the first round.
+
+## Not done
+
+Restore into another partition count (the log indexes of merged partitions would collide), resuming an import, pruning old backups,
+and resuming a partly written backup.
