@@ -20,6 +20,9 @@ import java.util.function.Supplier;
  * the limit grows while they are below a minimum rate, which is a small part of one core.
  */
 final class BackgroundLimiter {
+  /** The limit changes only when a task starts, so one long task must not hold every permit. */
+  static final int MIN_CONCURRENCY = 2;
+
   static final int MAX_CONCURRENCY = 64;
   static final long TARGET_DELAY_NANOS = Duration.ofMillis(2).toNanos();
   static final long ADJUSTMENT_INTERVAL_NANOS = Duration.ofMillis(10).toNanos();
@@ -88,7 +91,7 @@ final class BackgroundLimiter {
       workDeficit = Math.min(MAX_WORK_DEFICIT, workDeficit + elapsedMs * MIN_WORK_PER_MS);
       int next =
           delaySumNanos / sampleCount > TARGET_DELAY_NANOS && workDeficit <= 0
-              ? Math.max(1, limit / 2)
+              ? Math.max(MIN_CONCURRENCY, limit / 2)
               : Math.min(MAX_CONCURRENCY, limit + 1);
       limit = next;
       sampleCount = 0;

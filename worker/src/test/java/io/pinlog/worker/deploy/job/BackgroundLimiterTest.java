@@ -12,7 +12,7 @@ class BackgroundLimiterTest {
   @Test
   void yieldsToQueuedStepsAndRecovers() {
     recordDelays(20, 2 * BackgroundLimiter.TARGET_DELAY_NANOS, 1_000_000);
-    assertThat(limiter.getLimit()).isEqualTo(1);
+    assertThat(limiter.getLimit()).isEqualTo(BackgroundLimiter.MIN_CONCURRENCY);
     recordDelays(200, 0, 1_000_000);
     assertThat(limiter.getLimit()).isEqualTo(BackgroundLimiter.MAX_CONCURRENCY);
   }
