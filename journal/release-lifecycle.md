@@ -48,3 +48,17 @@ Using each stream's own release would give a subscriber up to 1,040 sets of shap
 The first changed upcaster in `ReleaseVariantsTest` doubled an amount, and replay accepted it: the amount reached the state but no decision. Only the fingerprint detects that kind of change.
 
 `GoldenCorpusGenerator` writes a new corpus directory, for example for a new engine version. `engine-1` predates it and stays as it is.
+
+## First measurements
+
+One run each, before any tuning: 3 nodes on 32 virtual cores that other jobs kept saturated, `--seed 1`, no violations.
+
+| `scripts/bench` | Load average | p99 | Maximum | Other results |
+|---|---|---|---|---|
+| `versions`, just before 20c7b3a | 92 | 49 ms | 112 ms | 1,040 live versions at 10,000 steps/s; worker RSS 687 MiB; slowest of 15 deploys 0.26 s |
+| `deploy --streams 100000 --rate 10000`, 20c7b3a | 35 | 101 ms | 211 ms | Takeover 16.9 s, rollback 0.14 s; p99 51 ms before the takeover |
+| The same with `--skip-preparation` | 84 | 313 ms | 993 ms | Takeover 0.84 s, rollback 0.23 s; p99 38 ms before the takeover |
+
+The releases of `versions` have four classes and no library. The second run, with `--plot`:
+
+![Step latency through a takeover and its rollback](takeover-latency.svg)
