@@ -63,12 +63,6 @@ final class BackupRestorer {
       executeCommand(
           partition, RestoreCommand.newBuilder().setBegin(Empty.getDefaultInstance()).build());
     }
-    progress.accept("Restoring releases");
-    ReleaseClient releases = new ReleaseClient(client);
-    for (BackupFile file : manifest.getReleaseFilesList()) {
-      Futures.<@Nullable Void>await(
-          releases.replicateRelease(await(releases.uploadRelease(directory.readBytes(file)))));
-    }
     progress.accept("Restoring records");
     Parallel.runAll(
         partitions,
@@ -78,6 +72,13 @@ final class BackupRestorer {
           }
           executeFile(partition, partition.getStateFile());
         });
+    // After the records, which can take longer than a node keeps an unreferenced JAR.
+    progress.accept("Restoring releases");
+    ReleaseClient releases = new ReleaseClient(client);
+    for (BackupFile file : manifest.getReleaseFilesList()) {
+      Futures.<@Nullable Void>await(
+          releases.replicateRelease(await(releases.uploadRelease(directory.readBytes(file)))));
+    }
     restoreMetadata();
     progress.accept("Activating partitions");
     Parallel.runAll(partitions, partition -> executeFile(partition, partition.getCatalogFile()));

@@ -8,6 +8,7 @@ import io.pinlog.api.Deployments;
 import io.pinlog.api.Hashes;
 import io.pinlog.api.PinlogException;
 import io.pinlog.api.Protocol;
+import io.pinlog.api.v1.ApplicationState;
 import io.pinlog.api.v1.BackupFile;
 import io.pinlog.api.v1.BackupManifest;
 import io.pinlog.api.v1.BackupResponse;
@@ -210,35 +211,26 @@ final class BackupWriter {
 
   private void writeReleases(List<MetadataEntry> metadata, List<BackupResponse> catalogs)
       throws IOException {
-    Set<ByteString> deployed =
+    Set<ByteString> releases =
         catalogs.stream()
             .flatMap(response -> response.getCatalog().getApplicationsList().stream())
             .flatMap(application -> application.getDeploymentsList().stream())
             .flatMap(deployment -> Deployments.getReferencedReleases(deployment).stream())
-            .collect(Collectors.toUnmodifiableSet());
-    Set<ByteString> releases = new HashSet<>(deployed);
-    metadata.stream()
-        .map(MetadataEntry::getKey)
-        .filter(key -> key.startsWith(Protocol.RELEASE_KEY_PREFIX))
-        .forEach(
-            key ->
-                releases.add(
-                    ByteString.fromHex(key.substring(Protocol.RELEASE_KEY_PREFIX.length()))));
+            .collect(Collectors.toCollection(HashSet::new));
+    for (MetadataEntry entry : metadata) {
+      if (entry.getKey().startsWith(Protocol.APPLICATION_STATE_KEY_PREFIX)) {
+        releases.addAll(
+            Deployments.getRetainedReleases(ApplicationState.parseFrom(entry.getValue())));
+      }
+    }
     for (BackupFile file : previous.getReleaseFilesList()) {
       if (releases.remove(file.getSha256())) {
         manifest.addReleaseFiles(file);
       }
     }
     for (ByteString release : releases) {
-      try {
-        byte[] jar = await(new ReleaseClient(client).downloadRelease(release));
-        manifest.addReleaseFiles(directory.writeBytes(Hashes.formatHex(release) + ".jar", jar));
-      } catch (PinlogException e) {
-        // A manifest can outlive a JAR that no deployment uses.
-        if (e.getCode() != ErrorCode.NOT_FOUND || deployed.contains(release)) {
-          throw e;
-        }
-      }
+      byte[] jar = await(new ReleaseClient(client).downloadRelease(release));
+      manifest.addReleaseFiles(directory.writeBytes(Hashes.formatHex(release) + ".jar", jar));
     }
   }
 
