@@ -38,6 +38,20 @@ sends the signal again. Pausing all partitions would break the handoff bound. Th
 rounds, and examines the records between the first and the third. Starting from the second round, it lowers the cut below each record
 whose dependency is excluded. The real state between the first two rounds is consistent, so the result never falls below the first round.
 
+## Measurements
+
+`scripts/bench backup --streams N --seed 1 --heap 2g`, on the backup code of 2947c6b applied to 1a0dedf. Three local nodes for each cluster,
+all on one shared 32-core machine and one disk, at a load average of 51 to 84. One run each, with no writes during the commands.
+Times include the start of the command's JVM.
+
+| N | Steps of 512 bytes | Full backup | Incremental, 10% more | Size of both | Restore of both |
+|---|---|---|---|---|---|
+| 100 | 10,000 | 3.0 s | 2.5 s | 5.0 MB | 4.3 s |
+| 10,000 | 1,000,000 | 14.8 s | 4.0 s | 497 MB | 17.2 s |
+
+The audit of the restored cluster found all 11,000 and 1,100,000 acknowledged steps with their epochs and digests.
+Neither command was profiled, and a backup's effect on step latency was not measured.
+
 ## Not done
 
 Restore into another partition count (the log indexes of merged partitions would collide), resuming an import, pruning old backups,
