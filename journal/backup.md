@@ -56,3 +56,10 @@ Neither command was profiled, and a backup's effect on step latency was not meas
 
 Restore into another partition count (the log indexes of merged partitions would collide), resuming an import, pruning old backups,
 and resuming a partly written backup.
+
+## Effect keys after a restore
+
+An effect's idempotency key first depended only on its stream, position and decision index. After a restore, a
+different payout decided at a lost position would have reused a key that the bank had seen, and been dropped
+silently. The key now also covers the handler name and the request. Using the step's digest was rejected: it
+includes the time, so resending a lost signal would always get a new key and pay twice.

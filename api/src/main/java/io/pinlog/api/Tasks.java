@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.pinlog.api.v1.Decision;
 import io.pinlog.api.v1.DecisionKind;
+import io.pinlog.api.v1.Payload;
 import io.pinlog.api.v1.RecordKind;
 import io.pinlog.api.v1.StreamRecordOrBuilder;
 import io.pinlog.api.v1.StreamStatus;
@@ -81,10 +82,23 @@ public final class Tasks {
 
   /** Returns an effect's idempotency key, or the request ID with which a signal is delivered. */
   public static String createIdempotencyKey(Task task) {
-    return createIdempotencyKey(task.getStreamId(), createRequestId(task));
+    String identity = createRequestId(task);
+    Decision decision = task.getDecision();
+    if (decision.getKind() == DecisionKind.SCHEDULE_EFFECT) {
+      // After a restore, another effect can be decided at a position whose key a receiver has seen.
+      Payload request = decision.getPayload();
+      identity =
+          String.join(
+              "\n",
+              identity,
+              decision.getName(),
+              request.getType(),
+              request.getData().toStringUtf8());
+    }
+    return createIdempotencyKey(task.getStreamId(), identity);
   }
 
-  /** Returns the key of the task that the record with {@code requestId} finishes. */
+  /** Returns the key of the outgoing signal that the record with {@code requestId} finishes. */
   public static String createIdempotencyKey(String streamId, String requestId) {
     byte[] identity = (streamId + "\n" + requestId).getBytes(UTF_8);
     return Hashes.formatHex(Hashes.computeSha256(identity).substring(0, 16));

@@ -54,6 +54,16 @@ class RetryTest extends PartitionFixture {
       case DECLARE_STREAM_TYPE -> createDeclaration("other");
       case SET_PARKING -> createParking(CLAIM, epoch, 1, true);
       case PUT_SNAPSHOTS -> QueryTest.createSnapshotRequest(QueryTest.createSnapshot(0, "a"));
+      case DELETE_SNAPSHOTS -> {
+        applySuccessfully(createCommand(StoreCommand.OperationCase.PUT_SNAPSHOTS, epoch));
+        StoreCommand.Builder command = StoreCommand.newBuilder();
+        command
+            .getDeleteSnapshotsBuilder()
+            .addKeysBuilder()
+            .setStreamId(CLAIM)
+            .setRelease(RELEASE_A);
+        yield createRequest(command);
+      }
       case WRITE_VALUES ->
           createRequest(
               StoreCommand.newBuilder()
