@@ -72,6 +72,11 @@ public final class ProjectionClient {
         0);
   }
 
+  /** Returns the watermark and the lag in one partition. */
+  public CompletableFuture<ProjectionResponse> getPartitionStatus(String name, int groupId) {
+    return callPartition(groupId, ProjectionRequest.newBuilder().setName(name).build());
+  }
+
   private CompletableFuture<ProjectionView> readView(ProjectionRequest request, int maxRowCount) {
     return new ClusterClient(executor)
         .listPartitions()

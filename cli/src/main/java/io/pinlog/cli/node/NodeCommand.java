@@ -142,7 +142,8 @@ public final class NodeCommand implements TopLevelCommand, Callable<Integer> {
 
   private NodeServer startServer(NodeConfig config) {
     try {
-      return new NodeServer(config, this::startWorker, NodeCommand::haltProcess);
+      return new NodeServer(
+          config, this::startWorker, new RegistryImportMonitor(), NodeCommand::haltProcess);
     } catch (IOException e) {
       // The message of a FileSystemException is often only a path.
       String cause = e instanceof FileSystemException ? e.toString() : e.getMessage();

@@ -1,15 +1,18 @@
 package io.pinlog.cli.workflow;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.google.protobuf.ByteString;
 import io.pinlog.api.PinlogException;
 import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.api.v1.ListStreamsRequest;
+import io.pinlog.api.v1.ListStreamsResponse;
 import io.pinlog.api.v1.StreamHead;
 import io.pinlog.api.v1.StreamStatus;
 import io.pinlog.cli.ClientCommand;
 import io.pinlog.cli.TextTable;
+import io.pinlog.client.Futures;
 import io.pinlog.client.PinlogClient;
-import io.pinlog.client.StoreClient;
+import io.pinlog.client.StreamPager;
 import io.pinlog.server.http.ApiJson;
 import java.util.ArrayList;
 import java.util.List;
@@ -48,20 +51,29 @@ final class ListCommand extends ClientCommand {
       description = "The most workflows to show. Default: 1000.")
   private int limit = 1000;
 
+  @Option(
+      names = "--cursor",
+      paramLabel = "CURSOR",
+      description = "Continue after the page that printed this cursor. Use the same filters.")
+  private String cursorText = "";
+
   @Override
   protected void runCommand(PinlogClient client) {
     if (limit < 1) {
       throw new PinlogException(
           ErrorCode.INVALID_ARGUMENT, "Expected a positive --limit, found " + limit);
     }
-    List<StreamHead> matches =
-        new StoreClient(client)
-            .scanStreams(createFilter())
-            .filter(this::matchesWorkflow)
-            .limit(limit + 1L)
-            .toList();
-    boolean truncated = matches.size() > limit;
-    List<StreamHead> heads = truncated ? matches.subList(0, limit) : matches;
+    StreamPager pager = new StreamPager(client, Futures::await);
+    List<StreamHead> heads = new ArrayList<>();
+    ByteString cursor = parseCursor();
+    do {
+      ListStreamsResponse page =
+          pager.readPage(createFilter().setCursor(cursor).build(), limit - heads.size());
+      page.getHeadsList().stream().filter(this::matchesWorkflow).forEach(heads::add);
+      cursor = page.getCursor();
+    } while (!cursor.isEmpty() && heads.size() < limit);
+    boolean truncated = !cursor.isEmpty();
+    String nextCursor = truncated ? ApiJson.formatCursor(cursor) : null;
     TextTable table =
         new TextTable("WORKFLOW", "STATUS", "POSITION", "LOGIC", "SCHEMA", "PARKING REASON");
     for (StreamHead head : heads) {
@@ -74,13 +86,25 @@ final class ListCommand extends ClientCommand {
           head.getParking().getReason());
     }
     printResult(
-        new Listing(ApiJson.formatList(heads, ApiJson::formatHead), truncated), table.toString());
+        new Listing(ApiJson.formatList(heads, ApiJson::formatHead), truncated, nextCursor),
+        table.toString());
     if (truncated) {
-      printProgress("More workflows match. Raise --limit to see them.");
+      printProgress("More workflows may match. Continue with --cursor " + nextCursor);
     }
   }
 
-  private ListStreamsRequest createFilter() {
+  private ByteString parseCursor() {
+    try {
+      return ApiJson.parseCursor(cursorText);
+    } catch (IllegalArgumentException e) {
+      throw new PinlogException(
+          ErrorCode.INVALID_ARGUMENT,
+          "Expected the --cursor of an earlier page, found \"%.200s\"".formatted(cursorText),
+          e);
+    }
+  }
+
+  private ListStreamsRequest.Builder createFilter() {
     var filter =
         ListStreamsRequest.newBuilder()
             .setStreamType(streamType)
@@ -90,7 +114,7 @@ final class ListCommand extends ClientCommand {
     } else if (status != null) {
       filter.addStatuses(StreamStatus.valueOf("STREAM_" + status.name()));
     }
-    return filter.build();
+    return filter;
   }
 
   /** A stream that is used without the workflow SDK has no engine version. */
@@ -99,5 +123,5 @@ final class ListCommand extends ClientCommand {
         && (status == null || ApiJson.formatStatus(head).equals(status.name()));
   }
 
-  record Listing(JsonNode workflows, boolean truncated) {}
+  record Listing(JsonNode workflows, boolean truncated, @Nullable String cursor) {}
 }

@@ -9,6 +9,7 @@ import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.api.v1.Request.OperationCase;
 import io.pinlog.api.v1.Response;
 import java.time.Duration;
+import java.util.EnumSet;
 import java.util.Locale;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -27,6 +28,10 @@ final class RequestMetrics {
 
   RequestMetrics(MeterRegistry registry) {
     this.registry = registry;
+    // Prometheus computes no increase for a series that first appears with a value of 1.
+    for (ErrorCode code : EnumSet.complementOf(EnumSet.of(ErrorCode.UNRECOGNIZED))) {
+      failureCounters.put(code, createCounter(code));
+    }
   }
 
   void recordResponse(OperationCase operation, Response response, long elapsedNanos) {

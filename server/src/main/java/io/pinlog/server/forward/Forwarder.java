@@ -1,22 +1,19 @@
 package io.pinlog.server.forward;
 
-import com.google.protobuf.ByteString;
 import com.google.protobuf.Message;
-import io.pinlog.api.PinlogException;
+import io.pinlog.api.Deployments;
 import io.pinlog.api.RequestExecutor;
-import io.pinlog.api.Slots;
 import io.pinlog.api.StreamIds;
 import io.pinlog.api.v1.AcquireStreamRequest;
 import io.pinlog.api.v1.AppendRequest;
 import io.pinlog.api.v1.AppendResponse;
 import io.pinlog.api.v1.ApplicationList;
+import io.pinlog.api.v1.ApplicationState;
 import io.pinlog.api.v1.CancelWorkflowRequest;
 import io.pinlog.api.v1.ClusterStatus;
-import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.api.v1.GenerationList;
 import io.pinlog.api.v1.GetProjectionRequest;
 import io.pinlog.api.v1.GetWorkflowResponse;
-import io.pinlog.api.v1.GroupInfo;
 import io.pinlog.api.v1.HandoffRequest;
 import io.pinlog.api.v1.HandoffResponse;
 import io.pinlog.api.v1.ListRowsRequest;
@@ -29,30 +26,25 @@ import io.pinlog.api.v1.Rollout;
 import io.pinlog.api.v1.RolloutRequest;
 import io.pinlog.api.v1.SignalRequest;
 import io.pinlog.api.v1.SignalResponse;
-import io.pinlog.api.v1.SlotRange;
 import io.pinlog.api.v1.SubscribeRequest;
+import io.pinlog.api.v1.VersionCount;
 import io.pinlog.client.ClusterClient;
 import io.pinlog.client.DeployClient;
 import io.pinlog.client.Futures;
 import io.pinlog.client.PinlogClient;
 import io.pinlog.client.ProjectionClient;
 import io.pinlog.client.StoreClient;
+import io.pinlog.client.StreamPager;
+import io.pinlog.client.VersionCounts;
 import io.pinlog.client.WorkflowClient;
 import io.pinlog.server.dispatch.MemoryBudget;
-import java.nio.ByteBuffer;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
 /** The operations behind the HTTP routes and the gRPC services. Thread-safe; methods block. */
 public final class Forwarder {
   private static final int DEFAULT_LIST_COUNT = 100;
   private static final int MAX_LIST_COUNT = 10_000;
-  private static final int MAX_LIST_BYTES = 1 << 20;
-
-  /** Bounds the time of a list call whose filter matches few streams. */
-  private static final int MAX_READS_PER_LIST = 64;
-
-  private static final byte CURSOR_VERSION = 1;
-  private static final int CURSOR_HEADER_BYTES = 3;
 
   private final StoreClient store;
   private final WorkflowClient workflows;
@@ -154,44 +146,30 @@ public final class Forwarder {
         });
   }
 
-  /**
-   * Lists across partitions. A cursor is a version, a partition's first slot and its own cursor.
-   */
   public ListStreamsResponse listStreams(ListStreamsRequest request) {
-    int limit = getListLimit(request.getMaxStreamCount());
-    SlotRange slots = request.hasSlots() ? request.getSlots() : Slots.ALL;
-    ByteString cursor = request.getCursor();
-    int firstSlot = cursor.isEmpty() ? slots.getStart() : readCursorSlot(cursor);
-    cursor = cursor.substring(cursor.isEmpty() ? 0 : CURSOR_HEADER_BYTES);
-    ListStreamsResponse.Builder result = ListStreamsResponse.newBuilder();
-    int readCount = 0;
-    int byteCount = 0;
-    for (GroupInfo partition : Futures.await(cluster.listPartitions())) {
-      SlotRange partitionSlots = partition.getSlots();
-      if (partitionSlots.getEnd() <= firstSlot || partitionSlots.getStart() >= slots.getEnd()) {
-        continue;
-      }
-      do {
-        int remainingCount = limit - result.getHeadsCount();
-        if (remainingCount <= 0
-            || byteCount >= MAX_LIST_BYTES
-            || ++readCount > MAX_READS_PER_LIST) {
-          return result.setCursor(createCursor(partitionSlots.getStart(), cursor)).build();
-        }
-        ListStreamsResponse page =
-            awaitResponse(
-                store.listStreams(
-                    partition.getGroupId(),
-                    request.toBuilder()
-                        .setCursor(cursor)
-                        .setMaxStreamCount(remainingCount)
-                        .build()));
-        result.addAllHeads(page.getHeadsList());
-        byteCount += page.getSerializedSize();
-        cursor = page.getCursor();
-      } while (!cursor.isEmpty());
-    }
-    return result.build();
+    return new StreamPager(executor, this::awaitResponse)
+        .readPage(request, getListLimit(request.getMaxStreamCount()));
+  }
+
+  /** Returns the stream counts of every deployed logic version that has had a stream. */
+  public List<VersionCount> listVersionCounts() {
+    List<ApplicationState> applications = Futures.await(deploys.listApplications());
+    VersionCounts counts = Futures.await(VersionCounts.fetchCounts(executor));
+    return applications.stream()
+        .flatMap(state -> state.getDeployment().getStreamTypesList().stream())
+        .flatMap(
+            type ->
+                Deployments.listAssignments(type).stream()
+                    .map(
+                        version ->
+                            counts.getCount(type.getStreamType(), version.getLogicVersion())))
+        .filter(count -> !count.getStreamType().isEmpty())
+        .toList();
+  }
+
+  /** Returns an executor that has the rights of the caller. */
+  public RequestExecutor getExecutor() {
+    return executor;
   }
 
   /** A response is charged while it waits for the calling thread, which may be far behind. */
@@ -210,22 +188,5 @@ public final class Forwarder {
 
   private static int getListLimit(int requestedCount) {
     return requestedCount <= 0 ? DEFAULT_LIST_COUNT : Math.min(requestedCount, MAX_LIST_COUNT);
-  }
-
-  private static ByteString createCursor(int slot, ByteString partitionCursor) {
-    ByteBuffer header =
-        ByteBuffer.allocate(CURSOR_HEADER_BYTES).put(CURSOR_VERSION).putChar((char) slot);
-    return ByteString.copyFrom(header.flip()).concat(partitionCursor);
-  }
-
-  private static int readCursorSlot(ByteString cursor) {
-    ByteBuffer header = cursor.asReadOnlyByteBuffer().slice();
-    if (cursor.size() < CURSOR_HEADER_BYTES
-        || header.get(0) != CURSOR_VERSION
-        || header.getChar(1) >= Slots.COUNT) {
-      throw new PinlogException(
-          ErrorCode.INVALID_ARGUMENT, "Expected the cursor of an earlier page of streams");
-    }
-    return header.getChar(1);
   }
 }

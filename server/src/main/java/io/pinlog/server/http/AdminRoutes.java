@@ -10,6 +10,7 @@ import io.pinlog.api.v1.ReleaseManifest;
 import io.pinlog.api.v1.RollbackOptions;
 import io.pinlog.api.v1.RolloutRequest;
 import io.pinlog.server.forward.ReleaseUpload;
+import io.pinlog.server.monitoring.ImportMonitor;
 import java.util.Objects;
 import java.util.UUID;
 
@@ -20,7 +21,15 @@ final class AdminRoutes {
 
   private AdminRoutes() {}
 
-  static void addRoutes(RouteTable routes) {
+  static void addRoutes(RouteTable routes, ImportMonitor imports) {
+    routes.addJsonRoute(
+        GET,
+        "/v1/imports",
+        call ->
+            JsonText.MAPPER
+                .createObjectNode()
+                .set("imports", imports.listStatuses(call.forwarder().getExecutor())));
+    routes.addJsonRoute(GET, "/v1/version-counts", AdminRoutes::listVersionCounts);
     routes.addJsonRoute(
         GET, "/v1/cluster", call -> ApiJson.formatMessage(call.forwarder().getClusterStatus()));
     routes.addJsonRoute(
@@ -43,6 +52,12 @@ final class AdminRoutes {
         POST, "/v1/applications/{application}/rollback", AdminRoutes::rollBackApplication);
     routes.addJsonRoute(
         POST, "/v1/applications/{application}/finalize", AdminRoutes::finalizeTakeover);
+  }
+
+  private static JsonNode listVersionCounts(HttpCall call) {
+    JsonNode counts =
+        ApiJson.formatList(call.forwarder().listVersionCounts(), ApiJson::formatMessage);
+    return JsonText.MAPPER.createObjectNode().set("counts", counts);
   }
 
   private static JsonNode deployRelease(HttpCall call) {

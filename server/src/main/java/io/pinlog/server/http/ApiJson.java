@@ -172,6 +172,14 @@ public final class ApiJson {
     return array;
   }
 
+  public static ByteString parseCursor(String text) {
+    return ByteString.copyFrom(Base64.getUrlDecoder().decode(text));
+  }
+
+  public static String formatCursor(ByteString cursor) {
+    return Base64.getUrlEncoder().withoutPadding().encodeToString(cursor.toByteArray());
+  }
+
   private static JsonNode formatValue(FieldDescriptor field, Object value) {
     return switch (value) {
       case List<?> items -> formatList(items, item -> formatValue(field, item));

@@ -14,8 +14,11 @@ import io.pinlog.api.v1.Failure;
 
 /** Creates HTTP responses. */
 final class HttpResponses {
+  /** Without a Trusted Types policy, a browser refuses every DOM call that parses markup. */
   private static final String CONTENT_SECURITY_POLICY =
-      "default-src 'self'; frame-ancestors 'none'";
+      "default-src 'none'; script-src 'self'; style-src 'self'; img-src 'self'; connect-src 'self';"
+          + " base-uri 'none'; form-action 'none'; frame-ancestors 'none';"
+          + " require-trusted-types-for 'script'; trusted-types 'none'";
 
   private HttpResponses() {}
 

@@ -3,7 +3,6 @@ package io.pinlog.server.http;
 import static io.netty.handler.codec.http.HttpMethod.GET;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import com.google.common.io.Resources;
 import com.google.protobuf.ByteString;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import io.pinlog.api.PinlogException;
@@ -12,8 +11,11 @@ import java.io.IOException;
 import java.util.Optional;
 import java.util.function.Supplier;
 
-/** The routes that describe this node: health, metrics and the status page. */
+/** The routes that describe this node: health, metrics and the API description. */
 final class NodeRoutes {
+  /** Its labels name every application, so a scoped token must not read it. */
+  static final String METRICS_PATH = "/metrics";
+
   private NodeRoutes() {}
 
   /** Adds the routes. {@code readinessProblem} returns why the node is not ready, if it is not. */
@@ -35,26 +37,15 @@ final class NodeRoutes {
         });
     routes.addRoute(
         GET,
-        "/metrics",
+        METRICS_PATH,
         call ->
             HttpResponses.createResponse(
                 "text/plain; version=0.0.4; charset=utf-8",
                 ByteString.copyFromUtf8(registry.scrape())));
-    addFile(routes, "/openapi.yaml", "openapi.yaml", "application/yaml");
-    addFile(routes, "/", "index.html", "text/html");
-    addFile(routes, "/console.js", "console.js", "text/javascript");
-    addFile(routes, "/console.css", "console.css", "text/css");
+    routes.addFileRoute("/openapi.yaml", "openapi.yaml");
   }
 
   private static JsonNode formatHealth(String status) {
     return JsonText.MAPPER.createObjectNode().put("status", status);
-  }
-
-  private static void addFile(RouteTable routes, String path, String name, String mediaType)
-      throws IOException {
-    ByteString content =
-        ByteString.copyFrom(Resources.toByteArray(Resources.getResource(NodeRoutes.class, name)));
-    routes.addRoute(
-        GET, path, call -> HttpResponses.createResponse(mediaType + "; charset=utf-8", content));
   }
 }

@@ -48,9 +48,15 @@ final class RequestGuard {
         CharMatcher.is('/').trimTrailingFrom(new QueryStringDecoder(head.uri()).rawPath());
     // The default identity has no role.
     Identity caller =
-        PUBLIC_PATHS.contains(path)
+        PUBLIC_PATHS.contains(path) || ConsoleRoutes.isConsolePath(path)
             ? Identity.getDefaultInstance()
             : access.authenticateCaller(session, head.headers().get(HttpHeaderNames.AUTHORIZATION));
+    if (path.equals(NodeRoutes.METRICS_PATH) && caller.getApplicationsCount() > 0) {
+      throw new PinlogException(
+          ErrorCode.PERMISSION_DENIED,
+          "%s: expected a token for the whole cluster, found one for %s"
+              .formatted(path, caller.getApplicationsList()));
+    }
     ReleaseUpload upload = null;
     if (head.method().equals(HttpMethod.POST) && path.equals(AdminRoutes.DEPLOYMENTS_PATH)) {
       ReleaseUpload.checkSize(HttpUtil.getContentLength(head, 0L));

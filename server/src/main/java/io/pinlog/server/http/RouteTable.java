@@ -1,6 +1,8 @@
 package io.pinlog.server.http;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.io.Files;
+import com.google.common.io.Resources;
 import com.google.protobuf.ByteString;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import io.netty.handler.codec.http.FullHttpResponse;
@@ -11,6 +13,7 @@ import io.netty.handler.codec.http.QueryStringDecoder;
 import io.pinlog.api.Failures;
 import io.pinlog.api.PinlogException;
 import io.pinlog.api.v1.ErrorCode;
+import io.pinlog.server.monitoring.ImportMonitor;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -44,12 +47,15 @@ public final class RouteTable {
    * Returns every route. {@code readinessProblem} returns why the node is not ready, if it is not.
    */
   public static RouteTable createRoutes(
-      Supplier<Optional<String>> readinessProblem, PrometheusMeterRegistry registry)
+      Supplier<Optional<String>> readinessProblem,
+      PrometheusMeterRegistry registry,
+      ImportMonitor imports)
       throws IOException {
     RouteTable routes = new RouteTable();
     WorkflowRoutes.addRoutes(routes);
     StreamRoutes.addRoutes(routes);
-    AdminRoutes.addRoutes(routes);
+    AdminRoutes.addRoutes(routes, imports);
+    ConsoleRoutes.addRoutes(routes);
     NodeRoutes.addRoutes(routes, readinessProblem, registry);
     return routes;
   }
@@ -91,6 +97,27 @@ public final class RouteTable {
       Function<HttpCall, JsonNode> handler,
       String... queryNames) {
     addRoute(method, pathTemplate, handler.andThen(HttpResponses::createJsonResponse), queryNames);
+  }
+
+  /** Serves a UTF-8 resource of this package. */
+  void addFileRoute(String path, String resourceName) throws IOException {
+    String mediaType =
+        switch (Files.getFileExtension(resourceName)) {
+          case "css" -> "text/css";
+          case "html" -> "text/html";
+          case "js" -> "text/javascript";
+          case "svg" -> "image/svg+xml";
+          case "yaml" -> "application/yaml";
+          default ->
+              throw new IllegalArgumentException("No media type for resource " + resourceName);
+        };
+    ByteString content =
+        ByteString.copyFrom(
+            Resources.toByteArray(Resources.getResource(RouteTable.class, resourceName)));
+    addRoute(
+        HttpMethod.GET,
+        path,
+        call -> HttpResponses.createResponse(mediaType + "; charset=utf-8", content));
   }
 
   FullHttpResponse executeRequest(AdmittedRequest request, ByteString body) {

@@ -6,7 +6,6 @@ import static io.netty.handler.codec.http.HttpMethod.POST;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.common.base.Splitter;
-import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.pinlog.api.v1.AcquireStreamRequest;
 import io.pinlog.api.v1.AppendRequest;
@@ -14,6 +13,7 @@ import io.pinlog.api.v1.HandoffRequest;
 import io.pinlog.api.v1.ListStreamsRequest;
 import io.pinlog.api.v1.ListStreamsResponse;
 import io.pinlog.api.v1.ReadStreamRequest;
+import io.pinlog.api.v1.ReadStreamResponse;
 import io.pinlog.api.v1.StreamHead;
 import io.pinlog.api.v1.StreamRecord;
 import io.pinlog.api.v1.StreamStatus;
@@ -23,7 +23,6 @@ import io.pinlog.api.v1.SubscriptionCursor;
 import io.pinlog.api.v1.SubscriptionPage;
 import io.pinlog.server.forward.SubscriptionReader;
 import java.time.Duration;
-import java.util.Base64;
 import java.util.List;
 import java.util.Locale;
 
@@ -56,7 +55,7 @@ final class StreamRoutes {
   }
 
   private static JsonNode readStream(HttpCall call) {
-    return ApiJson.formatRecordPage(
+    ReadStreamResponse page =
         call.forwarder()
             .readStream(
                 ReadStreamRequest.newBuilder()
@@ -64,7 +63,8 @@ final class StreamRoutes {
                     .setFromPosition(call.query().getLong("from", 0))
                     .setUpcast(call.query().getFlag("upcast"))
                     .setMaxRecordCount(call.query().getInt("limit", 0))
-                    .build()));
+                    .build());
+    return ApiJson.formatRecordPage(page).set("head", ApiJson.formatHead(page.getHead()));
   }
 
   private static JsonNode appendRecords(HttpCall call) {
@@ -125,7 +125,7 @@ final class StreamRoutes {
               "status", "OPEN, PARKED, COMPLETED or CANCELLED", StreamRoutes::parseStatusFilter));
     }
     if (query.hasField("cursor")) {
-      request.setCursor(query.decodeString("cursor", "a page's cursor", StreamRoutes::parseCursor));
+      request.setCursor(query.decodeString("cursor", "a page's cursor", ApiJson::parseCursor));
     }
     ListStreamsResponse page = call.forwarder().listStreams(request.build());
     // The store counts a parked stream as open, but its status in JSON is PARKED.
@@ -135,7 +135,8 @@ final class StreamRoutes {
             .toList();
     ObjectNode json = JsonText.MAPPER.createObjectNode();
     json.set(collection, ApiJson.formatList(heads, ApiJson::formatHead));
-    return json.put("cursor", page.getCursor().isEmpty() ? null : formatCursor(page.getCursor()));
+    return json.put(
+        "cursor", page.getCursor().isEmpty() ? null : ApiJson.formatCursor(page.getCursor()));
   }
 
   private static ListStreamsRequest parseStatusFilter(String text) {
@@ -167,7 +168,7 @@ final class StreamRoutes {
           "watermarks",
           ApiJson.formatList(page.getCheckpoint().getCursorsList(), StreamRoutes::formatWatermark));
       return json.put("caughtUp", page.getCaughtUp())
-          .put("cursor", formatCursor(page.getCheckpoint().toByteString()));
+          .put("cursor", ApiJson.formatCursor(page.getCheckpoint().toByteString()));
     }
   }
 
@@ -179,17 +180,9 @@ final class StreamRoutes {
 
   private static SubscriptionCheckpoint parseCheckpoint(String text) {
     try {
-      return SubscriptionCheckpoint.parseFrom(parseCursor(text));
+      return SubscriptionCheckpoint.parseFrom(ApiJson.parseCursor(text));
     } catch (InvalidProtocolBufferException e) {
       throw new IllegalArgumentException(e);
     }
-  }
-
-  private static ByteString parseCursor(String text) {
-    return ByteString.copyFrom(Base64.getUrlDecoder().decode(text));
-  }
-
-  private static String formatCursor(ByteString cursor) {
-    return Base64.getUrlEncoder().withoutPadding().encodeToString(cursor.toByteArray());
   }
 }

@@ -1,4 +1,4 @@
-/** The HTTP/JSON interface, health checks and the status page. */
+/** The HTTP/JSON interface, health checks and the web console. */
 @NullMarked
 package io.pinlog.server.http;
 

@@ -15,6 +15,7 @@ import io.pinlog.api.v1.ScrubStatus;
 import io.pinlog.server.cluster.ClusterNode;
 import io.pinlog.server.dispatch.MemoryBudget;
 import io.pinlog.server.worker.WorkerLink;
+import io.prometheus.metrics.model.registry.MultiCollector;
 import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
 
@@ -36,6 +37,9 @@ final class NodeMetrics implements AutoCloseable {
     new UptimeMetrics().bindTo(registry);
     addGauge("pinlog.ready", () -> node.isReady() && workerLink.isAvailable() ? 1 : 0);
     addGauge("pinlog.worker.available", () -> workerLink.isAvailable() ? 1 : 0);
+    FunctionCounter.builder(
+            "pinlog.worker.outages", workerLink, link -> (double) link.getOutageCount())
+        .register(registry);
     addGauge("pinlog.replicas.leading", () -> node.getLedGroups().size());
     addReplicaGauge("pinlog.replicas", replica -> 1);
     addReplicaGauge("pinlog.replicas.recovering", replica -> replica.getRecovering() ? 1 : 0);
@@ -49,6 +53,10 @@ final class NodeMetrics implements AutoCloseable {
 
   PrometheusMeterRegistry getRegistry() {
     return registry;
+  }
+
+  void addCollector(MultiCollector collector) {
+    registry.getPrometheusRegistry().register(collector);
   }
 
   /** Creates a budget of a fixed share of the heap, and exports its use. */

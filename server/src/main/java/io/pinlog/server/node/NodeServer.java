@@ -21,6 +21,8 @@ import io.pinlog.server.grpc.HealthReporter;
 import io.pinlog.server.grpc.PublicServices;
 import io.pinlog.server.http.HttpApi;
 import io.pinlog.server.http.RouteTable;
+import io.pinlog.server.monitoring.ImportMonitor;
+import io.pinlog.server.monitoring.LeaderMetrics;
 import io.pinlog.server.release.ReleaseStore;
 import io.pinlog.server.security.AccessControl;
 import io.pinlog.server.security.NodeSecurity;
@@ -65,7 +67,10 @@ public final class NodeServer implements AutoCloseable {
    * @param fatalErrorHandler must stop the process
    */
   public NodeServer(
-      NodeConfig config, WorkerLauncher launcher, Consumer<Throwable> fatalErrorHandler)
+      NodeConfig config,
+      WorkerLauncher launcher,
+      ImportMonitor imports,
+      Consumer<Throwable> fatalErrorHandler)
       throws IOException {
     InetSocketAddress bindAddress = config.resolveListenAddress();
     String localAddress = formatLocalAddress(bindAddress);
@@ -92,7 +97,7 @@ public final class NodeServer implements AutoCloseable {
                   .build());
       // The worker's JVM starts while this one loads the services; it retries until it attaches.
       addResource(launcher.startWorker(localAddress, credentials, workerLink));
-      startServices(config, bindAddress);
+      startServices(config, imports, bindAddress);
       addResource(node::handOffLeadership);
     } catch (IOException | RuntimeException e) {
       close();
@@ -128,8 +133,10 @@ public final class NodeServer implements AutoCloseable {
     }
   }
 
-  private void startServices(NodeConfig config, InetSocketAddress bindAddress) throws IOException {
+  private void startServices(
+      NodeConfig config, ImportMonitor imports, InetSocketAddress bindAddress) throws IOException {
     NodeMetrics metrics = addResource(new NodeMetrics(node, workerLink));
+    metrics.addCollector(new LeaderMetrics(client, node::getLedGroups, imports).createCollector());
     ReleaseStore releases =
         addResource(
             new ReleaseStore(
@@ -182,7 +189,8 @@ public final class NodeServer implements AutoCloseable {
     services.replaceAll(
         service -> ServerInterceptors.intercept(service, new CallAuthenticator(access)));
 
-    RouteTable routes = RouteTable.createRoutes(this::findReadinessProblem, metrics.getRegistry());
+    RouteTable routes =
+        RouteTable.createRoutes(this::findReadinessProblem, metrics.getRegistry(), imports);
     List<String> allowedHosts = new ArrayList<>(config.allowedHosts());
     allowedHosts.add(Addresses.parseAddress(config.listenAddress()).getHost());
     allowedHosts.add(Addresses.parseAddress(config.advertisedAddress()).getHost());

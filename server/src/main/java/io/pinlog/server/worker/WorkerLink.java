@@ -34,6 +34,7 @@ import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -67,6 +68,7 @@ public final class WorkerLink {
 
   private final String secret = UUID.randomUUID().toString();
   private final Consumer<Boolean> availabilityListener;
+  private final LongAdder outageCount = new LongAdder();
   private final Supplier<? extends ScheduledExecutorService> currentLoop;
   private volatile Assignment assignment = Assignment.getDefaultInstance();
   private volatile @Nullable Session session;
@@ -94,6 +96,11 @@ public final class WorkerLink {
   /** Returns whether a worker is attached and sends heartbeats. */
   public boolean isAvailable() {
     return available;
+  }
+
+  /** Returns how often an available worker has become unavailable. */
+  public long getOutageCount() {
+    return outageCount.sum();
   }
 
   public boolean isAssigned(int groupId) {
@@ -175,6 +182,9 @@ public final class WorkerLink {
     if (source.equals(session) && available != newValue) {
       LOG.info("The worker is {}", newValue ? "available" : "unavailable");
       available = newValue;
+      if (!newValue) {
+        outageCount.increment();
+      }
       availabilityListener.accept(newValue);
       stateChange.complete(true);
     }

@@ -273,6 +273,26 @@ paths:
           description: Success.
           content: {application/json: {schema: {$ref: "#/components/schemas/Applications"}}}
         default: {$ref: "#/components/responses/Error"}
+  /v1/version-counts:
+    get:
+      operationId: listVersionCounts
+      summary: Count the streams of each deployed logic version.
+      x-role: read
+      responses:
+        "200":
+          description: Success.
+          content: {application/json: {schema: {$ref: "#/components/schemas/VersionCounts"}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/imports:
+    get:
+      operationId: listImports
+      summary: Report the status of each import. Needs a token for the whole cluster.
+      x-role: read
+      responses:
+        "200":
+          description: Success.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Imports"}}}
+        default: {$ref: "#/components/responses/Error"}
   /v1/cluster:
     get:
       operationId: getClusterStatus
@@ -306,7 +326,7 @@ paths:
   /metrics:
     get:
       operationId: getMetrics
-      summary: Read this node's Prometheus metrics.
+      summary: Read this node's Prometheus metrics. Needs a token for the whole cluster.
       x-role: read
       responses:
         "200":
@@ -466,8 +486,9 @@ components:
           items: {$ref: "#/components/schemas/Payload"}
     RecordPage:
       type: object
-      required: [records, next]
+      required: [head, records, next]
       properties:
+        head: {$ref: "#/components/schemas/Head"}
         records: {type: array, items: {$ref: "#/components/schemas/Record"}}
         next: {type: [integer, "null"], format: int64}
     Handoff:
@@ -610,6 +631,45 @@ components:
       required: [applications]
       properties:
         applications: {type: array, items: {$ref: "#/components/schemas/Application"}}
+    VersionCounts:
+      type: object
+      required: [counts]
+      properties:
+        counts:
+          type: array
+          items:
+            type: object
+            required: [streamType, logicVersion, openCount, closedCount, parkedCount]
+            properties:
+              streamType: {type: string}
+              logicVersion: {type: integer}
+              openCount: {type: integer, format: int64}
+              closedCount: {type: integer, format: int64}
+              parkedCount: {type: integer, format: int64}
+    Imports:
+      type: object
+      required: [imports]
+      properties:
+        imports:
+          type: array
+          items:
+            type: object
+            required: [name, phase, importerRunning, lagMs]
+            properties:
+              name: {type: string}
+              phase: {type: string}
+              watermark: {type: string}
+              importerRunning: {type: boolean}
+              copyPercent: {type: integer}
+              bucketCount: {type: integer}
+              liveBucketCount: {type: integer}
+              fencedBucketCount: {type: integer}
+              copiedRowCount: {type: integer, format: int64}
+              appliedChangeCount: {type: integer, format: int64}
+              quarantinedChangeCount: {type: integer, format: int64}
+              retainedSourceBytes: {type: integer, format: int64}
+              lagMs: {type: integer, format: int64}
+              maxFenceMs: {type: integer, format: int64}
     Cluster:
       type: object
       description: The message ClusterStatus of cluster.proto.

@@ -17,7 +17,7 @@ import java.util.stream.Collectors;
  * Runs the {@code sh} blocks of a page as one script. Every command must succeed, and the output of
  * a line that ends in a comment must contain that comment.
  */
-final class MarkdownScript {
+public final class MarkdownScript {
   private static final Pattern CHECKED_LINE = Pattern.compile("(?m)^(\\S.*?) +# (.*)$");
   private static final Duration TIMEOUT = Duration.ofMinutes(15);
   private static final int NODE_COUNT = 3;
@@ -67,7 +67,7 @@ final class MarkdownScript {
   }
 
   /** Returns standard output and standard error. */
-  static String runScript(String script, Path directory, Map<String, String> environment)
+  public static String runScript(String script, Path directory, Map<String, String> environment)
       throws IOException, InterruptedException {
     Path outputFile = Files.createTempFile(Path.of("target"), "script-", ".log");
     ProcessBuilder builder =

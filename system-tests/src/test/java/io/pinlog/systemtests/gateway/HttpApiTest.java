@@ -279,8 +279,8 @@ class HttpApiTest {
     http.sendGet("/health/ready").expectSuccess();
     assertThat(http.sendGet("/metrics").body())
         .contains("pinlog_request_seconds_bucket{operation=", "pinlog_worker_available 1.0");
-    assertThat(http.sendGet("/").body()).contains("<title>Pinlog</title>", "console.js");
-    assertThat(http.sendGet("/console.js").status()).isEqualTo(200);
+    assertThat(http.sendGet("/").body()).contains("<title>Pinlog</title>", "console/main.js");
+    assertThat(http.sendGet("/console/main.js").status()).isEqualTo(200);
     assertThat(http.sendGet("/v1/applications").expectSuccess().findValuesAsText("application"))
         .contains("counter", "freight");
   }

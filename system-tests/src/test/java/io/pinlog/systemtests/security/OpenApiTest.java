@@ -11,6 +11,7 @@ import com.networknt.schema.SchemaRegistry;
 import com.networknt.schema.SpecificationVersion;
 import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
+import io.pinlog.cli.node.RegistryImportMonitor;
 import io.pinlog.client.DeployClient;
 import io.pinlog.harness.cluster.Examples;
 import io.pinlog.server.http.RouteTable;
@@ -49,7 +50,7 @@ class OpenApiTest {
   @RegisterExtension static final ClusterExtension EXTENSION = CLUSTER.extension;
 
   private static final ObjectMapper MAPPER = new YAMLMapper();
-  private static final Pattern CONSOLE_PATH = Pattern.compile("/|/[\\w/-]+\\.(js|css)");
+  private static final Pattern CONSOLE_PATH = Pattern.compile("/|/console/\\w+\\.(js|css|svg)");
 
   /** A valid body for each operation that has a JSON body, as YAML. */
   private static final Map<String, String> BODIES =
@@ -76,7 +77,9 @@ class OpenApiTest {
     description = MAPPER.readTree(CLUSTER.sendGet(CLUSTER.adminToken, "/openapi.yaml").body());
     routes =
         RouteTable.createRoutes(
-                Optional::empty, new PrometheusMeterRegistry(PrometheusConfig.DEFAULT))
+                Optional::empty,
+                new PrometheusMeterRegistry(PrometheusConfig.DEFAULT),
+                new RegistryImportMonitor())
             .listSignatures();
   }
 
@@ -142,17 +145,18 @@ class OpenApiTest {
               case 403 -> "PERMISSION_DENIED";
               default -> "OK";
             };
-    if (path.startsWith("/health/")) {
+    if (path.startsWith("/health/") || CONSOLE_PATH.matcher(path).matches()) {
       assertThat(request.sendRequest("")).isEqualTo("OK");
       return;
     }
-    boolean namesApplication =
-        path.startsWith("/v1/") && !List.of("/v1/cluster", "/v1/applications").contains(path);
+    Scope scope =
+        switch (path) {
+          case "/v1/imports", "/metrics" -> Scope.CLUSTER;
+          case "/v1/cluster", "/v1/applications", "/v1/version-counts" -> Scope.ANY;
+          default -> path.startsWith("/v1/") ? Scope.APPLICATION : Scope.ANY;
+        };
     matrix.checkOperation(
-        new Access(
-            Identities.parseRole(operation.path("x-role").asText("read")),
-            namesApplication ? Scope.APPLICATION : Scope.ANY),
-        request);
+        new Access(Identities.parseRole(operation.path("x-role").asText("read")), scope), request);
   }
 
   private JsonNode callOperation(String operationId, String streamType) throws Exception {

@@ -16,7 +16,9 @@ import io.pinlog.client.TokenClient;
 import io.pinlog.harness.cluster.CliProcess;
 import io.pinlog.harness.cluster.Examples;
 import io.pinlog.harness.cluster.LocalClusterOptions;
+import io.pinlog.harness.cluster.LocalNode;
 import io.pinlog.server.security.CertificateAuthority;
+import io.pinlog.server.security.NodeSecurity;
 import io.pinlog.systemtests.ClusterExtension;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -43,16 +45,17 @@ public final class SecuredCluster {
   public final ClusterExtension extension;
 
   final CertificateAuthority authority;
-  final String adminToken;
+  public final String adminToken;
+  private final Path nodeDirectory;
   private final HttpClient http;
 
-  SecuredCluster(Consumer<LocalClusterOptions> configurer) {
+  public SecuredCluster(Consumer<LocalClusterOptions> configurer) {
     try {
       authority =
           new CertificateAuthority(
               Files.createTempDirectory(Path.of("target").toAbsolutePath(), "security"));
       authority.createAuthority();
-      Path nodeDirectory = authority.issueNodeCertificate(List.of("localhost"));
+      nodeDirectory = authority.issueNodeCertificate(List.of("localhost"));
       adminToken = Files.readString(authority.getAdminTokenFile()).strip();
       extension =
           new ClusterExtension(
@@ -92,7 +95,7 @@ public final class SecuredCluster {
         new TokenClient(extension.getClient()).createToken(name, role, List.of(applications)));
   }
 
-  void deployExample(String name) {
+  public void deployExample(String name) {
     await(new DeployClient(extension.getClient()).deployRelease(Examples.getReleaseJar(name)));
   }
 
@@ -100,6 +103,18 @@ public final class SecuredCluster {
     return PinlogClient.newBuilder(extension.getCluster().getAddresses())
         .setCredentials(createCredentials(token))
         .build();
+  }
+
+  /** Connects with the nodes' certificate, which permits every operation. */
+  public PinlogClient connectAsNode() {
+    return PinlogClient.newBuilder(extension.getCluster().getAddresses())
+        .setCredentials(NodeSecurity.getCredentials(new NodeSecurity(nodeDirectory)))
+        .build();
+  }
+
+  public String scrapeMetrics(LocalNode node) throws IOException, InterruptedException {
+    return sendToNode(node.getAddress(), adminToken, "GET", "/metrics", BodyPublishers.noBody())
+        .body();
   }
 
   /** Opens a TLS channel that has no credentials of its own. */
@@ -125,7 +140,7 @@ public final class SecuredCluster {
     return extension.startCommand(createEnvironment(token), arguments);
   }
 
-  CliProcess.Result runCommand(String token, String... arguments) {
+  public CliProcess.Result runCommand(String token, String... arguments) {
     return startCommand(token, arguments).awaitResult(TIMEOUT);
   }
 
@@ -136,8 +151,14 @@ public final class SecuredCluster {
   /** An empty {@code token} sends no Authorization header, and one with a space is the header. */
   HttpResponse<String> sendRequest(String token, String method, String path, BodyPublisher body)
       throws IOException, InterruptedException {
+    return sendToNode(getAddress(), token, method, path, body);
+  }
+
+  private HttpResponse<String> sendToNode(
+      String address, String token, String method, String path, BodyPublisher body)
+      throws IOException, InterruptedException {
     HttpRequest.Builder request =
-        HttpRequest.newBuilder(URI.create("https://" + getAddress() + path))
+        HttpRequest.newBuilder(URI.create("https://" + address + path))
             .method(method, body)
             .timeout(TIMEOUT);
     if (!token.isEmpty()) {

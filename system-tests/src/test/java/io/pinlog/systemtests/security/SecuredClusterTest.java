@@ -189,12 +189,12 @@ class SecuredClusterTest {
 
   @Test
   void browserCanSendTheTokenAsAPassword() throws Exception {
-    assertThat(CLUSTER.sendGet("", "/").headers().allValues("WWW-Authenticate"))
+    assertThat(CLUSTER.sendGet("", "/metrics").headers().allValues("WWW-Authenticate"))
         .contains("Basic realm=\"Pinlog\"");
     String login =
         Base64.getEncoder()
             .encodeToString(("user:" + CLUSTER.adminToken).getBytes(StandardCharsets.UTF_8));
-    assertThat(CLUSTER.sendGet("Basic " + login, "/").statusCode()).isEqualTo(200);
+    assertThat(CLUSTER.sendGet("Basic " + login, "/metrics").statusCode()).isEqualTo(200);
   }
 
   @ParameterizedTest

@@ -9,9 +9,13 @@ import io.pinlog.api.PinlogException;
 import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.client.Futures;
 import io.pinlog.harness.cluster.CliProcess;
+import io.pinlog.harness.cluster.Examples;
 import io.pinlog.systemtests.ClusterExtension;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
@@ -63,6 +67,35 @@ class WorkflowCommandTest {
             runForJson("workflow", "list", "--status", "cancelled", "--json")
                 .findValuesAsText("streamId"))
         .containsExactly("account/cli");
+  }
+
+  @Test
+  void listContinuesAtItsCursor() {
+    CLUSTER.runCommand("deploy", Examples.getReleaseJar("counter-v1").toString()).requireSuccess();
+    List<String> streamIds = IntStream.range(0, 25).mapToObj(index -> "counter/" + index).toList();
+    streamIds.forEach(streamId -> accounts.sendSignal(streamId, "Add", "{'amount':1}"));
+
+    List<String> listedIds = new ArrayList<>();
+    String cursor = "";
+    for (int expectedCount : List.of(10, 10, 5)) {
+      JsonNode page =
+          runForJson(
+              "workflow",
+              "list",
+              "--type=counter",
+              "--logic-version=1",
+              "--status=open",
+              "--limit=10",
+              "--cursor=" + cursor,
+              "--json");
+      assertThat(page.get("workflows")).hasSize(expectedCount);
+      listedIds.addAll(page.findValuesAsText("streamId"));
+      cursor = page.path("cursor").textValue();
+    }
+    assertThat(cursor).isNull();
+    assertThat(listedIds).containsExactlyInAnyOrderElementsOf(streamIds);
+    assertThat(CLUSTER.runCommand("workflow", "list", "--cursor", "?").errorOutput())
+        .contains("INVALID_ARGUMENT", "--cursor");
   }
 
   @Test

@@ -1,0 +1,131 @@
+// The health of nodes and replication groups.
+
+import { fetchJson } from "./api.js";
+import { createBadge, createCaption, createElement, createPanel, createStatistics } from "./dom.js";
+import { formatBytes, formatDuration, formatFraction } from "./format.js";
+import { createIdColumn, createNumberColumn, PagedTable } from "./table.js";
+
+const SEVERITY_ORDER = ["error", "warning", "success"];
+
+const STATE_COLUMN = {
+  title: "State",
+  className: "wrapping",
+  getValue: ({ state }) => `${state.label} ${state.detail ?? ""}`,
+  renderCell: ({ state }) => [
+    createBadge(state.severity, state.label),
+    createCaption(state.detail),
+  ],
+};
+
+const NODE_COLUMNS = [
+  { title: "Address", getValue: ({ node }) => node.address },
+  {
+    title: "ID",
+    getValue: ({ node }) => node.nodeId,
+    renderCell: ({ node }) => createElement("code", {}, node.nodeId),
+  },
+  { title: "Zone", getValue: ({ node }) => node.zone },
+  STATE_COLUMN,
+  createNumberColumn("Replicas", ({ reachable, replicas }) => (reachable ? replicas.length : null)),
+  createNumberColumn("Leaders", ({ reachable, replicas }) =>
+    reachable ? countWithFlag(replicas, "serving") : null,
+  ),
+  createNumberColumn(
+    "Free disk",
+    ({ disk }) => disk?.freeBytes,
+    ({ disk }) => disk && formatBytes(disk.freeBytes),
+  ),
+  createNumberColumn(
+    "Fsync",
+    ({ disk }) => disk?.syncLatencyMs,
+    ({ disk }) => disk && formatDuration(disk.syncLatencyMs),
+  ),
+];
+
+const GROUP_COLUMNS = [
+  createIdColumn("Group", ({ group }) => group.groupId),
+  {
+    title: "Slots",
+    getValue: ({ group }) =>
+      group.groupId === 0 ? "Metadata" : `${group.slots.start}–${group.slots.end - 1}`,
+  },
+  STATE_COLUMN,
+  { title: "Leader", getValue: (row) => row.leaderAddress },
+  { title: "Replicas", getValue: (row) => row.replicaAddresses, className: "wrapping" },
+  createNumberColumn("Term", (row) => row.term),
+  createNumberColumn("Commit index", (row) => row.commitIndex),
+];
+
+function countWithFlag(items, flagName) {
+  return items.filter((item) => item[flagName]).length;
+}
+
+function getHealthState({ healthy, available }) {
+  if (healthy) return { severity: "success", label: "Healthy" };
+  return available
+    ? { severity: "warning", label: "Degraded" }
+    : { severity: "error", label: "Unavailable" };
+}
+
+function getNodeState({ node, reachable, ready, problem, disk, scrub }) {
+  const detail = [problem, ...(scrub?.unrepairedProblems ?? [])].filter(Boolean).join("; ");
+  if (!reachable) return { severity: "error", label: "Unreachable", detail };
+  if (disk?.full) return { severity: "error", label: "Disk full", detail };
+  if (scrub?.unrepairedProblems.length) return { severity: "error", label: "Corrupt data", detail };
+  if (!ready) return { severity: "warning", label: "Not ready", detail };
+  if (disk?.slow) return { severity: "warning", label: "Slow disk" };
+  if (node.draining) return { severity: "warning", label: "Draining" };
+  return { severity: "success", label: "Ready" };
+}
+
+function sortBySeverity(rows) {
+  const getRank = ({ state }) => SEVERITY_ORDER.indexOf(state.severity);
+  return rows.sort((left, right) => getRank(left) - getRank(right));
+}
+
+function createGroupRows({ nodes, groups }) {
+  const addressesById = new Map(nodes.map(({ node }) => [node.nodeId, node.address]));
+  const formatNodes = (nodeIds) =>
+    nodeIds.map((nodeId) => addressesById.get(nodeId) ?? nodeId).join(", ");
+  return groups.map((status) => ({
+    ...status,
+    leaderAddress: addressesById.get(status.group.leaderNodeId),
+    replicaAddresses: formatNodes(status.group.replicaNodeIds),
+    state: {
+      ...getHealthState(status),
+      detail:
+        status.awaitedNodeIds.length > 0 ? `Waiting for ${formatNodes(status.awaitedNodeIds)}` : "",
+    },
+  }));
+}
+
+export function createClusterPage(parameters, refreshSignal) {
+  const nodeTable = new PagedTable("Nodes", NODE_COLUMNS, "The cluster has no nodes.");
+  const groupTable = new PagedTable(
+    "Groups",
+    GROUP_COLUMNS,
+    "To create the cluster, run: pinlog cluster init",
+  );
+  return createPanel({
+    refreshSignal,
+    persistentContent: [nodeTable.element, groupTable.element],
+    loadData: () => fetchJson("cluster"),
+    renderData(cluster) {
+      const { nodes, groups } = cluster;
+      nodeTable.setRows(
+        sortBySeverity(nodes.map((status) => ({ ...status, state: getNodeState(status) }))),
+      );
+      groupTable.setRows(sortBySeverity(createGroupRows(cluster)));
+      const state = cluster.clusterId
+        ? getHealthState(cluster)
+        : { severity: "warning", label: "Not initialized" };
+      return createStatistics({
+        Health: createBadge(state.severity, state.label),
+        "Ready nodes": formatFraction(countWithFlag(nodes, "ready"), nodes.length),
+        "Available groups": formatFraction(countWithFlag(groups, "available"), groups.length),
+        "Healthy groups": formatFraction(countWithFlag(groups, "healthy"), groups.length),
+        Leaders: cluster.balanced ? "Balanced" : "Unbalanced",
+      });
+    },
+  });
+}

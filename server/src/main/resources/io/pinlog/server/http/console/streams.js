@@ -1,0 +1,149 @@
+// Lists of streams, which the server filters and pages.
+
+import { fetchJson } from "./api.js";
+import {
+  createBadge,
+  createButton,
+  createCard,
+  createElement,
+  createField,
+  createForm,
+  createLink,
+  createPanel,
+  openPage,
+} from "./dom.js";
+import { formatEnum, formatTime } from "./format.js";
+import {
+  createHashColumn,
+  createIdColumn,
+  createNumberColumn,
+  createTable,
+  PAGE_SIZE,
+} from "./table.js";
+
+const SEVERITIES_BY_STATUS = {
+  OPEN: "success",
+  PARKED: "warning",
+  COMPLETED: "neutral",
+  CANCELLED: "neutral",
+};
+
+const COMMON_COLUMNS = [
+  {
+    title: "Stream",
+    className: "wrapping",
+    renderCell: ({ streamId }) => createLink("history", { streamId }, streamId),
+  },
+  createIdColumn("Logic version", (head) => head.logicVersion),
+];
+
+const STREAM_COLUMNS = [
+  ...COMMON_COLUMNS,
+  createIdColumn("Schema version", (head) => head.schemaVersion),
+  { title: "Status", renderCell: createStatusBadge },
+  createHashColumn("Digest", (head) => head.digest),
+  createNumberColumn("Records", (head) => head.position + 1),
+];
+
+const PARKED_COLUMNS = [
+  ...COMMON_COLUMNS,
+  { title: "Since (UTC)", getValue: ({ parking }) => formatTime(parking.timeMs) },
+  createIdColumn("Generation", ({ parking }) => parking.generation),
+  { title: "Reason", className: "wrapping", getValue: ({ parking }) => parking.reason },
+];
+
+export function createStatusBadge({ status }) {
+  return createBadge(SEVERITIES_BY_STATUS[status], formatEnum(status));
+}
+
+/** A response may be short or empty although more streams match, so this follows its cursor. */
+async function fetchFullPage(parameters, signal) {
+  const streams = [];
+  let { cursor } = parameters;
+  do {
+    signal.throwIfAborted();
+    const response = await fetchJson("streams", {
+      ...parameters,
+      cursor,
+      limit: PAGE_SIZE - streams.length,
+    });
+    streams.push(...response.streams);
+    cursor = response.cursor;
+  } while (cursor && streams.length < PAGE_SIZE);
+  return { streams, cursor };
+}
+
+function createListPanel(page, columns, parameters, signal) {
+  return createPanel({
+    loadData: () => fetchFullPage(parameters, signal),
+    renderData: ({ streams, cursor }) =>
+      createCard(
+        "Matching streams",
+        [
+          createButton(
+            "First",
+            () => openPage(page, { ...parameters, cursor: null }),
+            Boolean(parameters.cursor),
+          ),
+          createButton("Next", () => openPage(page, { ...parameters, cursor }), Boolean(cursor)),
+        ],
+        createTable(
+          columns,
+          streams,
+          parameters.cursor ? "No further stream matches." : "No stream matches.",
+        ),
+      ),
+  });
+}
+
+function createFilterForm(page, { type, logicVersion }, ...extraFields) {
+  return createForm(
+    "Search",
+    (values) => openPage(page, { ...values, type: values.type.trim() }),
+    createField("Type", { name: "type", value: type }),
+    createField("Logic version", {
+      name: "logicVersion",
+      value: logicVersion,
+      type: "number",
+      min: 0,
+    }),
+    extraFields,
+  );
+}
+
+export function createStreamsPage(parameters, signal) {
+  const options = Object.keys(SEVERITIES_BY_STATUS).map((status) =>
+    createElement(
+      "option",
+      { value: status, selected: status === parameters.status },
+      formatEnum(status),
+    ),
+  );
+  const statusField = createElement(
+    "label",
+    {},
+    "Status",
+    createElement("select", { name: "status" }, new Option("Any", ""), options),
+  );
+  const idField = createField("Stream ID", {
+    name: "streamId",
+    placeholder: "TYPE/KEY",
+    required: true,
+  });
+  return [
+    createElement(
+      "div",
+      { className: "toolbar" },
+      createFilterForm("streams", parameters, statusField),
+      createForm("Show history", (values) => openPage("history", values), idField),
+    ),
+    createListPanel("streams", STREAM_COLUMNS, parameters, signal),
+  ];
+}
+
+export function createParkedPage(parameters, signal) {
+  return [
+    createFilterForm("parked", parameters),
+    createListPanel("parked", PARKED_COLUMNS, { ...parameters, status: "PARKED" }, signal),
+  ];
+}
