@@ -1,5 +1,10 @@
 package io.pinlog.client;
 
+import java.time.Duration;
+import java.util.function.BooleanSupplier;
+import java.util.concurrent.TimeUnit;
+import io.pinlog.api.Slots;
+import io.pinlog.api.v1.ReadStreamRequest;
 import com.google.protobuf.ByteString;
 import io.pinlog.api.PinlogException;
 import io.pinlog.api.RequestExecutor;
@@ -29,6 +34,10 @@ public final class ProjectionClient {
   private static final Comparator<String> KEY_ORDER =
       Comparator.comparing(
           ByteString::copyFromUtf8, ByteString.unsignedLexicographicalComparator());
+
+  private static final int MAX_READ_ATTEMPT_COUNT = 4;
+  private static final long MIN_POLL_INTERVAL_MS = 2;
+  private static final long MAX_POLL_INTERVAL_MS = 200;
 
   private final RequestExecutor executor;
 
@@ -77,7 +86,69 @@ public final class ProjectionClient {
     return callPartition(groupId, ProjectionRequest.newBuilder().setName(name).build());
   }
 
+  /**
+   * Waits until the projection has applied the stream's record at {@code position}. The view has
+   * only that stream's partition. Fails with {@code NOT_FOUND} if there is no such record, and with
+   * {@code UNAVAILABLE} if the watermark is still behind it after {@code timeout}.
+   */
+  public CompletableFuture<ProjectionView> awaitRecord(
+      String name, String streamId, long position, Duration timeout) {
+    if (position < 0 || timeout.isNegative()) {
+      return CompletableFuture.failedFuture(
+          new PinlogException(ErrorCode.INVALID_ARGUMENT,
+              "Expected a position and a timeout of at least 0, found %d and %d ms".formatted(position, timeout.toMillis())));
+    }
+    long startNanos = System.nanoTime();
+    BooleanSupplier isExpired = () -> Duration.ofNanos(System.nanoTime() - startNanos).compareTo(timeout) >= 0;
+    return new StoreClient(executor)
+        .readStream(ReadStreamRequest.newBuilder().setStreamId(streamId).setFromPosition(position).setMaxRecordCount(1).build())
+        .thenCombine(
+            new ClusterClient(executor).listPartitions(),
+            (page, partitions) -> {
+              if (page.getRecordsCount() == 0) {
+                throw new PinlogException(ErrorCode.NOT_FOUND, "Stream " + streamId + " has no record at position " + position);
+              }
+              int slot = Slots.computeSlot(streamId);
+              int groupId = partitions.stream().filter(partition -> Slots.containsSlot(partition.getSlots(), slot))
+                  .findFirst().orElseThrow().getGroupId();
+              return new WatermarkTarget(name, groupId, page.getRecords(0).getLogIndex());
+            })
+        .thenCompose(target -> pollWatermark(target, isExpired, MIN_POLL_INTERVAL_MS));
+  }
+
+  private record WatermarkTarget(String name, int groupId, long logIndex) {}
+
+  private CompletableFuture<ProjectionView> pollWatermark(
+      WatermarkTarget target, BooleanSupplier isExpired, long intervalMs) {
+    return getPartitionStatus(target.name(), target.groupId())
+        .thenCompose(
+            status -> {
+              if (status.getWatermark() >= target.logIndex()) {
+                return combinePages(target.name(), List.of(status), 0);
+              } else if (isExpired.getAsBoolean()) {
+                throw new PinlogException(ErrorCode.UNAVAILABLE,
+                    "Timed out waiting for projection %s: expected watermark %d in partition %d, found %d%s"
+                        .formatted(target.name(), target.logIndex(), target.groupId(), status.getWatermark(),
+                            status.getError().isEmpty() ? "" : ". " + status.getError()));
+              }
+              return new CompletableFuture<Long>()
+                  .completeOnTimeout(Math.min(2 * intervalMs, MAX_POLL_INTERVAL_MS), intervalMs, TimeUnit.MILLISECONDS)
+                  .thenCompose(nextIntervalMs -> pollWatermark(target, isExpired, nextIntervalMs));
+            });
+  }
+
   private CompletableFuture<ProjectionView> readView(ProjectionRequest request, int maxRowCount) {
+    // A conflict means that a partition switched versions between two requests of the read.
+    CompletableFuture<ProjectionView> view = readPartitions(request, maxRowCount);
+    for (int attempt = 1; attempt < MAX_READ_ATTEMPT_COUNT; attempt++) {
+      view = view.exceptionallyCompose(error ->
+          PinlogException.from(error).getCode() == ErrorCode.CONFLICT
+              ? readPartitions(request, maxRowCount) : CompletableFuture.failedFuture(error));
+    }
+    return view;
+  }
+
+  private CompletableFuture<ProjectionView> readPartitions(ProjectionRequest request, int maxRowCount) {
     return new ClusterClient(executor)
         .listPartitions()
         .thenCompose(
@@ -89,11 +160,27 @@ public final class ProjectionClient {
               return CompletableFuture.allOf(pages.toArray(CompletableFuture<?>[]::new))
                   .thenCompose(
                       unused ->
-                          combinePages(
-                              request.getName(),
+                          unifyVersions(request,
                               pages.stream().map(CompletableFuture::join).toList(),
                               maxRowCount));
             });
+  }
+
+  /** While partitions switch versions, the ones that have not yet switched serve their pending rows. */
+  private CompletableFuture<ProjectionView> unifyVersions(
+      ProjectionRequest request, List<ProjectionResponse> pages, int maxRowCount) {
+    if (maxRowCount == 0 || pages.stream().map(ProjectionResponse::getVersion).distinct().count() == 1) {
+      return combinePages(request.getName(), pages, maxRowCount);
+    }
+    int version =
+        pages.stream()
+            .map(ProjectionResponse::getVersion)
+            .filter(candidate -> request.getVersion() == 0 && pages.stream()
+                .allMatch(page -> page.getVersion() == candidate || page.getReadyVersion() == candidate))
+            .findFirst()
+            .orElseThrow(() -> new PinlogException(ErrorCode.UNAVAILABLE,
+                "Projection " + request.getName() + " has different versions on its partitions during a deploy"));
+    return readPartitions(request.toBuilder().setVersion(version).build(), maxRowCount);
   }
 
   private CompletableFuture<ProjectionView> combinePages(
@@ -106,12 +193,6 @@ public final class ProjectionClient {
       for (ProjectionRow row : page.getRowsList()) {
         rowsByKey.computeIfAbsent(row.getKey(), key -> new ArrayList<>()).add(row);
       }
-    }
-    if (!rowsByKey.isEmpty()
-        && pages.stream().map(ProjectionResponse::getVersion).distinct().count() > 1) {
-      throw new PinlogException(
-          ErrorCode.UNAVAILABLE,
-          "Projection " + name + " has different versions on its partitions during a deploy");
     }
     // A key beyond the end of a truncated page may lack that partition's share.
     boolean truncated = rowsByKey.size() > maxRowCount;
@@ -134,7 +215,7 @@ public final class ProjectionClient {
     ProjectionRequest merge =
         ProjectionRequest.newBuilder()
             .setName(name)
-            .setMergeRows(ProjectionRows.newBuilder().addAllRows(rows))
+.setVersion(pages.get(0).getVersion()).setMergeRows(ProjectionRows.newBuilder().addAllRows(rows))
             .build();
     return callPartition(pages.get(0).getGroupId(), merge)
         .thenApply(merged -> view.addAllRows(merged.getRowsList()).build());

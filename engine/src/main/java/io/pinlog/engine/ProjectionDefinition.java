@@ -2,6 +2,10 @@ package io.pinlog.engine;
 
 import static java.util.Objects.requireNonNull;
 
+import io.pinlog.sdk.JdbcProjector;
+import io.pinlog.sdk.SqlBatch;
+import io.pinlog.sdk.RowChange;
+import java.util.function.Consumer;
 import com.fasterxml.jackson.databind.JavaType;
 import com.google.protobuf.ByteString;
 import io.pinlog.api.PinlogException;
@@ -54,15 +58,20 @@ public final class ProjectionDefinition {
     UserCode.checkDeclaration(
         annotation.version() >= 1,
         "expected a version of at least 1, found " + annotation.version());
+    boolean isJdbc = JdbcProjector.class.isAssignableFrom(type);
+    UserCode.checkDeclaration(
+        isJdbc != annotation.jdbcSecret().isEmpty(),
+        isJdbc ? "a JdbcProjector needs a jdbcSecret" : "jdbcSecret needs a JdbcProjector");
     manifest =
         ProjectionManifest.newBuilder()
             .setName(annotation.name())
             .setStreamType(annotation.type())
-            .setVersion(annotation.version())
+            .setVersion(annotation.version()).setJdbcSecret(annotation.jdbcSecret())
             .build();
     constructor = UserCode.findConstructor(type);
-    eventType = codecs.resolveTypeArgument(type, Projector.class, 0);
-    rowType = codecs.resolveTypeArgument(type, Projector.class, 1);
+    eventType = codecs.resolveTypeArgument(type, isJdbc ? JdbcProjector.class : Projector.class, 0);
+    // A JDBC projector has no row class.
+    rowType = isJdbc ? codecs.resolveType(String.class) : codecs.resolveTypeArgument(type, Projector.class, 1);
     rowCodec = codecs.getStateCodec(rowType);
     List<PayloadCodec> targets = new ArrayList<>(codecs.listEventCodecs(eventType));
     eventNames = targets.stream().map(PayloadCodec::name).collect(Collectors.toSet());
@@ -95,6 +104,10 @@ public final class ProjectionDefinition {
    * exception from {@code store} propagates unchanged.
    */
   public void applyRecord(String streamId, StreamRecord record, RowStore store) {
+    if (!manifest.getJdbcSecret().isEmpty()) {
+      throw new IllegalArgumentException(
+          "Projection " + manifest.getName() + " produces SQL statements, not keyed rows");
+    }
     BufferedRows rows = new BufferedRows(store);
     try {
       UserCode.callLogic(() -> projectRecord(streamId, record, rows));
@@ -113,18 +126,61 @@ public final class ProjectionDefinition {
         () -> rowCodec.encodeJson(createProjector().mergeRows(decodeRow(left), decodeRow(right))));
   }
 
-  private BufferedRows projectRecord(String streamId, StreamRecord record, BufferedRows rows)
-      throws ReflectiveOperationException {
+  /** Returns the statements that create a JDBC projector's tables. */
+  public List<SqlStatement> createSchemaStatements() {
+    return collectStatements("createTables", JdbcProjector::createTables);
+  }
+
+  /** Returns a JDBC projector's statements for a record's input and then its emitted events. */
+  public List<SqlStatement> createStatements(String streamId, StreamRecord record) {
+    RecordInfo info = describeRecord(streamId, record);
+    try {
+      return collectStatements(
+          "Stream " + streamId + " at position " + record.getPosition(),
+          (projector, sql) ->
+              deliverRecord(record,
+                  event -> projector.applyEvent(event, info, sql),
+                  change -> projector.applyRowChange(change, info, sql)));
+    } catch (PinlogException e) {
+      throw UserCode.addLocation(streamId, record.getPosition(), e);
+    }
+  }
+
+  @SuppressWarnings("unchecked") // The codecs produce only the projector's own type argument.
+  private List<SqlStatement> collectStatements(
+      String origin, JdbcCall call) {
+    return UserCode.callLogic(
+        () -> {
+          List<SqlStatement> statements = new ArrayList<>();
+          call.addStatements(
+              (JdbcProjector<Object>) constructor.newInstance(),
+              (sql, parameters) -> statements.add(SqlStatement.create(sql, parameters, origin)));
+          return statements;
+        });
+  }
+
+  private BufferedRows projectRecord(String streamId, StreamRecord record, BufferedRows rows) throws ReflectiveOperationException {
     Projector<Object, Object> projector = createProjector();
-    RecordInfo info =
-        new RecordInfo(streamId, record.getPosition(), Instant.ofEpochMilli(record.getTimeMs()));
+    RecordInfo info = describeRecord(streamId, record);
+    deliverRecord(record,
+        event -> projector.applyEvent(event, info, rows),
+        change -> projector.applyRowChange(change, info, rows));
+    return rows;
+  }
+
+  private static RecordInfo describeRecord(String streamId, StreamRecord record) {
+    return new RecordInfo(streamId, record.getPosition(), Instant.ofEpochMilli(record.getTimeMs()));
+  }
+
+  private void deliverRecord(
+      StreamRecord record, Consumer<Object> applyEvent, Consumer<RowChange> applyRowChange) throws ReflectiveOperationException {
     List<Payload> payloads = new ArrayList<>();
     switch (record.getKind()) {
       case SIGNAL, TIMER_FIRED, EFFECT_FINISHED, EVENT ->
           payloads.add(Inputs.getDeliveredPayload(record));
       case IMPORTED ->
           RowChanges.parsePayload(record.getPayload())
-              .forEach(change -> projector.applyRowChange(change, info, rows));
+              .forEach(applyRowChange);
       case SIGNAL_SENT, IMPORT_COMPLETED, MIGRATED, CANCELLED -> {}
       case UNRECOGNIZED ->
           throw new PinlogException(
@@ -141,12 +197,11 @@ public final class ProjectionDefinition {
           || (reader.canReadPayload(payload) && reader.needsUpcasting(payload))) {
         for (Object event : reader.readPayload(payload)) {
           if (eventType.getRawClass().isInstance(event)) {
-            projector.applyEvent(event, info, rows);
+            applyEvent.accept(event);
           }
         }
       }
     }
-    return rows;
   }
 
   @SuppressWarnings("unchecked") // The codecs produce only the projector's own type arguments.
@@ -156,6 +211,10 @@ public final class ProjectionDefinition {
 
   private Object decodeRow(ByteString json) {
     return requireNonNull(rowCodec.decodeJson(json));
+  }
+
+  private interface JdbcCall {
+    void addStatements(JdbcProjector<Object> projector, SqlBatch sql) throws ReflectiveOperationException;
   }
 
   private final class BufferedRows implements Rows<Object> {

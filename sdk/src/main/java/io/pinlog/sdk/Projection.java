@@ -6,7 +6,7 @@ import java.lang.annotation.Retention;
 import java.lang.annotation.RetentionPolicy;
 import java.lang.annotation.Target;
 
-/** Declares a {@link Projector}. */
+/** Declares a {@link Projector} or a {@link JdbcProjector}. */
 @Documented
 @Retention(RetentionPolicy.RUNTIME)
 @Target(ElementType.TYPE)
@@ -18,4 +18,7 @@ public @interface Projection {
 
   /** Raising the version rebuilds the projection from the start of every history. */
   int version() default 1;
+
+  /** For a {@link JdbcProjector}: the name of the secret that holds its PostgreSQL JDBC URL. */
+  String jdbcSecret() default "";
 }

@@ -35,6 +35,7 @@ import picocli.CommandLine.Parameters;
     subcommands = {
       ProjectionCommand.ListCommand.class,
       ProjectionCommand.ShowCommand.class,
+      ProjectionCommand.WaitCommand.class,
       ProjectionCommand.RebuildCommand.class
     })
 public final class ProjectionCommand implements TopLevelCommand {
@@ -85,11 +86,13 @@ public final class ProjectionCommand implements TopLevelCommand {
     @Override
     protected void runCommand(PinlogClient client) {
       ProjectionClient projections = new ProjectionClient(client);
-      ProjectionView view =
-          await(
-              key == null
-                  ? projections.listRows(name, afterKey, maxRowCount)
-                  : projections.getRow(name, key));
+      ProjectionView view = await(projections.getStatus(name));
+      String sqlSchema = view.getPartitions(0).getSqlSchema();
+      if (key != null) {
+        view = await(projections.getRow(name, key));
+      } else if (sqlSchema.isEmpty()) {
+        view = await(projections.listRows(name, afterKey, maxRowCount));
+      }
       TextTable partitions = new TextTable("PARTITION", "WATERMARK", "LAG MS", "STATUS");
       view.getPartitionsList()
           .forEach(
@@ -105,10 +108,32 @@ public final class ProjectionCommand implements TopLevelCommand {
           ApiJson.formatProjection(view),
           partitions
               + "\n\n"
-              + rows
++ (sqlSchema.isEmpty() ? rows.toString() : "The rows are in SQL schema " + sqlSchema + ".")
               + (view.hasNextKey()
                   ? "\n\nMore rows follow; continue with --after and the last key."
                   : ""));
+    }
+  }
+
+  @Command(name = "wait", description = "Wait until a projection has applied a record.")
+  static final class WaitCommand extends ClientCommand {
+    @Parameters(index = "0", paramLabel = "NAME", description = "The projection.")
+    private String name = "";
+
+    @Parameters(index = "1", paramLabel = "STREAM", description = "The stream ID, as TYPE/KEY.")
+    private String streamId = "";
+
+    @Parameters(index = "2", paramLabel = "POSITION", description = "The position that the signal or append returned.")
+    private long position;
+
+    @Option(names = "--timeout", paramLabel = "SECONDS", description = "How long to wait. Default: 30.")
+    private int timeoutSeconds = 30;
+
+    @Override
+    protected void runCommand(PinlogClient client) {
+      ProjectionView view = await(new ProjectionClient(client).awaitRecord(name, streamId, position, Duration.ofSeconds(timeoutSeconds)));
+      printResult(ApiJson.formatProjection(view),
+          "Projection %s has applied %s at position %d.".formatted(name, streamId, position));
     }
   }
 

@@ -4,6 +4,8 @@ import static io.pinlog.client.Futures.await;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.pinlog.api.v1.ProjectionResponse;
+import io.pinlog.api.v1.ReadValuesRequest;
 import io.pinlog.api.Slots;
 import io.pinlog.api.v1.GroupInfo;
 import io.pinlog.api.v1.ProjectionRow;
@@ -112,6 +114,72 @@ class ProjectionTest {
 
     await(deploys.deployRelease(application.buildProjectionRelease(2, "3 * amount")));
     assertThat(readSettledTotal(application)).isEqualTo(15);
+  }
+
+  @Test
+  void oldVersionStaysLiveUntilEveryPartitionHasBuiltTheNewOne() {
+    SampleApplication application = new SampleApplication(CLUSTER, "versioned");
+    await(deploys.deployRelease(application.buildProjectionRelease(1, "amount")));
+    application.incrementStreams(50);
+    await(application.sendAdd("0", 0));
+
+    // Version 2 fails in the one partition that has the zero amount.
+    await(deploys.deployRelease(application.buildProjectionRelease(2, "1000 / amount")));
+    application.incrementStreams(50);
+    assertThat(Polling.waitUntil(() -> await(projections.getStatus(application.name)).getLagMs() == 0, SampleApplication.TIMEOUT)).isTrue();
+    ProjectionView view = await(projections.getRow(application.name, "all"));
+    assertThat(parseTotal(view)).isEqualTo(100);
+    assertThat(view.getPartitionsList()).allMatch(partition -> partition.getRebuilding() && partition.getVersion() == 1);
+
+    var deploy = deploys.deployRelease(application.buildProjectionRelease(2, "1000 * amount"));
+    long startNanos = System.nanoTime();
+    List<Long> totals = new ArrayList<>();
+    while (view.getPartitionsList().stream().anyMatch(ProjectionResponse::getRebuilding)) {
+      assertThat(Duration.ofNanos(System.nanoTime() - startNanos)).isLessThan(SampleApplication.TIMEOUT);
+      view = await(projections.getRow(application.name, "all"));
+      totals.add(parseTotal(view));
+    }
+    await(deploy);
+    assertThat(totals).isSubsetOf(100L, 100_000L).isSorted().endsWith(100_000L);
+  }
+
+  @Test
+  void removedProjectionLosesItsRowsAndRecomputesWhenItReturns() {
+    SampleApplication application = new SampleApplication(CLUSTER, "removed");
+    await(deploys.deployRelease(application.buildProjectionRelease(1, "amount")));
+    application.incrementStreams(50);
+    assertThat(readSettledTotal(application)).isEqualTo(50);
+    assertThat(countStoredRows(application)).isGreaterThan(50);
+
+    await(deploys.deployRelease(application.buildRelease("total + amount")));
+    assertThat(Polling.waitUntil(() -> countStoredRows(application) == 0, SampleApplication.TIMEOUT)).isTrue();
+
+    await(deploys.deployRelease(application.buildProjectionRelease(1, "2 * amount")));
+    assertThat(readSettledTotal(application)).isEqualTo(100);
+  }
+
+  @Test
+  void waitReturnsOnlyAfterTheRecordIsApplied() {
+    SampleApplication application = new SampleApplication(CLUSTER, "awaited");
+    await(deploys.deployRelease(application.buildProjectionRelease(1, "1 / amount")));
+    for (int count = 1; count <= 20; count++) {
+      long position = await(application.sendAdd("0", 1)).getPosition();
+      await(projections.awaitRecord("awaited", "awaited/0", position, SampleApplication.TIMEOUT));
+      assertThat(parseTotal(await(projections.getRow("awaited", "all")))).isEqualTo(count);
+    }
+    CLUSTER.runCommand("projection", "wait", "awaited", "awaited/0", "19").requireSuccess();
+    assertThatThrownBy(() -> await(projections.awaitRecord("awaited", "awaited/0", 20, Duration.ZERO)))
+        .hasMessage("Stream awaited/0 has no record at position 20");
+    await(application.sendAdd("0", 0));
+    assertThatThrownBy(() -> await(projections.awaitRecord("awaited", "awaited/0", 20, Duration.ofMillis(500))))
+        .hasMessageContaining("Timed out waiting for projection awaited");
+  }
+
+  /** Counts the entries of the projection's table, without each partition's checkpoint. */
+  private int countStoredRows(SampleApplication application) {
+    ReadValuesRequest request = ReadValuesRequest.newBuilder().setTable("projection/" + application.name).build();
+    return await(new ClusterClient(CLUSTER.getClient()).listPartitions()).stream()
+        .mapToInt(partition -> await(store.readValues(partition.getGroupId(), request)).getEntriesCount() - 1).sum();
   }
 
   @Test

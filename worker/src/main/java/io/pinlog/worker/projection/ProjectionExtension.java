@@ -1,7 +1,11 @@
 package io.pinlog.worker.projection;
 
 import static io.pinlog.client.Futures.await;
+import static java.util.Objects.requireNonNull;
 
+import java.util.LinkedHashMap;
+import java.util.Set;
+import java.util.HashSet;
 import io.pinlog.api.PinlogException;
 import io.pinlog.api.Protocol;
 import io.pinlog.api.StreamIds;
@@ -24,6 +28,11 @@ public final class ProjectionExtension implements WorkerExtension {
 
   private final WorkerContext context;
   private final Map<RunnerKey, ProjectionRunner> runners = new ConcurrentHashMap<>();
+  private final Map<OwnedApplication, RowCleaner> cleaners = new LinkedHashMap<>();
+
+  /** The runners of a projection share a connection, because their transactions are serial. */
+  private final Map<ProjectionManifest, JdbcSession> sessions = new LinkedHashMap<>();
+
   private boolean closed;
 
   public ProjectionExtension(WorkerContext context) {
@@ -89,12 +98,28 @@ public final class ProjectionExtension implements WorkerExtension {
             runners.remove(key);
           }
         });
-    for (OwnedApplication ownership : owned) {
-      for (ProjectionManifest manifest : ownership.deployment().getProjectionsList()) {
-        runners.computeIfAbsent(
-            new RunnerKey(ownership.groupId(), manifest.getName()),
-            key -> new ProjectionRunner(context, ownership, manifest));
+    for (OwnedApplication ownership : List.copyOf(cleaners.keySet())) {
+      if (!owned.contains(ownership)) {
+        requireNonNull(cleaners.remove(ownership)).close();
       }
     }
+    Set<ProjectionManifest> unusedManifests = new HashSet<>(sessions.keySet());
+    for (OwnedApplication ownership : owned) {
+      cleaners.computeIfAbsent(ownership, key -> new RowCleaner(context, ownership));
+      for (ProjectionManifest manifest : ownership.deployment().getProjectionsList()) {
+        unusedManifests.remove(manifest);
+        runners.computeIfAbsent(
+            new RunnerKey(ownership.groupId(), manifest.getName()),
+            key -> startRunner(ownership, manifest));
+      }
+    }
+    unusedManifests.forEach(manifest -> requireNonNull(sessions.remove(manifest)).close());
+  }
+
+  private ProjectionRunner startRunner(OwnedApplication ownership, ProjectionManifest manifest) {
+    return manifest.getJdbcSecret().isEmpty()
+        ? new RowProjectionRunner(context, ownership, manifest)
+        : new JdbcProjectionRunner(context, ownership, manifest,
+            sessions.computeIfAbsent(manifest, key -> new JdbcSession(key.getJdbcSecret())));
   }
 }

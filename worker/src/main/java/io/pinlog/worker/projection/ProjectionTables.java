@@ -2,6 +2,9 @@ package io.pinlog.worker.projection;
 
 import static io.pinlog.client.Futures.await;
 
+import java.util.ArrayList;
+import java.util.stream.Collectors;
+import io.pinlog.api.v1.ProjectionBuild;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.pinlog.api.PinlogException;
@@ -37,13 +40,69 @@ final class ProjectionTables {
   private final StoreClient store;
   private final String owner;
   private final OwnedApplication ownership;
+  private final String name;
   private final String table;
 
   ProjectionTables(StoreClient store, String owner, OwnedApplication ownership, String name) {
     this.store = store;
     this.owner = owner;
     this.ownership = ownership;
+    this.name = name;
     table = "projection/" + name;
+  }
+
+  /** Returns every projection of the application that has ever had rows in the partition. */
+  static List<String> listRegisteredNames(StoreClient store, OwnedApplication ownership) {
+    return readEntries(store, ownership, ReadValuesRequest.newBuilder().setTable(getRegistryTable(ownership)))
+        .stream().map(entry -> entry.getKey().toStringUtf8()).toList();
+  }
+
+  /** Records the name, so that the rows can be found once the projection is no longer deployed. */
+  void registerName() {
+    await(store.writeValues(ownership.groupId(),
+        createWrite(getRegistryTable(ownership))
+            .addEntries(KeyValue.newBuilder().setSlot(ownership.slots().getStart())
+                .setKey(ByteString.copyFromUtf8(name)).setValue(ByteString.copyFromUtf8(table)))
+            .build()));
+  }
+
+  /** Like {@link #readCheckpoint}, but fails if a later owner has written the checkpoint. */
+  ProjectionCheckpoint readOwnedCheckpoint() {
+    ProjectionCheckpoint stored = readCheckpoint();
+    ProjectionRunner.checkEpoch(name, ownership, stored.getEpoch());
+    return stored;
+  }
+
+  /**
+   * Returns deletions for a page of the first obsolete build's rows. With the last page, removes
+   * that build from {@code next}.
+   */
+  Map<String, Optional<ByteString>> planDeletion(ProjectionCheckpoint.Builder next) {
+    List<Long> buildIds = List.copyOf(next.getObsoleteBuildIdsList());
+    RowPage page = listRows(buildIds.getFirst(), ListRowsRequest.getDefaultInstance());
+    if (!page.hasMore()) {
+      next.clearObsoleteBuildIds().addAllObsoleteBuildIds(buildIds.subList(1, buildIds.size()));
+    }
+    return page.rows().stream().collect(Collectors.toMap(ProjectionRow::getKey, row -> Optional.empty()));
+  }
+
+  /** Build IDs only increase, so that a new build never has rows. */
+  static long getNextBuildId(ProjectionCheckpoint checkpoint) {
+    return 1 + Math.max(checkpoint.getLastDiscardedBuildId(), Math.max(checkpoint.getLive().getBuildId(), checkpoint.getPending().getBuildId()));
+  }
+
+  static void discardPendingBuild(ProjectionCheckpoint.Builder next) {
+    if (next.hasPending()) {
+      long buildId = next.getPending().getBuildId();
+      next.addObsoleteBuildIds(buildId).setLastDiscardedBuildId(buildId).clearPending();
+    }
+  }
+
+  static void replaceLiveBuild(ProjectionCheckpoint.Builder next, ProjectionBuild build) {
+    if (next.hasLive()) {
+      next.addObsoleteBuildIds(next.getLive().getBuildId());
+    }
+    next.setLive(build);
   }
 
   /** Returns the default instance if nothing is stored. */
@@ -71,11 +130,7 @@ final class ProjectionTables {
     ReadValuesRequest.Builder request = ReadValuesRequest.newBuilder().setTable(table);
     keys.forEach(key -> request.addKeys(createEntry(buildId, key)));
     Map<String, ByteString> rows = new HashMap<>();
-    do {
-      ReadValuesResponse page = await(store.readValues(ownership.groupId(), request.build()));
-      page.getEntriesList().forEach(entry -> rows.put(decodeRowKey(entry), entry.getValue()));
-      request.setCursor(page.getCursor());
-    } while (!request.getCursor().isEmpty());
+    readEntries(store, ownership, request).forEach(entry -> rows.put(decodeRowKey(entry), entry.getValue()));
     return rows;
   }
 
@@ -120,10 +175,7 @@ final class ProjectionTables {
       expectedEntry.setValue(expected.toByteString());
     }
     WriteValuesRequest.Builder request =
-        WriteValuesRequest.newBuilder()
-            .setApplication(ownership.deployment().getApplication())
-            .setOwner(owner)
-            .setTable(table)
+createWrite(table)
             .addExpectedEntries(expectedEntry)
             .addEntries(createEntry(CHECKPOINT_BUILD_ID, "").setValue(next.toByteString()));
     rows.forEach(
@@ -133,6 +185,26 @@ final class ProjectionTables {
           request.addEntries(entry);
         });
     await(store.writeValues(ownership.groupId(), request.build()));
+  }
+
+  private WriteValuesRequest.Builder createWrite(String tableName) {
+    return WriteValuesRequest.newBuilder().setApplication(ownership.deployment().getApplication())
+        .setOwner(owner).setTable(tableName);
+  }
+
+  private static List<KeyValue> readEntries(
+      StoreClient store, OwnedApplication ownership, ReadValuesRequest.Builder request) {
+    List<KeyValue> entries = new ArrayList<>();
+    do {
+      ReadValuesResponse page = await(store.readValues(ownership.groupId(), request.build()));
+      entries.addAll(page.getEntriesList());
+      request.setCursor(page.getCursor());
+    } while (!request.getCursor().isEmpty());
+    return entries;
+  }
+
+  private static String getRegistryTable(OwnedApplication ownership) {
+    return "projection-names/" + ownership.deployment().getApplication();
   }
 
   /** The separator sorts every row, even one with an empty key, after the bare build ID. */

@@ -2,6 +2,7 @@ package io.pinlog.worker.task;
 
 import static java.util.Objects.requireNonNull;
 
+import io.pinlog.worker.environment.NodeSecrets;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.github.benmanes.caffeine.cache.LoadingCache;
 import com.google.protobuf.ByteString;
@@ -18,7 +19,6 @@ import io.pinlog.worker.logic.LogicWatchdog;
 import io.pinlog.worker.logic.ReleaseCache;
 import io.pinlog.worker.stream.TaskContext;
 import java.time.Duration;
-import java.util.Locale;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -36,7 +36,6 @@ import org.slf4j.LoggerFactory;
  */
 public final class EffectRunner {
   private static final Logger LOG = LoggerFactory.getLogger(EffectRunner.class);
-  private static final String SECRET_VARIABLE_PREFIX = "PINLOG_SECRET_";
   private static final long KEEP_ALIVE_INTERVAL_NANOS = ReleaseCache.IDLE_TIMEOUT.toNanos() / 4;
 
   /** An effect handler and the release that contains it. */
@@ -130,7 +129,7 @@ public final class EffectRunner {
       CompletableFuture<Optional<Payload>> result) {
     try {
       return result.complete(
-          Optional.ofNullable(effect.runEffect(task, attempt, EffectRunner::findSecret)));
+          Optional.ofNullable(effect.runEffect(task, attempt, NodeSecrets::findSecret)));
     } catch (Throwable e) {
       // Wrapped, so that a CancellationException of the handler is an ordinary failure.
       return result.completeExceptionally(new CompletionException(e));
@@ -176,11 +175,5 @@ public final class EffectRunner {
   private static TaskOutcome finishEffect(Task task, Optional<Payload> event) {
     return new TaskOutcome.Finished(
         timeMs -> Inputs.createEffectFinished(task, event.orElse(null), timeMs));
-  }
-
-  private static Optional<String> findSecret(String name) {
-    return Optional.ofNullable(
-        System.getenv(
-            SECRET_VARIABLE_PREFIX + name.toUpperCase(Locale.ROOT).replaceAll("[^A-Z0-9]", "_")));
   }
 }

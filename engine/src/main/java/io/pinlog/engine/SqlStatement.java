@@ -1,0 +1,47 @@
+package io.pinlog.engine;
+
+import static java.util.Objects.requireNonNull;
+
+import java.math.BigDecimal;
+import java.time.Instant;
+import java.time.LocalDate;
+import java.time.ZoneOffset;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A statement of a JDBC projector.
+ *
+ * @param parameters values that {@code PreparedStatement.setObject} accepts
+ * @param origin what produced the statement, for error messages
+ */
+public record SqlStatement(String sql, List<@Nullable Object> parameters, String origin) {
+  private static final Set<Class<?>> JDBC_TYPES =
+      Set.of(String.class, Boolean.class, Short.class, Integer.class, Long.class, Float.class,
+          Double.class, BigDecimal.class, UUID.class, LocalDate.class);
+
+  static SqlStatement create(String sql, @Nullable Object[] values, String origin) {
+    List<@Nullable Object> parameters = new ArrayList<>();
+    for (Object value : values) {
+      parameters.add(value == null ? null : convertParameter(value));
+    }
+    return new SqlStatement(requireNonNull(sql, "sql"), parameters, origin);
+  }
+
+  private static Object convertParameter(Object value) {
+    if (value instanceof Instant instant) {
+      return instant.atOffset(ZoneOffset.UTC);
+    } else if (value instanceof Enum<?> constant) {
+      return constant.name();
+    } else if (value instanceof byte[] bytes) {
+      return bytes.clone();
+    } else if (JDBC_TYPES.contains(value.getClass())) {
+      return value;
+    }
+    throw new IllegalArgumentException(
+        "Expected an SQL parameter of a type that SqlBatch.addStatement lists, found " + value.getClass().getName());
+  }
+}

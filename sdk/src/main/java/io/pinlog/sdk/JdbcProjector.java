@@ -1,0 +1,19 @@
+package io.pinlog.sdk;
+
+/**
+ * Translates the records of a stream type into SQL statements, declared with {@link Projection} and
+ * its {@link Projection#jdbcSecret}. Each record's statements commit exactly once. One stream's
+ * events arrive in order; there is no order between streams.
+ *
+ * <p>Table names must be unqualified, because each build of the projection has its own schema.
+ *
+ * @param <E> the inputs and emitted events to receive, after upcasting; others are skipped
+ */
+public interface JdbcProjector<E> {
+  /** Creates the tables, indexes, views and grants in an empty schema. */
+  void createTables(SqlBatch sql);
+
+  void applyEvent(E event, RecordInfo record, SqlBatch sql);
+
+  default void applyRowChange(RowChange change, RecordInfo record, SqlBatch sql) {}
+}

@@ -1,0 +1,272 @@
+package io.pinlog.worker.projection;
+
+import com.google.protobuf.InvalidProtocolBufferException;
+import io.pinlog.api.v1.ProjectionBuild;
+import io.pinlog.api.v1.ProjectionCheckpoint;
+import io.pinlog.api.v1.ProjectionManifest;
+import io.pinlog.engine.SqlStatement;
+import io.pinlog.worker.extension.OwnedApplication;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+
+
+
+
+/**
+ * One partition's access to the builds, owners and checkpoints of a projection, in the database
+ * schema {@code pinlog_projections}. Each build has a schema of its own, shared by all partitions.
+ *
+ * <p>Every writing transaction first locks the projection's row and checks the partition's epoch.
+ * The lock also prevents deadlocks between partitions that update the same rows. Thread-safe.
+ */
+final class JdbcCatalog {
+  private static final int FORMAT_VERSION = 1;
+  private static final String CATALOG_DDL =
+      """
+      SELECT pg_advisory_xact_lock(hashtext('pinlog_projections'));
+      CREATE SCHEMA IF NOT EXISTS pinlog_projections;
+      CREATE TABLE IF NOT EXISTS pinlog_projections.projections (
+        name text PRIMARY KEY, format_version int NOT NULL, cluster_id text NOT NULL,
+        generation bigint NOT NULL DEFAULT 0, rebuild_request_id text NOT NULL DEFAULT '');
+      CREATE TABLE IF NOT EXISTS pinlog_projections.owners (
+        name text REFERENCES pinlog_projections.projections ON DELETE CASCADE,
+        group_id int, epoch bigint NOT NULL, PRIMARY KEY (name, group_id));
+      CREATE TABLE IF NOT EXISTS pinlog_projections.builds (
+        build_id bigserial PRIMARY KEY,
+        name text NOT NULL REFERENCES pinlog_projections.projections ON DELETE CASCADE,
+        state text NOT NULL, version int NOT NULL, stream_type text NOT NULL);
+      CREATE TABLE IF NOT EXISTS pinlog_projections.checkpoints (
+        build_id bigint REFERENCES pinlog_projections.builds ON DELETE CASCADE, group_id int,
+        watermark bigint NOT NULL DEFAULT 0, highest_index bigint NOT NULL DEFAULT 0,
+        watermark_time timestamptz, progress bytea NOT NULL, PRIMARY KEY (build_id, group_id))
+      """;
+
+  /** The tables of a new build, and its initial checkpoints by group ID. */
+  record BuildPlan(List<SqlStatement> statements, Map<Integer, ProjectionBuild> checkpoints) {}
+
+  private final JdbcSession session;
+  private final OwnedApplication ownership;
+  private final ProjectionManifest manifest;
+  private final String name;
+
+  JdbcCatalog(JdbcSession session, OwnedApplication ownership, ProjectionManifest manifest) {
+    this.session = session;
+    this.ownership = ownership;
+    this.manifest = manifest;
+    name = manifest.getName();
+  }
+
+  String getLiveSchema() {
+    return name.toLowerCase(Locale.ROOT).replaceAll("[^a-z0-9]", "_");
+  }
+
+  /** Stores this owner's epoch, after which no earlier owner of the partition can commit. */
+  void acquireOwnership(String clusterId) {
+    session.runInTransaction(() -> session.executeSql(CATALOG_DDL));
+    session.runInTransaction(
+        () -> {
+          session.executeSql("INSERT INTO pinlog_projections.projections VALUES (?, ?, ?) ON CONFLICT DO NOTHING", name, FORMAT_VERSION, clusterId);
+          String expected = describeOrigin(FORMAT_VERSION, clusterId);
+          String found = session.queryRows(row -> describeOrigin(row.getInt(1), row.getString(2)),
+              "SELECT format_version, cluster_id FROM pinlog_projections.projections WHERE name = ? FOR UPDATE", name).getFirst();
+          if (!found.equals(expected)) {
+            throw new SQLException("expected checkpoints of %s with %s, found %s".formatted(name, expected, found));
+          }
+          session.executeSql(
+              """
+              INSERT INTO pinlog_projections.owners VALUES (?, ?, ?)
+              ON CONFLICT (name, group_id) DO UPDATE SET epoch = greatest(owners.epoch, excluded.epoch)
+              """, name, ownership.groupId(), ownership.epoch());
+        });
+  }
+
+  /** Returns the builds with this partition's progress, and its epoch, which is 0 if it has none. */
+  ProjectionCheckpoint readBuilds() {
+    ProjectionCheckpoint.Builder builds = ProjectionCheckpoint.newBuilder();
+    session.callInTransaction(() -> session.queryRows(JdbcCatalog::parseBuild,
+        """
+        SELECT epoch, state, build_id, progress FROM pinlog_projections.owners
+        LEFT JOIN (pinlog_projections.builds JOIN pinlog_projections.checkpoints USING (build_id))
+          USING (name, group_id)
+        WHERE name = ? AND group_id = ?
+        """, name, ownership.groupId())).forEach(builds::mergeFrom);
+    return builds.build();
+  }
+
+  /**
+   * Ensures that a build of the deployed version exists, unless a later generation has already done
+   * so for its own. A new, nonempty {@code rebuildRequestId} always starts a build.
+   */
+  void configureBuilds(String rebuildRequestId, BuildPlan plan) {
+    runFenced(
+        () -> {
+          long generation = ownership.deployment().getGeneration();
+          boolean rebuild = !rebuildRequestId.isEmpty()
+              && session.executeSql("UPDATE pinlog_projections.projections SET rebuild_request_id = ? WHERE name = ? AND rebuild_request_id <> ?",
+                  rebuildRequestId, name, rebuildRequestId) > 0;
+          if (session.executeSql("UPDATE pinlog_projections.projections SET generation = ? WHERE name = ? AND generation <= ?", generation, name, generation) == 0) {
+            if (rebuild) {
+              throw new SQLException("projection " + name + " is past generation " + generation);
+            }
+            return;
+          }
+          session.executeSql(
+              """
+              UPDATE pinlog_projections.builds SET state = 'obsolete'
+              WHERE name = ? AND state = 'pending' AND (? OR version <> ? OR stream_type <> ?)
+              """, name, rebuild, manifest.getVersion(), manifest.getStreamType());
+          if (rebuild || session.queryLongs(
+              """
+              SELECT build_id FROM pinlog_projections.builds
+              WHERE name = ? AND state <> 'obsolete' AND version = ? AND stream_type = ?
+              """, name, manifest.getVersion(), manifest.getStreamType()).isEmpty()) {
+            createBuild(plan);
+          }
+        });
+  }
+
+  /** Executes {@code statements} and replaces the checkpoint, if it is still {@code expected}. */
+  void commitPage(ProjectionBuild expected, ProjectionBuild next, List<SqlStatement> statements) {
+    runFenced(
+        () -> {
+          long watermark = next.getCursor().getLowIndex();
+          List<String> states = session.queryRows(row -> row.getString(1),
+              """
+              UPDATE pinlog_projections.checkpoints c
+              SET progress = ?, watermark = ?, highest_index = ?,
+                watermark_time = CASE WHEN ? THEN to_timestamp(? / 1000.0) END
+              FROM pinlog_projections.builds b
+              WHERE b.build_id = c.build_id AND state <> 'obsolete'
+                AND c.build_id = ? AND group_id = ? AND progress = ?
+              RETURNING state
+              """, next.toByteArray(), watermark, ProjectionRunner.getHighestIndex(next.getCursor()),
+              watermark > 0, next.getWatermarkTimeMs(), next.getBuildId(), ownership.groupId(), expected.toByteArray());
+          if (!states.isEmpty()) {
+            session.executeStatements(states.contains("live") ? quoteLiveSchema() : getBuildSchema(next.getBuildId()), statements);
+          }
+        });
+  }
+
+  /** Makes the pending build live if it has caught up in every partition. Blocks no reader. */
+  void switchBuilds() {
+    runFenced(
+        () -> {
+          for (long pendingId : listBuildIds("pending")) {
+            long liveId = listBuildIds("live").getFirst();
+            if (session.queryLongs(
+                """
+                SELECT group_id FROM pinlog_projections.checkpoints pending
+                JOIN pinlog_projections.checkpoints live USING (group_id)
+                WHERE pending.build_id = ? AND live.build_id = ?
+                  AND pending.watermark < live.highest_index
+                """, pendingId, liveId).isEmpty()) {
+              moveBuild(liveId, "obsolete", quoteLiveSchema(), getBuildSchema(liveId));
+              moveBuild(pendingId, "live", getBuildSchema(pendingId), quoteLiveSchema());
+            }
+          }
+        });
+  }
+
+  /** Drops an obsolete build, unless that would also drop a view in another schema. */
+  void dropBuild(long buildId) {
+    runFenced(
+        () -> {
+          String schema = getBuildSchema(buildId);
+          List<String> views = session.queryRows(row -> row.getString(1),
+              """
+              SELECT DISTINCT dependent.oid::regclass::text FROM pg_depend
+              JOIN pg_rewrite ON classid = 'pg_rewrite'::regclass AND pg_rewrite.oid = objid
+              JOIN pg_class dependent ON dependent.oid = ev_class
+              JOIN pg_class used ON refclassid = 'pg_class'::regclass AND used.oid = refobjid
+              WHERE used.relnamespace = to_regnamespace(?) AND dependent.relnamespace <> used.relnamespace
+              """, schema);
+          if (!views.isEmpty()) {
+            throw new SQLException("the views %s read the replaced schema %s; recreate or drop them".formatted(views, schema));
+          }
+          // A reader of the old tables postpones the drop, and must not delay the live build.
+          session.executeSql(
+              """
+              SET LOCAL lock_timeout = '10ms';
+              DO $$ BEGIN
+                DROP SCHEMA IF EXISTS %s CASCADE;
+                DELETE FROM pinlog_projections.builds WHERE build_id = %d;
+              EXCEPTION WHEN lock_not_available THEN NULL;
+              END $$
+              """.formatted(schema, buildId));
+        });
+  }
+
+  private void createBuild(BuildPlan plan) throws SQLException {
+    boolean isFirst = listBuildIds("live").isEmpty();
+    long buildId = session.queryLongs("INSERT INTO pinlog_projections.builds VALUES (DEFAULT, ?, ?, ?, ?) RETURNING build_id",
+        name, isFirst ? "live" : "pending", manifest.getVersion(), manifest.getStreamType()).getFirst();
+    String schema = isFirst ? quoteLiveSchema() : getBuildSchema(buildId);
+    // Fails if the schema exists, so a schema that Pinlog did not create is never dropped.
+    session.executeSql(
+        """
+        CREATE SCHEMA %1$s;
+        CREATE VIEW %1$s.pinlog_watermarks AS
+        SELECT group_id, watermark, watermark_time,
+          (extract(epoch FROM clock_timestamp() - watermark_time) * 1000)::bigint AS lag_ms
+        FROM pinlog_projections.checkpoints WHERE build_id = %2$d
+        """.formatted(schema, buildId));
+    session.executeStatements(schema, plan.statements());
+    for (Map.Entry<Integer, ProjectionBuild> entry : plan.checkpoints().entrySet()) {
+      session.executeSql("INSERT INTO pinlog_projections.checkpoints (build_id, group_id, progress) VALUES (?, ?, ?)",
+          buildId, entry.getKey(), entry.getValue().toBuilder().setBuildId(buildId).build().toByteArray());
+    }
+  }
+
+  private void moveBuild(long buildId, String state, String oldSchema, String newSchema) throws SQLException {
+    session.executeSql("ALTER SCHEMA " + oldSchema + " RENAME TO " + newSchema);
+    session.executeSql("UPDATE pinlog_projections.builds SET state = ? WHERE build_id = ?", state, buildId);
+  }
+
+  private List<Long> listBuildIds(String state) throws SQLException {
+    return session.queryLongs("SELECT build_id FROM pinlog_projections.builds WHERE name = ? AND state = ?", name, state);
+  }
+
+  private void runFenced(JdbcSession.Action action) {
+    session.runInTransaction(
+        () -> {
+          // Two statements, so that the epoch comes from a snapshot taken after the lock wait.
+          session.executeSql("SELECT FROM pinlog_projections.projections WHERE name = ? FOR UPDATE", name);
+          List<Long> epochs = session.queryLongs("SELECT epoch FROM pinlog_projections.owners WHERE name = ? AND group_id = ?", name, ownership.groupId());
+          if (epochs.isEmpty()) {
+            throw new SQLException("the checkpoints of projection " + name + " were deleted");
+          }
+          ProjectionRunner.checkEpoch(name, ownership, epochs.getFirst());
+          action.run();
+        });
+  }
+
+  private String quoteLiveSchema() {
+    return "\"" + getLiveSchema() + "\"";
+  }
+
+  private static ProjectionCheckpoint parseBuild(ResultSet row) throws SQLException {
+    ProjectionCheckpoint.Builder builds = ProjectionCheckpoint.newBuilder().setEpoch(row.getLong("epoch"));
+    try {
+      switch (row.getString("state")) {
+        case null -> {}
+        case "live" -> builds.setLive(ProjectionBuild.parseFrom(row.getBytes("progress")));
+        case "pending" -> builds.setPending(ProjectionBuild.parseFrom(row.getBytes("progress")));
+        default -> builds.addObsoleteBuildIds(row.getLong("build_id"));
+      }
+    } catch (InvalidProtocolBufferException e) {
+      throw new SQLException("cannot parse the checkpoint of build " + row.getLong("build_id"), e);
+    }
+    return builds.build();
+  }
+
+  private static String getBuildSchema(long buildId) {
+    return "pinlog_build_" + buildId;
+  }
+
+  private static String describeOrigin(int formatVersion, String clusterId) {
+    return "format version " + formatVersion + " and cluster ID " + clusterId;
+  }
+}
