@@ -1,13 +1,9 @@
 package io.pinlog.client;
 
-import java.time.Duration;
-import java.util.function.BooleanSupplier;
-import java.util.concurrent.TimeUnit;
-import io.pinlog.api.Slots;
-import io.pinlog.api.v1.ReadStreamRequest;
 import com.google.protobuf.ByteString;
 import io.pinlog.api.PinlogException;
 import io.pinlog.api.RequestExecutor;
+import io.pinlog.api.Slots;
 import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.api.v1.ListRowsRequest;
 import io.pinlog.api.v1.ProjectionRequest;
@@ -15,8 +11,10 @@ import io.pinlog.api.v1.ProjectionResponse;
 import io.pinlog.api.v1.ProjectionRow;
 import io.pinlog.api.v1.ProjectionRows;
 import io.pinlog.api.v1.ProjectionView;
+import io.pinlog.api.v1.ReadStreamRequest;
 import io.pinlog.api.v1.Request;
 import io.pinlog.api.v1.Response;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -24,6 +22,8 @@ import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -95,22 +95,36 @@ public final class ProjectionClient {
       String name, String streamId, long position, Duration timeout) {
     if (position < 0 || timeout.isNegative()) {
       return CompletableFuture.failedFuture(
-          new PinlogException(ErrorCode.INVALID_ARGUMENT,
-              "Expected a position and a timeout of at least 0, found %d and %d ms".formatted(position, timeout.toMillis())));
+          new PinlogException(
+              ErrorCode.INVALID_ARGUMENT,
+              "Expected a position and a timeout of at least 0, found %d and %d ms"
+                  .formatted(position, timeout.toMillis())));
     }
     long startNanos = System.nanoTime();
-    BooleanSupplier isExpired = () -> Duration.ofNanos(System.nanoTime() - startNanos).compareTo(timeout) >= 0;
+    BooleanSupplier isExpired =
+        () -> Duration.ofNanos(System.nanoTime() - startNanos).compareTo(timeout) >= 0;
     return new StoreClient(executor)
-        .readStream(ReadStreamRequest.newBuilder().setStreamId(streamId).setFromPosition(position).setMaxRecordCount(1).build())
+        .readStream(
+            ReadStreamRequest.newBuilder()
+                .setStreamId(streamId)
+                .setFromPosition(position)
+                .setMaxRecordCount(1)
+                .build())
         .thenCombine(
             new ClusterClient(executor).listPartitions(),
             (page, partitions) -> {
               if (page.getRecordsCount() == 0) {
-                throw new PinlogException(ErrorCode.NOT_FOUND, "Stream " + streamId + " has no record at position " + position);
+                throw new PinlogException(
+                    ErrorCode.NOT_FOUND,
+                    "Stream " + streamId + " has no record at position " + position);
               }
               int slot = Slots.computeSlot(streamId);
-              int groupId = partitions.stream().filter(partition -> Slots.containsSlot(partition.getSlots(), slot))
-                  .findFirst().orElseThrow().getGroupId();
+              int groupId =
+                  partitions.stream()
+                      .filter(partition -> Slots.containsSlot(partition.getSlots(), slot))
+                      .findFirst()
+                      .orElseThrow()
+                      .getGroupId();
               return new WatermarkTarget(name, groupId, page.getRecords(0).getLogIndex());
             })
         .thenCompose(target -> pollWatermark(target, isExpired, MIN_POLL_INTERVAL_MS));
@@ -126,13 +140,21 @@ public final class ProjectionClient {
               if (status.getWatermark() >= target.logIndex()) {
                 return combinePages(target.name(), List.of(status), 0);
               } else if (isExpired.getAsBoolean()) {
-                throw new PinlogException(ErrorCode.UNAVAILABLE,
+                throw new PinlogException(
+                    ErrorCode.UNAVAILABLE,
                     "Timed out waiting for projection %s: expected watermark %d in partition %d, found %d%s"
-                        .formatted(target.name(), target.logIndex(), target.groupId(), status.getWatermark(),
+                        .formatted(
+                            target.name(),
+                            target.logIndex(),
+                            target.groupId(),
+                            status.getWatermark(),
                             status.getError().isEmpty() ? "" : ". " + status.getError()));
               }
               return new CompletableFuture<Long>()
-                  .completeOnTimeout(Math.min(2 * intervalMs, MAX_POLL_INTERVAL_MS), intervalMs, TimeUnit.MILLISECONDS)
+                  .completeOnTimeout(
+                      Math.min(2 * intervalMs, MAX_POLL_INTERVAL_MS),
+                      intervalMs,
+                      TimeUnit.MILLISECONDS)
                   .thenCompose(nextIntervalMs -> pollWatermark(target, isExpired, nextIntervalMs));
             });
   }
@@ -141,14 +163,18 @@ public final class ProjectionClient {
     // A conflict means that a partition switched versions between two requests of the read.
     CompletableFuture<ProjectionView> view = readPartitions(request, maxRowCount);
     for (int attempt = 1; attempt < MAX_READ_ATTEMPT_COUNT; attempt++) {
-      view = view.exceptionallyCompose(error ->
-          PinlogException.from(error).getCode() == ErrorCode.CONFLICT
-              ? readPartitions(request, maxRowCount) : CompletableFuture.failedFuture(error));
+      view =
+          view.exceptionallyCompose(
+              error ->
+                  PinlogException.from(error).getCode() == ErrorCode.CONFLICT
+                      ? readPartitions(request, maxRowCount)
+                      : CompletableFuture.failedFuture(error));
     }
     return view;
   }
 
-  private CompletableFuture<ProjectionView> readPartitions(ProjectionRequest request, int maxRowCount) {
+  private CompletableFuture<ProjectionView> readPartitions(
+      ProjectionRequest request, int maxRowCount) {
     return new ClusterClient(executor)
         .listPartitions()
         .thenCompose(
@@ -160,26 +186,41 @@ public final class ProjectionClient {
               return CompletableFuture.allOf(pages.toArray(CompletableFuture<?>[]::new))
                   .thenCompose(
                       unused ->
-                          unifyVersions(request,
+                          unifyVersions(
+                              request,
                               pages.stream().map(CompletableFuture::join).toList(),
                               maxRowCount));
             });
   }
 
-  /** While partitions switch versions, the ones that have not yet switched serve their pending rows. */
+  /**
+   * While partitions switch versions, the ones that have not yet switched serve their pending rows.
+   */
   private CompletableFuture<ProjectionView> unifyVersions(
       ProjectionRequest request, List<ProjectionResponse> pages, int maxRowCount) {
-    if (maxRowCount == 0 || pages.stream().map(ProjectionResponse::getVersion).distinct().count() == 1) {
+    if (maxRowCount == 0
+        || pages.stream().map(ProjectionResponse::getVersion).distinct().count() == 1) {
       return combinePages(request.getName(), pages, maxRowCount);
     }
     int version =
         pages.stream()
             .map(ProjectionResponse::getVersion)
-            .filter(candidate -> request.getVersion() == 0 && pages.stream()
-                .allMatch(page -> page.getVersion() == candidate || page.getReadyVersion() == candidate))
+            .filter(
+                candidate ->
+                    request.getVersion() == 0
+                        && pages.stream()
+                            .allMatch(
+                                page ->
+                                    page.getVersion() == candidate
+                                        || page.getReadyVersion() == candidate))
             .findFirst()
-            .orElseThrow(() -> new PinlogException(ErrorCode.UNAVAILABLE,
-                "Projection " + request.getName() + " has different versions on its partitions during a deploy"));
+            .orElseThrow(
+                () ->
+                    new PinlogException(
+                        ErrorCode.UNAVAILABLE,
+                        "Projection "
+                            + request.getName()
+                            + " has different versions on its partitions during a deploy"));
     return readPartitions(request.toBuilder().setVersion(version).build(), maxRowCount);
   }
 
@@ -215,7 +256,8 @@ public final class ProjectionClient {
     ProjectionRequest merge =
         ProjectionRequest.newBuilder()
             .setName(name)
-.setVersion(pages.get(0).getVersion()).setMergeRows(ProjectionRows.newBuilder().addAllRows(rows))
+            .setVersion(pages.get(0).getVersion())
+            .setMergeRows(ProjectionRows.newBuilder().addAllRows(rows))
             .build();
     return callPartition(pages.get(0).getGroupId(), merge)
         .thenApply(merged -> view.addAllRows(merged.getRowsList()).build());

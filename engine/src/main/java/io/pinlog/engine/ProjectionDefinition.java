@@ -2,10 +2,6 @@ package io.pinlog.engine;
 
 import static java.util.Objects.requireNonNull;
 
-import io.pinlog.sdk.JdbcProjector;
-import io.pinlog.sdk.SqlBatch;
-import io.pinlog.sdk.RowChange;
-import java.util.function.Consumer;
 import com.fasterxml.jackson.databind.JavaType;
 import com.google.protobuf.ByteString;
 import io.pinlog.api.PinlogException;
@@ -20,10 +16,13 @@ import io.pinlog.api.v1.StreamRecord;
 import io.pinlog.engine.json.Codec;
 import io.pinlog.engine.json.Codecs;
 import io.pinlog.engine.json.PayloadCodec;
+import io.pinlog.sdk.JdbcProjector;
 import io.pinlog.sdk.Projection;
 import io.pinlog.sdk.Projector;
 import io.pinlog.sdk.RecordInfo;
+import io.pinlog.sdk.RowChange;
 import io.pinlog.sdk.Rows;
+import io.pinlog.sdk.SqlBatch;
 import io.pinlog.sdk.Upcaster;
 import java.lang.reflect.Constructor;
 import java.time.Instant;
@@ -34,6 +33,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -66,12 +66,16 @@ public final class ProjectionDefinition {
         ProjectionManifest.newBuilder()
             .setName(annotation.name())
             .setStreamType(annotation.type())
-            .setVersion(annotation.version()).setJdbcSecret(annotation.jdbcSecret())
+            .setVersion(annotation.version())
+            .setJdbcSecret(annotation.jdbcSecret())
             .build();
     constructor = UserCode.findConstructor(type);
     eventType = codecs.resolveTypeArgument(type, isJdbc ? JdbcProjector.class : Projector.class, 0);
     // A JDBC projector has no row class.
-    rowType = isJdbc ? codecs.resolveType(String.class) : codecs.resolveTypeArgument(type, Projector.class, 1);
+    rowType =
+        isJdbc
+            ? codecs.resolveType(String.class)
+            : codecs.resolveTypeArgument(type, Projector.class, 1);
     rowCodec = codecs.getStateCodec(rowType);
     List<PayloadCodec> targets = new ArrayList<>(codecs.listEventCodecs(eventType));
     eventNames = targets.stream().map(PayloadCodec::name).collect(Collectors.toSet());
@@ -138,7 +142,8 @@ public final class ProjectionDefinition {
       return collectStatements(
           "Stream " + streamId + " at position " + record.getPosition(),
           (projector, sql) ->
-              deliverRecord(record,
+              deliverRecord(
+                  record,
                   event -> projector.applyEvent(event, info, sql),
                   change -> projector.applyRowChange(change, info, sql)));
     } catch (PinlogException e) {
@@ -147,8 +152,7 @@ public final class ProjectionDefinition {
   }
 
   @SuppressWarnings("unchecked") // The codecs produce only the projector's own type argument.
-  private List<SqlStatement> collectStatements(
-      String origin, JdbcCall call) {
+  private List<SqlStatement> collectStatements(String origin, JdbcCall call) {
     return UserCode.callLogic(
         () -> {
           List<SqlStatement> statements = new ArrayList<>();
@@ -159,10 +163,12 @@ public final class ProjectionDefinition {
         });
   }
 
-  private BufferedRows projectRecord(String streamId, StreamRecord record, BufferedRows rows) throws ReflectiveOperationException {
+  private BufferedRows projectRecord(String streamId, StreamRecord record, BufferedRows rows)
+      throws ReflectiveOperationException {
     Projector<Object, Object> projector = createProjector();
     RecordInfo info = describeRecord(streamId, record);
-    deliverRecord(record,
+    deliverRecord(
+        record,
         event -> projector.applyEvent(event, info, rows),
         change -> projector.applyRowChange(change, info, rows));
     return rows;
@@ -173,14 +179,13 @@ public final class ProjectionDefinition {
   }
 
   private void deliverRecord(
-      StreamRecord record, Consumer<Object> applyEvent, Consumer<RowChange> applyRowChange) throws ReflectiveOperationException {
+      StreamRecord record, Consumer<Object> applyEvent, Consumer<RowChange> applyRowChange)
+      throws ReflectiveOperationException {
     List<Payload> payloads = new ArrayList<>();
     switch (record.getKind()) {
       case SIGNAL, TIMER_FIRED, EFFECT_FINISHED, EVENT ->
           payloads.add(Inputs.getDeliveredPayload(record));
-      case IMPORTED ->
-          RowChanges.parsePayload(record.getPayload())
-              .forEach(applyRowChange);
+      case IMPORTED -> RowChanges.parsePayload(record.getPayload()).forEach(applyRowChange);
       case SIGNAL_SENT, IMPORT_COMPLETED, MIGRATED, CANCELLED -> {}
       case UNRECOGNIZED ->
           throw new PinlogException(
@@ -214,7 +219,8 @@ public final class ProjectionDefinition {
   }
 
   private interface JdbcCall {
-    void addStatements(JdbcProjector<Object> projector, SqlBatch sql) throws ReflectiveOperationException;
+    void addStatements(JdbcProjector<Object> projector, SqlBatch sql)
+        throws ReflectiveOperationException;
   }
 
   private final class BufferedRows implements Rows<Object> {

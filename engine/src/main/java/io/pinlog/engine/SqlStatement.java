@@ -20,8 +20,17 @@ import org.jspecify.annotations.Nullable;
  */
 public record SqlStatement(String sql, List<@Nullable Object> parameters, String origin) {
   private static final Set<Class<?>> JDBC_TYPES =
-      Set.of(String.class, Boolean.class, Short.class, Integer.class, Long.class, Float.class,
-          Double.class, BigDecimal.class, UUID.class, LocalDate.class);
+      Set.of(
+          String.class,
+          Boolean.class,
+          Short.class,
+          Integer.class,
+          Long.class,
+          Float.class,
+          Double.class,
+          BigDecimal.class,
+          UUID.class,
+          LocalDate.class);
 
   static SqlStatement create(String sql, @Nullable Object[] values, String origin) {
     List<@Nullable Object> parameters = new ArrayList<>();
@@ -42,6 +51,7 @@ public record SqlStatement(String sql, List<@Nullable Object> parameters, String
       return value;
     }
     throw new IllegalArgumentException(
-        "Expected an SQL parameter of a type that SqlBatch.addStatement lists, found " + value.getClass().getName());
+        "Expected an SQL parameter of a type that SqlBatch.addStatement lists, found "
+            + value.getClass().getName());
   }
 }

@@ -108,7 +108,9 @@ public final class ProjectionCommand implements TopLevelCommand {
           ApiJson.formatProjection(view),
           partitions
               + "\n\n"
-+ (sqlSchema.isEmpty() ? rows.toString() : "The rows are in SQL schema " + sqlSchema + ".")
+              + (sqlSchema.isEmpty()
+                  ? rows.toString()
+                  : "The rows are in SQL schema " + sqlSchema + ".")
               + (view.hasNextKey()
                   ? "\n\nMore rows follow; continue with --after and the last key."
                   : ""));
@@ -123,16 +125,26 @@ public final class ProjectionCommand implements TopLevelCommand {
     @Parameters(index = "1", paramLabel = "STREAM", description = "The stream ID, as TYPE/KEY.")
     private String streamId = "";
 
-    @Parameters(index = "2", paramLabel = "POSITION", description = "The position that the signal or append returned.")
+    @Parameters(
+        index = "2",
+        paramLabel = "POSITION",
+        description = "The position that the signal or append returned.")
     private long position;
 
-    @Option(names = "--timeout", paramLabel = "SECONDS", description = "How long to wait. Default: 30.")
+    @Option(
+        names = "--timeout",
+        paramLabel = "SECONDS",
+        description = "How long to wait. Default: 30.")
     private int timeoutSeconds = 30;
 
     @Override
     protected void runCommand(PinlogClient client) {
-      ProjectionView view = await(new ProjectionClient(client).awaitRecord(name, streamId, position, Duration.ofSeconds(timeoutSeconds)));
-      printResult(ApiJson.formatProjection(view),
+      ProjectionView view =
+          await(
+              new ProjectionClient(client)
+                  .awaitRecord(name, streamId, position, Duration.ofSeconds(timeoutSeconds)));
+      printResult(
+          ApiJson.formatProjection(view),
           "Projection %s has applied %s at position %d.".formatted(name, streamId, position));
     }
   }

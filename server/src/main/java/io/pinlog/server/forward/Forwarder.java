@@ -38,6 +38,7 @@ import io.pinlog.client.StreamPager;
 import io.pinlog.client.VersionCounts;
 import io.pinlog.client.WorkflowClient;
 import io.pinlog.server.dispatch.MemoryBudget;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
@@ -128,6 +129,12 @@ public final class Forwarder {
 
   public ClusterStatus getClusterStatus() {
     return awaitResponse(cluster.getStatus());
+  }
+
+  public ProjectionView awaitProjection(
+      String name, String streamId, long position, Duration timeout) {
+    StreamIds.validateName("projection", name);
+    return awaitResponse(projections.awaitRecord(name, streamId, position, timeout));
   }
 
   public ProjectionView getProjection(GetProjectionRequest request) {

@@ -7,10 +7,15 @@ import com.fasterxml.jackson.databind.JsonNode;
 import io.pinlog.api.v1.CancelWorkflowRequest;
 import io.pinlog.api.v1.GetProjectionRequest;
 import io.pinlog.api.v1.ListRowsRequest;
+import io.pinlog.api.v1.ReadStreamRequest;
 import io.pinlog.api.v1.SignalRequest;
+import java.time.Duration;
 
 /** The routes that a worker answers: workflows and projections. */
 final class WorkflowRoutes {
+  private static final int DEFAULT_WAIT_MS = 10_000;
+  private static final int MAX_WAIT_MS = 20_000;
+
   private WorkflowRoutes() {}
 
   static void addRoutes(RouteTable routes) {
@@ -22,6 +27,12 @@ final class WorkflowRoutes {
     routes.addJsonRoute(
         GET, "/v1/projections/{name}/rows", WorkflowRoutes::listRows, "after", "limit");
     routes.addJsonRoute(GET, "/v1/projections/{name}/rows/{key}", WorkflowRoutes::getRow);
+    routes.addJsonRoute(
+        GET,
+        "/v1/projections/{name}/applied/{type}/{key}",
+        WorkflowRoutes::awaitRecord,
+        "position",
+        "timeoutMs");
   }
 
   private static JsonNode sendSignal(HttpCall call) {
@@ -59,6 +70,20 @@ final class WorkflowRoutes {
 
   private static JsonNode getProjection(HttpCall call) {
     return readProjection(call, GetProjectionRequest.newBuilder());
+  }
+
+  private static JsonNode awaitRecord(HttpCall call) {
+    InputFields query = call.query();
+    String streamId = call.getPathValue(2);
+    var headRead = ReadStreamRequest.newBuilder().setStreamId(streamId).setMaxRecordCount(1);
+    long position =
+        query.hasField("position")
+            ? query.getLong("position")
+            : call.forwarder().readStream(headRead.build()).getHead().getNextPosition() - 1;
+    Duration timeout =
+        Duration.ofMillis(Math.min(query.getLong("timeoutMs", DEFAULT_WAIT_MS), MAX_WAIT_MS));
+    return ApiJson.formatProjection(
+        call.forwarder().awaitProjection(call.getPathValue(1), streamId, position, timeout));
   }
 
   private static JsonNode getRow(HttpCall call) {

@@ -176,6 +176,22 @@ paths:
           description: Success.
           content: {application/json: {schema: {$ref: "#/components/schemas/Projection"}}}
         default: {$ref: "#/components/responses/Error"}
+  /v1/projections/{name}/applied/{type}/{key}:
+    get:
+      operationId: awaitProjection
+      summary: Wait until a projection has applied a record. Fails with UNAVAILABLE on timeout.
+      x-role: read
+      parameters:
+        - $ref: "#/components/parameters/name"
+        - $ref: "#/components/parameters/type"
+        - $ref: "#/components/parameters/key"
+        - $ref: "#/components/parameters/position"
+        - $ref: "#/components/parameters/timeoutMs"
+      responses:
+        "200":
+          description: The status of the stream's partition.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Projection"}}}
+        default: {$ref: "#/components/responses/Error"}
   /v1/projections/{name}/rows:
     get:
       operationId: listProjectionRows
@@ -362,6 +378,8 @@ components:
     cursor: {name: cursor, in: query, description: The cursor of the previous page., schema: {type: string}}
     limit: {name: limit, in: query, description: The most items in the page., schema: {type: integer, format: int32}}
     from: {name: from, in: query, description: The first position., schema: {type: integer, format: int64}}
+    position: {name: position, in: query, description: The record to wait for. Defaults to the last one., schema: {type: integer, format: int64}}
+    timeoutMs: {name: timeoutMs, in: query, description: Defaults to 10000 and is capped at 20000., schema: {type: integer, format: int64}}
     after: {name: after, in: query, description: The next of the previous page., schema: {type: string}}
     upcast: {name: upcast, in: query, description: Add events to each record., schema: {type: boolean}}
     waitMs: {name: waitMs, in: query, description: How long to wait for a change once caught up., schema: {type: integer, maximum: 60000}}

@@ -3,6 +3,7 @@ package io.pinlog.systemtests.deploy;
 import static io.pinlog.client.Futures.await;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
 import io.pinlog.api.PinlogException;
 import io.pinlog.api.Slots;
 import io.pinlog.api.v1.ProjectionView;
@@ -35,19 +36,23 @@ import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 
-
 class JdbcProjectionTest {
   private static final int STREAM_COUNT = 30;
   private static final int BLOCKING_AMOUNT = 7;
-  private static final String BLOCKED_SESSIONS_SQL = "SELECT pid FROM pg_stat_activity WHERE wait_event = 'advisory' AND query LIKE '%total%'";
+  private static final String BLOCKED_SESSIONS_SQL =
+      "SELECT pid FROM pg_stat_activity WHERE wait_event = 'advisory' AND query LIKE '%total%'";
 
   @AutoClose private static final LocalPostgres POSTGRES = startPostgres();
 
   @RegisterExtension
   static final ClusterExtension CLUSTER =
-      new ClusterExtension(options -> options
-          .putEnvironmentVariable("PINLOG_SECRET_REPORTS", POSTGRES.getJdbcUrl() + "?user=" + LocalPostgres.USER)
-          .putEnvironmentVariable("PINLOG_SECRET_MALFORMED", "password=confidential"));
+      new ClusterExtension(
+          options ->
+              options
+                  .putEnvironmentVariable(
+                      "PINLOG_SECRET_REPORTS",
+                      POSTGRES.getJdbcUrl() + "?user=" + LocalPostgres.USER)
+                  .putEnvironmentVariable("PINLOG_SECRET_MALFORMED", "password=confidential"));
 
   private final ProjectionClient projections = new ProjectionClient(CLUSTER.getClient());
   private final StoreClient store = new StoreClient(CLUSTER.getClient());
@@ -60,19 +65,27 @@ class JdbcProjectionTest {
   void staysExactThroughKillsPausesCrashesAndRebuilds() throws Exception {
     selectApplication("faults");
     // The statement waits while the test holds the advisory lock whose key is the amount.
-    deployLedger(1, "reports", "(SELECT value FROM (SELECT ? AS value) input, pg_advisory_xact_lock_shared(value))");
+    deployLedger(
+        1,
+        "reports",
+        "(SELECT value FROM (SELECT ? AS value) input, pg_advisory_xact_lock_shared(value))");
     application.incrementStreams(STREAM_COUNT);
     waitUntilSettled();
     List<SqlLedger.Sample> samples = new ArrayList<>();
     List<SqlLedger.Sample> apiSamples = new ArrayList<>();
     try (ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
-      List<Future<?>> tasks = List.of(
-          executor.submit(() -> repeatUntilStopped(() -> {
-            application.incrementStreams(STREAM_COUNT);
-            roundCount.incrementAndGet();
-          })),
-          executor.submit(() -> repeatUntilStopped(() -> samples.addAll(trySampling()))),
-          executor.submit(() -> repeatUntilStopped(() -> apiSamples.addAll(sampleApiWatermarks()))));
+      List<Future<?>> tasks =
+          List.of(
+              executor.submit(
+                  () ->
+                      repeatUntilStopped(
+                          () -> {
+                            application.incrementStreams(STREAM_COUNT);
+                            roundCount.incrementAndGet();
+                          })),
+              executor.submit(() -> repeatUntilStopped(() -> samples.addAll(trySampling()))),
+              executor.submit(
+                  () -> repeatUntilStopped(() -> apiSamples.addAll(sampleApiWatermarks()))));
       try {
         injectFaults();
       } finally {
@@ -83,17 +96,28 @@ class JdbcProjectionTest {
     waitUntilSettled();
 
     Map<String, List<StreamRecord>> histories =
-        IntStream.range(0, STREAM_COUNT).mapToObj(index -> "faults/" + index)
-            .collect(Collectors.toMap(streamId -> streamId, streamId -> store.scanRecords(streamId, 0).toList()));
-    assertThat(ledger.readTotal()).isEqualTo((roundCount.get() + 1L) * STREAM_COUNT + BLOCKING_AMOUNT);
+        IntStream.range(0, STREAM_COUNT)
+            .mapToObj(index -> "faults/" + index)
+            .collect(
+                Collectors.toMap(
+                    streamId -> streamId, streamId -> store.scanRecords(streamId, 0).toList()));
+    assertThat(ledger.readTotal())
+        .isEqualTo((roundCount.get() + 1L) * STREAM_COUNT + BLOCKING_AMOUNT);
     List<String> expectedEntries = new ArrayList<>();
-    histories.forEach((streamId, records) -> records.forEach(record -> expectedEntries.add(streamId + "@" + record.getPosition())));
-    assertThat(ledger.readEntries().stream().sorted().toList()).isEqualTo(expectedEntries.stream().sorted().toList());
+    histories.forEach(
+        (streamId, records) ->
+            records.forEach(record -> expectedEntries.add(streamId + "@" + record.getPosition())));
+    assertThat(ledger.readEntries().stream().sorted().toList())
+        .isEqualTo(expectedEntries.stream().sorted().toList());
     verifyWatermarks(samples, histories);
     verifyWatermarks(apiSamples, histories);
-    samples.stream().collect(Collectors.groupingBy(SqlLedger.Sample::groupId))
-        .values().forEach(series -> assertThat(series).extracting(SqlLedger.Sample::watermark).isSorted());
-    System.out.printf("%d records, %d SQL and %d API watermark samples%n", expectedEntries.size(), samples.size(), apiSamples.size());
+    samples.stream()
+        .collect(Collectors.groupingBy(SqlLedger.Sample::groupId))
+        .values()
+        .forEach(series -> assertThat(series).extracting(SqlLedger.Sample::watermark).isSorted());
+    System.out.printf(
+        "%d records, %d SQL and %d API watermark samples%n",
+        expectedEntries.size(), samples.size(), apiSamples.size());
   }
 
   @Test
@@ -117,8 +141,13 @@ class JdbcProjectionTest {
     assertThat(ledger.readTotal()).isEqualTo(10L * (STREAM_COUNT + 1));
     waitForError("the views [report] read the replaced schema");
     ledger.queryColumn("DROP VIEW public.report");
-    waitUntil(() -> ledger.queryColumn("SELECT nspname FROM pg_namespace WHERE nspname LIKE 'pinlog_build%'").isEmpty());
-    assertThat(CLUSTER.runCommand("projection", "show", "versions").requireSuccess().output()).contains("SQL schema versions");
+    waitUntil(
+        () ->
+            ledger
+                .queryColumn("SELECT nspname FROM pg_namespace WHERE nspname LIKE 'pinlog_build%'")
+                .isEmpty());
+    assertThat(CLUSTER.runCommand("projection", "show", "versions").requireSuccess().output())
+        .contains("SQL schema versions");
   }
 
   @Test
@@ -138,15 +167,22 @@ class JdbcProjectionTest {
     sendAndAwait("0", 1);
 
     // A higher epoch in the database makes every running worker a stale owner.
-    ledger.queryColumn("SELECT 1 FROM pinlog_projections.projections WHERE name = 'misconfigured' FOR UPDATE;" + " UPDATE pinlog_projections.owners SET epoch = 1e15 WHERE name = 'misconfigured'");
+    ledger.queryColumn(
+        "SELECT 1 FROM pinlog_projections.projections WHERE name = 'misconfigured' FOR UPDATE;"
+            + " UPDATE pinlog_projections.owners SET epoch = 1e15 WHERE name = 'misconfigured'");
     waitForError("has moved from epoch");
     long position = await(application.sendAdd("0", 1)).getPosition();
-    assertThatThrownBy(() -> await(projections.awaitRecord("misconfigured", "misconfigured/0", position, Duration.ofSeconds(3))))
+    assertThatThrownBy(
+            () ->
+                await(
+                    projections.awaitRecord(
+                        "misconfigured", "misconfigured/0", position, Duration.ofSeconds(3))))
         .hasMessageContaining("Timed out");
     assertThat(ledger.readTotal()).isEqualTo(2);
 
     // The documented removal.
-    ledger.queryColumn("DELETE FROM pinlog_projections.projections WHERE name = 'misconfigured'; DROP SCHEMA misconfigured CASCADE");
+    ledger.queryColumn(
+        "DELETE FROM pinlog_projections.projections WHERE name = 'misconfigured'; DROP SCHEMA misconfigured CASCADE");
     sendAndAwait("0", 1);
     assertThat(ledger.readTotal()).isEqualTo(4);
   }
@@ -196,15 +232,23 @@ class JdbcProjectionTest {
     waitForProgress();
   }
 
-  private static void verifyWatermarks(List<SqlLedger.Sample> samples, Map<String, List<StreamRecord>> histories) {
+  private static void verifyWatermarks(
+      List<SqlLedger.Sample> samples, Map<String, List<StreamRecord>> histories) {
     assertThat(samples).anyMatch(sample -> sample.watermark() > 0);
-    histories.forEach((streamId, records) -> {
-      int groupId = findGroupId(streamId);
-      samples.stream().filter(sample -> sample.groupId() == groupId).forEach(sample ->
-          assertThat(sample.countsByStream().getOrDefault(streamId, 0L))
-              .as("rows of %s at watermark %d", streamId, sample.watermark())
-              .isGreaterThanOrEqualTo(records.stream().filter(record -> record.getLogIndex() <= sample.watermark()).count()));
-    });
+    histories.forEach(
+        (streamId, records) -> {
+          int groupId = findGroupId(streamId);
+          samples.stream()
+              .filter(sample -> sample.groupId() == groupId)
+              .forEach(
+                  sample ->
+                      assertThat(sample.countsByStream().getOrDefault(streamId, 0L))
+                          .as("rows of %s at watermark %d", streamId, sample.watermark())
+                          .isGreaterThanOrEqualTo(
+                              records.stream()
+                                  .filter(record -> record.getLogIndex() <= sample.watermark())
+                                  .count()));
+        });
   }
 
   /** Pairs the watermarks of the API with the rows that the database has afterwards. */
@@ -216,9 +260,17 @@ class JdbcProjectionTest {
       assertThat(e.isRetryable()).as(e.getMessage()).isTrue();
       return List.of();
     }
-    return trySampling().stream().limit(1)
-        .flatMap(rows -> status.getPartitionsList().stream()
-            .map(partition -> new SqlLedger.Sample(partition.getGroupId(), partition.getWatermark(), rows.countsByStream())))
+    return trySampling().stream()
+        .limit(1)
+        .flatMap(
+            rows ->
+                status.getPartitionsList().stream()
+                    .map(
+                        partition ->
+                            new SqlLedger.Sample(
+                                partition.getGroupId(),
+                                partition.getWatermark(),
+                                rows.countsByStream())))
         .toList();
   }
 
@@ -245,8 +297,11 @@ class JdbcProjectionTest {
   }
 
   private void deployLedger(int version, String secret, String amountSql) throws IOException {
-    await(new DeployClient(CLUSTER.getClient())
-        .deployRelease(ledger.buildRelease(CLUSTER.getCluster().getDirectory(), version, secret, amountSql)));
+    await(
+        new DeployClient(CLUSTER.getClient())
+            .deployRelease(
+                ledger.buildRelease(
+                    CLUSTER.getCluster().getDirectory(), version, secret, amountSql)));
   }
 
   private void sendAndAwait(String key, long amount) {
@@ -254,7 +309,9 @@ class JdbcProjectionTest {
   }
 
   private void awaitRecord(String key, long position) {
-    await(projections.awaitRecord(application.name, application.name + "/" + key, position, SampleApplication.TIMEOUT));
+    await(
+        projections.awaitRecord(
+            application.name, application.name + "/" + key, position, SampleApplication.TIMEOUT));
   }
 
   /** Waits until the projection has applied, in every stream, a record sent after this call. */
@@ -270,15 +327,23 @@ class JdbcProjectionTest {
   }
 
   private void waitUntilSettled() {
-    waitUntil(() -> getStatus().getPartitionsList().stream().allMatch(partition -> partition.getLagMs() == 0 && !partition.getRebuilding()));
+    waitUntil(
+        () ->
+            getStatus().getPartitionsList().stream()
+                .allMatch(partition -> partition.getLagMs() == 0 && !partition.getRebuilding()));
   }
 
   private void waitForError(String expectedText) {
-    waitUntil(() -> getStatus().getPartitionsList().stream().anyMatch(partition -> partition.getError().contains(expectedText)));
+    waitUntil(
+        () ->
+            getStatus().getPartitionsList().stream()
+                .anyMatch(partition -> partition.getError().contains(expectedText)));
   }
 
   private void waitUntil(BooleanSupplier condition) {
-    assertThat(Polling.waitUntil(condition, SampleApplication.TIMEOUT)).withFailMessage(() -> "Timed out with status " + getStatus()).isTrue();
+    assertThat(Polling.waitUntil(condition, SampleApplication.TIMEOUT))
+        .withFailMessage(() -> "Timed out with status " + getStatus())
+        .isTrue();
   }
 
   private ProjectionView getStatus() {
@@ -295,7 +360,9 @@ class JdbcProjectionTest {
   private static int findGroupId(String streamId) {
     return await(new ClusterClient(CLUSTER.getClient()).listPartitions()).stream()
         .filter(partition -> Slots.containsSlot(partition.getSlots(), Slots.computeSlot(streamId)))
-        .findFirst().orElseThrow().getGroupId();
+        .findFirst()
+        .orElseThrow()
+        .getGroupId();
   }
 
   private static LocalPostgres startPostgres() {

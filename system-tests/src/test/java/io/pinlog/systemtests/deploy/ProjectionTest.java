@@ -4,12 +4,12 @@ import static io.pinlog.client.Futures.await;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.pinlog.api.v1.ProjectionResponse;
-import io.pinlog.api.v1.ReadValuesRequest;
 import io.pinlog.api.Slots;
 import io.pinlog.api.v1.GroupInfo;
+import io.pinlog.api.v1.ProjectionResponse;
 import io.pinlog.api.v1.ProjectionRow;
 import io.pinlog.api.v1.ProjectionView;
+import io.pinlog.api.v1.ReadValuesRequest;
 import io.pinlog.api.v1.StreamRecord;
 import io.pinlog.client.ClusterClient;
 import io.pinlog.client.DeployClient;
@@ -126,16 +126,22 @@ class ProjectionTest {
     // Version 2 fails in the one partition that has the zero amount.
     await(deploys.deployRelease(application.buildProjectionRelease(2, "1000 / amount")));
     application.incrementStreams(50);
-    assertThat(Polling.waitUntil(() -> await(projections.getStatus(application.name)).getLagMs() == 0, SampleApplication.TIMEOUT)).isTrue();
+    assertThat(
+            Polling.waitUntil(
+                () -> await(projections.getStatus(application.name)).getLagMs() == 0,
+                SampleApplication.TIMEOUT))
+        .isTrue();
     ProjectionView view = await(projections.getRow(application.name, "all"));
     assertThat(parseTotal(view)).isEqualTo(100);
-    assertThat(view.getPartitionsList()).allMatch(partition -> partition.getRebuilding() && partition.getVersion() == 1);
+    assertThat(view.getPartitionsList())
+        .allMatch(partition -> partition.getRebuilding() && partition.getVersion() == 1);
 
     var deploy = deploys.deployRelease(application.buildProjectionRelease(2, "1000 * amount"));
     long startNanos = System.nanoTime();
     List<Long> totals = new ArrayList<>();
     while (view.getPartitionsList().stream().anyMatch(ProjectionResponse::getRebuilding)) {
-      assertThat(Duration.ofNanos(System.nanoTime() - startNanos)).isLessThan(SampleApplication.TIMEOUT);
+      assertThat(Duration.ofNanos(System.nanoTime() - startNanos))
+          .isLessThan(SampleApplication.TIMEOUT);
       view = await(projections.getRow(application.name, "all"));
       totals.add(parseTotal(view));
     }
@@ -152,7 +158,9 @@ class ProjectionTest {
     assertThat(countStoredRows(application)).isGreaterThan(50);
 
     await(deploys.deployRelease(application.buildRelease("total + amount")));
-    assertThat(Polling.waitUntil(() -> countStoredRows(application) == 0, SampleApplication.TIMEOUT)).isTrue();
+    assertThat(
+            Polling.waitUntil(() -> countStoredRows(application) == 0, SampleApplication.TIMEOUT))
+        .isTrue();
 
     await(deploys.deployRelease(application.buildProjectionRelease(1, "2 * amount")));
     assertThat(readSettledTotal(application)).isEqualTo(100);
@@ -168,18 +176,25 @@ class ProjectionTest {
       assertThat(parseTotal(await(projections.getRow("awaited", "all")))).isEqualTo(count);
     }
     CLUSTER.runCommand("projection", "wait", "awaited", "awaited/0", "19").requireSuccess();
-    assertThatThrownBy(() -> await(projections.awaitRecord("awaited", "awaited/0", 20, Duration.ZERO)))
+    assertThatThrownBy(
+            () -> await(projections.awaitRecord("awaited", "awaited/0", 20, Duration.ZERO)))
         .hasMessage("Stream awaited/0 has no record at position 20");
     await(application.sendAdd("0", 0));
-    assertThatThrownBy(() -> await(projections.awaitRecord("awaited", "awaited/0", 20, Duration.ofMillis(500))))
+    assertThatThrownBy(
+            () ->
+                await(projections.awaitRecord("awaited", "awaited/0", 20, Duration.ofMillis(500))))
         .hasMessageContaining("Timed out waiting for projection awaited");
   }
 
   /** Counts the entries of the projection's table, without each partition's checkpoint. */
   private int countStoredRows(SampleApplication application) {
-    ReadValuesRequest request = ReadValuesRequest.newBuilder().setTable("projection/" + application.name).build();
+    ReadValuesRequest request =
+        ReadValuesRequest.newBuilder().setTable("projection/" + application.name).build();
     return await(new ClusterClient(CLUSTER.getClient()).listPartitions()).stream()
-        .mapToInt(partition -> await(store.readValues(partition.getGroupId(), request)).getEntriesCount() - 1).sum();
+        .mapToInt(
+            partition ->
+                await(store.readValues(partition.getGroupId(), request)).getEntriesCount() - 1)
+        .sum();
   }
 
   @Test

@@ -14,7 +14,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 
-
 /** Builds a JDBC projection whose statements are not idempotent, and queries its tables. */
 final class SqlLedger {
   /** What one SQL snapshot showed for a partition. */
@@ -29,9 +28,12 @@ final class SqlLedger {
   }
 
   /** {@code amountSql} computes what an event adds to the total; its parameter is the amount. */
-  Path buildRelease(Path outputDirectory, int version, String secret, String amountSql) throws IOException {
-    return Files.write(Files.createTempFile(outputDirectory, name, ".jar"),
-        ReleaseCompiler.compileRelease("""
+  Path buildRelease(Path outputDirectory, int version, String secret, String amountSql)
+      throws IOException {
+    return Files.write(
+        Files.createTempFile(outputDirectory, name, ".jar"),
+        ReleaseCompiler.compileRelease(
+            """
       import io.pinlog.sdk.*;
       record Add(long amount) {}
       record Total(long value) {}
@@ -54,7 +56,8 @@ final class SqlLedger {
           sql.addStatement("UPDATE total SET amount = amount + %4$s", add.amount());
         }
       }
-      """.formatted(name, version, secret, amountSql)));
+      """
+                .formatted(name, version, secret, amountSql)));
   }
 
   long readTotal() {
@@ -71,7 +74,8 @@ final class SqlLedger {
         """
         SELECT NULL, group_id, watermark FROM %1$s.pinlog_watermarks
         UNION ALL SELECT stream, 0, count(*) FROM %1$s.entries GROUP BY stream
-        """.formatted(name);
+        """
+            .formatted(name);
     Map<String, Long> countsByStream = new HashMap<>();
     List<Sample> samples = new ArrayList<>();
     try (Connection connection = postgres.openConnection();
@@ -88,7 +92,8 @@ final class SqlLedger {
   }
 
   List<String> queryColumn(String sql) {
-    try (Connection connection = postgres.openConnection(); Statement statement = connection.createStatement()) {
+    try (Connection connection = postgres.openConnection();
+        Statement statement = connection.createStatement()) {
       List<String> values = new ArrayList<>();
       if (statement.execute(sql)) {
         ResultSet rows = statement.getResultSet();

@@ -179,6 +179,9 @@ class HttpApiTest {
         .until(() -> http.sendGet("/v1/projections/claim-totals/rows").body().contains("USD:OPEN"));
     JsonNode row = http.sendGet("/v1/projections/claim-totals/rows/USD:OPEN").expectSuccess();
     assertThat(row.at("/rows/0/value/claimCount").intValue()).isPositive();
+    String applied = "/v1/projections/claim-totals/applied/claim/projected";
+    assertThat(http.sendGet(applied + "?position=0").expectSuccess().get("watermark")).hasSize(1);
+    http.sendGet(applied + "?position=999").expectError(404, "NOT_FOUND", "position 999");
     http.sendGet("/v1/projections/absent").expectError(404, "NOT_FOUND", "absent");
   }
 

@@ -12,9 +12,6 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 
-
-
-
 /**
  * One partition's access to the builds, owners and checkpoints of a projection, in the database
  * schema {@code pinlog_projections}. Each build has a schema of its own, shared by all partitions.
@@ -68,31 +65,53 @@ final class JdbcCatalog {
     session.runInTransaction(() -> session.executeSql(CATALOG_DDL));
     session.runInTransaction(
         () -> {
-          session.executeSql("INSERT INTO pinlog_projections.projections VALUES (?, ?, ?) ON CONFLICT DO NOTHING", name, FORMAT_VERSION, clusterId);
+          session.executeSql(
+              "INSERT INTO pinlog_projections.projections VALUES (?, ?, ?) ON CONFLICT DO NOTHING",
+              name,
+              FORMAT_VERSION,
+              clusterId);
           String expected = describeOrigin(FORMAT_VERSION, clusterId);
-          String found = session.queryRows(row -> describeOrigin(row.getInt(1), row.getString(2)),
-              "SELECT format_version, cluster_id FROM pinlog_projections.projections WHERE name = ? FOR UPDATE", name).getFirst();
+          String found =
+              session
+                  .queryRows(
+                      row -> describeOrigin(row.getInt(1), row.getString(2)),
+                      "SELECT format_version, cluster_id FROM pinlog_projections.projections WHERE name = ? FOR UPDATE",
+                      name)
+                  .getFirst();
           if (!found.equals(expected)) {
-            throw new SQLException("expected checkpoints of %s with %s, found %s".formatted(name, expected, found));
+            throw new SQLException(
+                "expected checkpoints of %s with %s, found %s".formatted(name, expected, found));
           }
           session.executeSql(
               """
               INSERT INTO pinlog_projections.owners VALUES (?, ?, ?)
               ON CONFLICT (name, group_id) DO UPDATE SET epoch = greatest(owners.epoch, excluded.epoch)
-              """, name, ownership.groupId(), ownership.epoch());
+              """,
+              name,
+              ownership.groupId(),
+              ownership.epoch());
         });
   }
 
-  /** Returns the builds with this partition's progress, and its epoch, which is 0 if it has none. */
+  /**
+   * Returns the builds with this partition's progress, and its epoch, which is 0 if it has none.
+   */
   ProjectionCheckpoint readBuilds() {
     ProjectionCheckpoint.Builder builds = ProjectionCheckpoint.newBuilder();
-    session.callInTransaction(() -> session.queryRows(JdbcCatalog::parseBuild,
-        """
+    session
+        .callInTransaction(
+            () ->
+                session.queryRows(
+                    JdbcCatalog::parseBuild,
+                    """
         SELECT epoch, state, build_id, progress FROM pinlog_projections.owners
         LEFT JOIN (pinlog_projections.builds JOIN pinlog_projections.checkpoints USING (build_id))
           USING (name, group_id)
         WHERE name = ? AND group_id = ?
-        """, name, ownership.groupId())).forEach(builds::mergeFrom);
+        """,
+                    name,
+                    ownership.groupId()))
+        .forEach(builds::mergeFrom);
     return builds.build();
   }
 
@@ -104,10 +123,20 @@ final class JdbcCatalog {
     runFenced(
         () -> {
           long generation = ownership.deployment().getGeneration();
-          boolean rebuild = !rebuildRequestId.isEmpty()
-              && session.executeSql("UPDATE pinlog_projections.projections SET rebuild_request_id = ? WHERE name = ? AND rebuild_request_id <> ?",
-                  rebuildRequestId, name, rebuildRequestId) > 0;
-          if (session.executeSql("UPDATE pinlog_projections.projections SET generation = ? WHERE name = ? AND generation <= ?", generation, name, generation) == 0) {
+          boolean rebuild =
+              !rebuildRequestId.isEmpty()
+                  && session.executeSql(
+                          "UPDATE pinlog_projections.projections SET rebuild_request_id = ? WHERE name = ? AND rebuild_request_id <> ?",
+                          rebuildRequestId,
+                          name,
+                          rebuildRequestId)
+                      > 0;
+          if (session.executeSql(
+                  "UPDATE pinlog_projections.projections SET generation = ? WHERE name = ? AND generation <= ?",
+                  generation,
+                  name,
+                  generation)
+              == 0) {
             if (rebuild) {
               throw new SQLException("projection " + name + " is past generation " + generation);
             }
@@ -117,12 +146,22 @@ final class JdbcCatalog {
               """
               UPDATE pinlog_projections.builds SET state = 'obsolete'
               WHERE name = ? AND state = 'pending' AND (? OR version <> ? OR stream_type <> ?)
-              """, name, rebuild, manifest.getVersion(), manifest.getStreamType());
-          if (rebuild || session.queryLongs(
-              """
+              """,
+              name,
+              rebuild,
+              manifest.getVersion(),
+              manifest.getStreamType());
+          if (rebuild
+              || session
+                  .queryLongs(
+                      """
               SELECT build_id FROM pinlog_projections.builds
               WHERE name = ? AND state <> 'obsolete' AND version = ? AND stream_type = ?
-              """, name, manifest.getVersion(), manifest.getStreamType()).isEmpty()) {
+              """,
+                      name,
+                      manifest.getVersion(),
+                      manifest.getStreamType())
+                  .isEmpty()) {
             createBuild(plan);
           }
         });
@@ -133,8 +172,10 @@ final class JdbcCatalog {
     runFenced(
         () -> {
           long watermark = next.getCursor().getLowIndex();
-          List<String> states = session.queryRows(row -> row.getString(1),
-              """
+          List<String> states =
+              session.queryRows(
+                  row -> row.getString(1),
+                  """
               UPDATE pinlog_projections.checkpoints c
               SET progress = ?, watermark = ?, highest_index = ?,
                 watermark_time = CASE WHEN ? THEN to_timestamp(? / 1000.0) END
@@ -142,10 +183,19 @@ final class JdbcCatalog {
               WHERE b.build_id = c.build_id AND state <> 'obsolete'
                 AND c.build_id = ? AND group_id = ? AND progress = ?
               RETURNING state
-              """, next.toByteArray(), watermark, ProjectionRunner.getHighestIndex(next.getCursor()),
-              watermark > 0, next.getWatermarkTimeMs(), next.getBuildId(), ownership.groupId(), expected.toByteArray());
+              """,
+                  next.toByteArray(),
+                  watermark,
+                  ProjectionRunner.getHighestIndex(next.getCursor()),
+                  watermark > 0,
+                  next.getWatermarkTimeMs(),
+                  next.getBuildId(),
+                  ownership.groupId(),
+                  expected.toByteArray());
           if (!states.isEmpty()) {
-            session.executeStatements(states.contains("live") ? quoteLiveSchema() : getBuildSchema(next.getBuildId()), statements);
+            session.executeStatements(
+                states.contains("live") ? quoteLiveSchema() : getBuildSchema(next.getBuildId()),
+                statements);
           }
         });
   }
@@ -156,13 +206,17 @@ final class JdbcCatalog {
         () -> {
           for (long pendingId : listBuildIds("pending")) {
             long liveId = listBuildIds("live").getFirst();
-            if (session.queryLongs(
-                """
+            if (session
+                .queryLongs(
+                    """
                 SELECT group_id FROM pinlog_projections.checkpoints pending
                 JOIN pinlog_projections.checkpoints live USING (group_id)
                 WHERE pending.build_id = ? AND live.build_id = ?
                   AND pending.watermark < live.highest_index
-                """, pendingId, liveId).isEmpty()) {
+                """,
+                    pendingId,
+                    liveId)
+                .isEmpty()) {
               moveBuild(liveId, "obsolete", quoteLiveSchema(), getBuildSchema(liveId));
               moveBuild(pendingId, "live", getBuildSchema(pendingId), quoteLiveSchema());
             }
@@ -175,16 +229,21 @@ final class JdbcCatalog {
     runFenced(
         () -> {
           String schema = getBuildSchema(buildId);
-          List<String> views = session.queryRows(row -> row.getString(1),
-              """
+          List<String> views =
+              session.queryRows(
+                  row -> row.getString(1),
+                  """
               SELECT DISTINCT dependent.oid::regclass::text FROM pg_depend
               JOIN pg_rewrite ON classid = 'pg_rewrite'::regclass AND pg_rewrite.oid = objid
               JOIN pg_class dependent ON dependent.oid = ev_class
               JOIN pg_class used ON refclassid = 'pg_class'::regclass AND used.oid = refobjid
               WHERE used.relnamespace = to_regnamespace(?) AND dependent.relnamespace <> used.relnamespace
-              """, schema);
+              """,
+                  schema);
           if (!views.isEmpty()) {
-            throw new SQLException("the views %s read the replaced schema %s; recreate or drop them".formatted(views, schema));
+            throw new SQLException(
+                "the views %s read the replaced schema %s; recreate or drop them"
+                    .formatted(views, schema));
           }
           // A reader of the old tables postpones the drop, and must not delay the live build.
           session.executeSql(
@@ -195,14 +254,22 @@ final class JdbcCatalog {
                 DELETE FROM pinlog_projections.builds WHERE build_id = %d;
               EXCEPTION WHEN lock_not_available THEN NULL;
               END $$
-              """.formatted(schema, buildId));
+              """
+                  .formatted(schema, buildId));
         });
   }
 
   private void createBuild(BuildPlan plan) throws SQLException {
     boolean isFirst = listBuildIds("live").isEmpty();
-    long buildId = session.queryLongs("INSERT INTO pinlog_projections.builds VALUES (DEFAULT, ?, ?, ?, ?) RETURNING build_id",
-        name, isFirst ? "live" : "pending", manifest.getVersion(), manifest.getStreamType()).getFirst();
+    long buildId =
+        session
+            .queryLongs(
+                "INSERT INTO pinlog_projections.builds VALUES (DEFAULT, ?, ?, ?, ?) RETURNING build_id",
+                name,
+                isFirst ? "live" : "pending",
+                manifest.getVersion(),
+                manifest.getStreamType())
+            .getFirst();
     String schema = isFirst ? quoteLiveSchema() : getBuildSchema(buildId);
     // Fails if the schema exists, so a schema that Pinlog did not create is never dropped.
     session.executeSql(
@@ -212,29 +279,41 @@ final class JdbcCatalog {
         SELECT group_id, watermark, watermark_time,
           (extract(epoch FROM clock_timestamp() - watermark_time) * 1000)::bigint AS lag_ms
         FROM pinlog_projections.checkpoints WHERE build_id = %2$d
-        """.formatted(schema, buildId));
+        """
+            .formatted(schema, buildId));
     session.executeStatements(schema, plan.statements());
     for (Map.Entry<Integer, ProjectionBuild> entry : plan.checkpoints().entrySet()) {
-      session.executeSql("INSERT INTO pinlog_projections.checkpoints (build_id, group_id, progress) VALUES (?, ?, ?)",
-          buildId, entry.getKey(), entry.getValue().toBuilder().setBuildId(buildId).build().toByteArray());
+      session.executeSql(
+          "INSERT INTO pinlog_projections.checkpoints (build_id, group_id, progress) VALUES (?, ?, ?)",
+          buildId,
+          entry.getKey(),
+          entry.getValue().toBuilder().setBuildId(buildId).build().toByteArray());
     }
   }
 
-  private void moveBuild(long buildId, String state, String oldSchema, String newSchema) throws SQLException {
+  private void moveBuild(long buildId, String state, String oldSchema, String newSchema)
+      throws SQLException {
     session.executeSql("ALTER SCHEMA " + oldSchema + " RENAME TO " + newSchema);
-    session.executeSql("UPDATE pinlog_projections.builds SET state = ? WHERE build_id = ?", state, buildId);
+    session.executeSql(
+        "UPDATE pinlog_projections.builds SET state = ? WHERE build_id = ?", state, buildId);
   }
 
   private List<Long> listBuildIds(String state) throws SQLException {
-    return session.queryLongs("SELECT build_id FROM pinlog_projections.builds WHERE name = ? AND state = ?", name, state);
+    return session.queryLongs(
+        "SELECT build_id FROM pinlog_projections.builds WHERE name = ? AND state = ?", name, state);
   }
 
   private void runFenced(JdbcSession.Action action) {
     session.runInTransaction(
         () -> {
           // Two statements, so that the epoch comes from a snapshot taken after the lock wait.
-          session.executeSql("SELECT FROM pinlog_projections.projections WHERE name = ? FOR UPDATE", name);
-          List<Long> epochs = session.queryLongs("SELECT epoch FROM pinlog_projections.owners WHERE name = ? AND group_id = ?", name, ownership.groupId());
+          session.executeSql(
+              "SELECT FROM pinlog_projections.projections WHERE name = ? FOR UPDATE", name);
+          List<Long> epochs =
+              session.queryLongs(
+                  "SELECT epoch FROM pinlog_projections.owners WHERE name = ? AND group_id = ?",
+                  name,
+                  ownership.groupId());
           if (epochs.isEmpty()) {
             throw new SQLException("the checkpoints of projection " + name + " were deleted");
           }
@@ -248,7 +327,8 @@ final class JdbcCatalog {
   }
 
   private static ProjectionCheckpoint parseBuild(ResultSet row) throws SQLException {
-    ProjectionCheckpoint.Builder builds = ProjectionCheckpoint.newBuilder().setEpoch(row.getLong("epoch"));
+    ProjectionCheckpoint.Builder builds =
+        ProjectionCheckpoint.newBuilder().setEpoch(row.getLong("epoch"));
     try {
       switch (row.getString("state")) {
         case null -> {}

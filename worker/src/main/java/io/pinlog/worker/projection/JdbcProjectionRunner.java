@@ -1,6 +1,7 @@
 package io.pinlog.worker.projection;
 
 import static io.pinlog.client.Futures.await;
+
 import io.pinlog.api.PinlogException;
 import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.api.v1.GroupInfo;
@@ -21,7 +22,6 @@ import java.util.Optional;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.stream.Collectors;
 
-
 /**
  * Applies one partition's records to a PostgreSQL database, which holds the only checkpoint. Status
  * requests are answered from the last checkpoint that was read, so they work during an outage.
@@ -34,7 +34,11 @@ final class JdbcProjectionRunner extends ProjectionRunner {
   /** Whether the database has a build of the deployed version. Confined to the loop. */
   private boolean configured;
 
-  JdbcProjectionRunner(WorkerContext context, OwnedApplication ownership, ProjectionManifest manifest, JdbcSession session) {
+  JdbcProjectionRunner(
+      WorkerContext context,
+      OwnedApplication ownership,
+      ProjectionManifest manifest,
+      JdbcSession session) {
     super(context, ownership, manifest);
     catalog = new JdbcCatalog(session, ownership, manifest);
     loop.start();
@@ -48,7 +52,8 @@ final class JdbcProjectionRunner extends ProjectionRunner {
       refreshBuilds();
       loop.wakeUp();
     } else if (request.getOperationCase() != ProjectionRequest.OperationCase.OPERATION_NOT_SET) {
-      throw new PinlogException(ErrorCode.INVALID_ARGUMENT,
+      throw new PinlogException(
+          ErrorCode.INVALID_ARGUMENT,
           "The rows of projection %s are in SQL schema %s of database %s"
               .formatted(manifest.getName(), catalog.getLiveSchema(), manifest.getJdbcSecret()));
     } else if (!builds.hasLive() && loop.getLastError().isEmpty()) {
@@ -56,17 +61,22 @@ final class JdbcProjectionRunner extends ProjectionRunner {
     }
     ProjectionCheckpoint current = builds;
     // Without a checkpoint, no record is known to be applied, and the lag has no tighter bound.
-    ProjectionBuild live = current.hasLive() ? current.getLive() : createBuild(ownership.slots()).clearWatermarkTimeMs().build();
+    ProjectionBuild live =
+        current.hasLive()
+            ? current.getLive()
+            : createBuild(ownership.slots()).clearWatermarkTimeMs().build();
     return describeProgress(current, live)
         .setRebuilding(current.hasPending() || !matchesManifest(live))
-        .setSqlSchema(catalog.getLiveSchema()).build();
+        .setSqlSchema(catalog.getLiveSchema())
+        .build();
   }
 
   @Override
   void loadBuilds() {
     // The catalog tables may not exist before the first acquisition.
     if (builds.getEpoch() < ownership.epoch() || !loop.getLastError().isEmpty()) {
-      catalog.acquireOwnership(await(new ClusterClient(context.getExecutor()).getClusterMap()).getClusterId());
+      catalog.acquireOwnership(
+          await(new ClusterClient(context.getExecutor()).getClusterMap()).getClusterId());
     }
     refreshBuilds();
   }
@@ -88,7 +98,9 @@ final class JdbcProjectionRunner extends ProjectionRunner {
       catalog.switchBuilds();
       refreshBuilds();
     }
-    return Optional.of(builds).filter(ProjectionCheckpoint::hasPending).map(ProjectionCheckpoint::getPending);
+    return Optional.of(builds)
+        .filter(ProjectionCheckpoint::hasPending)
+        .map(ProjectionCheckpoint::getPending);
   }
 
   @Override
@@ -99,7 +111,9 @@ final class JdbcProjectionRunner extends ProjectionRunner {
     }
   }
 
-  /** Also commits an empty page, so that SQL readers can tell an idle projection from a stopped one. */
+  /**
+   * Also commits an empty page, so that SQL readers can tell an idle projection from a stopped one.
+   */
   private void applyPage(ProjectionBuild stored, Optional<ProjectionBuild> pending) {
     ProjectionBuild.Builder next = adoptRelease(stored).toBuilder();
     List<StreamChange> changes = readPage(next, pending, MAX_PAGE_RECORD_COUNT);
@@ -107,7 +121,9 @@ final class JdbcProjectionRunner extends ProjectionRunner {
     if (!changes.isEmpty()) {
       ProjectionDefinition definition = getDefinition(next.build());
       for (StreamChange change : changes) {
-        statements.addAll(context.runLogic(() -> definition.createStatements(change.getStreamId(), change.getRecord())));
+        statements.addAll(
+            context.runLogic(
+                () -> definition.createStatements(change.getStreamId(), change.getRecord())));
       }
     }
     catalog.commitPage(stored, next.build(), statements);
@@ -129,6 +145,9 @@ final class JdbcProjectionRunner extends ProjectionRunner {
     return new JdbcCatalog.BuildPlan(
         context.runLogic(definition::createSchemaStatements),
         await(new ClusterClient(context.getExecutor()).listPartitions()).stream()
-            .collect(Collectors.toMap(GroupInfo::getGroupId, partition -> createBuild(partition.getSlots()).build())));
+            .collect(
+                Collectors.toMap(
+                    GroupInfo::getGroupId,
+                    partition -> createBuild(partition.getSlots()).build())));
   }
 }

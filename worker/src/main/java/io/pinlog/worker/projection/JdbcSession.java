@@ -1,12 +1,15 @@
 package io.pinlog.worker.projection;
 
 import static java.util.Objects.requireNonNull;
+
 import com.google.common.collect.Lists;
 import io.pinlog.api.PinlogException;
 import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.engine.SqlStatement;
 import io.pinlog.worker.environment.NodeSecrets;
 import java.sql.Connection;
+import java.sql.Driver;
+import java.sql.DriverManager;
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.SQLException;
@@ -17,10 +20,7 @@ import java.util.Properties;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
-import java.sql.Driver;
-import java.sql.DriverManager;
 import org.slf4j.LoggerFactory;
-
 
 /**
  * A PostgreSQL connection that opens on demand and runs one transaction at a time. Any failure
@@ -70,7 +70,8 @@ final class JdbcSession implements AutoCloseable {
   }
 
   void runInTransaction(Action action) {
-    callInTransaction(() -> {
+    callInTransaction(
+        () -> {
           action.run();
           return true;
         });
@@ -90,7 +91,8 @@ final class JdbcSession implements AutoCloseable {
       if (LOCK_NOT_AVAILABLE.equals(e.getSQLState())) {
         terminateStalledSessions(e);
       }
-      throw new PinlogException(ErrorCode.UNAVAILABLE, "Database " + secretName + ": " + e.getMessage(), e);
+      throw new PinlogException(
+          ErrorCode.UNAVAILABLE, "Database " + secretName + ": " + e.getMessage(), e);
     } finally {
       if (!committed || closed) {
         abortConnection();
@@ -136,7 +138,9 @@ final class JdbcSession implements AutoCloseable {
       for (List<SqlStatement> pipeline : Lists.partition(statements, PIPELINE_STATEMENT_COUNT)) {
         List<@Nullable Object> parameters = new ArrayList<>();
         pipeline.forEach(statement -> parameters.addAll(statement.parameters()));
-        executeSql(pipeline.stream().map(SqlStatement::sql).collect(Collectors.joining("\n;")), parameters);
+        executeSql(
+            pipeline.stream().map(SqlStatement::sql).collect(Collectors.joining("\n;")),
+            parameters);
       }
     } catch (SQLException pipelineError) {
       // The error does not identify the statement, so they execute again one at a time.
@@ -172,7 +176,10 @@ final class JdbcSession implements AutoCloseable {
 
   private void openConnection() throws SQLException {
     String variable = NodeSecrets.getVariableName(secretName);
-    String url = NodeSecrets.findSecret(secretName).orElseThrow(() -> new SQLException(variable + " is not set on this node")).strip();
+    String url =
+        NodeSecrets.findSecret(secretName)
+            .orElseThrow(() -> new SQLException(variable + " is not set on this node"))
+            .strip();
     Driver driver;
     try {
       // The errors of DriverManager.getConnection would quote the URL, with its password.
@@ -195,7 +202,8 @@ final class JdbcSession implements AutoCloseable {
         SET default_transaction_isolation = 'read committed';
         SELECT set_config('synchronous_commit', 'on', false)
         WHERE current_setting('synchronous_commit') = 'off'
-        """.formatted(APPLICATION_NAME, IDLE_TIMEOUT));
+        """
+            .formatted(APPLICATION_NAME, IDLE_TIMEOUT));
     getConnection().setAutoCommit(false);
   }
 
@@ -212,7 +220,9 @@ final class JdbcSession implements AutoCloseable {
           WHERE application_name = ? AND usename = session_user AND datname = current_database()
             AND xact_start IS NOT NULL AND wait_event_type = 'Client'
             AND state_change < clock_timestamp() - ?::interval
-          """, APPLICATION_NAME, IDLE_TIMEOUT);
+          """,
+          APPLICATION_NAME,
+          IDLE_TIMEOUT);
     } catch (SQLException e) {
       lockTimeout.addSuppressed(e);
     }
@@ -228,7 +238,8 @@ final class JdbcSession implements AutoCloseable {
       try {
         current.abort(Runnable::run);
       } catch (SQLException e) {
-        LoggerFactory.getLogger(JdbcSession.class).warn("Cannot close the connection to database {}", secretName, e);
+        LoggerFactory.getLogger(JdbcSession.class)
+            .warn("Cannot close the connection to database {}", secretName, e);
       }
     }
   }

@@ -3,9 +3,6 @@ package io.pinlog.worker.projection;
 import static io.pinlog.client.Futures.await;
 import static java.util.Objects.requireNonNull;
 
-import java.util.LinkedHashMap;
-import java.util.Set;
-import java.util.HashSet;
 import io.pinlog.api.PinlogException;
 import io.pinlog.api.Protocol;
 import io.pinlog.api.StreamIds;
@@ -18,8 +15,11 @@ import io.pinlog.client.StoreClient;
 import io.pinlog.worker.extension.OwnedApplication;
 import io.pinlog.worker.extension.WorkerContext;
 import io.pinlog.worker.extension.WorkerExtension;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 
 /** Runs each application's projections in every partition where this worker owns it. */
@@ -119,7 +119,10 @@ public final class ProjectionExtension implements WorkerExtension {
   private ProjectionRunner startRunner(OwnedApplication ownership, ProjectionManifest manifest) {
     return manifest.getJdbcSecret().isEmpty()
         ? new RowProjectionRunner(context, ownership, manifest)
-        : new JdbcProjectionRunner(context, ownership, manifest,
+        : new JdbcProjectionRunner(
+            context,
+            ownership,
+            manifest,
             sessions.computeIfAbsent(manifest, key -> new JdbcSession(key.getJdbcSecret())));
   }
 }

@@ -1,6 +1,7 @@
 package io.pinlog.worker.projection;
 
 import static io.pinlog.client.Futures.await;
+
 import io.pinlog.api.PinlogException;
 import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.api.v1.ProjectionBuild;
@@ -22,7 +23,6 @@ import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
-
 
 /**
  * Feeds one partition's records to the live and the pending build of one projection, and reports
@@ -50,8 +50,12 @@ abstract class ProjectionRunner implements AutoCloseable {
     this.ownership = ownership;
     this.manifest = manifest;
     store = new StoreClient(context.getExecutor());
-    loop = new BackgroundLoop(context.getEnvironment(),
-            "projection-" + manifest.getName() + "-" + ownership.groupId(), MAX_POLL_INTERVAL, this::runIteration);
+    loop =
+        new BackgroundLoop(
+            context.getEnvironment(),
+            "projection-" + manifest.getName() + "-" + ownership.groupId(),
+            MAX_POLL_INTERVAL,
+            this::runIteration);
   }
 
   abstract ProjectionResponse handleRequest(ProjectionRequest request);
@@ -104,24 +108,33 @@ abstract class ProjectionRunner implements AutoCloseable {
    * Reads the records after the cursor of {@code build}, and moves that cursor past them. It does
    * not overtake a {@code pending} build that has caught up, so a switch never lowers a watermark.
    */
-  List<StreamChange> readPage(ProjectionBuild.Builder build, Optional<ProjectionBuild> pending, int maxRecordCount) {
+  List<StreamChange> readPage(
+      ProjectionBuild.Builder build, Optional<ProjectionBuild> pending, int maxRecordCount) {
     SubscriptionCursor cursor = build.getCursor();
     long readTimeMs = context.getEnvironment().getTimeMs();
     ReadChangesResponse page = readChanges(build.getStreamType(), cursor, maxRecordCount);
-    long maxIndex = pending.filter(other -> hasCaughtUp(other, cursor))
-        .map(other -> other.getCursor().getLowIndex()).orElse(Long.MAX_VALUE);
+    long maxIndex =
+        pending
+            .filter(other -> hasCaughtUp(other, cursor))
+            .map(other -> other.getCursor().getLowIndex())
+            .orElse(Long.MAX_VALUE);
     List<StreamChange> changes =
-        page.getChangesList().stream().filter(change -> change.getRecord().getLogIndex() <= maxIndex).toList();
+        page.getChangesList().stream()
+            .filter(change -> change.getRecord().getLogIndex() <= maxIndex)
+            .toList();
     if (getHighestIndex(page.getCursor()) > maxIndex) {
-      build.setCursor(cursor.toBuilder().setLowIndex(maxIndex).setHighIndex(maxIndex).clearLastKey())
+      build
+          .setCursor(cursor.toBuilder().setLowIndex(maxIndex).setHighIndex(maxIndex).clearLastKey())
           .setWatermarkTimeMs(pending.orElseThrow().getWatermarkTimeMs());
     } else if (page.getCaughtUp()) {
       build.setCursor(page.getCursor()).setWatermarkTimeMs(readTimeMs);
     } else {
       // A record gets its time before it commits, and the unread records commit no earlier.
       long lastTimeMs = changes.isEmpty() ? 0 : changes.getLast().getRecord().getTimeMs();
-      build.setCursor(page.getCursor())
-          .setWatermarkTimeMs(Math.max(build.getWatermarkTimeMs(), lastTimeMs <= readTimeMs ? lastTimeMs : 0));
+      build
+          .setCursor(page.getCursor())
+          .setWatermarkTimeMs(
+              Math.max(build.getWatermarkTimeMs(), lastTimeMs <= readTimeMs ? lastTimeMs : 0));
     }
     hasBacklog = !page.getCaughtUp();
     if (page.getChangesCount() > 0) {
@@ -162,12 +175,15 @@ abstract class ProjectionRunner implements AutoCloseable {
   }
 
   boolean matchesManifest(ProjectionBuild build) {
-    return build.getVersion() == manifest.getVersion() && build.getStreamType().equals(manifest.getStreamType());
+    return build.getVersion() == manifest.getVersion()
+        && build.getStreamType().equals(manifest.getStreamType());
   }
 
   /** Moves a build of the deployed version to the current release. Any other keeps its release. */
   ProjectionBuild adoptRelease(ProjectionBuild build) {
-    return matchesManifest(build) ? build.toBuilder().setRelease(ownership.deployment().getCurrentRelease()).build() : build;
+    return matchesManifest(build)
+        ? build.toBuilder().setRelease(ownership.deployment().getCurrentRelease()).build()
+        : build;
   }
 
   ProjectionDefinition getDefinition(ProjectionBuild build) {
@@ -185,8 +201,10 @@ abstract class ProjectionRunner implements AutoCloseable {
 
   static void checkEpoch(String name, OwnedApplication ownership, long storedEpoch) {
     if (storedEpoch > ownership.epoch()) {
-      throw new PinlogException(ErrorCode.UNAVAILABLE,
-          "Projection %s has moved from epoch %d to %d".formatted(name, ownership.epoch(), storedEpoch));
+      throw new PinlogException(
+          ErrorCode.UNAVAILABLE,
+          "Projection %s has moved from epoch %d to %d"
+              .formatted(name, ownership.epoch(), storedEpoch));
     }
   }
 
@@ -194,8 +212,14 @@ abstract class ProjectionRunner implements AutoCloseable {
     return pending.getCursor().getLowIndex() >= getHighestIndex(liveCursor);
   }
 
-  private ReadChangesResponse readChanges(String streamType, SubscriptionCursor cursor, int maxRecordCount) {
-    return await(store.readChanges(ReadChangesRequest.newBuilder().setCursor(cursor)
-                .addStreamTypes(streamType).setMaxRecordCount(maxRecordCount).build()));
+  private ReadChangesResponse readChanges(
+      String streamType, SubscriptionCursor cursor, int maxRecordCount) {
+    return await(
+        store.readChanges(
+            ReadChangesRequest.newBuilder()
+                .setCursor(cursor)
+                .addStreamTypes(streamType)
+                .setMaxRecordCount(maxRecordCount)
+                .build()));
   }
 }

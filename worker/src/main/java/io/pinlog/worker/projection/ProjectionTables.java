@@ -2,15 +2,13 @@ package io.pinlog.worker.projection;
 
 import static io.pinlog.client.Futures.await;
 
-import java.util.ArrayList;
-import java.util.stream.Collectors;
-import io.pinlog.api.v1.ProjectionBuild;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.pinlog.api.PinlogException;
 import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.api.v1.KeyValue;
 import io.pinlog.api.v1.ListRowsRequest;
+import io.pinlog.api.v1.ProjectionBuild;
 import io.pinlog.api.v1.ProjectionCheckpoint;
 import io.pinlog.api.v1.ProjectionRow;
 import io.pinlog.api.v1.ReadValuesRequest;
@@ -19,11 +17,13 @@ import io.pinlog.api.v1.WriteValuesRequest;
 import io.pinlog.client.StoreClient;
 import io.pinlog.worker.extension.OwnedApplication;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.stream.Collectors;
 
 /**
  * One partition's checkpoint and rows of a projection. Both are in one table, so one write commits
@@ -53,17 +53,25 @@ final class ProjectionTables {
 
   /** Returns every projection of the application that has ever had rows in the partition. */
   static List<String> listRegisteredNames(StoreClient store, OwnedApplication ownership) {
-    return readEntries(store, ownership, ReadValuesRequest.newBuilder().setTable(getRegistryTable(ownership)))
-        .stream().map(entry -> entry.getKey().toStringUtf8()).toList();
+    return readEntries(
+            store, ownership, ReadValuesRequest.newBuilder().setTable(getRegistryTable(ownership)))
+        .stream()
+        .map(entry -> entry.getKey().toStringUtf8())
+        .toList();
   }
 
   /** Records the name, so that the rows can be found once the projection is no longer deployed. */
   void registerName() {
-    await(store.writeValues(ownership.groupId(),
-        createWrite(getRegistryTable(ownership))
-            .addEntries(KeyValue.newBuilder().setSlot(ownership.slots().getStart())
-                .setKey(ByteString.copyFromUtf8(name)).setValue(ByteString.copyFromUtf8(table)))
-            .build()));
+    await(
+        store.writeValues(
+            ownership.groupId(),
+            createWrite(getRegistryTable(ownership))
+                .addEntries(
+                    KeyValue.newBuilder()
+                        .setSlot(ownership.slots().getStart())
+                        .setKey(ByteString.copyFromUtf8(name))
+                        .setValue(ByteString.copyFromUtf8(table)))
+                .build()));
   }
 
   /** Like {@link #readCheckpoint}, but fails if a later owner has written the checkpoint. */
@@ -83,12 +91,16 @@ final class ProjectionTables {
     if (!page.hasMore()) {
       next.clearObsoleteBuildIds().addAllObsoleteBuildIds(buildIds.subList(1, buildIds.size()));
     }
-    return page.rows().stream().collect(Collectors.toMap(ProjectionRow::getKey, row -> Optional.empty()));
+    return page.rows().stream()
+        .collect(Collectors.toMap(ProjectionRow::getKey, row -> Optional.empty()));
   }
 
   /** Build IDs only increase, so that a new build never has rows. */
   static long getNextBuildId(ProjectionCheckpoint checkpoint) {
-    return 1 + Math.max(checkpoint.getLastDiscardedBuildId(), Math.max(checkpoint.getLive().getBuildId(), checkpoint.getPending().getBuildId()));
+    return 1
+        + Math.max(
+            checkpoint.getLastDiscardedBuildId(),
+            Math.max(checkpoint.getLive().getBuildId(), checkpoint.getPending().getBuildId()));
   }
 
   static void discardPendingBuild(ProjectionCheckpoint.Builder next) {
@@ -130,7 +142,8 @@ final class ProjectionTables {
     ReadValuesRequest.Builder request = ReadValuesRequest.newBuilder().setTable(table);
     keys.forEach(key -> request.addKeys(createEntry(buildId, key)));
     Map<String, ByteString> rows = new HashMap<>();
-    readEntries(store, ownership, request).forEach(entry -> rows.put(decodeRowKey(entry), entry.getValue()));
+    readEntries(store, ownership, request)
+        .forEach(entry -> rows.put(decodeRowKey(entry), entry.getValue()));
     return rows;
   }
 
@@ -175,7 +188,7 @@ final class ProjectionTables {
       expectedEntry.setValue(expected.toByteString());
     }
     WriteValuesRequest.Builder request =
-createWrite(table)
+        createWrite(table)
             .addExpectedEntries(expectedEntry)
             .addEntries(createEntry(CHECKPOINT_BUILD_ID, "").setValue(next.toByteString()));
     rows.forEach(
@@ -188,8 +201,10 @@ createWrite(table)
   }
 
   private WriteValuesRequest.Builder createWrite(String tableName) {
-    return WriteValuesRequest.newBuilder().setApplication(ownership.deployment().getApplication())
-        .setOwner(owner).setTable(tableName);
+    return WriteValuesRequest.newBuilder()
+        .setApplication(ownership.deployment().getApplication())
+        .setOwner(owner)
+        .setTable(tableName);
   }
 
   private static List<KeyValue> readEntries(

@@ -11,7 +11,6 @@ import java.time.Duration;
 import java.util.Map;
 import java.util.Optional;
 
-
 /** Deletes one partition's rows of the projections that a deployment no longer has, then stops. */
 final class RowCleaner implements AutoCloseable {
   private final WorkerContext context;
@@ -21,8 +20,12 @@ final class RowCleaner implements AutoCloseable {
   RowCleaner(WorkerContext context, OwnedApplication ownership) {
     this.context = context;
     this.ownership = ownership;
-    loop = new BackgroundLoop(context.getEnvironment(), "projection-cleaner-" + ownership.groupId(),
-        ProjectionRunner.MAX_POLL_INTERVAL, this::deleteRemovedProjections);
+    loop =
+        new BackgroundLoop(
+            context.getEnvironment(),
+            "projection-cleaner-" + ownership.groupId(),
+            ProjectionRunner.MAX_POLL_INTERVAL,
+            this::deleteRemovedProjections);
     loop.start();
   }
 
@@ -35,7 +38,8 @@ final class RowCleaner implements AutoCloseable {
     StoreClient store = new StoreClient(context.getExecutor());
     for (String name : ProjectionTables.listRegisteredNames(store, ownership)) {
       if (ownership.deployment().getProjectionsList().stream()
-          .noneMatch(manifest -> manifest.getName().equals(name) && manifest.getJdbcSecret().isEmpty())) {
+          .noneMatch(
+              manifest -> manifest.getName().equals(name) && manifest.getJdbcSecret().isEmpty())) {
         deleteRows(new ProjectionTables(store, context.getOwner(), ownership, name));
       }
     }
@@ -47,11 +51,15 @@ final class RowCleaner implements AutoCloseable {
   private void deleteRows(ProjectionTables tables) {
     ProjectionCheckpoint stored = tables.readOwnedCheckpoint();
     while (stored.getVersion() != 0 || stored.getObsoleteBuildIdsCount() > 0) {
-      ProjectionCheckpoint.Builder next = stored.toBuilder().setEpoch(ownership.epoch()).clearVersion();
+      ProjectionCheckpoint.Builder next =
+          stored.toBuilder().setEpoch(ownership.epoch()).clearVersion();
       if (stored.getVersion() != 0) {
         ProjectionTables.discardPendingBuild(next);
-        ProjectionTables.replaceLiveBuild(next,
-            ProjectionBuild.newBuilder().setBuildId(ProjectionTables.getNextBuildId(stored)).build());
+        ProjectionTables.replaceLiveBuild(
+            next,
+            ProjectionBuild.newBuilder()
+                .setBuildId(ProjectionTables.getNextBuildId(stored))
+                .build());
       }
       long buildId = next.getObsoleteBuildIds(0);
       Map<String, Optional<ByteString>> deletions = tables.planDeletion(next);

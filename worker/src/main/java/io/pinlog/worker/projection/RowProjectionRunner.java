@@ -1,6 +1,7 @@
 package io.pinlog.worker.projection;
 
 import static java.util.Objects.requireNonNull;
+
 import com.google.protobuf.ByteString;
 import io.pinlog.api.PinlogException;
 import io.pinlog.api.v1.ErrorCode;
@@ -28,9 +29,6 @@ import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
-
-
-
 /**
  * Keeps one partition's rows of one projection current, and answers reads of them.
  *
@@ -53,7 +51,8 @@ final class RowProjectionRunner extends ProjectionRunner {
   /** A checkpoint that was stored, with cursors advanced over entries that had no records. */
   private volatile ProjectionCheckpoint checkpoint = ProjectionCheckpoint.getDefaultInstance();
 
-  RowProjectionRunner(WorkerContext context, OwnedApplication ownership, ProjectionManifest manifest) {
+  RowProjectionRunner(
+      WorkerContext context, OwnedApplication ownership, ProjectionManifest manifest) {
     super(context, ownership, manifest);
     tables = new ProjectionTables(store, context.getOwner(), ownership, manifest.getName());
     nextReadinessCheckNanos = context.getEnvironment().getNanoTime();
@@ -105,7 +104,8 @@ final class RowProjectionRunner extends ProjectionRunner {
     throw new PinlogException(
         ErrorCode.CONFLICT,
         "Expected version %d of projection %s in partition %d, found %d"
-            .formatted(version, manifest.getName(), ownership.groupId(), current.getLive().getVersion()));
+            .formatted(
+                version, manifest.getName(), ownership.groupId(), current.getLive().getVersion()));
   }
 
   private Collection<ProjectionRow> mergeRows(ProjectionBuild build, List<ProjectionRow> rows) {
@@ -187,7 +187,9 @@ final class RowProjectionRunner extends ProjectionRunner {
     Waits.awaitCompletion(context.getEnvironment(), status, STATUS_TIMEOUT);
     return status.state() == Future.State.SUCCESS
         && status.resultNow().getPartitionsList().stream()
-            .allMatch(partition -> partition.getVersion() == version || partition.getReadyVersion() == version);
+            .allMatch(
+                partition ->
+                    partition.getVersion() == version || partition.getReadyVersion() == version);
   }
 
   @Override
@@ -219,14 +221,16 @@ final class RowProjectionRunner extends ProjectionRunner {
     if (rowBytes > TARGET_COMMIT_BYTES && changes.size() > 1) {
       pageRecordCount = changes.size() / 2;
       applyPage(selectBuild, pending);
-return;
+      return;
     } else if (rowBytes < TARGET_COMMIT_BYTES / 2) {
       pageRecordCount = Math.min(2 * pageRecordCount, MAX_PAGE_RECORD_COUNT);
     }
     commitRows(next, buildId, rows);
   }
 
-  /** Another version or stream type gets a pending build. Another slot range starts with no rows. */
+  /**
+   * Another version or stream type gets a pending build. Another slot range starts with no rows.
+   */
   @Override
   void loadBuilds() {
     if (storedCheckpoint != null) {
@@ -281,6 +285,8 @@ return;
   }
 
   private ProjectionBuild createNextBuild(ProjectionCheckpoint previous) {
-    return createBuild(ownership.slots()).setBuildId(ProjectionTables.getNextBuildId(previous)).build();
+    return createBuild(ownership.slots())
+        .setBuildId(ProjectionTables.getNextBuildId(previous))
+        .build();
   }
 }

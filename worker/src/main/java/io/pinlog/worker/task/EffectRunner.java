@@ -2,7 +2,6 @@ package io.pinlog.worker.task;
 
 import static java.util.Objects.requireNonNull;
 
-import io.pinlog.worker.environment.NodeSecrets;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.github.benmanes.caffeine.cache.LoadingCache;
 import com.google.protobuf.ByteString;
@@ -14,6 +13,7 @@ import io.pinlog.api.v1.Task;
 import io.pinlog.engine.EffectDefinition;
 import io.pinlog.engine.Inputs;
 import io.pinlog.sdk.NonRetryableException;
+import io.pinlog.worker.environment.NodeSecrets;
 import io.pinlog.worker.environment.WorkerEnvironment;
 import io.pinlog.worker.logic.LogicWatchdog;
 import io.pinlog.worker.logic.ReleaseCache;
