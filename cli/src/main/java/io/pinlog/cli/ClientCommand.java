@@ -24,6 +24,8 @@ public abstract class ClientCommand implements Callable<Integer> {
   @Option(names = "--json", description = "Print the result as JSON.")
   private boolean json;
 
+  private boolean resultPrinted;
+
   /** Runs the command. It fails by throwing, normally a {@code PinlogException}. */
   protected abstract void runCommand(PinlogClient client) throws Exception;
 
@@ -49,11 +51,16 @@ public abstract class ClientCommand implements Callable<Integer> {
 
   /** Prints {@code jsonValue} with {@code --json}, and {@code text} otherwise. */
   protected final void printResult(Object jsonValue, String text) {
+    resultPrinted = true;
     if (json) {
       JsonOutput.printJson(jsonValue);
     } else {
       System.out.println(text);
     }
+  }
+
+  final boolean hasPrintedResult() {
+    return resultPrinted;
   }
 
   protected final void printProgress(String message) {

@@ -54,7 +54,10 @@ public final class Main {
     if (failure.getCode() == ErrorCode.INTERNAL) {
       LoggerFactory.getLogger(Main.class).error("Command failed", error);
     }
-    if (command.getParseResult().hasMatchedOption("--json")) {
+    // A second document would make standard output invalid JSON.
+    boolean resultPrinted =
+        command.getCommand() instanceof ClientCommand client && client.hasPrintedResult();
+    if (!resultPrinted && command.getParseResult().hasMatchedOption("--json")) {
       JsonOutput.printJson(
           new FailureJson(
               failure.getCode(), failure.getFailure().getMessage(), failure.isRetryable()));

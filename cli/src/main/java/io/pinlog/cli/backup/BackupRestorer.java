@@ -93,7 +93,7 @@ final class BackupRestorer {
         .equals(manifest.getPartitionsList().stream().map(PartitionBackup::getSlots).toList())) {
       throw new PinlogException(
           ErrorCode.CONFLICT,
-          "Expected a cluster with %d partitions, found %d; create one with `pinlog cluster init --partitions %d`"
+          "Expected a cluster with %d partitions, found %d; create one with `--partitions %d` in `pinlog cluster init` or `pinlog cluster start`"
               .formatted(
                   manifest.getPartitionsCount(), partitions.size(), manifest.getPartitionsCount()));
     }

@@ -17,6 +17,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
@@ -26,8 +27,13 @@ import picocli.CommandLine.Option;
     description =
         "Start a cluster of local processes, or restart a stopped one, and return when it is ready.")
 public final class StartCommand implements Callable<Integer> {
-  @Option(names = "--nodes", paramLabel = "N", description = "Default: ${DEFAULT-VALUE}.")
-  private int nodeCount = 3;
+  private static final int DEFAULT_NODE_COUNT = 3;
+
+  @Option(
+      names = "--nodes",
+      paramLabel = "N",
+      description = "Default: " + DEFAULT_NODE_COUNT + ", or the size of the cluster in DIR.")
+  private @Nullable Integer requestedNodeCount;
 
   @Option(
       names = "--data-dir",
@@ -44,6 +50,12 @@ public final class StartCommand implements Callable<Integer> {
   private int basePort = Addresses.parseAddress(Protocol.DEFAULT_ADDRESS).getPort();
 
   @Option(
+      names = "--partitions",
+      paramLabel = "N",
+      description = "The partition count of a new cluster, as in `cluster init`.")
+  private int partitionCount;
+
+  @Option(
       names = "--secure",
       description = "Require TLS and tokens. Writes ca.pem and admin.token to DIR/security.")
   private boolean secure;
@@ -53,9 +65,11 @@ public final class StartCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
+    int nodeCount = resolveNodeCount();
     LocalClusterOptions options =
         new LocalClusterOptions(directory)
             .setNodeCount(nodeCount)
+            .setPartitionCount(partitionCount)
             .setBasePort(basePort)
             .setSmallJvms(SmallJvms.isOversubscribed(nodeCount));
     configureSecurity(options);
@@ -69,6 +83,15 @@ public final class StartCommand implements Callable<Integer> {
     clusterFile.nodes().forEach(node -> table.addRow(node.id(), node.address(), node.pid()));
     System.out.println(table);
     return 0;
+  }
+
+  private int resolveNodeCount() {
+    if (requestedNodeCount != null) {
+      return requestedNodeCount;
+    }
+    return ClusterFile.existsIn(directory)
+        ? ClusterFile.readFrom(directory).nodes().size()
+        : DEFAULT_NODE_COUNT;
   }
 
   /** A cluster that was created with {@code --secure} stays secured when it is restarted. */

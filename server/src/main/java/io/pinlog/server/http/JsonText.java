@@ -5,6 +5,7 @@ import com.fasterxml.jackson.core.JsonParseException;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.core.exc.StreamConstraintsException;
+import com.fasterxml.jackson.core.io.JsonEOFException;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.google.protobuf.ByteString;
 import io.pinlog.api.PinlogException;
@@ -60,10 +61,12 @@ final class JsonText {
       throw new PinlogException(ErrorCode.LIMIT_EXCEEDED, "JSON: " + e.getOriginalMessage(), e);
     } catch (JsonProcessingException e) {
       JsonLocation location = e.getLocation();
+      String reason =
+          e instanceof JsonEOFException ? "unexpected end of input" : e.getOriginalMessage();
       throw new PinlogException(
           ErrorCode.INVALID_ARGUMENT,
           "Malformed JSON at line %d, column %d: %s"
-              .formatted(location.getLineNr(), location.getColumnNr(), e.getOriginalMessage()),
+              .formatted(location.getLineNr(), location.getColumnNr(), reason),
           e);
     } catch (IOException e) {
       throw new UncheckedIOException(e);

@@ -59,7 +59,7 @@ class InputFieldsTest {
       textBlock =
           """
           [] | Expected a JSON object
-          {"type":"T" | Malformed JSON at line 1
+          {"type":"T" | Malformed JSON at line 1, column 12: unexpected end of input
           {"type":"T"} {} | second one
           {"type":"T","type":"U"} | more than once
           {"Type":"T"} | Field "Type" is unknown

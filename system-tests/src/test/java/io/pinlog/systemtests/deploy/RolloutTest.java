@@ -68,11 +68,13 @@ class RolloutTest {
     ApplicationState takenOver = application.readState();
     assertThat(await(deploys.deployTakeover(refactored)).getUnchanged()).isTrue();
     assertThatThrownBy(() -> await(deploys.deployTakeover(divergent)))
-        .hasMessageContainingAll("refusals/7 at position 1", "{\"value\":14}", "{\"value\":1}");
+        .hasMessageContainingAll(
+            "refusals/7 at position 1", "{\"value\":14}", "{\"value\":1}", "a new logic version");
     CliProcess.Result replay =
         CLUSTER.runCommand("replay", "--jar", divergent.toString(), "--json");
     assertThat(replay.exitCode()).isNotZero();
     assertThat(replay.output())
+        .hasLineCount(1)
         .startsWith("{\"streamCount\":50,\"recordCount\":49,\"mismatchCount\":1,");
     assertThat(application.readState()).isEqualTo(takenOver);
 

@@ -152,8 +152,9 @@ public final class RolloutTransitions {
             : "The takeover of generation %d cannot be finalized, and nothing has changed. "
                 .formatted(state.getTakeoverGeneration());
     String advice =
-        "\nIf no release can replay this stream, cancel it"
-            + (preparing ? "." : " and run `pinlog finalize --skip-unreplayable`.");
+        preparing
+            ? "\nFix the release, or give new behavior a new logic version. If no release can replay this stream, cancel it."
+            : "\nIf no release can replay this stream, cancel it and run `pinlog finalize --skip-unreplayable`.";
     return failRollout(
         updated, cause.toBuilder().setMessage(summary + cause.getMessage() + advice).build());
   }

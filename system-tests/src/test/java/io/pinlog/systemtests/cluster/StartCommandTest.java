@@ -1,0 +1,51 @@
+package io.pinlog.systemtests.cluster;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.pinlog.harness.cluster.CliProcess;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Map;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class StartCommandTest {
+  private final Path directory;
+
+  StartCommandTest(@TempDir Path directory) {
+    this.directory = directory;
+  }
+
+  @AfterEach
+  void stopCluster() {
+    runCommand("cluster", "stop", "--data-dir=" + directory);
+  }
+
+  @Test
+  void existingClusterKeepsItsNodeAndPartitionCounts() {
+    String directoryOption = "--data-dir=" + directory;
+    runCommand("cluster", "start", directoryOption, "--nodes=1", "--partitions=4", "--base-port=0")
+        .requireSuccess();
+
+    JsonNode nodes =
+        runCommand("cluster", "start", directoryOption, "--json")
+            .requireSuccess()
+            .parseJson()
+            .path("nodes");
+    assertThat(nodes).hasSize(1);
+    String address = nodes.path(0).path("address").asText();
+    JsonNode status =
+        runCommand("cluster", "status", "--address", address, "--json")
+            .requireSuccess()
+            .parseJson();
+    assertThat(status.path("groups")).as("4 partitions and the metadata group").hasSize(5);
+    assertThat(runCommand("cluster", "start", directoryOption, "--nodes=3").errorOutput())
+        .contains("expected a cluster of 3 nodes, found one of 1");
+  }
+
+  private CliProcess.Result runCommand(String... arguments) {
+    return new CliProcess(directory, Map.of(), arguments).awaitResult(Duration.ofMinutes(5));
+  }
+}
