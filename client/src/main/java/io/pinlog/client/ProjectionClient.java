@@ -160,17 +160,24 @@ public final class ProjectionClient {
   }
 
   private CompletableFuture<ProjectionView> readView(ProjectionRequest request, int maxRowCount) {
-    // A conflict means that a partition switched versions between two requests of the read.
-    CompletableFuture<ProjectionView> view = readPartitions(request, maxRowCount);
-    for (int attempt = 1; attempt < MAX_READ_ATTEMPT_COUNT; attempt++) {
-      view =
-          view.exceptionallyCompose(
-              error ->
-                  PinlogException.from(error).getCode() == ErrorCode.CONFLICT
-                      ? readPartitions(request, maxRowCount)
-                      : CompletableFuture.failedFuture(error));
-    }
-    return view;
+    return readView(request, maxRowCount, 1);
+  }
+
+  /** A conflict means that a partition switched versions between two requests of the read. */
+  private CompletableFuture<ProjectionView> readView(
+      ProjectionRequest request, int maxRowCount, int attempt) {
+    return readPartitions(request, maxRowCount)
+        .exceptionallyCompose(
+            error -> {
+              PinlogException failure = PinlogException.from(error);
+              if (failure.getCode() != ErrorCode.CONFLICT) {
+                throw failure;
+              } else if (attempt == MAX_READ_ATTEMPT_COUNT) {
+                throw new PinlogException(
+                    ErrorCode.UNAVAILABLE, failure.getFailure().getMessage(), failure);
+              }
+              return readView(request, maxRowCount, attempt + 1);
+            });
   }
 
   private CompletableFuture<ProjectionView> readPartitions(
@@ -217,7 +224,7 @@ public final class ProjectionClient {
             .orElseThrow(
                 () ->
                     new PinlogException(
-                        ErrorCode.UNAVAILABLE,
+                        ErrorCode.CONFLICT,
                         "Projection "
                             + request.getName()
                             + " has different versions on its partitions during a deploy"));
