@@ -102,3 +102,40 @@ One functional run, not a benchmark: three local nodes on a 32-core machine with
 1M rows, about 10,000 changes/s, the importer in a 400 MiB heap, and a stream type without workflows.
 Cutover began at a lag of 10 s and took about 5 s. The longest fence was 125 ms, and the audit against
 the writers' record found nothing lost, duplicated or reordered.
+
+## Benchmarks
+
+`scripts/bench import` at 3f61f99 (the 10M runs with the simulator's environment added): three local
+nodes, PostgreSQL 15 and the load generators on one 32-core EPYC VM, 15,000 changes/s and 10,000
+steps/s. Nothing has been tuned or profiled. No run that finished had a violation.
+
+| `--cases LIMITED` | 10M rows, one run, load average 42–65 | 2M rows, three runs, idle machine |
+|---|---|---|
+| Copy | 98,579 rows/s | 91,181–94,634 |
+| Lag at the cutover | 10.7 s | 10.7–11.1 s |
+| Longest fence | 152 ms | 87–165 ms |
+| Longest unwritable time of a probed claim | 241 ms | 205–301 ms |
+| Other workflows' p99 before the import | 11 ms | 10–22 ms |
+| Their p99 during it (goal 25 ms) | 88 ms | 84–119 ms |
+
+| `--cases UNTHROTTLED`, one run each, load average above 40 | 10M rows | 1M rows, `--rate 3000 --backlog 300000` |
+|---|---|---|
+| Copy (goal 600,000 rows/s); Debezium, reading only | 88,264; 192,934 | 74,553; 104,067 |
+| Feed (goal 100,000 changes/s); Debezium | 27,123; 47,002 | 56,661; 20,927 |
+| Importer: live heap, peak RSS | 13 MiB, 1,150 MiB | 15 MiB, 1,076 MiB |
+| Store | 300 MiB, 2,929 MiB | 114 MiB, 1,852 MiB |
+| Worker | 26 MiB, 959 MiB | 29 MiB, 1,089 MiB |
+| PostgreSQL CPU per change without and with the trigger | 148–163 µs, 238–274 µs | 140–162 µs, 232–344 µs |
+
+Three unthrottled runs on the idle machine exceeded their 130 s limit and gave no figures.
+
+Removing the limit does not speed the copy up, and raises the workflows' p99 to 636 ms. That points to the
+partitions' apply path, which import batches share with steps, and not to the source. The store's growth
+is probably its bounded head cache and RocksDB budget filling; a larger run must confirm that. Try
+next: fewer slices in flight (128 now), and a copy rate that backs off with the partitions' latency.
+
+## Simulation
+
+1,500 seeds of `scripts/simulate --imports` pass, and all 8 mutants are detected. It showed that a
+workflow can create a stream under the prefix between an import's registration and its first
+acquisition. The partition then refuses the import, so nothing is lost, but it needs another prefix.

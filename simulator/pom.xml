@@ -24,6 +24,10 @@
     </dependency>
     <dependency>
       <groupId>io.pinlog</groupId>
+      <artifactId>pinlog-importer</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.pinlog</groupId>
       <artifactId>pinlog-testkit</artifactId>
     </dependency>
     <dependency>

@@ -10,6 +10,7 @@ import io.pinlog.harness.cluster.TemporaryDirectory;
 import io.pinlog.harness.load.Violations;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.concurrent.Callable;
@@ -60,7 +61,8 @@ public abstract class Scenario implements Callable<Integer> {
   @Override
   public final Integer call() throws Exception {
     Violations violations = new Violations();
-    Map<String, Object> results = new LinkedHashMap<>(Map.of("seed", seed));
+    Map<String, Object> results =
+        Collections.synchronizedMap(new LinkedHashMap<>(Map.of("seed", seed)));
     try (TemporaryDirectory directory = new TemporaryDirectory(parentDirectory, "pinlog-bench-");
         LocalCluster cluster = address == null ? startCluster(directory.getPath()) : null) {
       String addresses = cluster == null ? String.valueOf(address) : cluster.getAddresses();

@@ -31,6 +31,11 @@ public record ScenarioRun(
         new CounterWorkload(client, keyPrefix, streamCount, seed), seed, violations);
   }
 
+  public ScenarioRun withClient(PinlogClient otherClient) {
+    return new ScenarioRun(
+        otherClient, addresses, localCluster, directory, seed, keyPrefix, violations, results);
+  }
+
   public void putResult(String name, Object value) {
     results.put(name, value instanceof Double number ? Math.round(number * 1e3) / 1e3 : value);
   }

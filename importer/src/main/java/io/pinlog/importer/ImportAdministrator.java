@@ -13,8 +13,9 @@ import io.pinlog.api.v1.ImportCommand;
 import io.pinlog.api.v1.ImportNamespace;
 import io.pinlog.api.v1.ImportPhase;
 import io.pinlog.api.v1.ImportProgress;
-import io.pinlog.importer.connector.ChangeSources;
 import io.pinlog.importer.cutover.AttemptResolver;
+import io.pinlog.importer.environment.ImportEnvironment;
+import io.pinlog.importer.environment.SystemImportEnvironment;
 import io.pinlog.importer.source.ChangeSource;
 import io.pinlog.importer.source.Fence;
 import io.pinlog.importer.state.BucketClient;
@@ -32,6 +33,7 @@ public final class ImportAdministrator {
 
   private static final int MAX_RECORDED_ACTIONS = 100;
 
+  private final ImportEnvironment environment;
   private final ImportRegistry registry;
   private final ImportNamespace namespace;
   private final String name;
@@ -39,15 +41,20 @@ public final class ImportAdministrator {
 
   /** Throws {@code NOT_FOUND} if no importer has created the import yet. */
   public ImportAdministrator(RequestExecutor executor, String name) {
+    this(SystemImportEnvironment.INSTANCE, executor, name);
+  }
+
+  public ImportAdministrator(ImportEnvironment environment, RequestExecutor executor, String name) {
+    this.environment = environment;
     this.registry = new ImportRegistry(executor);
     this.namespace = registry.getDefinition(name).getNamespace();
     this.name = name;
-    this.buckets = new BucketClient(executor, namespace);
+    this.buckets = new BucketClient(environment, executor, namespace);
   }
 
   public ImportStatus getStatus() {
     ImportProgress progress = registry.getProgress(name);
-    try (ChangeSource source = ChangeSources.createSource(namespace)) {
+    try (ChangeSource source = environment.createSource(namespace)) {
       return ImportStatus.create(
           namespace,
           progress,
@@ -72,7 +79,7 @@ public final class ImportAdministrator {
         throw new PinlogException(
             status.failure().code(), "The importer has stopped: " + status.failure().message());
       }
-      Thread.sleep(POLL_INTERVAL);
+      environment.sleepFor(POLL_INTERVAL);
     }
   }
 
@@ -101,7 +108,7 @@ public final class ImportAdministrator {
 
   /** Asks the importer to cut the first {@code bucketCount} buckets over once they are copied. */
   public void requestCutover(int bucketCount) {
-    try (ChangeSource source = ChangeSources.createSource(namespace)) {
+    try (ChangeSource source = environment.createSource(namespace)) {
       if (source.getFence() instanceof Fence.Manual && bucketCount != namespace.getBucketCount()) {
         throw new PinlogException(
             ErrorCode.INVALID_ARGUMENT,
@@ -120,7 +127,7 @@ public final class ImportAdministrator {
         progress -> {
           if (progress.getPhase() != ImportPhase.IMPORT_PHASE_COMPLETED) {
             requireInProgress(progress.getPhase());
-            recordAction(progress, "cutover")
+            recordAction(progress, "cutover", environment)
                 .setPhase(ImportPhase.IMPORT_PHASE_CUTTING_OVER)
                 .setCutoverBucketCount(Math.max(bucketCount, progress.getCutoverBucketCount()));
           }
@@ -137,7 +144,7 @@ public final class ImportAdministrator {
         name,
         progress -> {
           requireInProgress(progress.getPhase());
-          recordAction(progress, action)
+          recordAction(progress, action, environment)
               .setPhase(ImportPhase.IMPORT_PHASE_IMPORTING)
               .clearCutoverBucketCount()
               .clearWaitingFor();
@@ -197,7 +204,7 @@ public final class ImportAdministrator {
               throw createConflict(
                   "has buckets that are cut over; run pinlog import rollback first");
             }
-            recordAction(progress, "abandon")
+            recordAction(progress, "abandon", environment)
                 .setPhase(ImportPhase.IMPORT_PHASE_ABANDONED)
                 .clearLagMs()
                 .clearSpooledChangeCount()
@@ -212,7 +219,7 @@ public final class ImportAdministrator {
                         state.getBucket(),
                         ImportCommand.newBuilder()
                             .setAbandonGeneration(namespace.getGeneration()))));
-    try (ChangeSource source = ChangeSources.createSource(namespace)) {
+    try (ChangeSource source = environment.createSource(namespace)) {
       source.removeFeed();
       source.removeFence();
     }
@@ -220,25 +227,24 @@ public final class ImportAdministrator {
 
   private CompletableFuture<Optional<PinlogException>> rollBackBucket(BucketState state) {
     FenceAttempt.Builder attempt =
-        FenceAttempt.newBuilder()
-            .setAttempt(state.getAttempt())
-            .setTimeMs(System.currentTimeMillis());
+        FenceAttempt.newBuilder().setAttempt(state.getAttempt()).setTimeMs(environment.getTimeMs());
     return buckets
         .sendCommand(state.getBucket(), ImportCommand.newBuilder().setRollback(attempt))
         .handle((_, error) -> Optional.ofNullable(error).map(PinlogException::from));
   }
 
   /** The node that receives the write adds the name of the caller's token. */
-  static ImportProgress.Builder recordAction(ImportProgress.Builder progress, String action) {
+  static ImportProgress.Builder recordAction(
+      ImportProgress.Builder progress, String action, ImportEnvironment environment) {
     if (progress.getActionsCount() >= MAX_RECORDED_ACTIONS) {
       progress.removeActions(0);
     }
     return progress.addActions(
-        ImportAction.newBuilder().setAction(action).setTimeMs(System.currentTimeMillis()));
+        ImportAction.newBuilder().setAction(action).setTimeMs(environment.getTimeMs()));
   }
 
   private void resolveAttempts() {
-    try (ChangeSource source = ChangeSources.createSource(namespace)) {
+    try (ChangeSource source = environment.createSource(namespace)) {
       new AttemptResolver(buckets, source.getFence()).resolveAllAttempts();
     }
   }

@@ -18,7 +18,7 @@ final class ImportOwnership {
   private final long epoch;
 
   /** Raises the importer epoch. */
-  ImportOwnership(ImportRegistry registry, ImportNamespace namespace) {
+  ImportOwnership(ImportRegistry registry, ImportNamespace namespace, long nowMs) {
     this.registry = registry;
     this.importName = namespace.getImportName();
     this.epoch =
@@ -27,7 +27,7 @@ final class ImportOwnership {
                 importName,
                 progress -> {
                   ImportRegistry.requireGeneration(namespace, progress.getGeneration());
-                  recordTakeover(progress);
+                  recordTakeover(progress, nowMs);
                 })
             .getImporterEpoch();
   }
@@ -63,8 +63,7 @@ final class ImportOwnership {
     }
   }
 
-  private static void recordTakeover(ImportProgress.Builder progress) {
-    long nowMs = System.currentTimeMillis();
+  private static void recordTakeover(ImportProgress.Builder progress, long nowMs) {
     if (progress.getReportTimeMs() > 0 && !ImportRegistry.hasEnded(progress.build())) {
       progress.setLagMs(progress.getLagMs() + Math.max(0, nowMs - progress.getReportTimeMs()));
     }

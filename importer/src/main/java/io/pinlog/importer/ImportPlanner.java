@@ -25,8 +25,9 @@ import io.pinlog.client.StoreClient;
 import io.pinlog.importer.config.ConfigurationParser;
 import io.pinlog.importer.config.ImportConfiguration;
 import io.pinlog.importer.config.ImportMapping;
-import io.pinlog.importer.connector.ChangeSources;
 import io.pinlog.importer.cutover.AttemptResolver;
+import io.pinlog.importer.environment.ImportEnvironment;
+import io.pinlog.importer.environment.SystemImportEnvironment;
 import io.pinlog.importer.source.ChangeSource;
 import io.pinlog.importer.source.CheckReport;
 import io.pinlog.importer.source.Fence;
@@ -40,12 +41,19 @@ import java.util.List;
 public final class ImportPlanner {
   private static final int MIN_BUCKET_COUNT = 256;
 
+  private final ImportEnvironment environment;
   private final RequestExecutor executor;
   private final ImportConfiguration configuration;
   private final ImportMapping mapping;
   private final ImportRegistry registry;
 
   public ImportPlanner(RequestExecutor executor, ImportConfiguration configuration) {
+    this(SystemImportEnvironment.INSTANCE, executor, configuration);
+  }
+
+  public ImportPlanner(
+      ImportEnvironment environment, RequestExecutor executor, ImportConfiguration configuration) {
+    this.environment = environment;
     this.executor = executor;
     this.configuration = configuration;
     this.mapping = configuration.mapping();
@@ -61,14 +69,15 @@ public final class ImportPlanner {
           .findDefinition(mapping.name())
           .ifPresentOrElse(
               this::applySourceSettings,
-              () -> new BucketClient(executor, createNamespace(setup)).checkNamespace());
+              () ->
+                  new BucketClient(environment, executor, createNamespace(setup)).checkNamespace());
     } catch (PinlogException e) {
       if (e.isRetryable()) {
         throw e;
       }
       errors.add(e.getFailure().getMessage());
     }
-    try (ChangeSource source = ChangeSources.createSource(mapping)) {
+    try (ChangeSource source = environment.createSource(mapping)) {
       CheckReport report = source.checkPreconditions(setup);
       errors.addAll(report.errors());
       return new CheckReport(errors, report.warnings(), report.sql());
@@ -92,8 +101,8 @@ public final class ImportPlanner {
         createNamespace(setup).toBuilder()
             .setGeneration(previousNamespace.getGeneration() + 1)
             .build();
-    BucketClient buckets = new BucketClient(executor, previousNamespace);
-    try (ChangeSource source = ChangeSources.createSource(mapping)) {
+    BucketClient buckets = new BucketClient(environment, executor, previousNamespace);
+    try (ChangeSource source = environment.createSource(mapping)) {
       source.checkPreconditions(setup).requireNoErrors();
       if (source.getFence() instanceof Fence.Manual
           && buckets.listBuckets().stream().anyMatch(state -> Imports.isLive(state.getPhase()))) {
@@ -111,7 +120,8 @@ public final class ImportPlanner {
           next,
           progress -> {
             requireResynchronizable(previous, progress.getPhase());
-            ImportProgress ended = ImportAdministrator.recordAction(progress, "resync").build();
+            ImportProgress ended =
+                ImportAdministrator.recordAction(progress, "resync", environment).build();
             progress
                 .clear()
                 .addAllActions(ended.getActionsList())
@@ -135,8 +145,8 @@ public final class ImportPlanner {
   private ImportDefinition createImport() {
     SourceSetup setup = createSetup();
     ImportNamespace namespace = createNamespace(setup);
-    new BucketClient(executor, namespace).checkNamespace();
-    try (ChangeSource source = ChangeSources.createSource(mapping)) {
+    new BucketClient(environment, executor, namespace).checkNamespace();
+    try (ChangeSource source = environment.createSource(mapping)) {
       registry.createImport(createDefinition(namespace, source.prepareImport(setup)));
     }
     return registry.getDefinition(mapping.name());
@@ -159,7 +169,7 @@ public final class ImportPlanner {
       return stored;
     }
     requireSameStreams(storedMapping);
-    try (ChangeSource source = ChangeSources.createSource(mapping)) {
+    try (ChangeSource source = environment.createSource(mapping)) {
       source.requireIntactSource(stored, registry.getProgress(mapping.name()));
     }
     return stored.toBuilder()

@@ -9,10 +9,10 @@ import io.pinlog.api.v1.ImportDefinition;
 import io.pinlog.api.v1.ImportProgress;
 import io.pinlog.client.Futures;
 import io.pinlog.importer.config.ImportConfiguration;
-import io.pinlog.importer.connector.ChangeSources;
 import io.pinlog.importer.copy.ChunkCopier;
 import io.pinlog.importer.copy.RowRetractor;
 import io.pinlog.importer.cutover.CutoverCoordinator;
+import io.pinlog.importer.environment.ImportEnvironment;
 import io.pinlog.importer.feed.FeedSender;
 import io.pinlog.importer.feed.Spool;
 import io.pinlog.importer.source.ChangeSource;
@@ -23,6 +23,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.locks.ReentrantLock;
 
 /**
  * The threads that copy, feed and cut over from one checkpoint. The first failure ends them all.
@@ -38,6 +39,7 @@ final class ImportSession implements AutoCloseable {
     void run() throws InterruptedException;
   }
 
+  private final ImportEnvironment environment;
   private final ImportConfiguration configuration;
   private final ImportDefinition definition;
   private final ImportOwnership ownership;
@@ -50,9 +52,8 @@ final class ImportSession implements AutoCloseable {
   private final RowRetractor retractor;
   private final ChunkCopier copier;
   private final CutoverCoordinator coordinator;
-  private final ExecutorService threads =
-      Executors.newThreadPerTaskExecutor(
-          Thread.ofPlatform().name("importer-", 0).daemon().factory());
+  private final ExecutorService threads;
+  private final ReentrantLock progressLock = new ReentrantLock();
   private final CompletableFuture<Boolean> outcome = new CompletableFuture<>();
 
   ImportSession(
@@ -63,19 +64,23 @@ final class ImportSession implements AutoCloseable {
       List<BucketState> states,
       ImportProgress progress)
       throws IOException {
+    this.environment = buckets.getEnvironment();
+    this.threads = Executors.newThreadPerTaskExecutor(environment.getThreadFactory());
     this.configuration = configuration;
     this.definition = definition;
     this.ownership = ownership;
     this.buckets = buckets;
     this.initialProgress = progress;
     this.initialStates = states;
-    this.source = ChangeSources.createSource(configuration.mapping());
+    this.source = environment.createSource(configuration.mapping());
     // Until the first heartbeat arrives, the lag must not pass the cutover gate.
     long heartbeatTimeMs =
         Math.min(
-            System.currentTimeMillis() - configuration.cutover().maxLagMs() - 1,
+            environment.getTimeMs() - configuration.cutover().maxLagMs() - 1,
             progress.getReportTimeMs() - progress.getLagMs());
-    this.spool = new Spool(configuration.feed(), states, progress.getCheckpoint(), heartbeatTimeMs);
+    this.spool =
+        new Spool(
+            environment, configuration.feed(), states, progress.getCheckpoint(), heartbeatTimeMs);
     this.sender =
         new FeedSender(spool, buckets, states, configuration.feed().maxChangesPerSecond());
     this.retractor = new RowRetractor(buckets, configuration.copy().maxRowsPerSecond());
@@ -132,14 +137,14 @@ final class ImportSession implements AutoCloseable {
 
   private void completeBuckets() throws InterruptedException {
     while (!copier.isComplete()) {
-      Thread.sleep(HEARTBEAT_INTERVAL);
+      environment.sleepFor(HEARTBEAT_INTERVAL);
     }
     while (!outcome.isDone()) {
       coordinator.cutOverBuckets();
       // Changes that already follow a marker must reach the quarantine before the feed is removed.
-      long liveTimeMs = System.currentTimeMillis();
-      while (spool.getMaxLagMs() >= System.currentTimeMillis() - liveTimeMs) {
-        Thread.sleep(HEARTBEAT_INTERVAL);
+      long liveTimeMs = environment.getTimeMs();
+      while (spool.getMaxLagMs() >= environment.getTimeMs() - liveTimeMs) {
+        environment.sleepFor(HEARTBEAT_INTERVAL);
       }
       try {
         buckets.broadcastCommand(
@@ -155,29 +160,34 @@ final class ImportSession implements AutoCloseable {
   }
 
   /** The checkpoint is stored before the source learns of it and discards the changes below it. */
-  private synchronized void storeProgress() {
-    long checkpoint = spool.getCheckpoint();
-    int checksum = source.computeCheckpointChecksum(checkpoint);
-    long retainedBytes = source.getRetainedBytes();
-    ownership.updateProgress(
-        progress -> {
-          progress
-              .setCheckpoint(checkpoint)
-              .setCheckpointChecksum(checksum)
-              .setCopiedChunkCount(copier.getCopiedChunkCount())
-              .setReportTimeMs(System.currentTimeMillis())
-              .setLagMs(spool.getMaxLagMs())
-              .setSpooledChangeCount(spool.getRecordCount())
-              .setRetainedSourceBytes(retainedBytes)
-              .setWaitingFor(
-                  retractor
-                      .describeWait()
-                      .or(copier::describeWait)
-                      .or(coordinator::describeWait)
-                      .orElse(""));
-          copier.estimateRemainingMs().ifPresent(progress::setCopyRemainingMs);
-        });
-    source.acknowledgeCheckpoint(checkpoint);
+  private void storeProgress() {
+    progressLock.lock();
+    try {
+      long checkpoint = spool.getCheckpoint();
+      int checksum = source.computeCheckpointChecksum(checkpoint);
+      long retainedBytes = source.getRetainedBytes();
+      ownership.updateProgress(
+          progress -> {
+            progress
+                .setCheckpoint(checkpoint)
+                .setCheckpointChecksum(checksum)
+                .setCopiedChunkCount(copier.getCopiedChunkCount())
+                .setReportTimeMs(environment.getTimeMs())
+                .setLagMs(spool.getMaxLagMs())
+                .setSpooledChangeCount(spool.getRecordCount())
+                .setRetainedSourceBytes(retainedBytes)
+                .setWaitingFor(
+                    retractor
+                        .describeWait()
+                        .or(copier::describeWait)
+                        .or(coordinator::describeWait)
+                        .orElse(""));
+            copier.estimateRemainingMs().ifPresent(progress::setCopyRemainingMs);
+          });
+      source.acknowledgeCheckpoint(checkpoint);
+    } finally {
+      progressLock.unlock();
+    }
   }
 
   private void startPeriodicTask(SessionTask task, Duration interval) {
@@ -185,7 +195,7 @@ final class ImportSession implements AutoCloseable {
         () -> {
           while (!outcome.isDone()) {
             task.run();
-            Thread.sleep(interval);
+            environment.sleepFor(interval);
           }
         });
   }

@@ -10,7 +10,8 @@ import io.pinlog.api.v1.ImportDefinition;
 import io.pinlog.api.v1.ImportPhase;
 import io.pinlog.api.v1.ImportProgress;
 import io.pinlog.importer.config.ImportConfiguration;
-import io.pinlog.importer.connector.ChangeSources;
+import io.pinlog.importer.environment.ImportEnvironment;
+import io.pinlog.importer.environment.SystemImportEnvironment;
 import io.pinlog.importer.source.ChangeSource;
 import io.pinlog.importer.state.BucketClient;
 import io.pinlog.importer.state.ImportRegistry;
@@ -25,22 +26,28 @@ public final class Importer {
   private static final Logger LOGGER = LoggerFactory.getLogger(Importer.class);
   private static final Duration RETRY_DELAY = Duration.ofSeconds(1);
 
+  private final ImportEnvironment environment;
   private final RequestExecutor executor;
   private final ImportConfiguration configuration;
   private final ImportDefinition definition;
   private final ImportOwnership ownership;
 
-  private Importer(RequestExecutor executor, ImportConfiguration configuration) {
+  /** Is {@link #acquireImport} in a given environment. */
+  public Importer(
+      ImportEnvironment environment, RequestExecutor executor, ImportConfiguration configuration) {
+    this.environment = environment;
     this.executor = executor;
     this.configuration = configuration;
-    this.definition = new ImportPlanner(executor, configuration).getOrCreateImport();
-    this.ownership = new ImportOwnership(new ImportRegistry(executor), definition.getNamespace());
+    this.definition = new ImportPlanner(environment, executor, configuration).getOrCreateImport();
+    this.ownership =
+        new ImportOwnership(
+            new ImportRegistry(executor), definition.getNamespace(), environment.getTimeMs());
   }
 
   /** Creates the import if it does not exist, and takes it over under a new epoch. Blocks. */
   public static Importer acquireImport(
       RequestExecutor executor, ImportConfiguration configuration) {
-    return new Importer(executor, configuration);
+    return new Importer(SystemImportEnvironment.INSTANCE, executor, configuration);
   }
 
   /**
@@ -61,7 +68,7 @@ public final class Importer {
           throw e;
         }
         LOGGER.warn("Resuming the import from its checkpoint: {}", e.getMessage());
-        Thread.sleep(RETRY_DELAY);
+        environment.sleepFor(RETRY_DELAY);
       }
     }
   }
@@ -72,7 +79,7 @@ public final class Importer {
       return;
     }
     BucketClient buckets =
-        new BucketClient(executor, definition.getNamespace(), ownership.getEpoch());
+        new BucketClient(environment, executor, definition.getNamespace(), ownership.getEpoch());
     List<BucketState> states =
         buckets
             .broadcastCommand(
@@ -88,7 +95,7 @@ public final class Importer {
         session.runUntilCompleted();
       }
     }
-    try (ChangeSource source = ChangeSources.createSource(configuration.mapping())) {
+    try (ChangeSource source = environment.createSource(configuration.mapping())) {
       source.removeFeed();
     }
     buckets.deleteFingerprints();

@@ -33,7 +33,7 @@ final class Client {
   /** Sends one request to one replica, as the server would. */
   static CompletableFuture<Response> executeRequest(
       Cluster cluster, GroupHistory history, LocalReplica local, Request request) {
-    if (request.hasStoreQuery() || request.hasMetadataQuery()) {
+    if (request.hasStoreQuery() || request.hasImportQuery() || request.hasMetadataQuery()) {
       return local
           .replica()
           .awaitReadBarrier()

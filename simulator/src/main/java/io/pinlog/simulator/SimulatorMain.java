@@ -1,5 +1,6 @@
 package io.pinlog.simulator;
 
+import io.pinlog.simulator.imports.ImportSimulation;
 import io.pinlog.simulator.workflow.WorkflowSimulation;
 import java.time.Duration;
 import java.util.List;
@@ -35,6 +36,11 @@ public final class SimulatorMain implements Callable<Integer> {
 
   @Option(names = "--workflows", description = "Also runs workers, releases and rollouts.")
   boolean workflows;
+
+  @Option(
+      names = "--imports",
+      description = "Runs importers and a legacy database instead of workers.")
+  boolean imports;
 
   @Option(names = "--help", usageHelp = true, description = "Prints this help.")
   boolean help;
@@ -77,9 +83,11 @@ public final class SimulatorMain implements Callable<Integer> {
       try {
         Consumer<String> traceOutput = trace ? System.out::println : null;
         recordSuccess(
-            workflows
-                ? WorkflowSimulation.runSeed(firstSeed + i, traceOutput)
-                : Simulation.runSeed(firstSeed + i, traceOutput));
+            imports
+                ? ImportSimulation.runSeed(firstSeed + i, traceOutput)
+                : workflows
+                    ? WorkflowSimulation.runSeed(firstSeed + i, traceOutput)
+                    : Simulation.runSeed(firstSeed + i, traceOutput));
       } catch (RuntimeException e) {
         recordFailure(firstSeed + i, e);
       }
@@ -100,7 +108,7 @@ public final class SimulatorMain implements Callable<Integer> {
         seed,
         failure instanceof Violation ? failure.getMessage() : failure,
         seed,
-        workflows ? " --workflows" : "");
+        imports ? " --imports" : workflows ? " --workflows" : "");
     if (trace) {
       failure.printStackTrace(System.out);
     }

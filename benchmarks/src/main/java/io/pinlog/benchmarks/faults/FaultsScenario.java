@@ -6,6 +6,7 @@ import static io.pinlog.harness.cluster.Polling.sleepFor;
 import io.pinlog.api.v1.GroupStatus;
 import io.pinlog.benchmarks.Scenario;
 import io.pinlog.benchmarks.ScenarioRun;
+import io.pinlog.benchmarks.imports.ImportFaults;
 import io.pinlog.client.ClusterClient;
 import io.pinlog.client.DeployClient;
 import io.pinlog.client.PinlogClient;
@@ -23,6 +24,8 @@ import io.pinlog.harness.load.CounterWorkload;
 import io.pinlog.harness.load.LatencySummary;
 import io.pinlog.harness.load.LoadGenerator;
 import io.pinlog.harness.load.StoreHistoryReader;
+import io.pinlog.harness.postgres.LocalPostgres;
+import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -71,6 +74,11 @@ public final class FaultsScenario extends Scenario {
   @Option(names = "--no-deploys", description = "Omits the takeovers and rollbacks.")
   private boolean omitsDeploys;
 
+  @Option(
+      names = "--no-import",
+      description = "Omits the import and its faults, which run if PostgreSQL is installed.")
+  private boolean omitsImport;
+
   /** With five nodes, some partitions keep a quorum while the metadata group has none. */
   static final class Defaults implements IDefaultValueProvider {
     @Override
@@ -89,7 +97,7 @@ public final class FaultsScenario extends Scenario {
   }
 
   @Override
-  protected long runScenario(ScenarioRun run) {
+  protected long runScenario(ScenarioRun run) throws IOException {
     try (network;
         PinlogClient client =
             PinlogClient.newBuilder(run.addresses()).setRequestTimeout(REQUEST_TIMEOUT).build()) {
@@ -102,18 +110,25 @@ public final class FaultsScenario extends Scenario {
         load.preloadStreams(_ -> 1);
         load.startOpenLoop(rate);
         sleepFor(Duration.ofSeconds(warmUpSeconds));
+        long importedCount;
         try (StallMonitor stalls = new StallMonitor(run.directory())) {
           measureFaultFreeLoad(run, load);
           workload.startTiming();
-          List<FaultRecord> faults = runFaults(run, client);
-          load.stopLoad();
-          reportFailovers(run, workload.getDelays(), faults, stalls);
+          try (ImportFaults legacyImport =
+              omitsImport || !LocalPostgres.isInstalled()
+                  ? null
+                  : new ImportFaults(run.withClient(client))) {
+            List<FaultRecord> faults = runFaults(run, client);
+            load.stopLoad();
+            reportFailovers(run, workload.getDelays(), faults, stalls);
+            importedCount = legacyImport == null ? 0 : legacyImport.awaitImportedCount();
+          }
         }
         LOG.info("Auditing");
         run.putResult(
             "staleAppendsRefused", ClusterAudit.countStaleAppends(client) - initialStaleCount);
         ClusterAudit.replayAllStreams(client, run.violations());
-        return load.auditHistories(new StoreHistoryReader(client));
+        return importedCount + load.auditHistories(new StoreHistoryReader(client));
       }
     }
   }

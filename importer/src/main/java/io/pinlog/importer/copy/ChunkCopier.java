@@ -14,11 +14,13 @@ import io.pinlog.api.v1.OpenSliceRequest;
 import io.pinlog.api.v1.SlicePhase;
 import io.pinlog.api.v1.SliceState;
 import io.pinlog.client.Futures;
+import io.pinlog.importer.environment.ImportEnvironment;
 import io.pinlog.importer.feed.RateLimiter;
 import io.pinlog.importer.source.ChangeSource;
 import io.pinlog.importer.source.ChunkReader;
 import io.pinlog.importer.source.LegacyPayloads;
 import io.pinlog.importer.state.BucketClient;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -29,7 +31,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Collectors;
@@ -41,13 +42,14 @@ public final class ChunkCopier {
   private static final int MAX_IN_FLIGHT_SLICE_COUNT = 32;
   private static final long MAX_SNAPSHOT_RETRY_DELAY_MS = 500;
 
+  private final ImportEnvironment environment;
   private final ChangeSource source;
   private final ImportDefinition definition;
   private final BucketClient buckets;
   private final RateLimiter rateLimiter;
   private final int chunkCount;
   private final int firstChunk;
-  private final long startTimeNanos = System.nanoTime();
+  private final long startTimeNanos;
   private final AtomicInteger nextChunk;
   private final BitSet copiedChunks = new BitSet();
   private volatile long blockingFloor;
@@ -59,12 +61,14 @@ public final class ChunkCopier {
       BucketClient buckets,
       int firstChunk,
       int maxRowsPerSecond) {
+    this.environment = buckets.getEnvironment();
     this.source = source;
     this.definition = definition;
     this.buckets = buckets;
-    this.rateLimiter = new RateLimiter(maxRowsPerSecond);
+    this.rateLimiter = new RateLimiter(environment, maxRowsPerSecond);
     this.chunkCount = definition.getNamespace().getChunkCount();
     this.firstChunk = firstChunk;
+    this.startTimeNanos = environment.getNanoTime();
     this.nextChunk = new AtomicInteger(firstChunk);
     copiedChunks.set(0, firstChunk);
   }
@@ -97,7 +101,7 @@ public final class ChunkCopier {
 
   public synchronized OptionalLong estimateRemainingMs() {
     int copiedCount = copiedChunks.cardinality();
-    long elapsedMs = TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startTimeNanos);
+    long elapsedMs = TimeUnit.NANOSECONDS.toMillis(environment.getNanoTime() - startTimeNanos);
     if (copiedCount == chunkCount) {
       return OptionalLong.of(0);
     }
@@ -150,7 +154,7 @@ public final class ChunkCopier {
             .setChunk(chunkIndex)
             .setSnapshot(chunk.snapshot())
             .setTimeMs(chunk.timeMs())
-            .setReadId(ThreadLocalRandom.current().nextLong())
+            .setReadId(environment.drawRandomId())
             .build();
     Deque<CompletableFuture<ImportResponse>> inFlightSlices = new ArrayDeque<>();
     for (int bucket : openBuckets) {
@@ -180,7 +184,7 @@ public final class ChunkCopier {
       if (chunk.isPresent()) {
         return chunk.get();
       }
-      Thread.sleep(delayMs);
+      environment.sleepFor(Duration.ofMillis(delayMs));
     }
   }
 

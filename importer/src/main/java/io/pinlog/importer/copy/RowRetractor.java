@@ -11,6 +11,7 @@ import io.pinlog.api.v1.StreamHead;
 import io.pinlog.api.v1.StreamRecord;
 import io.pinlog.client.Futures;
 import io.pinlog.client.StoreClient;
+import io.pinlog.importer.environment.ImportEnvironment;
 import io.pinlog.importer.feed.RateLimiter;
 import io.pinlog.importer.source.LegacyPayloads;
 import io.pinlog.importer.source.RowSet;
@@ -30,6 +31,7 @@ public final class RowRetractor {
   private static final int CONCURRENT_STREAM_COUNT = 64;
   private static final int MAX_BATCH_BYTES = 128 << 10;
 
+  private final ImportEnvironment environment;
   private final BucketClient buckets;
   private final StoreClient store;
   private final String streamPrefix;
@@ -37,10 +39,11 @@ public final class RowRetractor {
   private volatile int remainingBucketCount;
 
   public RowRetractor(BucketClient buckets, int maxRowsPerSecond) {
+    this.environment = buckets.getEnvironment();
     this.buckets = buckets;
     this.store = new StoreClient(buckets.getExecutor());
     this.streamPrefix = buckets.getNamespace().getStreamPrefix();
-    this.rateLimiter = new RateLimiter(maxRowsPerSecond);
+    this.rateLimiter = new RateLimiter(environment, maxRowsPerSecond);
   }
 
   public void retractRows(List<BucketState> states) throws InterruptedException {
@@ -114,6 +117,6 @@ public final class RowRetractor {
     Futures.await(
         buckets.sendCommand(
             bucket,
-            ImportCommand.newBuilder().setRetract(batch.setTimeMs(System.currentTimeMillis()))));
+            ImportCommand.newBuilder().setRetract(batch.setTimeMs(environment.getTimeMs()))));
   }
 }

@@ -8,12 +8,13 @@ import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.api.v1.FenceAttempt;
 import io.pinlog.api.v1.ImportCommand;
 import io.pinlog.api.v1.SettleRequest;
+import io.pinlog.client.Futures;
+import io.pinlog.importer.environment.ImportEnvironment;
 import io.pinlog.importer.source.Fence;
 import io.pinlog.importer.state.BucketClient;
+import java.time.Duration;
 import java.util.List;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 
 /**
@@ -22,12 +23,14 @@ import java.util.stream.Stream;
  */
 public final class AttemptResolver {
   /** A partition without a quorum must not keep the fences of other partitions closed. */
-  private static final long RESPONSE_TIMEOUT_MS = 400;
+  private static final Duration RESPONSE_TIMEOUT = Duration.ofMillis(400);
 
+  private final ImportEnvironment environment;
   private final BucketClient buckets;
   private final Fence fence;
 
   public AttemptResolver(BucketClient buckets, Fence fence) {
+    this.environment = buckets.getEnvironment();
     this.buckets = buckets;
     this.fence = fence;
   }
@@ -47,7 +50,7 @@ public final class AttemptResolver {
     if (!aborted.isEmpty() && fence instanceof Fence.Automatic automaticFence) {
       automaticFence.reopenBuckets(aborted);
     }
-    long timeMs = System.currentTimeMillis();
+    long timeMs = environment.getTimeMs();
     collectResponses(
         decided.stream()
             .map(
@@ -102,16 +105,16 @@ public final class AttemptResolver {
   }
 
   /** Returns the responses that arrive within the timeout. */
-  static List<BucketState> collectResponses(Stream<CompletableFuture<BucketState>> requests) {
-    return BucketClient.awaitAll(
-            requests.map(
-                request ->
-                    request
-                        .thenApply(Optional::of)
-                        .completeOnTimeout(
-                            Optional.empty(), RESPONSE_TIMEOUT_MS, TimeUnit.MILLISECONDS)))
-        .stream()
-        .flatMap(Optional::stream)
-        .toList();
+  List<BucketState> collectResponses(Stream<CompletableFuture<BucketState>> requests) {
+    List<CompletableFuture<BucketState>> responses = requests.toList();
+    try {
+      environment.awaitCompletion(
+          CompletableFuture.allOf(responses.toArray(CompletableFuture<?>[]::new)),
+          RESPONSE_TIMEOUT);
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      throw new PinlogException(ErrorCode.UNAVAILABLE, "Interrupted during a cutover attempt", e);
+    }
+    return responses.stream().filter(CompletableFuture::isDone).map(Futures::await).toList();
   }
 }

@@ -8,6 +8,7 @@ import io.pinlog.api.v1.ImportCommand;
 import io.pinlog.api.v1.ImportPhase;
 import io.pinlog.api.v1.ImportProgress;
 import io.pinlog.importer.config.ImportConfiguration;
+import io.pinlog.importer.environment.ImportEnvironment;
 import io.pinlog.importer.feed.FeedSender;
 import io.pinlog.importer.feed.Spool;
 import io.pinlog.importer.source.Fence;
@@ -27,12 +28,14 @@ import org.jspecify.annotations.Nullable;
  * writes continue, so its fence lasts for one round trip of the feed, whatever the overall lag.
  */
 public final class CutoverCoordinator {
-  private static final long IDLE_INTERVAL_MS = 100;
+  private static final Duration POLL_INTERVAL = Duration.ofMillis(2);
+  private static final Duration IDLE_INTERVAL = Duration.ofMillis(100);
   private static final Duration GATE_TIMEOUT = Duration.ofMillis(500);
 
   /** Counts from the request to close the fence, and leaves time to reopen it within a second. */
   private static final Duration ACTIVATION_TIMEOUT = Duration.ofMillis(800);
 
+  private final ImportEnvironment environment;
   private final ImportConfiguration.Cutover settings;
   private final BucketClient buckets;
   private final Fence fence;
@@ -57,6 +60,7 @@ public final class CutoverCoordinator {
       FeedSender sender,
       Supplier<ImportProgress> progressReader,
       Runnable sourceCheck) {
+    this.environment = buckets.getEnvironment();
     this.settings = settings;
     this.buckets = buckets;
     this.fence = fence;
@@ -65,7 +69,7 @@ public final class CutoverCoordinator {
     this.progressReader = progressReader;
     this.resolver = new AttemptResolver(buckets, fence);
     this.sourceCheck = sourceCheck;
-    this.watchdogGate = new WatchdogGate(buckets.getExecutor(), buckets.getNamespace());
+    this.watchdogGate = new WatchdogGate(buckets);
     this.waveSize = settings.bucketsPerWave();
   }
 
@@ -92,7 +96,7 @@ public final class CutoverCoordinator {
       if (fence instanceof Fence.Manual manual) {
         manual.setMarkerRequested(false);
       }
-      Thread.sleep(IDLE_INTERVAL_MS);
+      environment.sleepFor(IDLE_INTERVAL);
     }
   }
 
@@ -114,13 +118,13 @@ public final class CutoverCoordinator {
     if (blocker.isPresent()) {
       sender.setPriorityBuckets(List.of());
       waitDescription = blocker.get();
-      Thread.sleep(2 * IDLE_INTERVAL_MS);
+      environment.sleepFor(IDLE_INTERVAL.multipliedBy(2));
       return;
     }
     List<BucketState> caughtUp = catchUpBuckets(wave);
     sourceCheck.run();
     List<BucketState> armed =
-        AttemptResolver.collectResponses(caughtUp.stream().map(this::armBucket)).stream()
+        resolver.collectResponses(caughtUp.stream().map(this::armBucket)).stream()
             .filter(state -> state.getPhase() == BucketPhase.BUCKET_ARMED)
             .toList();
     if (armed.isEmpty()) {
@@ -128,13 +132,13 @@ public final class CutoverCoordinator {
     }
     // A cancellation that this read misses lists the buckets later, and so finds them armed.
     boolean requested = readRequestedBucketCount() > 0;
-    long startNanos = System.nanoTime();
+    long startNanos = environment.getNanoTime();
     boolean activated =
         requested
             && automaticFence.closeBuckets(armed)
             && waitUntil(
                 () -> armed.stream().allMatch(this::isActivated),
-                ACTIVATION_TIMEOUT.minusNanos(System.nanoTime() - startNanos));
+                ACTIVATION_TIMEOUT.minusNanos(environment.getNanoTime() - startNanos));
     resolver.resolveAttempts(
         armed.stream()
             .map(state -> isActivated(state) ? sender.getLatestState(state.getBucket()) : state)
@@ -149,7 +153,7 @@ public final class CutoverCoordinator {
               + armed.stream().map(BucketState::getBucket).toList()
               + ", whose fence or activation timed out; a long legacy transaction causes this";
       // Legacy writers queued behind the fence's lock request, and get this interval to proceed.
-      Thread.sleep(GATE_TIMEOUT);
+      environment.sleepFor(GATE_TIMEOUT);
     }
   }
 
@@ -183,7 +187,7 @@ public final class CutoverCoordinator {
             .setArm(
                 FenceAttempt.newBuilder()
                     .setAttempt(state.getAttempt() + 1)
-                    .setTimeMs(System.currentTimeMillis())));
+                    .setTimeMs(environment.getTimeMs())));
   }
 
   /** The sender's state can predate a rollback, so only a newer attempt counts. */
@@ -200,14 +204,14 @@ public final class CutoverCoordinator {
         : 0;
   }
 
-  private static boolean waitUntil(BooleanSupplier condition, Duration timeout)
+  private boolean waitUntil(BooleanSupplier condition, Duration timeout)
       throws InterruptedException {
-    long deadlineNanos = System.nanoTime() + timeout.toNanos();
+    long deadlineNanos = environment.getNanoTime() + timeout.toNanos();
     while (!condition.getAsBoolean()) {
-      if (System.nanoTime() - deadlineNanos > 0) {
+      if (environment.getNanoTime() - deadlineNanos > 0) {
         return false;
       }
-      Thread.sleep(2);
+      environment.sleepFor(POLL_INTERVAL);
     }
     return true;
   }

@@ -8,6 +8,7 @@ import io.pinlog.api.v1.ImportNamespace;
 import io.pinlog.api.v1.ImportResponse;
 import io.pinlog.api.v1.LedGroup;
 import io.pinlog.importer.connector.ChangeSources;
+import io.pinlog.importer.environment.SystemImportEnvironment;
 import io.pinlog.importer.source.ChangeSource;
 import io.pinlog.importer.state.BucketClient;
 import java.util.HashMap;
@@ -142,7 +143,9 @@ public final class FenceWatchdog implements AutoCloseable {
 
     private void resolveAttempts(ImportNamespace namespace, List<BucketState> expired) {
       try (ChangeSource source = ChangeSources.createSource(namespace)) {
-        new AttemptResolver(new BucketClient(executor, namespace), source.getFence())
+        new AttemptResolver(
+                new BucketClient(SystemImportEnvironment.INSTANCE, executor, namespace),
+                source.getFence())
             .resolveAttempts(expired);
       }
       lastWarning = "";

@@ -11,6 +11,7 @@ import io.pinlog.api.v1.NodeInfo;
 import io.pinlog.api.v1.SourceProbe;
 import io.pinlog.client.ClusterClient;
 import io.pinlog.client.Futures;
+import io.pinlog.importer.environment.ImportEnvironment;
 import io.pinlog.importer.state.BucketClient;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -33,19 +34,22 @@ final class WatchdogGate {
   /** {@code probeTimeMs} is 0 if the replica has not reported. */
   private record UnreadyReplica(int groupId, long nodeId, long probeTimeMs) {}
 
+  private final ImportEnvironment environment;
   private final RequestExecutor executor;
   private final ImportNamespace namespace;
   private Map<UnreadyReplica, Long> firstSeenTimesNanos = new HashMap<>();
-  private long nextCheckNanos = System.nanoTime();
+  private long nextCheckNanos;
 
-  WatchdogGate(RequestExecutor executor, ImportNamespace namespace) {
-    this.executor = executor;
-    this.namespace = namespace;
+  WatchdogGate(BucketClient buckets) {
+    this.environment = buckets.getEnvironment();
+    this.executor = buckets.getExecutor();
+    this.namespace = buckets.getNamespace();
+    this.nextCheckNanos = environment.getNanoTime();
   }
 
   /** Blocks, and returns what the cutover must wait for, if anything. */
   Optional<String> findBlocker() {
-    long nowNanos = System.nanoTime();
+    long nowNanos = environment.getNanoTime();
     if (nowNanos - nextCheckNanos < 0) {
       return Optional.empty();
     }

@@ -6,12 +6,15 @@ import io.pinlog.api.PinlogException;
 import io.pinlog.api.v1.AppendFeedRequest;
 import io.pinlog.api.v1.BucketState;
 import io.pinlog.api.v1.ImportCommand;
+import io.pinlog.importer.environment.ImportEnvironment;
 import io.pinlog.importer.state.BucketClient;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReferenceArray;
 import org.jspecify.annotations.Nullable;
@@ -22,7 +25,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class FeedSender {
   private static final long BATCH_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
-  private static final long TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
+  private static final Duration TICK_INTERVAL = Duration.ofMillis(5);
 
   /** Keeps the partitions' queues short for workflow steps and for priority buckets. */
   private static final int MAX_IN_FLIGHT_BYTES = 2 << 20;
@@ -32,11 +35,13 @@ public final class FeedSender {
   private record Completion(
       int bucket, int sizeBytes, @Nullable BucketState state, @Nullable Throwable error) {}
 
+  private final ImportEnvironment environment;
   private final Spool spool;
   private final BucketClient buckets;
   private final RateLimiter rateLimiter;
   private final AtomicReferenceArray<BucketState> latestStates;
   private final BlockingQueue<Completion> completions;
+  private volatile CompletableFuture<Boolean> nextCompletion = new CompletableFuture<>();
   private volatile BitSet priorityBuckets = new BitSet();
 
   // Only the sending thread uses these.
@@ -47,21 +52,24 @@ public final class FeedSender {
 
   public FeedSender(
       Spool spool, BucketClient buckets, List<BucketState> initialStates, int maxChangesPerSecond) {
+    this.environment = buckets.getEnvironment();
     this.spool = spool;
     this.buckets = buckets;
-    this.rateLimiter = new RateLimiter(maxChangesPerSecond);
+    this.rateLimiter = new RateLimiter(environment, maxChangesPerSecond);
     this.latestStates = new AtomicReferenceArray<>(initialStates.toArray(BucketState[]::new));
     this.completions = new ArrayBlockingQueue<>(initialStates.size());
     this.inFlight = new boolean[initialStates.size()];
     this.dueTimesNanos = new long[initialStates.size()];
-    Arrays.fill(dueTimesNanos, System.nanoTime());
+    Arrays.fill(dueTimesNanos, environment.getNanoTime());
   }
 
   /** Runs until the thread is interrupted or a bucket refuses a batch permanently. */
   public void sendBatches() throws InterruptedException {
     while (true) {
       sendDueBatches();
-      for (Completion completion = completions.poll(TICK_NANOS, TimeUnit.NANOSECONDS);
+      environment.awaitCompletion(nextCompletion, TICK_INTERVAL);
+      nextCompletion = new CompletableFuture<>();
+      for (Completion completion = completions.poll();
           completion != null;
           completion = completions.poll()) {
         handleCompletion(completion);
@@ -87,7 +95,7 @@ public final class FeedSender {
     boolean draining = !priority.isEmpty() && spool.isNearlyFull();
     long maxBytes =
         priority.isEmpty() || draining ? MAX_IN_FLIGHT_BYTES : MAX_IN_FLIGHT_BYTES_DURING_CUTOVER;
-    long nowNanos = System.nanoTime();
+    long nowNanos = environment.getNanoTime();
     for (int visitedCount = 0;
         visitedCount < inFlight.length && inFlightBytes < maxBytes;
         visitedCount++) {
@@ -107,7 +115,7 @@ public final class FeedSender {
     if (inFlight[bucket]) {
       return 0;
     }
-    dueTimesNanos[bucket] = System.nanoTime() + BATCH_DELAY_NANOS;
+    dueTimesNanos[bucket] = environment.getNanoTime() + BATCH_DELAY_NANOS;
     AppendFeedRequest batch = spool.peekBatch(bucket);
     if (batch == null) {
       return 0;
@@ -118,7 +126,10 @@ public final class FeedSender {
     buckets
         .updateBucket(bucket, ImportCommand.newBuilder().setAppendFeed(batch))
         .whenComplete(
-            (state, error) -> completions.add(new Completion(bucket, sizeBytes, state, error)));
+            (state, error) -> {
+              completions.add(new Completion(bucket, sizeBytes, state, error));
+              nextCompletion.complete(true);
+            });
     return batch.getRecordsCount();
   }
 
@@ -129,7 +140,7 @@ public final class FeedSender {
     if (completion.state() != null) {
       latestStates.set(bucket, completion.state());
       if (spool.removeBatch(bucket)) {
-        dueTimesNanos[bucket] = System.nanoTime();
+        dueTimesNanos[bucket] = environment.getNanoTime();
       }
       return;
     }

@@ -7,8 +7,10 @@ import io.pinlog.api.v1.BucketState;
 import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.api.v1.FeedRecord;
 import io.pinlog.importer.config.ImportConfiguration;
+import io.pinlog.importer.environment.ImportEnvironment;
 import io.pinlog.importer.source.FeedListener;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashMap;
@@ -30,7 +32,9 @@ public final class Spool implements FeedListener, AutoCloseable {
   private static final int MEMORY_BYTES = 16 << 20;
 
   private static final int MIN_BLOCK_BYTES = 6 << 10;
+  private static final Duration RETRY_INTERVAL = Duration.ofMillis(5);
 
+  private final ImportEnvironment environment;
   private final PageFile file;
   private final long maxFileBytes;
   private final int blockBytes;
@@ -67,11 +71,13 @@ public final class Spool implements FeedListener, AutoCloseable {
    * @param heartbeatTimeMs a time before which every committed change is already applied
    */
   public Spool(
+      ImportEnvironment environment,
       ImportConfiguration.Feed settings,
       List<BucketState> buckets,
       long checkpoint,
       long heartbeatTimeMs)
       throws IOException {
+    this.environment = environment;
     this.file = new PageFile(settings.spoolDirectory());
     this.maxFileBytes = settings.maxSpoolBytes();
     this.blockBytes = Math.max(MIN_BLOCK_BYTES, MEMORY_BYTES / buckets.size());
@@ -81,26 +87,32 @@ public final class Spool implements FeedListener, AutoCloseable {
   }
 
   @Override
-  public synchronized void onRecord(int bucket, FeedRecord record) throws InterruptedException {
+  public void onRecord(int bucket, FeedRecord record) throws InterruptedException {
+    while (!tryAddRecord(bucket, record)) {
+      environment.sleepFor(RETRY_INTERVAL);
+    }
+  }
+
+  private synchronized boolean tryAddRecord(int bucket, FeedRecord record) {
     BucketQueue queue = queues.get(bucket);
     if (queue.replaying) {
       skipAppliedRecord(queue, record);
-      return;
+      return true;
     }
     // A manual fence covers all buckets, so a gap in any of them must surface before its marker.
-    while (record.hasFence()
+    if (record.hasFence()
         && record.getFence().getAttempt() == 0
         && (!manualFenceAllowed || getCheckpoint() < record.getPosition().getOffset())) {
-      wait();
+      return false;
     }
-    while (file.getUsedBytes() >= maxFileBytes) {
+    if (file.getUsedBytes() >= maxFileBytes) {
       if (uncommittedFileBytes >= maxFileBytes) {
         throw new PinlogException(
             ErrorCode.LIMIT_EXCEEDED,
             "Source transaction %d exceeds the spool of %d MiB; raise feed.maxSpoolMiB"
                 .formatted(record.getTransactionId(), maxFileBytes >> 20));
       }
-      wait();
+      return false;
     }
     Block block = queue.blocks.peekLast();
     if (block == null || block.isSealed()) {
@@ -114,6 +126,7 @@ public final class Spool implements FeedListener, AutoCloseable {
     if (block.getSizeBytes() >= blockBytes) {
       spillBlock(block);
     }
+    return true;
   }
 
   @Override
@@ -132,7 +145,6 @@ public final class Spool implements FeedListener, AutoCloseable {
   /** The marker of a manual fence activates its bucket, so the feed stops there until allowed. */
   public synchronized void setManualFenceAllowed(boolean allowed) {
     manualFenceAllowed = allowed;
-    notifyAll();
   }
 
   /** Returns the offset below which every record is durable in its partition. */
@@ -147,8 +159,7 @@ public final class Spool implements FeedListener, AutoCloseable {
   public synchronized long getLagMs(int bucket) {
     Block oldest = queues.get(bucket).blocks.peekFirst();
     return Math.max(
-        0,
-        System.currentTimeMillis() - (oldest == null ? heartbeatTimeMs : oldest.heartbeatTimeMs));
+        0, environment.getTimeMs() - (oldest == null ? heartbeatTimeMs : oldest.heartbeatTimeMs));
   }
 
   public synchronized long getMaxLagMs() {
@@ -186,7 +197,7 @@ public final class Spool implements FeedListener, AutoCloseable {
     Block oldest = blocks.removeFirst();
     oldest.freePages(file);
     recordCount -= oldest.getRecordCount();
-    notifyAll();
+
     return !blocks.isEmpty() && blocks.getFirst().isSealed();
   }
 

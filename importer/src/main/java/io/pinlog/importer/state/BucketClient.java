@@ -15,6 +15,7 @@ import io.pinlog.api.v1.Request;
 import io.pinlog.api.v1.Response;
 import io.pinlog.client.ClusterClient;
 import io.pinlog.client.Futures;
+import io.pinlog.importer.environment.ImportEnvironment;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Gatherers;
@@ -25,19 +26,30 @@ import java.util.stream.Stream;
 public final class BucketClient {
   private static final int CONCURRENT_DELETION_COUNT = 8;
 
+  private final ImportEnvironment environment;
   private final RequestExecutor executor;
   private final ImportNamespace namespace;
   private final long importerEpoch;
 
   /** Creates a client for the commands that need no importer epoch. */
-  public BucketClient(RequestExecutor executor, ImportNamespace namespace) {
-    this(executor, namespace, 0);
+  public BucketClient(
+      ImportEnvironment environment, RequestExecutor executor, ImportNamespace namespace) {
+    this(environment, executor, namespace, 0);
   }
 
-  public BucketClient(RequestExecutor executor, ImportNamespace namespace, long importerEpoch) {
+  public BucketClient(
+      ImportEnvironment environment,
+      RequestExecutor executor,
+      ImportNamespace namespace,
+      long importerEpoch) {
+    this.environment = environment;
     this.executor = executor;
     this.namespace = namespace;
     this.importerEpoch = importerEpoch;
+  }
+
+  public ImportEnvironment getEnvironment() {
+    return environment;
   }
 
   public RequestExecutor getExecutor() {

@@ -17,6 +17,7 @@ import io.pinlog.api.v1.StreamRecord;
 import io.pinlog.client.Futures;
 import io.pinlog.client.StoreClient;
 import io.pinlog.importer.connector.ChangeSources;
+import io.pinlog.importer.environment.SystemImportEnvironment;
 import io.pinlog.importer.source.ChangeSource;
 import io.pinlog.importer.source.RowSet;
 import io.pinlog.importer.state.BucketClient;
@@ -58,7 +59,7 @@ public final class ImportVerifier {
     this.registry = new ImportRegistry(executor);
     this.definition = registry.getDefinition(importName);
     this.namespace = definition.getNamespace();
-    this.buckets = new BucketClient(executor, namespace);
+    this.buckets = new BucketClient(SystemImportEnvironment.INSTANCE, executor, namespace);
     this.initialStates = buckets.listBuckets();
     this.progressListener = progressListener;
   }

@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  * The virtual threads of one simulated process. The simulation's own thread is their only carrier:
  * it runs one at a time, in an order drawn from the seed, until that thread blocks.
  */
-final class ProcessThreads {
+public final class ProcessThreads {
   private static final double DELAY_PROBABILITY = 0.01;
   private static final long MAX_DELAY_MILLIS = 200;
   private static final long MONITOR_TIMEOUT_SECONDS = 120;
@@ -41,28 +41,32 @@ final class ProcessThreads {
   private volatile @Nullable Throwable failure;
   private int startedCount;
 
-  ProcessThreads(Scheduler scheduler, LongSupplier pausedUntilMillis) {
+  public ProcessThreads(Scheduler scheduler, LongSupplier pausedUntilMillis) {
     this.scheduler = scheduler;
     this.pausedUntilMillis = pausedUntilMillis;
   }
 
-  void startThread(Runnable task) {
+  public ThreadFactory getFactory() {
+    return factory;
+  }
+
+  public void startThread(Runnable task) {
     factory.newThread(task).start();
   }
 
-  boolean haveTerminated() {
+  public boolean haveTerminated() {
     checkFailure();
     return threads.isEmpty();
   }
 
-  String describeThreads() {
+  public String describeThreads() {
     return threads.keySet().stream()
         .map(thread -> "\n  " + Arrays.toString(thread.getStackTrace()))
         .collect(Collectors.joining());
   }
 
   /** Blocks one of these threads until {@code future} completes or simulated time has passed. */
-  boolean awaitCompletion(CompletableFuture<?> future, long timeoutMillis)
+  public boolean awaitCompletion(CompletableFuture<?> future, long timeoutMillis)
       throws InterruptedException {
     CountDownLatch end = new CountDownLatch(1);
     future.whenComplete((_, _) -> end.countDown());

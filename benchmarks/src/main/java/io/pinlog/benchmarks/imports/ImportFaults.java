@@ -1,0 +1,163 @@
+package io.pinlog.benchmarks.imports;
+
+import io.pinlog.benchmarks.ScenarioRun;
+import io.pinlog.client.DeployClient;
+import io.pinlog.client.Futures;
+import io.pinlog.harness.cluster.CliProcess;
+import io.pinlog.harness.cluster.Examples;
+import io.pinlog.harness.cluster.Processes;
+import io.pinlog.harness.legacy.CutoverProbe;
+import io.pinlog.harness.legacy.LegacyDatabase;
+import io.pinlog.harness.postgres.LocalPostgres;
+import io.pinlog.importer.ImportAdministrator;
+import io.pinlog.importer.ImportStatus;
+import io.pinlog.importer.state.ImportRegistry;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.function.Predicate;
+import java.util.function.ToLongFunction;
+import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** An import from PostgreSQL with its own faults in each phase, beside the faults of the nodes. */
+public final class ImportFaults implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(ImportFaults.class);
+  private static final int CLAIM_COUNT = 10_000;
+  private static final int CHANGE_RATE = 500;
+  private static final Duration EXIT_TIMEOUT = Duration.ofMinutes(3);
+
+  private final ScenarioRun run;
+  private final String importName;
+  private final LocalPostgres server = LocalPostgres.start(Map.of());
+  private final LegacyDatabase legacy;
+  private final List<CliProcess> importers = new ArrayList<>();
+  private final ExecutorService thread = Executors.newSingleThreadExecutor();
+  private final Future<Long> importedCount;
+  private int faultCount;
+
+  /** Starts in the background. The requests of {@code run.client()} must outlast a node's fault. */
+  public ImportFaults(ScenarioRun run) throws IOException {
+    this.run = run;
+    this.importName = "faults" + run.keyPrefix();
+    this.legacy =
+        LegacyDatabase.createInPostgres(
+            server, run.directory().resolve("legacy"), CLAIM_COUNT, run.seed());
+    legacy.setImportName(importName);
+    Futures.await(
+        new DeployClient(run.client()).deployRelease(Examples.getReleaseJar("freight-v1")));
+    this.importedCount = thread.submit(this::runImport);
+  }
+
+  /** Waits for the cutover and the audit, and returns the count of imported rows and changes. */
+  public long awaitImportedCount() {
+    long count = Futures.await(importedCount);
+    run.putResult("importFaultCount", faultCount);
+    return count;
+  }
+
+  @Override
+  public void close() throws IOException {
+    thread.shutdownNow();
+    thread.close();
+    importers.forEach(CliProcess::close);
+    legacy.close();
+  }
+
+  private long runImport() throws IOException, InterruptedException {
+    legacy.startWriters(CHANGE_RATE);
+    startImporter();
+    injectFaults(ImportStatus.Phase.COPYING, ImportStatus::copyPercent, 15);
+    int bucketCount = awaitStatus(status -> status.copyPercent() == 100).bucketCount();
+    injectFaults(ImportStatus.Phase.STREAMING, ImportStatus::appliedChangeCount, CHANGE_RATE);
+    try (CutoverProbe probe = legacy.startCutoverProbe(run.client(), bucketCount / 8)) {
+      new ImportAdministrator(run.client(), importName).requestCutover(bucketCount);
+      Future<?> deploy =
+          new DeployClient(run.client()).deployRelease(Examples.getReleaseJar("freight-v2"));
+      injectFaults(ImportStatus.Phase.CUTTING_OVER, ImportStatus::liveBucketCount, 8);
+      awaitStatus(status -> status.phase() == ImportStatus.Phase.COMPLETED);
+      Futures.await(deploy);
+      ImportScenario.reportProbe(run, probe);
+    }
+    return ImportScenario.auditImport(run, legacy);
+  }
+
+  /** Injects each fault after {@code progress} has grown by {@code step}. */
+  private void injectFaults(
+      ImportStatus.Phase phase, ToLongFunction<ImportStatus> progress, long step)
+      throws IOException, InterruptedException {
+    awaitProgress(phase, progress, step, "importer killed");
+    importers.getLast().close();
+    startImporter();
+
+    awaitProgress(phase, progress, step, "importer paused and taken over");
+    CliProcess staleImporter = importers.getLast();
+    Processes.sendSignal(staleImporter.getHandle(), "STOP");
+    startImporter();
+
+    awaitProgress(phase, progress, step, "stale importer resumed");
+    Processes.sendSignal(staleImporter.getHandle(), "CONT");
+
+    awaitProgress(phase, progress, step, "PostgreSQL restarted");
+    server.crashServer();
+    server.startServer();
+  }
+
+  private void awaitProgress(
+      ImportStatus.Phase phase, ToLongFunction<ImportStatus> progress, long step, String nextFault)
+      throws IOException, InterruptedException {
+    long target = progress.applyAsLong(awaitStatus(_ -> true)) + step;
+
+    ImportStatus reached =
+        awaitStatus(status -> progress.applyAsLong(status) >= target || status.phase() != phase);
+    LOG.info("Import fault {}: {} at {}", ++faultCount, nextFault, reached.formatSummary());
+  }
+
+  /** Replaces an importer that could not start while the metadata group had no quorum. */
+  private ImportStatus awaitStatus(Predicate<ImportStatus> condition)
+      throws IOException, InterruptedException {
+    while (true) {
+      boolean running = importers.getLast().isRunning();
+      if (new ImportRegistry(run.client()).findDefinition(importName).isPresent()) {
+        ImportStatus status = new ImportAdministrator(run.client(), importName).getStatus();
+        if (condition.test(status)) {
+          return status;
+        }
+      }
+      if (!running) {
+        CliProcess.Result result = importers.getLast().awaitResult(EXIT_TIMEOUT);
+        if (Stream.of("UNAVAILABLE", "STALE_EPOCH")
+            .noneMatch(result.errorOutput().strip().lines().toList().getLast()::contains)) {
+          result.requireSuccess();
+        }
+        startImporter();
+      }
+      Thread.sleep(100);
+    }
+  }
+
+  /** Another feed limit gives other batch boundaries. */
+  private void startImporter() throws IOException {
+    Path configurationFile =
+        legacy.writeConfiguration(
+            "copy: {chunkRows: 2500, maxRowsPerSecond: 2000}",
+            "feed: {maxChangesPerSecond: " + (300 + 200 * (importers.size() % 3)) + "}",
+            "cutover: {bucketsPerWave: 2}");
+    importers.add(
+        new CliProcess(
+            run.directory(),
+            Map.of(),
+            "import",
+            "start",
+            configurationFile.toString(),
+            "--address",
+            run.addresses()));
+  }
+}

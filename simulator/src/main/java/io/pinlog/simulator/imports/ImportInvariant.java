@@ -1,0 +1,21 @@
+package io.pinlog.simulator.imports;
+
+import io.pinlog.simulator.Violation;
+
+/** The properties that an import run checks. */
+enum ImportInvariant {
+  /** P8: every committed legacy change is in its stream once and in order. */
+  EXACTLY_ONCE,
+  /** No claim is writable in both systems, and none returns to the source after an append. */
+  SINGLE_WRITER,
+  /** An importer stops only if it was killed or taken over, or its slot was dropped. */
+  NO_UNEXPECTED_FAILURE,
+  /** After the faults end, the cutover completes. */
+  LIVENESS;
+
+  void checkCondition(boolean condition, String description) {
+    if (!condition) {
+      throw new Violation(this, description);
+    }
+  }
+}

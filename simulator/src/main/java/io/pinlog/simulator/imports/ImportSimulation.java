@@ -1,0 +1,201 @@
+package io.pinlog.simulator.imports;
+
+import io.pinlog.api.Imports;
+import io.pinlog.api.Slots;
+import io.pinlog.api.v1.ClusterMap;
+import io.pinlog.api.v1.ClusterResponse;
+import io.pinlog.api.v1.Request;
+import io.pinlog.api.v1.Response;
+import io.pinlog.api.v1.SlotRange;
+import io.pinlog.simulator.Coverage;
+import io.pinlog.simulator.ReplicatedStore;
+import io.pinlog.simulator.Scheduler;
+import io.pinlog.simulator.Violation;
+import io.pinlog.simulator.Workload;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
+
+/** One run: an import under faults, then its cutover, then a check of every replica's streams. */
+public final class ImportSimulation {
+  static final String STREAM_PREFIX = "claim/legacy:";
+  static final int BUCKET_COUNT = 4;
+
+  private static final int PARTITION_COUNT = 2;
+  private static final long FAULT_PHASE_MILLIS = 25_000;
+  private static final long RECOVERY_TIMEOUT_MILLIS = 120_000;
+
+  final Scheduler scheduler;
+  final Coverage coverage = new Coverage(List.of(ImportPath.values()));
+  final BitSet acquiredBuckets = new BitSet();
+  final BitSet copiedBuckets = new BitSet();
+  final BitSet liveBuckets = new BitSet();
+  final SourceModel source;
+
+  private final ImportPrograms programs;
+  private final ReplicatedStore store;
+  private final List<ImportProcess> importers = new ArrayList<>();
+  private final double messageDelayProbability;
+
+  private ImportSimulation(Scheduler scheduler) {
+    this.scheduler = scheduler;
+    this.messageDelayProbability = scheduler.drawElement(List.of(0.0, 0.005, 0.03));
+    this.source = new SourceModel(this, scheduler);
+    this.programs = new ImportPrograms(this, scheduler);
+    // With few faults in the store, the import reaches its later phases during its own faults.
+    this.store =
+        new ReplicatedStore(
+            scheduler,
+            IntStream.rangeClosed(0, PARTITION_COUNT)
+                .<Workload>mapToObj(groupId -> new GroupModel(this, groupId))
+                .toList(),
+            scheduler.drawElement(List.of(2_000L, FAULT_PHASE_MILLIS)));
+  }
+
+  /**
+   * Runs the simulation that {@code seed} determines, on the current platform thread.
+   *
+   * @throws Violation if an invariant does not hold
+   */
+  public static Coverage runSeed(long seed, @Nullable Consumer<String> traceOutput) {
+    return new ImportSimulation(new Scheduler(seed, traceOutput)).runImport();
+  }
+
+  static int computeBucket(int claim) {
+    return Imports.computeBucket(BUCKET_COUNT, Slots.computeSlot(STREAM_PREFIX + claim));
+  }
+
+  static int computeGroupId(int slot) {
+    return 1 + Imports.computeBucket(PARTITION_COUNT, slot);
+  }
+
+  static SlotRange computeSlots(int groupId) {
+    return Imports.computeSlots(PARTITION_COUNT, groupId - 1);
+  }
+
+  static Response createMapResponse() {
+    ClusterMap.Builder map = ClusterMap.newBuilder();
+    IntStream.rangeClosed(1, PARTITION_COUNT)
+        .forEach(
+            groupId -> map.addGroupsBuilder().setGroupId(groupId).setSlots(computeSlots(groupId)));
+    return Response.newBuilder()
+        .setCluster(ClusterResponse.newBuilder().setClusterMap(map))
+        .build();
+  }
+
+  boolean isInFaultPhase() {
+    return scheduler.getTimeMillis() < FAULT_PHASE_MILLIS;
+  }
+
+  /** Returns whether a bucket is writable in neither system. */
+  boolean hasFencedBucket() {
+    return !source.closedBuckets.equals(liveBuckets);
+  }
+
+  long drawMessageDelayMillis() {
+    return scheduler.drawDuration(
+        isInFaultPhase() && scheduler.drawBoolean(messageDelayProbability) ? 8_000 : 5);
+  }
+
+  /** Picks any node that considers itself the leader. Without one, the request is lost. */
+  void deliverRequest(Request request, Consumer<Response> responseHandler) {
+    int groupId = request.hasSlot() ? computeGroupId(request.getSlot()) : request.getGroupId();
+    List<ReplicatedStore.StoreProcess> leaders =
+        LongStream.rangeClosed(1, store.getNodeCount())
+            .mapToObj(store::findProcess)
+            .flatMap(Optional::stream)
+            .filter(process -> process.findLedGroup(groupId).isPresent())
+            .toList();
+    if (!leaders.isEmpty()) {
+      scheduler.drawElement(leaders).executeRequest(groupId, request, responseHandler);
+    }
+  }
+
+  void scheduleTargetedFault() {
+    if (scheduler.drawBoolean(0.3)) {
+      scheduler.scheduleTask(scheduler.drawDuration(100), this::injectFault);
+    }
+  }
+
+  private Coverage runImport() {
+    List<ImportProcess> processes =
+        new ArrayList<>(
+            List.of(
+                new ImportProcess(this, programs::runOperator),
+                new ImportProcess(this, programs::runWatchdog),
+                new ImportProcess(this, programs::runWriter)));
+    source.runWriters();
+    double faultProbability = scheduler.drawElement(List.of(0.01, 0.03, 0.08));
+    waitUntil(
+        "the cutover completes",
+        () -> {
+          if (scheduler.drawBoolean(faultProbability)) {
+            injectFault();
+          }
+          if (programs.created
+              && !programs.completed
+              && (importers.isEmpty() || !importers.getLast().isRunning())
+              && scheduler.drawBoolean(0.3)) {
+            startImporter();
+          }
+          return programs.completed && store.haveFaultsEnded();
+        });
+    processes.addAll(importers);
+    processes.forEach(ImportProcess::killProcess);
+    // Delayed messages must arrive before the replicas are compared.
+    scheduler.runFor(Math.clamp(FAULT_PHASE_MILLIS + 8_000 - scheduler.getTimeMillis(), 0, 8_000));
+    waitUntil(
+        "every thread ends",
+        () -> processes.stream().allMatch(process -> process.threads.haveTerminated()));
+    store.checkConvergence();
+    return coverage;
+  }
+
+  private void startImporter() {
+    importers.add(new ImportProcess(this, programs::runImporter));
+  }
+
+  private void injectFault() {
+    if (!isInFaultPhase() || importers.isEmpty() || !importers.getLast().isRunning()) {
+      return;
+    }
+    ImportPath fault =
+        scheduler.drawElement(
+            List.of(
+                ImportPath.IMPORTER_KILLED,
+                ImportPath.IMPORTER_PAUSED,
+                ImportPath.SOURCE_RESTARTED));
+    scheduler.writeTrace(() -> "fault " + fault);
+    coverage.incrementCount(fault);
+    coverage.incrementCount(
+        hasFencedBucket()
+            ? ImportPath.IMPORTER_FAULT_WHILE_FENCED
+            : copiedBuckets.cardinality() < BUCKET_COUNT
+                ? ImportPath.IMPORTER_FAULT_IN_COPY
+                : ImportPath.IMPORTER_FAULT_IN_FEED);
+    switch (fault) {
+      case IMPORTER_KILLED -> importers.getLast().killProcess();
+      case IMPORTER_PAUSED -> {
+        importers.getLast().pauseProcess(scheduler.random.nextInt(5_000));
+        if (scheduler.drawBoolean(0.7)) {
+          startImporter();
+        }
+      }
+      default -> source.restartCount++;
+    }
+  }
+
+  private void waitUntil(String goal, BooleanSupplier condition) {
+    for (long elapsedMillis = 0; !condition.getAsBoolean(); elapsedMillis += 100) {
+      ImportInvariant.LIVENESS.checkCondition(
+          elapsedMillis < RECOVERY_TIMEOUT_MILLIS, "timed out waiting until " + goal);
+      scheduler.runFor(100);
+    }
+  }
+}
