@@ -4,6 +4,7 @@ import io.pinlog.api.RequestExecutor;
 import io.pinlog.client.Credentials;
 import io.pinlog.client.PinlogClient;
 import io.pinlog.client.ReleaseClient;
+import io.pinlog.worker.deploy.BackgroundLoop;
 import io.pinlog.worker.environment.SystemEnvironment;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
@@ -16,6 +17,7 @@ public final class Worker implements AutoCloseable {
   private final PinlogClient client;
   private final WorkerRuntime runtime;
   private final NodeLink link;
+  private final BackgroundLoop preloader;
 
   private Worker(WorkerConfig config, Credentials credentials) {
     client =
@@ -31,6 +33,8 @@ public final class Worker implements AutoCloseable {
             new ClusterAccess(client, localExecutor, new ReleaseClient(client)::downloadRelease),
             new SystemEnvironment(),
             WorkerExtensions.FACTORIES);
+    preloader =
+        ReleasePreloader.createLoop(client.withTimeout(WorkerWarmup.TIMEOUT), runtime.getContext());
     link =
         new NodeLink(
             config,
@@ -48,13 +52,15 @@ public final class Worker implements AutoCloseable {
         CompletableFuture.supplyAsync(
             new RuntimeCheck(worker.client, worker.runtime.getContext())::admitsWorker,
             Thread::startVirtualThread);
-    WorkerWarmup.startWarmup(worker.client, worker.runtime.getContext())
+    WorkerWarmup.startWarmup(
+            worker.client.withTimeout(WorkerWarmup.TIMEOUT), worker.runtime.getContext())
         .handle((_, _) -> true)
         .thenAcceptBoth(
             admission,
             (_, admitted) -> {
               if (admitted) {
                 worker.link.start();
+                worker.preloader.start();
               }
             });
     return worker;
@@ -67,6 +73,7 @@ public final class Worker implements AutoCloseable {
 
   @Override
   public void close() {
+    preloader.close();
     link.close();
     runtime.close();
     client.close();

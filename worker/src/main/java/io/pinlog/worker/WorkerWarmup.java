@@ -15,7 +15,6 @@ import io.pinlog.api.v1.StreamStatus;
 import io.pinlog.api.v1.VersionAssignment;
 import io.pinlog.client.ClusterClient;
 import io.pinlog.client.Futures;
-import io.pinlog.client.PinlogClient;
 import io.pinlog.client.StoreClient;
 import io.pinlog.worker.extension.WorkerContext;
 import java.time.Duration;
@@ -34,7 +33,7 @@ import org.slf4j.LoggerFactory;
  */
 final class WorkerWarmup {
   private static final Logger LOG = LoggerFactory.getLogger(WorkerWarmup.class);
-  private static final Duration TIMEOUT = Duration.ofSeconds(10);
+  static final Duration TIMEOUT = Duration.ofSeconds(10);
   private static final Duration POLL_INTERVAL = Duration.ofMillis(50);
   private static final int SAMPLE_STREAM_COUNT = 1024;
   private static final int CONCURRENT_STREAM_COUNT = 64;
@@ -51,10 +50,27 @@ final class WorkerWarmup {
   }
 
   /** Returns a future that completes when the warm-up has ended, failed or timed out. */
-  static CompletableFuture<?> startWarmup(PinlogClient client, WorkerContext context) {
-    WorkerWarmup warmup = new WorkerWarmup(client.withTimeout(TIMEOUT), context);
+  static CompletableFuture<?> startWarmup(RequestExecutor executor, WorkerContext context) {
+    WorkerWarmup warmup = new WorkerWarmup(executor, context);
     warmup.startTask(warmup::watchNode);
     return warmup.end.orTimeout(TIMEOUT.toMillis(), TimeUnit.MILLISECONDS);
+  }
+
+  /** Returns the node's partition replicas that know a leader. */
+  static List<ReplicaReport> listPartitions(NodeStatus status) {
+    return status.getReplicasList().stream()
+        .filter(
+            replica ->
+                replica.getGroupId() != Protocol.METADATA_GROUP_ID
+                    && replica.getLeaderNodeId() != 0)
+        .toList();
+  }
+
+  /** Returns the latest deployment of each application. */
+  static List<Deployment> readDeployments(StoreClient store, int groupId) {
+    return Futures.await(store.getPartitionState(groupId)).getApplicationsList().stream()
+        .map(application -> application.getDeploymentsList().getLast())
+        .toList();
   }
 
   /** The warm-up ends when its first task does. */
@@ -75,13 +91,7 @@ final class WorkerWarmup {
     boolean replaying = false;
     while (!end.isDone()) {
       NodeStatus status = Futures.await(cluster.getNodeStatus());
-      List<ReplicaReport> partitions =
-          status.getReplicasList().stream()
-              .filter(
-                  replica ->
-                      replica.getGroupId() != Protocol.METADATA_GROUP_ID
-                          && replica.getLeaderNodeId() != 0)
-              .toList();
+      List<ReplicaReport> partitions = listPartitions(status);
       if (!replaying && !partitions.isEmpty()) {
         replaying = true;
         startTask(() -> replaySample(partitions.getFirst().getGroupId()));
@@ -95,10 +105,7 @@ final class WorkerWarmup {
   }
 
   private void replaySample(int groupId) {
-    List<Deployment> deployments =
-        Futures.await(store.getPartitionState(groupId)).getApplicationsList().stream()
-            .map(application -> application.getDeploymentsList().getLast())
-            .toList();
+    List<Deployment> deployments = readDeployments(store, groupId);
     deployments.forEach(deployment -> context.getRelease(deployment.getCurrentRelease()));
     var filter =
         ListStreamsRequest.newBuilder()

@@ -31,6 +31,7 @@ final class TestWorker implements WorkerExtension {
   final AtomicInteger appendCount = new AtomicInteger();
   final AtomicInteger rehydrationCount = new AtomicInteger();
   final AtomicInteger readRecordCount = new AtomicInteger();
+  final List<ByteString> downloadedReleases = new CopyOnWriteArrayList<>();
   volatile RequestExecutor network;
   volatile boolean downloadsFail;
   private final TestPartition partition;
@@ -158,6 +159,7 @@ final class TestWorker implements WorkerExtension {
   }
 
   private CompletableFuture<byte[]> downloadRelease(ByteString release) {
+    downloadedReleases.add(release);
     return downloadsFail
         ? createFailure(ErrorCode.NOT_FOUND)
         : CompletableFuture.completedFuture(AccountReleases.getJar(release));

@@ -45,6 +45,7 @@ public final class OwnedPartition {
   private final StoreClient localStore;
   private final OwnershipListener listener;
   private final WorkerEnvironment environment;
+  private final long assignedNanos;
   private final WakeupSignal roundRequests;
   private final ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor();
   private final Set<OwnedApplication> fenceRequests = ConcurrentHashMap.newKeySet();
@@ -72,6 +73,7 @@ public final class OwnedPartition {
     this.localStore = localStore;
     this.listener = listener;
     this.environment = environment;
+    this.assignedNanos = environment.getNanoTime();
     this.roundRequests = new WakeupSignal(environment);
     this.configurationIndex = group.getConfigurationIndex();
   }
@@ -105,6 +107,14 @@ public final class OwnedPartition {
     return other.getGroupId() == group.getGroupId()
         && other.getTerm() == group.getTerm()
         && other.getSlots().equals(group.getSlots());
+  }
+
+  public long getAssignedNanos() {
+    return assignedNanos;
+  }
+
+  public long getTerm() {
+    return group.getTerm();
   }
 
   public List<OwnedApplication> getApplications() {

@@ -35,6 +35,9 @@ final class CachedStream {
   /** The epoch in which the store last confirmed the head; nobody else appends in that epoch. */
   long confirmedEpoch;
 
+  /** The partition's Raft term in which the store last confirmed the head. */
+  long confirmedTerm;
+
   /** The head must be read again before it is used. */
   boolean invalidated = true;
 

@@ -14,9 +14,12 @@ import io.pinlog.engine.StepResult;
 import io.pinlog.engine.WorkflowInstance;
 import io.pinlog.worker.stream.Operation.Step;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.function.Supplier;
 
 /**
  * Executes the steps that were queued for one stream, with as few appends as their size allows.
@@ -35,9 +38,12 @@ final class StepBatch {
 
   private final StreamSession session;
   private final List<Step> pending;
+  private final Supplier<List<Step>> queuedSignals;
   private int maxStepCount = MAX_RECORD_COUNT;
 
-  StepBatch(StreamSession session, List<Step> steps) {
+  /** {@code queuedSignals} removes and returns the signals that arrived after {@code steps}. */
+  StepBatch(StreamSession session, List<Step> steps, Supplier<List<Step>> queuedSignals) {
+    this.queuedSignals = queuedSignals;
     this.session = session;
     this.pending = steps;
   }
@@ -52,9 +58,11 @@ final class StepBatch {
   }
 
   static SignalResponse createOriginalResponse(FindRecordResponse found) {
-    StreamRecord record = found.getRecord();
-    return createResponse(
-        record.getPosition(), record.getEpoch(), found.getPin(), record.getDigest());
+    return createOriginalResponse(found.getRecord(), found.getPin());
+  }
+
+  private static SignalResponse createOriginalResponse(StreamRecord record, Pin pin) {
+    return createResponse(record.getPosition(), record.getEpoch(), pin, record.getDigest());
   }
 
   void executeSteps() {
@@ -101,6 +109,12 @@ final class StepBatch {
     if (execution == null) {
       refuseAllSteps(session.createParkedFailure());
       return;
+    }
+    List<StreamRecord> tail = session.findRehydratedTail();
+    if (tail != null) {
+      // These are newer than the head, but an append or a lookup confirms each of their results.
+      pending.addAll(queuedSignals.get());
+      answerDuplicatesInTail(tail);
     }
     execution.completeImport();
     List<Acceptance> acceptances = new ArrayList<>();
@@ -198,6 +212,26 @@ final class StepBatch {
       }
     }
     return lookups.stream().anyMatch(FindRecordResponse::hasRecord);
+  }
+
+  /** Signals whose responses a failover lost are among the newest records, so need no lookup. */
+  private void answerDuplicatesInTail(List<StreamRecord> tail) {
+    Map<String, StreamRecord> recordsByRequestId = new HashMap<>();
+    for (StreamRecord record : tail.reversed()) {
+      recordsByRequestId.put(record.getRequestId(), record);
+      if (record.hasPin()) {
+        // Earlier records do not have the head's pin.
+        break;
+      }
+    }
+    Pin pin = session.getHead().getPin();
+    for (Step step : pending) {
+      StreamRecord record = recordsByRequestId.get(step.requestId());
+      if (record != null && step.task() == null) {
+        step.result().complete(createOriginalResponse(record, pin));
+      }
+    }
+    pending.removeIf(step -> step.result().isDone());
   }
 
   private boolean hasPendingTask() {

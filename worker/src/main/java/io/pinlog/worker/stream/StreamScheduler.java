@@ -5,8 +5,10 @@ import static java.util.Objects.requireNonNull;
 import io.pinlog.api.PinlogException;
 import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.api.v1.GetWorkflowResponse;
+import io.pinlog.worker.environment.WorkerEnvironment;
 import io.pinlog.worker.logic.CallAbandonedError;
 import io.pinlog.worker.ownership.OwnedPartition;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.ConcurrentHashMap;
@@ -22,11 +24,24 @@ final class StreamScheduler {
   private static final int OPERATION_OVERHEAD_BYTES = 1024;
   private static final int MAX_QUEUE_LENGTH = 8192;
 
+  /** How long after the assignment of a partition the limiter applies (journal/failover.md). */
+  private static final long RECOVERY_NANOS = Duration.ofSeconds(15).toNanos();
+
+  /** The assumed time that the first requests of a new partition have waited in their clients. */
+  private static final long ELECTION_NANOS = Duration.ofSeconds(1).toNanos();
+
+  // On 4 cores, 384 reduced the throughput.
+  private static final int MAX_RECOVERY_BATCH_COUNT =
+      Math.max(1024, 256 * Runtime.getRuntime().availableProcessors());
+  private static final Duration PERMIT_TIMEOUT = Duration.ofSeconds(3);
+
   private static final class StreamQueue {
     // Guarded by the map's lock for the stream.
     final List<Operation> operations = new ArrayList<>(2);
     long byteCount;
     OwnedPartition partition;
+    // Set with the first operation, if that arrives during recovery.
+    volatile @Nullable Runnable permitAcquirer;
 
     StreamQueue(OwnedPartition partition) {
       this.partition = partition;
@@ -36,6 +51,8 @@ final class StreamScheduler {
   // A stream has an entry exactly while its thread runs.
   private final ConcurrentHashMap<String, StreamQueue> queues = new ConcurrentHashMap<>(4096);
   private final AtomicLong admittedBytes = new AtomicLong();
+  private final AtomicLong recoveryEndNanos = new AtomicLong(Long.MIN_VALUE);
+  private final BatchLimiter limiter = new BatchLimiter(MAX_RECOVERY_BATCH_COUNT, PERMIT_TIMEOUT);
   private final StreamServices services;
   private final StreamCache cache;
   private final long maxBytes;
@@ -58,6 +75,9 @@ final class StreamScheduler {
               (key, existing) -> {
                 StreamQueue target = existing != null ? existing : created;
                 checkCapacity(streamId, target);
+                if (target.operations.isEmpty()) {
+                  target.permitAcquirer = createPermitAcquirer(partition);
+                }
                 target.operations.add(operation);
                 target.byteCount += byteCount;
                 if (!partition.isRevoked()) {
@@ -87,6 +107,20 @@ final class StreamScheduler {
     }
   }
 
+  /** Returns null unless the worker is recovering from the assignment of any partition. */
+  private @Nullable Runnable createPermitAcquirer(OwnedPartition partition) {
+    WorkerEnvironment environment = partition.getEnvironment();
+    long nowNanos = environment.getNanoTime();
+    long partitionAgeNanos = nowNanos - partition.getAssignedNanos();
+    if (partitionAgeNanos < RECOVERY_NANOS) {
+      recoveryEndNanos.accumulateAndGet(partition.getAssignedNanos() + RECOVERY_NANOS, Math::max);
+    }
+    long arrivalNanos = nowNanos - Math.max(0, ELECTION_NANOS - partitionAgeNanos);
+    return nowNanos < recoveryEndNanos.get()
+        ? () -> limiter.acquirePermit(environment, arrivalNanos)
+        : null;
+  }
+
   private void startThread(String streamId) {
     try {
       Thread.startVirtualThread(() -> drainQueue(streamId));
@@ -97,13 +131,28 @@ final class StreamScheduler {
 
   private void drainQueue(String streamId) {
     try {
-      for (StreamQueue batch = takeBatch(streamId); batch != null; batch = takeBatch(streamId)) {
-        if (!completeBatch(streamId, batch, createStepRunner(streamId, batch))) {
-          return;
-        }
+      boolean ownsQueue = true;
+      while (ownsQueue) {
+        ownsQueue = runNextBatch(streamId);
       }
     } catch (OutOfMemoryError e) {
       abandonQueue(streamId, e);
+    }
+  }
+
+  /** Returns false if the queue was empty, or another thread has taken it over. */
+  private boolean runNextBatch(String streamId) {
+    Runnable permitAcquirer = requireNonNull(queues.get(streamId)).permitAcquirer;
+    if (permitAcquirer != null) {
+      permitAcquirer.run();
+    }
+    try {
+      StreamQueue batch = takeBatch(streamId);
+      return batch != null && completeBatch(streamId, batch, createStepRunner(streamId, batch));
+    } finally {
+      if (permitAcquirer != null) {
+        limiter.releasePermit();
+      }
     }
   }
 
@@ -153,6 +202,29 @@ final class StreamScheduler {
     return next == null ? null : batch;
   }
 
+  /** Moves the stream's queue into its running batch, if it holds only external signals. */
+  private List<Operation.Step> moveQueuedSignals(String streamId, StreamQueue batch) {
+    List<Operation.Step> signals = new ArrayList<>();
+    queues.computeIfPresent(
+        streamId,
+        (key, queue) -> {
+          for (Operation operation : queue.operations) {
+            if (!(operation instanceof Operation.Step step)
+                || step.task() != null
+                || !queue.partition.equals(batch.partition)) {
+              signals.clear();
+              return queue;
+            }
+            signals.add(step);
+          }
+          StreamQueue emptyQueue = new StreamQueue(queue.partition);
+          batch.operations.addAll(signals);
+          batch.byteCount += queue.byteCount;
+          return emptyQueue;
+        });
+    return signals;
+  }
+
   /** The operations of a batch are concurrent, so grouping them by kind is linearizable. */
   private void runBatch(String streamId, StreamQueue batch, StepRunner stepRunner) {
     CachedStream stream = cache.getOrCreateStream(streamId);
@@ -170,7 +242,11 @@ final class StreamScheduler {
             runOperations(streamId, List.of(action), () -> action.runBody(session));
       }
     }
-    runOperations(streamId, steps, () -> new StepBatch(session, steps).executeSteps());
+    runOperations(
+        streamId,
+        steps,
+        () ->
+            new StepBatch(session, steps, () -> moveQueuedSignals(streamId, batch)).executeSteps());
     runOperations(
         streamId,
         queries,

@@ -54,6 +54,8 @@ final class StreamSession {
   private OwnedApplication application;
   // The result of the last reload, until the serving release has been rehydrated from it.
   private @Nullable LoadStreamResponse loaded;
+  // The newest records, if the running operation has rehydrated the stream.
+  private @Nullable List<StreamRecord> rehydratedTail;
   // The store has confirmed the head during this session, which began after its requests arrived.
   private boolean headConfirmed;
 
@@ -82,6 +84,9 @@ final class StreamSession {
       try {
         application = partition.awaitApplication(streamType);
         // The cache may hold an epoch of a later term, which a revoked deployment must not use.
+        if (isCachedInAnotherTerm()) {
+          stream.invalidated = true;
+        }
         if (stream.invalidated || getHead().hasParking() || partition.isRevoked()) {
           confirmHead();
         }
@@ -101,6 +106,7 @@ final class StreamSession {
         stream.invalidated = true;
       } finally {
         loaded = null;
+        rehydratedTail = null;
       }
     }
     throw new PinlogException(
@@ -146,7 +152,7 @@ final class StreamSession {
     if (headConfirmed && !stream.invalidated && stream.confirmedEpoch == getEpoch()) {
       return;
     }
-    boolean headOnly = !stream.getStates().isEmpty();
+    boolean headOnly = !stream.getStates().isEmpty() && !isCachedInAnotherTerm();
     LoadStreamResponse response = loadStream(headOnly);
     if (!isOwnEpoch(response.getOwnership(), response.getMinimumEpoch())) {
       if (partition.awaitApplication(streamType).epoch() == application.epoch()) {
@@ -173,11 +179,24 @@ final class StreamSession {
   HydratedState getState(ByteString release) {
     HydratedState state = stream.findState(release);
     if (state == null) {
-      state = services.replayer().startRehydration(takeFirstPage(release), release).replayToHead();
+      LoadStreamResponse firstPage = takeFirstPage(release);
+      state = services.replayer().startRehydration(firstPage, release).replayToHead();
       stream.addState(state);
       services.snapshots().writeIfDue(state, SnapshotWriter.MIN_COST_AFTER_REHYDRATION);
+      List<StreamRecord> records = firstPage.getRecordsList();
+      boolean reachesHead =
+          !records.isEmpty() && records.getLast().getPosition() + 1 == getHead().getNextPosition();
+      rehydratedTail = reachesHead ? records : List.of();
     }
     return state;
+  }
+
+  /**
+   * Returns a suffix of the history, which may be empty, or null if the running operation has not
+   * rehydrated the stream.
+   */
+  @Nullable List<StreamRecord> findRehydratedTail() {
+    return rehydratedTail;
   }
 
   CompletableFuture<FindRecordResponse> findRecord(String requestId) {
@@ -251,7 +270,13 @@ final class StreamSession {
         ErrorCode.WRONG_POSITION, "Stream " + streamId + ": the cached head is outdated");
   }
 
+  /** Another owner has probably appended since, so trying the cached state wastes round trips. */
+  private boolean isCachedInAnotherTerm() {
+    return stream.confirmedTerm != partition.getTerm();
+  }
+
   private void markHeadConfirmed() {
+    stream.confirmedTerm = partition.getTerm();
     stream.confirmedEpoch = getEpoch();
     stream.invalidated = false;
     headConfirmed = true;

@@ -1,0 +1,97 @@
+package io.pinlog.worker;
+
+import static io.pinlog.worker.AccountReleases.ORIGINAL;
+import static io.pinlog.worker.AccountReleases.SECOND_VERSION;
+import static io.pinlog.worker.TestPartition.assignVersion;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.pinlog.api.RequestExecutor;
+import io.pinlog.api.v1.Response;
+import io.pinlog.api.v1.SignalResponse;
+import io.pinlog.client.Futures;
+import io.pinlog.worker.deploy.BackgroundLoop;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+
+/** How a new owner answers the signals that accumulated during a failover. */
+class FailoverBacklogTest extends WorkerTestBase {
+  @Test
+  void backlogWithCommittedSignalsNeedsOneLoadAndOneAppend() {
+    SignalResponse first = Futures.await(worker.startDeposit(STREAM, "first", 1));
+    SignalResponse second = Futures.await(worker.startDeposit(STREAM, "second", 2));
+    restartWorker();
+    CompletableFuture<Void> loadStarted = new CompletableFuture<>();
+    CompletableFuture<Void> loadReleased = new CompletableFuture<>();
+    worker.interceptNext(
+        request -> request.getStoreQuery().hasLoadStream(),
+        request -> {
+          loadStarted.complete(null);
+          return loadReleased.thenCompose(_ -> partition.execute(request));
+        });
+
+    var firstRetry = worker.startDeposit(STREAM, "first", 100);
+    Futures.await(loadStarted);
+    var third = worker.startDeposit(STREAM, "third", 4);
+    var secondRetry = worker.startDeposit(STREAM, "second", 200);
+    var fourth = worker.startDeposit(STREAM, "fourth", 8);
+    loadReleased.complete(null);
+
+    assertThat(Futures.await(firstRetry)).isEqualTo(first);
+    assertThat(Futures.await(secondRetry)).isEqualTo(second);
+    assertThat(Futures.await(third).getPosition()).isEqualTo(2);
+    assertThat(Futures.await(fourth).getPosition()).isEqualTo(3);
+    assertThat(worker.rehydrationCount).hasValue(1);
+    assertThat(worker.appendCount).hasValue(1);
+    assertThat(worker.getBalance(STREAM)).isEqualTo(15);
+  }
+
+  @Test
+  void retryFromBeforeAMigrationGetsItsOriginalLogicVersion() {
+    SignalResponse original = Futures.await(worker.startDeposit(STREAM, "first", 1));
+    partition.deployVersions(assignVersion(1, ORIGINAL), assignVersion(2, SECOND_VERSION));
+    assertThat(worker.runtime.getContext().migrateStream(STREAM, "migration", Set.of(1), 2, false))
+        .isTrue();
+    restartWorker();
+
+    assertThat(Futures.await(worker.startDeposit(STREAM, "first", 1))).isEqualTo(original);
+  }
+
+  @Test
+  void followerLoadsAndReplaysAReleaseBeforeItsFirstSignal() {
+    TestWorker follower = worker;
+    partition.startWorker().sendDeposit(STREAM, 1);
+    Response.Builder status = Response.newBuilder();
+    status
+        .getClusterBuilder()
+        .getNodeStatusBuilder()
+        .setMapVersion(1)
+        .addReplicasBuilder()
+        .setGroupId(TestPartition.GROUP_ID)
+        .setLeaderNodeId(2);
+    var statusResponse = CompletableFuture.completedFuture(status.build());
+    RequestExecutor executor =
+        request -> request.hasCluster() ? statusResponse : partition.execute(request);
+
+    try (BackgroundLoop preloader =
+        ReleasePreloader.createLoop(executor, follower.runtime.getContext())) {
+      preloader.start();
+      waitUntil(() -> follower.readRecordCount.get() > 0);
+      partition.deployVersions(assignVersion(1, ORIGINAL), assignVersion(2, SECOND_VERSION));
+      waitUntil(() -> follower.downloadedReleases.contains(SECOND_VERSION));
+    }
+    assertThat(follower.downloadedReleases).containsExactly(ORIGINAL, SECOND_VERSION);
+  }
+
+  @Test
+  void returningOwnerDoesNotAppendToAnOutdatedState() {
+    worker.sendDeposit(STREAM, 1);
+    partition.startWorker().sendDeposit(STREAM, 2);
+    partition.electLeader(worker);
+    worker.appendCount.set(0);
+
+    assertThat(worker.sendDeposit(STREAM, 4).getPosition()).isEqualTo(2);
+    assertThat(worker.appendCount).hasValue(1);
+    assertThat(worker.getBalance(STREAM)).isEqualTo(7);
+  }
+}
