@@ -3,7 +3,7 @@
 Writes may stall for at most 2 s. With elections of 600-900 ms, the demo still reached 2.2 s on 8
 cores, and four faults at 11,000 steps/s gave 14 and 23 s.
 
-All figures are single runs on AMD EPYC virtual machines, with three nodes and the load generator on
+Until [Separate machines](#separate-machines), all figures are single runs on AMD EPYC virtual machines, with three nodes and the load generator on
 one machine. The machines' speeds differed by up to a factor of 2, also from run to run, so only
 large differences mean anything. The builds were intermediate ones around `b6fb95e`. Fault runs use
 8 cores and `scripts/bench faults --nodes 3 --streams 100000 --no-deploys --rate R --kinds K`.
@@ -48,7 +48,7 @@ methods that contain them. That mechanism is inferred from the table; deoptimiza
 At 27,000/s the new leader is ready after 0.7 s. The CPU is then saturated, and each round trip from
 the worker to its store takes 100-600 ms. A stream whose signal committed just before the fault needs
 four: load, refused append, lookup, append. Marking retries, so that the lookup runs beside the load,
-would save two. That is not built.
+would save two. The replayed tail now does that (see below).
 
 Without faults at 27,000/s, no leader changed in 10 minutes. Only the first 6 had the full load,
 because the disk then filled up and writes were refused.
@@ -70,3 +70,67 @@ background limiter appears to fall to one task on a saturated machine: takeovers
 - Limiting each partition to 192 or 512 active streams, so that a backlog waits once: 2.8 and 3.1 s,
   against 2.4 s without.
 - In the demo: `SCHED_BATCH`, huge pages, and copy chunks of 2,000 rows.
+
+## Separate machines
+
+The 2 s target is still missed.
+
+Three sets of four 4-core AMD EPYC virtual machines each ran three nodes and a load generator. Their
+network is tunnelled, which takes about half a core of each node. A one-off driver around
+`LoadGenerator` sent counter signals to 100,000 Zipf-distributed streams. Over 40 s, the sets peaked
+at 53,300, 44,100 and 42,800 steps/s. Fault runs offered 31,000/s, which is 58%, 70% and 72% of that.
+
+Each run pauses one node for 7 s, and kills another 25 s after the pause began. A figure is the
+worst latency, in seconds, of any write answered within 7 s of the fault. "+" means that it was still
+rising then. "*" marks the fastest set.
+
+| Build | Pause | Kill |
+|---|---|---|
+| Before (`20c7b3a`) | 5.1, 3.3, 3.6* | 6.8+, 6.6+, 3.3* |
+| Fewer round trips, and no snapshots on rehydration for 5 s | 3.6, 3.7 | 6.2+, 6.2+ |
+| Fewer round trips, and 1,024 batches at a time (chosen) | 2.5, 2.6, 3.0* | 4.5+, 2.5, 2.5* |
+| The same with 384 batches | 2.4, 2.9+ | 9.9, 15.7 |
+| The same with 1,024 batches and 4 MiB appends | 2.5* | 4.0+* |
+| At 22,400/s, before | 2.3, 4.4 | 2.3, 3.9 |
+| At 22,400/s, chosen | 2.6, 2.9 | 1.8, 2.1 |
+
+Two more runs had a profiler attached during the pause: 4.1 and 7.0+ for the first row, 6.7+ and 6.9+ for the second.
+One run of each of the first three rows was audited, with about 3.5 million writes and no violation.
+
+**Fewer round trips** is three changes. Together they gained nothing measurable, so they were not
+timed separately. `FailoverBacklogTest` counts their requests.
+
+- Signals that arrive during a rehydration join its batch.
+- Retries that are in the replayed tail are answered from it, without a refused append and a lookup.
+- A state cached in another Raft term is checked with one full load, before any append.
+
+**The wrong guess was that round trips are the cause.** Two nodes of three have about 67% of the
+capacity, and get 70% of the load. They answered 10,000-25,000 steps/s in the first 2 s after a fault, and
+the store's apply threads used more CPU than the whole worker. Requests from the moment of the fault stayed
+unanswered for seconds while newer ones passed them.
+
+**`BatchLimiter`** gave the gain. Unlike the limit per partition above, it covers the whole worker and
+starts the oldest request first, so unaffected streams yield. With 384 batches, latency was already
+7-11 s before the kill, probably because the limit reduced throughput while leadership moved back.
+The limit grows with the cores; more than 4 were not measured.
+
+**`ReleasePreloader`** loads a release when it is deployed, and warms a worker that leads nothing.
+It is not timed, because every worker in these runs was already warm.
+
+Not tried: deferring the apply work of follower replicas during a failover, and keeping hot states
+on a standby worker.
+
+### Ten minutes without faults
+
+The fastest set, with the second row's build, was offered 37,300 steps/s for 600 s. **There was no election**,
+but the cluster did not sustain the rate, so a 40 s peak overstates its capacity.
+
+| Minutes | Steps/s | p50 | Worst latency |
+|---|---|---|---|
+| 1-3 | 37,100-37,400 | 96-136 ms | 1.7 s |
+| 4 | 37,300 | 203 ms | 13 s |
+| 5-10 | 29,600-33,500 | 1.9-48 s | 173 s |
+
+Latency counts from the intended send time. In a late sample, RocksDB compaction used 0.4-0.7 cores of each node.
+One request failed, probably at its 150 s timeout; its error was not recorded, and the run's audit
+was stopped before it finished.
