@@ -73,3 +73,11 @@ An absolute threshold cannot tell one bad disk from a busy cluster, so nodes exc
 fsync time in heartbeats. The verdict must hold for two heartbeat intervals, or disks that slow down
 together would each compare with the others' outdated values. An idle node has no current value, so
 it syncs a probe file, but only while some disk seems slow: an idle cluster does no I/O.
+
+## Latent corruption is a second fault
+
+`DurabilityTest` once lost a partition for two minutes. Its tests share a cluster. One had flipped a byte in
+every table file of a node, and only the replicas whose bad blocks were read had been repaired. The next test
+killed another node; 160 ms later the first node read a bad block and became recovering. With one replica
+down and one recovering, the restart rule makes the partition wait, so the product was right. The corrupting
+test now ends with a scrub, which must succeed. In production, the scrub interval bounds this exposure.

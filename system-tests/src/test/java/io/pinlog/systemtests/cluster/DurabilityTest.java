@@ -149,6 +149,9 @@ final class DurabilityTest {
     restartAndAudit();
 
     assertThat(readNewLogLines()).containsIgnoringCase("corrupt").contains("IMPORT_COMPLETED");
+    // Blocks that nothing has read are still corrupt, and would be a second fault in the next test.
+    CLUSTER.runCommand("cluster", "scrub").requireSuccess();
+    cluster.waitUntilHealthy();
   }
 
   @Test
