@@ -15,6 +15,7 @@ import io.pinlog.cli.TextTable;
 import io.pinlog.client.ClusterClient;
 import io.pinlog.client.Futures;
 import io.pinlog.client.PinlogClient;
+import io.pinlog.core.placement.ClusterHealth;
 import io.pinlog.server.http.ApiJson;
 import java.util.HashMap;
 import java.util.List;
@@ -69,7 +70,7 @@ public final class StatusCommand extends ClientCommand {
     if (node.getDisk().getSlow()) {
       return state + ", slow disk";
     }
-    return node.getReady() && !node.getLeadershipEligible() ? "ready, worker not attached" : state;
+    return ClusterHealth.isWorkerMissing(node) ? "ready, worker not attached" : state;
   }
 
   private static TextTable formatGroups(ClusterStatus status) {

@@ -48,6 +48,7 @@ public final class ClusterHealth {
                     .allMatch(
                         node ->
                             node.getReady()
+                                && !isWorkerMissing(node)
                                 && node.getScrub().getUnrepairedProblemsCount() == 0
                                 && node.getMapVersion() == map.getVersion()))
         .setBalanced(
@@ -61,6 +62,14 @@ public final class ClusterHealth {
         .addAllNodes(nodes)
         .addAllGroups(groups)
         .build();
+  }
+
+  /** Returns whether a ready node avoids leadership only because its worker is not attached. */
+  public static boolean isWorkerMissing(NodeStatus node) {
+    return node.getReady()
+        && !node.getLeadershipEligible()
+        && !node.getNode().getDraining()
+        && !node.getDisk().getSlow();
   }
 
   private static GroupStatus summarizeGroup(GroupInfo group, Map<Long, ReplicaReport> reports) {
