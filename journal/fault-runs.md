@@ -1,0 +1,95 @@
+# Fault runs with fresh seeds
+
+No run that reached its checks lost a write or gave a wrong answer. One deadlock was found and fixed.
+**Every one of those runs missed the 2 s of P6, so `scripts/audit` failed each time.**
+
+Each local run had its own 8-core virtual machine for five nodes and the clients, which saturated it
+(load averages of 29-78). Such machines' speeds differ by up to a factor of 2.
+
+## A replacement that restarts deadlocked its group
+
+Three of the first six runs never healed after `KILL_DURING_REPAIR`. A move promoted the new replica
+and then removed the wiped one. A kill between these steps left four voters: two healthy, one
+recovering and one that no longer exists. That is neither a healthy majority nor all voters.
+
+| Option | Verdict |
+|---|---|
+| Declare a replaced node lost automatically | Rejected: it weakens the quorum without the operator's confirmation |
+| Remove the failed voter before the promotion | Chosen: the voters go 3, 2, 3, and the two survivors are always a quorum |
+
+The simulator missed this because its operator declares a wiped node lost whenever that node blocks
+an election. It now uses both orders. At first 21 of 398 seeds then failed `LIVENESS`: the injector
+counted a wiped node as repaired once it was removed, and could damage a second of the three replicas.
+A repair now ends with the promotion, as it did before, and seeds 1 to 15,000 pass.
+
+## The long waits follow an outage
+
+The long waits that were attributed to `CORRUPT_DISK` or `KILL_STORE` began *before* that fault. In
+the cases examined, a power-off or another loss of quorum had preceded them. Writes queue up during
+the outage, and cold JVMs get the whole backlog at once. The slowest stream was often the hottest. A
+thread dump showed 1,910 streams waiting for appends, while JIT compilers used over 2 of the 8 cores.
+
+The first guess was that `healthy` came too early, because it ignored workers. It now requires them,
+which also starts the timing after an outage later. That did not remove the waits: 10.6 and 15.9 s
+before, 4.9-17.6 s after. Why the backlog drains so slowly is not established. Waits of 2-5.6 s also
+occurred without a preceding outage, for example while a node restarted on the same cores.
+
+## Earlier runs
+
+| Build | Command | Seed | Longest wait with a quorum, or failure |
+|---|---|---|---|
+| 20c7b3a | `bench faults` | 270028047, 1386982057 | 10,552 and 15,884 ms |
+| 20c7b3a | `bench faults` | 179581306 | Deadlock at fault 10 |
+| 20c7b3a | `audit` | 881498651, 213376297 | Deadlock at faults 5 and 4 |
+| 20c7b3a | `audit` | 2085371016 | 14,541 ms |
+| 20c7b3a | `audit`, 6 faults | 1230558635, 1400262280 | 6,687 and 23,190 ms |
+| Deadlock fixed | `bench faults`, 8 `KILL_DURING_REPAIR` | 546209456 | 2,526 ms |
+| Deadlock fixed | `bench faults --kinds POWER_OFF,KILL_NODE --faults 4` | 314519015, 1389620667 | 13,030 and 15,107 ms |
+| Deadlock fixed | `audit` | 620036217, 1949585295, 1162045734 | 31,954, 14,331 and 17,183 ms |
+
+## Runs with both changes
+
+The build was 38ab788 with the product changes of fd3befe. It lacks the commits between those two,
+which include changes to the worker's failover path.
+
+Twenty runs of `scripts/bench faults` had 400 faults, 6,025,261 acknowledged writes and a
+`violationCount` of 0. One more did not start, because a node's port was in use; the cause is unknown.
+
+| Seed | Acknowledged writes | `maxFailoverMs` |
+|---|---|---|
+| 624784467 | 260,656 | 4,859 |
+| 63117362 | 228,821 | 4,967 |
+| 220430708 | 264,205 | 5,110 |
+| 656848131 | 266,691 | 6,229 |
+| 589925906 | 297,621 | 6,326 |
+| 1870569341 | 285,918 | 6,446 |
+| 1726527791 | 276,047 | 6,964 |
+| 1478224690 | 238,740 | 7,959 |
+| 714377533 | 300,148 | 8,819 |
+| 319584740 | 291,025 | 9,214 |
+| 1905187462 | 297,270 | 10,241 |
+| 961031642 | 295,538 | 10,759 |
+| 1015455265 | 293,927 | 10,954 |
+| 143728154 | 292,451 | 11,416 |
+| 1453269801 | 323,873 | 11,752 |
+| 1900853881 | 316,918 | 12,107 |
+| 1813546069 | 430,666 | 12,206 |
+| 841835039 | 358,013 | 13,030 |
+| 1736925703 | 356,135 | 15,635 |
+| 1711939641 | 350,598 | 17,592 |
+
+In three runs of `scripts/audit`, every promise except P6 held: seeds 1095059415 (10,719 ms),
+949599559 (9,027 ms) and 1356316318 (9,504 ms).
+
+### Power loss on separate machines
+
+Three nodes had 2 cores each, and the clients had a fourth machine. A power loss killed the processes
+and dropped their unsynced writes; the nodes were started 3 s later. With `--address`, time without a
+quorum counts too, so these runs cannot pass P6. The first two overlapped on one cluster.
+
+| Command | Seed | Power losses under load | Result |
+|---|---|---|---|
+| `audit --seconds 200` | 1328423683 | One node, then all | All but P6 hold; longest wait 40,820 ms |
+| `bench faults --rate 300 --streams 1000 --seconds 125` | 695881257 | One node, then all twice | 48,819 writes, no violation; 29,875 ms |
+| `audit --seconds 100` | 2066422523 | | Did not start beside the first audit: its sink's port was in use |
+| `audit --seconds 170` | 1976851252 | One node, all, one node, all | 105,837 calls; all but P6 hold; 50,602 ms |
