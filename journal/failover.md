@@ -134,3 +134,9 @@ but the cluster did not sustain the rate, so a 40 s peak overstates its capacity
 Latency counts from the intended send time. In a late sample, RocksDB compaction used 0.4-0.7 cores of each node.
 One request failed, probably at its 150 s timeout; its error was not recorded, and the run's audit
 was stopped before it finished.
+
+## The demo's stale appends
+
+One of three demo runs on 2 cores counted no stale append, and failed for lack of that evidence. The demo resumed
+the worker a fixed 500 ms before its store, which was probably too short for the worker to reach the new leader. It
+now keeps the store paused until a partition has refused an append, for at most 5 s more.

@@ -13,6 +13,7 @@ import io.pinlog.client.DeployClient;
 import io.pinlog.client.PinlogClient;
 import io.pinlog.harness.cluster.LocalCluster;
 import io.pinlog.harness.cluster.LocalNode;
+import io.pinlog.harness.cluster.Polling;
 import io.pinlog.harness.cluster.Processes;
 import io.pinlog.harness.cluster.SmallJvms;
 import io.pinlog.harness.legacy.LegacyAuditResult;
@@ -46,7 +47,7 @@ final class Demo implements AutoCloseable {
 
   private static final Duration PAUSE_DURATION = Duration.ofSeconds(10);
   private static final Duration WORKER_PAUSE_OFFSET = Duration.ofMillis(100);
-  private static final Duration WORKER_RESUME_OFFSET = Duration.ofMillis(500);
+  private static final Duration STALE_APPEND_TIMEOUT = Duration.ofSeconds(5);
   private static final long MIN_CUTOVER_LAG_MS = 3_000;
   private static final long HANDOFF_LIMIT_MS = 2_000;
 
@@ -124,7 +125,7 @@ final class Demo implements AutoCloseable {
     Thread.sleep(PAUSE_DURATION);
     // The worker also resumes first, so it appends before its store revokes its partitions.
     Processes.sendSignal(worker, "CONT");
-    Thread.sleep(WORKER_RESUME_OFFSET);
+    Polling.waitUntil(() -> ClusterAudit.countStaleAppends(client) > 0, STALE_APPEND_TIMEOUT);
     node.resume();
     progress.printDetail("The node resumed, with counter-v1 and its old epochs");
     await(takeover);

@@ -18,7 +18,7 @@ class NodeConfigTest {
     "localhost:7400, localhost:7400, false",
     "[::1]:7400, [::1]:7400, false",
     "192.0.2.1:7400, 192.0.2.1:7400, true",
-    "0.0.0.0:7400, node1:7400, true"
+    "0.0.0.0:7400, store-a:7400, true"
   })
   void acceptsAddress(String listen, String advertised, boolean insecure) {
     assertThat(resolveAddress(listen, advertised, insecure).getPort()).isEqualTo(7400);
