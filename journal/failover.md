@@ -137,6 +137,7 @@ was stopped before it finished.
 
 ## The demo's stale appends
 
-One of three demo runs on 2 cores counted no stale append, and failed for lack of that evidence. The demo resumed
-the worker a fixed 500 ms before its store, which was probably too short for the worker to reach the new leader. It
-now keeps the store paused until a partition has refused an append, for at most 5 s more.
+One of three demo runs on 2 cores counted no stale append, and failed for lack of that evidence. The first guess
+was that 500 ms between resuming the worker and its store was too short. That was wrong: with up to 5 s, one of ten
+runs still counted none, and four counted only 3-8. Probably the worker can learn the new epoch from a read before
+it executes any queued signal, which is correct behavior. The demo now says so and pauses the owner again.

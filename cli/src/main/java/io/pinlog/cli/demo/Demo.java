@@ -47,7 +47,8 @@ final class Demo implements AutoCloseable {
 
   private static final Duration PAUSE_DURATION = Duration.ofSeconds(10);
   private static final Duration WORKER_PAUSE_OFFSET = Duration.ofMillis(100);
-  private static final Duration STALE_APPEND_TIMEOUT = Duration.ofSeconds(5);
+  private static final Duration STALE_APPEND_TIMEOUT = Duration.ofSeconds(2);
+  private static final int MAX_PAUSE_COUNT = 4;
   private static final long MIN_CUTOVER_LAG_MS = 3_000;
   private static final long HANDOFF_LIMIT_MS = 2_000;
 
@@ -109,11 +110,7 @@ final class Demo implements AutoCloseable {
         "Taking over with counter-v2 while node %s is paused for %d s",
         node.getAddress(), PAUSE_DURATION.toSeconds());
     LoadGenerator.Measurement measurement = load.startMeasurement();
-    // The worker stops first, so it holds accepted signals that it executes when it resumes.
-    ProcessHandle worker = node.findWorkerProcess().orElseThrow();
-    Processes.sendSignal(worker, "STOP");
-    Thread.sleep(WORKER_PAUSE_OFFSET.plus(linger));
-    Processes.sendSignal(node.findStoreProcess().orElseThrow(), "STOP");
+    pauseOwner(node);
     CompletableFuture<?> takeover =
         deploys
             .deployTakeover(getReleaseJar("counter-v2"))
@@ -123,17 +120,38 @@ final class Demo implements AutoCloseable {
                         "Verified %,d histories and handed off to generation %d",
                         rollout.getPreparation().getStreamCount(), rollout.getGeneration()));
     Thread.sleep(PAUSE_DURATION);
-    // The worker also resumes first, so it appends before its store revokes its partitions.
-    Processes.sendSignal(worker, "CONT");
-    Polling.waitUntil(() -> ClusterAudit.countStaleAppends(client) > 0, STALE_APPEND_TIMEOUT);
-    node.resume();
+    resumeOwner(node);
     progress.printDetail("The node resumed, with counter-v1 and its old epochs");
     await(takeover);
+    for (int pauseCount = 1;
+        pauseCount < MAX_PAUSE_COUNT && ClusterAudit.countStaleAppends(client) == 0;
+        pauseCount++) {
+      progress.printDetail("The worker attempted no stale append, so the owner is paused again");
+      LocalNode owner = findOwner(busiestStreamId);
+      pauseOwner(owner);
+      Thread.sleep(HANDOFF_LIMIT_MS);
+      resumeOwner(owner);
+    }
     cluster.waitUntilHealthy();
     progress.printDetail(
         "The partitions refused %,d appends with STALE_EPOCH",
         ClusterAudit.countStaleAppends(client));
     progress.printDetail("Signals: %s", measurement.finish());
+  }
+
+  private void pauseOwner(LocalNode node) throws InterruptedException {
+    // The worker stops first, so it holds accepted signals that it executes when it resumes.
+    ProcessHandle worker = node.findWorkerProcess().orElseThrow();
+    Processes.sendSignal(worker, "STOP");
+    Thread.sleep(WORKER_PAUSE_OFFSET.plus(linger));
+    Processes.sendSignal(node.findStoreProcess().orElseThrow(), "STOP");
+  }
+
+  private void resumeOwner(LocalNode node) {
+    // The worker also resumes first, so it appends before its store revokes its partitions.
+    Processes.sendSignal(node.findWorkerProcess().orElseThrow(), "CONT");
+    Polling.waitUntil(() -> ClusterAudit.countStaleAppends(client) > 0, STALE_APPEND_TIMEOUT);
+    node.resume();
   }
 
   private void refuseDivergentRelease() {
