@@ -93,3 +93,16 @@ quorum counts too, so these runs cannot pass P6. The first two overlapped on one
 | `bench faults --rate 300 --streams 1000 --seconds 125` | 695881257 | One node, then all twice | 48,819 writes, no violation; 29,875 ms |
 | `audit --seconds 100` | 2066422523 | | Did not start beside the first audit: its sink's port was in use |
 | `audit --seconds 170` | 1976851252 | One node, all, one node, all | 105,837 calls; all but P6 hold; 50,602 ms |
+
+## Removing the failed voter first is unsafe, and is reverted
+
+The fix for the `KILL_DURING_REPAIR` deadlock passed 15,000 simulator seeds, but at `b2f6351` two of 100,000 lost
+committed entries (35483 and 84433), and one crashed the fault injector (63053). The runs above include that fix.
+
+Removing first leaves an even configuration that then grows. In seed 84433, voters {3,4} promote 5 while 4 is down,
+and {3,5} commit entries. A bit flip returns 3 to the old configuration. When 4 restarts, {3,4} are "all voters",
+elect a leader, and overwrite the entries. Seed 35483 is the same from four voters to five, with one declared lost.
+
+Promotion therefore comes first again, and the deadlock is open: it costs availability but no data. The same
+schedule applies to a cluster that grows from two nodes to three, which is also open. An untried idea for both: a
+promotion out of an even configuration commits only with a quorum of the old configuration too.

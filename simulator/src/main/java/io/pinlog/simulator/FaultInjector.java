@@ -237,7 +237,6 @@ final class FaultInjector {
 
   /**
    * Returns whether the node has a healthy replica of exactly the groups that it is a member of.
-   * The repair of a wiped node ends with the promotion of its replacement, not with its removal.
    */
   private boolean isRepaired(Node node) {
     return (node.wiped || (node.process != null && node.process.isHealthy()))
@@ -245,9 +244,7 @@ final class FaultInjector {
             .allMatch(
                 group ->
                     group.getConfiguration().isMember(node.nodeId)
-                            == (node.findReplica(group.groupId) != null)
-                        && group.getConfiguration().voters().size()
-                            >= cluster.settings.replicaCount());
+                        == (node.findReplica(group.groupId) != null));
   }
 
   /** Returns the links between a random side that contains {@code node} and all other nodes. */

@@ -82,7 +82,7 @@ final class Operator {
         && (node.wiped || group.getConfiguration().isMember(node.nodeId));
   }
 
-  /** Removes a wiped voter either before or after it adds the replacement. */
+  /** Adds before it removes, so a group never has fewer voters than the replica count. */
   private void reconcileMembers(Replica<?> replica, Node leader) {
     if (leader.pausedUntilMillis >= scheduler.getTimeMillis()) {
       return;
@@ -90,10 +90,7 @@ final class Operator {
     Configuration configuration = replica.getStatus().configuration();
     List<Long> wipedVoters =
         configuration.voters().stream().filter(voter -> cluster.getNode(voter).wiped).toList();
-    int voterCount = configuration.voters().size();
-    boolean removesFirst =
-        !wipedVoters.isEmpty() && voterCount > 2 && scheduler.drawElement(List.of(true, false));
-    if (removesFirst || voterCount > cluster.settings.replicaCount()) {
+    if (configuration.voters().size() > cluster.settings.replicaCount()) {
       long voter =
           scheduler.drawElement(wipedVoters.isEmpty() ? configuration.voters() : wipedVoters);
       countResult(replica.removeMember(voter), Path.MEMBER_REMOVED);
@@ -104,7 +101,7 @@ final class Operator {
       } else {
         countResult(replica.promoteLearner(learner), Path.LEARNER_PROMOTED);
       }
-    } else if (!wipedVoters.isEmpty() || voterCount < cluster.settings.replicaCount()) {
+    } else if (!wipedVoters.isEmpty()) {
       List<Node> candidates =
           cluster.getIntactNodes().stream()
               .filter(node -> !configuration.isMember(node.nodeId))

@@ -48,7 +48,7 @@ final class Demo implements AutoCloseable {
   private static final Duration PAUSE_DURATION = Duration.ofSeconds(10);
   private static final Duration WORKER_PAUSE_OFFSET = Duration.ofMillis(100);
   private static final Duration STALE_APPEND_TIMEOUT = Duration.ofSeconds(2);
-  private static final int MAX_PAUSE_COUNT = 4;
+  private static final int MAX_PAUSE_COUNT = 8;
   private static final long MIN_CUTOVER_LAG_MS = 3_000;
   private static final long HANDOFF_LIMIT_MS = 2_000;
 

@@ -17,38 +17,13 @@ final class MoveStepTest {
     "1, 123, '', 123, ADD_LEARNER 4",
     "1, 123, 5, 1235, REMOVE_MEMBER 5",
     "1, 123, 4, 123, none",
-    "1, 123, 4, 1234, PROMOTE_LEARNER 4",
+    "1, 123, 4, 124, PROMOTE_LEARNER 4",
     "3, 1234, '', 234, TRANSFER_LEADERSHIP 2",
     "1, 1234, '', 124, REMOVE_MEMBER 3",
     "1, 124, '', 124, COMPLETE_MOVE 3"
   })
   void oldVoterIsRemovedOnlyAfterTheNewOneIsPromoted(
       long leaderId, String voters, String learners, String caughtUpMembers, String expectedStep) {
-    assertThat(planStep(leaderId, voters, learners, caughtUpMembers, "1234"))
-        .isEqualTo(expectedStep);
-  }
-
-  @ParameterizedTest
-  @CsvSource({
-    "123, '', 12, 124, REMOVE_MEMBER 3",
-    "123, '', 12, 1234, ADD_LEARNER 4",
-    "123, 4, 12, 1234, none",
-    "123, 4, 124, 1234, REMOVE_MEMBER 3",
-    "12, '', 12, 124, ADD_LEARNER 4",
-    "12, 4, 124, 124, PROMOTE_LEARNER 4",
-    "13, 24, 124, 124, PROMOTE_LEARNER 2"
-  })
-  void failedVoterIsRemovedBeforeThePromotionUnlessOneVoterWouldRemain(
-      String voters,
-      String learners,
-      String caughtUpMembers,
-      String mapNodes,
-      String expectedStep) {
-    assertThat(planStep(1, voters, learners, caughtUpMembers, mapNodes)).isEqualTo(expectedStep);
-  }
-
-  private static String planStep(
-      long leaderId, String voters, String learners, String caughtUpMembers, String mapNodes) {
     GroupInfo group =
         GroupInfo.newBuilder().addAllReplicaNodeIds(parseIds("124")).addRetiringNodeIds(3).build();
     Configuration members = new Configuration(parseIds(voters), parseIds(learners));
@@ -68,9 +43,11 @@ final class MoveStepTest {
             List.of(),
             parseIds(caughtUpMembers));
 
-    return MoveStep.planStep(group, status, leaderId, parseIds(mapNodes)::contains)
-        .map(step -> step.action() + " " + step.nodeId())
-        .orElse("none");
+    assertThat(
+            MoveStep.planStep(group, status, leaderId)
+                .map(step -> step.action() + " " + step.nodeId())
+                .orElse("none"))
+        .isEqualTo(expectedStep);
   }
 
   private static List<Long> parseIds(String digits) {

@@ -52,7 +52,7 @@ final class ReplicaMover {
       findHostedGroup(runtime.getGroupId())
           .ifPresent(
               group ->
-                  planStep(group, runtime)
+                  MoveStep.planStep(group, runtime.getStatus(), membership.getNodeId())
                       .ifPresent(step -> executeStep(group, runtime.getReplica(), step)));
     }
     for (int groupId : listUnassignedGroupIds()) {
@@ -63,15 +63,8 @@ final class ReplicaMover {
   }
 
   private Optional<MoveStep> planStep(GroupRuntime runtime) {
-    return findHostedGroup(runtime.getGroupId()).flatMap(group -> planStep(group, runtime));
-  }
-
-  private Optional<MoveStep> planStep(GroupInfo group, GroupRuntime runtime) {
-    return MoveStep.planStep(
-        group,
-        runtime.getStatus(),
-        membership.getNodeId(),
-        id -> membership.findNode(id).isPresent());
+    return findHostedGroup(runtime.getGroupId())
+        .flatMap(group -> MoveStep.planStep(group, runtime.getStatus(), membership.getNodeId()));
   }
 
   /** A step that the replica refuses is planned again by the next run. */
