@@ -106,3 +106,6 @@ elect a leader, and overwrite the entries. Seed 35483 is the same from four vote
 Promotion therefore comes first again, and the deadlock is open: it costs availability but no data. The same
 schedule applies to a cluster that grows from two nodes to three, which is also open. An untried idea for both: a
 promotion out of an even configuration commits only with a quorum of the old configuration too.
+
+After the revert, 99,999 of 100,000 seeds pass. Seed 63053 still crashes the fault injector, which restores an old
+disk on a node that has no backup yet.
