@@ -9,7 +9,7 @@ const CONSOLE_DIRECTORY = new URL(
 const NODE_COUNT = 1000;
 const PARTITION_COUNT = 2048;
 const VERSION_COUNT = 1040;
-const UNREACHABLE_NODE_INDEX = 777;
+const UNREACHABLE_INDEX = 777;
 const TIME_MS = Date.UTC(2027, 0, 4, 9, 30);
 
 const createArray = (length, createItem) => Array.from({ length }, (_, index) => createItem(index));
@@ -23,7 +23,7 @@ function createNodeStatus(index) {
     address: `node${index}:7400`,
     zone: `zone-${index % 3}`,
   };
-  if (index === UNREACHABLE_NODE_INDEX)
+  if (index === UNREACHABLE_INDEX)
     return { node, reachable: false, problem: "Connection refused", replicas: [] };
   const replicas = createArray(6, (replicaIndex) => ({ serving: replicaIndex < 2 }));
   return {
@@ -38,7 +38,7 @@ function createNodeStatus(index) {
 function createGroupStatus(groupId) {
   const replicaNodeIds = createArray(3, (index) => createNodeId(groupId + index));
   const reachableIds = replicaNodeIds.filter(
-    (nodeId) => nodeId !== createNodeId(UNREACHABLE_NODE_INDEX),
+    (nodeId) => nodeId !== createNodeId(UNREACHABLE_INDEX),
   );
   const slots = { start: (groupId - 1) * 8, end: groupId * 8 };
   const group = { groupId, slots, replicaNodeIds, leaderNodeId: reachableIds[0] };
