@@ -104,8 +104,12 @@ and {3,5} commit entries. A bit flip returns 3 to the old configuration. When 4 
 elect a leader, and overwrite the entries. Seed 35483 is the same from four voters to five, with one declared lost.
 
 Promotion therefore comes first again, and the deadlock is open: it costs availability but no data. The same
-schedule applies to a cluster that grows from two nodes to three, which is also open. An untried idea for both: a
+schedule applies to a cluster that grows from two nodes to three, which is also open. One idea for both: a
 promotion out of an even configuration commits only with a quorum of the old configuration too.
 
 After the revert, 99,999 of 100,000 seeds pass. Seed 63053 still crashes the fault injector, which restores an old
 disk on a node that has no backup yet.
+
+That idea was then tried, as a limit on the commit index in `Leader.maybeCommit`, with the simulator removing first.
+Seeds 35483 and 84433 passed, but 21 of the first 2,767 seeds failed `LIVENESS` (676, 713, 800 and others), probably
+because the old quorum can be gone for good. It is not adopted. The failures were not traced.
