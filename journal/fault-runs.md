@@ -113,3 +113,5 @@ disk on a node that has no backup yet.
 That idea was then tried, as a limit on the commit index in `Leader.maybeCommit`, with the simulator removing first.
 Seeds 35483 and 84433 passed, but 21 of the first 2,767 seeds failed `LIVENESS` (676, 713, 800 and others), probably
 because the old quorum can be gone for good. It is not adopted. The failures were not traced.
+
+Both faults were then fixed by [joint configurations](joint-configurations.md).

@@ -82,7 +82,7 @@ final class Candidate implements Requester {
   private void countVotes() {
     long quorumValue =
         Quorum.computeValue(
-            context.log.getConfiguration().voters(),
+            context.log.getConfiguration(),
             voter -> grants.containsKey(voter) ? 1 : 0,
             voter -> grants.get(voter) == Health.HEALTHY,
             context.environment::isDeclaredLost);

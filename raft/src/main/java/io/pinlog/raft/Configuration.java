@@ -8,8 +8,18 @@ import java.util.List;
 import java.util.TreeSet;
 import java.util.stream.Stream;
 
-/** The members of a group, as sorted node IDs. 0 is not a node ID: it means "no node". */
-public record Configuration(List<Long> voters, List<Long> learners) {
+/**
+ * The members of a group, as sorted node IDs. 0 is not a node ID: it means "no node".
+ *
+ * <p>A promotion passes through a joint configuration, in which every decision needs a quorum of
+ * the old voters and a quorum of the new voters.
+ *
+ * @param voters all voters; in a joint configuration, the old and the new ones
+ * @param addedVoter in a joint configuration, the promoted learner; else 0
+ * @param removedVoter the voter that {@code addedVoter} replaces, or 0
+ */
+public record Configuration(
+    List<Long> voters, List<Long> learners, long addedVoter, long removedVoter) {
   /** The configuration of a replica that has not received any state. */
   public static final Configuration EMPTY = new Configuration(List.of(), List.of());
 
@@ -23,6 +33,17 @@ public record Configuration(List<Long> voters, List<Long> learners) {
               + " and learners "
               + learners);
     }
+    if ((addedVoter != 0 && !voters.contains(addedVoter))
+        || (removedVoter != 0
+            && (addedVoter == 0 || removedVoter == addedVoter || !voters.contains(removedVoter)))) {
+      throw new IllegalArgumentException(
+          "Expected a change between two of the voters %s, found added %d and removed %d"
+              .formatted(voters, addedVoter, removedVoter));
+    }
+  }
+
+  public Configuration(List<Long> voters, List<Long> learners) {
+    this(voters, learners, 0, 0);
   }
 
   public static Configuration ofVoters(Collection<Long> voters) {
@@ -37,6 +58,18 @@ public record Configuration(List<Long> voters, List<Long> learners) {
     return isVoter(nodeId) || learners.contains(nodeId);
   }
 
+  public boolean isJoint() {
+    return addedVoter != 0;
+  }
+
+  List<Long> getOldVoters() {
+    return removeId(voters, addedVoter);
+  }
+
+  List<Long> getNewVoters() {
+    return removeId(voters, removedVoter);
+  }
+
   /** Returns the voters followed by the learners. */
   public List<Long> getMembers() {
     return Stream.concat(voters.stream(), learners.stream()).toList();
@@ -46,8 +79,15 @@ public record Configuration(List<Long> voters, List<Long> learners) {
     return new Configuration(removeId(voters, nodeId), addId(learners, nodeId));
   }
 
-  public Configuration withVoter(long nodeId) {
-    return new Configuration(addId(voters, nodeId), removeId(learners, nodeId));
+  /** Returns the joint configuration in which a learner replaces a voter (0: none). */
+  public Configuration withPromotion(long learnerId, long replacedVoterId) {
+    return new Configuration(
+        addId(voters, learnerId), removeId(learners, learnerId), learnerId, replacedVoterId);
+  }
+
+  /** Returns the configuration that follows a joint one. Any other is returned unchanged. */
+  public Configuration withPromotionCompleted() {
+    return withoutMember(removedVoter);
   }
 
   public Configuration withoutMember(long nodeId) {
@@ -57,17 +97,17 @@ public record Configuration(List<Long> voters, List<Long> learners) {
   /** Returns the encoding, which the enclosing format versions. */
   public byte[] toBytes() {
     ByteBuffer buffer =
-        ByteBuffer.allocate(2 * Integer.BYTES + Long.BYTES * (voters.size() + learners.size()));
+        ByteBuffer.allocate(2 * Integer.BYTES + Long.BYTES * (voters.size() + learners.size() + 2));
     for (List<Long> nodeIds : List.of(voters, learners)) {
       buffer.putInt(nodeIds.size());
       nodeIds.forEach(buffer::putLong);
     }
-    return buffer.array();
+    return buffer.putLong(addedVoter).putLong(removedVoter).array();
   }
 
   /** Consumes the result of {@link #toBytes} from {@code buffer}. */
   public static Configuration readFrom(ByteBuffer buffer) {
-    return new Configuration(readIds(buffer), readIds(buffer));
+    return new Configuration(readIds(buffer), readIds(buffer), buffer.getLong(), buffer.getLong());
   }
 
   private static List<Long> readIds(ByteBuffer buffer) {

@@ -114,12 +114,15 @@ public final class Leader implements Requester {
         : follower.healthy && isReplicating(follower);
   }
 
-  /** Returns why {@code target}, which changes one member, cannot be appended now, or null. */
+  /**
+   * Returns why {@code target}, which is joint or changes one member, cannot be appended now, or
+   * null.
+   */
   public @Nullable String checkConfigurationChange(Configuration target) {
     if (log.getCommitIndex() < termStartIndex) {
       return "the leader has not committed an entry in term " + context.getTerm();
     }
-    if (!log.isConfigurationCommitted() || transferTargetId != 0) {
+    if (!log.isMembershipChangeComplete() || transferTargetId != 0) {
       return "a membership change or a leadership transfer is in progress";
     }
     for (long voter : target.voters()) {
@@ -153,6 +156,7 @@ public final class Leader implements Requester {
   @Override
   public void onTick() {
     long now = context.getTimeMillis();
+    maybeCompletePromotion();
     // Periods are aligned to the clock, so the heartbeats of all groups share a frame.
     long period = now / options.heartbeatMillis();
     if (period == heartbeatPeriod) {
@@ -178,7 +182,9 @@ public final class Leader implements Requester {
       transferTargetId = 0;
     }
     // The interval between attempts lets commands through if transfers keep failing.
-    if ((context.requiredStateIndex > 0 || context.environment.isLeadershipTransferDue())
+    if ((context.requiredStateIndex > 0
+            || isReplaced(context.nodeId)
+            || context.environment.isLeadershipTransferDue())
         && now >= transferDeadlineMillis + options.maxElectionMillis()) {
       followers.stream()
           .filter(this::isSuccessor)
@@ -285,6 +291,24 @@ public final class Leader implements Requester {
     return index;
   }
 
+  /**
+   * Leaves a committed joint configuration. A replaced leader transfers leadership instead: with
+   * its own removal in its log, it could neither campaign nor vote for a shorter log.
+   */
+  private void maybeCompletePromotion() {
+    if (log.getConfiguration().isJoint()
+        && log.isConfigurationCommitted()
+        && log.getCommitIndex() >= termStartIndex
+        && transferTargetId == 0
+        && !isReplaced(context.nodeId)) {
+      appendConfiguration(log.getConfiguration().withPromotionCompleted());
+    }
+  }
+
+  private boolean isReplaced(long voterId) {
+    return log.getConfiguration().removedVoter() == voterId;
+  }
+
   /** Appends again if the follower skipped the previous entry by importing a state. */
   private void maybeAppendRecovered(Progress follower, long nonce) {
     if (follower.recoveredNonce != nonce || follower.appliedIndex >= follower.recoveredIndex) {
@@ -354,6 +378,7 @@ public final class Leader implements Requester {
   /** A leader without state accepts a recovering successor, since it may be unable to commit. */
   private boolean isSuccessor(Progress follower) {
     return log.getConfiguration().isVoter(follower.peerId)
+        && !isReplaced(follower.peerId)
         && !follower.leadershipAvoided
         && (context.requiredStateIndex > 0
             ? isResponsive(follower) && !follower.probing
@@ -375,7 +400,7 @@ public final class Leader implements Requester {
   private long computeQuorumValue(
       Configuration configuration, long ownValue, ToLongFunction<Progress> followerValue) {
     return Quorum.computeValue(
-        configuration.voters(),
+        configuration,
         voter ->
             voter == context.nodeId
                 ? ownValue

@@ -11,10 +11,23 @@ final class Quorum {
 
   /**
    * Returns the highest value that a quorum has reached, or 0. A quorum is a majority of healthy
-   * voters, or all voters that are not declared lost, provided that they are a majority.
+   * voters, or all voters that are not declared lost, provided that they are a majority. A joint
+   * configuration needs one among its old voters and one among its new voters.
    *
    * @param values each voter's value, or 0 if it has not replied in the current round
    */
+  static long computeValue(
+      Configuration members,
+      LongUnaryOperator values,
+      LongPredicate isHealthy,
+      LongPredicate isLost) {
+    return members.isJoint()
+        ? Math.min(
+            computeValue(members.getOldVoters(), values, isHealthy, isLost),
+            computeValue(members.getNewVoters(), values, isHealthy, isLost))
+        : computeValue(members.voters(), values, isHealthy, isLost);
+  }
+
   static long computeValue(
       List<Long> voters, LongUnaryOperator values, LongPredicate isHealthy, LongPredicate isLost) {
     int voterCount = voters.size();

@@ -57,7 +57,12 @@ public final class RaftLog {
     return metadata.getConfiguration();
   }
 
-  public boolean isConfigurationCommitted() {
+  /** Returns whether the latest configuration is committed and not joint. */
+  public boolean isMembershipChangeComplete() {
+    return isConfigurationCommitted() && !getConfiguration().isJoint();
+  }
+
+  boolean isConfigurationCommitted() {
     return metadata.getConfigurationIndex() <= commitIndex;
   }
 

@@ -94,10 +94,22 @@ final class Cluster {
     if (lostNodeIds.add(nodeId)) {
       scheduler.writeTrace(() -> "node " + nodeId + " is declared lost");
       coverage.incrementCount(Path.NODE_DECLARED_LOST);
-      for (Node node : nodes) {
-        if (node.process != null) {
-          node.process.host.declareLost(nodeId);
-        }
+      publishLostNodes();
+    }
+  }
+
+  /** Like the server, drops a declaration once no group has the node as a member. */
+  void expireLostDeclarations() {
+    if (lostNodeIds.removeIf(
+        id -> groups.stream().noneMatch(group -> group.getConfiguration().isMember(id)))) {
+      publishLostNodes();
+    }
+  }
+
+  private void publishLostNodes() {
+    for (Node node : nodes) {
+      if (node.process != null) {
+        node.process.host.setLostNodes(lostNodeIds);
       }
     }
   }

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.pinlog.core.replica.CorruptDataException;
 import io.pinlog.core.replica.ReplicaHost;
+import io.pinlog.raft.Configuration;
 import io.pinlog.simulator.Network.Link;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -83,7 +84,8 @@ final class FaultInjector {
 
   private boolean isApplicable(Fault fault, Node node, GroupHistory group) {
     return switch (fault) {
-      case OLD_DISK, EMPTY_DISK, LOG_AND_STATE_LOSS -> isDamageAllowed(node);
+      case OLD_DISK -> backups.containsKey(node.nodeId) && isDamageAllowed(node);
+      case EMPTY_DISK, LOG_AND_STATE_LOSS -> isDamageAllowed(node);
       case LOG_BIT_FLIP, STATE_CORRUPTION, STATE_LOSS ->
           node.findReplica(group.groupId) != null && isDamageAllowed(node);
       case KILL, CRASH, FAILED_FSYNC, LEADERSHIP_AVOIDANCE -> node.process != null;
@@ -236,15 +238,23 @@ final class FaultInjector {
   }
 
   /**
-   * Returns whether the node has a healthy replica of exactly the groups that it is a member of.
+   * Returns whether the node has a healthy replica of exactly the groups that it is a member of. A
+   * wiped node counts until every group has all its voters again.
    */
   private boolean isRepaired(Node node) {
-    return (node.wiped || (node.process != null && node.process.isHealthy()))
+    return (node.wiped
+            ? cluster.groups.stream().allMatch(this::hasAllVoters)
+            : node.process != null && node.process.isHealthy())
         && cluster.groups.stream()
             .allMatch(
                 group ->
                     group.getConfiguration().isMember(node.nodeId)
                         == (node.findReplica(group.groupId) != null));
+  }
+
+  private boolean hasAllVoters(GroupHistory group) {
+    Configuration members = group.getConfiguration();
+    return members.voters().size() - (members.isJoint() ? 1 : 0) >= cluster.settings.replicaCount();
   }
 
   /** Returns the links between a random side that contains {@code node} and all other nodes. */

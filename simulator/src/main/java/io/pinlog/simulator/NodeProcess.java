@@ -66,7 +66,7 @@ final class NodeProcess implements Transport {
           cluster.coverage.incrementCount(event.kind());
           scheduler.writeTrace(() -> "node " + node.nodeId + " " + event);
         });
-    cluster.lostNodeIds.forEach(host::declareLost);
+    host.setLostNodes(cluster.lostNodeIds);
     Stream.concat(host.getRecoveredGroupIds().stream(), node.disk.stores().keySet().stream())
         .toList()
         .forEach(

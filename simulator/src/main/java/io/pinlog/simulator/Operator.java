@@ -59,6 +59,7 @@ final class Operator {
                   reconcileMembers(
                       requireNonNull(leader.findReplica(group.groupId)).replica(), leader));
     }
+    cluster.expireLostDeclarations();
     scheduler.scheduleTask(scheduler.random.nextInt(50, 400), this::reconcileGroups);
   }
 
@@ -82,7 +83,10 @@ final class Operator {
         && (node.wiped || group.getConfiguration().isMember(node.nodeId));
   }
 
-  /** Adds before it removes, so a group never has fewer voters than the replica count. */
+  /**
+   * Uses every order of a move: a replacement in one change, a promotion before the removal, and
+   * the removal of a wiped voter before the promotion, as in a cluster without a spare node.
+   */
   private void reconcileMembers(Replica<?> replica, Node leader) {
     if (leader.pausedUntilMillis >= scheduler.getTimeMillis()) {
       return;
@@ -90,18 +94,27 @@ final class Operator {
     Configuration configuration = replica.getStatus().configuration();
     List<Long> wipedVoters =
         configuration.voters().stream().filter(voter -> cluster.getNode(voter).wiped).toList();
+    boolean undersized = configuration.voters().size() < cluster.settings.replicaCount();
     if (configuration.voters().size() > cluster.settings.replicaCount()) {
       long voter =
           scheduler.drawElement(wipedVoters.isEmpty() ? configuration.voters() : wipedVoters);
       countResult(replica.removeMember(voter), Path.MEMBER_REMOVED);
+    } else if (!wipedVoters.isEmpty() && scheduler.drawBoolean(0.2)) {
+      countResult(replica.removeMember(wipedVoters.getFirst()), Path.MEMBER_REMOVED);
     } else if (!configuration.learners().isEmpty()) {
       long learner = scheduler.drawElement(configuration.learners());
       if (cluster.getNode(learner).wiped) {
         countResult(replica.removeMember(learner), Path.MEMBER_REMOVED);
+      } else if (undersized) {
+        countResult(replica.promoteLearner(learner, 0), Path.GROUP_REGROWN);
+      } else if (wipedVoters.isEmpty() && scheduler.drawBoolean(0.3)) {
+        countResult(replica.promoteLearner(learner, 0), Path.LEARNER_PROMOTED);
       } else {
-        countResult(replica.promoteLearner(learner), Path.LEARNER_PROMOTED);
+        long voter =
+            scheduler.drawElement(wipedVoters.isEmpty() ? configuration.voters() : wipedVoters);
+        countResult(replica.promoteLearner(learner, voter), Path.VOTER_REPLACED);
       }
-    } else if (!wipedVoters.isEmpty()) {
+    } else if (undersized || !wipedVoters.isEmpty()) {
       List<Node> candidates =
           cluster.getIntactNodes().stream()
               .filter(node -> !configuration.isMember(node.nodeId))

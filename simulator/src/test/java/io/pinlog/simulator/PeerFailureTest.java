@@ -13,6 +13,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
@@ -86,7 +87,7 @@ class PeerFailureTest {
       scenario.restartNode(B);
 
       scenario.connectOnly(B, C);
-      List.of(B, C).forEach(nodeId -> scenario.getProcess(nodeId).host.declareLost(A));
+      List.of(B, C).forEach(nodeId -> scenario.getProcess(nodeId).host.setLostNodes(Set.of(A)));
       scenario.waitUntil(() -> scenario.getStatus(B).leaderReady());
       scenario.commitWrite(B);
 

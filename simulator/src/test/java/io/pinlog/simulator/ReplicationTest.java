@@ -171,7 +171,7 @@ class ReplicationTest {
   @Test
   void learnerIsPromotedOnlyAfterCatchingUpAndCountsTowardNoQuorum() {
     scenario.awaitSuccess(scenario.getReplica(A).addLearner(D));
-    assertThat(scenario.awaitFailure(scenario.getReplica(A).promoteLearner(D)).getReason())
+    assertThat(scenario.awaitFailure(scenario.getReplica(A).promoteLearner(D, 0)).getReason())
         .isEqualTo(Reason.NOT_READY);
     scenario.getProcess(D).openReplica(0, Configuration.EMPTY);
     scenario.waitUntil(() -> !scenario.getStatus(D).recovering());

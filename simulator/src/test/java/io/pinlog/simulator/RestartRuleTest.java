@@ -240,8 +240,7 @@ class RestartRuleTest {
     scenario.getProcess(D).openReplica(0, Configuration.EMPTY);
     scenario.awaitSuccess(scenario.getReplica(A).addLearner(D));
     scenario.waitUntil(() -> scenario.getStatus(A).caughtUpMembers().contains(D));
-    scenario.awaitSuccess(scenario.getReplica(A).promoteLearner(D));
-    scenario.awaitSuccess(scenario.getReplica(A).removeMember(B));
+    scenario.awaitSuccess(scenario.getReplica(A).promoteLearner(D, B));
     scenario.commitWrite(A);
   }
 

@@ -32,22 +32,28 @@ final class GroupAdministration {
         leader, current.isMember(nodeId) ? current : current.withLearner(nodeId));
   }
 
-  CompletableFuture<Configuration> promoteLearner(long nodeId) {
+  CompletableFuture<Configuration> promoteLearner(long nodeId, long replacedVoterId) {
     Leader leader = requireLeader();
     Configuration current = group.log.getConfiguration();
     if (!current.isMember(nodeId)) {
       throw group.createException(
           Reason.INVALID_REQUEST, "node " + nodeId + " is not a member of " + current);
     }
-    return changeConfiguration(leader, current.withVoter(nodeId));
+    requireOtherNode(replacedVoterId);
+    if (current.isVoter(nodeId)) {
+      return changeConfiguration(
+          leader, current.isJoint() ? current : current.withoutMember(replacedVoterId));
+    }
+    if (replacedVoterId != 0 && !current.isVoter(replacedVoterId)) {
+      throw group.createException(
+          Reason.INVALID_REQUEST, "node " + replacedVoterId + " is not a voter of " + current);
+    }
+    return changeConfiguration(leader, current.withPromotion(nodeId, replacedVoterId));
   }
 
   CompletableFuture<Configuration> removeMember(long nodeId) {
     Leader leader = requireLeader();
-    if (nodeId == group.host.nodeId) {
-      throw group.createException(
-          Reason.NOT_READY, "node " + nodeId + " is the leader; transfer leadership first");
-    }
+    requireOtherNode(nodeId);
     return changeConfiguration(leader, group.log.getConfiguration().withoutMember(nodeId));
   }
 
@@ -94,7 +100,7 @@ final class GroupAdministration {
                     "leadership ended before " + change.target() + " was committed"));
       } else if (status.configurationCommitted() && status.leaderReady()) {
         pendingChange = null;
-        change.future().complete(change.target());
+        change.future().complete(change.target().withPromotionCompleted());
       }
     }
     PendingTransfer transfer = pendingTransfer;
@@ -133,6 +139,13 @@ final class GroupAdministration {
     leader.appendConfiguration(target);
     pendingChange = new PendingChange(group.node.getTerm(), target, new CompletableFuture<>());
     return pendingChange.future();
+  }
+
+  private void requireOtherNode(long removedId) {
+    if (removedId == group.host.nodeId) {
+      throw group.createException(
+          Reason.NOT_READY, "node " + removedId + " is the leader; transfer leadership first");
+    }
   }
 
   private Leader requireLeader() {

@@ -75,8 +75,8 @@ final class HostedReplica<R> implements Replica<R> {
   }
 
   @Override
-  public CompletableFuture<Configuration> promoteLearner(long nodeId) {
-    return submitOperation(() -> administration.promoteLearner(nodeId));
+  public CompletableFuture<Configuration> promoteLearner(long nodeId, long replacedVoterId) {
+    return submitOperation(() -> administration.promoteLearner(nodeId, replacedVoterId));
   }
 
   @Override
@@ -164,7 +164,7 @@ final class HostedReplica<R> implements Replica<R> {
         || last.leaderId() != node.getLeaderId()
         || last.recovering() != isRecovering()
         || last.leaderReady() != isLeaderReady()
-        || last.configurationCommitted() != group.log.isConfigurationCommitted()
+        || last.configurationCommitted() != group.log.isMembershipChangeComplete()
         || !last.configuration().equals(group.log.getConfiguration());
   }
 
@@ -191,7 +191,7 @@ final class HostedReplica<R> implements Replica<R> {
         isRecovering(),
         isLeaderReady(),
         log.getConfiguration(),
-        log.isConfigurationCommitted(),
+        log.isMembershipChangeComplete(),
         log.getLastIndex(),
         log.getCommitIndex(),
         node.getAppliedIndex(),

@@ -46,8 +46,11 @@ public interface Replica<R> {
    */
   CompletableFuture<Configuration> addLearner(long nodeId);
 
-  /** Makes a learner a voter. Fails with {@code NOT_READY} until it is healthy and caught up. */
-  CompletableFuture<Configuration> promoteLearner(long nodeId);
+  /**
+   * Makes a learner a voter and, in the same change, removes {@code replacedVoterId} unless it is
+   * 0. Fails with {@code NOT_READY} until the learner is healthy and caught up.
+   */
+  CompletableFuture<Configuration> promoteLearner(long nodeId, long replacedVoterId);
 
   /** Removes a voter or a learner. To remove the leader, transfer leadership first. */
   CompletableFuture<Configuration> removeMember(long nodeId);

@@ -177,9 +177,10 @@ public final class ReplicaHost {
     replicas.values().forEach(replica -> replica.group.node.onPeerDown(nodeId));
   }
 
-  /** Excludes a node from "all voters" in every group, until this host stops. */
-  public void declareLost(long nodeId) {
-    context.lostNodeIds.add(nodeId);
+  /** Excludes exactly these nodes from "all voters" in every group. */
+  public void setLostNodes(Set<Long> nodeIds) {
+    context.lostNodeIds.clear();
+    context.lostNodeIds.addAll(nodeIds);
   }
 
   /** While set, the node campaigns late and transfers its leaderships to caught-up voters. */

@@ -11,7 +11,8 @@ import java.util.List;
  * @param recovering whether this incarnation has yet to apply its {@code Recovered} entry
  * @param leaderReady whether this replica leads and has applied an entry of its own term
  * @param configuration the latest configuration, empty until the replica has received state
- * @param configurationCommitted whether {@code configuration} is known to be committed
+ * @param configurationCommitted whether {@code configuration} is known to be committed, and is not
+ *     joint
  * @param awaitedVoters while this replica campaigns, the voters that do not reply; else empty
  * @param caughtUpMembers on the leader, the members that are healthy, responsive and close to the
  *     end of the log, itself included; empty elsewhere

@@ -17,12 +17,16 @@ final class MoveStepTest {
     "1, 123, '', 123, ADD_LEARNER 4",
     "1, 123, 5, 1235, REMOVE_MEMBER 5",
     "1, 123, 4, 123, none",
-    "1, 123, 4, 124, PROMOTE_LEARNER 4",
+    "1, 123, 4, 124, PROMOTE_LEARNER 4 for 3",
+    "1, 135, 24, 134, PROMOTE_LEARNER 4 for 5",
+    "3, 123, 4, 234, TRANSFER_LEADERSHIP 2",
+    "1, 12, 4, 124, PROMOTE_LEARNER 4",
+    "1, 12, 4, 14, none",
     "3, 1234, '', 234, TRANSFER_LEADERSHIP 2",
     "1, 1234, '', 124, REMOVE_MEMBER 3",
     "1, 124, '', 124, COMPLETE_MOVE 3"
   })
-  void oldVoterIsRemovedOnlyAfterTheNewOneIsPromoted(
+  void oldVoterIsNeverRemovedBeforeTheNewOneIsPromoted(
       long leaderId, String voters, String learners, String caughtUpMembers, String expectedStep) {
     GroupInfo group =
         GroupInfo.newBuilder().addAllReplicaNodeIds(parseIds("124")).addRetiringNodeIds(3).build();
@@ -45,7 +49,12 @@ final class MoveStepTest {
 
     assertThat(
             MoveStep.planStep(group, status, leaderId)
-                .map(step -> step.action() + " " + step.nodeId())
+                .map(
+                    step ->
+                        step.action()
+                            + " "
+                            + step.nodeId()
+                            + (step.replacedNodeId() == 0 ? "" : " for " + step.replacedNodeId()))
                 .orElse("none"))
         .isEqualTo(expectedStep);
   }

@@ -123,13 +123,20 @@ final class Membership {
     return view.hostedGroups();
   }
 
-  /** Returns the nodes that were declared lost or removed. */
-  Set<Long> getExcludedIds() {
-    return view.excludedIds();
+  /**
+   * Returns the excluded nodes that the map still lists for a hosted group. Any other excluded node
+   * is a voter only in obsolete configurations, whose quorum must not become smaller.
+   */
+  Set<Long> getLostPeerIds() {
+    return getHostedGroups().stream()
+        .flatMap(group -> ClusterMaps.listHostIds(group).stream())
+        .filter(this::isExcluded)
+        .collect(toUnmodifiableSet());
   }
 
+  /** Returns whether the node was declared lost or removed. */
   boolean isExcluded(long nodeId) {
-    return getExcludedIds().contains(nodeId);
+    return view.excludedIds().contains(nodeId);
   }
 
   boolean isDraining() {
@@ -164,16 +171,11 @@ final class Membership {
   }
 
   PeerHeartbeat createHeartbeat() {
-    PeerHeartbeat.Builder heartbeat =
-        PeerHeartbeat.newBuilder()
-            .setMapVersion(getMap().getVersion())
-            .setLeadershipEligible(isLeadershipEligible());
-    getHostedGroups().stream()
-        .flatMap(group -> ClusterMaps.listHostIds(group).stream())
-        .filter(this::isExcluded)
-        .distinct()
-        .forEach(heartbeat::addLostNodeIds);
-    return heartbeat.build();
+    return PeerHeartbeat.newBuilder()
+        .setMapVersion(getMap().getVersion())
+        .setLeadershipEligible(isLeadershipEligible())
+        .addAllLostNodeIds(getLostPeerIds())
+        .build();
   }
 
   /** Ignores {@code map} unless it is the first one, or a later version of the same cluster. */

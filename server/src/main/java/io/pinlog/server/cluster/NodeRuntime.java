@@ -291,7 +291,7 @@ final class NodeRuntime implements ClusterNode, PeerListener {
   }
 
   private void onMembershipChange() {
-    membership.getExcludedIds().forEach(host::declareLost);
+    host.setLostNodes(membership.getLostPeerIds());
     host.setLeadershipAvoided(!membership.isLeadershipEligible());
     transport.announceChange();
   }

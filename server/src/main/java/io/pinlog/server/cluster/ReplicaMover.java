@@ -72,7 +72,7 @@ final class ReplicaMover {
     CompletableFuture<?> result =
         switch (step.action()) {
           case ADD_LEARNER -> replica.addLearner(step.nodeId());
-          case PROMOTE_LEARNER -> replica.promoteLearner(step.nodeId());
+          case PROMOTE_LEARNER -> replica.promoteLearner(step.nodeId(), step.replacedNodeId());
           case TRANSFER_LEADERSHIP -> replica.transferLeadership(step.nodeId());
           case REMOVE_MEMBER -> replica.removeMember(step.nodeId());
           case COMPLETE_MOVE -> CompletableFuture.completedFuture(completeMove(group));
