@@ -5,8 +5,8 @@ import io.pinlog.api.PinlogException;
 import io.pinlog.api.Slots;
 import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.api.v1.StoredChanges;
-import io.pinlog.api.v1.StreamChange;
 import io.pinlog.api.v1.SubscriptionCursor;
+import java.util.function.BiPredicate;
 import java.util.function.Predicate;
 
 /**
@@ -21,7 +21,7 @@ final class ChangeScan {
   private final SubscriptionCursor start;
   private final long lastLogIndex;
   private final Predicate<String> streamFilter;
-  private final Predicate<StreamChange> visitor;
+  private final BiPredicate<String, ByteString> visitor;
   private SubscriptionCursor next;
   private int examinedCount;
 
@@ -30,7 +30,7 @@ final class ChangeScan {
       SubscriptionCursor start,
       long lastLogIndex,
       Predicate<String> streamFilter,
-      Predicate<StreamChange> visitor) {
+      BiPredicate<String, ByteString> visitor) {
     ByteString lastKey = start.getLastKey();
     if (!lastKey.isEmpty()
         && (lastKey.size() != Integer.BYTES
@@ -80,11 +80,7 @@ final class ChangeScan {
     }
     StreamKey stream = new StreamKey(streamId);
     return !Slots.containsSlot(start.getSlots(), stream.getSlot())
-        || visitor.test(
-            StreamChange.newBuilder()
-                .setStreamId(streamId)
-                .setRecord(view.getRecord(stream, position))
-                .build());
+        || visitor.test(streamId, view.getRecordBytes(stream, position));
   }
 
   private SubscriptionCursor createCursor(long watermark, int consumedCount) {

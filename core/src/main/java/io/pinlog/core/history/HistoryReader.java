@@ -34,12 +34,31 @@ public interface HistoryReader {
     return value == null ? null : StoredMessages.parseMessage(parser, value);
   }
 
+  /** Returns what {@link HistoryTransaction#putStreamState} stored last, if anything. */
+  @Nullable ByteString getStreamState(StreamKey stream);
+
+  /** Visits the {@link StreamKey#toBytes} keys and the states of the streams in a key range. */
+  boolean scanStreamStates(
+      ByteString startKey,
+      @Nullable ByteString endKey,
+      BiPredicate<ByteString, ByteString> visitor);
+
   /** Returns the stream's state. Its next position is 0 if it has no records. */
-  StoredStream getStream(StreamKey stream);
+  default StoredStream getStream(StreamKey stream) {
+    return StreamStates.decodeState(stream.getStreamId(), getStreamState(stream));
+  }
 
   /** Visits the streams that have records, from and to the given {@link StreamKey#toBytes} keys. */
-  boolean scanStreams(
-      ByteString startKey, @Nullable ByteString endKey, Predicate<StoredStream> visitor);
+  default boolean scanStreams(
+      ByteString startKey, @Nullable ByteString endKey, Predicate<StoredStream> visitor) {
+    return scanStreamStates(
+        startKey,
+        endKey,
+        (key, state) -> {
+          StoredStream stream = StreamStates.decodeState(Keys.decodeStreamId(key), state);
+          return stream.getHead().getNextPosition() == 0 || visitor.test(stream);
+        });
+  }
 
   /** Returns whether a stream in {@code slots} whose ID starts with the prefix has records. */
   default boolean containsStreams(SlotRange slots, String streamIdPrefix) {
@@ -53,10 +72,29 @@ public interface HistoryReader {
     return false;
   }
 
+  /** Visits serialized {@link StreamRecord} messages. They stay valid after the scan. */
+  boolean scanRecordBytes(StreamKey stream, long fromPosition, Predicate<ByteString> visitor);
+
+  /** Returns the position of the record with the UTF-8 {@code requestId}, or -1. */
+  long findPosition(StreamKey stream, ByteString requestId);
+
   /** Returns the record at {@code position}, which must be below the stream's next position. */
-  StreamRecord getRecord(StreamKey stream, long position);
+  ByteString getRecordBytes(StreamKey stream, long position);
 
-  boolean scanRecords(StreamKey stream, long fromPosition, Predicate<StreamRecord> visitor);
+  default StreamRecord getRecord(StreamKey stream, long position) {
+    return StoredMessages.parseMessage(StreamRecord.parser(), getRecordBytes(stream, position));
+  }
 
-  @Nullable StreamRecord findRecord(StreamKey stream, String requestId);
+  default boolean scanRecords(
+      StreamKey stream, long fromPosition, Predicate<StreamRecord> visitor) {
+    return scanRecordBytes(
+        stream,
+        fromPosition,
+        record -> visitor.test(StoredMessages.parseMessage(StreamRecord.parser(), record)));
+  }
+
+  default @Nullable StreamRecord findRecord(StreamKey stream, String requestId) {
+    long position = findPosition(stream, ByteString.copyFromUtf8(requestId));
+    return position < 0 ? null : getRecord(stream, position);
+  }
 }

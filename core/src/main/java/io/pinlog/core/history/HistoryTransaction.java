@@ -10,10 +10,36 @@ public interface HistoryTransaction extends HistoryReader {
 
   void deleteValue(Table table, ByteString key);
 
-  void putStream(StreamKey stream, StoredStream state);
+  void putStreamState(StreamKey stream, ByteString state);
 
-  /** Stores a record whose position and log index are set. Neither may decrease between calls. */
-  void appendRecord(StreamKey stream, StreamRecord record);
+  default void putStream(StreamKey stream, StoredStream state) {
+    putStreamState(stream, StreamStates.encodeState(state));
+  }
+
+  /**
+   * Stores a record. A stream's positions are consecutive from 0, and {@code logIndex} never
+   * decreases between calls.
+   *
+   * @param requestId the UTF-8 request ID in {@code body}, which may be empty
+   * @param body a serialized {@link StreamRecord} without position, epoch and log index
+   */
+  void appendRecord(
+      StreamKey stream,
+      long position,
+      long epoch,
+      long logIndex,
+      ByteString requestId,
+      ByteString body);
+
+  default void appendRecord(StreamKey stream, StreamRecord record) {
+    appendRecord(
+        stream,
+        record.getPosition(),
+        record.getEpoch(),
+        record.getLogIndex(),
+        record.getRequestIdBytes(),
+        record.toBuilder().clearPosition().clearEpoch().clearLogIndex().build().toByteString());
+  }
 
   /** Must precede {@link #appendRecord} if an earlier commit may have used {@code logIndex}. */
   void resumeLogEntry(long logIndex);

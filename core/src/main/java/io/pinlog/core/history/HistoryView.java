@@ -2,7 +2,9 @@ package io.pinlog.core.history;
 
 import com.google.protobuf.ByteString;
 import io.pinlog.api.v1.StreamChange;
+import io.pinlog.api.v1.StreamRecord;
 import io.pinlog.api.v1.SubscriptionCursor;
+import java.util.function.BiPredicate;
 import java.util.function.LongConsumer;
 import java.util.function.Predicate;
 
@@ -18,11 +20,28 @@ public interface HistoryView extends HistoryReader, AutoCloseable {
    * @param lastLogIndex the applied index, in the numbering of the records
    * @param streamFilter selects stream IDs
    */
-  SubscriptionCursor scanChanges(
+  SubscriptionCursor scanChangeBytes(
       SubscriptionCursor cursor,
       long lastLogIndex,
       Predicate<String> streamFilter,
-      Predicate<StreamChange> visitor);
+      BiPredicate<String, ByteString> visitor);
+
+  default SubscriptionCursor scanChanges(
+      SubscriptionCursor cursor,
+      long lastLogIndex,
+      Predicate<String> streamFilter,
+      Predicate<StreamChange> visitor) {
+    return scanChangeBytes(
+        cursor,
+        lastLogIndex,
+        streamFilter,
+        (streamId, record) ->
+            visitor.test(
+                StreamChange.newBuilder()
+                    .setStreamId(streamId)
+                    .setRecord(StoredMessages.parseMessage(StreamRecord.parser(), record))
+                    .build()));
+  }
 
   /**
    * Reads the files under the view, past the store's caches, and throws {@code

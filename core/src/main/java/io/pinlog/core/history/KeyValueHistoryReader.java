@@ -2,9 +2,6 @@ package io.pinlog.core.history;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
-import io.pinlog.api.v1.StoredStream;
-import io.pinlog.api.v1.StreamHead;
-import io.pinlog.api.v1.StreamRecord;
 import io.pinlog.core.replica.CorruptDataException;
 import java.util.Arrays;
 import java.util.function.BiPredicate;
@@ -34,51 +31,42 @@ abstract class KeyValueHistoryReader implements HistoryReader {
   }
 
   @Override
-  public StoredStream getStream(StreamKey stream) {
-    ByteString value = readValue(KeyLayout.createKey(KeyLayout.STREAMS, stream.toBytes()));
-    return value == null
-        ? StoredStream.newBuilder()
-            .setHead(StreamHead.newBuilder().setStreamId(stream.getStreamId()))
-            .build()
-        : StoredMessages.parseMessage(StoredStream.parser(), value);
+  public @Nullable ByteString getStreamState(StreamKey stream) {
+    return readValue(KeyLayout.createKey(KeyLayout.STREAMS, stream.toBytes()));
   }
 
   @Override
-  public boolean scanStreams(
-      ByteString startKey, @Nullable ByteString endKey, Predicate<StoredStream> visitor) {
-    return scanTable(
-        KeyLayout.STREAMS,
-        startKey,
-        endKey,
-        (key, value) -> {
-          StoredStream stream = StoredMessages.parseMessage(StoredStream.parser(), value);
-          return stream.getHead().getNextPosition() == 0 || visitor.test(stream);
-        });
+  public boolean scanStreamStates(
+      ByteString startKey,
+      @Nullable ByteString endKey,
+      BiPredicate<ByteString, ByteString> visitor) {
+    return scanTable(KeyLayout.STREAMS, startKey, endKey, visitor);
   }
 
   @Override
-  public StreamRecord getRecord(StreamKey stream, long position) {
+  public ByteString getRecordBytes(StreamKey stream, long position) {
     ByteString value = readValue(KeyLayout.createRecordKey(stream, position));
     if (value == null) {
       throw new CorruptDataException(
           "Stream %s: expected a record at position %d, found none".formatted(stream, position));
     }
-    return StoredMessages.parseMessage(StreamRecord.parser(), value);
+    return value;
   }
 
   @Override
-  public boolean scanRecords(StreamKey stream, long fromPosition, Predicate<StreamRecord> visitor) {
+  public boolean scanRecordBytes(
+      StreamKey stream, long fromPosition, Predicate<ByteString> visitor) {
     return scanTable(
         KeyLayout.RECORDS,
         stream.startKey().addLong(fromPosition).build(),
         Keys.getPrefixEnd(stream.toBytes()),
-        (key, value) -> visitor.test(StoredMessages.parseMessage(StreamRecord.parser(), value)));
+        (key, value) -> visitor.test(value));
   }
 
   @Override
-  public @Nullable StreamRecord findRecord(StreamKey stream, String requestId) {
-    ByteString position = readValue(KeyLayout.createRequestIdKey(stream, requestId));
-    return position == null ? null : getRecord(stream, Keys.decodeLong(position, 0));
+  public long findPosition(StreamKey stream, ByteString requestId) {
+    ByteString position = readValue(KeyLayout.createRequestIdKey(stream, requestId.toStringUtf8()));
+    return position == null ? -1 : Keys.decodeLong(position, 0);
   }
 
   final boolean scanTable(

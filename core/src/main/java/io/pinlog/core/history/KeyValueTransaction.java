@@ -2,13 +2,12 @@ package io.pinlog.core.history;
 
 import com.google.protobuf.ByteString;
 import io.pinlog.api.v1.StoredChanges;
-import io.pinlog.api.v1.StoredStream;
 import io.pinlog.api.v1.StreamRecord;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.Predicate;
+import java.util.function.BiPredicate;
 import org.jspecify.annotations.Nullable;
 
 /** Encodes a transaction's writes. A stream's state is encoded once, however often it changes. */
@@ -18,7 +17,7 @@ final class KeyValueTransaction extends KeyValueHistoryReader implements History
   private final KeyValueHistoryStore store;
   private final WriteBuffer buffer;
   private final StreamCache streamCache;
-  private final Map<StreamKey, StoredStream> changedStreams = new HashMap<>();
+  private final Map<StreamKey, ByteString> changedStreams = new HashMap<>();
   private final List<Change> changes = new ArrayList<>();
 
   /** Whether the buffer holds every entry of {@code changedStreams}. */
@@ -32,19 +31,21 @@ final class KeyValueTransaction extends KeyValueHistoryReader implements History
   }
 
   @Override
-  public StoredStream getStream(StreamKey stream) {
-    StoredStream state = changedStreams.get(stream);
+  public @Nullable ByteString getStreamState(StreamKey stream) {
+    ByteString state = changedStreams.get(stream);
     if (state == null) {
       state = streamCache.findStream(stream);
     }
-    return state == null ? super.getStream(stream) : state;
+    return state == null ? super.getStreamState(stream) : state;
   }
 
   @Override
-  public boolean scanStreams(
-      ByteString startKey, @Nullable ByteString endKey, Predicate<StoredStream> visitor) {
+  public boolean scanStreamStates(
+      ByteString startKey,
+      @Nullable ByteString endKey,
+      BiPredicate<ByteString, ByteString> visitor) {
     encodeStreams();
-    return super.scanStreams(startKey, endKey, visitor);
+    return super.scanStreamStates(startKey, endKey, visitor);
   }
 
   @Override
@@ -58,8 +59,8 @@ final class KeyValueTransaction extends KeyValueHistoryReader implements History
   }
 
   @Override
-  public void putStream(StreamKey stream, StoredStream state) {
-    StoredStream previous = changedStreams.put(stream, state);
+  public void putStreamState(StreamKey stream, ByteString state) {
+    ByteString previous = changedStreams.put(stream, state);
     streamsEncoded = false;
     buffer.addUndoAction(
         () -> {
@@ -72,15 +73,28 @@ final class KeyValueTransaction extends KeyValueHistoryReader implements History
   }
 
   @Override
-  public void appendRecord(StreamKey stream, StreamRecord record) {
+  public void appendRecord(
+      StreamKey stream,
+      long position,
+      long epoch,
+      long logIndex,
+      ByteString requestId,
+      ByteString body) {
+    StreamRecord header =
+        StreamRecord.newBuilder()
+            .setPosition(position)
+            .setEpoch(epoch)
+            .setLogIndex(logIndex)
+            .build();
     buffer.writeValue(
-        KeyLayout.createRecordKey(stream, record.getPosition()), record.toByteArray());
-    if (!record.getRequestId().isEmpty()) {
+        KeyLayout.createRecordKey(stream, position),
+        header.toByteString().concat(body).toByteArray());
+    if (!requestId.isEmpty()) {
       buffer.writeValue(
-          KeyLayout.createRequestIdKey(stream, record.getRequestId()),
-          Keys.encodeLong(record.getPosition()).toByteArray());
+          KeyLayout.createRequestIdKey(stream, requestId.toStringUtf8()),
+          Keys.encodeLong(position).toByteArray());
     }
-    addChange(new Change(record.getLogIndex(), stream.getStreamId(), record.getPosition()));
+    addChange(new Change(logIndex, stream.getStreamId(), position));
   }
 
   @Override

@@ -2,9 +2,9 @@ package io.pinlog.core.history;
 
 import com.google.protobuf.ByteString;
 import io.pinlog.api.Hashes;
-import io.pinlog.api.v1.StreamChange;
 import io.pinlog.api.v1.SubscriptionCursor;
 import java.security.MessageDigest;
+import java.util.function.BiPredicate;
 import java.util.function.LongConsumer;
 import java.util.function.Predicate;
 
@@ -24,11 +24,11 @@ final class KeyValueView extends KeyValueHistoryReader implements HistoryView {
   }
 
   @Override
-  public SubscriptionCursor scanChanges(
+  public SubscriptionCursor scanChangeBytes(
       SubscriptionCursor cursor,
       long lastLogIndex,
       Predicate<String> streamFilter,
-      Predicate<StreamChange> visitor) {
+      BiPredicate<String, ByteString> visitor) {
     return new ChangeScan(this, cursor, lastLogIndex, streamFilter, visitor).scanEntries();
   }
 

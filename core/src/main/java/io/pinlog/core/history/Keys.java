@@ -37,6 +37,11 @@ public final class Keys {
     return (int) decodeBigEndian(key, offset, Short.BYTES);
   }
 
+  /** Returns the stream ID of a {@link StreamKey#toBytes} key. */
+  public static String decodeStreamId(ByteString key) {
+    return key.substring(Short.BYTES, key.size() - 1).toStringUtf8();
+  }
+
   public static int decodeInt(ByteString key, int offset) {
     return (int) decodeBigEndian(key, offset, Integer.BYTES) ^ Integer.MIN_VALUE;
   }

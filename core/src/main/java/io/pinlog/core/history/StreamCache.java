@@ -1,6 +1,6 @@
 package io.pinlog.core.history;
 
-import io.pinlog.api.v1.StoredStream;
+import com.google.protobuf.ByteString;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -12,7 +12,7 @@ final class StreamCache {
   /** The heap that an entry needs besides the contents of its strings. */
   private static final int ENTRY_OVERHEAD_BYTES = 320;
 
-  private final Map<String, StoredStream> streams =
+  private final Map<String, ByteString> streams =
       new LinkedHashMap<>(16, 0.75f, /* accessOrder= */ true);
   private final LongSupplier capacityBytes;
   private long sizeBytes;
@@ -21,18 +21,18 @@ final class StreamCache {
     this.capacityBytes = capacityBytes;
   }
 
-  @Nullable StoredStream findStream(StreamKey stream) {
+  @Nullable ByteString findStream(StreamKey stream) {
     return streams.get(stream.getStreamId());
   }
 
-  void putStreams(Map<StreamKey, StoredStream> committed) {
+  void putStreams(Map<StreamKey, ByteString> committed) {
     committed.forEach(
         (stream, state) -> {
-          StoredStream previous = streams.put(stream.getStreamId(), state);
+          ByteString previous = streams.put(stream.getStreamId(), state);
           sizeBytes += estimateBytes(state) - (previous == null ? 0 : estimateBytes(previous));
         });
     long capacity = capacityBytes.getAsLong();
-    Iterator<StoredStream> leastRecent = streams.values().iterator();
+    Iterator<ByteString> leastRecent = streams.values().iterator();
     while (sizeBytes > capacity) {
       sizeBytes -= estimateBytes(leastRecent.next());
       leastRecent.remove();
@@ -44,7 +44,7 @@ final class StreamCache {
     sizeBytes = 0;
   }
 
-  private static long estimateBytes(StoredStream state) {
-    return ENTRY_OVERHEAD_BYTES + 2L * state.getSerializedSize();
+  private static long estimateBytes(ByteString state) {
+    return ENTRY_OVERHEAD_BYTES + 2L * state.size();
   }
 }
