@@ -18,6 +18,7 @@ final class HostContext {
   final Outbox outbox;
   final Set<Group> unflushedGroups = new LinkedHashSet<>();
   final Set<Group> unsyncedGroups = new LinkedHashSet<>();
+  final ByteRateLimiter moveRateLimiter = new ByteRateLimiter();
   final Set<Long> lostNodeIds = new HashSet<>();
   final List<Consumer<ReplicaEvent>> eventListeners = new ArrayList<>();
 

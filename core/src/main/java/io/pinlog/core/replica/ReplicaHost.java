@@ -188,6 +188,11 @@ public final class ReplicaHost {
     context.leadershipAvoided = avoided;
   }
 
+  /** Limits the state transfers to the learners of groups that have all their voters. */
+  public void setMoveRate(long bytesPerSecond) {
+    context.moveRateLimiter.setRate(bytesPerSecond);
+  }
+
   /** Calls {@code listener} on the event loop for every later event. */
   public void addEventListener(Consumer<ReplicaEvent> listener) {
     context.eventListeners.add(listener);

@@ -1,5 +1,6 @@
 package io.pinlog.core.replica;
 
+import io.pinlog.raft.Leader;
 import io.pinlog.raft.Message;
 import io.pinlog.raft.Message.StateAck;
 import io.pinlog.raft.Message.StateChunk;
@@ -87,7 +88,11 @@ final class StateSender {
       group.node.sendMessage(peerId, window.get(sentCount++));
       sendMillis = now;
     }
-    if (acknowledgedSequence >= 0 && !reading && !exhausted && window.size() < WINDOW_CHUNKS) {
+    if (acknowledgedSequence >= 0
+        && !reading
+        && !exhausted
+        && window.size() < WINDOW_CHUNKS
+        && isReadAllowed()) {
       reading = true;
       group.runOnExecutor(
           () -> {
@@ -108,7 +113,27 @@ final class StateSender {
         });
   }
 
+  /**
+   * A repair has no rate limit. A move that shares the limit with others still sends often enough
+   * to avoid its timeout.
+   */
+  private boolean isReadAllowed() {
+    HostContext host = group.host;
+    return host.moveRateLimiter.isSendAllowed(host.timeMillis)
+        || !isMove()
+        || host.timeMillis - progressMillis > host.options.stateTransferTimeoutMillis() / 4;
+  }
+
+  private boolean isMove() {
+    Leader leader = group.node.getLeader();
+    return leader != null
+        && group.log.getConfiguration().voters().stream().allMatch(leader::isCaughtUp);
+  }
+
   private void addChunk(byte @Nullable [] data) {
+    if (data != null && isMove()) {
+      group.host.moveRateLimiter.recordSend(data.length, group.host.timeMillis);
+    }
     reading = false;
     exhausted = data == null;
     window.add(

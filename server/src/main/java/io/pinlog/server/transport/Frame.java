@@ -16,6 +16,7 @@ record Frame(byte type, byte[] payload) {
   static final byte HEARTBEAT = 2;
   static final byte REPLICATION = 3;
   static final byte CONTROL = 4;
+  static final byte GOSSIP = 5;
 
   int computeChecksum() {
     CRC32C checksum = new CRC32C();

@@ -9,11 +9,13 @@ import io.netty.handler.codec.CorruptedFrameException;
 import io.netty.handler.timeout.IdleStateEvent;
 import io.netty.handler.timeout.IdleStateHandler;
 import io.pinlog.api.ClusterMaps;
+import io.pinlog.api.v1.Gossip;
 import io.pinlog.api.v1.PeerHandshake;
 import io.pinlog.api.v1.PeerHeartbeat;
 import java.io.IOException;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -27,7 +29,7 @@ final class PeerConnection extends SimpleChannelInboundHandler<Frame> {
   private static final int HEARTBEAT_MILLIS = 500;
   private static final int READ_TIMEOUT_MILLIS = 3_000;
 
-  /** A connection without replication frames for this many heartbeats has no shared group left. */
+  /** A connection is closed after this many heartbeats without any other frame. */
   private static final int MAX_UNUSED_HEARTBEATS = 120;
 
   private static final int WRITABLE_BYTES = 4 << 20;
@@ -45,7 +47,7 @@ final class PeerConnection extends SimpleChannelInboundHandler<Frame> {
   private final AtomicLong unconsumedBytes = new AtomicLong();
   private volatile @Nullable Channel channel;
   private volatile PeerHeartbeat lastHeartbeat = PeerHeartbeat.getDefaultInstance();
-  private int unusedHeartbeatCount;
+  private final AtomicInteger unusedHeartbeatCount = new AtomicInteger();
 
   PeerConnection(
       PeerTransport transport, PeerListener listener, PeerHandshake remote, long dialerId) {
@@ -89,6 +91,10 @@ final class PeerConnection extends SimpleChannelInboundHandler<Frame> {
     return true;
   }
 
+  void markUsed() {
+    unusedHeartbeatCount.lazySet(0);
+  }
+
   void sendHeartbeat() {
     sendFrame(new Frame(Frame.HEARTBEAT, listener.createHeartbeat().toByteArray()));
   }
@@ -124,6 +130,10 @@ final class PeerConnection extends SimpleChannelInboundHandler<Frame> {
     switch (frame.type()) {
       case Frame.HEARTBEAT -> lastHeartbeat = PeerHeartbeat.parseFrom(frame.payload());
       case Frame.REPLICATION -> deliverFrame(context, frame.payload());
+      case Frame.GOSSIP -> {
+        markUsed();
+        listener.onGossip(getPeerId(), Gossip.parseFrom(frame.payload()));
+      }
       default -> throw new CorruptedFrameException("Unexpected frame type " + frame.type());
     }
   }
@@ -146,7 +156,7 @@ final class PeerConnection extends SimpleChannelInboundHandler<Frame> {
 
   /** Reading pauses while the event loop is behind, which pushes back on the peer through TCP. */
   private void deliverFrame(ChannelHandlerContext context, byte[] payload) {
-    unusedHeartbeatCount = 0;
+    markUsed();
     int sizeBytes = payload.length + FRAME_OVERHEAD_BYTES;
     if (unconsumedBytes.addAndGet(sizeBytes) > MAX_UNCONSUMED_BYTES) {
       updateAutoRead(context);
@@ -168,7 +178,7 @@ final class PeerConnection extends SimpleChannelInboundHandler<Frame> {
   }
 
   private void onHeartbeatTimer() {
-    if (++unusedHeartbeatCount > MAX_UNUSED_HEARTBEATS) {
+    if (unusedHeartbeatCount.incrementAndGet() > MAX_UNUSED_HEARTBEATS) {
       closeConnection();
     } else {
       sendHeartbeat();

@@ -2,6 +2,7 @@ package io.pinlog.server.transport;
 
 import io.pinlog.api.v1.ControlRequest;
 import io.pinlog.api.v1.ControlResponse;
+import io.pinlog.api.v1.Gossip;
 import io.pinlog.api.v1.PeerHeartbeat;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -14,6 +15,8 @@ public interface PeerListener {
 
   /** Completes when the frame is consumed. A failure closes the connection. */
   CompletableFuture<?> onReplicationFrame(long peerId, byte[] frame);
+
+  default void onGossip(long peerId, Gossip gossip) {}
 
   /** Called when the connection to a peer has ended without a replacement. */
   default void onConnectionLost(long peerId) {}

@@ -1,6 +1,7 @@
 package io.pinlog.server.transport;
 
 import io.netty.channel.ChannelPipeline;
+import io.pinlog.api.v1.Gossip;
 import io.pinlog.api.v1.PeerHeartbeat;
 import io.pinlog.core.replica.Transport;
 import java.util.HashMap;
@@ -62,6 +63,17 @@ public final class PeerTransport implements Transport, AutoCloseable {
       return false;
     }
     return connection.sendFrame(new Frame(Frame.REPLICATION, frame));
+  }
+
+  /** Returns false, and starts to connect, if the peer has no connection. */
+  public boolean sendGossip(long peerId, Gossip gossip) {
+    PeerConnection connection = connections.get(peerId);
+    if (connection == null) {
+      connectPeer(peerId);
+      return false;
+    }
+    connection.markUsed();
+    return connection.sendFrame(new Frame(Frame.GOSSIP, gossip.toByteArray()));
   }
 
   @Override
