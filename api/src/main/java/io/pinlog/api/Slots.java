@@ -24,4 +24,22 @@ public final class Slots {
   public static boolean containsSlot(SlotRange range, int slot) {
     return range.getStart() <= slot && slot < range.getEnd();
   }
+
+  public static boolean containsRange(SlotRange outer, SlotRange inner) {
+    return outer.getStart() <= inner.getStart() && inner.getEnd() <= outer.getEnd();
+  }
+
+  public static boolean overlapsRange(SlotRange left, SlotRange right) {
+    return left.getStart() < right.getEnd() && right.getStart() < left.getEnd();
+  }
+
+  /** The ranges must overlap. */
+  public static SlotRange intersectRanges(SlotRange left, SlotRange right) {
+    return createRange(
+        Math.max(left.getStart(), right.getStart()), Math.min(left.getEnd(), right.getEnd()));
+  }
+
+  public static int countSlots(SlotRange range) {
+    return range.getEnd() - range.getStart();
+  }
 }

@@ -1,6 +1,7 @@
 package io.pinlog.core.history;
 
 import com.google.protobuf.ByteString;
+import io.pinlog.api.v1.SlotRange;
 import java.util.function.BiPredicate;
 import org.jspecify.annotations.Nullable;
 
@@ -8,6 +9,7 @@ import org.jspecify.annotations.Nullable;
 final class CommittedState implements KeyValueReader {
   final long appliedIndex;
   final ByteString descriptor;
+  final SlotRange slots;
   final QueueCache queueCache;
   final ReferenceCount references;
   final KeyValueDatabase.Snapshot snapshot;
@@ -15,12 +17,14 @@ final class CommittedState implements KeyValueReader {
   CommittedState(
       KeyValueDatabase.Snapshot snapshot,
       QueueCache queueCache,
+      SlotRange slots,
       long appliedIndex,
       ByteString descriptor) {
     this.snapshot = snapshot;
     this.queueCache = queueCache;
     this.appliedIndex = appliedIndex;
     this.descriptor = descriptor;
+    this.slots = slots;
     this.references = new ReferenceCount(snapshot::close);
   }
 

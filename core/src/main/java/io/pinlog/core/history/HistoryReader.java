@@ -15,6 +15,12 @@ import org.jspecify.annotations.Nullable;
  * may write to the transaction, but the running scan does not see those writes.
  */
 public interface HistoryReader {
+  /**
+   * Returns the slots that the state covers, which are all slots until a split. Scans omit the keys
+   * of other slots, and the result of any other read of such a key is undefined.
+   */
+  SlotRange getSlots();
+
   @Nullable ByteString getValue(Table table, ByteString key);
 
   /** Visits the keys from {@code startKey} to {@code endKey} (exclusive; null: no limit). */

@@ -1,6 +1,7 @@
 package io.pinlog.core.history;
 
 import com.google.protobuf.ByteString;
+import io.pinlog.api.v1.SlotRange;
 import io.pinlog.core.replica.CorruptDataException;
 import io.pinlog.core.replica.StateExport;
 import io.pinlog.core.replica.StateImport;
@@ -36,6 +37,14 @@ public interface HistoryStore extends AutoCloseable {
 
   /** Starts an atomic replacement of the state, which is unchanged until the import commits. */
   StateImport importState(long appliedIndex, ByteString descriptor);
+
+  /**
+   * Atomically and durably replaces the state with the part of the last commit of {@code source}
+   * that is in {@code slots}. Subscription cursors of {@code source} stay valid for those slots.
+   *
+   * @param source a store of the same class, without an open transaction
+   */
+  void copyState(HistoryStore source, SlotRange slots, long appliedIndex, ByteString descriptor);
 
   /** Atomically and durably empties the store. It must still be closed. */
   default void deleteState() {

@@ -1,6 +1,7 @@
 package io.pinlog.core.history;
 
 import com.google.protobuf.ByteString;
+import io.pinlog.api.v1.SlotRange;
 import io.pinlog.api.v1.StoredStream;
 import io.pinlog.api.v1.StreamRecord;
 
@@ -9,6 +10,12 @@ public interface HistoryTransaction extends HistoryReader {
   void putValue(Table table, ByteString key, ByteString value);
 
   void deleteValue(Table table, ByteString key);
+
+  /**
+   * Narrows the state to {@code slots} with the commit. The transaction's other writes must have
+   * {@link Table#NO_SLOT}.
+   */
+  void restrictSlots(SlotRange slots);
 
   void putStreamState(StreamKey stream, ByteString state);
 

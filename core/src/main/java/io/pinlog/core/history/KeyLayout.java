@@ -2,6 +2,8 @@ package io.pinlog.core.history;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
+import io.pinlog.api.Slots;
+import io.pinlog.api.v1.SlotRange;
 import java.util.Arrays;
 import java.util.Comparator;
 import org.jspecify.annotations.Nullable;
@@ -16,11 +18,30 @@ final class KeyLayout {
   static final int RECORDS = KeyValueDatabase.RECORD_KEY_PREFIX;
   static final int REQUEST_IDS = 3;
   static final int CHANGES = 4;
+  static final int SLOTS = 5;
   static final int TABLE_COUNT = 64;
 
   static final Comparator<byte[]> KEY_ORDER = Arrays::compareUnsigned;
 
+  /** Holds a {@link SlotRange} once the state has been split. */
+  static final byte[] SLOTS_KEY = createKey(SLOTS, ByteString.EMPTY);
+
   private KeyLayout() {}
+
+  /** Returns whether a state that covers {@code slots} includes {@code key}. */
+  static boolean containsKey(SlotRange slots, byte[] key) {
+    if (slots.equals(Slots.ALL) || key[0] == CHANGES) {
+      return true;
+    }
+    int slot = Table.getSlot(key[0], removeTableId(key));
+    return slot == Table.NO_SLOT || Slots.containsSlot(slots, slot);
+  }
+
+  static SlotRange decodeSlots(byte @Nullable [] value, SlotRange defaultSlots) {
+    return value == null
+        ? defaultSlots
+        : StoredMessages.parseMessage(SlotRange.parser(), ByteString.copyFrom(value));
+  }
 
   static byte[] createKey(int tableId, ByteString key) {
     byte[] bytes = new byte[1 + key.size()];

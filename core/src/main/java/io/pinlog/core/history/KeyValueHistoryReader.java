@@ -2,6 +2,7 @@ package io.pinlog.core.history;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
+import io.pinlog.api.v1.SlotRange;
 import io.pinlog.core.replica.CorruptDataException;
 import java.util.Arrays;
 import java.util.function.BiPredicate;
@@ -12,8 +13,16 @@ import org.jspecify.annotations.Nullable;
 abstract class KeyValueHistoryReader implements HistoryReader {
   final KeyValueReader source;
 
-  KeyValueHistoryReader(KeyValueReader source) {
+  private final SlotRange slots;
+
+  KeyValueHistoryReader(KeyValueReader source, SlotRange slots) {
     this.source = source;
+    this.slots = slots;
+  }
+
+  @Override
+  public SlotRange getSlots() {
+    return slots;
   }
 
   @Override
@@ -81,7 +90,9 @@ abstract class KeyValueHistoryReader implements HistoryReader {
             start,
             end,
             (key, value) ->
-                visitor.test(KeyLayout.removeTableId(key), UnsafeByteOperations.unsafeWrap(value)));
+                !KeyLayout.containsKey(slots, key)
+                    || visitor.test(
+                        KeyLayout.removeTableId(key), UnsafeByteOperations.unsafeWrap(value)));
   }
 
   private @Nullable ByteString readValue(byte[] key) {

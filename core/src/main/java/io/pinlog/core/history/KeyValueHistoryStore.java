@@ -1,6 +1,8 @@
 package io.pinlog.core.history;
 
 import com.google.protobuf.ByteString;
+import io.pinlog.api.Slots;
+import io.pinlog.api.v1.SlotRange;
 import io.pinlog.core.replica.StateExport;
 import io.pinlog.core.replica.StateImport;
 import java.io.IOException;
@@ -35,7 +37,8 @@ public class KeyValueHistoryStore implements HistoryStore {
 
   @Override
   public final HistoryTransaction beginTransaction() {
-    return new KeyValueTransaction(this, new WriteBuffer(getState()), streamCache);
+    return new KeyValueTransaction(
+        this, new WriteBuffer(getState()), getState().slots, streamCache);
   }
 
   @Override
@@ -102,6 +105,26 @@ public class KeyValueHistoryStore implements HistoryStore {
     };
   }
 
+  /** Copies every key, so it takes time in proportion to the state. */
+  @Override
+  public final void copyState(
+      HistoryStore source, SlotRange slots, long appliedIndex, ByteString descriptor) {
+    KeyValueDatabase replacement = getDatabase().createReplacement();
+    try (StateExport export = source.exportState()) {
+      for (byte[] chunk = export.readChunk(); chunk != null; chunk = export.readChunk()) {
+        replacement.writeBatch(StateChunks.decodeChunk(chunk));
+      }
+    } catch (RuntimeException e) {
+      replacement.deleteDatabase();
+      throw e;
+    }
+    NavigableMap<byte[], byte @Nullable []> writes = new TreeMap<>(KeyLayout.KEY_ORDER);
+    writes.put(KeyLayout.SLOTS_KEY, slots.toByteArray());
+    writeCommit(replacement, writes, appliedIndex, descriptor);
+    replacement.activateReplacement();
+    replaceDatabase(replacement);
+  }
+
   @Override
   public final synchronized void close() {
     CommittedState last = state;
@@ -127,7 +150,8 @@ public class KeyValueHistoryStore implements HistoryStore {
       snapshot.close();
       throw e;
     }
-    publishState(new CommittedState(snapshot, queueCache, appliedIndex, descriptor));
+    SlotRange slots = KeyLayout.decodeSlots(writes.get(KeyLayout.SLOTS_KEY), getState().slots);
+    publishState(new CommittedState(snapshot, queueCache, slots, appliedIndex, descriptor));
   }
 
   private synchronized void replaceDatabase(KeyValueDatabase replacement) {
@@ -175,8 +199,14 @@ public class KeyValueHistoryStore implements HistoryStore {
 
   private static CommittedState loadState(KeyValueDatabase database) {
     ByteBuffer commit = decodeCommit(database.getDurableValue(COMMIT_KEY));
+    SlotRange slots =
+        KeyLayout.decodeSlots(database.getDurableValue(KeyLayout.SLOTS_KEY), Slots.ALL);
     return new CommittedState(
-        database.openSnapshot(), QueueCache.EMPTY, commit.getLong(), ByteString.copyFrom(commit));
+        database.openSnapshot(),
+        QueueCache.EMPTY,
+        slots,
+        commit.getLong(),
+        ByteString.copyFrom(commit));
   }
 
   private static void writeCommit(

@@ -1,6 +1,7 @@
 package io.pinlog.core.history;
 
 import com.google.protobuf.ByteString;
+import io.pinlog.api.v1.SlotRange;
 import io.pinlog.api.v1.StoredChanges;
 import io.pinlog.api.v1.StreamRecord;
 import java.util.ArrayList;
@@ -23,8 +24,9 @@ final class KeyValueTransaction extends KeyValueHistoryReader implements History
   /** Whether the buffer holds every entry of {@code changedStreams}. */
   private boolean streamsEncoded = true;
 
-  KeyValueTransaction(KeyValueHistoryStore store, WriteBuffer buffer, StreamCache streamCache) {
-    super(buffer);
+  KeyValueTransaction(
+      KeyValueHistoryStore store, WriteBuffer buffer, SlotRange slots, StreamCache streamCache) {
+    super(buffer, slots);
     this.store = store;
     this.buffer = buffer;
     this.streamCache = streamCache;
@@ -56,6 +58,11 @@ final class KeyValueTransaction extends KeyValueHistoryReader implements History
   @Override
   public void deleteValue(Table table, ByteString key) {
     buffer.writeValue(KeyLayout.createKey(table.id(), key), null);
+  }
+
+  @Override
+  public void restrictSlots(SlotRange slots) {
+    buffer.writeValue(KeyLayout.SLOTS_KEY, slots.toByteArray());
   }
 
   @Override

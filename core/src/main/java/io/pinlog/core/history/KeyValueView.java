@@ -14,7 +14,7 @@ final class KeyValueView extends KeyValueHistoryReader implements HistoryView {
   private boolean closed;
 
   KeyValueView(CommittedState state) {
-    super(state);
+    super(state, state.slots);
     this.state = state;
   }
 

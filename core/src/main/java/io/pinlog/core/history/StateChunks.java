@@ -57,6 +57,9 @@ final class StateChunks implements StateExport {
   }
 
   private boolean addEntry(byte[] key, byte[] value) {
+    if (!KeyLayout.containsKey(view.getSlots(), key)) {
+      return true;
+    }
     if (chunkBytes >= TARGET_CHUNK_BYTES) {
       nextKey = key;
       return false;

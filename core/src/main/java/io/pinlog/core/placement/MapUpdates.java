@@ -33,6 +33,7 @@ public final class MapUpdates {
       case DRAIN_NODE -> drainNode(map, update.getDrainNode(), next);
       case REMOVE_NODE -> removeNode(map, update.getRemoveNode(), next);
       case COMPLETE_MOVE -> completeMove(update.getCompleteMove(), next);
+      case SPLIT -> PartitionSplits.applyUpdate(map, update.getSplit(), next);
       case CHANGE_NOT_SET -> {}
     }
     ClusterMap updated = next.build();

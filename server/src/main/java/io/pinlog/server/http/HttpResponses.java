@@ -64,6 +64,7 @@ final class HttpResponses {
       case OVERLOADED -> 429;
       case INTERNAL, UNRECOGNIZED -> 500;
       case UNAVAILABLE, NOT_LEADER, NOT_CUT_OVER -> 503;
+      case WRONG_PARTITION -> 421;
       case DISK_FULL -> 507;
     };
   }
