@@ -125,11 +125,12 @@ public final class RequestValidator {
     if (append.getRecordsCount() == 0) {
       throw checker.createException("at least one record", "none");
     }
-    Set<String> requestIds = new HashSet<>();
+    Set<String> requestIds = append.getRecordsCount() > 1 ? new HashSet<>() : null;
     int migrationCount = 0;
-    for (StreamRecord record : append.getRecordsList()) {
+    for (int index = 0; index < append.getRecordsCount(); index++) {
+      StreamRecord record = append.getRecords(index);
       checker.checkText("request_id", record.getRequestId(), Protocol.MAX_REQUEST_ID_LENGTH);
-      if (append.getRecordsCount() > 1 && !requestIds.add(record.getRequestId())) {
+      if (requestIds != null && !requestIds.add(record.getRequestId())) {
         throw checker.createException("distinct request IDs", record.getRequestId() + " twice");
       }
       validateRecord(append.getStreamId(), record);

@@ -2,6 +2,7 @@ package io.pinlog.api;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.protobuf.ByteString;
 import io.pinlog.api.v1.SlotRange;
 
 /** Maps streams to slots, the unit of placement and ownership. */
@@ -13,8 +14,12 @@ public final class Slots {
 
   /** Returns the first 14 bits of the SHA-256 of the UTF-8 stream ID. */
   public static int computeSlot(String streamId) {
-    byte[] hash = Hashes.createSha256().digest(streamId.getBytes(UTF_8));
-    return ((hash[0] & 0xff) << 6) | ((hash[1] & 0xff) >>> 2);
+    return computeSlot(streamId.getBytes(UTF_8));
+  }
+
+  public static int computeSlot(byte[] utf8StreamId) {
+    ByteString hash = Hashes.computeSha256(utf8StreamId);
+    return ((hash.byteAt(0) & 0xff) << 6) | ((hash.byteAt(1) & 0xff) >>> 2);
   }
 
   public static SlotRange createRange(int start, int end) {

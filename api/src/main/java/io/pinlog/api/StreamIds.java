@@ -1,12 +1,11 @@
 package io.pinlog.api;
 
 import io.pinlog.api.v1.ErrorCode;
-import java.util.regex.Pattern;
 
 /** Parses and validates stream IDs of the form {@code TYPE/KEY}. */
 public final class StreamIds {
-  private static final Pattern NAME =
-      Pattern.compile("[A-Za-z0-9][A-Za-z0-9_.-]{0," + (Protocol.MAX_NAME_LENGTH - 1) + "}");
+  private static final String NAME_PATTERN =
+      "[A-Za-z0-9][A-Za-z0-9_.-]{0," + (Protocol.MAX_NAME_LENGTH - 1) + "}";
 
   private StreamIds() {}
 
@@ -20,15 +19,16 @@ public final class StreamIds {
 
   /** A key is any text without control characters or unpaired surrogates. */
   public static void validateStreamId(String streamId) {
-    validateName("stream type", getType(streamId));
-    String key = getKey(streamId);
-    if (key.length() > Protocol.MAX_KEY_LENGTH) {
+    int separatorIndex = findSeparator(streamId);
+    validateNamePrefix("stream type", streamId, separatorIndex);
+    int keyLength = streamId.length() - separatorIndex - 1;
+    if (keyLength > Protocol.MAX_KEY_LENGTH) {
       throw new PinlogException(
           ErrorCode.LIMIT_EXCEEDED,
           "Stream %.200s: expected a key of at most %d characters, found %d"
-              .formatted(streamId, Protocol.MAX_KEY_LENGTH, key.length()));
+              .formatted(streamId, Protocol.MAX_KEY_LENGTH, keyLength));
     }
-    if (key.isEmpty() || key.codePoints().anyMatch(StreamIds::isForbiddenInKey)) {
+    if (keyLength == 0 || containsForbiddenCodePoint(streamId, separatorIndex + 1)) {
       throw new PinlogException(
           ErrorCode.INVALID_ARGUMENT,
           "Stream %s: expected a non-empty Unicode key without control characters"
@@ -38,15 +38,38 @@ public final class StreamIds {
 
   /** Validates the name of a stream type, application, import or projection. */
   public static void validateName(String description, String name) {
-    if (!NAME.matcher(name).matches()) {
+    validateNamePrefix(description, name, name.length());
+  }
+
+  /** Matches {@link #NAME_PATTERN} with a loop, because every replica checks every append. */
+  private static void validateNamePrefix(String description, String text, int length) {
+    boolean valid = length > 0 && length <= Protocol.MAX_NAME_LENGTH;
+    for (int index = 0; valid && index < length; index++) {
+      char next = text.charAt(index);
+      valid =
+          (next >= 'a' && next <= 'z')
+              || (next >= 'A' && next <= 'Z')
+              || (next >= '0' && next <= '9')
+              || (index > 0 && (next == '_' || next == '.' || next == '-'));
+    }
+    if (!valid) {
       throw new PinlogException(
           ErrorCode.INVALID_ARGUMENT,
-          "Invalid %s \"%.200s\": expected a match of %s".formatted(description, name, NAME));
+          "Invalid %s \"%.200s\": expected a match of %s"
+              .formatted(description, text.substring(0, length), NAME_PATTERN));
     }
   }
 
-  private static boolean isForbiddenInKey(int codePoint) {
-    return Character.isISOControl(codePoint) || Character.getType(codePoint) == Character.SURROGATE;
+  private static boolean containsForbiddenCodePoint(String text, int startIndex) {
+    for (int index = startIndex; index < text.length(); ) {
+      int codePoint = text.codePointAt(index);
+      if (Character.isISOControl(codePoint)
+          || (codePoint >= Character.MIN_SURROGATE && codePoint <= Character.MAX_SURROGATE)) {
+        return true;
+      }
+      index += Character.charCount(codePoint);
+    }
+    return false;
   }
 
   private static int findSeparator(String streamId) {

@@ -37,6 +37,11 @@ public final class Tasks {
   /** Reports the task changes of {@code record}, whose position must be set. */
   public static void deriveChanges(
       String streamId, StreamRecordOrBuilder record, Listener listener) {
+    deriveChanges(streamId, record.getPosition(), record, listener);
+  }
+
+  public static void deriveChanges(
+      String streamId, long position, StreamRecordOrBuilder record, Listener listener) {
     if (!record.getTaskId().isEmpty()) {
       listener.deleteTask(record.getTaskId());
     }
@@ -44,7 +49,7 @@ public final class Tasks {
       Decision decision = record.getDecisions(index);
       switch (decision.getKind()) {
         case START_TIMER, SCHEDULE_EFFECT, SEND_SIGNAL ->
-            listener.putTask(createTask(streamId, record.getPosition(), index, decision));
+            listener.putTask(createTask(streamId, position, index, decision));
         case CANCEL_TIMER -> listener.deleteTask(TIMER_ID_PREFIX + decision.getName());
         default -> {}
       }

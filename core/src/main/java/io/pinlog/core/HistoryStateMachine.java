@@ -1,7 +1,9 @@
 package io.pinlog.core;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.InvalidProtocolBufferException;
+import com.google.protobuf.UnsafeByteOperations;
 import io.pinlog.api.Failures;
 import io.pinlog.api.PinlogException;
 import io.pinlog.api.Protocol;
@@ -221,7 +223,10 @@ public abstract class HistoryStateMachine implements GroupStateMachine {
   private static RequestBatch decodeBatch(long index, byte[] command) {
     RequestBatch batch;
     try {
-      batch = RequestBatch.parseFrom(command);
+      // Byte fields are slices of the entry. Whoever retains one should copy it.
+      CodedInputStream input = UnsafeByteOperations.unsafeWrap(command).newCodedInput();
+      input.enableAliasing(true);
+      batch = RequestBatch.parser().parseFrom(input);
     } catch (InvalidProtocolBufferException e) {
       throw new IllegalStateException("Log entry " + index + " is not a RequestBatch", e);
     }

@@ -1,7 +1,11 @@
 package io.pinlog.core.history;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
 import io.pinlog.api.Slots;
+import io.pinlog.api.StreamIds;
 import org.jspecify.annotations.Nullable;
 
 /** A valid stream ID with its slot and its encoded key, each computed once. */
@@ -9,15 +13,30 @@ public final class StreamKey {
   private final String streamId;
   private final int slot;
   private final ByteString bytes;
+  private @Nullable String streamType;
 
   public StreamKey(String streamId) {
     this.streamId = streamId;
-    this.slot = Slots.computeSlot(streamId);
-    this.bytes = new KeyBuilder().addSlot(slot).addString(streamId).build();
+    byte[] utf8 = streamId.getBytes(UTF_8);
+    this.slot = Slots.computeSlot(utf8);
+    byte[] key = new byte[Short.BYTES + utf8.length + 1];
+    key[0] = (byte) (slot >>> Byte.SIZE);
+    key[1] = (byte) slot;
+    System.arraycopy(utf8, 0, key, Short.BYTES, utf8.length);
+    this.bytes = UnsafeByteOperations.unsafeWrap(key);
   }
 
   public String getStreamId() {
     return streamId;
+  }
+
+  public String getStreamType() {
+    String type = streamType;
+    if (type == null) {
+      type = StreamIds.getType(streamId);
+      streamType = type;
+    }
+    return type;
   }
 
   public int getSlot() {

@@ -5,7 +5,6 @@ import static io.pinlog.core.partition.Refusals.createRefusal;
 import com.google.protobuf.ByteString;
 import io.pinlog.api.Deployments;
 import io.pinlog.api.Slots;
-import io.pinlog.api.StreamIds;
 import io.pinlog.api.v1.ApplicationOwnership;
 import io.pinlog.api.v1.Deployment;
 import io.pinlog.api.v1.ErrorCode;
@@ -147,13 +146,18 @@ final class Catalog {
   }
 
   WriteAccess getWriteAccess(StreamKey stream, StoredStream state) {
-    List<RangeOwnership> ranges = rangesByType.get(StreamIds.getType(stream.getStreamId()));
+    return getWriteAccess(stream, state.getOwnership());
+  }
+
+  /** {@code own} is the ownership in the stream's state. */
+  WriteAccess getWriteAccess(StreamKey stream, Ownership own) {
+    List<RangeOwnership> ranges = rangesByType.get(stream.getStreamType());
     Ownership range =
         ranges == null
             ? Ownership.getDefaultInstance()
             : OwnershipRanges.getOwnership(ranges, stream.getSlot());
-    List<ImportFence> streamFences = findFences(stream);
-    Ownership own = state.getOwnership();
+    List<ImportFence> streamFences = fences.isEmpty() ? List.of() : findFences(stream);
+
     long epoch = own.getEpoch();
     for (ImportFence fence : streamFences) {
       epoch = Math.max(epoch, fence.getActivationEpoch());

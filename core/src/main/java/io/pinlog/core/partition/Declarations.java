@@ -10,6 +10,7 @@ import io.pinlog.api.v1.RangeOwnership;
 import io.pinlog.api.v1.StoredCatalog;
 import io.pinlog.api.v1.StreamTypeBinding;
 import io.pinlog.api.v1.StreamTypeDeployment;
+import io.pinlog.core.history.StoredMessages;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -60,7 +61,10 @@ final class Declarations {
                               .addApplicationsBuilder()
                               .setApplication(name)
                               .addRanges(createUnownedRange(context)));
-          removeUnusedDeployments(application.addDeployments(deployment));
+          // The catalog outlives the log entry, whose array the deployment's hashes share.
+          application.addDeployments(
+              StoredMessages.parseMessage(Deployment.parser(), deployment.toByteString()));
+          removeUnusedDeployments(application);
           catalog.addAllBindings(bindings).setConfigurationIndex(context.logIndex);
         });
     context.checkCatalogSize();

@@ -12,7 +12,6 @@ import io.pinlog.api.v1.Parking;
 import io.pinlog.api.v1.RecordKind;
 import io.pinlog.api.v1.SlotRange;
 import io.pinlog.api.v1.StoredCatalog;
-import io.pinlog.api.v1.StoredStream;
 import io.pinlog.api.v1.StreamRecord;
 import io.pinlog.core.history.HistoryTransaction;
 import io.pinlog.core.history.StreamKey;
@@ -92,15 +91,15 @@ record PartitionImportContext(CommandContext context) implements ImportContext {
           stream,
           record.getKind());
     }
-    StoredStream state = context.transaction.getStream(stream);
-    if (!context.getCatalog().getWriteAccess(stream, state).isImporting()) {
+    StreamWriter writer = new StreamWriter(context, stream);
+    if (!writer.getWriteAccess().isImporting()) {
       throw createRefusal(
           ErrorCode.CONFLICT,
           "Stream %s: expected a bucket that an import owns, found none",
           stream);
     }
     if (!record.getRequestId().isEmpty()
-        && state.getHead().getNextPosition() > 0
+        && writer.getHead().getNextPosition() > 0
         && context.transaction.findRecord(stream, record.getRequestId()) != null) {
       throw createRefusal(
           ErrorCode.CONFLICT,
@@ -108,7 +107,6 @@ record PartitionImportContext(CommandContext context) implements ImportContext {
           stream,
           record.getRequestId());
     }
-    StreamWriter writer = new StreamWriter(context, stream, state);
     writer.appendRecord(record, epoch);
     writer.saveStream();
   }
@@ -120,7 +118,7 @@ record PartitionImportContext(CommandContext context) implements ImportContext {
 
   @Override
   public void parkStream(StreamKey stream, Parking parking) {
-    StreamWriter writer = new StreamWriter(context, stream, context.transaction.getStream(stream));
+    StreamWriter writer = new StreamWriter(context, stream);
     if (writer.getHead().getNextPosition() > 0) {
       writer.setParking(parking);
       writer.saveStream();

@@ -96,17 +96,18 @@ final class Restore {
                 context.raisedStreamTypes,
                 context.getCatalog()),
             change.getStreamId());
-    if (record.getPosition() < writer.getHead().getNextPosition()) {
+    long position = writer.getHead().getNextPosition();
+    if (record.getPosition() < position) {
       return;
     }
     context.transaction.resumeLogEntry(record.getLogIndex());
     StreamRecord stored = writer.appendRecord(record, record.getEpoch());
-    if (!stored.equals(record)) {
+    if (record.getPosition() != position || stored.hasPin() != record.hasPin()) {
       throw createRefusal(
           ErrorCode.CONFLICT,
           "Stream %s: expected a record that can be stored unchanged at position %d, found another with position %d",
           change.getStreamId(),
-          stored.getPosition(),
+          position,
           record.getPosition());
     }
     writer.saveStream();
@@ -116,7 +117,7 @@ final class Restore {
     StreamIds.validateStreamId(streamId);
     StreamKey stream = new StreamKey(streamId);
     Refusals.checkStream(context.slots, stream);
-    return new StreamWriter(context, stream, context.transaction.getStream(stream));
+    return new StreamWriter(context, stream);
   }
 
   /** Installs the backup's catalog, with one new epoch that fences every earlier owner. */

@@ -2,7 +2,7 @@ package io.pinlog.core.partition;
 
 import com.google.protobuf.ByteString;
 import io.pinlog.api.StreamIds;
-import io.pinlog.api.v1.StreamHead;
+import io.pinlog.api.v1.StreamState;
 import io.pinlog.api.v1.StreamStatus;
 import io.pinlog.api.v1.VersionCount;
 import io.pinlog.core.history.HistoryReader;
@@ -10,6 +10,7 @@ import io.pinlog.core.history.HistoryTransaction;
 import io.pinlog.core.history.KeyBuilder;
 import io.pinlog.core.history.Keys;
 import io.pinlog.core.history.StoredMessages;
+import io.pinlog.core.history.StreamKey;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -55,21 +56,26 @@ final class Statistics {
     return counts;
   }
 
-  static void countHeadChange(HistoryTransaction transaction, StreamHead before, StreamHead after) {
+  static void countStateChange(
+      HistoryTransaction transaction, StreamKey stream, StreamState before, StreamState after) {
     boolean migrated = before.getPin().getLogicVersion() != after.getPin().getLogicVersion();
     if (before.getNextPosition() == 0) {
-      addStreams(transaction, after, 1, 0);
+      addStreams(transaction, stream, after, 1, 0);
     } else if (migrated
         || before.getStatus() != after.getStatus()
         || before.hasParking() != after.hasParking()) {
-      addStreams(transaction, before, -1, migrated ? 1 : 0);
-      addStreams(transaction, after, 1, 0);
+      addStreams(transaction, stream, before, -1, migrated ? 1 : 0);
+      addStreams(transaction, stream, after, 1, 0);
     }
   }
 
   private static void addStreams(
-      HistoryTransaction transaction, StreamHead head, int delta, int migratedCount) {
-    String streamType = StreamIds.getType(head.getStreamId());
+      HistoryTransaction transaction,
+      StreamKey stream,
+      StreamState head,
+      int delta,
+      int migratedCount) {
+    String streamType = StreamIds.getType(stream.getStreamId());
     int logicVersion = head.getPin().getLogicVersion();
     ByteString key = new KeyBuilder().addString(streamType).addInt(logicVersion).build();
     VersionCount stored = transaction.getMessage(Tables.VERSION_COUNTS, key, VersionCount.parser());

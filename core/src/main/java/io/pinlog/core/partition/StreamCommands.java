@@ -5,7 +5,6 @@ import static io.pinlog.core.partition.Refusals.createRefusal;
 import com.google.protobuf.ByteString;
 import io.pinlog.api.Hashes;
 import io.pinlog.api.PinlogException;
-import io.pinlog.api.StreamIds;
 import io.pinlog.api.Tasks;
 import io.pinlog.api.v1.AppendRequest;
 import io.pinlog.api.v1.AppendResponse;
@@ -15,7 +14,6 @@ import io.pinlog.api.v1.RecordKind;
 import io.pinlog.api.v1.Response;
 import io.pinlog.api.v1.SetParkingRequest;
 import io.pinlog.api.v1.StoreResponse;
-import io.pinlog.api.v1.StoredStream;
 import io.pinlog.api.v1.StreamRecord;
 import io.pinlog.api.v1.StreamStatus;
 import io.pinlog.api.v1.VersionAssignment;
@@ -31,19 +29,22 @@ final class StreamCommands {
   private final WriteAccess access;
 
   StreamCommands(CommandContext context, StreamKey stream) {
-    StoredStream state = context.transaction.getStream(stream);
     this.context = context;
     this.stream = stream;
-    this.streamType = StreamIds.getType(stream.getStreamId());
-    this.writer = new StreamWriter(context, stream, state);
-    this.access = context.getCatalog().getWriteAccess(stream, state);
+    this.streamType = stream.getStreamType();
+    this.writer = new StreamWriter(context, stream);
+    this.access = writer.getWriteAccess();
   }
 
   Response appendRecords(AppendRequest request) {
     StreamRecord first = request.getRecords(0);
     StreamRecord original = findStoredRecord(first);
     if (original != null) {
-      return createResponse(original, /* duplicate= */ true);
+      return createResponse(
+          original.getPosition(),
+          original.getEpoch(),
+          original.getLogIndex(),
+          /* duplicate= */ true);
     }
     access.checkCutOver(stream);
     if (!access.isCurrentEpoch(request.getEpoch())) {
@@ -63,8 +64,8 @@ final class StreamCommands {
       }
       writer.setParking(null);
     }
-    StreamRecord firstStored = appendRecord(first, request.getEpoch());
-    long epoch = firstStored.getEpoch();
+    long firstEpoch = appendRecord(first, request.getEpoch());
+    long epoch = firstEpoch;
     for (int index = 1; index < request.getRecordsCount(); index++) {
       StreamRecord record = request.getRecords(index);
       StreamRecord duplicate = findStoredRecord(record);
@@ -77,11 +78,12 @@ final class StreamCommands {
             record.getRequestId(),
             duplicate.getPosition());
       }
-      epoch = appendRecord(record, epoch).getEpoch();
+      epoch = appendRecord(record, epoch);
     }
     writer.saveStream();
     PartitionImportContext.markAppended(context, access.fences());
-    return createResponse(firstStored, /* duplicate= */ false);
+    return createResponse(
+        request.getExpectedPosition(), firstEpoch, context.logIndex, /* duplicate= */ false);
   }
 
   void setParking(SetParkingRequest request) {
@@ -115,7 +117,8 @@ final class StreamCommands {
     }
   }
 
-  private StreamRecord appendRecord(StreamRecord record, long epoch) {
+  /** Returns the epoch with which {@code record} was stored. */
+  private long appendRecord(StreamRecord record, long epoch) {
     RecordKind kind = record.getKind();
     boolean workflow = context.getCatalog().findApplicationOfType(streamType) != null;
     if (kind == RecordKind.IMPORTED || workflow == (kind == RecordKind.EVENT)) {
@@ -137,9 +140,10 @@ final class StreamCommands {
     }
     if (kind == RecordKind.MIGRATED) {
       context.raiseStreamEpoch(stream, epoch);
-      return writer.appendRecord(record, context.logIndex);
+      epoch = context.logIndex;
     }
-    return writer.appendRecord(record, epoch);
+    writer.appendRecord(record, epoch);
+    return epoch;
   }
 
   private void checkRelease(StreamRecord record) {
@@ -181,12 +185,13 @@ final class StreamCommands {
     }
   }
 
-  private static Response createResponse(StreamRecord first, boolean duplicate) {
+  private static Response createResponse(
+      long position, long epoch, long logIndex, boolean duplicate) {
     AppendResponse.Builder append =
         AppendResponse.newBuilder()
-            .setPosition(first.getPosition())
-            .setEpoch(first.getEpoch())
-            .setLogIndex(first.getLogIndex())
+            .setPosition(position)
+            .setEpoch(epoch)
+            .setLogIndex(logIndex)
             .setDuplicate(duplicate);
     return Response.newBuilder().setStore(StoreResponse.newBuilder().setAppend(append)).build();
   }

@@ -2,6 +2,7 @@ package io.pinlog.core.partition;
 
 import static io.pinlog.core.partition.Refusals.createRefusal;
 
+import com.google.protobuf.ByteString;
 import io.pinlog.api.Tasks;
 import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.api.v1.Ownership;
@@ -9,13 +10,14 @@ import io.pinlog.api.v1.Parking;
 import io.pinlog.api.v1.Pin;
 import io.pinlog.api.v1.RecordKind;
 import io.pinlog.api.v1.StoredStream;
-import io.pinlog.api.v1.StreamHead;
-import io.pinlog.api.v1.StreamHeadOrBuilder;
 import io.pinlog.api.v1.StreamRecord;
+import io.pinlog.api.v1.StreamState;
+import io.pinlog.api.v1.StreamStateOrBuilder;
 import io.pinlog.core.history.HistoryReader;
 import io.pinlog.core.history.Keys;
 import io.pinlog.core.history.StoredMessages;
 import io.pinlog.core.history.StreamKey;
+import io.pinlog.core.history.StreamStates;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -27,17 +29,15 @@ import org.jspecify.annotations.Nullable;
 final class StreamWriter {
   private final CommandContext context;
   private final StreamKey stream;
-  private final StreamHead originalHead;
-  private final StoredStream.Builder state;
-  private final StreamHead.Builder head;
+  private final StreamState original;
+  private final StreamState.Builder state;
   private final PendingTasks tasks;
 
-  StreamWriter(CommandContext context, StreamKey stream, StoredStream original) {
+  StreamWriter(CommandContext context, StreamKey stream) {
     this.context = context;
     this.stream = stream;
-    this.originalHead = original.getHead();
+    this.original = StreamStates.parseState(context.transaction.getStreamState(stream));
     this.state = original.toBuilder();
-    this.head = originalHead.toBuilder();
     this.tasks = new PendingTasks(context.transaction, stream, original.getTaskCount());
   }
 
@@ -57,22 +57,26 @@ final class StreamWriter {
     return pins.getLast();
   }
 
-  StreamHeadOrBuilder getHead() {
-    return head;
+  StreamStateOrBuilder getHead() {
+    return state;
+  }
+
+  WriteAccess getWriteAccess() {
+    return context.getCatalog().getWriteAccess(stream, state.getOwnership());
   }
 
   /** Returns the stream's pin once {@code record} is appended, or refuses the record's pin. */
   Pin resolvePin(StreamRecord record) {
     if (!startsSegment(record)) {
-      if (record.hasPin() && !record.getPin().equals(head.getPin())) {
+      if (record.hasPin() && !record.getPin().equals(state.getPin())) {
         throw createRefusal(
             ErrorCode.CONFLICT,
             "Stream %s: expected %s, found %s",
             stream,
-            describePin(head.getPin()),
+            describePin(state.getPin()),
             describePin(record.getPin()));
       }
-      return head.getPin();
+      return state.getPin();
     }
     if (record.hasPin()) {
       return record.getPin();
@@ -83,14 +87,14 @@ final class StreamWriter {
           "Stream %s: expected a pin in the %s record at position %d, found none",
           stream,
           record.getKind(),
-          head.getNextPosition());
+          state.getNextPosition());
     }
     return Pin.newBuilder().setSchemaVersion(record.getPayload().getSchemaVersion()).build();
   }
 
-  /** Returns the record as stored. */
+  /** Returns the record as stored, without its position, epoch and log index. */
   StreamRecord appendRecord(StreamRecord record, long epoch) {
-    long position = head.getNextPosition();
+    long position = state.getNextPosition();
     RecordKind kind = record.getKind();
     if (position == 0 && (kind == RecordKind.MIGRATED || kind == RecordKind.CANCELLED)) {
       throw createRefusal(ErrorCode.NOT_FOUND, "Stream %s does not exist", stream);
@@ -107,51 +111,61 @@ final class StreamWriter {
       context.transaction.putValue(
           Tables.PREVIOUS_PINS,
           stream.startKey().addLong(position).build(),
-          head.getPin().toByteString());
+          state.getPin().toByteString());
       state.setOwnership(Ownership.newBuilder().setEpoch(epoch)).setPinPosition(position);
-      head.setMigrated(true);
+      state.setMigrated(true);
     }
-    StreamRecord.Builder builder =
-        record.toBuilder()
-            .setPosition(position)
-            .setEpoch(epoch)
-            .setLogIndex(context.logIndex)
-            .clearPin();
+    StreamRecord body = removeAssignedFields(record);
     if (startsSegment(record)) {
-      builder.setPin(pin);
-      head.setPin(pin);
+      body = body.toBuilder().setPin(pin).build();
+      state.setPin(pin);
     }
-    StreamRecord stored = builder.build();
-    context.transaction.appendRecord(stream, stored);
-    Tasks.deriveChanges(stream.getStreamId(), stored, tasks);
-    head.setNextPosition(position + 1)
-        .setDigest(stored.getDigest())
-        .setStatus(Tasks.deriveStatus(head.getStatus(), stored));
-    state.setLastKind(kind);
-    return stored;
+    context.transaction.appendRecord(
+        stream,
+        position,
+        epoch,
+        context.logIndex,
+        ByteString.copyFromUtf8(body.getRequestId()),
+        body.toByteString());
+    Tasks.deriveChanges(stream.getStreamId(), position, body, tasks);
+    state
+        .setNextPosition(position + 1)
+        .setDigest(body.getDigest())
+        .setStatus(Tasks.deriveStatus(state.getStatus(), body))
+        .setLastKind(kind);
+    return body;
   }
 
   /** Parks the stream, or unparks it if {@code parking} is null. */
   void setParking(@Nullable Parking parking) {
-    if (head.hasParking() != (parking != null)) {
+    if (state.hasParking() != (parking != null)) {
       tasks.setScheduled(parking == null);
     }
     if (parking == null) {
-      head.clearParking();
+      state.clearParking();
     } else {
-      head.setParking(parking);
+      state.setParking(parking);
     }
   }
 
   /** Stores the head. Must be the last call. */
   void saveStream() {
-    StoredStream updated = state.setHead(head).setTaskCount(tasks.getTaskCount()).build();
-    Statistics.countHeadChange(context.transaction, originalHead, updated.getHead());
-    context.transaction.putStream(stream, updated);
+    StreamState updated = state.setTaskCount(tasks.getTaskCount()).build();
+    Statistics.countStateChange(context.transaction, stream, original, updated);
+    context.transaction.putStreamState(stream, updated.toByteString());
+  }
+
+  private static StreamRecord removeAssignedFields(StreamRecord record) {
+    return record.getPosition() == 0
+            && record.getEpoch() == 0
+            && record.getLogIndex() == 0
+            && !record.hasPin()
+        ? record
+        : record.toBuilder().clearPosition().clearEpoch().clearLogIndex().clearPin().build();
   }
 
   private boolean startsSegment(StreamRecord record) {
-    return head.getNextPosition() == 0 || record.getKind() == RecordKind.MIGRATED;
+    return state.getNextPosition() == 0 || record.getKind() == RecordKind.MIGRATED;
   }
 
   private static String describePin(Pin pin) {
