@@ -6,6 +6,10 @@ import io.pinlog.benchmarks.deploy.VersionsScenario;
 import io.pinlog.benchmarks.faults.FaultsScenario;
 import io.pinlog.benchmarks.imports.ImportScenario;
 import io.pinlog.benchmarks.throughput.AppendScenario;
+import io.pinlog.benchmarks.throughput.CapacityScenario;
+import io.pinlog.benchmarks.throughput.HotStreamScenario;
+import io.pinlog.benchmarks.throughput.LatencyScenario;
+import io.pinlog.benchmarks.throughput.OverloadScenario;
 import io.pinlog.benchmarks.throughput.StepsScenario;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -21,9 +25,13 @@ import picocli.CommandLine.ScopeType;
     subcommands = {
       AppendScenario.class,
       BackupScenario.class,
+      CapacityScenario.class,
       DeployScenario.class,
       FaultsScenario.class,
+      HotStreamScenario.class,
       ImportScenario.class,
+      LatencyScenario.class,
+      OverloadScenario.class,
       StepsScenario.class,
       VersionsScenario.class,
     })

@@ -45,6 +45,8 @@ public abstract class Scenario implements Callable<Integer> {
   @Option(names = "--heap", description = "The heap limit of each local store and worker.")
   private String heapSize;
 
+  private final Violations violations = new Violations();
+
   protected Scenario() {
     this("3g");
   }
@@ -58,19 +60,36 @@ public abstract class Scenario implements Callable<Integer> {
 
   protected void configureCluster(LocalClusterOptions options) throws IOException {}
 
+  protected void configureClient(PinlogClient.Builder builder) {}
+
+  /** Fills {@code results}, by default from one run. Returns the count of acknowledged writes. */
+  protected long executeRuns(Map<String, Object> results) throws Exception {
+    return runOnCluster(results);
+  }
+
   @Override
   public final Integer call() throws Exception {
-    Violations violations = new Violations();
     Map<String, Object> results =
         Collections.synchronizedMap(new LinkedHashMap<>(Map.of("seed", seed)));
+    results.put("acknowledgedCount", executeRuns(results));
+    violations.getDescriptions().forEach(LOG::error);
+    results.put("violationCount", violations.getTotalCount());
+    JsonOutput.printJson(results);
+    return violations.getTotalCount() == 0 ? 0 : 1;
+  }
+
+  /** Calls {@link #runScenario} on a new local cluster, or on the one at {@code --address}. */
+  protected final long runOnCluster(Map<String, Object> results) throws Exception {
+    long acknowledgedCount;
     try (TemporaryDirectory directory = new TemporaryDirectory(parentDirectory, "pinlog-bench-");
         LocalCluster cluster = address == null ? startCluster(directory.getPath()) : null) {
       String addresses = cluster == null ? String.valueOf(address) : cluster.getAddresses();
       String keyPrefix = Long.toString(System.currentTimeMillis(), Character.MAX_RADIX);
-      try (PinlogClient client =
+      PinlogClient.Builder builder =
           PinlogClient.newBuilder(addresses)
-              .setCredentials(cluster == null ? credentials.loadCredentials() : Credentials.NONE)
-              .build()) {
+              .setCredentials(cluster == null ? credentials.loadCredentials() : Credentials.NONE);
+      configureClient(builder);
+      try (PinlogClient client = builder.build()) {
         ScenarioRun run =
             new ScenarioRun(
                 client,
@@ -81,16 +100,25 @@ public abstract class Scenario implements Callable<Integer> {
                 keyPrefix,
                 violations,
                 results);
-        results.put("acknowledgedCount", runScenario(run));
+        acknowledgedCount = runScenario(run);
       }
       if (violations.getTotalCount() == 0) {
         directory.markSucceeded();
       }
     }
-    violations.getDescriptions().forEach(LOG::error);
-    results.put("violationCount", violations.getTotalCount());
-    JsonOutput.printJson(results);
-    return violations.getTotalCount() == 0 ? 0 : 1;
+    return acknowledgedCount;
+  }
+
+  protected final long getSeed() {
+    return seed;
+  }
+
+  protected final Path getParentDirectory() {
+    return parentDirectory;
+  }
+
+  protected final Violations getViolations() {
+    return violations;
   }
 
   protected final LocalCluster startCluster(Path directory) throws IOException {

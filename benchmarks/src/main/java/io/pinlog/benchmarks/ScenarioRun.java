@@ -6,6 +6,7 @@ import io.pinlog.harness.load.CounterWorkload;
 import io.pinlog.harness.load.LoadGenerator;
 import io.pinlog.harness.load.Violations;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -29,6 +30,15 @@ public record ScenarioRun(
   public LoadGenerator createCounterLoad(int streamCount) {
     return new LoadGenerator(
         new CounterWorkload(client, keyPrefix, streamCount, seed), seed, violations);
+  }
+
+  /** Returns the running local stores. Each worker is its store's child. */
+  public List<ProcessHandle> listStoreProcesses() {
+    return localCluster == null
+        ? List.of()
+        : localCluster.getNodes().stream()
+            .flatMap(node -> node.findStoreProcess().stream())
+            .toList();
   }
 
   public ScenarioRun withClient(PinlogClient otherClient) {

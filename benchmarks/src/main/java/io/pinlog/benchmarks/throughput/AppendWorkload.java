@@ -1,58 +1,42 @@
 package io.pinlog.benchmarks.throughput;
 
 import com.google.protobuf.UnsafeByteOperations;
-import io.pinlog.api.v1.AppendRequest;
 import io.pinlog.api.v1.Payload;
-import io.pinlog.api.v1.StreamRecord;
-import io.pinlog.client.StoreClient;
-import io.pinlog.client.StreamTypeEpochs;
 import io.pinlog.harness.load.Acknowledgement;
+import io.pinlog.harness.load.RandomBytes;
 import io.pinlog.harness.load.Violations;
 import io.pinlog.harness.load.Workload;
-import java.util.SplittableRandom;
+import java.nio.ByteBuffer;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicIntegerArray;
 import java.util.concurrent.atomic.AtomicLongArray;
 
 /** Fenced appends of 512 random bytes. A stream has at most one append in flight. */
 final class AppendWorkload implements Workload {
-  private static final int PAYLOAD_BYTES = 512;
+  static final int PAYLOAD_BYTES = 512;
 
-  private final StoreClient store;
-  private final StreamTypeEpochs epochs;
-  private final String streamIdPrefix;
+  private static final long RESERVED_BIT = Long.MIN_VALUE;
+
+  private final Appender appender;
   private final long seed;
-  private final AtomicLongArray nextPositions;
-  private final AtomicIntegerArray inFlightCounts;
 
-  AppendWorkload(
-      StoreClient store,
-      StreamTypeEpochs epochs,
-      String streamIdPrefix,
-      int streamCount,
-      long seed) {
-    this.store = store;
-    this.epochs = epochs;
-    this.streamIdPrefix = streamIdPrefix;
+  /** For each stream, in one cache line: its next position with RESERVED_BIT, and its epoch. */
+  private final AtomicLongArray streamStates;
+
+  AppendWorkload(Appender appender, int streamCount, long seed) {
+    this.appender = appender;
     this.seed = seed;
-    this.nextPositions = new AtomicLongArray(streamCount);
-    this.inFlightCounts = new AtomicIntegerArray(streamCount);
+    this.streamStates = new AtomicLongArray(2 * streamCount);
+    for (int index = 0; index < streamCount; index++) {
+      streamStates.setPlain(2 * index + 1, appender.getEpoch(getStreamId(index)));
+    }
   }
 
-  @Override
-  public int getStreamCount() {
-    return nextPositions.length();
+  /** Returns the request number that {@link #createPayload} put into {@code data}. */
+  static int getRequestNumber(byte[] data) {
+    return ByteBuffer.wrap(data).getInt();
   }
 
-  @Override
-  public String getStreamId(int streamIndex) {
-    return streamIdPrefix + streamIndex;
-  }
-
-  @Override
-  public Payload createPayload(long requestNumber) {
-    byte[] data = new byte[PAYLOAD_BYTES];
-    new SplittableRandom(seed + requestNumber).nextBytes(data);
+  static Payload wrapPayload(byte[] data) {
     return Payload.newBuilder()
         .setType("Event")
         .setSchemaVersion(1)
@@ -61,33 +45,44 @@ final class AppendWorkload implements Workload {
   }
 
   @Override
+  public int getStreamCount() {
+    return streamStates.length() / 2;
+  }
+
+  @Override
+  public String getStreamId(int streamIndex) {
+    return appender.getStreamIdPrefix() + streamIndex;
+  }
+
+  @Override
+  public Payload createPayload(long requestNumber) {
+    byte[] data = RandomBytes.createBytes(seed + requestNumber, PAYLOAD_BYTES);
+    ByteBuffer.wrap(data).putInt(Math.toIntExact(requestNumber));
+    return wrapPayload(data);
+  }
+
+  @Override
   public boolean tryReserveStream(int streamIndex) {
-    return inFlightCounts.compareAndSet(streamIndex, 0, 1);
+    long state = streamStates.get(2 * streamIndex);
+    return (state & RESERVED_BIT) == 0
+        && streamStates.compareAndSet(2 * streamIndex, state, state | RESERVED_BIT);
   }
 
   @Override
   public CompletableFuture<Acknowledgement> sendWrite(
       int streamIndex, String requestId, Payload payload) {
-    String streamId = getStreamId(streamIndex);
-    return store
-        .appendRecords(
-            AppendRequest.newBuilder()
-                .setStreamId(streamId)
-                .setEpoch(epochs.getEpoch(streamId))
-                .setExpectedPosition(nextPositions.get(streamIndex))
-                .addRecords(StreamRecord.newBuilder().setRequestId(requestId).setPayload(payload))
-                .build())
-        .thenApply(
-            response -> {
-              nextPositions.incrementAndGet(streamIndex);
-              return new Acknowledgement(response.getPosition(), response.getEpoch(), 0);
-            })
-        .whenComplete((acknowledgement, error) -> inFlightCounts.set(streamIndex, 0));
+    long position = streamStates.get(2 * streamIndex) & ~RESERVED_BIT;
+    return appender
+        .appendEvent(
+            streamIndex, streamStates.get(2 * streamIndex + 1), position, requestId, payload)
+        .whenComplete(
+            (_, error) ->
+                streamStates.setRelease(2 * streamIndex, error == null ? position + 1 : position));
   }
 
   @Override
   public StreamChecker createChecker(String streamId, Violations violations) {
-    long expectedEpoch = epochs.getEpoch(streamId);
+    long expectedEpoch = appender.getEpoch(streamId);
     return (record, requestNumber) -> {
       if (record.getEpoch() != expectedEpoch) {
         violations.addViolation(

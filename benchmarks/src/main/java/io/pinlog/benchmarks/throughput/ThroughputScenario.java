@@ -1,77 +1,155 @@
 package io.pinlog.benchmarks.throughput;
 
-import io.pinlog.benchmarks.Scenario;
-import io.pinlog.harness.cluster.LocalClusterOptions;
-import io.pinlog.harness.load.LatencySummary;
-import io.pinlog.harness.load.LoadGenerator;
+import io.pinlog.benchmarks.ScenarioRun;
+import io.pinlog.harness.load.StoreHistoryReader;
+import io.pinlog.harness.postgres.LocalPostgres;
+import io.pinlog.harness.postgres.ReplicatedPostgres;
 import java.io.IOException;
-import java.lang.ProcessBuilder.Redirect;
-import java.time.Duration;
+import java.nio.file.Files;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
-/** Finds a load's maximum rate, and its highest rate with p99 at most 25 ms (the SLO rate). */
-abstract class ThroughputScenario extends Scenario {
-  private static final double SLO_P99_MS = 25;
+/**
+ * Finds a load's maximum rate and its highest rate with p99 at most 25 ms (the SLO rate). Runs
+ * alternate with runs of bare appends to PostgreSQL, under the same generator on the same cores.
+ */
+abstract class ThroughputScenario extends PinnedScenario {
   private static final int BISECTION_COUNT = 5;
-  private static final int MAX_IN_FLIGHT_COUNT = 8_192;
+  private static final double PEAK_DISK_SHARE = 0.36;
+  private static final double SLO_TRIAL_DISK_SHARE = 0.09;
 
-  @Option(names = "--streams")
-  int streamCount = 1_000_000;
+  enum SystemName {
+    PINLOG,
+    POSTGRES
+  }
 
-  @Option(names = "--seconds", description = "The length of the warm-up and of each trial.")
-  private int trialSeconds = 10;
+  @Option(names = "--only", description = "Measure one system: ${COMPLETION-CANDIDATES}.")
+  private @Nullable SystemName onlySystem;
+
+  @Option(names = "--peak-only", description = "Omit the search for the SLO rate.")
+  private boolean peakOnly;
 
   @Option(
-      names = "--server-cores",
-      description =
-          "All local nodes share this many cores, and the load generator gets the others.")
-  private int serverCoreCount = 6;
+      names = "--rate",
+      split = ",",
+      description = "Measure only these rates per second, in an open loop.")
+  private List<Long> fixedRates = new ArrayList<>();
+
+  @Option(
+      names = "--audit-by-reads",
+      description = "Read each Pinlog stream, instead of subscribing to all.")
+  private boolean auditByReads;
+
+  @Option(names = "--postgres-connections")
+  private int postgresConnectionCount = 6;
+
+  @Option(names = "--postgres-batch-size", description = "The most appends in one statement.")
+  private int postgresBatchSize = 2_048;
+
+  private final String unit;
+
+  /** {@code unit} is the plural noun in the names of the results. */
+  ThroughputScenario(String unit) {
+    this.unit = unit;
+  }
+
+  abstract Target createTarget(ScenarioRun run);
 
   @Override
-  protected final void configureCluster(LocalClusterOptions options) throws IOException {
-    int coreCount = Runtime.getRuntime().availableProcessors();
-    if (serverCoreCount >= coreCount) {
-      LOG.warn("The nodes and the load generator share all {} cores", coreCount);
-      return;
+  final long executeRun(Map<String, Object> results) throws Exception {
+    long acknowledgedCount = onlySystem == SystemName.POSTGRES ? 0 : runOnCluster(results);
+    if (onlySystem != SystemName.PINLOG) {
+      Map<String, Object> postgresResults = new LinkedHashMap<>();
+      acknowledgedCount += runOnPostgres(postgresResults);
+      postgresResults.forEach((name, value) -> results.put(addPrefix("postgres", name), value));
     }
-    options.addCommandPrefix("taskset", "--cpu-list", "0-" + (serverCoreCount - 1));
-    String generatorCores = serverCoreCount + "-" + (coreCount - 1);
-    Process taskset =
-        new ProcessBuilder(
-                "taskset",
-                "--all-tasks",
-                "--pid",
-                "--cpu-list",
-                generatorCores,
-                Long.toString(ProcessHandle.current().pid()))
-            .redirectOutput(Redirect.DISCARD)
-            .redirectError(Redirect.INHERIT)
-            .start();
-    if (taskset.onExit().join().exitValue() != 0) {
-      throw new IOException("Cannot pin the load generator to cores " + generatorCores);
+    return acknowledgedCount;
+  }
+
+  @Override
+  protected final long runScenario(ScenarioRun run) {
+    try (Target target = createTarget(run)) {
+      measureRates(target, unit, run.results(), trial -> profileTrial(target, trial));
+      return auditByReads
+          ? target.load().auditHistories(new StoreHistoryReader(run.client()))
+          : target.auditRecords();
     }
   }
 
-  final long measureMaxRate(LoadGenerator load) throws InterruptedException {
-    load.startClosedLoop(Math.min(MAX_IN_FLIGHT_COUNT, streamCount));
-    LOG.info("Warm-up: {}", runTrial(load));
-    load.startClosedLoop(Math.min(MAX_IN_FLIGHT_COUNT, streamCount));
-    LatencySummary summary = runTrial(load);
-    LOG.info("Closed loop: {}", summary);
-    return summary.getRatePerSecond();
+  private long runOnPostgres(Map<String, Object> results) throws IOException, SQLException {
+    if (onlySystem == null && !LocalPostgres.isInstalled()) {
+      LOG.warn("PostgreSQL's server is not installed, so the comparison with it is omitted");
+      return 0;
+    }
+    LOG.info("Starting PostgreSQL");
+    try (ReplicatedPostgres postgres =
+            ReplicatedPostgres.start(
+                Files.createDirectories(getParentDirectory()), getServerCommandPrefix());
+        PostgresAppender appender =
+            new PostgresAppender(
+                postgres.getPrimary(), streamCount, postgresConnectionCount, postgresBatchSize);
+        Target target =
+            new Target(
+                Target.createAppendLoad(appender, streamCount, getSeed(), getViolations()),
+                appender,
+                postgres.listPostmasters())) {
+      long initialCheckpointCount = appender.countCheckpoints();
+      measureRates(target, "appends", results, Supplier::get);
+      results.put("checkpointCount", appender.countCheckpoints() - initialCheckpointCount);
+      return target.auditRecords();
+    }
+  }
+
+  private void measureRates(
+      Target target,
+      String rateUnit,
+      Map<String, Object> results,
+      Function<Supplier<Trial>, Trial> trialRunner) {
+    target.createStreams();
+    runWarmUp(target);
+    if (!fixedRates.isEmpty()) {
+      double diskShare = 2 * PEAK_DISK_SHARE / fixedRates.size();
+      for (long rate : fixedRates) {
+        Backlog.drainBacklog(target.servers());
+        trialRunner
+            .apply(() -> runOpenLoop(target, rate, getTrialDuration(), diskShare))
+            .putResults(results, "rate" + rate);
+      }
+      return;
+    }
+    double diskShare = peakOnly ? 2 * PEAK_DISK_SHARE : PEAK_DISK_SHARE;
+    Trial peak =
+        trialRunner.apply(() -> runClosedLoop("Peak", target, getTrialDuration(), diskShare));
+    results.put(rateUnit + "PerSecond", peak.getRatePerSecond());
+    peak.putResults(results, "peak");
+    if (!target.servers().isEmpty()) {
+      Backlog.drainBacklog(target.servers()).putResults(results, peak);
+    }
+    if (!peakOnly) {
+      results.put(
+          addPrefix("slo", rateUnit + "PerSecond"),
+          findSloRate(target, peak.getRatePerSecond(), results));
+    }
   }
 
   /** Bisects between 0 and {@code maxRate}. Returns 0 if no trial meets the SLO. */
-  final long measureSloRate(LoadGenerator load, long maxRate) throws InterruptedException {
+  private long findSloRate(Target target, long maxRate, Map<String, Object> results) {
     long passingRate = 0;
     long failingRate = maxRate;
-    for (int trial = 0; trial < BISECTION_COUNT && failingRate > 1; trial++) {
+    for (int index = 0; index < BISECTION_COUNT && failingRate > 1; index++) {
       long rate = (passingRate + failingRate) / 2;
-      load.startOpenLoop((double) rate);
-      LatencySummary summary = runTrial(load);
-      LOG.info("Offered {}/s: {}", rate, summary);
-      if (summary.count() > 0 && summary.p99Ms() <= SLO_P99_MS) {
+      Trial trial =
+          runOpenLoop(target, rate, getTrialDuration().dividedBy(3), SLO_TRIAL_DISK_SHARE);
+      if (trial.latency().count() > 0 && trial.latency().p99Ms() <= SLO_P99_MS) {
         passingRate = rate;
+        trial.putResults(results, "slo");
       } else {
         failingRate = rate;
       }
@@ -79,11 +157,7 @@ abstract class ThroughputScenario extends Scenario {
     return passingRate;
   }
 
-  /** The trial includes the backlog that remains when sending stops. */
-  private LatencySummary runTrial(LoadGenerator load) throws InterruptedException {
-    LoadGenerator.Measurement measurement = load.startMeasurement();
-    Thread.sleep(Duration.ofSeconds(trialSeconds));
-    load.stopLoad();
-    return measurement.finish();
+  private static String addPrefix(String prefix, String name) {
+    return prefix + Character.toUpperCase(name.charAt(0)) + name.substring(1);
   }
 }

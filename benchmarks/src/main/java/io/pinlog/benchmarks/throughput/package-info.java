@@ -1,4 +1,4 @@
-/** The append and steps scenarios. */
+/** The throughput and latency of appends and steps, with the nodes on a fixed set of cores. */
 @NullMarked
 package io.pinlog.benchmarks.throughput;
 

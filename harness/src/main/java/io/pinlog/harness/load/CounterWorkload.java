@@ -12,7 +12,6 @@ import io.pinlog.api.v1.StreamRecord;
 import io.pinlog.client.WorkflowClient;
 import io.pinlog.harness.load.Violations.Kind;
 import java.util.Base64;
-import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 
 /** Sends {@code Add} signals of about 512 bytes to workflows of the counter example. */
@@ -51,8 +50,7 @@ public final class CounterWorkload implements Workload {
 
   @Override
   public Payload createPayload(long requestNumber) {
-    byte[] note = new byte[NOTE_RANDOM_BYTES];
-    new SplittableRandom(seed + requestNumber).nextBytes(note);
+    byte[] note = RandomBytes.createBytes(seed + requestNumber, NOTE_RANDOM_BYTES);
     String json =
         "{\"amount\":"
             + getAmount(requestNumber)
@@ -91,7 +89,8 @@ public final class CounterWorkload implements Workload {
               "Stream %s, position %d: the digest does not follow from the previous one"
                   .formatted(streamId, record.getPosition()));
         }
-        digest = record.getDigest();
+        // The copy does not retain the buffer of the record's page.
+        digest = ByteString.copyFrom(record.getDigest().asReadOnlyByteBuffer());
         total += getAmount(requestNumber);
       }
 

@@ -1,23 +1,41 @@
 package io.pinlog.harness.load;
 
 import com.google.common.primitives.Ints;
+import com.google.protobuf.ByteString;
+import io.pinlog.api.v1.StreamChange;
 import io.pinlog.api.v1.StreamRecord;
 import io.pinlog.harness.load.Violations.Kind;
+import java.util.ArrayDeque;
+import java.util.Arrays;
 import java.util.Iterator;
+import java.util.List;
+import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
+import java.util.function.IntConsumer;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /** Compares every stored record of a workload with what its clients sent and were told. */
 public final class HistoryAudit {
   private static final int READER_COUNT = 256;
+  private static final int SHARD_COUNT = 3;
+  private static final int MAX_PENDING_PAGE_COUNT = 16;
 
   /** Reads a stream's records in order. May block. */
   @FunctionalInterface
   public interface HistoryReader {
     /** Returns no records if the stream does not exist. */
     Iterator<StreamRecord> readHistory(String streamId);
+  }
+
+  /** Reads all streams at once, which is much faster than reading each. May block. */
+  @FunctionalInterface
+  public interface ChangeScanner {
+    /** Passes every record of the workload to {@code pageConsumer}, each stream's in order. */
+    void scanChanges(Consumer<List<StreamChange>> pageConsumer);
   }
 
   private final Workload workload;
@@ -35,19 +53,77 @@ public final class HistoryAudit {
 
   /** Returns the count of acknowledged writes. */
   long auditStreams(HistoryReader reader) {
+    forEachStream(
+        streamIndex -> {
+          StreamAudit audit = new StreamAudit(streamIndex);
+          reader
+              .readHistory(workload.getStreamId(streamIndex))
+              .forEachRemaining(audit::checkRecord);
+          audit.checkEnd();
+        });
+    return checkAcknowledgements();
+  }
+
+  /** Returns the count of acknowledged writes. */
+  long auditChanges(ChangeScanner scanner) {
+    StreamAudit[] audits = new StreamAudit[workload.getStreamCount()];
+    Arrays.parallelSetAll(audits, StreamAudit::new);
+    List<ExecutorService> shards =
+        Stream.generate(Executors::newSingleThreadExecutor).limit(SHARD_COUNT).toList();
+    Queue<CompletableFuture<?>> pendingChecks = new ArrayDeque<>();
+    try {
+      scanner.scanChanges(
+          page -> {
+            for (int index = 0; index < SHARD_COUNT; index++) {
+              int shardIndex = index;
+              pendingChecks.add(
+                  CompletableFuture.runAsync(
+                      () -> checkShard(page, shardIndex, audits), shards.get(shardIndex)));
+            }
+            while (pendingChecks.size() > MAX_PENDING_PAGE_COUNT * SHARD_COUNT) {
+              pendingChecks.remove().join();
+            }
+          });
+      pendingChecks.forEach(CompletableFuture::join);
+    } finally {
+      shards.forEach(ExecutorService::close);
+    }
+    forEachStream(streamIndex -> audits[streamIndex].checkEnd());
+    return checkAcknowledgements();
+  }
+
+  private void checkShard(List<StreamChange> page, int shardIndex, StreamAudit[] audits) {
+    for (StreamChange change : page) {
+      String streamId = change.getStreamId();
+      if (Math.floorMod(streamId.hashCode(), SHARD_COUNT) != shardIndex) {
+        continue;
+      }
+      int requestNumber = findRequestNumber(change.getRecord());
+      if (requestNumber >= 0
+          && workload.getStreamId(requestLog.getStreamIndex(requestNumber)).equals(streamId)) {
+        audits[requestLog.getStreamIndex(requestNumber)].checkRecord(change.getRecord());
+      } else {
+        reportUnknownRequest(streamId, change.getRecord());
+      }
+    }
+  }
+
+  private void forEachStream(IntConsumer action) {
     AtomicInteger nextStreamIndex = new AtomicInteger();
     Runnable auditor =
         () -> {
           int streamIndex;
           while ((streamIndex = nextStreamIndex.getAndIncrement()) < workload.getStreamCount()) {
-            auditStream(reader, streamIndex);
+            action.accept(streamIndex);
           }
         };
     Stream.generate(() -> CompletableFuture.runAsync(auditor, Thread::startVirtualThread))
         .limit(READER_COUNT)
         .toList()
         .forEach(CompletableFuture::join);
+  }
 
+  private long checkAcknowledgements() {
     long acknowledgedCount = 0;
     for (int requestNumber = 0; requestNumber < stored.length; requestNumber++) {
       Acknowledgement acknowledgement = requestLog.findAcknowledgement(requestNumber);
@@ -65,54 +141,69 @@ public final class HistoryAudit {
     return acknowledgedCount;
   }
 
-  private void auditStream(HistoryReader reader, int streamIndex) {
-    String streamId = workload.getStreamId(streamIndex);
-    Workload.StreamChecker checker = workload.createChecker(streamId, violations);
-    StreamRecord previous = null;
-    long position = 0;
-    for (Iterator<StreamRecord> records = reader.readHistory(streamId);
-        records.hasNext();
-        position++) {
-      StreamRecord record = records.next();
-      checkOrder(streamIndex, position, previous, record);
-      previous = record;
-      Integer requestNumber = Ints.tryParse(record.getRequestId());
-      if (requestNumber == null
-          || requestNumber < 0
-          || requestNumber >= stored.length
-          || requestLog.getStreamIndex(requestNumber) != streamIndex) {
-        report(
-            Kind.WRONG_RECORD,
-            streamIndex,
-            position,
-            "no client sent request " + record.getRequestId());
+  /** Receives one stream's records in order. */
+  private final class StreamAudit {
+    private final int streamIndex;
+    private final Workload.StreamChecker checker;
+    private long position;
+    private long previousEpoch = -1;
+    private ByteString previousRelease = ByteString.EMPTY;
+
+    StreamAudit(int streamIndex) {
+      this.streamIndex = streamIndex;
+      this.checker = workload.createChecker(workload.getStreamId(streamIndex), violations);
+    }
+
+    void checkRecord(StreamRecord record) {
+      checkOrder(record);
+      int requestNumber = findRequestNumber(record);
+      if (requestNumber < 0 || requestLog.getStreamIndex(requestNumber) != streamIndex) {
+        reportUnknownRequest(workload.getStreamId(streamIndex), record);
       } else {
         checkRequest(streamIndex, record, requestNumber);
         checker.checkRecord(record, requestNumber);
       }
+      position++;
     }
-    checker.checkEnd(position);
+
+    void checkEnd() {
+      checker.checkEnd(position);
+    }
+
+    private void checkOrder(StreamRecord record) {
+      if (record.getPosition() != position) {
+        report(Kind.WRONG_RECORD, streamIndex, position, "found position " + record.getPosition());
+      }
+      long epoch = record.getEpoch();
+      if (epoch < previousEpoch) {
+        report(
+            Kind.FENCING,
+            streamIndex,
+            position,
+            "epoch " + epoch + " follows epoch " + previousEpoch);
+      }
+      if (!record.getRelease().equals(previousRelease)) {
+        if (epoch == previousEpoch) {
+          report(Kind.FENCING, streamIndex, position, "two releases wrote in epoch " + epoch);
+        }
+        // The copy does not retain the buffer of the record's page.
+        previousRelease = ByteString.copyFrom(record.getRelease().asReadOnlyByteBuffer());
+      }
+      previousEpoch = epoch;
+    }
   }
 
-  private void checkOrder(
-      int streamIndex, long position, @Nullable StreamRecord previous, StreamRecord record) {
-    if (record.getPosition() != position) {
-      report(Kind.WRONG_RECORD, streamIndex, position, "found position " + record.getPosition());
-    }
-    if (previous == null) {
-      return;
-    }
-    if (record.getEpoch() < previous.getEpoch()) {
-      report(
-          Kind.FENCING,
-          streamIndex,
-          position,
-          "epoch " + record.getEpoch() + " follows epoch " + previous.getEpoch());
-    } else if (record.getEpoch() == previous.getEpoch()
-        && !record.getRelease().equals(previous.getRelease())) {
-      report(
-          Kind.FENCING, streamIndex, position, "two releases wrote in epoch " + record.getEpoch());
-    }
+  /** Returns a negative number if no client sent the record's request ID. */
+  private int findRequestNumber(StreamRecord record) {
+    Integer requestNumber = Ints.tryParse(record.getRequestId());
+    return requestNumber == null || requestNumber >= stored.length ? -1 : requestNumber;
+  }
+
+  private void reportUnknownRequest(String streamId, StreamRecord record) {
+    violations.addViolation(
+        Kind.WRONG_RECORD,
+        "Stream %s, position %d: no client sent request %s"
+            .formatted(streamId, record.getPosition(), record.getRequestId()));
   }
 
   private void checkRequest(int streamIndex, StreamRecord record, int requestNumber) {
@@ -123,6 +214,13 @@ public final class HistoryAudit {
       return;
     }
     stored[requestNumber] = true;
+    if (requestLog.isRefused(requestNumber)) {
+      report(
+          Kind.WRONG_RECORD,
+          streamIndex,
+          position,
+          "refused request " + requestNumber + " is stored");
+    }
     if (!record.getPayload().equals(workload.createPayload(requestNumber))) {
       report(
           Kind.WRONG_RECORD,

@@ -1,12 +1,14 @@
 package io.pinlog.harness.load;
 
 import io.pinlog.api.PinlogException;
+import io.pinlog.api.v1.ErrorCode;
 import java.time.Duration;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
@@ -18,18 +20,24 @@ import org.jspecify.annotations.Nullable;
  * HistoryAudit}. One thread controls it.
  */
 public final class LoadGenerator implements AutoCloseable {
-  /** A write that waits for this bound still counts its latency from its intended send time. */
-  private static final int MAX_IN_FLIGHT_COUNT = 60_000;
+  /** After this many draws of busy streams, the draws are uniform. */
+  private static final int MAX_SKEWED_DRAW_COUNT = 12;
+
+  /** A closed loop acquires permits in batches, which saves a thread wake-up per write. */
+  private static final int PERMIT_BATCH_COUNT = 128;
 
   private static final int PRELOAD_IN_FLIGHT_COUNT = 4_096;
   private static final long BUSY_STREAM_DELAY_NANOS = 100_000;
 
   private final Workload workload;
   private final Violations violations;
-  private final ZipfSampler sampler;
+  private volatile ZipfSampler sampler;
   private final SplittableRandom random;
   private final RequestLog requestLog = new RequestLog();
   private final List<Measurement> measurements = new CopyOnWriteArrayList<>();
+  private final List<Measurement> refusalMeasurements = new CopyOnWriteArrayList<>();
+  private volatile int maxInFlightCount = 60_000;
+  private volatile double openLoopRate;
   private volatile boolean stopping;
   private @Nullable CompletableFuture<?> run;
 
@@ -37,9 +45,15 @@ public final class LoadGenerator implements AutoCloseable {
   public final class Measurement {
     private final long startNanos = System.nanoTime();
     private final Recorder recorder = new Recorder(3_600_000_000L, 3);
+    private final LongAdder count = new LongAdder();
+
+    public long getCount() {
+      return count.sum();
+    }
 
     public LatencySummary finish() {
       measurements.remove(this);
+      refusalMeasurements.remove(this);
       return LatencySummary.fromMicroseconds(
           recorder.getIntervalHistogram(), (System.nanoTime() - startNanos) / 1e9);
     }
@@ -52,11 +66,26 @@ public final class LoadGenerator implements AutoCloseable {
     this.random = new SplittableRandom(seed);
   }
 
+  /** Restricts open and closed loops to the first {@code streamCount} streams. */
+  public void setActiveStreamCount(int streamCount) {
+    sampler = new ZipfSampler(streamCount);
+  }
+
+  /** Bounds later open loops. A write's wait for this bound counts as its latency. */
+  public void setMaxInFlightCount(int maxInFlightCount) {
+    this.maxInFlightCount = maxInFlightCount;
+  }
+
   /** Writes {@code recordCounts(streamIndex)} records to each stream, interleaved, and waits. */
   public void preloadStreams(IntUnaryOperator recordCounts) {
+    preloadStreams(0, workload.getStreamCount(), recordCounts);
+  }
+
+  /** Preloads the streams from {@code startIndex} to {@code endIndex}, exclusive. */
+  public void preloadStreams(int startIndex, int endIndex, IntUnaryOperator recordCounts) {
     stopLoad();
     Semaphore permits = new Semaphore(PRELOAD_IN_FLIGHT_COUNT);
-    int[] streamIndexes = IntStream.range(0, workload.getStreamCount()).toArray();
+    int[] streamIndexes = IntStream.range(startIndex, endIndex).toArray();
     int[] remainingCounts = IntStream.of(streamIndexes).map(recordCounts).toArray();
     while (streamIndexes.length > 0) {
       streamIndexes =
@@ -82,20 +111,33 @@ public final class LoadGenerator implements AutoCloseable {
 
   /** Delays writes by up to {@code linger} to batch them. The delay counts as their latency. */
   public void startOpenLoop(double ratePerSecond, Duration linger) {
+    openLoopRate = ratePerSecond;
     startRun(
         () -> {
-          Semaphore permits = new Semaphore(MAX_IN_FLIGHT_COUNT);
+          int permitCount = maxInFlightCount;
+          Semaphore permits = new Semaphore(permitCount);
           long startNanos = System.nanoTime();
+          double currentRate = ratePerSecond;
           for (long sentCount = 0; sentCount == 0 || !stopping; sentCount++) {
-            long intendedNanos = startNanos + (long) (sentCount * 1e9 / ratePerSecond);
+            if (currentRate != openLoopRate) {
+              currentRate = openLoopRate;
+              startNanos = System.nanoTime();
+              sentCount = 0;
+            }
+            long intendedNanos = startNanos + (long) (sentCount * 1e9 / currentRate);
             while (intendedNanos - System.nanoTime() > 0) {
               LockSupport.parkNanos(intendedNanos + linger.toNanos() - System.nanoTime());
             }
             permits.acquireUninterruptibly();
             sendWrite(reserveStream(), intendedNanos, permits);
           }
-          permits.acquireUninterruptibly(MAX_IN_FLIGHT_COUNT);
+          permits.acquireUninterruptibly(permitCount);
         });
+  }
+
+  /** Restarts the running open loop's schedule, without waiting for the writes in flight. */
+  public void setOpenLoopRate(double ratePerSecond) {
+    openLoopRate = ratePerSecond;
   }
 
   /**
@@ -105,9 +147,13 @@ public final class LoadGenerator implements AutoCloseable {
     startRun(
         () -> {
           Semaphore permits = new Semaphore(inFlightCount);
+          int batchSize = Math.ceilDiv(inFlightCount, PERMIT_BATCH_COUNT);
           while (!stopping) {
-            permits.acquireUninterruptibly();
-            sendWrite(reserveStream(), System.nanoTime(), permits);
+            permits.acquireUninterruptibly(batchSize);
+            long intendedNanos = System.nanoTime();
+            for (int index = 0; index < batchSize; index++) {
+              sendWrite(reserveStream(), intendedNanos, permits);
+            }
           }
           permits.acquireUninterruptibly(inFlightCount);
         });
@@ -126,6 +172,22 @@ public final class LoadGenerator implements AutoCloseable {
     Measurement measurement = new Measurement();
     measurements.add(measurement);
     return measurement;
+  }
+
+  /**
+   * Collects the latency of writes that fail with {@code OVERLOADED}. Until the measurement
+   * finishes, such a write is a violation only if the audit finds it stored.
+   */
+  public Measurement startRefusalMeasurement() {
+    Measurement measurement = new Measurement();
+    refusalMeasurements.add(measurement);
+    return measurement;
+  }
+
+  /** Like {@link #auditHistories}, in one scan of all streams. */
+  public long auditChanges(HistoryAudit.ChangeScanner scanner) {
+    stopLoad();
+    return new HistoryAudit(workload, requestLog, violations).auditChanges(scanner);
   }
 
   /** Stops the load, checks the stored histories, and returns the count of acknowledged writes. */
@@ -148,11 +210,24 @@ public final class LoadGenerator implements AutoCloseable {
   }
 
   private int reserveStream() {
-    int streamIndex;
-    do {
-      streamIndex = sampler.drawIndex(random);
-    } while (!workload.tryReserveStream(streamIndex));
-    return streamIndex;
+    ZipfSampler activeSampler = sampler;
+    for (long drawCount = 0; ; drawCount++) {
+      int streamIndex =
+          drawCount < MAX_SKEWED_DRAW_COUNT
+              ? activeSampler.drawIndex(random)
+              : random.nextInt(activeSampler.getCount());
+      if (workload.tryReserveStream(streamIndex)) {
+        return streamIndex;
+      }
+    }
+  }
+
+  private static void recordLatency(List<Measurement> measurements, long intendedNanos) {
+    long latencyMicros = (System.nanoTime() - intendedNanos) / 1_000;
+    for (Measurement measurement : measurements) {
+      measurement.recorder.recordValue(latencyMicros);
+      measurement.count.increment();
+    }
   }
 
   private void sendWrite(int streamIndex, long intendedNanos, Semaphore permits) {
@@ -163,11 +238,12 @@ public final class LoadGenerator implements AutoCloseable {
         .whenComplete(
             (acknowledgement, error) -> {
               if (error == null) {
-                long latencyMicros = (System.nanoTime() - intendedNanos) / 1_000;
-                for (Measurement measurement : measurements) {
-                  measurement.recorder.recordValue(latencyMicros);
-                }
+                recordLatency(measurements, intendedNanos);
                 requestLog.setAcknowledgement(requestNumber, acknowledgement);
+              } else if (!refusalMeasurements.isEmpty()
+                  && PinlogException.from(error).getCode() == ErrorCode.OVERLOADED) {
+                recordLatency(refusalMeasurements, intendedNanos);
+                requestLog.setRefused(requestNumber);
               } else {
                 PinlogException failure = PinlogException.from(error);
                 violations.addViolation(

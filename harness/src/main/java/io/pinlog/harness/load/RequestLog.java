@@ -14,6 +14,7 @@ final class RequestLog {
   private static final class Chunk {
     final int[] streamIndexes = new int[CHUNK_SIZE];
     final boolean[] acknowledged = new boolean[CHUNK_SIZE];
+    final boolean[] refused = new boolean[CHUNK_SIZE];
     final long[] positions = new long[CHUNK_SIZE];
     final long[] epochs = new long[CHUNK_SIZE];
     final long[] digestPrefixes = new long[CHUNK_SIZE];
@@ -40,6 +41,14 @@ final class RequestLog {
     chunk.positions[offset] = acknowledgement.position();
     chunk.epochs[offset] = acknowledgement.epoch();
     chunk.digestPrefixes[offset] = acknowledgement.digestPrefix();
+  }
+
+  void setRefused(int requestNumber) {
+    getChunk(requestNumber).refused[requestNumber % CHUNK_SIZE] = true;
+  }
+
+  boolean isRefused(int requestNumber) {
+    return getChunk(requestNumber).refused[requestNumber % CHUNK_SIZE];
   }
 
   int getRequestCount() {

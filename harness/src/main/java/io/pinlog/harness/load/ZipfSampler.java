@@ -17,6 +17,10 @@ public final class ZipfSampler {
     this.upperBound = Math.pow(count + 0.5, ONE_MINUS_EXPONENT);
   }
 
+  int getCount() {
+    return count;
+  }
+
   public int drawIndex(RandomGenerator random) {
     double rank = Math.pow(random.nextDouble(lowerBound, upperBound), 1 / ONE_MINUS_EXPONENT);
     return Math.clamp(Math.round(rank) - 1, 0, count - 1);

@@ -31,6 +31,7 @@ import java.util.stream.Stream;
 public final class LocalPostgres implements AutoCloseable {
   public static final String USER = "pinlog";
 
+  private static final int DEFAULT_WAL_SEGMENT_MIB = 16;
   private static final Path DEBIAN_DIRECTORY = Path.of("/usr/lib/postgresql");
 
   /** PostgreSQL refuses to run as root, so root runs it under this account. */
@@ -41,9 +42,12 @@ public final class LocalPostgres implements AutoCloseable {
   private final Path binaryDirectory;
   private final Path directory;
   private final int port;
+  private final List<String> commandPrefix;
   private final Thread shutdownHook = new Thread(this::destroyServer, "postgres-shutdown");
 
-  private LocalPostgres(Path binaryDirectory, Path directory, int port) {
+  private LocalPostgres(
+      Path binaryDirectory, Path directory, int port, List<String> commandPrefix) {
+    this.commandPrefix = List.copyOf(commandPrefix);
     this.binaryDirectory = binaryDirectory;
     this.directory = directory;
     this.port = port;
@@ -64,6 +68,21 @@ public final class LocalPostgres implements AutoCloseable {
    */
   public static LocalPostgres start(Path parentDirectory, Map<String, String> settings)
       throws IOException {
+    return start(
+        parentDirectory,
+        List.of(),
+        server -> server.initializeDatabase(settings, DEFAULT_WAL_SEGMENT_MIB));
+  }
+
+  /** Fills a new server's data directory. */
+  interface Initializer {
+    void initializeServer(LocalPostgres server) throws IOException;
+  }
+
+  /** Runs every server program under {@code commandPrefix}, such as taskset. */
+  static LocalPostgres start(
+      Path parentDirectory, List<String> commandPrefix, Initializer initializer)
+      throws IOException {
     Path binaryDirectory =
         findBinaryDirectory()
             .orElseThrow(
@@ -73,10 +92,12 @@ public final class LocalPostgres implements AutoCloseable {
                             .formatted(DEBIAN_DIRECTORY)));
     Path directory =
         Files.createTempDirectory(parentDirectory.toAbsolutePath(), "pinlog-postgres-");
-    LocalPostgres server = new LocalPostgres(binaryDirectory, directory, FreePorts.reservePort());
+    LocalPostgres server =
+        new LocalPostgres(binaryDirectory, directory, FreePorts.reservePort(), commandPrefix);
     Runtime.getRuntime().addShutdownHook(server.shutdownHook);
     try {
-      server.initializeDatabase(settings);
+      setServerOwner(directory);
+      initializer.initializeServer(server);
       server.startServer();
       return server;
     } catch (IOException | RuntimeException e) {
@@ -91,15 +112,22 @@ public final class LocalPostgres implements AutoCloseable {
 
   /** Returns the CPU time of each running server process, by PID. */
   public Map<Long, Duration> readCpuTimes() throws IOException {
-    long pid =
-        Long.parseLong(Files.readAllLines(directory.resolve("data/postmaster.pid")).getFirst());
-    return ProcessHandle.of(pid)
-        .orElseThrow()
+    return getPostmaster()
         .children()
         .collect(
             Collectors.toMap(
                 ProcessHandle::pid,
                 process -> process.info().totalCpuDuration().orElse(Duration.ZERO)));
+  }
+
+  /** Returns the parent of all other server processes. */
+  public ProcessHandle getPostmaster() throws IOException {
+    String pid = Files.readAllLines(getDataDirectory().resolve("postmaster.pid")).getFirst();
+    return ProcessHandle.of(Long.parseLong(pid)).orElseThrow();
+  }
+
+  Path getDataDirectory() {
+    return directory.resolve("data");
   }
 
   public String getJdbcUrl() {
@@ -138,15 +166,17 @@ public final class LocalPostgres implements AutoCloseable {
     destroyServer();
   }
 
-  private void initializeDatabase(Map<String, String> settings) throws IOException {
+  static void setServerOwner(Path path) throws IOException {
     if (RUNNING_AS_ROOT) {
       Files.setOwner(
-          directory,
-          directory
-              .getFileSystem()
+          path,
+          path.getFileSystem()
               .getUserPrincipalLookupService()
               .lookupPrincipalByName(UNPRIVILEGED_ACCOUNT));
     }
+  }
+
+  void initializeDatabase(Map<String, String> settings, int walSegmentMib) throws IOException {
     runProgram(
         "initdb",
         "--pgdata=data",
@@ -154,15 +184,34 @@ public final class LocalPostgres implements AutoCloseable {
         "--auth=trust",
         "--encoding=UTF8",
         "--locale=C",
+        "--wal-segsize=" + walSegmentMib,
         "--no-sync");
     Map<String, String> allSettings = new LinkedHashMap<>();
     allSettings.put("listen_addresses", "127.0.0.1");
-    allSettings.put("port", Integer.toString(port));
     allSettings.put("unix_socket_directories", "");
     allSettings.put("wal_level", "logical");
     allSettings.putAll(settings);
-    List<String> lines = new ArrayList<>();
-    allSettings.forEach((name, value) -> lines.add(name + " = '" + value.replace("'", "''") + "'"));
+    appendSettings(allSettings);
+  }
+
+  /** Copies {@code primary} with its settings, and streams from it through a slot. */
+  void initializeStandby(LocalPostgres primary, String name) throws IOException {
+    runProgram(
+        "pg_basebackup",
+        "--pgdata=data",
+        "--dbname=host=127.0.0.1 port=%d user=%s application_name=%s"
+            .formatted(primary.port, USER, name),
+        "--write-recovery-conf",
+        "--create-slot",
+        "--slot=" + name,
+        "--checkpoint=fast",
+        "--no-sync");
+    appendSettings(Map.of());
+  }
+
+  private void appendSettings(Map<String, String> settings) throws IOException {
+    List<String> lines = new ArrayList<>(List.of("port = " + port));
+    settings.forEach((name, value) -> lines.add(name + " = '" + value.replace("'", "''") + "'"));
     Files.write(directory.resolve("data/postgresql.conf"), lines, StandardOpenOption.APPEND);
   }
 
@@ -181,7 +230,7 @@ public final class LocalPostgres implements AutoCloseable {
   }
 
   private void runProgram(String program, String... arguments) throws IOException {
-    List<String> command = new ArrayList<>();
+    List<String> command = new ArrayList<>(commandPrefix);
     if (RUNNING_AS_ROOT) {
       String userId = Files.getAttribute(directory, "unix:uid").toString();
       command.addAll(

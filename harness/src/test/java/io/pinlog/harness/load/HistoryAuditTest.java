@@ -9,6 +9,7 @@ import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.api.v1.Request;
 import io.pinlog.api.v1.Response;
 import io.pinlog.api.v1.SignalRequest;
+import io.pinlog.api.v1.StreamChange;
 import io.pinlog.api.v1.StreamRecord;
 import io.pinlog.harness.load.Violations.Kind;
 import java.util.ArrayList;
@@ -27,6 +28,7 @@ class HistoryAuditTest {
   private final LoadGenerator load =
       new LoadGenerator(new CounterWorkload(this::execute, "test", 1, 1), 1, violations);
   private long total;
+  private boolean refusesAfterStoring;
   private boolean available = true;
 
   @BeforeEach
@@ -37,6 +39,7 @@ class HistoryAuditTest {
   @Test
   void acceptsCorrectHistory() {
     assertThat(load.auditHistories(streamId -> history.iterator())).isEqualTo(RECORD_COUNT);
+    assertThat(auditChanges("counter/test-0")).isEqualTo(RECORD_COUNT);
     assertThat(violations.getDescriptions()).isEmpty();
   }
 
@@ -95,6 +98,22 @@ class HistoryAuditTest {
     assertOneViolation(Kind.FAILED);
   }
 
+  @Test
+  void detectsRecordsInAnotherStream() {
+    auditChanges("counter/test-1");
+    assertThat(violations.getCount(Kind.WRONG_RECORD)).isEqualTo(RECORD_COUNT);
+    assertThat(violations.getCount(Kind.LOST)).isEqualTo(RECORD_COUNT);
+  }
+
+  @Test
+  void detectsStoredRequestThatWasRefused() {
+    refusesAfterStoring = true;
+    LoadGenerator.Measurement refusals = load.startRefusalMeasurement();
+    load.preloadStreams(streamIndex -> 1);
+    assertThat(refusals.finish().count()).isOne();
+    assertOneViolation(Kind.WRONG_RECORD);
+  }
+
   private void changeLastRecord(UnaryOperator<StreamRecord.Builder> change) {
     history.add(change.apply(history.removeLast().toBuilder()).build());
   }
@@ -102,6 +121,16 @@ class HistoryAuditTest {
   private void assertOneViolation(Kind kind) {
     load.auditHistories(streamId -> history.iterator());
     assertThat(violations.getCount(kind)).isOne();
+    auditChanges("counter/test-0");
+    // The generator reports a failed request, and each audit reports any other violation.
+    assertThat(violations.getCount(kind)).isEqualTo(kind == Kind.FAILED ? 1 : 2);
+  }
+
+  private long auditChanges(String streamId) {
+    StreamChange.Builder change = StreamChange.newBuilder().setStreamId(streamId);
+    return load.auditChanges(
+        consumer ->
+            history.forEach(record -> consumer.accept(List.of(change.setRecord(record).build()))));
   }
 
   private CompletableFuture<Response> execute(Request request) {
@@ -131,6 +160,10 @@ class HistoryAuditTest {
     total +=
         Long.parseLong(
             signal.getPayload().getData().toStringUtf8().replaceAll("\\D*(\\d+).*", "$1"));
+    if (refusesAfterStoring) {
+      return CompletableFuture.failedFuture(
+          new PinlogException(ErrorCode.OVERLOADED, "Queue full"));
+    }
     response
         .getWorkflowBuilder()
         .getSignalBuilder()

@@ -1,0 +1,89 @@
+package io.pinlog.benchmarks.throughput;
+
+import static io.pinlog.client.Futures.await;
+
+import io.pinlog.api.RequestExecutor;
+import io.pinlog.api.v1.Payload;
+import io.pinlog.benchmarks.ScenarioRun;
+import io.pinlog.client.DeployClient;
+import io.pinlog.harness.cluster.Examples;
+import io.pinlog.harness.load.Acknowledgement;
+import io.pinlog.harness.load.CounterWorkload;
+import io.pinlog.harness.load.HistoryAudit;
+import io.pinlog.harness.load.LoadGenerator;
+import io.pinlog.harness.load.SubscriptionScanner;
+import io.pinlog.harness.load.Violations;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A load and the system that it runs against.
+ *
+ * @param servers the parents of all server processes; empty for a remote cluster
+ */
+record Target(LoadGenerator load, HistoryAudit.ChangeScanner scanner, List<ProcessHandle> servers)
+    implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(Target.class);
+
+  /** Fenced appends to Pinlog, sent through {@code executor}. */
+  static Target createForAppends(ScenarioRun run, RequestExecutor executor, int streamCount) {
+    Appender appender = new PinlogAppender(run, executor);
+    return new Target(
+        createAppendLoad(appender, streamCount, run.seed(), run.violations()),
+        new SubscriptionScanner(run.client(), appender.getStreamIdPrefix()),
+        run.listStoreProcesses());
+  }
+
+  /** Signals to counter workflows, sent through {@code executor}. Deploys the counter. */
+  static Target createForSteps(
+      ScenarioRun run, RequestExecutor executor, String name, int streamCount) {
+    await(new DeployClient(run.client()).deployRelease(Examples.getReleaseJar("counter-v1")));
+    String keyPrefix = run.keyPrefix() + name;
+    return new Target(
+        new LoadGenerator(
+            new CounterWorkload(executor, keyPrefix, streamCount, run.seed()),
+            run.seed(),
+            run.violations()),
+        new SubscriptionScanner(run.client(), "counter/" + keyPrefix + "-"),
+        run.listStoreProcesses());
+  }
+
+  /** First checks that {@code appender} refuses a stale epoch and a wrong position. */
+  static LoadGenerator createAppendLoad(
+      Appender appender, int streamCount, long seed, Violations violations) {
+    AppendWorkload workload = new AppendWorkload(appender, streamCount, seed);
+    long epoch = appender.getEpoch(workload.getStreamId(0));
+    Payload payload = workload.createPayload(0);
+    checkRefusal(
+        appender.appendEvent(0, epoch - 1, 0, "stale", payload), "a stale epoch", violations);
+    checkRefusal(appender.appendEvent(0, epoch, 1, "gap", payload), "a wrong position", violations);
+    return new LoadGenerator(workload, seed, violations);
+  }
+
+  private static void checkRefusal(
+      CompletableFuture<Acknowledgement> append, String defect, Violations violations) {
+    if (append.handle((_, error) -> error == null).join()) {
+      violations.addViolation(Violations.Kind.FENCING, "An append with " + defect + " succeeded");
+    }
+  }
+
+  void createStreams() {
+    LOG.info("Creating the streams");
+    load.preloadStreams(_ -> 1);
+  }
+
+  /** Checks every stored record, and returns the count of acknowledged writes. */
+  long auditRecords() {
+    LOG.info("Auditing");
+    long acknowledgedCount = load.auditChanges(scanner);
+    LOG.info("Audited {} writes", acknowledgedCount);
+    return acknowledgedCount;
+  }
+
+  @Override
+  public void close() {
+    load.close();
+  }
+}
