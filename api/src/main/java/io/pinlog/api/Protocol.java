@@ -45,5 +45,8 @@ public final class Protocol {
   public static final int MAX_KEY_LENGTH = 1024;
   public static final int MAX_REQUEST_ID_LENGTH = 256;
 
+  /** The request IDs in one {@code FindRequestsRequest}. */
+  public static final int MAX_LOOKUP_COUNT = 4096;
+
   private Protocol() {}
 }

@@ -4,7 +4,9 @@ import io.pinlog.api.v1.AppendRequest;
 import io.pinlog.api.v1.Decision;
 import io.pinlog.api.v1.DecisionKind;
 import io.pinlog.api.v1.Deployment;
+import io.pinlog.api.v1.FindRequestsRequest;
 import io.pinlog.api.v1.HandoffRequest;
+import io.pinlog.api.v1.HistoryStart;
 import io.pinlog.api.v1.KeyValue;
 import io.pinlog.api.v1.Payload;
 import io.pinlog.api.v1.RecordKind;
@@ -94,6 +96,20 @@ public final class RequestValidator {
                   "request_id",
                   query.getFindRecord().getRequestId(),
                   Protocol.MAX_REQUEST_ID_LENGTH);
+      case READ_HISTORIES -> {
+        for (HistoryStart start : query.getReadHistories().getStartsList()) {
+          validateStream(start.getStreamId())
+              .checkNotNegative("from_position", start.getFromPosition());
+        }
+      }
+      case FIND_REQUESTS -> {
+        FindRequestsRequest request = query.getFindRequests();
+        FieldChecker stream = validateStream(request.getStreamId());
+        stream.checkLimit("request_ids", request.getRequestIdsCount(), Protocol.MAX_LOOKUP_COUNT);
+        request
+            .getRequestIdsList()
+            .forEach(id -> stream.checkText("request_id", id, Protocol.MAX_REQUEST_ID_LENGTH));
+      }
       case LIST_STREAMS -> {
         if (query.getListStreams().hasSlots()) {
           checker.checkSlots(query.getListStreams().getSlots());

@@ -14,9 +14,13 @@ import io.pinlog.api.v1.Empty;
 import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.api.v1.FindRecordRequest;
 import io.pinlog.api.v1.FindRecordResponse;
+import io.pinlog.api.v1.FindRequestsRequest;
+import io.pinlog.api.v1.FindRequestsResponse;
 import io.pinlog.api.v1.GroupInfo;
 import io.pinlog.api.v1.HandoffRequest;
 import io.pinlog.api.v1.HandoffResponse;
+import io.pinlog.api.v1.HistoryPage;
+import io.pinlog.api.v1.HistoryStart;
 import io.pinlog.api.v1.InstallDeploymentRequest;
 import io.pinlog.api.v1.ListDueTasksRequest;
 import io.pinlog.api.v1.ListDueTasksResponse;
@@ -30,6 +34,7 @@ import io.pinlog.api.v1.PartitionState;
 import io.pinlog.api.v1.PutSnapshotsRequest;
 import io.pinlog.api.v1.ReadChangesRequest;
 import io.pinlog.api.v1.ReadChangesResponse;
+import io.pinlog.api.v1.ReadHistoriesRequest;
 import io.pinlog.api.v1.ReadStreamRequest;
 import io.pinlog.api.v1.ReadStreamResponse;
 import io.pinlog.api.v1.ReadValuesRequest;
@@ -180,6 +185,22 @@ public final class StoreClient {
         targetStream(request.getStreamId()),
         StoreQuery.newBuilder().setFindRecord(request),
         StoreResponse::getFindRecord);
+  }
+
+  public CompletableFuture<FindRequestsResponse> findRequests(FindRequestsRequest request) {
+    return executeQuery(
+        targetStream(request.getStreamId()),
+        StoreQuery.newBuilder().setFindRequests(request),
+        StoreResponse::getFindRequests);
+  }
+
+  /** Returns the pages of a prefix of {@code starts}, which must not be empty. */
+  public CompletableFuture<List<HistoryPage>> readHistories(List<HistoryStart> starts) {
+    return executeQuery(
+        targetStream(starts.get(0).getStreamId()),
+        StoreQuery.newBuilder()
+            .setReadHistories(ReadHistoriesRequest.newBuilder().addAllStarts(starts)),
+        response -> response.getReadHistories().getPagesList());
   }
 
   public CompletableFuture<ListStreamsResponse> listStreams(

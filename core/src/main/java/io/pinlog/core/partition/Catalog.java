@@ -129,11 +129,6 @@ final class Catalog {
     return rangesByType.containsKey(streamType);
   }
 
-  @Nullable ByteString findServingRelease(String streamType, long generation, Pin pin) {
-    VersionAssignment assignment = findAssignment(streamType, generation, pin);
-    return assignment == null ? null : assignment.getRelease();
-  }
-
   @Nullable VersionAssignment findAssignment(String streamType, long generation, Pin pin) {
     ApplicationOwnership application =
         applicationsByType.getOrDefault(streamType, ApplicationOwnership.getDefaultInstance());

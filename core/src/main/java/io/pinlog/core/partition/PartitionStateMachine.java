@@ -193,6 +193,13 @@ public final class PartitionStateMachine extends HistoryStateMachine {
           response.setFindRecord(
               new StreamQueries(view, resolveStream(request, query.getFindRecord().getStreamId()))
                   .findRecord(loadCatalog(view), query.getFindRecord().getRequestId()));
+      case FIND_REQUESTS ->
+          response.setFindRequests(
+              new StreamQueries(view, resolveStream(request, query.getFindRequests().getStreamId()))
+                  .findRequests(loadCatalog(view), query.getFindRequests().getRequestIdsList()));
+      case READ_HISTORIES ->
+          response.setReadHistories(
+              StreamQueries.readHistories(view, slots, query.getReadHistories()));
       case LIST_STREAMS ->
           response.setListStreams(new StreamListing(query.getListStreams()).readPage(view));
       case LIST_DUE_TASKS ->

@@ -3,25 +3,40 @@ package io.pinlog.core.partition;
 import static io.pinlog.core.partition.Refusals.createRefusal;
 
 import com.google.protobuf.ByteString;
+import io.pinlog.api.Slots;
 import io.pinlog.api.StreamIds;
 import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.api.v1.FindRecordResponse;
+import io.pinlog.api.v1.FindRequestsResponse;
+import io.pinlog.api.v1.HistoryPage;
+import io.pinlog.api.v1.HistoryStart;
 import io.pinlog.api.v1.LoadStreamRequest;
 import io.pinlog.api.v1.LoadStreamResponse;
+import io.pinlog.api.v1.ReadHistoriesRequest;
+import io.pinlog.api.v1.ReadHistoriesResponse;
 import io.pinlog.api.v1.ReadStreamRequest;
 import io.pinlog.api.v1.ReadStreamResponse;
+import io.pinlog.api.v1.SlotRange;
 import io.pinlog.api.v1.Snapshot;
+import io.pinlog.api.v1.StoredRequest;
 import io.pinlog.api.v1.StoredStream;
 import io.pinlog.api.v1.StreamHead;
 import io.pinlog.api.v1.StreamRecord;
+import io.pinlog.api.v1.VersionAssignment;
 import io.pinlog.core.history.HistoryView;
 import io.pinlog.core.history.StreamKey;
 import io.pinlog.core.replica.CorruptDataException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
 
 /** Answers the queries about one stream. */
 final class StreamQueries {
+  /** Small enough that a response delays the appends on its connection by less than 1 ms. */
+  private static final int MAX_HISTORY_BYTES = 384 << 10;
+
   private final HistoryView view;
   private final StreamKey stream;
   private final StoredStream state;
@@ -32,6 +47,29 @@ final class StreamQueries {
     this.stream = stream;
     this.state = view.getStream(stream);
     this.head = state.getHead();
+  }
+
+  /** Ends before a stream that a split has moved away, unless that is the first. */
+  static ReadHistoriesResponse readHistories(
+      HistoryView view, SlotRange slots, ReadHistoriesRequest request) {
+    ReadHistoriesResponse.Builder response = ReadHistoriesResponse.newBuilder();
+    int remainingBytes = MAX_HISTORY_BYTES;
+    for (HistoryStart start : request.getStartsList()) {
+      StreamKey stream = new StreamKey(start.getStreamId());
+      boolean isFirst = response.getPagesCount() == 0;
+      if (!isFirst && !Slots.containsSlot(slots, stream.getSlot())) {
+        break;
+      }
+      Refusals.checkStream(slots, stream);
+      HistoryPage page =
+          new StreamQueries(view, stream).readHistory(start.getRelease(), start.getFromPosition());
+      remainingBytes -= page.getSerializedSize();
+      if (!isFirst && remainingBytes < 0) {
+        break;
+      }
+      response.addPages(page);
+    }
+    return response.build();
   }
 
   ReadStreamResponse readStream(ReadStreamRequest request) {
@@ -62,21 +100,29 @@ final class StreamQueries {
     if (request.getHeadOnly()) {
       return response.build();
     }
-    ByteString release =
+    VersionAssignment assignment =
         request.getUseServingRelease()
-            ? catalog.findServingRelease(
-                StreamIds.getType(stream.getStreamId()),
-                access.ownership().getGeneration(),
-                head.getPin())
-            : request.getRelease();
-    Snapshot snapshot =
-        release == null || release.isEmpty() ? null : Snapshots.findSnapshot(view, stream, release);
+            ? Objects.requireNonNullElse(
+                catalog.findAssignment(
+                    StreamIds.getType(stream.getStreamId()),
+                    access.ownership().getGeneration(),
+                    head.getPin()),
+                VersionAssignment.getDefaultInstance())
+            : VersionAssignment.newBuilder().setRelease(request.getRelease()).build();
+    Snapshot snapshot = findSnapshot(assignment.getRelease());
     if (snapshot != null) {
       response.setSnapshot(snapshot);
     }
-    return response
-        .addAllRecords(readPage(snapshot == null ? 0 : snapshot.getPosition() + 1, 0))
-        .build();
+    response.addAllRecords(readPage(snapshot == null ? 0 : snapshot.getPosition() + 1, 0));
+    if (request.getIncludeShadow()
+        && !assignment.getShadowRelease().isEmpty()
+        && response.build().getSerializedSize() <= MAX_HISTORY_BYTES) {
+      HistoryPage page = readHistory(assignment.getShadowRelease(), 0);
+      if (page.getSerializedSize() <= MAX_HISTORY_BYTES) {
+        response.setShadowPage(page);
+      }
+    }
+    return response.build();
   }
 
   FindRecordResponse findRecord(Catalog catalog, String requestId) {
@@ -93,6 +139,58 @@ final class StreamQueries {
     return response.build();
   }
 
+  FindRequestsResponse findRequests(Catalog catalog, List<String> requestIds) {
+    FindRequestsResponse.Builder response =
+        FindRequestsResponse.newBuilder()
+            .setOwnership(catalog.getWriteAccess(stream, state).ownership())
+            .setNextPosition(head.getNextPosition());
+    for (String requestId : requestIds) {
+      StreamRecord record = view.findRecord(stream, requestId);
+      if (record != null) {
+        response.addRequests(
+            StoredRequest.newBuilder()
+                .setRequestId(requestId)
+                .setPosition(record.getPosition())
+                .setEpoch(record.getEpoch())
+                .setLogicVersion(
+                    StreamWriter.findPin(view, stream, state, record.getPosition())
+                        .getLogicVersion())
+                .setDigest(ByteString.copyFrom(record.getDigest().toByteArray())));
+      }
+    }
+    return response.build();
+  }
+
+  private @Nullable Snapshot findSnapshot(ByteString release) {
+    return release.isEmpty() ? null : Snapshots.findSnapshot(view, stream, release);
+  }
+
+  /** Replay checks each record's position, so only the end of the history is verified here. */
+  private HistoryPage readHistory(ByteString release, long defaultPosition) {
+    HistoryPage.Builder page = HistoryPage.newBuilder().setHead(head);
+    Snapshot snapshot = findSnapshot(release);
+    if (snapshot != null) {
+      page.setSnapshot(snapshot);
+    }
+    long fromPosition = snapshot == null ? defaultPosition : snapshot.getPosition() + 1;
+    AtomicLong byteCount = new AtomicLong();
+    if (fromPosition < head.getNextPosition()
+        && view.scanRecordBytes(
+            stream,
+            fromPosition,
+            record -> {
+              if (byteCount.addAndGet(record.size()) > MAX_HISTORY_BYTES
+                  && page.getRecordsCount() > 0) {
+                return false;
+              }
+              page.addRecords(record);
+              return true;
+            })) {
+      checkRecordCount(fromPosition, head.getNextPosition(), page.getRecordsCount());
+    }
+    return page.build();
+  }
+
   /** Verifies that the page has no gap, so that a lost record is never a short history. */
   private List<StreamRecord> readPage(long fromPosition, int maxRecordCount) {
     PageLimit limit = new PageLimit(maxRecordCount);
@@ -104,11 +202,15 @@ final class StreamQueries {
         view.scanRecords(
             stream, fromPosition, record -> limit.tryAdd(record) && records.add(record));
     long endPosition = complete ? head.getNextPosition() : records.getLast().getPosition() + 1;
-    if (fromPosition + records.size() != endPosition) {
+    checkRecordCount(fromPosition, endPosition, records.size());
+    return records;
+  }
+
+  private void checkRecordCount(long fromPosition, long endPosition, int recordCount) {
+    if (fromPosition + recordCount != endPosition) {
       throw new CorruptDataException(
           "Stream %s: expected %d records from position %d, found %d"
-              .formatted(stream, endPosition - fromPosition, fromPosition, records.size()));
+              .formatted(stream, endPosition - fromPosition, fromPosition, recordCount));
     }
-    return records;
   }
 }

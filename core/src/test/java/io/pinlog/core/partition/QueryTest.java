@@ -6,12 +6,17 @@ import com.google.protobuf.ByteString;
 import io.pinlog.api.Hashes;
 import io.pinlog.api.Slots;
 import io.pinlog.api.v1.ErrorCode;
+import io.pinlog.api.v1.FindRequestsRequest;
+import io.pinlog.api.v1.FindRequestsResponse;
+import io.pinlog.api.v1.HistoryPage;
+import io.pinlog.api.v1.HistoryStart;
 import io.pinlog.api.v1.KeyValue;
 import io.pinlog.api.v1.ListStreamsRequest;
 import io.pinlog.api.v1.LoadStreamRequest;
 import io.pinlog.api.v1.PutSnapshotsRequest;
 import io.pinlog.api.v1.ReadChangesRequest;
 import io.pinlog.api.v1.ReadChangesResponse;
+import io.pinlog.api.v1.ReadHistoriesRequest;
 import io.pinlog.api.v1.ReadStreamRequest;
 import io.pinlog.api.v1.ReadStreamResponse;
 import io.pinlog.api.v1.ReadValuesRequest;
@@ -25,7 +30,9 @@ import io.pinlog.api.v1.StreamRecord;
 import io.pinlog.api.v1.StreamStatus;
 import io.pinlog.api.v1.SubscriptionCursor;
 import io.pinlog.api.v1.WriteValuesRequest;
+import io.pinlog.core.history.StoredMessages;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.stream.Collectors;
@@ -93,6 +100,60 @@ class QueryTest extends PartitionFixture {
     applySuccessfully(createInstallation(2, RELEASE_B));
     handOff(createApplicationHandoff("worker", epoch, 2));
     assertThat(loadStream(load).hasSnapshot()).isFalse();
+  }
+
+  @Test
+  void readsSeveralHistoriesAfterTheirOwnReleasesSnapshots() {
+    long epoch = deployApplication();
+    applySuccessfully(
+        createAppend(CLAIM, epoch, 0, createStep("a"), createStep("b"), createStep("c")));
+    applySuccessfully(createSnapshotRequest(createSnapshot(1, "b")));
+    List<StreamRecord> records = loadStream(CLAIM).getRecordsList();
+    HistoryStart start = HistoryStart.newBuilder().setStreamId(CLAIM).build();
+
+    List<HistoryPage> pages =
+        readHistories(
+            List.of(
+                start.toBuilder().setRelease(RELEASE_A).build(),
+                start.toBuilder().setRelease(RELEASE_B).build(),
+                start.toBuilder().setFromPosition(1).build(),
+                start.toBuilder().setStreamId("claim/absent").build()));
+
+    assertThat(pages).map(HistoryPage::hasSnapshot).containsExactly(true, false, false, false);
+    assertThat(pages)
+        .map(
+            page ->
+                page.getRecordsList().stream()
+                    .map(bytes -> StoredMessages.parseMessage(StreamRecord.parser(), bytes))
+                    .toList())
+        .containsExactly(records.subList(2, 3), records, records.subList(1, 3), List.of());
+    assertThat(readHistories(Collections.nCopies(10_000, start))).hasSizeBetween(100, 5_000);
+  }
+
+  @Test
+  void findsTheStoredOnesOfSeveralRequestIds() {
+    long epoch = deployApplication();
+    applySuccessfully(createAppend(CLAIM, epoch, 0, createStep("a"), createStep("b")));
+    var request =
+        FindRequestsRequest.newBuilder()
+            .setStreamId(CLAIM)
+            .addAllRequestIds(List.of("b", "absent", "a"));
+
+    FindRequestsResponse found =
+        getResult(executeQuery(StoreQuery.newBuilder().setFindRequests(request))).getFindRequests();
+
+    assertThat(found.getRequestsList())
+        .map(stored -> stored.getRequestId() + stored.getPosition())
+        .containsExactly("b1", "a0");
+    assertThat(found.getNextPosition()).isEqualTo(2);
+    assertThat(found.getOwnership().getEpoch()).isEqualTo(epoch);
+  }
+
+  private List<HistoryPage> readHistories(List<HistoryStart> starts) {
+    var request = ReadHistoriesRequest.newBuilder().addAllStarts(starts);
+    return getResult(executeQuery(StoreQuery.newBuilder().setReadHistories(request)))
+        .getReadHistories()
+        .getPagesList();
   }
 
   @Test
