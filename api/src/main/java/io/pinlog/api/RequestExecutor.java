@@ -1,7 +1,9 @@
 package io.pinlog.api;
 
+import io.pinlog.api.v1.FanOutRequest;
 import io.pinlog.api.v1.Request;
 import io.pinlog.api.v1.Response;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
 /** Delivers requests to their targets. Implementations are thread-safe and do not block. */
@@ -13,4 +15,12 @@ public interface RequestExecutor {
    * complete on an I/O thread, so callbacks must not block.
    */
   CompletableFuture<Response> execute(Request request);
+
+  /**
+   * Executes the request of each variant, and returns their results in order. A client relays many
+   * of them through other nodes, and so needs no connection to every leader.
+   */
+  default List<CompletableFuture<Response>> executeAll(FanOutRequest fanOut) {
+    return FanOuts.listRequests(fanOut).stream().map(this::execute).toList();
+  }
 }

@@ -1,5 +1,6 @@
 package io.pinlog.cli;
 
+import io.pinlog.api.FeatureLevels;
 import io.pinlog.api.PinlogException;
 import io.pinlog.api.v1.ErrorCode;
 import java.io.UncheckedIOException;
@@ -82,7 +83,7 @@ public final class Main {
   static final class VersionProvider implements CommandLine.IVersionProvider {
     @Override
     public String[] getVersion() {
-      return new String[] {"pinlog " + Main.class.getPackage().getImplementationVersion()};
+      return new String[] {"pinlog " + FeatureLevels.CURRENT_BUILD.getVersion()};
     }
   }
 }

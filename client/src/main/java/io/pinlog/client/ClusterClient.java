@@ -78,6 +78,15 @@ public final class ClusterClient {
         .thenApply(ClusterResponse::getNodeStatus);
   }
 
+  /**
+   * Raises the feature level to that of the nodes' build, after which older builds cannot run.
+   * Fails with {@code CONFLICT} while a node is older than another or does not answer.
+   */
+  public CompletableFuture<ClusterMap> finalizeUpgrade() {
+    return execute(ClusterRequest.newBuilder().setFinalizeUpgrade(Empty.getDefaultInstance()))
+        .thenApply(ClusterResponse::getClusterMap);
+  }
+
   /** Starts or cancels a drain. Leaderships and replicas move after the future completes. */
   public CompletableFuture<ClusterMap> setDraining(long nodeId, boolean draining) {
     return updateMap(

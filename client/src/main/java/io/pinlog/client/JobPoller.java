@@ -1,13 +1,13 @@
 package io.pinlog.client;
 
 import io.pinlog.api.RequestExecutor;
-import io.pinlog.api.v1.DeployRequest;
 import io.pinlog.api.v1.Empty;
+import io.pinlog.api.v1.FanOutRequest;
 import io.pinlog.api.v1.GroupInfo;
 import io.pinlog.api.v1.JobProgress;
 import io.pinlog.api.v1.JobRequest;
-import io.pinlog.api.v1.Request;
 import io.pinlog.api.v1.Response;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -38,28 +38,16 @@ public final class JobPoller {
    * caller needs no pause. After an exception, another call continues the job.
    */
   public JobProgress pollPartitions() {
-    Map<Integer, CompletableFuture<Response>> responses = new TreeMap<>();
-    progressByGroup.forEach(
-        (groupId, progress) -> {
-          if (!progress.getFinished()) {
-            responses.put(groupId, sendRequest(groupId, job.toBuilder().setCheckpoint(progress)));
-          }
-        });
-    responses.forEach(
-        (groupId, response) ->
-            progressByGroup.put(groupId, Futures.await(response).getDeploy().getJob()));
+    sendRequests(job)
+        .forEach(
+            (groupId, response) ->
+                progressByGroup.put(groupId, Futures.await(response).getDeploy().getJob()));
     return sumProgress();
   }
 
-  /** Asks unfinished partitions to stop. */
-  @SuppressWarnings("FutureReturnValueIgnored") // If a request is lost, its job expires instead.
+  /** Asks unfinished partitions to stop. If a request is lost, its job expires instead. */
   public void cancelJob() {
-    progressByGroup.forEach(
-        (groupId, progress) -> {
-          if (!progress.getFinished()) {
-            sendRequest(groupId, job.toBuilder().setCancel(Empty.getDefaultInstance()));
-          }
-        });
+    sendRequests(job.toBuilder().setCancel(Empty.getDefaultInstance()).build());
   }
 
   private JobProgress sumProgress() {
@@ -84,11 +72,26 @@ public final class JobPoller {
     return sum.build();
   }
 
-  private CompletableFuture<Response> sendRequest(int groupId, JobRequest.Builder request) {
-    return executor.execute(
-        Request.newBuilder()
-            .setGroupId(groupId)
-            .setDeploy(DeployRequest.newBuilder().setJob(request))
-            .build());
+  /** Sends {@code request} to each unfinished partition, and returns the results by group ID. */
+  private Map<Integer, CompletableFuture<Response>> sendRequests(JobRequest request) {
+    FanOutRequest.Builder fanOut = FanOutRequest.newBuilder();
+    fanOut.getTemplateBuilder().getDeployBuilder().setJob(request);
+    progressByGroup.forEach(
+        (groupId, progress) -> {
+          if (!progress.getFinished()) {
+            fanOut
+                .addVariantsBuilder()
+                .setGroupId(groupId)
+                .getDeployBuilder()
+                .getJobBuilder()
+                .setCheckpoint(progress);
+          }
+        });
+    Iterator<CompletableFuture<Response>> results = executor.executeAll(fanOut.build()).iterator();
+    Map<Integer, CompletableFuture<Response>> resultsByGroup = new TreeMap<>();
+    fanOut
+        .getVariantsList()
+        .forEach(variant -> resultsByGroup.put(variant.getGroupId(), results.next()));
+    return resultsByGroup;
   }
 }

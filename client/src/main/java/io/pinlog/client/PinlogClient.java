@@ -13,6 +13,7 @@ import io.pinlog.api.RequestExecutor;
 import io.pinlog.api.Slots;
 import io.pinlog.api.v1.ClusterMap;
 import io.pinlog.api.v1.ErrorCode;
+import io.pinlog.api.v1.FanOutRequest;
 import io.pinlog.api.v1.Request;
 import io.pinlog.api.v1.Response;
 import java.time.Duration;
@@ -90,9 +91,14 @@ public final class PinlogClient implements RequestExecutor, AutoCloseable {
     return startCall(request, timeout, router::routeCall);
   }
 
+  @Override
+  public List<CompletableFuture<Response>> executeAll(FanOutRequest fanOut) {
+    return new TreeExecutor(this, requestTimeout).executeAll(fanOut);
+  }
+
   /** Returns a view of this client whose requests have the given timeout. */
   public RequestExecutor withTimeout(Duration timeout) {
-    return request -> execute(request, timeout);
+    return new TreeExecutor(request -> execute(request, timeout), timeout);
   }
 
   /** Returns a view of this client whose requests first pass through {@code interceptor}. */

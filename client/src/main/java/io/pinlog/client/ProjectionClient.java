@@ -1,10 +1,13 @@
 package io.pinlog.client;
 
 import com.google.protobuf.ByteString;
+import io.pinlog.api.FanOuts;
 import io.pinlog.api.PinlogException;
 import io.pinlog.api.RequestExecutor;
 import io.pinlog.api.Slots;
 import io.pinlog.api.v1.ErrorCode;
+import io.pinlog.api.v1.FanOutRequest;
+import io.pinlog.api.v1.GroupInfo;
 import io.pinlog.api.v1.ListRowsRequest;
 import io.pinlog.api.v1.ProjectionRequest;
 import io.pinlog.api.v1.ProjectionResponse;
@@ -184,20 +187,23 @@ public final class ProjectionClient {
       ProjectionRequest request, int maxRowCount) {
     return new ClusterClient(executor)
         .listPartitions()
+        .thenCompose(partitions -> Futures.collectResults(callPartitions(partitions, request)))
         .thenCompose(
-            partitions -> {
-              List<CompletableFuture<ProjectionResponse>> pages =
-                  partitions.stream()
-                      .map(partition -> callPartition(partition.getGroupId(), request))
-                      .toList();
-              return CompletableFuture.allOf(pages.toArray(CompletableFuture<?>[]::new))
-                  .thenCompose(
-                      unused ->
-                          unifyVersions(
-                              request,
-                              pages.stream().map(CompletableFuture::join).toList(),
-                              maxRowCount));
-            });
+            responses ->
+                unifyVersions(
+                    request,
+                    responses.stream().map(Response::getProjection).toList(),
+                    maxRowCount));
+  }
+
+  private List<CompletableFuture<Response>> callPartitions(
+      List<GroupInfo> partitions, ProjectionRequest request) {
+    FanOutRequest fanOut =
+        FanOuts.createForGroups(Request.newBuilder().setProjection(request), partitions).build();
+    // The rows of several partitions may not fit in a relay's response.
+    return request.hasListRows() || request.hasGetRow()
+        ? FanOuts.listRequests(fanOut).stream().map(executor::execute).toList()
+        : executor.executeAll(fanOut);
   }
 
   /**

@@ -8,13 +8,9 @@ import com.google.protobuf.ByteString;
 import io.pinlog.api.Hashes;
 import io.pinlog.api.PinlogException;
 import io.pinlog.api.v1.BlobRequest;
-import io.pinlog.api.v1.BlobResponse;
-import io.pinlog.api.v1.ClusterMap;
 import io.pinlog.api.v1.Empty;
 import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.api.v1.FetchBlobRequest;
-import io.pinlog.api.v1.GroupInfo;
-import io.pinlog.api.v1.NodeInfo;
 import io.pinlog.api.v1.ReadChunkRequest;
 import io.pinlog.api.v1.Request;
 import io.pinlog.api.v1.Response;
@@ -26,12 +22,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.MessageDigest;
 import java.time.Duration;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadLocalRandom;
-import java.util.concurrent.atomic.AtomicInteger;
-import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -95,20 +87,25 @@ public final class ReleaseClient {
   }
 
   /**
-   * Copies an uploaded JAR to every node. Completes when a majority of each group has synced it.
+   * Makes the nodes copy an uploaded JAR to every replica. Completes when a majority of each group
+   * has synced it.
    */
   public CompletableFuture<@Nullable Void> replicateRelease(ByteString release) {
+    Request fetch =
+        createRequest(
+            release, BlobRequest.newBuilder().setFetch(FetchBlobRequest.getDefaultInstance()));
+    Request replicate =
+        createRequest(release, BlobRequest.newBuilder().setReplicate(Empty.getDefaultInstance()));
     return retryOperation(
             () ->
                 client
-                    .execute(createFetchRequest(release, ""), FETCH_TIMEOUT)
+                    .execute(fetch, FETCH_TIMEOUT)
                     .thenCompose(
                         source ->
-                            client
-                                .getClusterMap()
-                                .thenCompose(map -> copyToNodes(release, source.getBlob(), map))),
+                            client.executeOnNode(
+                                source.getBlob().getAddress(), replicate, FETCH_TIMEOUT)),
             1)
-        .<@Nullable Void>thenApply(map -> null);
+        .<@Nullable Void>thenApply(response -> null);
   }
 
   private CompletableFuture<Response> writeChunks(
@@ -154,47 +151,6 @@ public final class ReleaseClient {
     return bytes;
   }
 
-  private CompletableFuture<ClusterMap> copyToNodes(
-      ByteString release, BlobResponse source, ClusterMap map) {
-    if (map.getGroupsCount() == 0) {
-      throw new PinlogException(ErrorCode.UNAVAILABLE, "The cluster is not initialized");
-    }
-    Request request = createFetchRequest(release, source.getAddress());
-    CompletableFuture<ClusterMap> result = new CompletableFuture<>();
-    Set<Long> holderIds = ConcurrentHashMap.newKeySet();
-    AtomicInteger remainingCount = new AtomicInteger(map.getNodesCount());
-    AtomicReference<String> lastError = new AtomicReference<>("");
-    for (NodeInfo node : map.getNodesList()) {
-      client
-          .executeOnNode(node.getAddress(), request, FETCH_TIMEOUT)
-          .whenComplete(
-              (response, error) -> {
-                if (error == null) {
-                  // A node that lost its disk has a new ID at the same address.
-                  holderIds.add(response.getBlob().getNodeId());
-                } else {
-                  lastError.set(PinlogException.from(error).getFailure().getMessage());
-                }
-                boolean last = remainingCount.decrementAndGet() == 0;
-                if (map.getGroupsList().stream().allMatch(group -> hasMajority(group, holderIds))) {
-                  result.complete(map);
-                } else if (last) {
-                  result.completeExceptionally(
-                      new PinlogException(
-                          ErrorCode.UNAVAILABLE,
-                          "Release %s did not reach a majority of every group: %s"
-                              .formatted(Hashes.formatHex(release), lastError.get())));
-                }
-              });
-    }
-    return result;
-  }
-
-  private static boolean hasMajority(GroupInfo group, Set<Long> holderIds) {
-    long holderCount = group.getReplicaNodeIdsList().stream().filter(holderIds::contains).count();
-    return holderCount > group.getReplicaNodeIdsCount() / 2;
-  }
-
   private static <T> CompletableFuture<T> retryOperation(
       Supplier<CompletableFuture<T>> operation, int attempt) {
     return operation
@@ -210,11 +166,6 @@ public final class ReleaseClient {
                       next -> retryOperation(operation, next),
                       delayedExecutor(RETRY_DELAY_MS, MILLISECONDS));
             });
-  }
-
-  private static Request createFetchRequest(ByteString release, String sourceAddress) {
-    FetchBlobRequest.Builder fetch = FetchBlobRequest.newBuilder().setSourceAddress(sourceAddress);
-    return createRequest(release, BlobRequest.newBuilder().setFetch(fetch));
   }
 
   private static Request createRequest(ByteString release, BlobRequest.Builder operation) {

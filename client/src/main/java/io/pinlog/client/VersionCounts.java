@@ -1,35 +1,45 @@
 package io.pinlog.client;
 
+import io.pinlog.api.FanOuts;
 import io.pinlog.api.RequestExecutor;
+import io.pinlog.api.v1.Empty;
+import io.pinlog.api.v1.Request;
+import io.pinlog.api.v1.Response;
 import io.pinlog.api.v1.VersionCount;
+import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
 
 /** The stream counts of every logic version, summed over all partitions. */
 public final class VersionCounts {
-  private final Map<Map.Entry<String, Integer>, VersionCount> counts = new ConcurrentHashMap<>();
+  private final Map<Map.Entry<String, Integer>, VersionCount> counts = new LinkedHashMap<>();
 
   private VersionCounts() {}
 
   public static CompletableFuture<VersionCounts> fetchCounts(RequestExecutor executor) {
-    VersionCounts totals = new VersionCounts();
-    StoreClient store = new StoreClient(executor);
+    Request.Builder query = Request.newBuilder();
+    query.getStoreQueryBuilder().setGetPartitionState(Empty.getDefaultInstance());
     return new ClusterClient(executor)
         .listPartitions()
-        .thenCompose(
+        .thenApply(
             partitions ->
-                CompletableFuture.allOf(
-                    partitions.stream()
-                        .map(
-                            partition ->
-                                store
-                                    .getPartitionState(partition.getGroupId())
-                                    .thenAccept(
-                                        state ->
-                                            state.getVersionCountsList().forEach(totals::addCount)))
-                        .toArray(CompletableFuture<?>[]::new)))
-        .thenApply(unused -> totals);
+                FanOuts.createForGroups(query, partitions).setMergeVersionCounts(true).build())
+        .thenCompose(fanOut -> Futures.collectResults(executor.executeAll(fanOut)))
+        .thenApply(VersionCounts::sumCounts);
+  }
+
+  /** Sums the counts of the partition states among {@code responses}. */
+  public static VersionCounts sumCounts(List<Response> responses) {
+    VersionCounts totals = new VersionCounts();
+    for (Response response : responses) {
+      response.getStore().getPartitionState().getVersionCountsList().forEach(totals::addCount);
+    }
+    return totals;
+  }
+
+  public List<VersionCount> listCounts() {
+    return List.copyOf(counts.values());
   }
 
   public VersionCount getCount(String streamType, int logicVersion) {

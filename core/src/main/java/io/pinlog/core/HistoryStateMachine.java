@@ -5,8 +5,10 @@ import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.UnsafeByteOperations;
 import io.pinlog.api.Failures;
+import io.pinlog.api.FeatureLevels;
 import io.pinlog.api.PinlogException;
 import io.pinlog.api.Protocol;
+import io.pinlog.api.v1.BuildInfo;
 import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.api.v1.Request;
 import io.pinlog.api.v1.RequestBatch;
@@ -38,6 +40,10 @@ public abstract class HistoryStateMachine implements GroupStateMachine {
   private @Nullable HistoryTransaction transaction;
   private long appliedIndex;
   private ByteString descriptor;
+  private BuildInfo build = FeatureLevels.CURRENT_BUILD;
+
+  /** Caches the {@link StoredFeatureLevel}; 0 until the next entry has read it. */
+  private int featureLevel;
 
   /** Set while the transaction holds part of an entry, and so must never commit. */
   private @Nullable RuntimeException storageFailure;
@@ -46,6 +52,16 @@ public abstract class HistoryStateMachine implements GroupStateMachine {
     this.store = store;
     this.appliedIndex = store.getAppliedIndex();
     this.descriptor = store.getDescriptor();
+  }
+
+  /** Makes the state machine act as another build, so that one process can simulate an upgrade. */
+  public final void setBuild(BuildInfo build) {
+    this.build = build;
+  }
+
+  /** Returns the level of the entry that is being applied, which gates every new behavior. */
+  protected final int getFeatureLevel() {
+    return featureLevel;
   }
 
   /**
@@ -69,6 +85,9 @@ public abstract class HistoryStateMachine implements GroupStateMachine {
     RequestBatch batch = decodeBatch(index, command);
     List<Request> requests = batch.getRequestsList();
     HistoryTransaction current = getTransaction();
+    if (featureLevel == 0 || batch.getFeatureLevel() > featureLevel) {
+      applyFeatureLevel(current, index, batch.getFeatureLevel());
+    }
     List<Response> responses = new ArrayList<>(requests.size());
     for (Request request : requests) {
       current.setSavepoint();
@@ -188,6 +207,18 @@ public abstract class HistoryStateMachine implements GroupStateMachine {
     reloadState();
   }
 
+  /** Stops the node at a level that it does not support, because this replica would diverge. */
+  private void applyFeatureLevel(HistoryTransaction current, long index, int entryLevel) {
+    featureLevel = StoredFeatureLevel.raiseLevel(current, entryLevel);
+    if (featureLevel > build.getMaxFeatureLevel()) {
+      storageFailure =
+          new IllegalStateException(
+              "Log entry %d requires feature level %d, but this is %s"
+                  .formatted(index, featureLevel, FeatureLevels.describeBuild(build)));
+      throw storageFailure;
+    }
+  }
+
   private void applyMarker(long markerId) {
     Marker marker = expectedMarker;
     if (marker != null && marker.markerId() == markerId) {
@@ -202,6 +233,7 @@ public abstract class HistoryStateMachine implements GroupStateMachine {
   private void reloadState() {
     transaction = null;
     storageFailure = null;
+    featureLevel = 0;
     appliedIndex = store.getAppliedIndex();
     descriptor = store.getDescriptor();
     try (HistoryView view = store.openView()) {

@@ -3,15 +3,16 @@ package io.pinlog.worker;
 import static io.pinlog.client.Futures.await;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
 import io.pinlog.api.Deployments;
 import io.pinlog.api.Hashes;
 import io.pinlog.api.PinlogException;
-import io.pinlog.api.RequestExecutor;
 import io.pinlog.api.StreamIds;
 import io.pinlog.api.v1.GroupInfo;
 import io.pinlog.api.v1.ListStreamsRequest;
 import io.pinlog.api.v1.ListStreamsResponse;
+import io.pinlog.api.v1.NodeStatus;
 import io.pinlog.api.v1.PartitionState;
 import io.pinlog.api.v1.ReplayJob;
 import io.pinlog.api.v1.StreamHead;
@@ -20,6 +21,7 @@ import io.pinlog.api.v1.VersionAssignment;
 import io.pinlog.api.v1.VersionCount;
 import io.pinlog.client.ClusterClient;
 import io.pinlog.client.DeployClient;
+import io.pinlog.client.Futures;
 import io.pinlog.client.PinlogClient;
 import io.pinlog.client.StoreClient;
 import io.pinlog.worker.extension.WorkerContext;
@@ -29,6 +31,7 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -37,9 +40,9 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Decides whether a worker may take ownership. If the current owners run another Pinlog build or
- * JDK, it replays a sample of each live logic version, and is refused if it fails on a history that
- * the owner replays. Without an owner to compare with it is admitted: refusing would stop the
- * cluster, and every rehydration checks digests anyway.
+ * JDK, it replays a sample of each logic version in its node's partitions, and is refused if it
+ * fails on a history that the owner replays. Without an owner to compare with it is admitted:
+ * refusing would stop the cluster, and every rehydration checks digests anyway.
  */
 final class RuntimeCheck {
   /** Ends the owner names of this build and JDK. */
@@ -48,9 +51,15 @@ final class RuntimeCheck {
   private static final Logger LOG = LoggerFactory.getLogger(RuntimeCheck.class);
   private static final Duration DETECTION_TIMEOUT = Duration.ofSeconds(5);
 
+  /**
+   * The worker starts before its node listens, which must not pass for a cluster without owners.
+   */
+  private static final Duration NODE_START_TIMEOUT = Duration.ofSeconds(60);
+
   /** Below the time after which the node replaces a worker that has not attached. */
   private static final Duration SAMPLING_TIMEOUT = Duration.ofSeconds(80);
 
+  private static final int FALLBACK_PARTITION_COUNT = 8;
   private static final int STREAMS_PER_VERSION = 4;
   private static final int MAX_RECORDS_PER_STREAM = 50_000;
 
@@ -73,13 +82,8 @@ final class RuntimeCheck {
   boolean admitsWorker() {
     List<GroupInfo> partitions;
     try {
-      RequestExecutor executor = client.withTimeout(DETECTION_TIMEOUT);
-      partitions = await(new ClusterClient(executor).listPartitions());
-      if (partitions.isEmpty()
-          || !hasOtherRuntime(
-              await(
-                  new StoreClient(executor)
-                      .getPartitionState(partitions.getFirst().getGroupId())))) {
+      partitions = selectPartitions();
+      if (!hasOtherRuntime(partitions)) {
         return true;
       }
     } catch (PinlogException e) {
@@ -102,7 +106,43 @@ final class RuntimeCheck {
     return true;
   }
 
-  private static boolean hasOtherRuntime(PartitionState state) {
+  /**
+   * Returns the partitions that this worker can come to own, so that the cost does not grow with
+   * the cluster. A node that has no replicas yet uses a few others, chosen by its ID.
+   */
+  private List<GroupInfo> selectPartitions() {
+    ClusterClient cluster = new ClusterClient(client.withTimeout(NODE_START_TIMEOUT));
+    NodeStatus node = await(cluster.getNodeStatus());
+    long nodeId = node.getNode().getNodeId();
+    List<GroupInfo> partitions =
+        await(new ClusterClient(client.withTimeout(DETECTION_TIMEOUT)).listPartitions());
+    List<GroupInfo> hosted =
+        partitions.stream()
+            .filter(group -> group.getReplicaNodeIdsList().contains(nodeId))
+            .toList();
+    if (!hosted.isEmpty() || partitions.isEmpty()) {
+      return hosted;
+    }
+    List<List<GroupInfo>> samples = Lists.partition(partitions, FALLBACK_PARTITION_COUNT);
+    return samples.get(Math.floorMod(nodeId, samples.size()));
+  }
+
+  /** A partition that does not answer has no owner to compare with. */
+  private boolean hasOtherRuntime(List<GroupInfo> partitions) {
+    StoreClient detector = new StoreClient(client.withTimeout(DETECTION_TIMEOUT));
+    List<CompletableFuture<Boolean>> results =
+        partitions.stream()
+            .map(
+                partition ->
+                    detector
+                        .getPartitionState(partition.getGroupId())
+                        .thenApply(RuntimeCheck::hasOwnerOnOtherRuntime)
+                        .exceptionally(_ -> false))
+            .toList();
+    return results.stream().anyMatch(Futures::await);
+  }
+
+  private static boolean hasOwnerOnOtherRuntime(PartitionState state) {
     return state.getApplicationsList().stream()
         .flatMap(application -> application.getRangesList().stream())
         .map(range -> range.getOwnership().getOwner())

@@ -10,13 +10,14 @@ import picocli.CommandLine.Command;
 @AutoService(TopLevelCommand.class)
 @Command(
     name = "cluster",
-    description = "Create, inspect and resize a cluster.",
+    description = "Create, inspect, resize and upgrade a cluster.",
     subcommands = {
       StartCommand.class,
       StopCommand.class,
       InitCommand.class,
       StatusCommand.class,
       ScrubCommand.class,
+      FinalizeUpgradeCommand.class,
       DrainCommand.class,
       RemoveCommand.class
     })

@@ -37,24 +37,27 @@ public final class StatusCommand extends ClientCommand {
           + formatNodes(status);
     }
     String health = status.getHealthy() ? "healthy" : "degraded";
-    return "Cluster %s is %s (map version %d).\n\n%s\n\n%s\n\n%s"
+    return "Cluster %s is %s (map version %d, feature level %d).\n\n%s\n\n%s\n\n%s"
         .formatted(
             status.getClusterId(),
             status.getAvailable() ? health : "partly or fully unavailable",
             status.getMapVersion(),
+            status.getFeatureLevel(),
             formatNodes(status),
             DiskText.formatDisks(status),
             formatGroups(status));
   }
 
   private static TextTable formatNodes(ClusterStatus status) {
-    TextTable table = new TextTable("NODE", "ADDRESS", "ZONE", "REPLICAS", "LEADERS", "STATE");
+    TextTable table =
+        new TextTable("NODE", "ADDRESS", "ZONE", "VERSION", "REPLICAS", "LEADERS", "STATE");
     for (NodeStatus node : status.getNodesList()) {
       NodeInfo info = node.getNode();
       table.addRow(
           info.getNodeId() == 0 ? "-" : ClusterMaps.formatNodeId(info.getNodeId()),
           info.getAddress(),
           info.getZone().isEmpty() ? "-" : info.getZone(),
+          node.hasBuild() ? node.getBuild().getVersion() : "-",
           node.getReachable() ? String.valueOf(node.getReplicasCount()) : "-",
           node.getReplicasList().stream().filter(ReplicaReport::getServing).count(),
           formatNodeState(node));

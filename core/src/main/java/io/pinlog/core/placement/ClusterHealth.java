@@ -2,6 +2,7 @@ package io.pinlog.core.placement;
 
 import static java.util.stream.Collectors.toSet;
 
+import io.pinlog.api.FeatureLevels;
 import io.pinlog.api.v1.ClusterMap;
 import io.pinlog.api.v1.ClusterStatus;
 import io.pinlog.api.v1.GroupInfo;
@@ -40,6 +41,7 @@ public final class ClusterHealth {
     return ClusterStatus.newBuilder()
         .setClusterId(map.getClusterId())
         .setMapVersion(map.getVersion())
+        .setFeatureLevel(FeatureLevels.getActiveLevel(map))
         .setAvailable(available)
         .setHealthy(
             available

@@ -11,6 +11,7 @@ import io.pinlog.api.v1.DrainNode;
 import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.api.v1.GroupInfo;
 import io.pinlog.api.v1.NodeInfo;
+import io.pinlog.api.v1.RaiseFeatureLevel;
 import io.pinlog.api.v1.RemoveNode;
 import java.util.List;
 import java.util.Map;
@@ -34,6 +35,7 @@ public final class MapUpdates {
       case REMOVE_NODE -> removeNode(map, update.getRemoveNode(), next);
       case COMPLETE_MOVE -> completeMove(update.getCompleteMove(), next);
       case SPLIT -> PartitionSplits.applyUpdate(map, update.getSplit(), next);
+      case RAISE_FEATURE_LEVEL -> raiseFeatureLevel(update.getRaiseFeatureLevel(), next);
       case CHANGE_NOT_SET -> {}
     }
     ClusterMap updated = next.build();
@@ -85,6 +87,12 @@ public final class MapUpdates {
     if (predecessor.get().getNodeId() != nodeId) {
       ReplicaAssignment.reassignReplicas(next, Map.of(predecessor.get().getNodeId(), nodeId));
     }
+  }
+
+  private static void raiseFeatureLevel(RaiseFeatureLevel levels, ClusterMap.Builder next) {
+    next.setFeatureLevel(Math.max(next.getFeatureLevel(), levels.getFeatureLevel()))
+        .setRequiredFeatureLevel(
+            Math.max(next.getRequiredFeatureLevel(), levels.getRequiredFeatureLevel()));
   }
 
   private static void drainNode(ClusterMap map, DrainNode drain, ClusterMap.Builder next) {

@@ -8,11 +8,13 @@ import io.pinlog.api.v1.InitializeCluster;
 import io.pinlog.api.v1.NodeInfo;
 import io.pinlog.api.v1.NodeStatus;
 import io.pinlog.core.placement.InitialPlacement;
+import io.pinlog.core.placement.UpgradePlanner;
 import io.pinlog.server.transport.ControlClient;
 import java.time.Duration;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 
 /**
  * Creates a cluster of this node and its seed nodes.
@@ -71,7 +73,14 @@ final class ClusterInitializer {
       }
       nodes.put(seed.getNode().getNodeId(), seed.getNode());
     }
-    ClusterMap proposal = InitialPlacement.createMap(nodes.values(), parameters);
+    int featureLevel =
+        UpgradePlanner.selectInitialLevel(
+            Stream.concat(Stream.of(statuses.createNodeStatus()), seeds.stream()).toList());
+    ClusterMap proposal =
+        InitialPlacement.createMap(nodes.values(), parameters).toBuilder()
+            .setFeatureLevel(featureLevel)
+            .setRequiredFeatureLevel(featureLevel)
+            .build();
     maps.requestMap(
         nodes.sequencedValues().getFirst(), ControlRequest.newBuilder().setInstallMap(proposal));
   }

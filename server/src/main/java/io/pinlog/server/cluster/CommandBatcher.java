@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.BiFunction;
+import java.util.function.IntSupplier;
 import java.util.stream.Stream;
 
 /**
@@ -34,9 +35,6 @@ final class CommandBatcher {
   /** The approximate heap size of a queued command beyond its serialized form. */
   private static final int COMMAND_OVERHEAD_BYTES = 256;
 
-  private static final byte[] ENTRY_PREFIX =
-      RequestBatch.newBuilder().setFormatVersion(Protocol.FORMAT_VERSION).build().toByteArray();
-
   @SuppressWarnings("ArrayRecordComponent") // The bytes are never compared or modified.
   private record Chunk(
       byte[] bytes,
@@ -50,6 +48,7 @@ final class CommandBatcher {
 
   private final Executor executor;
   private final BiFunction<byte[], Integer, CompletableFuture<List<Response>>> proposer;
+  private final IntSupplier featureLevel;
   private final Response overloadedResponse;
   private final Deque<Chunk> queue = new ArrayDeque<>();
   private long acceptedCommandCount;
@@ -62,13 +61,16 @@ final class CommandBatcher {
    * Creates an empty batcher.
    *
    * @param executor single-threaded, so that entries are proposed in order
+   * @param featureLevel yields the active level of the cluster, which each entry carries
    * @param proposer takes an entry and its command count, and yields one response per command
    */
   CommandBatcher(
       int groupId,
       Executor executor,
+      IntSupplier featureLevel,
       BiFunction<byte[], Integer, CompletableFuture<List<Response>>> proposer) {
     this.executor = executor;
+    this.featureLevel = featureLevel;
     this.proposer = proposer;
     this.overloadedResponse =
         Failures.createResponse(
@@ -166,7 +168,13 @@ final class CommandBatcher {
 
   private void proposeEntry(List<Chunk> chunks) {
     int sizeBytes = chunks.stream().mapToInt(chunk -> chunk.bytes().length).sum();
-    ByteBuffer entry = ByteBuffer.allocate(ENTRY_PREFIX.length + sizeBytes).put(ENTRY_PREFIX);
+    byte[] prefix =
+        RequestBatch.newBuilder()
+            .setFormatVersion(Protocol.FORMAT_VERSION)
+            .setFeatureLevel(featureLevel.getAsInt())
+            .build()
+            .toByteArray();
+    ByteBuffer entry = ByteBuffer.allocate(prefix.length + sizeBytes).put(prefix);
     chunks.forEach(chunk -> entry.put(chunk.bytes()));
     proposer
         .apply(entry.array(), chunks.stream().mapToInt(Chunk::commandCount).sum())

@@ -3,6 +3,7 @@ package io.pinlog.server.cluster;
 import io.pinlog.api.ClusterMaps;
 import io.pinlog.api.PinlogException;
 import io.pinlog.api.v1.ClusterMap;
+import io.pinlog.api.v1.ClusterMapUpdate;
 import io.pinlog.api.v1.ClusterRequest;
 import io.pinlog.api.v1.ClusterResponse;
 import io.pinlog.api.v1.ControlRequest;
@@ -10,11 +11,14 @@ import io.pinlog.api.v1.ControlResponse;
 import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.api.v1.GroupInfo;
 import io.pinlog.api.v1.NodeStatus;
+import io.pinlog.api.v1.RaiseFeatureLevel;
 import io.pinlog.api.v1.Response;
+import io.pinlog.core.placement.UpgradePlanner;
 import io.pinlog.server.scrub.ScrubService;
 import io.pinlog.server.transport.ControlClient;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.RejectedExecutionException;
@@ -78,7 +82,9 @@ final class ControlPlane {
       case GET_CLUSTER_STATUS -> response.setClusterStatus(statuses.fetchClusterStatus());
       case GET_NODE_STATUS -> response.setNodeStatus(statuses.createNodeStatus());
       case UPDATE_MAP -> {
-        if (request.getUpdateMap().hasJoinNode() || request.getUpdateMap().hasCompleteMove()) {
+        if (request.getUpdateMap().hasJoinNode()
+            || request.getUpdateMap().hasCompleteMove()
+            || request.getUpdateMap().hasRaiseFeatureLevel()) {
           throw new PinlogException(
               ErrorCode.INVALID_ARGUMENT,
               "Only a node may request " + request.getUpdateMap().getChangeCase());
@@ -86,6 +92,7 @@ final class ControlPlane {
         yield response.setClusterMap(maps.forwardUpdate(request.getUpdateMap()));
       }
       case SCRUB -> response.setScrub(scrubs.pollScrub(request.getScrub()));
+      case FINALIZE_UPGRADE -> response.setClusterMap(finalizeUpgrade());
       case DECLARE_LOST -> response.setClusterMap(declareLost(request.getDeclareLost()));
       case OPERATION_NOT_SET -> throw createUnknownOperationError();
     };
@@ -112,6 +119,20 @@ final class ControlPlane {
       }
       case OPERATION_NOT_SET -> throw createUnknownOperationError();
     };
+  }
+
+  private ClusterMap finalizeUpgrade() {
+    ClusterMap map = maps.readLatestMap();
+    while (true) {
+      Optional<RaiseFeatureLevel> step =
+          UpgradePlanner.planNextStep(map, statuses.fetchNodeStatuses(map.getNodesList()));
+      if (step.isEmpty()) {
+        return map;
+      }
+      map =
+          maps.forwardUpdate(
+              ClusterMapUpdate.newBuilder().setRaiseFeatureLevel(step.get()).build());
+    }
   }
 
   /** A node that is down now learns the declaration from its peers' heartbeats. */

@@ -1,6 +1,7 @@
 package io.pinlog.server.cluster;
 
 import io.pinlog.api.Failures;
+import io.pinlog.api.FeatureLevels;
 import io.pinlog.api.PinlogException;
 import io.pinlog.api.Protocol;
 import io.pinlog.api.v1.ErrorCode;
@@ -67,7 +68,12 @@ final class GroupRuntime implements LocalGroup {
     this.membership = membership;
     this.readExecutor = threads.getReadExecutor();
     this.changeListener = changeListener;
-    this.batcher = new CommandBatcher(groupId, threads::runOnLoop, this::proposeEntry);
+    this.batcher =
+        new CommandBatcher(
+            groupId,
+            threads::runOnLoop,
+            () -> FeatureLevels.getActiveLevel(membership.getMap()),
+            this::proposeEntry);
   }
 
   @Override

@@ -4,6 +4,7 @@ import static java.util.stream.Collectors.toUnmodifiableMap;
 import static java.util.stream.Collectors.toUnmodifiableSet;
 
 import io.pinlog.api.ClusterMaps;
+import io.pinlog.api.FeatureLevels;
 import io.pinlog.api.PinlogException;
 import io.pinlog.api.v1.ClusterMap;
 import io.pinlog.api.v1.ErrorCode;
@@ -61,6 +62,8 @@ final class Membership {
     this.directory = directory;
     this.fatalErrorHandler = config.fatalErrorHandler();
     NodeFile file = directory.loadNodeFile();
+    // Nothing in the directory has been written, opened or repaired yet.
+    checkFeatureLevel(file);
     directory.saveNodeFile(file);
     this.view = new View(file);
     this.localNode =
@@ -198,9 +201,18 @@ final class Membership {
     }
   }
 
+  private static void checkFeatureLevel(NodeFile file) {
+    Optional<String> refusal =
+        FeatureLevels.findRefusal(FeatureLevels.CURRENT_BUILD, file.getClusterMap());
+    if (refusal.isPresent()) {
+      throw new PinlogException(ErrorCode.UNKNOWN_VERSION, refusal.get());
+    }
+  }
+
   private void saveFile(NodeFile file) {
     View updated = new View(file);
     try {
+      checkFeatureLevel(file);
       directory.saveNodeFile(file);
     } catch (RuntimeException e) {
       if (!stopping) {

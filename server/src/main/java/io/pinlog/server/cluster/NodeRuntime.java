@@ -5,6 +5,7 @@ import static java.util.stream.Collectors.toUnmodifiableSet;
 import com.google.common.io.Closer;
 import com.google.protobuf.ByteString;
 import io.netty.channel.ChannelPipeline;
+import io.pinlog.api.FeatureLevels;
 import io.pinlog.api.v1.ClusterMap;
 import io.pinlog.api.v1.ClusterRequest;
 import io.pinlog.api.v1.ControlRequest;
@@ -95,7 +96,8 @@ final class NodeRuntime implements ClusterNode, PeerListener {
                 membership.getNodeId(),
                 random.nextLong(),
                 () -> membership.getMap().getClusterId(),
-                membership::isExcluded),
+                membership::isExcluded,
+                () -> FeatureLevels.getRequiredLevel(membership.getMap())),
             config.credentials());
     closer.register(dialer::close);
     transport = new PeerTransport(dialer, this);

@@ -3,6 +3,7 @@ package io.pinlog.server.cluster;
 import static java.util.stream.Collectors.joining;
 
 import io.pinlog.api.ClusterMaps;
+import io.pinlog.api.FeatureLevels;
 import io.pinlog.api.v1.ClusterMap;
 import io.pinlog.api.v1.ClusterStatus;
 import io.pinlog.api.v1.ControlRequest;
@@ -78,6 +79,8 @@ final class StatusReporter {
     return NodeStatus.newBuilder()
         .setNode(membership.getLocalNode().toBuilder().setDraining(membership.isDraining()))
         .setReachable(true)
+        .setBuild(FeatureLevels.CURRENT_BUILD)
+        .setRequiredFeatureLevel(FeatureLevels.getRequiredLevel(membership.getMap()))
         .setReady(problem.isEmpty())
         .setProblem(problem.orElse(""))
         .setClusterId(membership.getMap().getClusterId())

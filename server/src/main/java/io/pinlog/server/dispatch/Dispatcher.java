@@ -13,6 +13,7 @@ import io.pinlog.api.v1.Response;
 import io.pinlog.client.MessageBatcher;
 import io.pinlog.server.cluster.ClusterNode;
 import io.pinlog.server.cluster.LocalGroup;
+import io.pinlog.server.forward.FanOutRelay;
 import io.pinlog.server.release.ReleaseStore;
 import io.pinlog.server.security.AccessControl;
 import io.pinlog.server.security.ResponseFilter;
@@ -41,6 +42,7 @@ public final class Dispatcher {
   private final ClusterNode node;
   private final WorkerLink workerLink;
   private final ReleaseStore releases;
+  private final FanOutRelay relay;
   private final AccessControl access;
   private final MemoryBudget storeBudget;
   private final MemoryBudget workerBudget;
@@ -54,6 +56,7 @@ public final class Dispatcher {
       ClusterNode node,
       WorkerLink workerLink,
       ReleaseStore releases,
+      FanOutRelay relay,
       AccessControl access,
       MemoryBudget storeBudget,
       MemoryBudget workerBudget,
@@ -61,6 +64,7 @@ public final class Dispatcher {
     this.node = node;
     this.workerLink = workerLink;
     this.releases = releases;
+    this.relay = relay;
     this.access = access;
     this.storeBudget = storeBudget;
     this.workerBudget = workerBudget;
@@ -109,7 +113,7 @@ public final class Dispatcher {
           case STORE_QUERY, IMPORT_QUERY, METADATA_QUERY, BACKUP_QUERY ->
               dispatch.addToGroup(request, queries);
           case WORKFLOW, DEPLOY, PROJECTION, UPCAST_QUERY -> dispatch.forwardToWorker(request);
-          case CLUSTER, BLOB, TOKEN -> dispatch.executeOnNode(request);
+          case CLUSTER, BLOB, TOKEN, FAN_OUT -> dispatch.executeOnNode(request);
           case OPERATION_NOT_SET ->
               throw new PinlogException(
                   ErrorCode.INVALID_ARGUMENT, "The request has no operation that this node knows");
@@ -169,6 +173,7 @@ public final class Dispatcher {
             switch (request.getOperationCase()) {
               case CLUSTER -> node.handleRequest(request.getCluster());
               case TOKEN -> access.handleTokenRequest(request.getToken());
+              case FAN_OUT -> relay.handleRequest(request.getFanOut());
               default -> releases.handleRequest(request.getBlob());
             };
         response.thenAccept(createCallback(request, storeBudget));

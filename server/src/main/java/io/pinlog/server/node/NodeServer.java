@@ -14,6 +14,7 @@ import io.pinlog.server.cluster.ClusterNode;
 import io.pinlog.server.cluster.ClusterNodeConfig;
 import io.pinlog.server.dispatch.Dispatcher;
 import io.pinlog.server.dispatch.MemoryBudget;
+import io.pinlog.server.forward.FanOutRelay;
 import io.pinlog.server.forward.ForwarderFactory;
 import io.pinlog.server.grpc.CallAuthenticator;
 import io.pinlog.server.grpc.ExchangeService;
@@ -161,6 +162,7 @@ public final class NodeServer implements AutoCloseable {
             node,
             workerLink,
             releases,
+            new FanOutRelay(client, releases, config.advertisedAddress()),
             access,
             metrics.createBudget("store_requests"),
             metrics.createBudget("worker_requests"),

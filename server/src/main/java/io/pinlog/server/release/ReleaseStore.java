@@ -2,7 +2,6 @@ package io.pinlog.server.release;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
-import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
 import io.pinlog.api.Deployments;
 import io.pinlog.api.Hashes;
@@ -11,7 +10,6 @@ import io.pinlog.api.v1.BlobRequest;
 import io.pinlog.api.v1.BlobResponse;
 import io.pinlog.api.v1.Empty;
 import io.pinlog.api.v1.ErrorCode;
-import io.pinlog.api.v1.NodeInfo;
 import io.pinlog.api.v1.ReadChunkRequest;
 import io.pinlog.api.v1.Request;
 import io.pinlog.api.v1.Response;
@@ -20,7 +18,6 @@ import io.pinlog.api.v1.WriteChunkRequest;
 import io.pinlog.client.DeployClient;
 import io.pinlog.client.Futures;
 import io.pinlog.client.PinlogClient;
-import io.pinlog.client.ReleaseClient;
 import io.pinlog.server.cluster.ClusterNode;
 import io.pinlog.server.scrub.ScrubTarget;
 import io.pinlog.server.scrub.ScrubThrottle;
@@ -28,8 +25,6 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
-import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -43,7 +38,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.ThreadLocalRandom;
-import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -55,13 +50,14 @@ import org.slf4j.LoggerFactory;
 public final class ReleaseStore implements ScrubTarget, AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(ReleaseStore.class);
   private static final int HASH_BYTES = 32;
-  private static final int PEERS_PER_SEARCH = 8;
+  private static final int COLLECTION_INTERVAL_SECONDS = 3_600;
   private static final int MAINTENANCE_INTERVAL_SECONDS = 3;
   private static final Duration PEER_TIMEOUT = Duration.ofSeconds(5);
   private static final Duration UPLOAD_TIMEOUT = Duration.ofMinutes(10);
 
   private final ReleaseFiles files;
   private final ReleaseCollector collector;
+  private final ReleaseReplicator replicator;
   private final ClusterNode node;
   private final String address;
   private final PinlogClient client;
@@ -76,6 +72,7 @@ public final class ReleaseStore implements ScrubTarget, AutoCloseable {
       Executors.newSingleThreadScheduledExecutor(
           Thread.ofVirtual().name("release-maintenance").factory());
   private final Map<ByteString, CompletableFuture<Boolean>> fetches = new ConcurrentHashMap<>();
+  private final Map<ByteString, CompletableFuture<Boolean>> stores = new ConcurrentHashMap<>();
 
   public ReleaseStore(Path directory, ClusterNode node, String address, PinlogClient client)
       throws IOException {
@@ -86,7 +83,14 @@ public final class ReleaseStore implements ScrubTarget, AutoCloseable {
     this.address = address;
     this.client = client;
     collector = new ReleaseCollector(files);
-    maintenanceExecutor.scheduleWithFixedDelay(this::collectReleases, 1, 1, TimeUnit.HOURS);
+    replicator = new ReleaseReplicator(node, address, client);
+    // The random phase keeps nodes that started together from querying the metadata group at once.
+    maintenanceExecutor.scheduleWithFixedDelay(
+        this::collectReleases,
+        COLLECTION_INTERVAL_SECONDS
+            + ThreadLocalRandom.current().nextLong(COLLECTION_INTERVAL_SECONDS),
+        COLLECTION_INTERVAL_SECONDS,
+        SECONDS);
     maintenanceExecutor.scheduleWithFixedDelay(
         this::maintainReleases,
         MAINTENANCE_INTERVAL_SECONDS,
@@ -100,6 +104,20 @@ public final class ReleaseStore implements ScrubTarget, AutoCloseable {
         .thenApply(blob -> blob.setAddress(address).setNodeId(node.getNodeId()))
         .thenApply(blob -> Response.newBuilder().setBlob(blob).build())
         .exceptionally(error -> PinlogException.from(error).toResponse());
+  }
+
+  /**
+   * Completes when the JAR is durable here, after fetching it if necessary. A deploy asks once for
+   * each of the node's groups, so concurrent calls share the verification.
+   */
+  public CompletableFuture<Boolean> storeRelease(ByteString release, String sourceAddress) {
+    collector.markUsed(release);
+    return shareTask(
+        stores,
+        release,
+        () ->
+            ensureStored(release, sourceAddress)
+                .thenCompose(_ -> runTask(diskExecutor, this::confirmDurable)));
   }
 
   /** Includes the unreferenced releases, which a rollback or a replay may need. */
@@ -142,18 +160,26 @@ public final class ReleaseStore implements ScrubTarget, AutoCloseable {
               .thenApply(response::setStored);
       case READ_CHUNK -> readChunk(release, request.getReadChunk());
       case FETCH ->
-          ensureStored(release, request.getFetch().getSourceAddress())
-              .thenCompose(stored -> runTask(diskExecutor, () -> confirmDurable(response)));
+          storeRelease(release, request.getFetch().getSourceAddress())
+              .thenApply(response::setStored);
       case REPLICATE ->
-          new ReleaseClient(client).replicateRelease(release).thenApply(_ -> response);
+          storeRelease(release, "")
+              .thenCompose(_ -> replicator.replicateInAllGroups(release))
+              .thenApply(_ -> response);
+      case REPLICATE_IN_GROUP ->
+          storeRelease(release, request.getReplicateInGroup().getSourceAddress())
+              .thenCompose(
+                  _ ->
+                      replicator.replicateInGroup(
+                          release, request.getReplicateInGroup().getReplicaNodeIdsList()));
       case OPERATION_NOT_SET -> refuseRequest("The blob request has no known operation");
     };
   }
 
   /** Another thread, or an earlier process, may have renamed the JAR without syncing yet. */
-  private BlobResponse.Builder confirmDurable(BlobResponse.Builder response) throws IOException {
+  private boolean confirmDurable() throws IOException {
     files.syncDirectory();
-    return response.setStored(true);
+    return true;
   }
 
   private CompletableFuture<BlobResponse.Builder> readChunk(
@@ -193,26 +219,27 @@ public final class ReleaseStore implements ScrubTarget, AutoCloseable {
 
   /** Concurrent fetches of one release share a transfer. */
   private CompletableFuture<Boolean> fetchRelease(ByteString release, String sourceAddress) {
-    CompletableFuture<Boolean> fetch =
-        fetches.computeIfAbsent(
-            release, key -> runTask(fetchExecutor, () -> copyFromAnyPeer(release, sourceAddress)));
-    return fetch.whenComplete((stored, error) -> fetches.remove(release, fetch));
+    return shareTask(
+        fetches,
+        release,
+        () -> runTask(fetchExecutor, () -> copyFromAnyPeer(release, sourceAddress)));
   }
 
-  /** Only members are contacted, whatever {@code sourceAddress} a client has sent. */
+  private static CompletableFuture<Boolean> shareTask(
+      Map<ByteString, CompletableFuture<Boolean>> tasks,
+      ByteString release,
+      Supplier<CompletableFuture<Boolean>> starter) {
+    CompletableFuture<Boolean> task = tasks.computeIfAbsent(release, _ -> starter.get());
+    return task.whenComplete((_, _) -> tasks.remove(release, task));
+  }
+
   private boolean copyFromAnyPeer(ByteString release, String sourceAddress)
       throws IOException, InterruptedException {
-    List<String> peers =
-        new ArrayList<>(
-            node.getClusterMap().getNodesList().stream().map(NodeInfo::getAddress).toList());
-    peers.removeIf(address::equals);
-    Collections.shuffle(peers);
-    if (peers.remove(sourceAddress)) {
-      peers.addFirst(sourceAddress);
-    }
+
     BlobRequest.Builder status = BlobRequest.newBuilder().setGetStatus(Empty.getDefaultInstance());
     PinlogException failure = createNotFound(release, "any node");
-    for (List<String> candidates : Lists.partition(peers, PEERS_PER_SEARCH)) {
+    for (List<String> candidates :
+        ReleaseSources.listSearchRounds(node.getClusterMap(), node.getNodeId(), sourceAddress)) {
       // Answers are taken in order of arrival, so a paused peer delays nothing.
       BlockingQueue<CompletableFuture<BlobResponse>> answers =
           new ArrayBlockingQueue<>(candidates.size());

@@ -14,11 +14,13 @@ import static io.pinlog.server.security.Permission.forStream;
 import static io.pinlog.server.security.Permission.forStreamType;
 import static io.pinlog.server.security.Permission.forStreamTypes;
 
+import io.pinlog.api.FanOuts;
 import io.pinlog.api.Protocol;
 import io.pinlog.api.v1.AppendRequest;
 import io.pinlog.api.v1.BlobRequest;
 import io.pinlog.api.v1.ClusterRequest;
 import io.pinlog.api.v1.DeployRequest;
+import io.pinlog.api.v1.FanOutRequest;
 import io.pinlog.api.v1.MetadataCommand;
 import io.pinlog.api.v1.MetadataEntry;
 import io.pinlog.api.v1.MetadataQuery;
@@ -58,10 +60,30 @@ final class AccessPolicy {
       case PROJECTION -> getPermission(request.getProjection());
       case CLUSTER -> getPermission(request.getCluster());
       case BLOB -> getPermission(request.getBlob());
+      case FAN_OUT -> getPermission(request.getFanOut());
       // TokenService limits the caller to the tokens within its own scope.
       case TOKEN -> forAnyScope(ROLE_ADMIN);
       default -> NODE_ONLY;
     };
+  }
+
+  /**
+   * A relay executes the requests with its node's rights, so they must all need one permission, and
+   * none may depend on the identity of the caller.
+   */
+  private static Permission getPermission(FanOutRequest fanOut) {
+    List<Permission> permissions =
+        FanOuts.listRequests(fanOut).stream()
+            .map(
+                request ->
+                    request.hasProjection()
+                            || request.getDeploy().hasJob()
+                            || request.getStoreQuery().hasGetPartitionState()
+                        ? getPermission(request)
+                        : NODE_ONLY)
+            .distinct()
+            .toList();
+    return permissions.size() == 1 ? permissions.getFirst() : NODE_ONLY;
   }
 
   private static Permission getPermission(StoreCommand command) {
@@ -174,7 +196,7 @@ final class AccessPolicy {
   private static Permission getPermission(ClusterRequest request) {
     return switch (request.getOperationCase()) {
       case GET_CLUSTER_MAP, GET_CLUSTER_STATUS, GET_NODE_STATUS -> forAnyScope(ROLE_READ);
-      case INITIALIZE_CLUSTER, DECLARE_LOST, SCRUB -> forCluster(ROLE_ADMIN);
+      case INITIALIZE_CLUSTER, FINALIZE_UPGRADE, DECLARE_LOST, SCRUB -> forCluster(ROLE_ADMIN);
       case UPDATE_MAP ->
           switch (request.getUpdateMap().getChangeCase()) {
             case DRAIN_NODE, REMOVE_NODE -> forCluster(ROLE_ADMIN);
@@ -187,7 +209,7 @@ final class AccessPolicy {
   /** A JAR has no application until it is inspected. */
   private static Permission getPermission(BlobRequest request) {
     return switch (request.getOperationCase()) {
-      case GET_STATUS, WRITE_CHUNK, READ_CHUNK, FETCH -> forAnyScope(ROLE_DEPLOY);
+      case GET_STATUS, WRITE_CHUNK, READ_CHUNK, FETCH, REPLICATE -> forAnyScope(ROLE_DEPLOY);
       default -> NODE_ONLY;
     };
   }

@@ -1,9 +1,11 @@
 package io.pinlog.server.security;
 
 import com.google.common.collect.Iterables;
+import com.google.common.collect.Lists;
 import io.pinlog.api.v1.Identity;
 import io.pinlog.api.v1.PartitionState;
 import io.pinlog.api.v1.Response;
+import io.pinlog.api.v1.ResponseBatch;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -16,6 +18,15 @@ public final class ResponseFilter {
     List<String> scope = caller.getApplicationsList();
     if (scope.isEmpty()) {
       return response;
+    } else if (response.hasFanOut()) {
+      return response.toBuilder()
+          .setFanOut(
+              ResponseBatch.newBuilder()
+                  .addAllResponses(
+                      Lists.transform(
+                          response.getFanOut().getResponsesList(),
+                          relayed -> filterResponse(caller, relayed))))
+          .build();
     } else if (response.getDeploy().hasApplications()) {
       Response.Builder filtered = response.toBuilder();
       filtered

@@ -2,7 +2,9 @@ package io.pinlog.server.transport;
 
 import static io.pinlog.api.ClusterMaps.formatNodeId;
 
+import io.pinlog.api.FeatureLevels;
 import io.pinlog.api.v1.PeerHandshake;
+import java.util.function.IntSupplier;
 import java.util.function.LongPredicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -13,9 +15,14 @@ import org.jspecify.annotations.Nullable;
  * @param incarnation random for each start of the process
  * @param clusterId yields an empty string while the node is not in a cluster
  * @param excludedNodes the nodes that may no longer replicate
+ * @param requiredFeatureLevel yields the level that a node must support to replicate
  */
 public record LocalIdentity(
-    long nodeId, long incarnation, Supplier<String> clusterId, LongPredicate excludedNodes) {
+    long nodeId,
+    long incarnation,
+    Supplier<String> clusterId,
+    LongPredicate excludedNodes,
+    IntSupplier requiredFeatureLevel) {
   static final int PROTOCOL_VERSION = 1;
 
   PeerHandshake.Builder createHandshake(long receiverId, boolean control) {
@@ -25,6 +32,7 @@ public record LocalIdentity(
         .setSenderNodeId(nodeId)
         .setReceiverNodeId(receiverId)
         .setIncarnation(incarnation)
+        .setMaxFeatureLevel(FeatureLevels.CURRENT_BUILD.getMaxFeatureLevel())
         .setControl(control);
   }
 
@@ -48,6 +56,14 @@ public record LocalIdentity(
     if (!remote.getControl() && excludedNodes.test(remote.getSenderNodeId())) {
       return "node %s was removed from the cluster"
           .formatted(formatNodeId(remote.getSenderNodeId()));
+    }
+    // A control connection is how such a node gets the map that makes it stop.
+    if (!remote.getControl() && remote.getMaxFeatureLevel() < requiredFeatureLevel.getAsInt()) {
+      return "expected node %s to support feature level %d, found at most %d"
+          .formatted(
+              formatNodeId(remote.getSenderNodeId()),
+              requiredFeatureLevel.getAsInt(),
+              remote.getMaxFeatureLevel());
     }
     return null;
   }

@@ -23,7 +23,8 @@ import org.junit.jupiter.api.Test;
 final class CommandBatcherTest {
   private final List<List<Long>> proposedCallIds = new ArrayList<>();
   private final Deque<Runnable> pendingCommits = new ArrayDeque<>();
-  private final CommandBatcher batcher = new CommandBatcher(1, Runnable::run, this::proposeEntry);
+  private final CommandBatcher batcher =
+      new CommandBatcher(1, Runnable::run, () -> 1, this::proposeEntry);
 
   @Test
   void commandsThatWaitShareAnEntryAndGetTheirOwnResponses() {

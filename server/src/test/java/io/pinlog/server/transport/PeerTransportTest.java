@@ -96,7 +96,7 @@ final class PeerTransportTest {
 
   @Test
   void unknownProtocolVersionIsRefused() {
-    LocalIdentity identity = new LocalIdentity(1, 1, () -> "a", _ -> false);
+    LocalIdentity identity = new LocalIdentity(1, 1, () -> "a", _ -> false, () -> 1);
 
     assertThat(
             identity.findRefusal(identity.createHandshake(1, false).setProtocolVersion(2).build()))
@@ -171,7 +171,7 @@ final class PeerTransportTest {
     Endpoint(long nodeId, String clusterId) {
       dialer =
           new PeerDialer(
-              new LocalIdentity(nodeId, 1, () -> clusterId, id -> id == REMOVED_NODE_ID),
+              new LocalIdentity(nodeId, 1, () -> clusterId, id -> id == REMOVED_NODE_ID, () -> 1),
               Credentials.NONE);
       transport = new PeerTransport(dialer, this);
       Channel server =

@@ -51,6 +51,8 @@ class EnvelopeAuthorizationTest {
       DEPLOY APPLICATION deploy.rollout.finalize_takeover deploy.job.replay deploy.job.migration
       DEPLOY APPLICATION projection.rebuild deploy.rollout.retirement
       DEPLOY CLUSTER deploy.job.collect_snapshots
+      DEPLOY ANY blob.replicate
+      ADMIN CLUSTER cluster.finalize_upgrade
       ADMIN ANY token.list token.revoke
       ADMIN CLUSTER backup_query restore_command
       ADMIN CLUSTER token.create import_command cluster.initialize_cluster cluster.declare_lost
@@ -99,6 +101,9 @@ class EnvelopeAuthorizationTest {
           READ   | CLUSTER     | store_query {read_changes {}}
           READ   | CLUSTER     | store_query {read_changes {stream_types: ["claim", "ledger"]}}
           READ   | APPLICATION | projection {name: "claim-totals"}
+          READ   | APPLICATION | fan_out {template {projection {name: "claim-totals"}} variants {group_id: 1}}
+          NODE   | CLUSTER     | fan_out {template {projection {name: "claim-totals"}} variants {group_id: 1} variants {projection {name: "other"}}}
+          NODE   | CLUSTER     | fan_out {template {projection {name: "claim-totals"}} variants {token {list {}}}}
           DEPLOY | CLUSTER     | deploy {job {replay {}}}
           DEPLOY | CLUSTER     | deploy {job {replay {stream_id: "ledger/a" stream_type: "claim"}}}
           DEPLOY | APPLICATION | deploy {job {replay {targets {stream_type: "claim"}}}}

@@ -316,7 +316,7 @@ class SecuredClusterTest {
 
   private static String requestAsPeer(Credentials credentials) {
     try (PeerDialer dialer =
-        new PeerDialer(new LocalIdentity(1, 1, () -> "", _ -> false), credentials)) {
+        new PeerDialer(new LocalIdentity(1, 1, () -> "", _ -> false, () -> 1), credentials)) {
       return getOutcome(
           new ControlClient(dialer)
               .sendRequest(

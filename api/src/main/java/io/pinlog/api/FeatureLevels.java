@@ -1,0 +1,60 @@
+package io.pinlog.api;
+
+import io.pinlog.api.v1.BuildInfo;
+import io.pinlog.api.v1.ClusterMap;
+import java.util.Objects;
+import java.util.Optional;
+
+/**
+ * The feature levels of this build and of a cluster. A level stands for a set of disk and wire
+ * formats, and for the behavior of the replicated state machines (docs/upgrades.md).
+ */
+public final class FeatureLevels {
+  /** The level of every map, log entry and replica that names none. */
+  public static final int FIRST_LEVEL = 1;
+
+  public static final BuildInfo CURRENT_BUILD =
+      BuildInfo.newBuilder()
+          .setVersion(readVersion())
+          .setMinFeatureLevel(1)
+          .setMaxFeatureLevel(1)
+          .build();
+
+  private FeatureLevels() {}
+
+  /** Returns the level whose formats may be written. */
+  public static int getActiveLevel(ClusterMap map) {
+    return Math.max(FIRST_LEVEL, map.getFeatureLevel());
+  }
+
+  /** Returns the level that every node must support. */
+  public static int getRequiredLevel(ClusterMap map) {
+    return Math.max(getActiveLevel(map), map.getRequiredFeatureLevel());
+  }
+
+  /** Returns why {@code build} must not run in the cluster of {@code map}. */
+  public static Optional<String> findRefusal(BuildInfo build, ClusterMap map) {
+    if (map.getVersion() == 0) {
+      return Optional.empty();
+    } else if (getRequiredLevel(map) > build.getMaxFeatureLevel()) {
+      return Optional.of(
+          "Cluster %s requires feature level %d, but this is %s. Start the node with a newer build"
+              .formatted(map.getClusterId(), getRequiredLevel(map), describeBuild(build)));
+    } else if (getActiveLevel(map) < build.getMinFeatureLevel()) {
+      return Optional.of(
+          "Cluster %s is at feature level %d, but this is %s. Finalize an upgrade to an earlier build first"
+              .formatted(map.getClusterId(), getActiveLevel(map), describeBuild(build)));
+    }
+    return Optional.empty();
+  }
+
+  public static String describeBuild(BuildInfo build) {
+    return "Pinlog %s (feature levels %d to %d)"
+        .formatted(build.getVersion(), build.getMinFeatureLevel(), build.getMaxFeatureLevel());
+  }
+
+  private static String readVersion() {
+    return Objects.requireNonNullElse(
+        FeatureLevels.class.getPackage().getImplementationVersion(), "development");
+  }
+}
