@@ -51,6 +51,11 @@ public final class SyncTimer {
     }
 
     @Override
+    public LogFile openUncachedFile(String name) throws IOException {
+      return new TimedFile(directory.openUncachedFile(name), timer);
+    }
+
+    @Override
     public void renameFile(String name, String newName) throws IOException {
       directory.renameFile(name, newName);
     }
@@ -75,6 +80,11 @@ public final class SyncTimer {
     @Override
     public long getSize() throws IOException {
       return file.getSize();
+    }
+
+    @Override
+    public int getBlockBytes() {
+      return file.getBlockBytes();
     }
 
     @Override

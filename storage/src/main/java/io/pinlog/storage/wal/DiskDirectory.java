@@ -6,21 +6,23 @@ import static java.nio.file.StandardOpenOption.WRITE;
 
 import io.pinlog.storage.DiskSpace;
 import java.io.IOException;
-import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
+import java.nio.file.OpenOption;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.List;
 import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * A directory of the real file system, whose writes wait while the disk is full. Interrupting a
  * thread that uses a file closes that file.
  */
 public final class DiskDirectory implements LogDirectory {
-  /** The JDK copies each heap buffer into a cached, per-thread direct buffer of the same size. */
-  private static final int MAX_TRANSFER_BYTES = 256 << 10;
+  private static final Logger LOGGER = LoggerFactory.getLogger(DiskDirectory.class);
+  private static final int DIRECT_BLOCK_BYTES = 4096;
 
   private final Path path;
 
@@ -48,10 +50,24 @@ public final class DiskDirectory implements LogDirectory {
 
   @Override
   public LogFile openFile(String name) throws IOException {
-    return new DiskFile(
-        path,
-        DiskSpace.retryWhileFull(
-            path, () -> FileChannel.open(path.resolve(name), CREATE, READ, WRITE)));
+    return new DiskFile(path, openChannel(name, CREATE, READ, WRITE), 1);
+  }
+
+  @Override
+  public LogFile openUncachedFile(String name) throws IOException {
+    try {
+      if (DIRECT_BLOCK_BYTES % Files.getFileStore(path).getBlockSize() == 0) {
+        // jdk.unsupported exports this option, but javac's warning about it cannot be suppressed.
+        OpenOption direct =
+            (OpenOption)
+                Class.forName("com.sun.nio.file.ExtendedOpenOption").getField("DIRECT").get(null);
+        return new DiskFile(
+            path, openChannel(name, CREATE, READ, WRITE, direct), DIRECT_BLOCK_BYTES);
+      }
+    } catch (IOException | ReflectiveOperationException | UnsupportedOperationException e) {
+      LOGGER.debug("Cannot open {} in {} with O_DIRECT", name, path, e);
+    }
+    return openFile(name);
   }
 
   @Override
@@ -79,48 +95,7 @@ public final class DiskDirectory implements LogDirectory {
     return path.toString();
   }
 
-  private record DiskFile(Path directory, FileChannel channel) implements LogFile {
-    @Override
-    public long getSize() throws IOException {
-      return channel.size();
-    }
-
-    @Override
-    public void readBytes(ByteBuffer target, long offset) throws IOException {
-      long baseOffset = offset - target.position();
-      while (target.hasRemaining()) {
-        int count = channel.read(sliceTransfer(target), baseOffset + target.position());
-        if (count < 0) {
-          return;
-        }
-        target.position(target.position() + count);
-      }
-    }
-
-    @Override
-    public void writeBytes(ByteBuffer source, long offset) throws IOException {
-      long baseOffset = offset - source.position();
-      while (source.hasRemaining()) {
-        int count =
-            DiskSpace.retryWhileFull(
-                directory,
-                () -> channel.write(sliceTransfer(source), baseOffset + source.position()));
-        source.position(source.position() + count);
-      }
-    }
-
-    @Override
-    public void syncData() throws IOException {
-      channel.force(false);
-    }
-
-    @Override
-    public void close() throws IOException {
-      channel.close();
-    }
-
-    private static ByteBuffer sliceTransfer(ByteBuffer buffer) {
-      return buffer.slice(buffer.position(), Math.min(buffer.remaining(), MAX_TRANSFER_BYTES));
-    }
+  private FileChannel openChannel(String name, OpenOption... options) throws IOException {
+    return DiskSpace.retryWhileFull(path, () -> FileChannel.open(path.resolve(name), options));
   }
 }

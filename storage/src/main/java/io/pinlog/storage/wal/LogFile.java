@@ -11,6 +11,15 @@ public interface LogFile extends Closeable {
   /** Fills {@code target} from {@code offset}, stopping early only at the end of the file. */
   void readBytes(ByteBuffer target, long offset) throws IOException;
 
+  /** Returns the number of which the offset and the length of every write must be multiples. */
+  default int getBlockBytes() {
+    return 1;
+  }
+
+  default int roundUpToBlock(int byteCount) {
+    return Math.ceilDiv(byteCount, getBlockBytes()) * getBlockBytes();
+  }
+
   /** Writes all of {@code source} at {@code offset}, extending the file if necessary. */
   void writeBytes(ByteBuffer source, long offset) throws IOException;
 

@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Reads the longest valid prefix of a log, without changing any file. */
 final class LogRecovery {
-  private static final int READ_AHEAD_BYTES = 256 << 10;
+  private static final int READ_AHEAD_BYTES = 1 << 20;
 
   private final LogIndex index = new LogIndex();
   private final List<Segment> segments = new ArrayList<>();
@@ -69,7 +69,7 @@ final class LogRecovery {
   private void readHeaders(LogDirectory directory) throws IOException {
     for (String name :
         directory.listFiles().stream().filter(Segment::isSegmentName).sorted().toList()) {
-      LogFile file = directory.openFile(name);
+      LogFile file = directory.openUncachedFile(name);
       boolean accepted = false;
       try {
         accepted = acceptSegment(name, Segment.readHeader(file, name));

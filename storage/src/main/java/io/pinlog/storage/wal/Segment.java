@@ -46,11 +46,11 @@ record Segment(LogFile file, long sequence, long salt, long previousEndOffset) {
     return "%016x.wal".formatted(sequence);
   }
 
-  void writeHeader() throws IOException {
+  byte[] encodeHeader() {
     ByteBuffer header = ByteBuffer.allocate(HEADER_BYTES);
     header.putLong(MAGIC).putInt(FORMAT_VERSION);
     header.putLong(sequence).putLong(salt).putLong(previousEndOffset);
-    file.writeBytes(header.putInt(computeChecksum(header)).flip(), 0);
+    return header.putInt(computeChecksum(header)).array();
   }
 
   private static int computeChecksum(ByteBuffer header) {

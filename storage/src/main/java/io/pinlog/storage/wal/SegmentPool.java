@@ -6,17 +6,18 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.NavigableMap;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The segments of a log, and one spare file for the next segment.
+ * The segments of a log, and spare files for the next ones.
  *
- * <p>The spare's blocks are already written, by zero-filling or by an earlier segment, so an
+ * <p>A spare's blocks are already written, by zero-filling or by an earlier segment, so an
  * fdatasync on the commit path changes no file system metadata. Any thread may look up segments.
- * One writer adds them, while one background task releases them and prepares the spare.
+ * One writer adds them, while one background task releases them and prepares spares.
  */
 final class SegmentPool {
   /** A file that recovery ignores until it is renamed to a segment's name. */
@@ -32,7 +33,7 @@ final class SegmentPool {
   private final LogDirectory directory;
   private final LogOptions options;
   private final NavigableMap<Long, SizedSegment> segments = new ConcurrentSkipListMap<>();
-  private final AtomicReference<@Nullable Spare> spare = new AtomicReference<>();
+  private final Queue<Spare> spares = new ConcurrentLinkedQueue<>();
   private final AtomicLong spareCount = new AtomicLong();
   private final AtomicLong lastCorruptSequence = new AtomicLong();
   private volatile long nextCapacityBytes;
@@ -88,9 +89,9 @@ final class SegmentPool {
     return 0;
   }
 
-  /** Returns the prepared spare, or an empty file rather than wait for one. */
+  /** Returns a prepared spare, or an empty file rather than wait for one. */
   Spare takeSpare() throws IOException {
-    Spare taken = spare.getAndSet(null);
+    Spare taken = spares.poll();
     if (taken == null) {
       taken = createEmptySpare();
     }
@@ -99,14 +100,17 @@ final class SegmentPool {
   }
 
   boolean hasSpare() {
-    return spare.get() != null;
+    return !spares.isEmpty();
   }
 
   void prepareSpare() throws IOException {
     Spare created = createEmptySpare();
     try {
       ByteBuffer zeros =
-          ByteBuffer.allocate((int) Math.min(created.capacityBytes(), ZERO_FILL_BYTES));
+          ByteBuffer.allocate(
+              created
+                  .file()
+                  .roundUpToBlock((int) Math.min(created.capacityBytes(), ZERO_FILL_BYTES)));
       for (long offset = 0; offset < created.capacityBytes(); offset += zeros.capacity()) {
         created.file().writeBytes(zeros.clear(), offset);
         created.file().syncData();
@@ -115,7 +119,7 @@ final class SegmentPool {
       created.file().close();
       throw e;
     }
-    spare.set(created);
+    spares.add(created);
   }
 
   /** Returns whether a segment other than the active one precedes {@code sequence}. */
@@ -129,8 +133,10 @@ final class SegmentPool {
       SizedSegment oldest = requireNonNull(segments.pollFirstEntry()).getValue();
       Segment segment = oldest.segment();
       String spareName = createSpareName();
+      // Compaction releases many segments at once. Deleting them would double the bytes written,
+      // because each successor would have to be zero-filled.
       boolean recycled =
-          !hasSpare()
+          (long) spares.size() * options.maxSegmentBytes() < options.retentionBytes()
               && segment.sequence() > getLastCorruptSequence()
               && oldest.sizeBytes() == options.maxSegmentBytes();
       if (recycled) {
@@ -141,14 +147,13 @@ final class SegmentPool {
       }
       directory.syncDirectory();
       if (recycled) {
-        spare.set(new Spare(spareName, segment.file(), oldest.sizeBytes()));
+        spares.add(new Spare(spareName, segment.file(), oldest.sizeBytes()));
       }
     }
   }
 
   void closeFiles() throws IOException {
-    Spare unused = spare.getAndSet(null);
-    if (unused != null) {
+    for (Spare unused = spares.poll(); unused != null; unused = spares.poll()) {
       unused.file().close();
     }
     for (SizedSegment sized : segments.values()) {
@@ -158,7 +163,7 @@ final class SegmentPool {
 
   private Spare createEmptySpare() throws IOException {
     String name = createSpareName();
-    return new Spare(name, directory.openFile(name), nextCapacityBytes);
+    return new Spare(name, directory.openUncachedFile(name), nextCapacityBytes);
   }
 
   private String createSpareName() {

@@ -3,23 +3,30 @@ package io.pinlog.storage.wal;
 import io.pinlog.storage.wal.LogRecord.SyncMarker;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.util.Arrays;
 import java.util.zip.CRC32C;
 
-/** Appends records to a new segment through a fixed-size buffer. Not thread-safe. */
+/**
+ * Appends records to a new segment through a fixed-size buffer. It writes whole blocks, as the page
+ * cache would: a partial block is padded with zeros, and written again with the next records. Not
+ * thread-safe.
+ */
 final class SegmentWriter {
-  private static final int MAX_BUFFER_BYTES = 256 << 10;
+  private static final int MAX_BUFFER_BYTES = 1 << 20;
 
   private final Segment segment;
   private final long capacityBytes;
   private final ByteBuffer buffer;
   private final byte[] head = new byte[RecordCodec.PREFIX_BYTES + RecordCodec.MAX_FIELD_BYTES];
-  private long bufferOffset = Segment.HEADER_BYTES;
+  private long bufferOffset;
 
   SegmentWriter(Segment segment, long capacityBytes) throws IOException {
     this.segment = segment;
     this.capacityBytes = capacityBytes;
-    this.buffer = ByteBuffer.allocate((int) Math.min(capacityBytes, MAX_BUFFER_BYTES));
-    segment.writeHeader();
+    this.buffer =
+        ByteBuffer.allocate(
+            segment.file().roundUpToBlock((int) Math.min(capacityBytes, MAX_BUFFER_BYTES)));
+    bufferBytes(segment.encodeHeader(), Segment.HEADER_BYTES);
   }
 
   Segment getSegment() {
@@ -71,9 +78,12 @@ final class SegmentWriter {
   }
 
   private void flushBuffer() throws IOException {
-    long endOffset = getEndOffset();
-    segment.file().writeBytes(buffer.flip(), bufferOffset);
-    buffer.clear();
-    bufferOffset = endOffset;
+    int length = buffer.position();
+    int paddedLength = segment.file().roundUpToBlock(length);
+    Arrays.fill(buffer.array(), length, paddedLength, (byte) 0);
+    segment.file().writeBytes(buffer.slice(0, paddedLength), bufferOffset);
+    int completeBytes = length - length % segment.file().getBlockBytes();
+    buffer.flip().position(completeBytes).compact();
+    bufferOffset += completeBytes;
   }
 }

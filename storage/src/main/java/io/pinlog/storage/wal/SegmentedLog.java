@@ -30,7 +30,7 @@ import org.slf4j.LoggerFactory;
  */
 public final class SegmentedLog implements WriteAheadLog, Closeable {
   private static final Logger LOGGER = LoggerFactory.getLogger(SegmentedLog.class);
-  private static final int READ_AHEAD_BYTES = 16 << 10;
+  private static final int READ_AHEAD_BYTES = 128 << 10;
   private static final int MAX_ENTRIES_PER_READ = 16_384;
 
   private final SegmentPool pool;

@@ -106,6 +106,11 @@ final class PowerLossDirectory implements LogDirectory {
     }
 
     @Override
+    public int getBlockBytes() {
+      return 2 * SECTOR_BYTES;
+    }
+
+    @Override
     public void readBytes(ByteBuffer target, long offset) {
       target.put(
           content, (int) offset, Math.min(target.remaining(), content.length - (int) offset));

@@ -14,6 +14,7 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.LongStream;
@@ -162,6 +163,42 @@ final class SegmentedLogTest {
       assertThat(idleGroup.hardState()).isEqualTo(vote);
       assertThat(idleGroup.log().getCheckpoint()).isEqualTo(createCheckpoint(ENTRY_COUNT));
       assertThat(log.readEntries(2, 280, 300, 1 << 20).join()).isEqualTo(createEntries(280, 300));
+    }
+  }
+
+  @Test
+  void segmentsReleasedTogetherAreAllRecycled() throws IOException {
+    PowerLossDirectory directory = new PowerLossDirectory();
+    SegmentedLog log = openLog(directory);
+    log.resetLog(GROUP_ID, createCheckpoint(0));
+    int initialSyncCount = 0;
+
+    for (int index = 1; index <= 300; index++) {
+      log.appendEntries(GROUP_ID, createEntries(index, index));
+      if (index % 20 == 0) {
+        log.compactLog(GROUP_ID, createCheckpoint(index));
+      }
+      log.syncWrites().join();
+      if (index == 100) {
+        initialSyncCount = directory.dataSyncCount;
+      }
+    }
+
+    assertThat(directory.dataSyncCount - initialSyncCount)
+        .as("one sync per batch, and none to zero-fill")
+        .isEqualTo(200);
+  }
+
+  @Test
+  void segmentTruncatedInsideABlockKeepsItsPrefix() throws IOException {
+    DiskDirectory directory = DiskDirectory.open(path);
+    writeEntries(directory).close();
+    Path segment = path.resolve(FIRST_SEGMENT);
+    Files.write(segment, Arrays.copyOf(Files.readAllBytes(segment), 350));
+
+    try (SegmentedLog log = openLog(directory)) {
+      assertThat(log.isCorruptionDetected()).isTrue();
+      assertThat(readEntries(log)).isEqualTo(createEntries(1, 1));
     }
   }
 
