@@ -5,6 +5,7 @@ import io.pinlog.benchmarks.deploy.DeployScenario;
 import io.pinlog.benchmarks.deploy.VersionsScenario;
 import io.pinlog.benchmarks.faults.FaultsScenario;
 import io.pinlog.benchmarks.imports.ImportScenario;
+import io.pinlog.benchmarks.interfaces.InterfacesScenario;
 import io.pinlog.benchmarks.throughput.AppendScenario;
 import io.pinlog.benchmarks.throughput.CapacityScenario;
 import io.pinlog.benchmarks.throughput.HotStreamScenario;
@@ -30,6 +31,7 @@ import picocli.CommandLine.ScopeType;
       FaultsScenario.class,
       HotStreamScenario.class,
       ImportScenario.class,
+      InterfacesScenario.class,
       LatencyScenario.class,
       OverloadScenario.class,
       StepsScenario.class,

@@ -23,9 +23,10 @@ final class DebeziumBaseline {
 
   private final ScenarioRun run;
   private final LocalPostgres server;
-  private final @Nullable String directory = System.getenv("PINLOG_DEBEZIUM_DIRECTORY");
+  private final @Nullable String directory;
 
-  DebeziumBaseline(ScenarioRun run, LocalPostgres server) {
+  DebeziumBaseline(ScenarioRun run, LocalPostgres server, boolean enabled) {
+    this.directory = enabled ? System.getenv("PINLOG_DEBEZIUM_DIRECTORY") : null;
     this.run = run;
     this.server = server;
   }

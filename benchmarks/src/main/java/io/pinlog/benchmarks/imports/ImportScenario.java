@@ -5,6 +5,7 @@ import static io.pinlog.harness.cluster.Examples.getReleaseJar;
 
 import io.pinlog.benchmarks.Scenario;
 import io.pinlog.benchmarks.ScenarioRun;
+import io.pinlog.benchmarks.system.Profiler;
 import io.pinlog.cli.demo.ImporterProcess;
 import io.pinlog.client.DeployClient;
 import io.pinlog.harness.cluster.Processes;
@@ -13,7 +14,7 @@ import io.pinlog.harness.legacy.LegacyAuditResult;
 import io.pinlog.harness.legacy.LegacyDatabase;
 import io.pinlog.harness.load.LatencySummary;
 import io.pinlog.harness.load.LoadGenerator;
-import io.pinlog.harness.load.StoreHistoryReader;
+import io.pinlog.harness.load.SubscriptionScanner;
 import io.pinlog.harness.load.Violations;
 import io.pinlog.harness.postgres.LocalPostgres;
 import io.pinlog.importer.ImportAdministrator;
@@ -24,6 +25,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** {@code scripts/bench import}. Each case imports the same tables under its own prefix. */
@@ -69,6 +71,11 @@ public final class ImportScenario extends Scenario {
   @Option(names = "--cases", split = ",", description = "Any of ${COMPLETION-CANDIDATES}.")
   private List<Case> cases = List.of(Case.values());
 
+  @Option(names = "--no-debezium", description = "Omit the comparison with Debezium.")
+  private boolean omitsDebezium;
+
+  @Mixin private Profiler profiler = new Profiler();
+
   @Override
   protected long runScenario(ScenarioRun run) throws Exception {
     DeployClient deploys = new DeployClient(run.client());
@@ -99,7 +106,8 @@ public final class ImportScenario extends Scenario {
       if (cases.contains(Case.LIMITED)) {
         importedCount += runLimited(run, legacy, load);
       }
-      return importedCount + load.auditHistories(new StoreHistoryReader(run.client()));
+      return importedCount
+          + load.auditChanges(new SubscriptionScanner(run.client(), "counter/" + run.keyPrefix()));
     }
   }
 
@@ -108,12 +116,15 @@ public final class ImportScenario extends Scenario {
       throws IOException, InterruptedException, SQLException {
     String importName = "bulk" + run.keyPrefix();
     legacy.setImportName(importName);
-    DebeziumBaseline debezium = new DebeziumBaseline(run, server);
+    DebeziumBaseline debezium = new DebeziumBaseline(run, server, !omitsDebezium);
     debezium.measureSnapshot(rowCount);
     try (ImporterProcess importer = startImporter(run, legacy, "copy: {maxRowsPerSecond: 0}")) {
+      long copyStartNanos = System.nanoTime();
+      PhaseCost copyCost = new PhaseCost(run, "copy", profiler, server, importer.getHandle());
       LoadGenerator.Measurement measurement = load.startMeasurement();
-      run.putResult("copyRowsPerSecond", measureCopyRate(importer));
+      run.putResult("copyRowsPerSecond", measureCopyRate(importer, copyStartNanos));
       LatencySummary summary = measurement.finish();
+      copyCost.reportCost(rowCount);
       run.putResult("unthrottledP99Ms", summary.p99Ms());
       run.putResult("unthrottledMaxMs", summary.maxMs());
 
@@ -124,12 +135,14 @@ public final class ImportScenario extends Scenario {
       long appliedCount = importer.getStatus().appliedChangeCount();
       long startNanos = System.nanoTime();
       Processes.sendSignal(importer.getHandle(), "CONT");
+      PhaseCost feedCost = new PhaseCost(run, "feed", profiler, server, importer.getHandle());
       ImportStatus drained =
           importer.awaitStatus(
               status -> status.appliedChangeCount() >= appliedCount + backlogCount);
       run.putResult(
           "feedChangesPerSecond",
           computeRate(drained.appliedChangeCount() - appliedCount, startNanos));
+      feedCost.reportCost(drained.appliedChangeCount() - appliedCount);
       awaitCaughtUp(importer);
       debezium.measureFeed(backlogCount);
 
@@ -154,7 +167,7 @@ public final class ImportScenario extends Scenario {
       LoadGenerator.Measurement copy = load.startMeasurement();
       long initialCount = legacy.getCommittedChangeCount();
       long startNanos = System.nanoTime();
-      run.putResult("limitedCopyRowsPerSecond", measureCopyRate(importer));
+      run.putResult("limitedCopyRowsPerSecond", measureCopyRate(importer, startNanos));
       run.putResult("limitedCopyP99Ms", copy.finish().p99Ms());
       run.putResult(
           "sourceChangesPerSecond",
@@ -239,8 +252,8 @@ public final class ImportScenario extends Scenario {
             !status.watermark().equals(earlierWatermark) && status.lagMs() < CAUGHT_UP_LAG_MS / 2);
   }
 
-  private static long measureCopyRate(ImporterProcess importer) throws InterruptedException {
-    long startNanos = System.nanoTime();
+  private static long measureCopyRate(ImporterProcess importer, long startNanos)
+      throws InterruptedException {
     return computeRate(
         importer.awaitStatus(status -> status.copyPercent() == 100).copiedRowCount(), startNanos);
   }

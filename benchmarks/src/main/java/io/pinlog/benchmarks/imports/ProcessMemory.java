@@ -1,18 +1,15 @@
 package io.pinlog.benchmarks.imports;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import io.pinlog.benchmarks.ScenarioRun;
+import io.pinlog.benchmarks.system.Commands;
+import io.pinlog.benchmarks.system.ProcessUsage;
 import io.pinlog.harness.cluster.LocalCluster;
 import java.io.IOException;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /** Measures the memory of local JVMs. */
 final class ProcessMemory {
-  private static final Pattern PEAK_RSS_KIB = Pattern.compile("VmHWM:\\s*([0-9]+) kB");
   private static final Pattern HISTOGRAM_TOTAL_BYTES =
       Pattern.compile("Total\\s+[0-9]+\\s+([0-9]+)");
 
@@ -33,17 +30,10 @@ final class ProcessMemory {
   }
 
   private static Usage measureUsage(ProcessHandle process) throws IOException {
-    String status = Files.readString(Path.of("/proc/" + process.pid() + "/status"));
-    Process jcmd =
-        new ProcessBuilder(
-                Path.of(System.getProperty("java.home"), "bin", "jcmd").toString(),
-                Long.toString(process.pid()),
-                "GC.class_histogram")
-            .redirectErrorStream(true)
-            .start();
-    String histogram = new String(jcmd.getInputStream().readAllBytes(), UTF_8);
-    return new Usage(
-        findNumber(PEAK_RSS_KIB, status) >> 10, findNumber(HISTOGRAM_TOTAL_BYTES, histogram) >> 20);
+    long peakRssKib =
+        Long.parseLong(ProcessUsage.findField(process, "status", "VmHWM").orElseThrow());
+    String histogram = Commands.runJcmd(process, "GC.class_histogram");
+    return new Usage(peakRssKib >> 10, findNumber(HISTOGRAM_TOTAL_BYTES, histogram) >> 20);
   }
 
   private static long findNumber(Pattern pattern, String text) throws IOException {

@@ -34,7 +34,8 @@ public final class OverloadScenario extends PinnedScenario {
 
   public OverloadScenario() {
     // One generator cannot offer three times what six cores commit.
-    serverCoreCount = 2;
+    serverCoreCount = 3;
+    warmUpSeconds = 30;
     trialSeconds = 10;
   }
 

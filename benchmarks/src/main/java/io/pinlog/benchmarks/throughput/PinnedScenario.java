@@ -38,7 +38,7 @@ abstract class PinnedScenario extends Scenario {
   int trialSeconds = 15;
 
   @Option(names = "--warm-up-seconds")
-  private int warmUpSeconds = 8;
+  int warmUpSeconds = 10;
 
   @Option(
       names = "--disk-gb",

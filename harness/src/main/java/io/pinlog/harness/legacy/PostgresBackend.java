@@ -17,6 +17,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.StringJoiner;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.postgresql.PGConnection;
 
@@ -58,26 +59,12 @@ final class PostgresBackend implements LegacyBackend {
     try (Connection connection = server.openConnection();
         Statement statement = connection.createStatement()) {
       statement.execute(TABLES_SQL);
-      for (int firstId = 0; firstId < claimCount; firstId += SEED_BATCH_CLAIM_COUNT) {
-        Map<String, StringBuilder> csvByTable = new HashMap<>();
-        for (int id = firstId; id < Math.min(claimCount, firstId + SEED_BATCH_CLAIM_COUNT); id++) {
-          model
-              .createRows(id, 0)
-              .forEach(
-                  (rowId, row) ->
-                      appendCsv(
-                          csvByTable.computeIfAbsent(rowId.table(), _ -> new StringBuilder()),
-                          row));
-        }
-        for (Map.Entry<String, StringBuilder> entry : csvByTable.entrySet()) {
-          connection
-              .unwrap(PGConnection.class)
-              .getCopyAPI()
-              .copyIn(
-                  "COPY " + entry.getKey() + " FROM STDIN (FORMAT csv)",
-                  new StringReader(entry.getValue().toString()));
-        }
-      }
+      IntStream.range(0, Math.ceilDiv(claimCount, SEED_BATCH_CLAIM_COUNT))
+          .parallel()
+          .map(batchIndex -> batchIndex * SEED_BATCH_CLAIM_COUNT)
+          .forEach(
+              firstId ->
+                  copyClaims(firstId, Math.min(claimCount, firstId + SEED_BATCH_CLAIM_COUNT)));
       statement.execute(INDEXES_SQL);
     } catch (SQLException e) {
       throw new IOException("Cannot seed " + claimCount + " claims", e);
@@ -102,6 +89,30 @@ final class PostgresBackend implements LegacyBackend {
   @Override
   public void close() {
     server.close();
+  }
+
+  private void copyClaims(int firstId, int endId) {
+    Map<String, StringBuilder> csvByTable = new HashMap<>();
+    for (int id = firstId; id < endId; id++) {
+      model
+          .createRows(id, 0)
+          .forEach(
+              (rowId, row) ->
+                  appendCsv(
+                      csvByTable.computeIfAbsent(rowId.table(), _ -> new StringBuilder()), row));
+    }
+    try (Connection connection = server.openConnection()) {
+      for (Map.Entry<String, StringBuilder> entry : csvByTable.entrySet()) {
+        connection
+            .unwrap(PGConnection.class)
+            .getCopyAPI()
+            .copyIn(
+                "COPY " + entry.getKey() + " FROM STDIN (FORMAT csv)",
+                new StringReader(entry.getValue().toString()));
+      }
+    } catch (IOException | SQLException e) {
+      throw new IllegalStateException("Cannot seed claims %d to %d".formatted(firstId, endId), e);
+    }
   }
 
   private static void appendCsv(StringBuilder csv, JsonNode row) {

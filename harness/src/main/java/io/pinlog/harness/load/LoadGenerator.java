@@ -89,9 +89,11 @@ public final class LoadGenerator implements AutoCloseable {
     int[] remainingCounts = IntStream.of(streamIndexes).map(recordCounts).toArray();
     while (streamIndexes.length > 0) {
       streamIndexes =
-          IntStream.of(streamIndexes).filter(index -> remainingCounts[index] > 0).toArray();
+          IntStream.of(streamIndexes)
+              .filter(index -> remainingCounts[index - startIndex] > 0)
+              .toArray();
       for (int streamIndex : streamIndexes) {
-        remainingCounts[streamIndex]--;
+        remainingCounts[streamIndex - startIndex]--;
         permits.acquireUninterruptibly();
         while (!workload.tryReserveStream(streamIndex)) {
           LockSupport.parkNanos(BUSY_STREAM_DELAY_NANOS);

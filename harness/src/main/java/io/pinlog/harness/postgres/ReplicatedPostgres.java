@@ -111,10 +111,11 @@ public final class ReplicatedPostgres implements AutoCloseable {
   }
 
   private static void createSegment(Path file) {
-    ByteBuffer zeros = ByteBuffer.allocate(1 << 20);
+    // Larger writes would leave large page cache folios, which make small commits more expensive.
+    ByteBuffer zeros = ByteBuffer.allocate(8 << 10);
     try (FileChannel channel =
         FileChannel.open(file, StandardOpenOption.CREATE_NEW, StandardOpenOption.WRITE)) {
-      for (int index = 0; index < WAL_SEGMENT_MIB; index++) {
+      for (int index = 0; index < (WAL_SEGMENT_MIB << 20) / zeros.capacity(); index++) {
         zeros.clear();
         while (zeros.hasRemaining()) {
           channel.write(zeros);
