@@ -7,7 +7,6 @@ import com.google.protobuf.UnsafeByteOperations;
 import io.pinlog.api.v1.Decision;
 import io.pinlog.api.v1.Payload;
 import io.pinlog.api.v1.StreamRecordOrBuilder;
-import java.nio.ByteBuffer;
 import java.security.MessageDigest;
 
 /**
@@ -18,6 +17,8 @@ public final class Digests {
   /** The {@code engine_version} of new pins, and the only one that exists. */
   public static final int ENGINE_VERSION = 1;
 
+  private static final ThreadLocal<Encoder> ENCODERS = ThreadLocal.withInitial(Encoder::new);
+
   private Digests() {}
 
   /**
@@ -25,7 +26,8 @@ public final class Digests {
    * position 0). Position, epoch, log index, release and request ID do not affect the result.
    */
   public static ByteString computeDigest(ByteString previousDigest, StreamRecordOrBuilder record) {
-    Encoder encoder = new Encoder();
+    Encoder encoder = ENCODERS.get();
+    encoder.resetState();
     encoder.writeInt(ENGINE_VERSION);
     encoder.writeBytes(previousDigest);
     encoder.writeInt(record.getKindValue());
@@ -54,28 +56,45 @@ public final class Digests {
   /** Buffers the encoding, so that a typical record is hashed in one call. */
   private static final class Encoder {
     private final MessageDigest sha256 = Hashes.createSha256();
-    private final ByteBuffer buffer = ByteBuffer.allocate(1024);
+    private final byte[] buffer = new byte[1024];
+    private int length;
+
+    /** An error, such as a stack overflow, may have ended the previous computation. */
+    void resetState() {
+      sha256.reset();
+      length = 0;
+    }
 
     void writePresence(boolean present) {
-      reserveBytes(1).put((byte) (present ? 1 : 0));
+      buffer[reserveBytes(1)] = (byte) (present ? 1 : 0);
     }
 
     void writeInt(int value) {
-      reserveBytes(Integer.BYTES).putInt(value);
+      int offset = reserveBytes(Integer.BYTES);
+      buffer[offset] = (byte) (value >>> 24);
+      buffer[offset + 1] = (byte) (value >>> 16);
+      buffer[offset + 2] = (byte) (value >>> 8);
+      buffer[offset + 3] = (byte) value;
     }
 
     void writeLong(long value) {
-      reserveBytes(Long.BYTES).putLong(value);
+      writeInt((int) (value >>> 32));
+      writeInt((int) value);
     }
 
     void writeString(String value) {
-      writeBytes(UnsafeByteOperations.unsafeWrap(value.getBytes(UTF_8)));
+      if (value.isEmpty()) {
+        writeInt(0);
+      } else {
+        writeBytes(UnsafeByteOperations.unsafeWrap(value.getBytes(UTF_8)));
+      }
     }
 
     void writeBytes(ByteString value) {
-      writeInt(value.size());
-      if (value.size() <= buffer.capacity()) {
-        value.copyTo(reserveBytes(value.size()));
+      int byteCount = value.size();
+      writeInt(byteCount);
+      if (byteCount <= buffer.length) {
+        value.copyTo(buffer, reserveBytes(byteCount));
       } else {
         flush();
         sha256.update(value.asReadOnlyByteBuffer());
@@ -91,16 +110,18 @@ public final class Digests {
       }
     }
 
-    private ByteBuffer reserveBytes(int byteCount) {
-      if (buffer.remaining() < byteCount) {
+    /** Returns the offset of the reserved bytes in the buffer. */
+    private int reserveBytes(int byteCount) {
+      if (length + byteCount > buffer.length) {
         flush();
       }
-      return buffer;
+      length += byteCount;
+      return length - byteCount;
     }
 
     void flush() {
-      sha256.update(buffer.flip());
-      buffer.clear();
+      sha256.update(buffer, 0, length);
+      length = 0;
     }
   }
 }

@@ -18,6 +18,7 @@ import io.pinlog.api.v1.StreamStatus;
 import io.pinlog.api.v1.Task;
 import io.pinlog.engine.json.Codec;
 import io.pinlog.engine.json.JsonException;
+import io.pinlog.engine.json.PayloadCodec;
 import io.pinlog.sdk.ImportLogic;
 import io.pinlog.sdk.Logic;
 import io.pinlog.sdk.RowChange;
@@ -49,6 +50,7 @@ final class Execution implements Tasks.Listener {
   // Tasks and state are shared with the original instance until their first modification.
   private boolean ownsTasks;
   private boolean ownsState;
+  private long stateBytes;
 
   Execution(
       StreamProgress progress, @Nullable WorkflowDefinition definition, @Nullable Object state) {
@@ -68,7 +70,8 @@ final class Execution implements Tasks.Listener {
         new StreamProgress(
             streamId, position, digest, pin, status, importing, tasks.isEmpty() ? Map.of() : tasks),
         definition,
-        state);
+        state,
+        stateBytes);
   }
 
   StreamRecord executeInput(StreamRecord input) throws ReflectiveOperationException {
@@ -92,8 +95,10 @@ final class Execution implements Tasks.Listener {
                   kind,
                   input.getTaskId()));
     }
-    StreamRecord.Builder record =
-        input.toBuilder().clearDecisions().addAllDecisions(runLogic(input, true));
+    StreamRecord.Builder record = input.toBuilder().clearDecisions();
+    for (Decision decision : runLogic(input, true)) {
+      record.addDecisions(decision);
+    }
     if (ownsState) {
       // Not checked on replay, where the step has already committed.
       checkState(requireDefinition(definition, pin));
@@ -121,7 +126,7 @@ final class Execution implements Tasks.Listener {
 
   private void checkState(WorkflowDefinition workflow) {
     try {
-      workflow.getStateCodec().checkEncodable(state);
+      stateBytes = workflow.getStateCodec().measureJson(state);
     } catch (JsonException e) {
       throw new PinlogException(
           ErrorCode.LOGIC_FAILED, "the new state cannot be encoded: " + e.getMessage(), e);
@@ -150,7 +155,7 @@ final class Execution implements Tasks.Listener {
             record.getPayload().getData().size(), record.getDeliveredPayload().getData().size()),
         Protocol.MAX_EVENT_BYTES);
     StepContext.checkSize("a record", record.getSerializedSize(), MAX_RECORD_BYTES);
-    advancePast(record);
+    advancePast(record, record.getDigest());
     return record;
   }
 
@@ -181,7 +186,8 @@ final class Execution implements Tasks.Listener {
     } catch (PinlogException e) {
       throw Mismatches.convertReplayFailure(record, e);
     }
-    advancePast(record);
+    // The stored digest may be a slice that keeps a whole page in memory.
+    advancePast(record, computedDigest);
     return this;
   }
 
@@ -209,13 +215,13 @@ final class Execution implements Tasks.Listener {
     }
   }
 
-  private void advancePast(StreamRecord record) {
+  private void advancePast(StreamRecord record, ByteString recordDigest) {
     Tasks.deriveChanges(streamId, record, this);
     status = Tasks.deriveStatus(status, record);
     importing =
         record.getKind() == RecordKind.IMPORTED
             || (importing && record.getKind() != RecordKind.IMPORT_COMPLETED);
-    digest = record.getDigest();
+    digest = recordDigest;
     position++;
   }
 
@@ -242,10 +248,15 @@ final class Execution implements Tasks.Listener {
       throws ReflectiveOperationException {
     WorkflowDefinition workflow = requireDefinition(definition, pin);
     Payload payload = Inputs.getDeliveredPayload(record);
-    List<Object> events = workflow.getEventReader().readPayload(payload);
+    PayloadCodec codec = workflow.getEventReader().getCodec(payload);
+    List<Object> events = workflow.getEventReader().readPayload(codec, payload);
     if (isNewSignal) {
-      WorkflowDefinition.checkSignalClass(workflow.getEventReader().getCodec(payload).type());
-      events.forEach(event -> WorkflowDefinition.checkSignalClass(event.getClass()));
+      WorkflowDefinition.checkSignalClass(codec.type());
+      for (Object event : events) {
+        if (event.getClass() != codec.type()) {
+          WorkflowDefinition.checkSignalClass(event.getClass());
+        }
+      }
       if (position == 0) {
         workflow.checkStartSignal(payload, events);
       }

@@ -27,6 +27,8 @@ final class PayloadReader {
   private record SchemaKey(String name, int version) {}
 
   private final Map<SchemaKey, PayloadCodec> codecsBySchema = new HashMap<>();
+  // The current schema version of each name, which most payloads have.
+  private final Map<String, PayloadCodec> codecsByName = new HashMap<>();
   private final Set<Class<?>> readableClasses = new HashSet<>();
   private final Map<Class<?>, Converter> upcastersBySource = new HashMap<>();
 
@@ -79,6 +81,7 @@ final class PayloadReader {
                   codec.version()));
     }
     readableClasses.add(codec.type());
+    codecsByName.putIfAbsent(codec.name(), codec);
   }
 
   boolean canReadClass(Class<?> type) {
@@ -86,7 +89,10 @@ final class PayloadReader {
   }
 
   @Nullable PayloadCodec findCodec(String name, int version) {
-    return codecsBySchema.get(new SchemaKey(name, version));
+    PayloadCodec codec = codecsByName.get(name);
+    return codec == null || codec.version() == version
+        ? codec
+        : codecsBySchema.get(new SchemaKey(name, version));
   }
 
   boolean canReadPayload(Payload payload) {
@@ -125,8 +131,13 @@ final class PayloadReader {
   }
 
   List<Object> readPayload(Payload payload) throws ReflectiveOperationException {
+    return readPayload(getCodec(payload), payload);
+  }
+
+  List<Object> readPayload(PayloadCodec codec, Payload payload)
+      throws ReflectiveOperationException {
     List<Object> results = new ArrayList<>(1);
-    upcastValue(getCodec(payload).decodePayload(payload), results);
+    upcastValue(codec.decodePayload(payload), results);
     return results;
   }
 

@@ -86,7 +86,7 @@ final class Snapshots {
           new StreamProgress(
               streamId,
               snapshot.getPosition() + 1,
-              snapshot.getDigest(),
+              ByteString.copyFrom(snapshot.getDigest().toByteArray()),
               content.getPin(),
               content.getStatus(),
               content.getImporting(),

@@ -25,8 +25,19 @@ public final class WorkflowInstance {
   /** Normalized, and never passed to the release's code without a copy. */
   private final @Nullable Object state;
 
+  private final long measuredStateBytes;
+
   WorkflowInstance(
       StreamProgress progress, @Nullable WorkflowDefinition definition, @Nullable Object state) {
+    this(progress, definition, state, 0);
+  }
+
+  WorkflowInstance(
+      StreamProgress progress,
+      @Nullable WorkflowDefinition definition,
+      @Nullable Object state,
+      long measuredStateBytes) {
+    this.measuredStateBytes = measuredStateBytes;
     this.progress = progress;
     this.definition = definition;
     this.state = state;
@@ -128,6 +139,11 @@ public final class WorkflowInstance {
   /** Throws {@code LOGIC_FAILED} if the state does not survive encoding and decoding. */
   public Snapshot createSnapshot() {
     return Snapshots.createSnapshot(progress, getDefinition(), state);
+  }
+
+  /** Returns the approximate JSON size of the state if a live step computed it, or 0. */
+  public long getMeasuredStateBytes() {
+    return measuredStateBytes;
   }
 
   public String getStreamId() {

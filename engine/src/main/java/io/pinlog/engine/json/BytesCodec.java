@@ -1,8 +1,7 @@
 package io.pinlog.engine.json;
 
-import com.fasterxml.jackson.core.JsonParser;
+import com.fasterxml.jackson.core.Base64Variants;
 import com.fasterxml.jackson.core.JsonToken;
-import java.io.IOException;
 import java.util.Base64;
 import java.util.List;
 import java.util.Set;
@@ -11,11 +10,15 @@ import org.jspecify.annotations.Nullable;
 /** A byte array, as a Base64 string. */
 final class BytesCodec extends Codec {
   @Override
-  Object readValue(JsonParser parser) throws IOException {
-    if (!parser.hasToken(JsonToken.VALUE_STRING)) {
-      throw JsonException.createMismatch("a Base64 string", parser);
+  Object readValue(JsonReader reader) {
+    if (!reader.hasToken(JsonToken.VALUE_STRING)) {
+      throw JsonException.createMismatch("a Base64 string", reader);
     }
-    return parser.getBinaryValue();
+    try {
+      return Base64Variants.getDefaultVariant().decode(reader.getText());
+    } catch (IllegalArgumentException e) {
+      throw new JsonException("malformed Base64: " + e.getMessage(), e);
+    }
   }
 
   @Override

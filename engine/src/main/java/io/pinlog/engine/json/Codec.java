@@ -1,13 +1,6 @@
 package io.pinlog.engine.json;
 
-import com.fasterxml.jackson.core.JsonFactory;
-import com.fasterxml.jackson.core.JsonParser;
-import com.fasterxml.jackson.core.JsonProcessingException;
-import com.fasterxml.jackson.core.StreamReadConstraints;
-import com.fasterxml.jackson.core.util.JsonRecyclerPools;
 import com.google.protobuf.ByteString;
-import io.pinlog.api.Protocol;
-import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -15,39 +8,19 @@ import org.jspecify.annotations.Nullable;
 
 /** Converts between one Java type and JSON. Instances are thread-safe. */
 public abstract class Codec {
-  // Steps run on short-lived virtual threads, so buffers are pooled globally.
-  private static final JsonFactory PARSERS =
-      JsonFactory.builder()
-          .recyclerPool(JsonRecyclerPools.newConcurrentDequePool())
-          .disable(JsonFactory.Feature.CHARSET_DETECTION)
-          .disable(JsonFactory.Feature.INTERN_FIELD_NAMES)
-          .disable(JsonFactory.Feature.FAIL_ON_SYMBOL_HASH_OVERFLOW)
-          .streamReadConstraints(
-              StreamReadConstraints.builder()
-                  .maxNestingDepth(JsonWriter.MAX_DEPTH)
-                  .maxNameLength(Protocol.MAX_EVENT_BYTES)
-                  .build())
-          .build();
 
   Codec() {}
 
   /** Parses UTF-8 JSON, or throws {@link JsonException}. */
   public final @Nullable Object decodeJson(ByteString json) {
-    if (!json.isValidUtf8()) {
-      throw new JsonException("expected UTF-8, found an invalid byte sequence");
+    JsonReader reader = new JsonReader(json);
+    reader.readToken();
+    Object value = readValue(reader);
+    reader.readToken();
+    if (reader.getToken() != null) {
+      throw JsonException.createMismatch("the end of the JSON text", reader);
     }
-    try (JsonParser parser = PARSERS.createParser(json.toByteArray())) {
-      parser.nextToken();
-      Object value = readValue(parser);
-      if (parser.nextToken() != null) {
-        throw JsonException.createMismatch("the end of the JSON text", parser);
-      }
-      return value;
-    } catch (JsonProcessingException e) {
-      throw new JsonException("malformed JSON: " + e.getOriginalMessage(), e);
-    } catch (IOException e) {
-      throw new JsonException("malformed JSON: " + e.getMessage(), e);
-    }
+    return value;
   }
 
   /** Returns canonical UTF-8 JSON, or throws {@link JsonException}. */
@@ -55,9 +28,13 @@ public abstract class Codec {
     return ByteString.copyFromUtf8(formatJson(value));
   }
 
-  /** Throws what {@link #encodeJson} would, without building the text. */
-  public final void checkEncodable(@Nullable Object value) {
-    writeValue(value, new JsonWriter(/* discarding= */ true));
+  /**
+   * Throws what {@link #encodeJson} would. Returns the approximate size, without building the text.
+   */
+  public final long measureJson(@Nullable Object value) {
+    JsonWriter writer = new JsonWriter(/* discarding= */ true);
+    writeValue(value, writer);
+    return writer.getDiscardedLength();
   }
 
   final String formatJson(@Nullable Object value) {
@@ -90,8 +67,8 @@ public abstract class Codec {
 
   abstract String describeShape(List<Codec> ancestors);
 
-  /** Reads the value that starts at the parser's current token. */
-  abstract @Nullable Object readValue(JsonParser parser) throws IOException;
+  /** Reads the value that starts at the reader's current token. */
+  abstract @Nullable Object readValue(JsonReader reader);
 
   abstract void writeValue(@Nullable Object value, JsonWriter writer);
 

@@ -1,8 +1,6 @@
 package io.pinlog.engine.json;
 
-import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
-import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
@@ -27,14 +25,14 @@ final class CollectionCodec extends Codec {
   }
 
   @Override
-  Object readValue(JsonParser parser) throws IOException {
-    if (!parser.hasToken(JsonToken.START_ARRAY)) {
-      throw JsonException.createMismatch("an array", parser);
+  Object readValue(JsonReader reader) {
+    if (!reader.hasToken(JsonToken.START_ARRAY)) {
+      throw JsonException.createMismatch("an array", reader);
     }
     Collection<@Nullable Object> values = createCollection();
-    while (parser.nextToken() != JsonToken.END_ARRAY) {
+    while (reader.nextElement()) {
       try {
-        if (!values.add(element.readValue(parser))) {
+        if (!values.add(element.readValue(reader))) {
           throw new JsonException("expected distinct elements, found a duplicate");
         }
       } catch (JsonException e) {

@@ -1,8 +1,6 @@
 package io.pinlog.engine.json;
 
-import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
-import java.io.IOException;
 import org.jspecify.annotations.Nullable;
 
 /** A value, JSON text or Java type that cannot be converted. The message includes the path. */
@@ -21,16 +19,16 @@ public final class JsonException extends RuntimeException {
     this.problem = problem;
   }
 
-  static JsonException createMismatch(String expected, JsonParser parser) throws IOException {
-    JsonToken token = parser.currentToken();
+  static JsonException createMismatch(String expected, JsonReader reader) {
+    JsonToken token = reader.getToken();
     String found =
         token == null
             ? "no content"
             : switch (token) {
               case START_OBJECT -> "an object";
               case START_ARRAY -> "an array";
-              case VALUE_STRING, FIELD_NAME -> "\"%.60s\"".formatted(parser.getText());
-              default -> "%.60s".formatted(parser.getText());
+              case VALUE_STRING -> "\"%.60s\"".formatted(reader.getText());
+              default -> "%.60s".formatted(reader.getText());
             };
     return new JsonException("expected " + expected + ", found " + found);
   }

@@ -2,10 +2,9 @@ package io.pinlog.engine.json;
 
 import static java.util.Objects.requireNonNull;
 
-import com.fasterxml.jackson.core.JsonParser;
+import com.fasterxml.jackson.core.JsonToken;
 import com.google.protobuf.ByteString;
 import io.pinlog.sdk.JsonValue;
-import java.io.IOException;
 import java.math.BigDecimal;
 import java.util.List;
 import java.util.Map;
@@ -28,17 +27,18 @@ public final class JsonValueCodec extends Codec {
 
   @Override
   @SuppressWarnings("unchecked") // The container codecs read their elements with this codec.
-  Object readValue(JsonParser parser) throws IOException {
-    if (!parser.hasCurrentToken()) {
-      throw JsonException.createMismatch("a JSON value", parser);
+  Object readValue(JsonReader reader) {
+    JsonToken token = reader.getToken();
+    if (token == null) {
+      throw JsonException.createMismatch("a JSON value", reader);
     }
-    return switch (parser.currentToken()) {
-      case START_OBJECT -> JsonValue.of((Map<String, JsonValue>) objectCodec.readValue(parser));
-      case START_ARRAY -> JsonValue.of((List<JsonValue>) arrayCodec.readValue(parser));
-      case VALUE_STRING -> JsonValue.of(parser.getText());
-      case VALUE_TRUE, VALUE_FALSE -> JsonValue.of(parser.getBooleanValue());
+    return switch (token) {
+      case START_OBJECT -> JsonValue.of((Map<String, JsonValue>) objectCodec.readValue(reader));
+      case START_ARRAY -> JsonValue.of((List<JsonValue>) arrayCodec.readValue(reader));
+      case VALUE_STRING -> JsonValue.of(reader.getText());
+      case VALUE_TRUE, VALUE_FALSE -> JsonValue.of(token == JsonToken.VALUE_TRUE);
       case VALUE_NULL -> JsonValue.NULL;
-      default -> JsonValue.of((BigDecimal) numberCodec.readValue(parser));
+      default -> JsonValue.of((BigDecimal) numberCodec.readValue(reader));
     };
   }
 

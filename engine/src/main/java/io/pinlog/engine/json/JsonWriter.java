@@ -6,14 +6,25 @@ import java.util.HexFormat;
 final class JsonWriter {
   static final int MAX_DEPTH = 200;
 
-  private final StringBuilder text = new StringBuilder(64);
+  private final StringBuilder text;
   private final boolean discarding;
+  private long discardedLength;
   private int depth;
   private boolean needsComma;
 
   /** A {@code discarding} writer produces no text. It only checks the nesting depth. */
   JsonWriter(boolean discarding) {
     this.discarding = discarding;
+    this.text = new StringBuilder(discarding ? 0 : 64);
+  }
+
+  /** Counts a scalar that is not formatted. */
+  void discardScalar(Object value) {
+    discardedLength += value instanceof String string ? string.length() + 3 : 12;
+  }
+
+  long getDiscardedLength() {
+    return discardedLength;
   }
 
   boolean isDiscarding() {
@@ -35,6 +46,7 @@ final class JsonWriter {
   void closeContainer(char bracket) {
     depth--;
     if (discarding) {
+      discardedLength += 2;
       return;
     }
     text.append(bracket);
@@ -43,6 +55,7 @@ final class JsonWriter {
 
   void writeName(String name) {
     if (discarding) {
+      discardScalar(name);
       return;
     }
     writeString(name);
@@ -50,8 +63,15 @@ final class JsonWriter {
     needsComma = false;
   }
 
+  /** Like {@link #writeName}, with the text that it has produced earlier. */
+  void writeEncodedName(String quotedNameAndColon) {
+    writeLiteral(quotedNameAndColon);
+    needsComma = false;
+  }
+
   void writeLiteral(String literal) {
     if (discarding) {
+      discardScalar(literal);
       return;
     }
     writeSeparator();
@@ -60,6 +80,7 @@ final class JsonWriter {
 
   void writeString(String value) {
     if (discarding) {
+      discardScalar(value);
       return;
     }
     writeSeparator();

@@ -1,8 +1,6 @@
 package io.pinlog.engine.json;
 
-import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
-import java.io.IOException;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -23,19 +21,19 @@ final class MapCodec extends Codec {
   }
 
   @Override
-  Object readValue(JsonParser parser) throws IOException {
-    if (!parser.hasToken(JsonToken.START_OBJECT)) {
-      throw JsonException.createMismatch("an object", parser);
+  Object readValue(JsonReader reader) {
+    if (!reader.hasToken(JsonToken.START_OBJECT)) {
+      throw JsonException.createMismatch("an object", reader);
     }
     Map<Object, @Nullable Object> entries = new TreeMap<>(order);
-    for (String name = parser.nextFieldName(); name != null; name = parser.nextFieldName()) {
+    while (reader.nextField()) {
+      String name = reader.readName();
       try {
         Object key = keyCodec.parseText(name);
         if (entries.containsKey(key)) {
           throw new JsonException("expected distinct keys, found a duplicate");
         }
-        parser.nextToken();
-        entries.put(key, valueCodec.readValue(parser));
+        entries.put(key, valueCodec.readValue(reader));
       } catch (JsonException e) {
         throw e.prependPath(name);
       }

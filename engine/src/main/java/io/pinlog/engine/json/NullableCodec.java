@@ -1,8 +1,6 @@
 package io.pinlog.engine.json;
 
-import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
-import java.io.IOException;
 import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -16,8 +14,8 @@ final class NullableCodec extends Codec {
   }
 
   @Override
-  @Nullable Object readValue(JsonParser parser) throws IOException {
-    return parser.hasToken(JsonToken.VALUE_NULL) ? null : delegate.readValue(parser);
+  @Nullable Object readValue(JsonReader reader) {
+    return reader.hasToken(JsonToken.VALUE_NULL) ? null : delegate.readValue(reader);
   }
 
   @Override

@@ -1,8 +1,8 @@
 package io.pinlog.engine.json;
 
-import com.fasterxml.jackson.core.JsonParser;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.fasterxml.jackson.core.JsonToken;
-import java.io.IOException;
 import java.lang.reflect.Constructor;
 import java.lang.reflect.Field;
 import java.lang.reflect.Modifier;
@@ -25,7 +25,22 @@ import org.jspecify.annotations.Nullable;
  * calls no accessor, so no part of a state is left out of its snapshot.
  */
 final class ObjectCodec extends Codec {
-  private record Property(int index, String name, Field field, Codec codec) {
+  @SuppressWarnings("ArrayRecordComponent") // The bytes are never compared or modified.
+  private record Property(
+      int index,
+      String name,
+      String encodedName,
+      byte[] encodedNameBytes,
+      Field field,
+      Codec codec) {
+    static Property createForField(int index, Field field, Codec codec) {
+      JsonWriter writer = new JsonWriter(/* discarding= */ false);
+      writer.writeName(field.getName());
+      String encodedName = writer.toString();
+      return new Property(
+          index, field.getName(), encodedName, encodedName.getBytes(UTF_8), field, codec);
+    }
+
     @Nullable Object getValue(Object owner) {
       try {
         return field.get(owner);
@@ -40,6 +55,9 @@ final class ObjectCodec extends Codec {
   private final Constructor<?> constructor;
   private final List<Property> properties = new ArrayList<>();
   private final Map<String, Property> propertiesByName = new HashMap<>();
+
+  /** The order of the fields in the last text. It is only a prediction, so races are harmless. */
+  private final @Nullable Property[] predictedProperties;
 
   /** False until the fields are resolved, so a recursive type counts as mutable. */
   private boolean immutable;
@@ -67,6 +85,7 @@ final class ObjectCodec extends Codec {
           type.getName() + " must be a record or have a constructor without parameters", e);
     }
     constructor.setAccessible(true);
+    predictedProperties = new Property[fields.size() + 1];
   }
 
   /** Runs after the codec is registered, because a field may refer back to its type. */
@@ -74,7 +93,7 @@ final class ObjectCodec extends Codec {
     for (Field field : fields) {
       try {
         Property property =
-            new Property(properties.size(), field.getName(), field, resolver.apply(field));
+            Property.createForField(properties.size(), field, resolver.apply(field));
         if (!field.trySetAccessible() || propertiesByName.put(field.getName(), property) != null) {
           throw new JsonException(field + " is inaccessible, or hidden by a field of a subclass");
         }
@@ -89,30 +108,47 @@ final class ObjectCodec extends Codec {
   }
 
   @Override
-  Object readValue(JsonParser parser) throws IOException {
-    if (!parser.hasToken(JsonToken.START_OBJECT)) {
-      throw JsonException.createMismatch("an object", parser);
+  Object readValue(JsonReader reader) {
+    if (!reader.hasToken(JsonToken.START_OBJECT)) {
+      throw JsonException.createMismatch("an object", reader);
     }
     @Nullable Object[] values = new Object[properties.size()];
     boolean[] present = new boolean[values.length];
-    for (String name = parser.nextFieldName(); name != null; name = parser.nextFieldName()) {
-      Property property = propertiesByName.get(name);
-      if (property == null) {
-        throw new JsonException(
-            "unknown field \"%.60s\"; expected %s"
-                .formatted(name, properties.stream().map(Property::name).toList()));
+    int fieldCount = 0;
+    for (; reader.nextField(); fieldCount++) {
+      Property property = predictedProperties[fieldCount];
+      if (property == null || !reader.tryReadName(property.encodedNameBytes())) {
+        property = getProperty(reader.readName());
+        predictedProperties[fieldCount] = property;
       }
+      String name = property.name();
       if (present[property.index()]) {
         throw new JsonException("duplicate field \"" + name + "\"");
       }
       present[property.index()] = true;
-      parser.nextToken();
       try {
-        values[property.index()] = property.codec().readValue(parser);
+        values[property.index()] = property.codec().readValue(reader);
       } catch (JsonException e) {
         throw e.prependPath(name);
       }
     }
+    if (fieldCount < values.length) {
+      fillMissingFields(values, present);
+    }
+    return createInstance(values);
+  }
+
+  private Property getProperty(String name) {
+    Property property = propertiesByName.get(name);
+    if (property == null) {
+      throw new JsonException(
+          "unknown field \"%.60s\"; expected %s"
+              .formatted(name, properties.stream().map(Property::name).toList()));
+    }
+    return property;
+  }
+
+  private void fillMissingFields(@Nullable Object[] values, boolean[] present) {
     for (Property property : properties) {
       if (!present[property.index()]) {
         if (!(property.codec() instanceof OptionalCodec)) {
@@ -121,7 +157,6 @@ final class ObjectCodec extends Codec {
         values[property.index()] = Optional.empty();
       }
     }
-    return createInstance(values);
   }
 
   /** Omits empty optional fields, so that adding one leaves existing decisions unchanged. */
@@ -135,7 +170,7 @@ final class ObjectCodec extends Codec {
           && OptionalCodec.unwrapValue(fieldValue) == null) {
         continue;
       }
-      writer.writeName(property.name());
+      writer.writeEncodedName(property.encodedName());
       try {
         property.codec().writeValue(fieldValue, writer);
       } catch (JsonException e) {

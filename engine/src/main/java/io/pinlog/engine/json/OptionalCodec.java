@@ -1,7 +1,5 @@
 package io.pinlog.engine.json;
 
-import com.fasterxml.jackson.core.JsonParser;
-import java.io.IOException;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -23,8 +21,8 @@ final class OptionalCodec extends Codec {
   }
 
   @Override
-  Object readValue(JsonParser parser) throws IOException {
-    return Optional.ofNullable(content.readValue(parser));
+  Object readValue(JsonReader reader) {
+    return Optional.ofNullable(content.readValue(reader));
   }
 
   @Override

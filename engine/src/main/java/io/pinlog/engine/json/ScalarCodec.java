@@ -2,11 +2,9 @@ package io.pinlog.engine.json;
 
 import static java.util.Objects.requireNonNull;
 
-import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.core.io.NumberOutput;
 import com.fasterxml.jackson.databind.util.ClassUtil;
-import java.io.IOException;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.time.DateTimeException;
@@ -43,6 +41,8 @@ final class ScalarCodec extends Codec {
   private final Syntax syntax;
   private final Function<String, Object> textParser;
   private final Function<Object, String> formatter;
+  // Not 0 for the types that are read without an intermediate string.
+  private final int integerBitCount;
 
   private ScalarCodec(String shape, Syntax syntax, Function<String, Object> textParser) {
     this(shape, syntax, textParser, Object::toString);
@@ -57,6 +57,12 @@ final class ScalarCodec extends Codec {
     this.syntax = syntax;
     this.textParser = textParser;
     this.formatter = formatter;
+    this.integerBitCount =
+        switch (shape) {
+          case "int64" -> Long.SIZE;
+          case "int32" -> Integer.SIZE;
+          default -> 0;
+        };
   }
 
   static @Nullable ScalarCodec findCodec(Class<?> type) {
@@ -174,8 +180,16 @@ final class ScalarCodec extends Codec {
   }
 
   @Override
-  Object readValue(JsonParser parser) throws IOException {
-    JsonToken token = parser.currentToken();
+  Object readValue(JsonReader reader) {
+    if (integerBitCount > 0 && reader.hasShortInteger()) {
+      long value = reader.getShortInteger();
+      if (integerBitCount == Long.SIZE) {
+        return value;
+      } else if (value == (int) value) {
+        return (int) value;
+      }
+    }
+    JsonToken token = reader.getToken();
     boolean matches =
         token != null
             && switch (syntax) {
@@ -185,9 +199,9 @@ final class ScalarCodec extends Codec {
               case BOOLEAN -> token.isBoolean();
             };
     if (!matches) {
-      throw JsonException.createMismatch(shape, parser);
+      throw JsonException.createMismatch(shape, reader);
     }
-    return parseText(parser.getText());
+    return parseText(reader.getText());
   }
 
   Object parseText(String text) {
@@ -208,7 +222,7 @@ final class ScalarCodec extends Codec {
     // Only these formatters can fail.
     boolean hasRange = syntax == Syntax.NUMBER || value instanceof BigInteger;
     if (writer.isDiscarding() && !hasRange) {
-      requireValue(value);
+      writer.discardScalar(requireValue(value));
     } else if (syntax == Syntax.STRING) {
       writer.writeString(formatText(value));
     } else {

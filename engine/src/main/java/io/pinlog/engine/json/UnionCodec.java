@@ -2,9 +2,7 @@ package io.pinlog.engine.json;
 
 import static java.util.Objects.requireNonNull;
 
-import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
-import java.io.IOException;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -35,18 +33,21 @@ final class UnionCodec extends Codec {
   }
 
   @Override
-  @Nullable Object readValue(JsonParser parser) throws IOException {
-    String name = parser.hasToken(JsonToken.START_OBJECT) ? parser.nextFieldName() : null;
+  @Nullable Object readValue(JsonReader reader) {
+    String name =
+        reader.hasToken(JsonToken.START_OBJECT) && reader.nextField() ? reader.readName() : null;
     Codec codec = name == null ? null : codecsByName.get(name);
     if (name == null || codec == null) {
-      throw JsonException.createMismatch(
-          "an object with one of the fields " + codecsByName.keySet(), parser);
+      String expected = "an object with one of the fields " + codecsByName.keySet();
+      throw name == null
+          ? JsonException.createMismatch(expected, reader)
+          : new JsonException("expected %s, found \"%.60s\"".formatted(expected, name));
     }
     try {
-      parser.nextToken();
-      Object value = codec.readValue(parser);
-      if (parser.nextToken() != JsonToken.END_OBJECT) {
-        throw JsonException.createMismatch("only one variant", parser);
+      Object value = codec.readValue(reader);
+      if (reader.nextField()) {
+        throw new JsonException(
+            "expected only one variant, found \"%.60s\"".formatted(reader.readName()));
       }
       return value;
     } catch (JsonException e) {
