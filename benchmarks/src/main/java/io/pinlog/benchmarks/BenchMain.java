@@ -12,6 +12,7 @@ import io.pinlog.benchmarks.throughput.HotStreamScenario;
 import io.pinlog.benchmarks.throughput.LatencyScenario;
 import io.pinlog.benchmarks.throughput.OverloadScenario;
 import io.pinlog.benchmarks.throughput.StepsScenario;
+import io.pinlog.benchmarks.upgrade.UpgradeScenario;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ScopeType;
@@ -35,6 +36,7 @@ import picocli.CommandLine.ScopeType;
       LatencyScenario.class,
       OverloadScenario.class,
       StepsScenario.class,
+      UpgradeScenario.class,
       VersionsScenario.class,
     })
 public final class BenchMain {

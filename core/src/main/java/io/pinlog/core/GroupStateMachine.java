@@ -1,6 +1,7 @@
 package io.pinlog.core;
 
 import com.google.protobuf.ByteString;
+import io.pinlog.api.v1.BuildInfo;
 import io.pinlog.api.v1.Request;
 import io.pinlog.api.v1.Response;
 import io.pinlog.core.history.HistoryStore;
@@ -36,6 +37,15 @@ public interface GroupStateMachine extends StateMachine<List<Response>> {
    * Only the latest call's future completes, and no view is opened if it is already done.
    */
   CompletableFuture<HistoryView> openViewAtMarker(long markerId);
+
+  /** Makes a new state machine act as another build, so that one process can simulate upgrades. */
+  void setBuild(BuildInfo build);
+
+  /**
+   * Returns the level of the current or last command, which gates every new behavior. Only the
+   * applying thread may call it.
+   */
+  int getFeatureLevel();
 
   /** See {@link HistoryStore#rejectState}. */
   void rejectState();

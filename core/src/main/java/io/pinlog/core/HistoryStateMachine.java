@@ -54,13 +54,13 @@ public abstract class HistoryStateMachine implements GroupStateMachine {
     this.descriptor = store.getDescriptor();
   }
 
-  /** Makes the state machine act as another build, so that one process can simulate an upgrade. */
+  @Override
   public final void setBuild(BuildInfo build) {
     this.build = build;
   }
 
-  /** Returns the level of the entry that is being applied, which gates every new behavior. */
-  protected final int getFeatureLevel() {
+  @Override
+  public final int getFeatureLevel() {
     return featureLevel;
   }
 

@@ -39,7 +39,8 @@ final class Client {
           .awaitReadBarrier()
           .thenApply(_ -> local.stateMachine().executeQuery(request));
     }
-    GroupHistory.Proposal proposal = history.createProposal(request);
+    GroupHistory.Proposal proposal =
+        history.createProposal(request, local.featureLevel().getAsInt());
     CompletableFuture<List<Response>> result =
         local.replica().proposeCommand(proposal.bytes.toByteArray());
     cluster.handleResult(

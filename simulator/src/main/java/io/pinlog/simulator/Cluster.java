@@ -23,6 +23,7 @@ final class Cluster {
   final Settings settings;
   final Coverage coverage = new Coverage();
   final Network network;
+  final Upgrades upgrades;
   final List<Node> nodes = new ArrayList<>();
   final List<GroupHistory> groups = new ArrayList<>();
   final Set<Long> lostNodeIds = new TreeSet<>();
@@ -49,6 +50,7 @@ final class Cluster {
     this.scheduler = scheduler;
     this.settings = settings;
     network = new Network(this);
+    upgrades = new Upgrades(this, scheduler);
     for (int i = 0; i < settings.nodeCount(); i++) {
       addNode();
     }
@@ -78,6 +80,7 @@ final class Cluster {
   void addNode() {
     Node node = new Node(this, nodes.size() + 1L);
     nodes.add(node);
+    upgrades.addNode(node);
     node.startProcess();
   }
 

@@ -32,6 +32,8 @@ enum Fault {
   STATE_LOSS,
   /** The log and all stores are deleted, while the node keeps its ID and its map. */
   LOG_AND_STATE_LOSS,
+  /** Nodes restart on a newer build, one may roll back, and the upgrade is finalized. */
+  UPGRADE,
   MEMBERSHIP_CHANGE,
   LEADERSHIP_TRANSFER,
   LEADERSHIP_AVOIDANCE

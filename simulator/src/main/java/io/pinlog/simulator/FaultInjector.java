@@ -159,6 +159,7 @@ final class FaultInjector {
       }
       case OLD_DISK, EMPTY_DISK, LOG_AND_STATE_LOSS, LOG_BIT_FLIP, STATE_CORRUPTION, STATE_LOSS ->
           damageNode(fault, node, group.groupId, durationMillis);
+      case UPGRADE -> cluster.upgrades.startUpgrade(durationMillis, this::scheduleRepair);
       case MEMBERSHIP_CHANGE ->
           operator.addLearner(group, scheduler.drawElement(cluster.getIntactNodes()));
       case LEADERSHIP_TRANSFER ->

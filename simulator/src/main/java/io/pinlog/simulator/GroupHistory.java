@@ -1,6 +1,9 @@
 package io.pinlog.simulator;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.protobuf.ByteString;
+import io.pinlog.api.FeatureLevels;
 import io.pinlog.api.Protocol;
 import io.pinlog.api.v1.Request;
 import io.pinlog.api.v1.RequestBatch;
@@ -11,6 +14,8 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,14 +27,17 @@ final class GroupHistory {
   static final class Proposal {
     final ByteString bytes;
     private final Request command;
+    private final int featureLevel;
     private @Nullable List<Response> responses;
     private boolean refused;
 
-    private Proposal(Request command) {
+    private Proposal(Request command, int featureLevel) {
+      this.featureLevel = featureLevel;
       this.command = command;
       bytes =
           RequestBatch.newBuilder()
               .setFormatVersion(Protocol.FORMAT_VERSION)
+              .setFeatureLevel(featureLevel)
               .addRequests(command)
               .build()
               .toByteString();
@@ -56,6 +64,8 @@ final class GroupHistory {
 
   private final List<AppliedEntry> entries = new ArrayList<>();
   private final Map<ByteString, Proposal> proposals = new HashMap<>();
+  private final NavigableMap<Long, Integer> featureLevels =
+      new TreeMap<>(Map.of(0L, FeatureLevels.FIRST_LEVEL));
   private final Configuration initialConfiguration;
   private Configuration configuration;
   private boolean reconfigured;
@@ -91,8 +101,9 @@ final class GroupHistory {
     return entries.size();
   }
 
-  Proposal createProposal(Request command) {
-    Proposal proposal = new Proposal(command.toBuilder().setCallId(proposals.size() + 1L).build());
+  Proposal createProposal(Request command, int featureLevel) {
+    Proposal proposal =
+        new Proposal(command.toBuilder().setCallId(proposals.size() + 1L).build(), featureLevel);
     proposals.put(proposal.bytes, proposal);
     return proposal;
   }
@@ -107,8 +118,21 @@ final class GroupHistory {
             "entry " + index + " was not proposed, was refused, or is a repetition");
       }
       proposal.responses = responses;
+      featureLevels.put(index, Math.max(proposal.featureLevel, getFeatureLevel(index)));
       workload.onCommitted(index, proposal.command, responses.getFirst());
     }
+  }
+
+  void checkFeatureLevel(long index, int level) {
+    Invariant.FEATURE_LEVEL.checkCondition(
+        level == getFeatureLevel(index),
+        () ->
+            "group %d, index %d: expected level %d, found %d"
+                .formatted(groupId, index, getFeatureLevel(index), level));
+  }
+
+  private int getFeatureLevel(long index) {
+    return requireNonNull(featureLevels.floorEntry(index)).getValue();
   }
 
   void onDescriptorApplied(long index, byte[] descriptor) {

@@ -26,6 +26,8 @@ enum Invariant {
   COMPARE_AND_SET,
   /** Replicas at the same index export identical bytes. */
   REPLICA_EQUALITY,
+  /** Every replica applies a command at the highest feature level in the log up to its entry. */
+  FEATURE_LEVEL,
   /** A node stops only because of an injected I/O error. */
   NO_UNEXPECTED_FAILURE,
   /** After the faults end, every replica becomes healthy and every client succeeds again. */

@@ -18,12 +18,16 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.IntSupplier;
 import java.util.stream.Stream;
 
 /** One run of a node: the production host and log, on simulated executors. */
 final class NodeProcess implements Transport {
-  /** An open replica and its state machine. */
-  record LocalReplica(Replica<List<Response>> replica, ObservedStateMachine stateMachine) {}
+  /** An open replica, its state machine, and the feature level of its proposals. */
+  record LocalReplica(
+      Replica<List<Response>> replica,
+      ObservedStateMachine stateMachine,
+      IntSupplier featureLevel) {}
 
   final ReplicaHost host;
   final Map<Integer, LocalReplica> replicas = new TreeMap<>();
@@ -109,6 +113,7 @@ final class NodeProcess implements Transport {
     GroupHistory history = cluster.groups.get(groupId);
     ObservedStateMachine stateMachine =
         new ObservedStateMachine(history.workload.createStateMachine(store), history, scheduler);
+    stateMachine.setBuild(cluster.upgrades.getBuild(node));
     Replica<List<Response>> replica =
         host.bootstrapReplica(
             groupId,
@@ -118,7 +123,9 @@ final class NodeProcess implements Transport {
                 runInBackground(
                     node.stateMachineStalledUntilMillis, cluster.settings.maxApplyMillis(), task));
     replica.addStatusListener(history.electionChecker.createListener(node.nodeId));
-    replicas.put(groupId, new LocalReplica(replica, stateMachine));
+    replicas.put(
+        groupId,
+        new LocalReplica(replica, stateMachine, () -> cluster.upgrades.getActiveLevel(node)));
   }
 
   void deleteReplica(int groupId) {

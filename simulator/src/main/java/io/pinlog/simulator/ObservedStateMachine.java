@@ -1,6 +1,7 @@
 package io.pinlog.simulator;
 
 import com.google.protobuf.ByteString;
+import io.pinlog.api.v1.BuildInfo;
 import io.pinlog.api.v1.Request;
 import io.pinlog.api.v1.Response;
 import io.pinlog.core.GroupStateMachine;
@@ -35,6 +36,10 @@ final class ObservedStateMachine implements StateMachine<List<Response>> {
     this.scheduler = scheduler;
   }
 
+  void setBuild(BuildInfo build) {
+    delegate.setBuild(build);
+  }
+
   Response executeQuery(Request query) {
     return delegate.executeQuery(query);
   }
@@ -58,6 +63,7 @@ final class ObservedStateMachine implements StateMachine<List<Response>> {
     checkNextIndex(index);
     List<Response> responses = delegate.applyCommand(index, command);
     history.onCommandApplied(index, command, responses);
+    history.checkFeatureLevel(index, delegate.getFeatureLevel());
     return responses;
   }
 

@@ -200,7 +200,7 @@ public final class ImportScenario extends Scenario {
     return auditImport(run, legacy);
   }
 
-  static void reportProbe(ScenarioRun run, CutoverProbe probe) {
+  public static void reportProbe(ScenarioRun run, CutoverProbe probe) {
     CutoverProbe.Result result = probe.awaitResult();
     run.putResult("maxUnwritableMs", result.maxUnwritableMs());
     run.violations()
@@ -211,7 +211,7 @@ public final class ImportScenario extends Scenario {
   }
 
   /** Returns the count of imported rows and changes. */
-  static long auditImport(ScenarioRun run, LegacyDatabase legacy)
+  public static long auditImport(ScenarioRun run, LegacyDatabase legacy)
       throws IOException, InterruptedException {
     LOG.info("Auditing the import. So far: {}", run.results());
     LegacyAuditResult audit = legacy.auditImport(run.client());
@@ -258,7 +258,7 @@ public final class ImportScenario extends Scenario {
         importer.awaitStatus(status -> status.copyPercent() == 100).copiedRowCount(), startNanos);
   }
 
-  static long computeRate(long count, long startNanos) {
+  public static long computeRate(long count, long startNanos) {
     return Math.round(count * 1e9 / (System.nanoTime() - startNanos));
   }
 }

@@ -28,6 +28,7 @@ public final class LocalNode {
   private final List<String> command;
   private final Map<String, String> environment;
   private volatile @Nullable ProcessHandle store;
+  private @Nullable Path buildDirectory;
   private boolean closed;
 
   LocalNode(
@@ -90,6 +91,11 @@ public final class LocalNode {
     return checkHealth("live");
   }
 
+  /** Makes later starts use the classes of a {@link NextBuild}; null restores this build. */
+  public synchronized void setBuildDirectory(@Nullable Path buildDirectory) {
+    this.buildDirectory = buildDirectory;
+  }
+
   /** Starts the store process unless it is running. Does not wait for readiness. */
   public synchronized void start() {
     if (closed) {
@@ -101,6 +107,12 @@ public final class LocalNode {
     // In its own session the node outlives the terminal that started it.
     List<String> detachedCommand = new ArrayList<>(List.of("setsid"));
     detachedCommand.addAll(command);
+    if (buildDirectory != null) {
+      int classPathIndex = detachedCommand.indexOf("-cp") + 1;
+      detachedCommand.set(
+          classPathIndex,
+          buildDirectory + File.pathSeparator + detachedCommand.get(classPathIndex));
+    }
     ProcessBuilder builder =
         new ProcessBuilder(detachedCommand)
             .redirectInput(new File("/dev/null"))

@@ -61,6 +61,11 @@ public final class FaultInjector implements AutoCloseable {
    * @throws IllegalStateException if a node exits by itself or the cluster does not recover
    */
   public void injectFault(FaultKind kind) {
+    injectFault(kind, Duration.ZERO);
+  }
+
+  /** Like {@link #injectFault(FaultKind)}, for at least {@code minDuration}. */
+  public void injectFault(FaultKind kind, Duration minDuration) {
     if (kind.needsProxies() && network.getProxyCount() != cluster.getNodes().size()) {
       throw new IllegalArgumentException(
           "Fault %s: expected %d proxies, found %d"
@@ -78,7 +83,7 @@ public final class FaultInjector implements AutoCloseable {
     Injection injection;
     try {
       injection = startFault(kind, context);
-      sleepFor(duration);
+      sleepFor(Collections.max(List.of(duration, minDuration)));
       // The repair starts every node, which would hide a crash that the fault caused elsewhere.
       for (int nodeIndex : context.listNodes()) {
         if (!kind.killsStores() || !injection.failedNodes().contains(nodeIndex)) {
@@ -137,6 +142,7 @@ public final class FaultInjector implements AutoCloseable {
       case PARTITION_OUTBOUND -> NetworkFaults.partitionOutbound(context);
       case PARTITION_LINK -> NetworkFaults.partitionLink(context);
       case PARTITION_FLAPPING -> NetworkFaults.flapPartitions(context);
+      case ROLLING_UPGRADE -> RollingUpgrade.upgradeAndRollBack(context);
       case WIPE_DISK -> RestartFaults.wipeDisk(context);
       case KILL_DURING_REPAIR -> RestartFaults.killDuringRepair(context);
       case RESTORE_DISK -> RestartFaults.restoreDisk(context);

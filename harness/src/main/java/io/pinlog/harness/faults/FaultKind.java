@@ -22,6 +22,8 @@ public enum FaultKind {
   PARTITION_LINK,
   /** Random one-way partitions that change faster than elections complete. */
   PARTITION_FLAPPING,
+  /** A partition's nodes restart gracefully on the next build, one by one, and then roll back. */
+  ROLLING_UPGRADE,
   WIPE_DISK,
   /** A wiped node is killed again while it receives its replicas. */
   KILL_DURING_REPAIR,

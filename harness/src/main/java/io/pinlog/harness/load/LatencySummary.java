@@ -5,7 +5,7 @@ import org.HdrHistogram.Histogram;
 
 /** The writes acknowledged during one interval. Latency counts from the intended send time. */
 public record LatencySummary(long count, double seconds, double p50Ms, double p99Ms, double maxMs) {
-  static LatencySummary fromMicroseconds(Histogram histogram, double seconds) {
+  public static LatencySummary fromMicroseconds(Histogram histogram, double seconds) {
     return new LatencySummary(
         histogram.getTotalCount(),
         seconds,

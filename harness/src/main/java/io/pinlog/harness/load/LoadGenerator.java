@@ -12,6 +12,7 @@ import java.util.concurrent.atomic.LongAdder;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
+import org.HdrHistogram.Histogram;
 import org.HdrHistogram.Recorder;
 import org.jspecify.annotations.Nullable;
 
@@ -49,6 +50,11 @@ public final class LoadGenerator implements AutoCloseable {
 
     public long getCount() {
       return count.sum();
+    }
+
+    /** Removes and returns the latencies that have been collected so far, in microseconds. */
+    public Histogram drainHistogram() {
+      return recorder.getIntervalHistogram();
     }
 
     public LatencySummary finish() {

@@ -3,6 +3,7 @@ package io.pinlog.harness.postgres;
 import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.io.MoreFiles;
+import com.google.common.net.HostAndPort;
 import io.pinlog.harness.cluster.FreePorts;
 import java.io.File;
 import java.io.IOException;
@@ -74,6 +75,30 @@ public final class LocalPostgres implements AutoCloseable {
         server -> server.initializeDatabase(settings, DEFAULT_WAL_SEGMENT_MIB));
   }
 
+  /**
+   * Starts a server that also listens at {@code address}, where it admits the hosts of {@code
+   * trustedNetwork}, a CIDR range, without a password.
+   */
+  public static LocalPostgres startOnNetwork(
+      Path parentDirectory,
+      HostAndPort address,
+      String trustedNetwork,
+      Map<String, String> settings)
+      throws IOException {
+    return start(
+        parentDirectory,
+        address.getPort(),
+        List.of(),
+        server -> {
+          server.initializeDatabase(settings, DEFAULT_WAL_SEGMENT_MIB);
+          server.appendSettings(Map.of("listen_addresses", "127.0.0.1," + address.getHost()));
+          Files.write(
+              server.getDataDirectory().resolve("pg_hba.conf"),
+              List.of("host all all " + trustedNetwork + " trust"),
+              StandardOpenOption.APPEND);
+        });
+  }
+
   /** Fills a new server's data directory. */
   interface Initializer {
     void initializeServer(LocalPostgres server) throws IOException;
@@ -82,6 +107,12 @@ public final class LocalPostgres implements AutoCloseable {
   /** Runs every server program under {@code commandPrefix}, such as taskset. */
   static LocalPostgres start(
       Path parentDirectory, List<String> commandPrefix, Initializer initializer)
+      throws IOException {
+    return start(parentDirectory, FreePorts.reservePort(), commandPrefix, initializer);
+  }
+
+  private static LocalPostgres start(
+      Path parentDirectory, int port, List<String> commandPrefix, Initializer initializer)
       throws IOException {
     Path binaryDirectory =
         findBinaryDirectory()
@@ -92,8 +123,7 @@ public final class LocalPostgres implements AutoCloseable {
                             .formatted(DEBIAN_DIRECTORY)));
     Path directory =
         Files.createTempDirectory(parentDirectory.toAbsolutePath(), "pinlog-postgres-");
-    LocalPostgres server =
-        new LocalPostgres(binaryDirectory, directory, FreePorts.reservePort(), commandPrefix);
+    LocalPostgres server = new LocalPostgres(binaryDirectory, directory, port, commandPrefix);
     Runtime.getRuntime().addShutdownHook(server.shutdownHook);
     try {
       setServerOwner(directory);

@@ -1,0 +1,187 @@
+package io.pinlog.benchmarks.upgrade;
+
+import static com.google.common.base.Preconditions.checkArgument;
+import static io.pinlog.client.Futures.await;
+import static io.pinlog.harness.cluster.Polling.sleepFor;
+
+import io.pinlog.cli.CredentialOptions;
+import io.pinlog.cli.JsonOutput;
+import io.pinlog.client.PinlogClient;
+import io.pinlog.harness.load.ClusterAudit;
+import io.pinlog.harness.load.LoadGenerator;
+import io.pinlog.harness.load.Violations;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** One of several independent processes that together load and audit a cluster. */
+@Command(
+    name = "shard",
+    description = {
+      "Generate and audit one share of the load, on streams of its own.",
+      "The counter example must be deployed. SIGTERM ends the load and starts the audit."
+    })
+final class ShardCommand implements Callable<Integer> {
+  private static final Logger LOG = LoggerFactory.getLogger(ShardCommand.class);
+
+  /** The audit's record of a request, and a margin for the garbage collector. */
+  private static final int HEAP_BYTES_PER_REQUEST = 64;
+
+  @Option(names = "--address", required = true, paramLabel = "HOST:PORT")
+  private String address = "";
+
+  @Option(names = "--run", required = true, description = "A new name that all shards share.")
+  private String runName = "";
+
+  @Option(names = "--index", required = true, description = "From 0 to --count minus 1.")
+  private int shardIndex;
+
+  @Option(names = "--count", required = true, description = "The number of shards.")
+  private int shardCount;
+
+  @Option(names = "--output-dir", required = true, description = "Receives the result file.")
+  private Path outputDirectory = Path.of("");
+
+  @Option(names = "--seconds", description = "The longest duration of the load.")
+  private int loadSeconds = 3_600;
+
+  @Option(
+      names = "--in-flight",
+      description = "Instead of --rate, keep this many steps in flight, in all shards together.")
+  private int inFlightCount;
+
+  @Option(names = "--seed", description = "Seeds the load.")
+  private long seed = 1;
+
+  @Mixin private UpgradeLoad.Options loadOptions = new UpgradeLoad.Options();
+  @Mixin private CredentialOptions credentials = new CredentialOptions();
+
+  private volatile boolean stopRequested;
+
+  @Override
+  public Integer call() throws IOException {
+    checkArgument(
+        shardIndex >= 0 && shardIndex < shardCount,
+        "Expected an --index from 0 to %s, found %s",
+        shardCount - 1,
+        shardIndex);
+    checkArgument(
+        loadOptions.streamCount >= shardCount && loadOptions.rate > 0,
+        "Expected at least %s --streams and a positive --rate, found %s and %s",
+        shardCount,
+        loadOptions.streamCount,
+        loadOptions.rate);
+    Path path =
+        Files.createDirectories(outputDirectory)
+            .resolve(runName + "-" + shardIndex + ShardFile.SUFFIX);
+    ShardFile file = new ShardFile(Files.createFile(path));
+    CompletableFuture<Integer> exitCode = new CompletableFuture<>();
+    Runtime.getRuntime()
+        .addShutdownHook(
+            new Thread(
+                () -> {
+                  stopRequested = true;
+                  Runtime.getRuntime().halt(exitCode.join());
+                }));
+    try (PinlogClient client =
+        PinlogClient.newBuilder(address)
+            .setCredentials(credentials.loadCredentials())
+            .setRequestTimeout(UpgradeLoad.REQUEST_TIMEOUT)
+            .setIoThreadCount(Math.ceilDiv(Runtime.getRuntime().availableProcessors(), 2))
+            .build()) {
+      ShardFile.Summary summary = runShard(client, file);
+      file.appendLine(summary);
+      JsonOutput.printJson(summary);
+      exitCode.complete(summary.violationCount() == 0 ? 0 : 1);
+    } catch (IOException | RuntimeException e) {
+      LOG.error("Shard {} failed", shardIndex, e);
+    } finally {
+      exitCode.complete(1);
+    }
+    return exitCode.join();
+  }
+
+  private ShardFile.Summary runShard(PinlogClient client, ShardFile file) throws IOException {
+    int streamCount = (loadOptions.streamCount + shardIndex) / shardCount;
+    file.appendLine(
+        new ShardFile.Header(
+            runName,
+            shardIndex,
+            shardCount,
+            streamCount,
+            await(client.getClusterMap()).getNodesCount()));
+    long initialStaleCount = shardIndex == 0 ? ClusterAudit.countStaleAppends(client) : 0;
+    Violations violations = new Violations();
+    LOG.info("Creating {} workflows", streamCount);
+    UpgradeLoad load =
+        new UpgradeLoad(
+            client,
+            runName + "-" + shardIndex,
+            streamCount,
+            loadOptions.probedStreamCount,
+            seed + ((long) shardIndex << Integer.SIZE),
+            violations);
+    LOG.info("The load is running");
+    long staleProbeCount = recordLoad(load, file, violations);
+    LOG.info("Auditing");
+    CompletableFuture<Long> staleCount =
+        shardIndex > 0
+            ? CompletableFuture.completedFuture(0L)
+            : CompletableFuture.supplyAsync(
+                () -> {
+                  ClusterAudit.replayAllStreams(client, violations);
+                  return ClusterAudit.countStaleAppends(client) - initialStaleCount;
+                },
+                Thread::startVirtualThread);
+    long acknowledgedCount = load.auditHistories();
+    long staleAppendCount = await(staleCount);
+    return new ShardFile.Summary(
+        acknowledgedCount,
+        violations.getTotalCount(),
+        violations.getDescriptions(),
+        staleProbeCount,
+        staleAppendCount);
+  }
+
+  /** Runs and stops the load, and returns the count of refused stale probes. */
+  private long recordLoad(UpgradeLoad load, ShardFile file, Violations violations)
+      throws IOException {
+    LoadGenerator generator = load.getGenerator();
+    LoadGenerator.Measurement measurement = generator.startMeasurement();
+    if (inFlightCount > 0) {
+      generator.startClosedLoop(Math.ceilDiv(inFlightCount, shardCount));
+    } else {
+      generator.startOpenLoop((double) loadOptions.rate / shardCount);
+    }
+    long maxRequestCount = Runtime.getRuntime().maxMemory() / HEAP_BYTES_PER_REQUEST;
+    long second = Instant.now().getEpochSecond();
+    for (long endSecond = second + loadSeconds; second < endSecond && !stopRequested; second++) {
+      sleepFor(Duration.between(Instant.now(), Instant.ofEpochSecond(second + 1)));
+      ShardFile.Interval interval =
+          ShardFile.Interval.fromHistogram(second, measurement.drainHistogram());
+      file.appendLine(interval);
+      LOG.info(
+          "{}/s, p99 {} ms, max {} ms, {} violations",
+          interval.count(),
+          interval.p99Ms(),
+          interval.maxMs(),
+          violations.getTotalCount());
+      if (measurement.getCount() > maxRequestCount) {
+        LOG.warn("Ending the load: the heap holds the records of {} requests", maxRequestCount);
+        stopRequested = true;
+      }
+    }
+    long staleProbeCount = load.stopLoad();
+    file.appendLine(ShardFile.Interval.fromHistogram(second, measurement.drainHistogram()));
+    return staleProbeCount;
+  }
+}

@@ -1,0 +1,74 @@
+package io.pinlog.benchmarks.upgrade;
+
+import io.pinlog.client.PinlogClient;
+import io.pinlog.harness.load.CounterWorkload;
+import io.pinlog.harness.load.LoadGenerator;
+import io.pinlog.harness.load.StoreHistoryReader;
+import io.pinlog.harness.load.Violations;
+import java.time.Duration;
+import java.util.stream.IntStream;
+import picocli.CommandLine.Option;
+
+/** The audited load of one process: counter workflows, and a {@link StaleOwner} of some of them. */
+final class UpgradeLoad {
+  /** Longer than any fault and its recovery, so a request that still fails is a violation. */
+  static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(150);
+
+  /** The options that the scenario and its shards share. */
+  static final class Options {
+    @Option(names = "--streams", description = "Open workflows, in all shards together.")
+    int streamCount = 100_000;
+
+    @Option(names = "--rate", description = "Steps per second, in all shards together.")
+    int rate = 3_000;
+
+    @Option(
+        names = "--probed-streams",
+        description = "Streams per process with a stale owner. Use 0 for a secured cluster.")
+    int probedStreamCount = 1_000;
+  }
+
+  private final PinlogClient client;
+  private final Violations violations;
+  private final LoadGenerator generator;
+  private final StaleOwner staleOwner;
+
+  /** Creates {@code streamCount} workflows, of which one in 100 starts with 20 records. */
+  UpgradeLoad(
+      PinlogClient client,
+      String keyPrefix,
+      int streamCount,
+      int probedStreamCount,
+      long seed,
+      Violations violations) {
+    this.client = client;
+    this.violations = violations;
+    CounterWorkload workload = new CounterWorkload(client, keyPrefix, streamCount, seed);
+    generator = new LoadGenerator(workload, seed, violations);
+    generator.preloadStreams(index -> index % 100 == 99 ? 20 : 1);
+    // The least busy streams, whose position rarely changes during a probe.
+    staleOwner =
+        new StaleOwner(
+            client,
+            IntStream.range(Math.max(0, streamCount - probedStreamCount), streamCount)
+                .mapToObj(workload::getStreamId)
+                .toList(),
+            violations);
+  }
+
+  LoadGenerator getGenerator() {
+    return generator;
+  }
+
+  /** Waits for the writes in flight, and returns how many of the stale owner's were refused. */
+  long stopLoad() {
+    generator.stopLoad();
+    staleOwner.close();
+    return staleOwner.getRefusedCount();
+  }
+
+  /** Checks every record of this load's streams, and returns the count of acknowledged writes. */
+  long auditHistories() {
+    return generator.auditHistories(new StoreHistoryReader(client));
+  }
+}
