@@ -29,7 +29,6 @@ final class UpgradeLoad {
   }
 
   private final PinlogClient client;
-  private final Violations violations;
   private final LoadGenerator generator;
   private final StaleOwner staleOwner;
 
@@ -42,7 +41,6 @@ final class UpgradeLoad {
       long seed,
       Violations violations) {
     this.client = client;
-    this.violations = violations;
     CounterWorkload workload = new CounterWorkload(client, keyPrefix, streamCount, seed);
     generator = new LoadGenerator(workload, seed, violations);
     generator.preloadStreams(index -> index % 100 == 99 ? 20 : 1);

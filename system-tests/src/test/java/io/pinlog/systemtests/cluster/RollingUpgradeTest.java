@@ -76,16 +76,17 @@ final class RollingUpgradeTest {
       assertThat(hashFiles(node.getDataDirectory())).isEqualTo(hashes);
 
       // Neither an old nor an empty directory has the new level, so the node learns it from a peer.
-DiskFaults.restoreCopy(node);
-assertOldBuildStops(node);
-// The node's map reaches the new level before its replicas have applied the entries of the old.
-node.setBuildDirectory(nextBuild);
-node.start();
-assertReplicasAreEqual();
-node.kill();
-DiskFaults.wipeDirectory(node);
-assertOldBuildStops(node);
-load.assertNoViolations();
+      DiskFaults.restoreCopy(node);
+      assertOldBuildStops(node);
+      // The node's map reaches the new level before its replicas have applied the entries of the
+      // old.
+      node.setBuildDirectory(nextBuild);
+      node.start();
+      assertReplicasAreEqual();
+      node.kill();
+      DiskFaults.wipeDirectory(node);
+      assertOldBuildStops(node);
+      load.assertNoViolations();
     }
   }
 
