@@ -4,6 +4,7 @@ import io.pinlog.api.v1.ClusterMap;
 import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.api.v1.GroupInfo;
 import io.pinlog.api.v1.NodeInfo;
+import io.pinlog.api.v1.PlacementSettings;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Optional;
@@ -11,7 +12,20 @@ import java.util.stream.Stream;
 
 /** Lookups in a cluster map. */
 public final class ClusterMaps {
+  private static final PlacementSettings DEFAULT_SETTINGS =
+      PlacementSettings.newBuilder()
+          .setRebalancing(true)
+          .setRepairDelaySeconds(600)
+          .setMoveMibPerSecond(32)
+          .setPartitionCount(0)
+          .build();
+
   private ClusterMaps() {}
+
+  /** Returns the map's settings, with the default for each absent one. */
+  public static PlacementSettings resolveSettings(ClusterMap map) {
+    return DEFAULT_SETTINGS.toBuilder().mergeFrom(map.getSettings()).build();
+  }
 
   public static String formatNodeId(long nodeId) {
     return HexFormat.of().toHexDigits(nodeId);
@@ -50,7 +64,10 @@ public final class ClusterMaps {
   /** Returns the groups in which the node has an assigned or a retiring replica. */
   public static List<GroupInfo> listHostedGroups(ClusterMap map, long nodeId) {
     return map.getGroupsList().stream()
-        .filter(group -> listHostIds(group).contains(nodeId))
+        .filter(
+            group ->
+                group.getReplicaNodeIdsList().contains(nodeId)
+                    || group.getRetiringNodeIdsList().contains(nodeId))
         .toList();
   }
 }

@@ -12,11 +12,13 @@ import io.pinlog.api.v1.Empty;
 import io.pinlog.api.v1.GroupInfo;
 import io.pinlog.api.v1.InitializeCluster;
 import io.pinlog.api.v1.NodeStatus;
+import io.pinlog.api.v1.PlacementSettings;
 import io.pinlog.api.v1.RemoveNode;
 import io.pinlog.api.v1.Request;
 import io.pinlog.api.v1.Response;
 import io.pinlog.api.v1.ScrubReport;
 import io.pinlog.api.v1.ScrubRequest;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -40,12 +42,15 @@ public final class ClusterClient {
    */
   public CompletableFuture<ClusterMap> initializeCluster(
       int replicationFactor, int partitionCount) {
-    return execute(
-            ClusterRequest.newBuilder()
-                .setInitializeCluster(
-                    InitializeCluster.newBuilder()
-                        .setReplicationFactor(replicationFactor)
-                        .setPartitionCount(partitionCount)))
+    return initializeCluster(
+        InitializeCluster.newBuilder()
+            .setReplicationFactor(replicationFactor)
+            .setPartitionCount(partitionCount)
+            .build());
+  }
+
+  public CompletableFuture<ClusterMap> initializeCluster(InitializeCluster parameters) {
+    return execute(ClusterRequest.newBuilder().setInitializeCluster(parameters))
         .thenApply(ClusterResponse::getClusterMap);
   }
 
@@ -89,9 +94,19 @@ public final class ClusterClient {
 
   /** Starts or cancels a drain. Leaderships and replicas move after the future completes. */
   public CompletableFuture<ClusterMap> setDraining(long nodeId, boolean draining) {
+    return setDraining(List.of(nodeId), draining);
+  }
+
+  /** Changes all nodes at once, so that none receives the replicas of another. */
+  public CompletableFuture<ClusterMap> setDraining(Collection<Long> nodeIds, boolean draining) {
     return updateMap(
         ClusterMapUpdate.newBuilder()
-            .setDrainNode(DrainNode.newBuilder().setNodeId(nodeId).setCancel(!draining)));
+            .setDrainNode(DrainNode.newBuilder().addAllNodeIds(nodeIds).setCancel(!draining)));
+  }
+
+  /** Replaces the settings that are present in {@code settings}. */
+  public CompletableFuture<ClusterMap> changeSettings(PlacementSettings settings) {
+    return updateMap(ClusterMapUpdate.newBuilder().setChangeSettings(settings));
   }
 
   /** Removes a drained node. Fails with {@code CONFLICT} while it holds a replica. */

@@ -16,6 +16,7 @@ import picocli.CommandLine.Command;
       StopCommand.class,
       InitCommand.class,
       StatusCommand.class,
+      ConfigureCommand.class,
       ScrubCommand.class,
       FinalizeUpgradeCommand.class,
       DrainCommand.class,

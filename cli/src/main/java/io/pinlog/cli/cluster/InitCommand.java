@@ -2,6 +2,7 @@ package io.pinlog.cli.cluster;
 
 import io.pinlog.api.v1.ClusterMap;
 import io.pinlog.api.v1.ClusterStatus;
+import io.pinlog.api.v1.InitializeCluster;
 import io.pinlog.cli.ClientCommand;
 import io.pinlog.client.ClusterClient;
 import io.pinlog.client.Futures;
@@ -16,9 +17,9 @@ import picocli.CommandLine.Option;
 @Command(
     name = "init",
     description =
-        "Create a cluster of the contacted node and the nodes in its --join list. Safe to repeat.")
+        "Create a cluster of the contacted node, its --join list and the nodes that join those. Safe to repeat.")
 public final class InitCommand extends ClientCommand {
-  private static final Duration ELECTION_TIMEOUT = Duration.ofMinutes(3);
+  private static final Duration STARTUP_TIMEOUT = Duration.ofMinutes(3);
 
   @Option(
       names = "--replicas",
@@ -32,11 +33,25 @@ public final class InitCommand extends ClientCommand {
       description = "A power of two. Default: the smallest that is at least twice the node count.")
   private int partitionCount;
 
+  @Option(
+      names = "--nodes",
+      paramLabel = "N",
+      description = "First wait, for up to 3 minutes, until N nodes are running.")
+  private int minNodeCount;
+
   @Override
   protected void runCommand(PinlogClient client) {
     ClusterClient cluster = new ClusterClient(client);
-    ClusterMap map = Futures.await(cluster.initializeCluster(replicationFactor, partitionCount));
-    new StatusPoller(cluster, this::printProgress, ELECTION_TIMEOUT)
+    ClusterMap map =
+        Futures.await(
+            new ClusterClient(minNodeCount > 0 ? client.withTimeout(STARTUP_TIMEOUT) : client)
+                .initializeCluster(
+                    InitializeCluster.newBuilder()
+                        .setReplicationFactor(replicationFactor)
+                        .setPartitionCount(partitionCount)
+                        .setMinNodeCount(minNodeCount)
+                        .build()));
+    new StatusPoller(cluster, this::printProgress, STARTUP_TIMEOUT)
         .waitUntilDone(InitCommand::describePendingElections);
     printResult(
         ApiJson.formatMessage(map),

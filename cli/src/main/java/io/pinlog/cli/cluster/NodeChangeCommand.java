@@ -8,23 +8,30 @@ import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.api.v1.GroupInfo;
 import io.pinlog.api.v1.GroupStatus;
 import io.pinlog.api.v1.NodeInfo;
+import io.pinlog.api.v1.NodeStatus;
 import io.pinlog.cli.ClientCommand;
 import io.pinlog.client.ClusterClient;
 import io.pinlog.client.Futures;
 import io.pinlog.client.PinlogClient;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
-/** A command that takes replicas and leaderships off one node. */
+/** A command that takes replicas and leaderships off nodes. */
 abstract class NodeChangeCommand extends ClientCommand {
   @Parameters(
       paramLabel = "NODE",
-      description = "The node's ID or HOST:PORT, as in `cluster status`.")
-  private String node = "";
+      arity = "1..*",
+      split = ",",
+      description = "Each node's ID or HOST:PORT, as in `cluster status`.")
+  private List<String> nodeNames = new ArrayList<>();
 
   @Option(
       names = "--timeout",
@@ -32,36 +39,69 @@ abstract class NodeChangeCommand extends ClientCommand {
       description = "Stop waiting after this long without progress. Default: ${DEFAULT-VALUE}.")
   private int timeoutSeconds = 3_600;
 
-  protected abstract void changeNode(ClusterClient cluster, ClusterMap map, long nodeId);
+  protected abstract void changeNodes(ClusterClient cluster, ClusterMap map, Set<Long> nodeIds);
 
   @Override
   protected final void runCommand(PinlogClient client) {
     ClusterClient cluster = new ClusterClient(client);
     ClusterMap map = Futures.await(cluster.getClusterMap());
-    changeNode(cluster, map, resolveNodeId(map, node.strip()));
+    Set<Long> nodeIds = new LinkedHashSet<>();
+    nodeNames.forEach(name -> nodeIds.add(resolveNodeId(map, name.strip())));
+    changeNodes(cluster, map, nodeIds);
   }
 
   /**
-   * Waits until the node has given up every replica and leadership that {@code map} takes from it.
+   * Waits until the nodes have given up every replica and leadership that another node can take.
    */
-  protected final void waitForMoves(ClusterClient cluster, ClusterMap map, long nodeId) {
-    new StatusPoller(cluster, this::printProgress, Duration.ofSeconds(timeoutSeconds))
+  protected final ClusterStatus waitForMoves(
+      ClusterClient cluster, ClusterMap map, Set<Long> nodeIds) {
+    return new StatusPoller(cluster, this::printProgress, Duration.ofSeconds(timeoutSeconds))
         .waitUntilDone(
             status ->
                 status.getMapVersion() < map.getVersion()
                     ? Optional.of("map version " + map.getVersion() + " to spread")
-                    : describePendingMoves(status, nodeId));
+                    : describePendingMoves(status, nodeIds));
   }
 
-  private static Optional<String> describePendingMoves(ClusterStatus status, long nodeId) {
-    List<GroupInfo> groups = status.getGroupsList().stream().map(GroupStatus::getGroup).toList();
-    long replicaCount =
-        groups.stream().filter(group -> group.getRetiringNodeIdsList().contains(nodeId)).count();
-    long leaderCount =
-        groups.stream()
-            .filter(
-                group -> group.getLeaderNodeId() == nodeId && group.getReplicaNodeIds(0) != nodeId)
-            .count();
+  protected static List<String> formatNodeIds(Set<Long> nodeIds) {
+    return nodeIds.stream().map(ClusterMaps::formatNodeId).toList();
+  }
+
+  /** Returns one line for each node. */
+  protected static String describeNodes(ClusterMap map, Set<Long> nodeIds, String state) {
+    return nodeIds.stream()
+        .map(id -> "Node %s %s.".formatted(ClusterMaps.describeNode(map, id), state))
+        .collect(Collectors.joining("\n"));
+  }
+
+  private static Optional<String> describePendingMoves(ClusterStatus status, Set<Long> nodeIds) {
+    List<Long> activeIds =
+        status.getNodesList().stream()
+            .map(NodeStatus::getNode)
+            .filter(node -> !node.getDraining())
+            .map(NodeInfo::getNodeId)
+            .toList();
+    for (long nodeId : activeIds) {
+      if (nodeIds.contains(nodeId)) {
+        throw new PinlogException(
+            ErrorCode.CONFLICT,
+            "The drain of node %s was cancelled".formatted(ClusterMaps.formatNodeId(nodeId)));
+      }
+    }
+    long replicaCount = 0;
+    long leaderCount = 0;
+    for (GroupStatus groupStatus : status.getGroupsList()) {
+      GroupInfo group = groupStatus.getGroup();
+      List<Long> movableIds =
+          group.getReplicaNodeIdsList().containsAll(activeIds)
+              ? group.getRetiringNodeIdsList()
+              : ClusterMaps.listHostIds(group);
+      replicaCount += movableIds.stream().filter(nodeIds::contains).count();
+      if (nodeIds.contains(group.getLeaderNodeId())
+          && group.getReplicaNodeIds(0) != group.getLeaderNodeId()) {
+        leaderCount++;
+      }
+    }
     return replicaCount + leaderCount == 0
         ? Optional.empty()
         : Optional.of(

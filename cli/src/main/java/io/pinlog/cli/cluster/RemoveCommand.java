@@ -1,19 +1,25 @@
 package io.pinlog.cli.cluster;
 
+import com.google.common.collect.Iterables;
 import io.pinlog.api.ClusterMaps;
 import io.pinlog.api.PinlogException;
 import io.pinlog.api.v1.ClusterMap;
 import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.client.ClusterClient;
 import io.pinlog.client.Futures;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
 /** {@code pinlog cluster remove}. */
 @Command(
     name = "remove",
-    description = "Drain a node, then remove it from the cluster permanently.")
+    description = "Drain nodes, then remove them from the cluster permanently.")
 public final class RemoveCommand extends NodeChangeCommand {
+  private static final int MAX_CONCURRENT_REMOVALS = 32;
+
   @Option(
       names = "--lost",
       description =
@@ -23,22 +29,29 @@ public final class RemoveCommand extends NodeChangeCommand {
   @Option(names = "--yes", description = "Confirm --lost.")
   private boolean confirmed;
 
-  record RemovalJson(String nodeId, boolean removed) {}
+  record RemovalJson(List<String> nodeIds, boolean removed) {}
 
   @Override
-  protected void changeNode(ClusterClient cluster, ClusterMap map, long nodeId) {
-    String description = ClusterMaps.describeNode(map, nodeId);
+  protected void changeNodes(ClusterClient cluster, ClusterMap map, Set<Long> nodeIds) {
     if (lost) {
-      checkConfirmed(description);
-      waitForMoves(cluster, Futures.await(cluster.removeLostNode(nodeId)), nodeId);
-    } else if (!map.getRemovedNodeIdsList().contains(nodeId)) {
-      checkRemainingNodeCount(map, nodeId);
-      waitForMoves(cluster, Futures.await(cluster.setDraining(nodeId, true)), nodeId);
-      Futures.await(cluster.removeNode(nodeId));
+      checkConfirmed(ClusterMaps.describeNode(map, nodeIds.iterator().next()));
+      ClusterMap updated = map;
+      // One at a time, because each declaration is checked against the earlier ones.
+      for (long nodeId : nodeIds) {
+        updated = Futures.await(cluster.removeLostNode(nodeId));
+      }
+      waitForMoves(cluster, updated, nodeIds);
+    } else {
+      Set<Long> memberIds = new LinkedHashSet<>(nodeIds);
+      map.getRemovedNodeIdsList().forEach(memberIds::remove);
+      checkRemainingNodeCount(map, memberIds);
+      waitForMoves(cluster, Futures.await(cluster.setDraining(memberIds, true)), memberIds);
+      for (List<Long> batch : Iterables.partition(memberIds, MAX_CONCURRENT_REMOVALS)) {
+        batch.stream().map(cluster::removeNode).toList().forEach(Futures::await);
+      }
     }
     printResult(
-        new RemovalJson(ClusterMaps.formatNodeId(nodeId), true),
-        "Node " + description + " is removed.");
+        new RemovalJson(formatNodeIds(nodeIds), true), describeNodes(map, nodeIds, "is removed"));
   }
 
   private void checkConfirmed(String description) {
@@ -51,20 +64,22 @@ public final class RemoveCommand extends NodeChangeCommand {
     }
   }
 
-  private static void checkRemainingNodeCount(ClusterMap map, long nodeId) {
+  private static void checkRemainingNodeCount(ClusterMap map, Set<Long> nodeIds) {
     long remainingCount =
         map.getNodesList().stream()
-            .filter(node -> node.getNodeId() != nodeId && !node.getDraining())
+            .filter(node -> !nodeIds.contains(node.getNodeId()) && !node.getDraining())
             .count();
-    if (remainingCount < map.getReplicationFactor()
-        && !ClusterMaps.listHostedGroups(map, nodeId).isEmpty()) {
-      throw new PinlogException(
-          ErrorCode.CONFLICT,
-          "Cannot remove node %s: expected %d other nodes that are not draining, found %d. Add a node first"
-              .formatted(
-                  ClusterMaps.describeNode(map, nodeId),
-                  map.getReplicationFactor(),
-                  remainingCount));
+    for (long nodeId : nodeIds) {
+      if (remainingCount < map.getReplicationFactor()
+          && !ClusterMaps.listHostedGroups(map, nodeId).isEmpty()) {
+        throw new PinlogException(
+            ErrorCode.CONFLICT,
+            "Cannot remove node %s: expected %d other nodes that are not draining, found %d. Add a node first"
+                .formatted(
+                    ClusterMaps.describeNode(map, nodeId),
+                    map.getReplicationFactor(),
+                    remainingCount));
+      }
     }
   }
 }

@@ -19,6 +19,7 @@ import java.util.function.Function;
 record StatusPoller(
     ClusterClient cluster, Consumer<String> progressListener, Duration progressTimeout) {
   private static final Duration POLL_INTERVAL = Duration.ofMillis(500);
+  private static final Duration POLL_INTERVAL_PER_NODE = Duration.ofMillis(2);
 
   /** Returns the first status for which {@code pendingWork} describes nothing. */
   ClusterStatus waitUntilDone(Function<ClusterStatus, Optional<String>> pendingWork) {
@@ -40,7 +41,8 @@ record StatusPoller(
             "Waited %d s for %s. The cluster keeps trying; see `pinlog cluster status`"
                 .formatted(progressTimeout.toSeconds(), lastDescription));
       }
-      Polling.sleepFor(POLL_INTERVAL);
+      Polling.sleepFor(
+          POLL_INTERVAL.plus(POLL_INTERVAL_PER_NODE.multipliedBy(status.getNodesCount())));
     }
   }
 }

@@ -60,7 +60,9 @@ public final class ClusterHealth {
                     .allMatch(
                         group ->
                             group.getLeaderNodeId() == group.getReplicaNodeIds(0)
-                                && eligibleIds.contains(group.getLeaderNodeId())))
+                                && eligibleIds.contains(group.getLeaderNodeId()))
+                && PlacementPlanner.planUpdates(map, ClusterObservation.createHealthy(map))
+                    .isEmpty())
         .addAllNodes(nodes)
         .addAllGroups(groups)
         .build();

@@ -7,10 +7,13 @@ import io.pinlog.api.PinlogException;
 import io.pinlog.api.Protocol;
 import io.pinlog.api.Slots;
 import io.pinlog.api.v1.ClusterMap;
+import io.pinlog.api.v1.ClusterMapUpdate;
 import io.pinlog.api.v1.ErrorCode;
+import io.pinlog.api.v1.GroupAssignment;
 import io.pinlog.api.v1.GroupInfo;
 import io.pinlog.api.v1.InitializeCluster;
 import io.pinlog.api.v1.NodeInfo;
+import io.pinlog.api.v1.PlacementSettings;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
@@ -41,13 +44,20 @@ public final class InitialPlacement {
   /** The result, including its cluster ID, does not depend on the order of {@code nodes}. */
   public static ClusterMap createMap(Collection<NodeInfo> nodes, InitializeCluster parameters) {
     int replicationFactor = resolveReplicationFactor(parameters.getReplicationFactor());
-    int partitionCount = resolvePartitionCount(parameters.getPartitionCount(), nodes.size());
+    checkPartitionCount(parameters.getPartitionCount(), nodes.size());
+    int defaultCount = computeDefaultPartitionCount(nodes.size());
+    int partitionCount =
+        parameters.getPartitionCount() == 0 ? defaultCount : parameters.getPartitionCount();
     List<NodeInfo> ring = interleaveZones(nodes);
     ClusterMap.Builder map =
         ClusterMap.newBuilder()
             .setVersion(MAP_VERSION)
             .setReplicationFactor(replicationFactor)
             .addAllNodes(ring);
+    if (partitionCount < defaultCount) {
+      // Otherwise the partitions would split at once.
+      map.setSettings(PlacementSettings.newBuilder().setPartitionCount(partitionCount));
+    }
     int slotCount = Slots.COUNT / partitionCount;
     for (int groupId = 0; groupId <= partitionCount; groupId++) {
       GroupInfo.Builder group =
@@ -55,16 +65,41 @@ public final class InitialPlacement {
               .setGroupId(groupId)
               .setPlacementVersion(MAP_VERSION)
               .addAllReplicaNodeIds(
-                  selectReplicas(ring, groupId, Math.min(replicationFactor, ring.size())));
+                  selectReplicas(
+                      ring,
+                      computeStartIndex(groupId, partitionCount + 1, ring.size()),
+                      Math.min(replicationFactor, ring.size())));
       if (groupId != Protocol.METADATA_GROUP_ID) {
         group.setSlots(Slots.createRange((groupId - 1) * slotCount, groupId * slotCount));
       }
       map.addGroups(group);
     }
+    balanceGroups(map);
     return map.setClusterId(
             Hashes.formatHex(
                 Hashes.computeSha256(map.build().toByteArray()).substring(0, CLUSTER_ID_BYTES)))
         .build();
+  }
+
+  /** With unequal zones, the planner would otherwise move replicas right after initialization. */
+  private static void balanceGroups(ClusterMap.Builder map) {
+    ClusterObservation observation = ClusterObservation.createHealthy(map.build());
+    List<GroupAssignment> assignments;
+    do {
+      assignments =
+          PlacementPlanner.planUpdates(map.build(), observation).stream()
+              .filter(ClusterMapUpdate::hasAssignGroup)
+              .map(ClusterMapUpdate::getAssignGroup)
+              .toList();
+      for (GroupAssignment assignment : assignments) {
+        int groupId = assignment.getGroupId();
+        map.setGroups(
+            groupId,
+            map.getGroups(groupId).toBuilder()
+                .clearReplicaNodeIds()
+                .addAllReplicaNodeIds(assignment.getReplicaNodeIdsList()));
+      }
+    } while (!assignments.isEmpty());
   }
 
   /** Spreads the nodes of each zone evenly over the ring. */
@@ -86,6 +121,12 @@ public final class InitialPlacement {
                 .thenComparing(entry -> entry.getKey().getZone()))
         .map(Map.Entry::getKey)
         .toList();
+  }
+
+  /** Spreads the last, incomplete turn over the whole ring, which evens the replica counts. */
+  private static int computeStartIndex(int groupId, int groupCount, int nodeCount) {
+    int turnGroupCount = Math.min(nodeCount, groupCount - groupId / nodeCount * nodeCount);
+    return groupId % nodeCount * nodeCount / turnGroupCount;
   }
 
   /** Walks the ring, and uses a zone again only after a full turn. */
@@ -112,17 +153,19 @@ public final class InitialPlacement {
     return requested == 0 ? DEFAULT_REPLICATION_FACTOR : requested;
   }
 
-  private static int resolvePartitionCount(int requested, int nodeCount) {
-    if (requested == 0) {
-      return Math.min(Slots.COUNT, Integer.highestOneBit(2 * MIN_LEADERS_PER_NODE * nodeCount - 1));
-    }
+  static int computeDefaultPartitionCount(int nodeCount) {
+    return Math.clamp(
+        Integer.highestOneBit(2 * MIN_LEADERS_PER_NODE * nodeCount - 1), 1, Slots.COUNT);
+  }
+
+  /** Accepts 0, which selects the default. */
+  static void checkPartitionCount(int requested, int nodeCount) {
     int maxCount = Math.min(Slots.COUNT, Integer.highestOneBit(MAX_LEADERS_PER_NODE * nodeCount));
-    if (requested < 0 || requested > maxCount || Integer.bitCount(requested) != 1) {
+    if (requested < 0 || requested > maxCount || Integer.bitCount(requested) > 1) {
       throw new PinlogException(
           ErrorCode.INVALID_ARGUMENT,
           "Expected a partition count that is a power of two and at most %d for %d nodes, found %d"
               .formatted(maxCount, nodeCount, requested));
     }
-    return requested;
   }
 }

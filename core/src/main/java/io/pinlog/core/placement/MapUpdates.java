@@ -3,14 +3,17 @@ package io.pinlog.core.placement;
 import static io.pinlog.api.ClusterMaps.describeNode;
 
 import io.pinlog.api.ClusterMaps;
+import io.pinlog.api.MapDeltas;
 import io.pinlog.api.PinlogException;
 import io.pinlog.api.v1.ClusterMap;
 import io.pinlog.api.v1.ClusterMapUpdate;
 import io.pinlog.api.v1.CompleteMove;
 import io.pinlog.api.v1.DrainNode;
 import io.pinlog.api.v1.ErrorCode;
+import io.pinlog.api.v1.GroupAssignment;
 import io.pinlog.api.v1.GroupInfo;
 import io.pinlog.api.v1.NodeInfo;
+import io.pinlog.api.v1.PlacementSettings;
 import io.pinlog.api.v1.RaiseFeatureLevel;
 import io.pinlog.api.v1.RemoveNode;
 import java.util.List;
@@ -19,6 +22,9 @@ import java.util.Optional;
 
 /** The transitions of the cluster map. Each is idempotent. */
 public final class MapUpdates {
+  /** A node's reports can pause for several seconds while it finds another parent. */
+  private static final int MIN_REPAIR_DELAY_SECONDS = 10;
+
   private MapUpdates() {}
 
   /**
@@ -36,10 +42,12 @@ public final class MapUpdates {
       case COMPLETE_MOVE -> completeMove(update.getCompleteMove(), next);
       case SPLIT -> PartitionSplits.applyUpdate(map, update.getSplit(), next);
       case RAISE_FEATURE_LEVEL -> raiseFeatureLevel(update.getRaiseFeatureLevel(), next);
+      case CHANGE_SETTINGS -> changeSettings(map, update.getChangeSettings(), next);
+      case ASSIGN_GROUP -> assignGroup(update.getAssignGroup(), next);
       case CHANGE_NOT_SET -> {}
     }
     ClusterMap updated = next.build();
-    return updated.equals(unchanged) ? map : updated;
+    return updated.equals(unchanged) ? map : MapDeltas.stampChanges(map, updated);
   }
 
   /**
@@ -74,13 +82,18 @@ public final class MapUpdates {
     NodeInfo node =
         joining.toBuilder()
             .setDraining(predecessor.map(NodeInfo::getDraining).orElse(false))
+            .setChangedVersion(predecessor.map(NodeInfo::getChangedVersion).orElse(0L))
             .build();
     if (predecessor.isEmpty()) {
       Optional<String> refusal = findGrowthRefusal(map);
       if (refusal.isPresent()) {
         throw new PinlogException(ErrorCode.CONFLICT, refusal.get());
       }
-      ReplicaAssignment.reassignReplicas(next.addNodes(node), Map.of());
+      next.addNodes(node);
+      if (map.getGroupsList().stream()
+          .anyMatch(group -> group.getReplicaNodeIdsCount() < map.getReplicationFactor())) {
+        ReplicaAssignment.reassignReplicas(next, Map.of());
+      }
       return;
     }
     next.setNodes(map.getNodesList().indexOf(predecessor.get()), node);
@@ -96,12 +109,12 @@ public final class MapUpdates {
   }
 
   private static void drainNode(ClusterMap map, DrainNode drain, ClusterMap.Builder next) {
-    NodeInfo node = ClusterMaps.requireNode(map, drain.getNodeId());
-    if (node.getDraining() == drain.getCancel()) {
+    for (long nodeId : drain.getNodeIdsList()) {
+      NodeInfo node = ClusterMaps.requireNode(map, nodeId);
       next.setNodes(
           map.getNodesList().indexOf(node), node.toBuilder().setDraining(!drain.getCancel()));
-      ReplicaAssignment.reassignReplicas(next, Map.of());
     }
+    ReplicaAssignment.reassignReplicas(next, Map.of());
   }
 
   private static void removeNode(ClusterMap map, RemoveNode removal, ClusterMap.Builder next) {
@@ -123,6 +136,37 @@ public final class MapUpdates {
     ClusterMaps.findNode(map, nodeId)
         .ifPresent(node -> next.removeNodes(map.getNodesList().indexOf(node)));
     ReplicaAssignment.reassignReplicas(next.addRemovedNodeIds(nodeId), Map.of());
+  }
+
+  private static void changeSettings(
+      ClusterMap map, PlacementSettings settings, ClusterMap.Builder next) {
+    int delaySeconds = settings.getRepairDelaySeconds();
+    if (delaySeconds != 0 && delaySeconds < MIN_REPAIR_DELAY_SECONDS) {
+      throw new PinlogException(
+          ErrorCode.INVALID_ARGUMENT,
+          "Expected a repair delay of 0 or at least %d s, found %d"
+              .formatted(MIN_REPAIR_DELAY_SECONDS, delaySeconds));
+    }
+    if (settings.hasMoveMibPerSecond() && settings.getMoveMibPerSecond() < 1) {
+      throw new PinlogException(
+          ErrorCode.INVALID_ARGUMENT,
+          "Expected a move rate of at least 1 MiB/s, found " + settings.getMoveMibPerSecond());
+    }
+    InitialPlacement.checkPartitionCount(settings.getPartitionCount(), map.getNodesCount());
+    next.mergeSettings(settings);
+  }
+
+  private static void assignGroup(GroupAssignment assignment, ClusterMap.Builder next) {
+    for (int i = 0; i < next.getGroupsCount(); i++) {
+      GroupInfo group = next.getGroups(i);
+      if (group.getGroupId() == assignment.getGroupId()) {
+        next.setGroups(
+            i,
+            ReplicaAssignment.updateGroup(
+                    group, assignment.getReplicaNodeIdsList(), next.getVersion())
+                .setExtraWeight(assignment.getExtraWeight()));
+      }
+    }
   }
 
   private static void completeMove(CompleteMove move, ClusterMap.Builder next) {

@@ -1,5 +1,7 @@
 package io.pinlog.core.placement;
 
+import static io.pinlog.core.placement.ModelCluster.createMap;
+import static io.pinlog.core.placement.ModelCluster.createNode;
 import static java.util.stream.Collectors.counting;
 import static java.util.stream.Collectors.groupingBy;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -10,18 +12,11 @@ import io.pinlog.api.Slots;
 import io.pinlog.api.v1.ClusterMap;
 import io.pinlog.api.v1.ClusterMapUpdate;
 import io.pinlog.api.v1.CompleteMove;
-import io.pinlog.api.v1.DrainNode;
+import io.pinlog.api.v1.GroupAssignment;
 import io.pinlog.api.v1.GroupInfo;
 import io.pinlog.api.v1.InitializeCluster;
-import io.pinlog.api.v1.NodeInfo;
 import io.pinlog.api.v1.RemoveNode;
-import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
-import java.util.Set;
-import java.util.SplittableRandom;
-import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -42,7 +37,8 @@ final class PlacementTest {
   })
   void initialMapIsBalancedAndZoneAwareWithFewPeers(
       int nodeCount, int zoneCount, int replicationFactor) {
-    ClusterMap map = createMap(nodeCount, zoneCount, replicationFactor);
+    ModelCluster cluster = new ModelCluster(nodeCount, zoneCount, replicationFactor, 1);
+    ClusterMap map = cluster.map;
 
     List<GroupInfo> partitions = map.getGroupsList().subList(1, map.getGroupsCount());
     int nextSlot = 0;
@@ -53,12 +49,15 @@ final class PlacementTest {
     }
     assertThat(nextSlot).isEqualTo(Slots.COUNT);
     assertThat(
-            partitions.stream()
+            map.getGroupsList().stream()
                 .collect(groupingBy(group -> group.getReplicaNodeIds(0), counting()))
                 .values())
         .hasSize(nodeCount)
         .allMatch(leaderCount -> leaderCount >= 2 && leaderCount <= 4);
-    assertReplicasAreSpread(map, Math.min(replicationFactor, nodeCount), zoneCount);
+    cluster.assertReplicasAreSpread();
+    assertThat(cluster.getMaxPeerCount()).isLessThanOrEqualTo(12);
+    cluster.runUntilSettled();
+    assertThat(cluster.map).isSameAs(map);
   }
 
   @Test
@@ -88,16 +87,11 @@ final class PlacementTest {
 
   @Test
   void drainsKeepZonesAndPeerCounts() {
-    ClusterMap map = createMap(120, 3, 3);
-    for (long nodeId : new SplittableRandom(1).longs(1, 121).distinct().limit(30).toArray()) {
-      map =
-          applyTwice(
-              map,
-              ClusterMapUpdate.newBuilder().setDrainNode(DrainNode.newBuilder().setNodeId(nodeId)));
-
-      assertThat(map.getGroupsList())
-          .noneMatch(group -> group.getReplicaNodeIdsList().contains(nodeId));
-      assertReplicasAreSpread(map, 3, 3);
+    ModelCluster cluster = new ModelCluster(120, 3, 3, 1);
+    for (int nodeCount = 119; nodeCount >= 90; nodeCount--) {
+      cluster.shrinkTo(nodeCount);
+      cluster.assertReplicasAreSpread();
+      assertThat(cluster.getMaxPeerCount()).isLessThanOrEqualTo(12);
     }
   }
 
@@ -123,7 +117,9 @@ final class PlacementTest {
     ClusterMap map =
         applyTwice(
             createMap(4, 1, 3),
-            ClusterMapUpdate.newBuilder().setDrainNode(DrainNode.newBuilder().setNodeId(1)));
+            ClusterMapUpdate.newBuilder()
+                .setAssignGroup(
+                    GroupAssignment.newBuilder().addAllReplicaNodeIds(List.of(2L, 3L, 4L))));
     CompleteMove.Builder move = CompleteMove.newBuilder().setGroupId(0);
 
     assertThat(
@@ -168,32 +164,5 @@ final class PlacementTest {
     ClusterMap updated = MapUpdates.applyUpdate(map, update.build());
     assertThat(MapUpdates.applyUpdate(updated, update.build())).isEqualTo(updated);
     return updated;
-  }
-
-  private static void assertReplicasAreSpread(ClusterMap map, int replicaCount, int zoneCount) {
-    Map<Long, Set<Long>> peerIds = new HashMap<>();
-    for (GroupInfo group : map.getGroupsList()) {
-      List<Long> nodeIds = group.getReplicaNodeIdsList();
-      assertThat(nodeIds).hasSize(replicaCount).doesNotHaveDuplicates();
-      assertThat(nodeIds.stream().collect(groupingBy(id -> id % zoneCount, counting())).values())
-          .allMatch(count -> count <= Math.ceilDiv(replicaCount, zoneCount));
-      nodeIds.forEach(id -> peerIds.computeIfAbsent(id, _ -> new HashSet<>()).addAll(nodeIds));
-    }
-    assertThat(peerIds.values().stream().mapToInt(ids -> ids.size() - 1).max().orElseThrow())
-        .isLessThanOrEqualTo(12);
-  }
-
-  private static ClusterMap createMap(int nodeCount, int zoneCount, int replicationFactor) {
-    return InitialPlacement.createMap(
-        LongStream.rangeClosed(1, nodeCount).mapToObj(id -> createNode(id, zoneCount)).toList(),
-        InitializeCluster.newBuilder().setReplicationFactor(replicationFactor).build());
-  }
-
-  private static NodeInfo createNode(long nodeId, int zoneCount) {
-    return NodeInfo.newBuilder()
-        .setNodeId(nodeId)
-        .setAddress("127.0.0.1:" + (10_000 + nodeId))
-        .setZone("zone-" + nodeId % zoneCount)
-        .build();
   }
 }

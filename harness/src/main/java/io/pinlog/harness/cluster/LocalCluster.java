@@ -20,6 +20,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.function.BooleanSupplier;
@@ -44,7 +45,7 @@ public final class LocalCluster implements AutoCloseable {
   private LocalCluster(Path directory, List<LocalNode> nodes, Credentials credentials) {
     this.credentials = credentials;
     this.directory = directory;
-    this.nodes = nodes;
+    this.nodes = new CopyOnWriteArrayList<>(nodes);
   }
 
   /** Creates a cluster, or restarts the one in the directory, and returns when it is ready. */
@@ -98,7 +99,34 @@ public final class LocalCluster implements AutoCloseable {
   }
 
   public List<LocalNode> getNodes() {
-    return nodes;
+    return List.copyOf(nodes);
+  }
+
+  /**
+   * Starts a node with the first node's options and seeds, on a free port and without a proxy. Does
+   * not wait for it to join.
+   */
+  public LocalNode addNode() {
+    LocalNode node =
+        nodes
+            .getFirst()
+            .createCopy(
+                HOST + ":" + FreePorts.reservePort(),
+                directory.resolve("node-" + (nodes.size() + 1)));
+    nodes.add(node);
+    node.start();
+    return node;
+  }
+
+  /** Waits until the cluster has {@code nodeCount} members, and then until it is healthy. */
+  public void waitForNodeCount(int nodeCount) {
+    try (PinlogClient client = connectClient()) {
+      waitForNodes(
+          nodes.stream().filter(LocalNode::isRunning).toList(),
+          "join",
+          () -> await(new ClusterClient(client).getClusterMap()).getNodesCount() == nodeCount);
+    }
+    waitUntilHealthy();
   }
 
   public LocalNode getNode(int index) {

@@ -39,6 +39,15 @@ public final class LocalNode {
     this.environment = Map.copyOf(environment);
   }
 
+  /** Returns a stopped node with the same command, except for its address and directory. */
+  LocalNode createCopy(String newAddress, Path newDataDirectory) {
+    List<String> newCommand = new ArrayList<>(command);
+    newCommand.set(command.indexOf("--data-dir") + 1, newDataDirectory.toString());
+    newCommand.set(command.indexOf("--listen") + 1, newAddress);
+    newCommand.set(command.indexOf("--advertise") + 1, newAddress);
+    return new LocalNode(newAddress, newDataDirectory, newCommand, environment);
+  }
+
   public String getAddress() {
     return address;
   }

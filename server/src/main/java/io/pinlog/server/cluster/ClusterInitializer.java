@@ -3,36 +3,46 @@ package io.pinlog.server.cluster;
 import io.pinlog.api.PinlogException;
 import io.pinlog.api.v1.ClusterMap;
 import io.pinlog.api.v1.ControlRequest;
+import io.pinlog.api.v1.Empty;
 import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.api.v1.InitializeCluster;
 import io.pinlog.api.v1.NodeInfo;
 import io.pinlog.api.v1.NodeStatus;
+import io.pinlog.client.Futures;
 import io.pinlog.core.placement.InitialPlacement;
 import io.pinlog.core.placement.UpgradePlanner;
 import io.pinlog.server.transport.ControlClient;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.NavigableMap;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 
 /**
- * Creates a cluster of this node and its seed nodes.
+ * Creates a cluster of this node, its seed nodes, and the nodes that wait at any of them.
  *
- * <p>The node with the lowest ID keeps the first map that it is offered, and only that map goes to
- * the others. Concurrent and repeated attempts therefore agree. After a crash at any later point,
- * the remaining nodes fetch the map from their seeds.
+ * <p>Among this node and its seeds, the lowest ID keeps the first map that it is offered, and only
+ * that map goes to the others. Concurrent and repeated attempts therefore agree. After a crash at
+ * any later point, the remaining nodes fetch the map from their seeds.
  */
 final class ClusterInitializer {
-  private static final Duration INSTALL_TIMEOUT = Duration.ofSeconds(5);
+  private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(5);
 
   private final Membership membership;
   private final ControlClient control;
   private final MapService maps;
   private final StatusReporter statuses;
+  private final WaitingNodes waitingNodes;
 
   ClusterInitializer(
-      Membership membership, ControlClient control, MapService maps, StatusReporter statuses) {
+      Membership membership,
+      ControlClient control,
+      MapService maps,
+      StatusReporter statuses,
+      WaitingNodes waitingNodes) {
+    this.waitingNodes = waitingNodes;
     this.membership = membership;
     this.control = control;
     this.maps = maps;
@@ -45,7 +55,7 @@ final class ClusterInitializer {
       obtainMap(parameters);
       ControlRequest.Builder install =
           ControlRequest.newBuilder().setInstallMap(membership.requireMap());
-      control.sendToAll(membership.getMap().getNodesList(), install, INSTALL_TIMEOUT);
+      control.sendToAll(membership.getMap().getNodesList(), install, REQUEST_TIMEOUT);
     }
     ClusterMap map = membership.requireMap();
     checkParameter(
@@ -59,7 +69,7 @@ final class ClusterInitializer {
     List<NodeStatus> seeds = statuses.fetchNodeStatuses(membership.getSeedNodes());
     for (NodeStatus seed : seeds) {
       if (!seed.getClusterId().isEmpty()) {
-        maps.requestMap(seed.getNode(), ControlRequest.newBuilder().setGetMapAfterVersion(0));
+        maps.fetchMap(seed.getNode());
         return;
       }
     }
@@ -73,16 +83,50 @@ final class ClusterInitializer {
       }
       nodes.put(seed.getNode().getNodeId(), seed.getNode());
     }
-    int featureLevel =
-        UpgradePlanner.selectInitialLevel(
-            Stream.concat(Stream.of(statuses.createNodeStatus()), seeds.stream()).toList());
+    NodeInfo arbiter = nodes.sequencedValues().getFirst();
+    List<NodeInfo> candidates = listWaitingNodes(nodes.keySet());
+    // The first check spares the waiting nodes a request in each attempt.
+    checkNodeCount(parameters, nodes.size() + candidates.size());
+    List<NodeStatus> members = new ArrayList<>(seeds);
+    members.add(statuses.createNodeStatus());
+    for (NodeStatus status : statuses.fetchNodeStatuses(candidates)) {
+      if (status.getReachable() && status.getClusterId().isEmpty()) {
+        members.add(status);
+        nodes.put(status.getNode().getNodeId(), status.getNode());
+      }
+    }
+    checkNodeCount(parameters, nodes.size());
+    int featureLevel = UpgradePlanner.selectInitialLevel(members);
     ClusterMap proposal =
         InitialPlacement.createMap(nodes.values(), parameters).toBuilder()
             .setFeatureLevel(featureLevel)
             .setRequiredFeatureLevel(featureLevel)
             .build();
-    maps.requestMap(
-        nodes.sequencedValues().getFirst(), ControlRequest.newBuilder().setInstallMap(proposal));
+    Futures.await(
+        control.sendRequest(
+            arbiter, ControlRequest.newBuilder().setInstallMap(proposal), REQUEST_TIMEOUT));
+    maps.fetchMap(arbiter);
+  }
+
+  private List<NodeInfo> listWaitingNodes(Set<Long> seedIds) {
+    ControlRequest.Builder request =
+        ControlRequest.newBuilder().setListWaitingNodes(Empty.getDefaultInstance());
+    return Stream.concat(
+            waitingNodes.listNodes().stream(),
+            control.sendToAll(membership.getSeedNodes(), request, REQUEST_TIMEOUT).stream()
+                .flatMap(response -> response.getWaitingNodes().getNodesList().stream()))
+        .filter(node -> !seedIds.contains(node.getNodeId()))
+        .distinct()
+        .toList();
+  }
+
+  private static void checkNodeCount(InitializeCluster parameters, int nodeCount) {
+    if (nodeCount < parameters.getMinNodeCount()) {
+      throw new PinlogException(
+          ErrorCode.UNAVAILABLE,
+          "Initialization expected %d running nodes, found %d"
+              .formatted(parameters.getMinNodeCount(), nodeCount));
+    }
   }
 
   private static void checkParameter(ClusterMap map, String name, int requested, int actual) {

@@ -1,6 +1,7 @@
 package io.pinlog.server.cluster;
 
 import io.pinlog.api.ClusterMaps;
+import io.pinlog.api.MapDeltas;
 import io.pinlog.api.PinlogException;
 import io.pinlog.api.v1.ClusterMap;
 import io.pinlog.api.v1.ClusterMapUpdate;
@@ -10,9 +11,11 @@ import io.pinlog.api.v1.ControlRequest;
 import io.pinlog.api.v1.ControlResponse;
 import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.api.v1.GroupInfo;
+import io.pinlog.api.v1.MapVersion;
 import io.pinlog.api.v1.NodeStatus;
 import io.pinlog.api.v1.RaiseFeatureLevel;
 import io.pinlog.api.v1.Response;
+import io.pinlog.api.v1.WaitingNodeList;
 import io.pinlog.core.placement.UpgradePlanner;
 import io.pinlog.server.scrub.ScrubService;
 import io.pinlog.server.transport.ControlClient;
@@ -36,6 +39,7 @@ final class ControlPlane {
   private final MapService maps;
   private final StatusReporter statuses;
   private final ClusterInitializer initializer;
+  private final WaitingNodes waitingNodes = new WaitingNodes();
   private final ScrubService scrubs;
   private final Executor executor;
 
@@ -50,7 +54,7 @@ final class ControlPlane {
     this.control = control;
     this.maps = maps;
     this.statuses = statuses;
-    this.initializer = new ClusterInitializer(membership, control, maps, statuses);
+    this.initializer = new ClusterInitializer(membership, control, maps, statuses, waitingNodes);
     this.scrubs = scrubs;
     this.executor = executor;
   }
@@ -65,8 +69,17 @@ final class ControlPlane {
   }
 
   CompletableFuture<ControlResponse> handleControlRequest(ControlRequest request) {
-    boolean blocking = !request.hasGetMapAfterVersion() && !request.hasGetNodeStatus();
-    return runOperation(blocking, () -> executeControlRequest(request).build())
+    CompletableFuture<ControlResponse.Builder> response =
+        switch (request.getOperationCase()) {
+          case EXECUTE_UPDATE ->
+              maps.executeUpdate(request.getExecuteUpdate())
+                  .thenApply(map -> createMapResponse(map, request));
+          case GET_NODE_STATUS, GET_MAP, ANNOUNCE_NODE ->
+              runOperation(/* blocking= */ false, () -> executeControlRequest(request));
+          default -> runOperation(/* blocking= */ true, () -> executeControlRequest(request));
+        };
+    return response
+        .thenApply(ControlResponse.Builder::build)
         .exceptionally(ControlClient::createFailureResponse);
   }
 
@@ -74,8 +87,11 @@ final class ControlPlane {
     ClusterResponse.Builder response = ClusterResponse.newBuilder();
     return switch (request.getOperationCase()) {
       case GET_CLUSTER_MAP -> {
-        membership.requireMap();
-        yield response.setClusterMap(statuses.createMapWithLeaders());
+        ClusterMap map = membership.requireMap();
+        MapVersion cached = request.getCachedMap();
+        yield cached.getClusterId().equals(map.getClusterId())
+            ? response.setMapDelta(MapDeltas.createDelta(map, cached.getVersion()))
+            : response.setClusterMap(statuses.createMapWithLeaders());
       }
       case INITIALIZE_CLUSTER ->
           response.setClusterMap(initializer.initializeCluster(request.getInitializeCluster()));
@@ -83,6 +99,7 @@ final class ControlPlane {
       case GET_NODE_STATUS -> response.setNodeStatus(statuses.createNodeStatus());
       case UPDATE_MAP -> {
         if (request.getUpdateMap().hasJoinNode()
+            || request.getUpdateMap().hasAssignGroup()
             || request.getUpdateMap().hasCompleteMove()
             || request.getUpdateMap().hasRaiseFeatureLevel()) {
           throw new PinlogException(
@@ -102,22 +119,26 @@ final class ControlPlane {
     ControlResponse.Builder response = ControlResponse.newBuilder();
     return switch (request.getOperationCase()) {
       case GET_NODE_STATUS -> response.setNodeStatus(statuses.createNodeStatus());
-      case GET_MAP_AFTER_VERSION ->
-          membership.getMap().getVersion() > request.getGetMapAfterVersion()
-              ? response.setClusterMap(membership.getMap())
-              : response;
+      case GET_MAP -> createMapResponse(membership.getMap(), request);
+      case ANNOUNCE_NODE ->
+          membership.isInitialized()
+              ? createMapResponse(membership.getMap(), request)
+              : response.setWaitingNodeCount(waitingNodes.addNode(request.getAnnounceNode()));
+      case LIST_WAITING_NODES ->
+          response.setWaitingNodes(
+              WaitingNodeList.newBuilder().addAllNodes(waitingNodes.listNodes()));
       case INSTALL_MAP -> {
         membership.adoptMap(request.getInstallMap());
-        yield response.setClusterMap(membership.getMap());
+        yield response;
       }
-      case EXECUTE_UPDATE -> response.setClusterMap(maps.executeUpdate(request.getExecuteUpdate()));
+      case RELAY -> response.setRelay(control.relayRequest(request.getRelay()));
       case SCRUB_REPLICA ->
           response.setScrubReplica(scrubs.handleReplicaRequest(request.getScrubReplica()));
       case RECORD_LOST_NODE -> {
         membership.recordLostNode(request.getRecordLostNode());
         yield response;
       }
-      case OPERATION_NOT_SET -> throw createUnknownOperationError();
+      case EXECUTE_UPDATE, OPERATION_NOT_SET -> throw createUnknownOperationError();
     };
   }
 
@@ -133,6 +154,11 @@ final class ControlPlane {
           maps.forwardUpdate(
               ClusterMapUpdate.newBuilder().setRaiseFeatureLevel(step.get()).build());
     }
+  }
+
+  private static ControlResponse.Builder createMapResponse(ClusterMap map, ControlRequest request) {
+    return ControlResponse.newBuilder()
+        .setMapDelta(MapDeltas.createDelta(map, request.getCachedMapVersion()));
   }
 
   /** A node that is down now learns the declaration from its peers' heartbeats. */

@@ -6,15 +6,11 @@ import io.pinlog.api.Protocol;
 import io.pinlog.api.v1.ClusterMap;
 import io.pinlog.api.v1.ClusterMapUpdate;
 import io.pinlog.api.v1.ControlRequest;
+import io.pinlog.api.v1.ControlResponse;
 import io.pinlog.api.v1.Empty;
 import io.pinlog.api.v1.ErrorCode;
-import io.pinlog.api.v1.MetadataEntry;
 import io.pinlog.api.v1.NodeInfo;
-import io.pinlog.api.v1.Request;
-import io.pinlog.api.v1.Response;
 import io.pinlog.client.Futures;
-import io.pinlog.client.MetadataClient;
-import io.pinlog.core.history.StoredMessages;
 import io.pinlog.core.placement.MapUpdates;
 import io.pinlog.server.transport.ControlClient;
 import java.time.Duration;
@@ -24,22 +20,21 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 
 /**
- * Reads and changes the authoritative cluster map, which is one key of the metadata group. Each
- * result is adopted as the node's map. Thread-safe; every method blocks.
+ * Reads and changes the cluster map through the metadata leader. Each result is adopted as the
+ * node's map. Thread-safe; a method blocks unless it returns a future.
  */
 final class MapService {
-  /** Absent until the first change: the initial map is distributed by initialization. */
-  private static final String MAP_KEY = GroupRuntime.RESERVED_KEY_PREFIX + "map";
-
   private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(3);
   private static final Duration JOIN_PROBE_TIMEOUT = Duration.ofSeconds(2);
 
   private final Membership membership;
   private final GroupTable groups;
   private final ControlClient control;
-  private final MetadataClient metadata = new MetadataClient(this::executeOnLocalReplica);
+  private final MapCommitter committer;
 
-  MapService(Membership membership, GroupTable groups, ControlClient control) {
+  MapService(
+      Membership membership, GroupTable groups, ControlClient control, MapCommitter committer) {
+    this.committer = committer;
     this.membership = membership;
     this.groups = groups;
     this.control = control;
@@ -68,7 +63,7 @@ final class MapService {
             .toList()) {
       try {
         return node.getNodeId() == membership.getNodeId()
-            ? executeUpdate(update)
+            ? Futures.await(executeUpdate(update))
             : requestMap(node, ControlRequest.newBuilder().setExecuteUpdate(update));
       } catch (PinlogException e) {
         if (!e.isRetryable()) {
@@ -84,39 +79,45 @@ final class MapService {
   }
 
   /** Fails with {@code NOT_LEADER} unless this node leads the metadata group. */
-  ClusterMap executeUpdate(ClusterMapUpdate update) {
-    if (update.hasJoinNode()) {
-      // A node with a wrong advertised address must not replace the node that listens there.
-      Futures.await(
-          control.sendRequest(
-              update.getJoinNode(),
-              ControlRequest.newBuilder().setGetNodeStatus(Empty.getDefaultInstance()),
-              JOIN_PROBE_TIMEOUT));
-    }
-    return commitUpdate(update);
+  CompletableFuture<ClusterMap> executeUpdate(ClusterMapUpdate update) {
+    // A node with a wrong advertised address must not replace the node that listens there.
+    CompletableFuture<?> probe =
+        update.hasJoinNode()
+            ? control.sendRequest(
+                update.getJoinNode(),
+                ControlRequest.newBuilder().setGetNodeStatus(Empty.getDefaultInstance()),
+                JOIN_PROBE_TIMEOUT)
+            : CompletableFuture.completedFuture(true);
+    return probe.thenCompose(
+        _ ->
+            committer.submitChange(
+                map -> {
+                  validateUpdate(map, update);
+                  return MapUpdates.applyUpdate(map, update);
+                }));
   }
 
-  private synchronized ClusterMap commitUpdate(ClusterMapUpdate update) {
-    Optional<MetadataEntry> stored = Futures.await(metadata.getEntry(MAP_KEY));
-    ClusterMap map =
-        stored
-            .map(entry -> StoredMessages.parseMessage(ClusterMap.parser(), entry.getValue()))
-            .orElse(membership.getMap());
-    validateUpdate(map, update);
-    ClusterMap updated = MapUpdates.applyUpdate(map, update);
-    if (updated.getVersion() != map.getVersion()) {
-      writeMap(updated, stored.map(MetadataEntry::getRevision).orElse(0L));
-    }
-    membership.adoptMap(updated);
-    return updated;
+  void fetchMap(NodeInfo node) {
+    requestMap(node, ControlRequest.newBuilder().setGetMap(Empty.getDefaultInstance()));
   }
 
-  /** Sends a request whose response is a map. */
-  ClusterMap requestMap(NodeInfo node, ControlRequest.Builder request) {
-    ClusterMap map =
-        Futures.await(control.sendRequest(node, request, REQUEST_TIMEOUT)).getClusterMap();
-    membership.adoptMap(map);
-    return map;
+  /** Adopts the map of {@code seed}. If it has none, returns how many nodes wait at it. */
+  int announceNode(NodeInfo seed) {
+    return sendRequest(seed, ControlRequest.newBuilder().setAnnounceNode(membership.getLocalNode()))
+        .getWaitingNodeCount();
+  }
+
+  /** Returns a map that is at least as new as the one in the response. */
+  private ClusterMap requestMap(NodeInfo node, ControlRequest.Builder request) {
+    sendRequest(node, request);
+    return membership.getMap();
+  }
+
+  private ControlResponse sendRequest(NodeInfo node, ControlRequest.Builder request) {
+    request.setCachedMapVersion(membership.getMap().getVersion());
+    ControlResponse response = Futures.await(control.sendRequest(node, request, REQUEST_TIMEOUT));
+    membership.adoptDelta(response.getMapDelta());
+    return response;
   }
 
   private void validateUpdate(ClusterMap map, ClusterMapUpdate update) {
@@ -137,36 +138,5 @@ final class MapService {
           ErrorCode.UNAVAILABLE,
           "Node %s has not been declared lost".formatted(ClusterMaps.describeNode(map, removedId)));
     }
-  }
-
-  private void writeMap(ClusterMap map, long expectedRevision) {
-    try {
-      Futures.await(metadata.putEntry(MAP_KEY, map.toByteString(), expectedRevision));
-    } catch (PinlogException e) {
-      throw e.getCode() == ErrorCode.CONFLICT
-          ? new PinlogException(ErrorCode.UNAVAILABLE, "Another leader changed the cluster map", e)
-          : e;
-    }
-  }
-
-  private CompletableFuture<Response> executeOnLocalReplica(Request request) {
-    GroupRuntime group = groups.findGroup(Protocol.METADATA_GROUP_ID);
-    if (group == null) {
-      throw new PinlogException(
-          ErrorCode.NOT_LEADER,
-          "Node %s has no replica of the metadata group"
-              .formatted(membership.getLocalNode().getAddress()));
-    }
-    List<Request> requests = List.of(request);
-    return (request.hasMetadataCommand()
-            ? group.replicateCommands(requests)
-            : group.executeQueries(requests))
-        .thenApply(
-            responses -> {
-              if (responses.getFirst().hasFailure()) {
-                throw new PinlogException(responses.getFirst().getFailure());
-              }
-              return responses.getFirst();
-            });
   }
 }

@@ -1,12 +1,9 @@
 package io.pinlog.server.cluster;
 
 import io.pinlog.api.PinlogException;
-import io.pinlog.api.Protocol;
 import io.pinlog.api.v1.ClusterMapUpdate;
-import io.pinlog.api.v1.ControlRequest;
 import io.pinlog.api.v1.NodeInfo;
 import io.pinlog.api.v1.PeerHeartbeat;
-import io.pinlog.core.replica.ReplicaStatus;
 import io.pinlog.server.transport.PeerTransport;
 import java.time.Duration;
 import java.util.List;
@@ -14,36 +11,39 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Keeps the node's map current, and the node's own entry in it. Runs on one background thread.
- *
- * <p>A node fetches the map from a peer whose heartbeat shows a later version. It also polls one
- * random other node a second, so that a version spreads in a logarithmic number of rounds at a
- * constant cost per node.
+ * Fetches the map when the control tree does not deliver it, and keeps the node's own entry in it
+ * current. A node that is attached to the tree sends nothing. Runs on one background thread.
  */
 final class MapSynchronizer {
+  static final Duration INTERVAL = Duration.ofMillis(250);
+
   private static final Logger LOGGER = LoggerFactory.getLogger(MapSynchronizer.class);
-  private static final Duration POLL_INTERVAL = Duration.ofSeconds(1);
+  private static final long POLL_INTERVAL_MILLIS = 1_000;
+
+  /** Limits the nodes that wait for initialization to 100 polls a second in total. */
+  private static final long POLL_MILLIS_PER_WAITING_NODE = 10;
 
   private final Membership membership;
-  private final GroupTable groups;
   private final PeerTransport transport;
   private final MapService maps;
+  private final GossipService gossip;
   private long nextPollNanos = System.nanoTime();
   private long nextJoinNanos = System.nanoTime();
-  private long refreshedTerm;
+  private Map<Long, PeerHeartbeat> previousHeartbeats = Map.of();
   private boolean registered;
 
   MapSynchronizer(
-      Membership membership, GroupTable groups, PeerTransport transport, MapService maps) {
+      Membership membership, PeerTransport transport, MapService maps, GossipService gossip) {
     this.membership = membership;
-    this.groups = groups;
     this.transport = transport;
     this.maps = maps;
+    this.gossip = gossip;
   }
 
   void synchronizeMap() {
@@ -51,18 +51,19 @@ final class MapSynchronizer {
     heartbeats
         .values()
         .forEach(heartbeat -> heartbeat.getLostNodeIdsList().forEach(membership::recordLostNode));
-    if (System.nanoTime() - nextPollNanos >= 0) {
-      nextPollNanos = System.nanoTime() + POLL_INTERVAL.toNanos();
-      selectRandomNode(listUnconnectedNodes(heartbeats.keySet())).ifPresent(this::fetchMap);
+    // The tree has had one interval to deliver the versions in the previous heartbeats.
+    List<NodeInfo> newerPeers =
+        previousHeartbeats.entrySet().stream()
+            .filter(peer -> peer.getValue().getMapVersion() > membership.getMap().getVersion())
+            .flatMap(peer -> membership.findNode(peer.getKey()).stream())
+            .toList();
+    previousHeartbeats = heartbeats;
+    pollRandomNode(newerPeers);
+    if ((heartbeats.isEmpty() || gossip.isDetached()) && System.nanoTime() - nextPollNanos >= 0) {
+      nextPollNanos = drawDeadlineNanos(POLL_INTERVAL_MILLIS);
+      pollRandomNode(listUnconnectedNodes(heartbeats.keySet()));
     }
-    selectRandomNode(
-            heartbeats.entrySet().stream()
-                .filter(peer -> peer.getValue().getMapVersion() > membership.getMap().getVersion())
-                .flatMap(peer -> membership.findNode(peer.getKey()).stream())
-                .toList())
-        .ifPresent(this::fetchMap);
     registerLocalNode();
-    refreshAsMetadataLeader();
   }
 
   /** Includes the seeds, which are all that a new node or one with a very old map can reach. */
@@ -78,11 +79,18 @@ final class MapSynchronizer {
         .toList();
   }
 
-  private void fetchMap(NodeInfo node) {
+  private void pollRandomNode(List<NodeInfo> nodes) {
+    if (nodes.isEmpty()) {
+      return;
+    }
+    NodeInfo node = nodes.get(ThreadLocalRandom.current().nextInt(nodes.size()));
     try {
-      maps.requestMap(
-          node,
-          ControlRequest.newBuilder().setGetMapAfterVersion(membership.getMap().getVersion()));
+      if (membership.isInitialized()) {
+        maps.fetchMap(node);
+      } else {
+        long intervalMillis = maps.announceNode(node) * POLL_MILLIS_PER_WAITING_NODE;
+        nextPollNanos = drawDeadlineNanos(Math.max(POLL_INTERVAL_MILLIS, intervalMillis));
+      }
     } catch (PinlogException e) {
       LOGGER.debug("Cannot fetch the cluster map: {}", e.getMessage());
     }
@@ -96,32 +104,27 @@ final class MapSynchronizer {
     NodeInfo localNode = membership.getLocalNode();
     Optional<NodeInfo> entry = membership.findNode(localNode.getNodeId());
     registered |=
-        entry.isPresent() && entry.get().toBuilder().clearDraining().build().equals(localNode);
+        entry.isPresent()
+            && entry.get().toBuilder()
+                .clearDraining()
+                .clearChangedVersion()
+                .build()
+                .equals(localNode);
     if ((entry.isEmpty() || !registered)
         && membership.isInitialized()
         && !membership.isExcluded(localNode.getNodeId())
         && System.nanoTime() - nextJoinNanos >= 0) {
-      nextJoinNanos = System.nanoTime() + POLL_INTERVAL.toNanos();
-      maps.forwardUpdate(ClusterMapUpdate.newBuilder().setJoinNode(localNode).build());
+      try {
+        maps.forwardUpdate(ClusterMapUpdate.newBuilder().setJoinNode(localNode).build());
+      } finally {
+        nextJoinNanos = drawDeadlineNanos(POLL_INTERVAL_MILLIS);
+      }
     }
   }
 
-  /** The previous leader may have stopped between committing a map and announcing it. */
-  private void refreshAsMetadataLeader() {
-    GroupRuntime group = groups.findGroup(Protocol.METADATA_GROUP_ID);
-    if (group == null) {
-      return;
-    }
-    ReplicaStatus status = group.getStatus();
-    if (status.leaderReady() && status.term() != refreshedTerm) {
-      maps.readLatestMap();
-      refreshedTerm = status.term();
-    }
-  }
-
-  private static Optional<NodeInfo> selectRandomNode(List<NodeInfo> nodes) {
-    return nodes.isEmpty()
-        ? Optional.empty()
-        : Optional.of(nodes.get(ThreadLocalRandom.current().nextInt(nodes.size())));
+  /** The jitter keeps nodes that started together from sending together. */
+  private static long drawDeadlineNanos(long meanDelayMillis) {
+    long delayNanos = TimeUnit.MILLISECONDS.toNanos(meanDelayMillis);
+    return System.nanoTime() + delayNanos / 2 + ThreadLocalRandom.current().nextLong(delayNanos);
   }
 }

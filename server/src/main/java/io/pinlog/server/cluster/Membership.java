@@ -5,14 +5,19 @@ import static java.util.stream.Collectors.toUnmodifiableSet;
 
 import io.pinlog.api.ClusterMaps;
 import io.pinlog.api.FeatureLevels;
+import io.pinlog.api.MapDeltas;
 import io.pinlog.api.PinlogException;
+import io.pinlog.api.Protocol;
 import io.pinlog.api.v1.ClusterMap;
+import io.pinlog.api.v1.ClusterMapDelta;
 import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.api.v1.GroupInfo;
 import io.pinlog.api.v1.NodeFile;
 import io.pinlog.api.v1.NodeInfo;
 import io.pinlog.api.v1.PeerHeartbeat;
 import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -23,11 +28,14 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * What a node knows about itself and its cluster. Thread-safe. Getters never block; a new map or
- * lost node is durable before it becomes visible.
+ * What a node knows about itself and its cluster. Thread-safe. Getters never block. A lost node, or
+ * a map change that concerns this node, is durable before it becomes visible.
  */
 final class Membership {
   private static final Logger LOGGER = LoggerFactory.getLogger(Membership.class);
+
+  /** How often a map is saved for changes that concern only other nodes. */
+  private static final Duration SAVE_INTERVAL = Duration.ofMinutes(1);
 
   /** The node file, with the lookups that must not scan the map. */
   private record View(
@@ -46,12 +54,35 @@ final class Membership {
                   file.getClusterMap().getRemovedNodeIdsList().stream())
               .collect(toUnmodifiableSet()));
     }
+
+    /** Returns the file without the groups and nodes that this node needs no connection to. */
+    NodeFile selectLocalPart() {
+      ClusterMap map = file.getClusterMap();
+      List<GroupInfo> groups = new ArrayList<>(hostedGroups);
+      ClusterMaps.findGroup(map, Protocol.METADATA_GROUP_ID).ifPresent(groups::add);
+      List<NodeInfo> peers =
+          Stream.concat(
+                  Stream.of(file.getNodeId()),
+                  groups.stream().flatMap(group -> ClusterMaps.listHostIds(group).stream()))
+              .flatMap(id -> Stream.ofNullable(nodes.get(id)))
+              .toList();
+      return file.toBuilder()
+          .setClusterMap(
+              map.toBuilder()
+                  .clearVersion()
+                  .clearGroups()
+                  .addAllGroups(groups)
+                  .clearNodes()
+                  .addAllNodes(peers))
+          .build();
+    }
   }
 
   private final DataDirectory directory;
   private final Consumer<Throwable> fatalErrorHandler;
   private final NodeInfo localNode;
   private final List<NodeInfo> seedNodes;
+  private long saveNanos = System.nanoTime();
   private volatile View view;
   private volatile boolean workerEligible = true;
   private volatile boolean stopping;
@@ -185,7 +216,13 @@ final class Membership {
   synchronized void adoptMap(ClusterMap map) {
     if (map.getVersion() > getMap().getVersion()
         && (!isInitialized() || map.getClusterId().equals(getMap().getClusterId()))) {
-      saveFile(view.file().toBuilder().setClusterMap(map).build());
+      View updated = new View(view.file().toBuilder().setClusterMap(map).build());
+      if (System.nanoTime() - saveNanos < SAVE_INTERVAL.toNanos()
+          && updated.selectLocalPart().equals(view.selectLocalPart())) {
+        publishView(updated);
+        return;
+      }
+      saveView(updated);
       LOGGER.info(
           "Adopted map version {} of cluster {}, with {} nodes",
           map.getVersion(),
@@ -194,9 +231,13 @@ final class Membership {
     }
   }
 
+  synchronized void adoptDelta(ClusterMapDelta delta) {
+    adoptMap(MapDeltas.applyDelta(getMap(), delta));
+  }
+
   synchronized void recordLostNode(long nodeId) {
     if (!isExcluded(nodeId)) {
-      saveFile(view.file().toBuilder().addLostNodeIds(nodeId).build());
+      saveView(new View(view.file().toBuilder().addLostNodeIds(nodeId).build()));
       LOGGER.warn("Node {} was declared lost", ClusterMaps.describeNode(getMap(), nodeId));
     }
   }
@@ -209,17 +250,21 @@ final class Membership {
     }
   }
 
-  private void saveFile(NodeFile file) {
-    View updated = new View(file);
+  private void saveView(View updated) {
     try {
-      checkFeatureLevel(file);
-      directory.saveNodeFile(file);
+      checkFeatureLevel(updated.file());
+      directory.saveNodeFile(updated.file());
     } catch (RuntimeException e) {
       if (!stopping) {
         fatalErrorHandler.accept(e);
       }
       throw e;
     }
+    saveNanos = System.nanoTime();
+    publishView(updated);
+  }
+
+  private void publishView(View updated) {
     view = updated;
     changeListener.run();
   }

@@ -5,11 +5,13 @@ import static java.util.stream.Collectors.toUnmodifiableSet;
 import com.google.common.io.Closer;
 import com.google.protobuf.ByteString;
 import io.netty.channel.ChannelPipeline;
+import io.pinlog.api.ClusterMaps;
 import io.pinlog.api.FeatureLevels;
 import io.pinlog.api.v1.ClusterMap;
 import io.pinlog.api.v1.ClusterRequest;
 import io.pinlog.api.v1.ControlRequest;
 import io.pinlog.api.v1.ControlResponse;
+import io.pinlog.api.v1.Gossip;
 import io.pinlog.api.v1.LedGroup;
 import io.pinlog.api.v1.NodeInfo;
 import io.pinlog.api.v1.NodeStatus;
@@ -72,6 +74,7 @@ final class NodeRuntime implements ClusterNode, PeerListener {
   private final PeerTransport transport;
   private final ReplicaHost host;
   private final DiskSupervisor disk;
+  private final GossipService gossip;
   private final StatusReporter statuses;
   private final ControlPlane controlPlane;
   private final LeadershipManager leadership;
@@ -124,19 +127,21 @@ final class NodeRuntime implements ClusterNode, PeerListener {
     closer.register(replicas::close);
 
     ControlClient control = new ControlClient(dialer);
-    MapService maps = new MapService(membership, groups, control);
+    MapCommitter committer = new MapCommitter(membership, groups);
+    MapService maps = new MapService(membership, groups, control, committer);
     DiskMonitor monitor =
         new DiskMonitor(config.dataDirectory(), syncTimer, stores::getLargestStoreBytes);
     disk = new DiskSupervisor(membership, groups, transport, control, threads, monitor);
     ScrubService scrubs = closer.register(disk.getScrubService());
     scrubs.addTarget(new LogScrubTarget(log.getScrubber()));
     scrubs.addTarget((_, report) -> report.addAllRepairs(directory.repairNodeFiles()));
+    gossip = new GossipService(membership, groups, disk, transport, NodeRuntime::getClockMillis);
     statuses = new StatusReporter(membership, groups, control, disk);
     controlPlane =
         new ControlPlane(membership, control, maps, statuses, scrubs, threads.getControlExecutor());
     leadership = new LeadershipManager(membership, groups, transport);
     closer.register(threads::stopControlThreads);
-    startTasks(replicas, maps);
+    startTasks(replicas, maps, committer);
   }
 
   static NodeRuntime open(ClusterNodeConfig config) throws IOException {
@@ -266,6 +271,11 @@ final class NodeRuntime implements ClusterNode, PeerListener {
   }
 
   @Override
+  public void onGossip(long peerId, Gossip message) {
+    gossip.onGossip(peerId, message);
+  }
+
+  @Override
   public void onConnectionLost(long peerId) {
     threads.runOnLoop(() -> host.reportPeerDown(peerId));
   }
@@ -275,7 +285,7 @@ final class NodeRuntime implements ClusterNode, PeerListener {
     return controlPlane.handleControlRequest(request);
   }
 
-  private void startTasks(ReplicaManager replicas, MapService maps) {
+  private void startTasks(ReplicaManager replicas, MapService maps, MapCommitter committer) {
     membership.setChangeListener(() -> threads.runOnLoop(this::onMembershipChange));
     threads.repeatOnLoop(TICK_INTERVAL, host::tick);
     disk.startTasks();
@@ -284,8 +294,15 @@ final class NodeRuntime implements ClusterNode, PeerListener {
     threads.repeatInBackground("Opening replicas", CONTROL_INTERVAL, replicas::openHostedReplicas);
     threads.repeatInBackground(
         "Updating the cluster map",
-        CONTROL_INTERVAL,
-        new MapSynchronizer(membership, groups, transport, maps)::synchronizeMap);
+        MapSynchronizer.INTERVAL,
+        new MapSynchronizer(membership, transport, maps, gossip)::synchronizeMap);
+    gossip.startTasks(threads);
+    threads.repeatInBackground("Committing map changes", Duration.ZERO, committer::commitChanges);
+    PlacementController placement = new PlacementController(membership, groups, gossip, committer);
+    threads.repeatInBackground(
+        "Planning placement",
+        PlacementController.INTERVAL,
+        () -> placement.updatePlacement(getClockMillis()));
     threads.repeatInBackground(
         "Moving replicas",
         CONTROL_INTERVAL,
@@ -295,6 +312,9 @@ final class NodeRuntime implements ClusterNode, PeerListener {
   private void onMembershipChange() {
     host.setLostNodes(membership.getLostPeerIds());
     host.setLeadershipAvoided(!membership.isLeadershipEligible());
+    host.setMoveRate(
+        (long) ClusterMaps.resolveSettings(membership.getMap()).getMoveMibPerSecond() << 20);
+    gossip.sendMap();
     transport.announceChange();
   }
 

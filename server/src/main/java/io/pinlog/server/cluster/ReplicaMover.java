@@ -56,7 +56,9 @@ final class ReplicaMover {
                       .ifPresent(step -> executeStep(group, runtime.getReplica(), step)));
     }
     for (int groupId : listUnassignedGroupIds()) {
-      if (isRemovalCommitted(ClusterMaps.findGroup(map, groupId).orElseThrow())) {
+      // The group may be assigned to this node again while its replicas are asked.
+      if (isRemovalCommitted(ClusterMaps.findGroup(map, groupId).orElseThrow())
+          && findHostedGroup(groupId).isEmpty()) {
         replicas.deleteReplica(groupId);
       }
     }

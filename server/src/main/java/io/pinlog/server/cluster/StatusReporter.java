@@ -102,7 +102,14 @@ final class StatusReporter {
             : Stream.concat(
                     Stream.of(membership.getLocalNode()), membership.getSeedNodes().stream())
                 .toList();
-    return ClusterHealth.summarizeStatus(map, fetchNodeStatuses(nodes));
+    List<NodeStatus> statuses = new ArrayList<>(fetchNodeStatuses(nodes));
+    // Like the groups, the draining flags are those of the reported map version.
+    for (int i = 0; i < nodes.size(); i++) {
+      NodeStatus.Builder status = statuses.get(i).toBuilder();
+      status.getNodeBuilder().setDraining(nodes.get(i).getDraining());
+      statuses.set(i, status.build());
+    }
+    return ClusterHealth.summarizeStatus(map, statuses);
   }
 
   /** Blocks, and returns one status for each of {@code nodes}, in order. */

@@ -1,5 +1,6 @@
 package io.pinlog.server.transport;
 
+import com.google.common.collect.Lists;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.pinlog.api.PinlogException;
@@ -7,22 +8,30 @@ import io.pinlog.api.v1.ControlRequest;
 import io.pinlog.api.v1.ControlResponse;
 import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.api.v1.NodeInfo;
+import io.pinlog.api.v1.RelayRequest;
+import io.pinlog.api.v1.RelayResponse;
 import io.pinlog.client.Futures;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.stream.Stream;
 
 /**
  * Sends each control request on a connection of its own. Such requests are rare and may go to any
  * node, so keeping connections would tend towards one per pair of nodes.
  */
 public final class ControlClient {
-  private static final int MAX_CONCURRENT_REQUESTS = 256;
+  /** A request to more nodes is relayed, by one node for each batch of this size. */
+  private static final int RELAY_BATCH_SIZE = 48;
+
+  /** This many nodes of a batch are asked directly, and the first that answers relays. */
+  private static final int RELAY_CANDIDATE_COUNT = 3;
+
+  private static final int MAX_RELAY_TIMEOUT_MILLIS = 30_000;
 
   private final PeerDialer dialer;
 
@@ -42,23 +51,92 @@ public final class ControlClient {
   /** Blocks, and returns the response of each node in order. An error is a failure response. */
   public List<ControlResponse> sendToAll(
       List<NodeInfo> nodes, ControlRequest.Builder request, Duration timeout) {
-    Frame frame = new Frame(Frame.CONTROL, request.build().toByteArray());
-    Semaphore permits = new Semaphore(MAX_CONCURRENT_REQUESTS);
-    List<CompletableFuture<ControlResponse>> responses = new ArrayList<>();
-    for (NodeInfo node : nodes) {
-      permits.acquireUninterruptibly();
-      responses.add(
-          sendFrame(node, frame, timeout)
-              .exceptionally(ControlClient::createFailureResponse)
-              .whenComplete((_, _) -> permits.release()));
+    if (nodes.size() <= RELAY_BATCH_SIZE) {
+      return Futures.await(joinResponses(sendDirectly(nodes, request.build(), timeout)));
     }
-    return responses.stream().map(Futures::await).toList();
+    List<CompletableFuture<List<ControlResponse>>> batches =
+        Lists.partition(nodes, RELAY_BATCH_SIZE).stream()
+            .map(batch -> sendThroughRelay(batch, request.build(), timeout))
+            .toList();
+    return batches.stream().flatMap(batch -> Futures.await(batch).stream()).toList();
+  }
+
+  /** Blocks, and executes one batch of another node's {@link #sendToAll}. */
+  public RelayResponse relayRequest(RelayRequest relay) {
+    if (relay.getNodesCount() > RELAY_BATCH_SIZE || relay.getRequest().hasRelay()) {
+      throw new PinlogException(
+          ErrorCode.INVALID_ARGUMENT,
+          "Expected to relay another operation to at most %d nodes, found %s to %d"
+              .formatted(
+                  RELAY_BATCH_SIZE, relay.getRequest().getOperationCase(), relay.getNodesCount()));
+    }
+    Duration timeout = Duration.ofMillis(Math.min(relay.getTimeoutMs(), MAX_RELAY_TIMEOUT_MILLIS));
+    return RelayResponse.newBuilder()
+        .addAllResponses(
+            Futures.await(
+                joinResponses(sendDirectly(relay.getNodesList(), relay.getRequest(), timeout))))
+        .build();
   }
 
   public static ControlResponse createFailureResponse(Throwable error) {
     return ControlResponse.newBuilder()
         .setFailure(PinlogException.from(error).getFailure())
         .build();
+  }
+
+  /** If no candidate answers or the relay fails, the request is sent directly. */
+  private CompletableFuture<List<ControlResponse>> sendThroughRelay(
+      List<NodeInfo> nodes, ControlRequest request, Duration timeout) {
+    if (nodes.size() <= RELAY_CANDIDATE_COUNT) {
+      return joinResponses(sendDirectly(nodes, request, timeout));
+    }
+    List<NodeInfo> others = nodes.subList(RELAY_CANDIDATE_COUNT, nodes.size());
+    List<CompletableFuture<ControlResponse>> candidateResponses = new ArrayList<>();
+    CompletableFuture<NodeInfo> relayNode = new CompletableFuture<>();
+    for (NodeInfo candidate : nodes.subList(0, RELAY_CANDIDATE_COUNT)) {
+      candidateResponses.add(
+          sendRequest(candidate, request.toBuilder(), timeout)
+              .thenApply(
+                  response -> {
+                    relayNode.complete(candidate);
+                    return response;
+                  })
+              .exceptionally(ControlClient::createFailureResponse));
+    }
+    RelayRequest.Builder relay =
+        RelayRequest.newBuilder()
+            .addAllNodes(others)
+            .setRequest(request)
+            .setTimeoutMs((int) timeout.toMillis());
+    CompletableFuture<List<ControlResponse>> otherResponses =
+        relayNode
+            .thenCompose(
+                node ->
+                    sendRequest(
+                        node, ControlRequest.newBuilder().setRelay(relay), timeout.multipliedBy(2)))
+            .thenApply(response -> response.getRelay().getResponsesList())
+            .exceptionallyCompose(_ -> joinResponses(sendDirectly(others, request, timeout)));
+    return joinResponses(candidateResponses)
+        .whenComplete((_, _) -> relayNode.cancel(false))
+        .thenCombine(
+            otherResponses,
+            (first, second) -> Stream.concat(first.stream(), second.stream()).toList());
+  }
+
+  private List<CompletableFuture<ControlResponse>> sendDirectly(
+      List<NodeInfo> nodes, ControlRequest request, Duration timeout) {
+    Frame frame = new Frame(Frame.CONTROL, request.toByteArray());
+    return nodes.stream()
+        .map(
+            node ->
+                sendFrame(node, frame, timeout).exceptionally(ControlClient::createFailureResponse))
+        .toList();
+  }
+
+  private static CompletableFuture<List<ControlResponse>> joinResponses(
+      List<CompletableFuture<ControlResponse>> responses) {
+    return CompletableFuture.allOf(responses.toArray(CompletableFuture<?>[]::new))
+        .thenApply(_ -> responses.stream().map(CompletableFuture::join).toList());
   }
 
   private CompletableFuture<ControlResponse> sendFrame(

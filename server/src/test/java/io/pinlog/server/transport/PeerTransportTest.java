@@ -17,13 +17,16 @@ import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.pinlog.api.v1.ControlRequest;
 import io.pinlog.api.v1.ControlResponse;
+import io.pinlog.api.v1.NodeInfo;
 import io.pinlog.api.v1.PeerHeartbeat;
 import io.pinlog.client.Credentials;
 import java.net.InetSocketAddress;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -43,6 +46,7 @@ final class PeerTransportTest {
       new MultiThreadIoEventLoopGroup(2, NioIoHandler.newFactory());
   private final ChannelGroup acceptedChannels = new DefaultChannelGroup(ioThreads.next());
   private final Map<Long, String> addresses = new ConcurrentHashMap<>();
+  private final AtomicLong relayedRequestCount = new AtomicLong();
   private final List<Endpoint> endpoints = new CopyOnWriteArrayList<>();
 
   @AfterEach
@@ -158,6 +162,36 @@ final class PeerTransportTest {
         .toBuffer(UnpooledByteBufAllocator.DEFAULT);
   }
 
+  /** The second batch has no reachable relay, and the first has one. */
+  @Test
+  void requestToManyNodesIsRelayedAndAnsweredInOrder() {
+    Set<Long> absentIds = Set.of(100L, 101L, 120L, 148L, 149L, 150L);
+    List<NodeInfo> nodes = new ArrayList<>();
+    ControlClient client = new ControlClient(new Endpoint(1, "a").dialer);
+    for (long id = 100; id < 220; id++) {
+      if (!absentIds.contains(id)) {
+        new Endpoint(id, "a");
+      }
+      nodes.add(
+          NodeInfo.newBuilder()
+              .setNodeId(id)
+              .setAddress(addresses.getOrDefault(id, addresses.get(1L)))
+              .build());
+    }
+
+    List<ControlResponse> responses =
+        client.sendToAll(nodes, ControlRequest.newBuilder(), Duration.ofSeconds(30));
+
+    assertThat(responses)
+        .extracting(
+            response -> response.hasFailure() ? 0 : response.getNodeStatus().getNode().getNodeId())
+        .isEqualTo(
+            nodes.stream()
+                .map(node -> absentIds.contains(node.getNodeId()) ? 0 : node.getNodeId())
+                .toList());
+    assertThat(relayedRequestCount).hasValue(45 + 21);
+  }
+
   private static ConditionFactory awaitCondition() {
     return Awaitility.await().atMost(Duration.ofMinutes(1)).pollInterval(Duration.ofMillis(20));
   }
@@ -211,7 +245,18 @@ final class PeerTransportTest {
 
     @Override
     public CompletableFuture<ControlResponse> onControlRequest(ControlRequest request) {
-      return CompletableFuture.completedFuture(ControlResponse.getDefaultInstance());
+      ControlResponse.Builder response = ControlResponse.newBuilder();
+      if (request.hasRelay()) {
+        relayedRequestCount.addAndGet(request.getRelay().getNodesCount());
+        return CompletableFuture.supplyAsync(
+            () ->
+                response
+                    .setRelay(new ControlClient(dialer).relayRequest(request.getRelay()))
+                    .build(),
+            Thread::startVirtualThread);
+      }
+      response.getNodeStatusBuilder().getNodeBuilder().setNodeId(dialer.getIdentity().nodeId());
+      return CompletableFuture.completedFuture(response.build());
     }
   }
 }

@@ -33,7 +33,7 @@ final class NodeRemovalTest {
               .requireSuccess()
               .parseJson();
       assertThat(drain.get("replicaCount").asInt()).isZero();
-      CLUSTER.runCommand("cluster", "remove", drain.get("nodeId").asText()).requireSuccess();
+      CLUSTER.runCommand("cluster", "remove", drain.at("/nodeIds/0").asText()).requireSuccess();
 
       // After a restart of every node, the groups of the lost node have no quorum.
       cluster.getNodes().forEach(LocalNode::kill);

@@ -1,0 +1,199 @@
+package io.pinlog.core.placement;
+
+import io.pinlog.api.Protocol;
+import io.pinlog.api.Slots;
+import io.pinlog.api.v1.ClusterMap;
+import io.pinlog.api.v1.GroupInfo;
+import io.pinlog.api.v1.NodeInfo;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableSet;
+import java.util.TreeSet;
+import java.util.function.Consumer;
+import java.util.function.LongPredicate;
+import java.util.function.Predicate;
+
+/**
+ * A mutable copy of a map's assignment, with the totals that placement decisions compare.
+ *
+ * <p>A group's weight is its slot count, multiplied if its load is high. The metadata group counts
+ * as one of the smallest partitions.
+ */
+final class PlacementModel {
+  /** Compared by identity, like {@link Node} and {@link Group}. */
+  static final class Zone {
+    /** The nodes that may receive replicas, from the lowest weight. */
+    final NavigableSet<Node> targets =
+        new TreeSet<>(
+            Comparator.<Node>comparingLong(node -> node.replicaWeight)
+                .thenComparingInt(node -> node.operationCount)
+                .thenComparingInt(node -> node.index));
+
+    /** The count of nodes that are not being vacated. */
+    int retainedNodeCount;
+
+    long replicaWeight;
+  }
+
+  static final class Node {
+    final long id;
+    final int index;
+    final Zone zone;
+
+    /** Whether the node is draining or has failed. It then counts as no other node's peer. */
+    final boolean vacating;
+
+    final List<Group> groups = new ArrayList<>();
+
+    /** For each peer, the count of groups that have replicas on both nodes. */
+    final Map<Node, Integer> peers = new LinkedHashMap<>();
+
+    boolean target;
+    long replicaWeight;
+    long leaderWeight;
+
+    /** The count of moves and splits in which the node takes part. */
+    int operationCount;
+
+    private Node(long id, int index, Zone zone, boolean vacating) {
+      this.id = id;
+      this.index = index;
+      this.zone = zone;
+      this.vacating = vacating;
+    }
+
+    boolean exceedsZoneMean(long addedWeight) {
+      return (replicaWeight + addedWeight) * zone.retainedNodeCount > zone.replicaWeight;
+    }
+  }
+
+  static final class Group {
+    final GroupInfo info;
+    final long weight;
+
+    /** The first is the preferred leader. Excludes nodes that the map lacks. */
+    final List<Node> replicas = new ArrayList<>();
+
+    private Group(GroupInfo info, long weight) {
+      this.info = info;
+      this.weight = weight;
+    }
+
+    List<Long> listReplicaIds() {
+      return replicas.stream().map(node -> node.id).toList();
+    }
+
+    boolean isPartition() {
+      return info.getGroupId() != Protocol.METADATA_GROUP_ID;
+    }
+  }
+
+  final Map<String, Zone> zones = new LinkedHashMap<>();
+  final Map<Long, Node> nodes = new LinkedHashMap<>();
+  final List<Group> groups = new ArrayList<>();
+  final int replicationFactor;
+
+  /** Only the nodes that are {@code available} and not vacating receive replicas. */
+  PlacementModel(ClusterMap map, LongPredicate available, LongPredicate failed) {
+    replicationFactor = map.getReplicationFactor();
+    for (NodeInfo info : map.getNodesList()) {
+      long id = info.getNodeId();
+      Zone zone = zones.computeIfAbsent(info.getZone(), _ -> new Zone());
+      Node node = new Node(id, nodes.size(), zone, info.getDraining() || failed.test(id));
+      zone.retainedNodeCount += node.vacating ? 0 : 1;
+      nodes.put(id, node);
+    }
+    int minSlotCount =
+        map.getGroupsList().stream()
+            .mapToInt(group -> Slots.countSlots(group.getSlots()))
+            .filter(count -> count > 0)
+            .min()
+            .orElse(1);
+    for (GroupInfo info : map.getGroupsList()) {
+      Group group =
+          new Group(
+              info,
+              Math.max(minSlotCount, Slots.countSlots(info.getSlots()))
+                  * (1L + info.getExtraWeight()));
+      for (long id : info.getReplicaNodeIdsList()) {
+        Node node = nodes.get(id);
+        if (node != null) {
+          group.replicas.add(node);
+        }
+      }
+      groups.add(group);
+      countGroup(group, 1);
+    }
+    nodes
+        .values()
+        .forEach(
+            node ->
+                updateNode(node, () -> node.target = !node.vacating && available.test(node.id)));
+  }
+
+  /** Applies {@code change} to the group's replicas, and updates the totals. */
+  void changeReplicas(Group group, Consumer<List<Node>> change) {
+    countGroup(group, -1);
+    change.accept(group.replicas);
+    countGroup(group, 1);
+  }
+
+  void addOperation(Node node) {
+    updateNode(node, () -> node.operationCount++);
+  }
+
+  /** Prefers the replica with the lowest leader weight among those that pass {@code filter}. */
+  void selectLeader(Group group, Predicate<Node> filter) {
+    group.replicas.stream()
+        .filter(filter)
+        .min(Comparator.comparingLong(node -> node.leaderWeight))
+        .ifPresent(
+            leader ->
+                changeReplicas(
+                    group, replicas -> Collections.swap(replicas, 0, replicas.indexOf(leader))));
+  }
+
+  void replaceVacatingLeaders() {
+    for (Group group : groups) {
+      if (!group.replicas.isEmpty() && group.replicas.getFirst().vacating) {
+        selectLeader(group, node -> !node.vacating);
+      }
+    }
+  }
+
+  private void countGroup(Group group, int sign) {
+    long weight = sign * group.weight;
+    for (Node node : group.replicas) {
+      updateNode(node, () -> node.replicaWeight += weight);
+      node.zone.replicaWeight += weight;
+      if (sign > 0) {
+        node.groups.add(group);
+      } else {
+        node.groups.remove(group);
+      }
+      for (Node peer : group.replicas) {
+        if (!peer.equals(node)
+            && !peer.vacating
+            && node.peers.merge(peer, sign, Integer::sum) == 0) {
+          node.peers.remove(peer);
+        }
+      }
+    }
+    if (!group.replicas.isEmpty()) {
+      group.replicas.getFirst().leaderWeight += weight;
+    }
+  }
+
+  /** Keeps {@link Zone#targets} sorted while {@code update} changes a sort key. */
+  private static void updateNode(Node node, Runnable update) {
+    node.zone.targets.remove(node);
+    update.run();
+    if (node.target) {
+      node.zone.targets.add(node);
+    }
+  }
+}

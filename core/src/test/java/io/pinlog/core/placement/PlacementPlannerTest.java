@@ -1,0 +1,200 @@
+package io.pinlog.core.placement;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.pinlog.api.ClusterMaps;
+import io.pinlog.api.Slots;
+import io.pinlog.api.v1.ClusterMapUpdate;
+import io.pinlog.api.v1.DrainNode;
+import io.pinlog.api.v1.GroupAssignment;
+import io.pinlog.api.v1.PlacementSettings;
+import java.util.IntSummaryStatistics;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+final class PlacementPlannerTest {
+  @Test
+  void clusterGrowsToAThousandNodesAndShrinks() {
+    ModelCluster cluster = new ModelCluster(3, 3, 3, 1);
+    for (int nodeCount : List.of(24, 1_000)) {
+      cluster.growTo(nodeCount);
+      assertBalanced(cluster);
+      assertThat(cluster.summarizeCounts(1).getAverage()).isBetween(2.0, 4.0);
+    }
+    // Each doubling moves about half of the data.
+    assertThat(cluster.movedSlotCount).isLessThan(5 * 3L * Slots.COUNT);
+
+    for (int nodeCount : List.of(400, 60)) {
+      double minMoveCount =
+          3.0
+              * cluster.map.getGroupsCount()
+              * (1 - (double) nodeCount / cluster.map.getNodesCount());
+      cluster.moveCount = 0;
+      cluster.shrinkTo(nodeCount);
+      assertBalanced(cluster);
+      assertThat((double) cluster.moveCount).isLessThan(1.1 * minMoveCount);
+    }
+  }
+
+  @Test
+  void clusterShrinksBackToThreeNodes() {
+    ModelCluster cluster = new ModelCluster(3, 3, 3, 1);
+    cluster.growTo(96);
+
+    cluster.shrinkTo(3);
+
+    assertBalanced(cluster);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1,3,3", "2,3,3", "3,3,3", "4,1,3", "5,1,3", "6,2,3", "7,5,3", "8,3,5", "9,1,5"})
+  void randomResizesKeepZonesPeerCountsAndBalance(long seed, int zoneCount, int replicationFactor) {
+    ModelCluster cluster = new ModelCluster(6, zoneCount, replicationFactor, seed);
+    for (int zoneSize : new SplittableRandom(seed).ints(8, 6, 60 / zoneCount).toArray()) {
+      cluster.growTo(zoneSize * zoneCount);
+      cluster.shrinkTo(zoneSize * zoneCount);
+      assertBalanced(cluster);
+    }
+  }
+
+  @Test
+  void oneNewNodeMovesLittleMoreThanItsOwnReplicas() {
+    ModelCluster cluster = new ModelCluster(400, 3, 3, 1);
+
+    cluster.growTo(401);
+
+    assertBalanced(cluster);
+    assertThat(cluster.moveCount).isBetween(7, 14);
+  }
+
+  @Test
+  void unreachableNodeKeepsItsReplicasUntilItHasFailed() {
+    ModelCluster cluster = new ModelCluster(30, 3, 3, 1);
+    cluster.unreachableIds.add(1L);
+    cluster.runUntilSettled();
+    assertThat(cluster.map.getVersion()).isEqualTo(1);
+
+    cluster.failedIds.add(1L);
+    cluster.runUntilSettled();
+    assertThat(ClusterMaps.listHostedGroups(cluster.map, 1)).isEmpty();
+    assertThat(cluster.map.getRemovedNodeIdsList()).isEmpty();
+    cluster.assertReplicasAreSpread();
+
+    cluster.unreachableIds.clear();
+    cluster.failedIds.clear();
+    cluster.runUntilSettled();
+    assertBalanced(cluster);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"4,3", "30,3", "40,4"})
+  void failedZoneCausesNoMove(int nodeCount, int zoneCount) {
+    ModelCluster cluster = new ModelCluster(nodeCount, zoneCount, 3, 1);
+    LongStream.rangeClosed(1, nodeCount)
+        .filter(id -> id % zoneCount == 0)
+        .forEach(cluster.failedIds::add);
+    cluster.unreachableIds.addAll(cluster.failedIds);
+
+    cluster.runUntilSettled();
+
+    assertThat(cluster.map.getVersion()).isEqualTo(1);
+  }
+
+  @Test
+  void moveToAFailedNodeGetsAnotherTarget() {
+    ModelCluster cluster = new ModelCluster(10, 1, 3, 1);
+    cluster.applyUpdate(
+        ClusterMapUpdate.newBuilder()
+            .setAssignGroup(
+                GroupAssignment.newBuilder().addAllReplicaNodeIds(List.of(1L, 2L, 9L))));
+    cluster.unreachableIds.add(9L);
+    cluster.failedIds.add(9L);
+
+    assertThat(
+            PlacementPlanner.planUpdates(cluster.map, cluster.createObservation())
+                .getFirst()
+                .getAssignGroup())
+        .matches(
+            assignment ->
+                assignment.getGroupId() == 0
+                    && assignment.getReplicaNodeIdsCount() == 3
+                    && !assignment.getReplicaNodeIdsList().contains(9L));
+  }
+
+  @Test
+  void nodeOfAHeavyPartitionLeadsNoOther() {
+    ModelCluster cluster = new ModelCluster(24, 3, 3, 1);
+    cluster.applyUpdate(
+        ClusterMapUpdate.newBuilder()
+            .setAssignGroup(
+                GroupAssignment.newBuilder()
+                    .setGroupId(9)
+                    .addAllReplicaNodeIds(cluster.map.getGroups(9).getReplicaNodeIdsList())
+                    .setExtraWeight(3)));
+
+    cluster.runUntilSettled();
+
+    long leaderId = cluster.map.getGroups(9).getReplicaNodeIds(0);
+    assertThat(ClusterMaps.listHostedGroups(cluster.map, leaderId))
+        .hasSizeLessThanOrEqualTo(6)
+        .filteredOn(group -> group.getReplicaNodeIds(0) == leaderId)
+        .hasSize(1);
+  }
+
+  @Test
+  void withoutRebalancingOnlyDrainsMoveReplicas() {
+    ModelCluster cluster = new ModelCluster(3, 1, 3, 1);
+    cluster.applyUpdate(
+        ClusterMapUpdate.newBuilder()
+            .setChangeSettings(PlacementSettings.newBuilder().setRebalancing(false)));
+    cluster.growTo(9);
+    assertThat(cluster.moveCount).isZero();
+
+    cluster.applyUpdate(
+        ClusterMapUpdate.newBuilder().setDrainNode(DrainNode.newBuilder().addNodeIds(1)));
+    cluster.runUntilSettled();
+
+    assertThat(cluster.moveCount).isEqualTo(9).isEqualTo(cluster.map.getGroupsCount());
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "-1,1,0,found -1",
+    "9,1,0,at least 10 s",
+    "0,0,0,at least 1 MiB/s",
+    "0,1,12,power of two"
+  })
+  void invalidSettingsAreRefused(
+      int delaySeconds, int moveRate, int partitionCount, String expectedMessage) {
+    PlacementSettings.Builder settings =
+        PlacementSettings.newBuilder()
+            .setRepairDelaySeconds(delaySeconds)
+            .setMoveMibPerSecond(moveRate)
+            .setPartitionCount(partitionCount);
+
+    assertThatThrownBy(
+            () ->
+                new ModelCluster(3, 1, 3, 1)
+                    .applyUpdate(ClusterMapUpdate.newBuilder().setChangeSettings(settings)))
+        .hasMessageContaining(expectedMessage);
+  }
+
+  private static void assertBalanced(ModelCluster cluster) {
+    int replicationFactor = cluster.map.getReplicationFactor();
+    cluster.assertReplicasAreSpread();
+    // A drain exceeds the limit if no target is within it.
+    assertThat(cluster.getMaxPeerCount()).isLessThanOrEqualTo(6 * (replicationFactor - 1) + 1);
+    for (int replicaCount : List.of(1, replicationFactor)) {
+      IntSummaryStatistics counts = cluster.summarizeCounts(replicaCount);
+      double tolerance = 2 + counts.getAverage() / 20;
+      assertThat(List.of(counts.getMin(), counts.getMax()))
+          .as("%s", counts)
+          .allMatch(count -> count > 0 && Math.abs(count - counts.getAverage()) <= tolerance);
+    }
+  }
+}

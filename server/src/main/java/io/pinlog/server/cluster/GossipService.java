@@ -1,0 +1,125 @@
+package io.pinlog.server.cluster;
+
+import io.pinlog.api.Protocol;
+import io.pinlog.api.v1.ClusterMapDelta;
+import io.pinlog.api.v1.Gossip;
+import io.pinlog.api.v1.GroupInfo;
+import io.pinlog.api.v1.NodeReport;
+import io.pinlog.core.placement.ControlTree;
+import io.pinlog.core.replica.ReplicaStatus;
+import io.pinlog.server.transport.PeerTransport;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.function.LongSupplier;
+
+/** Connects the node's {@link ControlTree} to its transport, map and replicas. Thread-safe. */
+final class GossipService {
+  /** A dropped delta is sent again after the node's next report. */
+  private static final int MAX_PENDING_DELTAS = 64;
+
+  private final Membership membership;
+  private final GroupTable groups;
+  private final DiskSupervisor disk;
+  private final LongSupplier clockMillis;
+  private final ControlTree tree;
+  private final BlockingQueue<ClusterMapDelta> deltas =
+      new LinkedBlockingQueue<>(MAX_PENDING_DELTAS);
+  private Map<Integer, Long> reportedCommandCounts = Map.of();
+  private long reportMillis;
+
+  GossipService(
+      Membership membership,
+      GroupTable groups,
+      DiskSupervisor disk,
+      PeerTransport transport,
+      LongSupplier clockMillis) {
+    this.membership = membership;
+    this.groups = groups;
+    this.disk = disk;
+    this.clockMillis = clockMillis;
+    this.tree = new ControlTree(membership.getNodeId(), transport::sendGossip);
+  }
+
+  void startTasks(NodeThreads threads) {
+    threads.repeatInBackground(
+        "Reporting to the parent",
+        Duration.ofMillis(ControlTree.REPORT_INTERVAL_MILLIS),
+        this::sendReport);
+    threads.repeatInBackground("Adopting map deltas", Duration.ZERO, this::adoptNextDelta);
+  }
+
+  /** Does not block: adopting a map may write to the disk, so another thread does it. */
+  synchronized void onGossip(long peerId, Gossip gossip) {
+    switch (gossip.getBodyCase()) {
+      case REPORT ->
+          tree.onReport(peerId, gossip.getReport(), membership.getMap(), clockMillis.getAsLong());
+      case MAP_DELTA -> deltas.offer(gossip.getMapDelta());
+      case BODY_NOT_SET -> {}
+    }
+  }
+
+  synchronized void sendMap() {
+    tree.sendMap(membership.getMap());
+  }
+
+  synchronized boolean isDetached() {
+    return tree.isDetached();
+  }
+
+  synchronized Map<Long, NodeReport> collectReports() {
+    return tree.collectReports(clockMillis.getAsLong());
+  }
+
+  private void adoptNextDelta() {
+    try {
+      membership.adoptDelta(deltas.take());
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    }
+  }
+
+  private synchronized void sendReport() {
+    long nowMillis = clockMillis.getAsLong();
+    GroupRuntime metadata = groups.findGroup(Protocol.METADATA_GROUP_ID);
+    tree.sendReport(
+        membership.getMap(),
+        createReport(nowMillis),
+        metadata == null ? 0 : metadata.getStatus().leaderId(),
+        nowMillis);
+  }
+
+  private NodeReport createReport(long nowMillis) {
+    NodeReport.Builder report =
+        NodeReport.newBuilder()
+            .setNodeId(membership.getNodeId())
+            .setAcceptsReplicas(
+                membership.isLeadershipEligible() && !disk.getDiskStatus().getFull());
+    Map<Integer, Long> commandCounts = new HashMap<>();
+    for (GroupInfo group : membership.getHostedGroups()) {
+      GroupRuntime runtime = groups.findGroup(group.getGroupId());
+      if (runtime != null && runtime.getStatus().leaderReady()) {
+        long totalCount = runtime.getAcceptedCommandCount();
+        long newCount =
+            totalCount - reportedCommandCounts.getOrDefault(group.getGroupId(), totalCount);
+        commandCounts.put(group.getGroupId(), totalCount);
+        report
+            .addLedGroupsBuilder()
+            .setGroupId(group.getGroupId())
+            .setCommandsPerSecond(newCount * 1_000 / Math.max(1, nowMillis - reportMillis))
+            .setHealthy(isHealthy(group, runtime.getStatus()));
+      }
+    }
+    reportedCommandCounts = commandCounts;
+    reportMillis = nowMillis;
+    return report.build();
+  }
+
+  private static boolean isHealthy(GroupInfo group, ReplicaStatus status) {
+    return status.configurationCommitted()
+        && status.configuration().voters().containsAll(group.getReplicaNodeIdsList())
+        && status.caughtUpMembers().containsAll(group.getReplicaNodeIdsList());
+  }
+}
