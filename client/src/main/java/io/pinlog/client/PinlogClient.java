@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.grpc.ManagedChannel;
+import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.nio.NioIoHandler;
@@ -124,6 +125,11 @@ public final class PinlogClient implements RequestExecutor, AutoCloseable {
     if (!closed.get()) {
       router.suggestLeader(groupId, address);
     }
+  }
+
+  /** Returns one of the client's I/O threads, for another channel of the same process to share. */
+  public EventLoop getEventLoop() {
+    return loops.next();
   }
 
   /** Fetches the cluster map from any node, and updates the routes from it. */

@@ -73,10 +73,13 @@ public final class StoreClient {
   }
 
   public CompletableFuture<AppendResponse> appendRecords(AppendRequest request) {
+    return appendRecords(Slots.computeSlot(request.getStreamId()), request);
+  }
+
+  /** Saves a hash computation for a caller that has the stream's slot. */
+  public CompletableFuture<AppendResponse> appendRecords(int slot, AppendRequest request) {
     return executeCommand(
-        targetStream(request.getStreamId()),
-        StoreCommand.newBuilder().setAppend(request),
-        StoreResponse::getAppend);
+        targetSlot(slot), StoreCommand.newBuilder().setAppend(request), StoreResponse::getAppend);
   }
 
   /** Makes {@code owner} the only writer of one stream, and returns its epoch. */

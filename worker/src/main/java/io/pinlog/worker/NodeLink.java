@@ -1,10 +1,13 @@
 package io.pinlog.worker;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.grpc.ManagedChannel;
 import io.grpc.stub.ClientCallStreamObserver;
-import io.grpc.stub.StreamObserver;
+import io.grpc.stub.ClientResponseObserver;
+import io.netty.channel.EventLoop;
+import io.netty.channel.socket.nio.NioSocketChannel;
 import io.pinlog.api.v1.Assignment;
 import io.pinlog.api.v1.LedGroup;
 import io.pinlog.api.v1.Request;
@@ -14,111 +17,80 @@ import io.pinlog.api.v1.StoreMessage;
 import io.pinlog.api.v1.WorkerLinkServiceGrpc;
 import io.pinlog.client.Addresses;
 import io.pinlog.client.Credentials;
+import io.pinlog.client.MessageBatcher;
 import io.pinlog.client.WorkerSecret;
-import java.util.concurrent.BlockingQueue;
-import java.util.concurrent.LinkedBlockingQueue;
+import java.util.List;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Keeps the worker attached to its node: requests come in, responses and heartbeats go out. */
+/**
+ * Keeps the worker attached to its node: requests come in, responses and heartbeats go out. The
+ * step executor parses the requests, so that neither a backlog nor busy logic delays the I/O
+ * thread's heartbeats.
+ */
 final class NodeLink implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(NodeLink.class);
   private static final long HEARTBEAT_INTERVAL_MS = 50;
   private static final long RECONNECT_DELAY_MS = 100;
-  private static final int MAX_BATCH_BYTES = 1 << 20;
-  private static final int MAX_QUEUED_RESPONSES = 1 << 20;
 
   private final String nodeAddress;
+  private final EventLoop loop;
   private final WorkerRuntime runtime;
   private final Consumer<LedGroup> routeUpdater;
   private final ManagedChannel channel;
-  // A platform thread, so that busy workflow logic cannot delay heartbeats.
-  private final Thread sender =
-      Thread.ofPlatform().name("worker-link").daemon().unstarted(this::runSessions);
 
   /** Calls {@code routeUpdater} for each led group, before the runtime sends requests to it. */
   NodeLink(
       WorkerConfig config,
       Credentials credentials,
+      EventLoop loop,
       WorkerRuntime runtime,
       Consumer<LedGroup> routeUpdater) {
     this.routeUpdater = routeUpdater;
     this.nodeAddress = config.nodeAddress();
+    this.loop = loop;
     this.runtime = runtime;
     this.channel =
         Addresses.createChannelBuilder(nodeAddress, credentials)
             .intercept(WorkerSecret.createInterceptor(config.secret()))
-            // Callbacks run off the I/O thread, where a backlog would delay the heartbeats.
+            .eventLoopGroup(loop)
+            .channelType(NioSocketChannel.class)
+            .executor(runtime.getStepExecutor())
             .build();
   }
 
   void start() {
-    sender.start();
+    loop.execute(this::openSession);
   }
 
   @Override
   public void close() {
-    sender.interrupt();
     channel.shutdownNow();
   }
 
-  private void runSessions() {
-    try {
-      while (!channel.isShutdown()) {
-        try {
-          new Session().sendResponses();
-        } catch (RuntimeException | OutOfMemoryError e) {
-          LOG.warn("The link to node {} failed", nodeAddress, e);
-        }
-        Thread.sleep(RECONNECT_DELAY_MS);
-        channel.resetConnectBackoff();
-      }
-    } catch (InterruptedException e) {
-      Thread.currentThread().interrupt();
+  private void openSession() {
+    if (!channel.isShutdown()) {
+      channel.resetConnectBackoff();
+      WorkerLinkServiceGrpc.newStub(channel).attach(new Session());
     }
   }
 
   /** One Attach call. Call IDs are local to it, so its responses never reach a later session. */
-  private final class Session implements StreamObserver<StoreMessage> {
-    private final BlockingQueue<Response> responses =
-        new LinkedBlockingQueue<>(MAX_QUEUED_RESPONSES);
+  private final class Session implements ClientResponseObserver<ResponseBatch, StoreMessage> {
+    // Bounded by the requests that the node admits.
+    private final MessageBatcher<Response> responses =
+        new MessageBatcher<>(loop, Response::getSerializedSize, this::isReady, this::sendBatch);
+    private volatile @Nullable ClientCallStreamObserver<ResponseBatch> sender;
     private volatile boolean ended;
-    private volatile boolean attached;
+    private boolean attached;
 
-    void sendResponses() throws InterruptedException {
-      var outbound =
-          (ClientCallStreamObserver<ResponseBatch>)
-              WorkerLinkServiceGrpc.newStub(channel).attach(this);
-      try {
-        while (!ended) {
-          if (outbound.isReady()) {
-            outbound.onNext(collectBatch());
-          } else {
-            Thread.sleep(1);
-          }
-        }
-      } finally {
-        detach();
-        outbound.cancel("The worker is detaching", null);
-      }
-    }
-
-    private ResponseBatch collectBatch() throws InterruptedException {
-      ResponseBatch.Builder batch = ResponseBatch.newBuilder();
-      int byteCount = 0;
-      Response response = responses.poll(HEARTBEAT_INTERVAL_MS, MILLISECONDS);
-      while (response != null) {
-        batch.addResponses(response);
-        byteCount += response.getSerializedSize();
-        response = byteCount < MAX_BATCH_BYTES ? responses.poll() : null;
-      }
-      return batch.build();
-    }
-
-    private synchronized void detach() {
-      ended = true;
-      runtime.applyAssignment(Assignment.getDefaultInstance());
+    @Override
+    public void beforeStart(ClientCallStreamObserver<ResponseBatch> stream) {
+      sender = stream;
+      stream.setOnReadyHandler(responses::scheduleFlush);
+      loop.execute(this::sendHeartbeat);
     }
 
     @Override
@@ -132,29 +104,57 @@ final class NodeLink implements AutoCloseable {
         runtime.applyAssignment(message.getAssignment());
       }
       for (Request request : message.getRequests().getRequestsList()) {
-        long callId = request.getCallId();
-        runtime.handleRequest(request).thenAccept(response -> enqueueResponse(callId, response));
-      }
-    }
-
-    private void enqueueResponse(long callId, Response response) {
-      if (!responses.offer(response.toBuilder().setCallId(callId).build())) {
-        // The node fails the outstanding calls of a detached worker, and their clients retry.
-        ended = true;
+        runtime.handleRequest(request, responses::addItem);
       }
     }
 
     @Override
     public void onError(Throwable error) {
-      if (attached && !channel.isShutdown()) {
-        LOG.warn("Detached from node {}: {}", nodeAddress, error.toString());
-      }
-      ended = true;
+      endSession(error.toString());
     }
 
     @Override
     public void onCompleted() {
-      ended = true;
+      endSession("the node closed the link");
+    }
+
+    private boolean isReady() {
+      return !ended && requireNonNull(sender).isReady();
+    }
+
+    private void sendHeartbeat() {
+      if (ended) {
+        requireNonNull(sender).cancel("The worker is detaching", null);
+        loop.schedule(NodeLink.this::openSession, RECONNECT_DELAY_MS, MILLISECONDS);
+        return;
+      }
+      loop.schedule(this::sendHeartbeat, HEARTBEAT_INTERVAL_MS, MILLISECONDS);
+      if (isReady()) {
+        sendBatch(List.of());
+      }
+    }
+
+    private void sendBatch(List<Response> batch) {
+      try {
+        requireNonNull(sender).onNext(ResponseBatch.newBuilder().addAllResponses(batch).build());
+      } catch (RuntimeException | OutOfMemoryError e) {
+        // The node fails the outstanding calls of a detached worker, and their clients retry.
+        endSession("a response could not be sent");
+      }
+    }
+
+    private synchronized void endSession(String reason) {
+      if (ended) {
+        return;
+      }
+      try {
+        runtime.applyAssignment(Assignment.getDefaultInstance());
+      } finally {
+        ended = true;
+      }
+      if (attached && !channel.isShutdown()) {
+        LOG.warn("Detached from node {}: {}", nodeAddress, reason);
+      }
     }
   }
 }

@@ -1,12 +1,12 @@
 package io.pinlog.worker;
 
+import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
 import io.pinlog.api.PinlogException;
 import io.pinlog.api.RequestExecutor;
 import io.pinlog.api.Slots;
 import io.pinlog.api.v1.Assignment;
 import io.pinlog.api.v1.ErrorCode;
-import io.pinlog.api.v1.LoadStreamResponse;
 import io.pinlog.api.v1.Pin;
 import io.pinlog.client.Futures;
 import io.pinlog.engine.Release;
@@ -14,16 +14,21 @@ import io.pinlog.worker.environment.WorkerEnvironment;
 import io.pinlog.worker.extension.OwnedApplication;
 import io.pinlog.worker.extension.ReplaySummary;
 import io.pinlog.worker.extension.WorkerContext;
+import io.pinlog.worker.logic.FirstPage;
 import io.pinlog.worker.logic.HistoryReplayer;
+import io.pinlog.worker.logic.HistoryReplayer.Replay;
 import io.pinlog.worker.logic.HydratedState;
+import io.pinlog.worker.logic.LogicRunner;
+import io.pinlog.worker.logic.LogicRunner.CallKey;
+import io.pinlog.worker.logic.LogicRunner.CallKind;
 import io.pinlog.worker.logic.LogicWatchdog;
 import io.pinlog.worker.logic.ReleaseCache;
 import io.pinlog.worker.ownership.OwnedPartition;
 import io.pinlog.worker.stream.StreamService;
 import java.util.List;
 import java.util.Set;
+import java.util.function.BiFunction;
 import java.util.function.BiPredicate;
-import java.util.function.Function;
 import java.util.function.Supplier;
 
 /** Implements the services that the runtime offers to extensions. */
@@ -113,24 +118,49 @@ final class RuntimeContext implements WorkerContext {
   }
 
   @Override
-  public ReplaySummary verifyStream(String streamId, Function<Pin, ByteString> releaseByPin) {
-    HistoryReplayer.Replay replay = replayer.startVerification(streamId, releaseByPin);
-    return new ReplaySummary(replay.getHead(), replay.replayToHead().getTailRecordCount(), null);
+  public List<ReplaySummary> verifyStreams(
+      List<String> streamIds, BiFunction<String, Pin, ByteString> releaseByStreamAndPin) {
+    return replayer
+        .replayStreams(
+            Lists.transform(
+                streamIds, streamId -> HistoryReplayer.createStart(streamId, ByteString.EMPTY)),
+            (index, page, runner) ->
+                replayer.startVerification(
+                    page, pin -> releaseByStreamAndPin.apply(streamIds.get(index), pin), runner))
+        .stream()
+        .map(
+            replay ->
+                new ReplaySummary(
+                    replay.getHead(), replay.replayToHead().getTailRecordCount(), null))
+        .toList();
   }
 
   @Override
-  public ReplaySummary prepareStream(String streamId, int logicVersion, ByteString release) {
-    LoadStreamResponse loaded = replayer.loadStream(streamId, release);
-    if (loaded.getHead().getPin().getLogicVersion() != logicVersion) {
-      return new ReplaySummary(loaded.getHead(), 0, null);
-    }
-    HistoryReplayer.Replay replay = replayer.startRehydration(loaded, release);
+  public List<ReplaySummary> prepareStreams(List<Preparation> preparations) {
+    List<Replay> replays =
+        replayer.replayStreams(
+            Lists.transform(
+                preparations,
+                stream -> HistoryReplayer.createStart(stream.streamId(), stream.release())),
+            (index, page, runner) -> startPreparation(preparations.get(index), page, runner));
+    return watchdog.runCalls(
+        runner -> replays.stream().map(replay -> createSummary(replay, runner)).toList());
+  }
+
+  private Replay startPreparation(Preparation preparation, FirstPage page, LogicRunner runner) {
+    return page.head().getPin().getLogicVersion() == preparation.logicVersion()
+        ? replayer.startRehydration(page, preparation.release(), runner)
+        : replayer.skipStream(page.head());
+  }
+
+  private static ReplaySummary createSummary(Replay replay, LogicRunner runner) {
     HydratedState state = replay.replayToHead();
     long recordCount = state.getTailRecordCount();
+    CallKey key = new CallKey(CallKind.SNAPSHOT, state.getRelease());
     return new ReplaySummary(
         replay.getHead(),
         recordCount,
-        recordCount == 0 ? null : watchdog.runLogic(state.getInstance()::createSnapshot));
+        recordCount == 0 ? null : runner.runLogic(key, state.getInstance()::createSnapshot));
   }
 
   @Override

@@ -23,6 +23,8 @@ public final class Worker implements AutoCloseable {
     client =
         PinlogClient.newBuilder(config.nodeAddress())
             .setRequestTimeout(REQUEST_TIMEOUT)
+            // The thread that receives an append's response also sends the signal's.
+            .setIoThreadCount(1)
             .setCredentials(credentials)
             .build();
     RequestExecutor localExecutor =
@@ -39,6 +41,7 @@ public final class Worker implements AutoCloseable {
         new NodeLink(
             config,
             credentials,
+            client.getEventLoop(),
             runtime,
             group -> client.suggestLeader(group.getGroupId(), config.nodeAddress()));
   }

@@ -1,5 +1,7 @@
 package io.pinlog.worker;
 
+import static java.util.Objects.requireNonNull;
+
 import io.pinlog.api.PinlogException;
 import io.pinlog.api.v1.Assignment;
 import io.pinlog.api.v1.ErrorCode;
@@ -25,8 +27,12 @@ import io.pinlog.worker.task.TaskScanner;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.Executor;
 import java.util.concurrent.Semaphore;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -124,15 +130,33 @@ public final class WorkerRuntime implements AutoCloseable {
 
   /** Answers a request. A failure is a response, not an exception. */
   public CompletableFuture<Response> handleRequest(Request request) {
+    CompletableFuture<Response> response = new CompletableFuture<>();
+    handleRequest(request, response::complete);
+    return response;
+  }
+
+  /** Passes one response, with the request's call ID, to {@code sink}, which must not block. */
+  void handleRequest(Request request, Consumer<Response> sink) {
+    long callId = request.getCallId();
+    BiConsumer<Response.@Nullable Builder, @Nullable Throwable> responder =
+        (result, error) -> {
+          Response.Builder response =
+              result != null ? result : createFailureResponse(requireNonNull(error)).toBuilder();
+          sink.accept(response.setCallId(callId).build());
+        };
     try {
-      CompletableFuture<Response> response =
-          request.hasWorkflow()
-              ? workflowHandler.handleRequest(request)
-              : handleExtensionRequest(request);
-      return response.exceptionally(WorkerRuntime::createFailureResponse);
+      var _ =
+          (request.hasWorkflow()
+                  ? workflowHandler.handleRequest(request)
+                  : handleExtensionRequest(request).thenApply(Response::toBuilder))
+              .whenComplete(responder);
     } catch (RuntimeException e) {
-      return CompletableFuture.completedFuture(createFailureResponse(e));
+      responder.accept(null, e);
     }
+  }
+
+  Executor getStepExecutor() {
+    return watchdog.getStepExecutor();
   }
 
   @Override

@@ -26,7 +26,7 @@ final class WorkflowRequestHandler {
   }
 
   /** Throws {@link PinlogException} if the request is invalid or its partition is not assigned. */
-  CompletableFuture<Response> handleRequest(Request request) {
+  CompletableFuture<Response.Builder> handleRequest(Request request) {
     WorkflowRequest workflow = request.getWorkflow();
     String streamId = WorkflowRequests.validateRequest(workflow);
     int slot = Slots.computeSlot(streamId);
@@ -56,15 +56,11 @@ final class WorkflowRequestHandler {
     };
   }
 
-  private static Response wrapSignal(SignalResponse signal) {
-    return Response.newBuilder()
-        .setWorkflow(WorkflowResponse.newBuilder().setSignal(signal))
-        .build();
+  private static Response.Builder wrapSignal(SignalResponse signal) {
+    return Response.newBuilder().setWorkflow(WorkflowResponse.newBuilder().setSignal(signal));
   }
 
-  private static Response wrapWorkflow(GetWorkflowResponse workflow) {
-    return Response.newBuilder()
-        .setWorkflow(WorkflowResponse.newBuilder().setWorkflow(workflow))
-        .build();
+  private static Response.Builder wrapWorkflow(GetWorkflowResponse workflow) {
+    return Response.newBuilder().setWorkflow(WorkflowResponse.newBuilder().setWorkflow(workflow));
   }
 }

@@ -75,7 +75,7 @@ class RehydrationTest extends WorkerTestBase {
     CompletableFuture<Request> held = new CompletableFuture<>();
     CompletableFuture<Void> released = new CompletableFuture<>();
     worker.interceptNext(
-        request -> request.getStoreQuery().hasReadStream(),
+        request -> request.getStoreQuery().hasReadHistories(),
         request -> {
           held.complete(request);
           return released.thenCompose(_ -> partition.execute(request));

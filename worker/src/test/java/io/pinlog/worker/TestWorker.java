@@ -5,6 +5,7 @@ import io.pinlog.api.PinlogException;
 import io.pinlog.api.RequestExecutor;
 import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.api.v1.GetWorkflowResponse;
+import io.pinlog.api.v1.HistoryPage;
 import io.pinlog.api.v1.Payload;
 import io.pinlog.api.v1.Request;
 import io.pinlog.api.v1.Response;
@@ -141,13 +142,21 @@ final class TestWorker implements WorkerExtension {
     StoreQuery query = request.getStoreQuery();
     rehydrationCount.addAndGet(
         query.hasLoadStream() && !query.getLoadStream().getHeadOnly() ? 1 : 0);
+    rehydrationCount.addAndGet(
+        (int)
+            query.getReadHistories().getStartsList().stream()
+                .filter(start -> start.getFromPosition() == 0)
+                .count());
     return network
         .execute(request)
         .thenApply(
             response -> {
               readRecordCount.addAndGet(
                   response.getStore().getLoadStream().getRecordsCount()
-                      + response.getStore().getReadStream().getRecordsCount());
+                      + response.getStore().getLoadStream().getShadowPage().getRecordsCount()
+                      + response.getStore().getReadHistories().getPagesList().stream()
+                          .mapToInt(HistoryPage::getRecordsCount)
+                          .sum());
               return response;
             });
   }

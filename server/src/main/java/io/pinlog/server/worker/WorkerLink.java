@@ -27,11 +27,14 @@ import io.pinlog.api.v1.WorkerLinkServiceGrpc;
 import io.pinlog.client.MessageBatcher;
 import io.pinlog.client.WorkerSecret;
 import java.security.MessageDigest;
+import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.concurrent.Future;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.atomic.LongAdder;
@@ -56,7 +59,11 @@ public final class WorkerLink {
   /** How long the worker may still answer requests for a group that the node no longer leads. */
   private static final int REVOCATION_GRACE_MS = 50;
 
-  private static final int MAX_REFUSAL_DELAY_MS = 500;
+  /** How long a request waits for an absent worker, while the node leads its group. */
+  private static final long MAX_HOLD_NANOS = MILLISECONDS.toNanos(3_000);
+
+  private static final Executor HOLD_TIMER =
+      CompletableFuture.delayedExecutor(TICK_MS, MILLISECONDS);
 
   private static final Response GROUP_REVOKED =
       Failures.createResponse(
@@ -64,7 +71,7 @@ public final class WorkerLink {
   private static final Response WORKER_UNAVAILABLE =
       Failures.createResponse(ErrorCode.UNAVAILABLE, "The leader's worker is not responding");
 
-  private record WorkerCall(Request request, Consumer<Response> callback) {}
+  private record WorkerCall(Request request, Consumer<Response> callback, long startNanos) {}
 
   private final String secret = UUID.randomUUID().toString();
   private final Consumer<Boolean> availabilityListener;
@@ -73,7 +80,8 @@ public final class WorkerLink {
   private volatile Assignment assignment = Assignment.getDefaultInstance();
   private volatile @Nullable Session session;
   private volatile boolean available;
-  private volatile CompletableFuture<Boolean> stateChange = CompletableFuture.completedFuture(true);
+  private final List<WorkerCall> heldCalls = new ArrayList<>();
+  private boolean holdTimerRunning;
 
   /**
    * Creates a link whose worker is not yet available.
@@ -103,6 +111,18 @@ public final class WorkerLink {
     return outageCount.sum();
   }
 
+  /**
+   * Returns, to within one tick, how long the oldest unanswered workflow request has waited; 0 if
+   * none has.
+   */
+  public long getOldestCallAgeMillis() {
+    Session current = session;
+    long ageNanos = current == null ? 0 : current.oldestCallAgeNanos;
+    synchronized (heldCalls) {
+      return Math.max(ageNanos, computeOldestAgeNanos(heldCalls)) / 1_000_000;
+    }
+  }
+
   public boolean isAssigned(int groupId) {
     for (LedGroup group : assignment.getGroupsList()) {
       if (group.getGroupId() == groupId) {
@@ -119,16 +139,19 @@ public final class WorkerLink {
       current.loop.execute(current::sendAssignment);
       current.loop.schedule(current::failRevokedCalls, REVOCATION_GRACE_MS, MILLISECONDS);
     }
-    stateChange.complete(true);
+    releaseHeldCalls();
   }
 
   /** Calls {@code callback} once, with the worker's response or with {@code UNAVAILABLE}. */
   public void forwardRequest(Request request, Consumer<Response> callback) {
     Session current = session;
+    WorkerCall call = new WorkerCall(request, callback, System.nanoTime());
     if (current != null && available) {
-      current.batcher.addItem(new WorkerCall(request, callback));
+      current.batcher.addItem(call);
+    } else if (isTargetAssigned(request)) {
+      holdCall(call);
     } else {
-      refuseRequest(request, callback);
+      callback.accept(WORKER_UNAVAILABLE);
     }
   }
 
@@ -136,26 +159,57 @@ public final class WorkerLink {
     return ServerInterceptors.intercept(new AttachService(), new SecretCheck());
   }
 
+  private static long computeOldestAgeNanos(Collection<WorkerCall> calls) {
+    long nowNanos = System.nanoTime();
+    return calls.stream()
+        .filter(call -> call.request().hasWorkflow())
+        .mapToLong(call -> nowNanos - call.startNanos())
+        .max()
+        .orElse(0);
+  }
+
   /**
-   * Delays the refusal until a retry could succeed. Otherwise the retries of a whole backlog would
-   * compete for the CPU with the worker that is starting.
+   * The retries of a refused backlog would compete for the CPU with the worker that is starting.
    */
-  private void refuseRequest(Request request, Consumer<Response> callback) {
-    CompletableFuture<Boolean> change = getNextStateChange();
-    if (available || !isTargetAssigned(request)) {
-      callback.accept(WORKER_UNAVAILABLE);
-    } else {
-      change.thenRun(() -> callback.accept(WORKER_UNAVAILABLE));
+  private void holdCall(WorkerCall call) {
+    synchronized (heldCalls) {
+      heldCalls.add(call);
+      if (!holdTimerRunning) {
+        holdTimerRunning = true;
+        HOLD_TIMER.execute(this::runHoldTimer);
+      }
     }
   }
 
-  private synchronized CompletableFuture<Boolean> getNextStateChange() {
-    if (stateChange.isDone()) {
-      stateChange =
-          new CompletableFuture<Boolean>()
-              .completeOnTimeout(false, MAX_REFUSAL_DELAY_MS, MILLISECONDS);
+  private void runHoldTimer() {
+    releaseHeldCalls();
+    synchronized (heldCalls) {
+      holdTimerRunning = !heldCalls.isEmpty();
+      if (holdTimerRunning) {
+        HOLD_TIMER.execute(this::runHoldTimer);
+      }
     }
-    return stateChange;
+  }
+
+  /**
+   * Delivers the held calls in order if a worker is available, and refuses those that cannot wait.
+   */
+  private void releaseHeldCalls() {
+    Session current = available ? session : null;
+    long nowNanos = System.nanoTime();
+    List<WorkerCall> released = new ArrayList<>();
+    synchronized (heldCalls) {
+      heldCalls.removeIf(
+          call ->
+              (current != null
+                      || nowNanos - call.startNanos() > MAX_HOLD_NANOS
+                      || !isTargetAssigned(call.request()))
+                  && released.add(call));
+    }
+    released.forEach(
+        current != null
+            ? current.batcher::addItem
+            : call -> call.callback().accept(WORKER_UNAVAILABLE));
   }
 
   private boolean isTargetAssigned(Request request) {
@@ -186,7 +240,7 @@ public final class WorkerLink {
         outageCount.increment();
       }
       availabilityListener.accept(newValue);
-      stateChange.complete(true);
+      releaseHeldCalls();
     }
   }
 
@@ -222,6 +276,7 @@ public final class WorkerLink {
     final MessageBatcher<WorkerCall> batcher;
     private final ServerCallStreamObserver<StoreMessage> stream;
     private final Map<Long, WorkerCall> sentCalls = new HashMap<>();
+    volatile long oldestCallAgeNanos;
     private final Future<?> ticker;
     private @Nullable Assignment sentAssignment;
     private long nextCallId;
@@ -292,6 +347,7 @@ public final class WorkerLink {
     }
 
     private void runTick() {
+      oldestCallAgeNanos = computeOldestAgeNanos(sentCalls.values());
       if (++silentTicks >= MAX_SILENT_TICKS) {
         failCalls();
       }
@@ -309,6 +365,7 @@ public final class WorkerLink {
     }
 
     private void failCalls() {
+      oldestCallAgeNanos = 0;
       setAvailable(this, false);
       failMatchingCalls(call -> true, WORKER_UNAVAILABLE);
     }

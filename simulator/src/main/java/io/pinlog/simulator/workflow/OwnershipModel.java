@@ -9,6 +9,7 @@ import io.pinlog.api.v1.Deployment;
 import io.pinlog.api.v1.Empty;
 import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.api.v1.HandoffRequest;
+import io.pinlog.api.v1.HistoryPage;
 import io.pinlog.api.v1.LoadStreamRequest;
 import io.pinlog.api.v1.LoadStreamResponse;
 import io.pinlog.api.v1.Ownership;
@@ -74,7 +75,19 @@ final class OwnershipModel implements Workload {
                 .formatted(groupId, generation, ownership));
   }
 
+  void checkPage(HistoryPage page, ByteString reader) {
+    if (page.hasSnapshot()) {
+      application.getStream(page.getHead().getStreamId()).checkSnapshot(page.getSnapshot(), reader);
+    }
+  }
+
   void checkLoad(LoadStreamRequest request, LoadStreamResponse response) {
+    if (response.hasShadowPage()) {
+      int logicVersion = response.getHead().getPin().getLogicVersion();
+      checkPage(
+          response.getShadowPage(),
+          getAssignment(response.getOwnership(), logicVersion).getShadowRelease());
+    }
     if (response.hasSnapshot()) {
       coverage.incrementCount(WorkflowPath.SNAPSHOT_RETURNED);
       ByteString reader =

@@ -4,6 +4,7 @@ import io.pinlog.api.Failures;
 import io.pinlog.api.Protocol;
 import io.pinlog.api.Slots;
 import io.pinlog.api.v1.ErrorCode;
+import io.pinlog.api.v1.HistoryPage;
 import io.pinlog.api.v1.Request;
 import io.pinlog.api.v1.Response;
 import io.pinlog.simulator.Coverage;
@@ -170,6 +171,13 @@ final class WorkflowCluster {
     WorkflowInvariant.NO_UNEXPECTED_FAILURE.checkCondition(
         !response.hasFailure() || response.getFailure().getCode() != ErrorCode.INTERNAL,
         () -> request + " returned " + response);
+    List<HistoryPage> pages = response.getStore().getReadHistories().getPagesList();
+    for (int index = 0; index < pages.size(); index++) {
+      getPartition(request.getSlot())
+          .checkPage(
+              pages.get(index),
+              request.getStoreQuery().getReadHistories().getStarts(index).getRelease());
+    }
     if (response.getStore().hasLoadStream()) {
       getPartition(request.getSlot())
           .checkLoad(request.getStoreQuery().getLoadStream(), response.getStore().getLoadStream());

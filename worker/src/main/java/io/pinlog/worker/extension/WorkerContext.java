@@ -8,6 +8,7 @@ import io.pinlog.engine.Release;
 import io.pinlog.worker.environment.WorkerEnvironment;
 import java.util.List;
 import java.util.Set;
+import java.util.function.BiFunction;
 import java.util.function.BiPredicate;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -49,14 +50,30 @@ public interface WorkerContext {
    *
    * @param releaseByPin the release that replays each segment; an empty result skips the segment
    */
-  ReplaySummary verifyStream(String streamId, Function<Pin, ByteString> releaseByPin);
+  default ReplaySummary verifyStream(String streamId, Function<Pin, ByteString> releaseByPin) {
+    return verifyStreams(List.of(streamId), (_, pin) -> releaseByPin.apply(pin)).getFirst();
+  }
+
+  /** Like {@link #verifyStream} for several streams of one partition. Fails if any of them does. */
+  List<ReplaySummary> verifyStreams(
+      List<String> streamIds, BiFunction<String, Pin, ByteString> releaseByStreamAndPin);
 
   /**
    * Like {@link #verifyStream}, but starts at the release's own snapshot, skips the segments under
    * earlier pins, and returns a new snapshot for the caller to store. A stream that has migrated
    * away from {@code logicVersion} is not replayed.
    */
-  ReplaySummary prepareStream(String streamId, int logicVersion, ByteString release);
+  default ReplaySummary prepareStream(String streamId, int logicVersion, ByteString release) {
+    return prepareStreams(List.of(new Preparation(streamId, logicVersion, release))).getFirst();
+  }
+
+  /** The arguments of {@link #prepareStream}. */
+  record Preparation(String streamId, int logicVersion, ByteString release) {}
+
+  /**
+   * Like {@link #prepareStream} for several streams of one partition. Fails if any of them does.
+   */
+  List<ReplaySummary> prepareStreams(List<Preparation> preparations);
 
   /**
    * Rehydrates under {@code release} the cached streams of the partition whose type and pin match

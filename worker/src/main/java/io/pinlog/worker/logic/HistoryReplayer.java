@@ -4,6 +4,8 @@ import com.google.protobuf.ByteString;
 import io.pinlog.api.PinlogException;
 import io.pinlog.api.StreamIds;
 import io.pinlog.api.v1.ErrorCode;
+import io.pinlog.api.v1.HistoryPage;
+import io.pinlog.api.v1.HistoryStart;
 import io.pinlog.api.v1.LoadStreamRequest;
 import io.pinlog.api.v1.LoadStreamResponse;
 import io.pinlog.api.v1.Pin;
@@ -15,11 +17,16 @@ import io.pinlog.client.StoreClient;
 import io.pinlog.engine.Release;
 import io.pinlog.engine.WorkflowDefinition;
 import io.pinlog.engine.WorkflowInstance;
+import io.pinlog.worker.logic.LogicRunner.CallKey;
+import io.pinlog.worker.logic.LogicRunner.CallKind;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -73,28 +80,60 @@ public final class HistoryReplayer {
     }
   }
 
-  /** Reads the head, the release's own snapshot and the first page after it. */
-  public LoadStreamResponse loadStream(String streamId, ByteString release) {
-    LoadStreamResponse loaded =
-        readFirstPage(
-            LoadStreamRequest.newBuilder().setStreamId(streamId).setRelease(release).build());
-    if (!loaded.hasHead()) {
-      throw new PinlogException(ErrorCode.NOT_FOUND, "Stream " + streamId + " does not exist");
+  /** Like {@link #readFirstPage}, but returns null instead of waiting for a permit. */
+  public @Nullable CompletableFuture<LoadStreamResponse> tryStartFirstPage(
+      LoadStreamRequest request) {
+    if (firstPagePermits.hasQueuedThreads() || !firstPagePermits.tryAcquire()) {
+      return null;
     }
-    return loaded;
+    return store.loadStream(request).whenComplete((_, _) -> firstPagePermits.release());
+  }
+
+  /** Reads the head, the release's own snapshot and the first page after it. */
+  public FirstPage loadStream(String streamId, ByteString release) {
+    return loadStreams(List.of(createStart(streamId, release))).getFirst();
   }
 
   /**
-   * Restores the snapshot of {@code loaded} and replays its page. Segments under an earlier pin are
-   * skipped, because a migration record holds the whole state.
+   * Replays streams of one partition to their heads. Short histories share one request and one
+   * thread.
+   *
+   * @param starter gets a stream's index in {@code starts}
    */
-  public Replay startRehydration(LoadStreamResponse loaded, ByteString release) {
-    StreamHead head = loaded.getHead();
-    HydratedState restored = loaded.hasSnapshot() ? restoreSnapshot(loaded, release) : null;
+  public List<Replay> replayStreams(List<HistoryStart> starts, ReplayStarter starter) {
+    List<Replay> replays = new ArrayList<>();
+    while (replays.size() < starts.size()) {
+      List<FirstPage> pages = loadStreams(starts.subList(replays.size(), starts.size()));
+      int offset = replays.size();
+      replays.addAll(
+          watchdog.runCalls(
+              runner ->
+                  IntStream.range(0, pages.size())
+                      .mapToObj(
+                          index -> starter.startReplay(offset + index, pages.get(index), runner))
+                      .toList()));
+    }
+    replays.forEach(Replay::replayToHead);
+    return replays;
+  }
+
+  public static HistoryStart createStart(String streamId, ByteString release) {
+    return HistoryStart.newBuilder().setStreamId(streamId).setRelease(release).build();
+  }
+
+  /**
+   * Restores the snapshot of {@code page} and replays its records. Segments under an earlier pin
+   * are skipped, because a migration record holds the whole state.
+   */
+  public Replay startRehydration(FirstPage page, ByteString release, LogicRunner runner) {
+    StreamHead head = page.head();
+    Snapshot snapshot = page.snapshot();
+    HydratedState restored =
+        snapshot == null ? null : restoreSnapshot(snapshot, head, release, runner);
     Replay replay =
         resumeRehydration(restored != null ? restored : createEmptyState(head, release), head);
-    if (restored != null || !loaded.hasSnapshot()) {
-      replay.applyRecords(loaded.getRecordsList());
+    if (restored != null || snapshot == null) {
+      replay.applyRecords(page.records(), runner);
     }
     return replay;
   }
@@ -106,24 +145,50 @@ public final class HistoryReplayer {
   }
 
   /** Starts at position 0. An empty result of {@code releaseByPin} skips the segment. */
-  public Replay startVerification(String streamId, Function<Pin, ByteString> releaseByPin) {
-    LoadStreamResponse loaded = loadStream(streamId, ByteString.EMPTY);
-    StreamHead head = loaded.getHead();
-    Replay replay = new Replay(head, createEmptyState(head, ByteString.EMPTY), releaseByPin);
-    replay.applyRecords(loaded.getRecordsList());
+  public Replay startVerification(
+      FirstPage page, Function<Pin, ByteString> releaseByPin, LogicRunner runner) {
+    Replay replay =
+        new Replay(page.head(), createEmptyState(page.head(), ByteString.EMPTY), releaseByPin);
+    replay.applyRecords(page.records(), runner);
     return replay;
+  }
+
+  /** Returns a replay that reads nothing. */
+  public Replay skipStream(StreamHead head) {
+    Replay replay = resumeRehydration(createEmptyState(head, ByteString.EMPTY), head);
+    replay.endPosition = 0;
+    return replay;
+  }
+
+  private List<FirstPage> loadStreams(List<HistoryStart> starts) {
+    List<HistoryPage> pages;
+    firstPagePermits.acquireUninterruptibly();
+    try {
+      pages = Futures.await(store.readHistories(starts));
+    } finally {
+      firstPagePermits.release();
+    }
+    for (int index = 0; index < pages.size(); index++) {
+      if (pages.get(index).getHead().getNextPosition() == 0) {
+        throw new PinlogException(
+            ErrorCode.NOT_FOUND, "Stream " + starts.get(index).getStreamId() + " does not exist");
+      }
+    }
+    return pages.stream().map(FirstPage::from).toList();
   }
 
   private static HydratedState createEmptyState(StreamHead head, ByteString release) {
     return new HydratedState(release, WorkflowInstance.createEmpty(head.getStreamId()), 0);
   }
 
-  private @Nullable HydratedState restoreSnapshot(LoadStreamResponse loaded, ByteString releaseId) {
+  private @Nullable HydratedState restoreSnapshot(
+      Snapshot snapshot, StreamHead head, ByteString releaseId, LogicRunner runner) {
     Release release = releases.getRelease(releaseId);
-    Snapshot snapshot = loaded.getSnapshot();
     try {
-      WorkflowInstance instance = watchdog.runLogic(() -> release.restoreSnapshot(snapshot));
-      return instance.getPin().equals(loaded.getHead().getPin())
+      WorkflowInstance instance =
+          runner.runLogic(
+              new CallKey(CallKind.RESTORE, releaseId), () -> release.restoreSnapshot(snapshot));
+      return instance.getPin().equals(head.getPin())
           ? new HydratedState(release.getId(), instance, snapshot.getState().size())
           : null;
     } catch (PinlogException e) {
@@ -133,13 +198,22 @@ public final class HistoryReplayer {
     }
   }
 
+  /** Replays the first page of one of several streams. */
+  @FunctionalInterface
+  public interface ReplayStarter {
+    Replay startReplay(int index, FirstPage page, LogicRunner runner);
+  }
+
   /** A replay in progress. It retains no page. */
   public final class Replay {
     private final StreamHead head;
     private final HydratedState state;
     private final Function<Pin, ByteString> releaseByPin;
 
+    private long endPosition;
+
     private Replay(StreamHead head, HydratedState state, Function<Pin, ByteString> releaseByPin) {
+      this.endPosition = head.getNextPosition();
       this.head = head;
       this.state = state;
       this.releaseByPin = releaseByPin;
@@ -151,10 +225,11 @@ public final class HistoryReplayer {
 
     /** Replays the remaining pages. Records that were appended after the head are not read. */
     public HydratedState replayToHead() {
-      while (state.getInstance().getNextPosition() < head.getNextPosition()) {
+      while (state.getInstance().getNextPosition() < endPosition) {
         pagePermits.acquireUninterruptibly();
         try {
-          applyRecords(readPage());
+          List<ByteString> page = readPage();
+          watchdog.runCalls(runner -> applyRecords(FirstPage.parseRecords(page), runner));
         } finally {
           pagePermits.release();
         }
@@ -162,8 +237,7 @@ public final class HistoryReplayer {
       return state;
     }
 
-    /** Replays the next committed records. */
-    public void applyRecords(List<StreamRecord> records) {
+    private HydratedState applyRecords(List<StreamRecord> records, LogicRunner runner) {
       // Releases are loaded first, so that a download does not count against the deadline.
       Map<Pin, WorkflowDefinition> definitions = new HashMap<>();
       for (StreamRecord record : records) {
@@ -180,23 +254,31 @@ public final class HistoryReplayer {
       }
       if (!records.isEmpty()) {
         state.advanceTo(
-            watchdog.runLogicPerItem(
-                records, page -> state.getInstance().replayRecords(page, definitions::get)),
+            runner.runLogicPerItem(
+                new CallKey(CallKind.REPLAY, state.getRelease()),
+                records,
+                page -> state.getInstance().replayRecords(page, definitions::get)),
             records);
       }
+      return state;
     }
 
-    private List<StreamRecord> readPage() {
+    private List<ByteString> readPage() {
       long position = state.getInstance().getNextPosition();
-      List<StreamRecord> records =
-          Futures.await(store.readStream(head.getStreamId(), position)).getRecordsList();
+      HistoryStart start =
+          HistoryStart.newBuilder()
+              .setStreamId(head.getStreamId())
+              .setFromPosition(position)
+              .build();
+      List<ByteString> records =
+          Futures.await(store.readHistories(List.of(start))).getFirst().getRecordsList();
       if (records.isEmpty()) {
         throw new PinlogException(
             ErrorCode.UNAVAILABLE,
             "Stream %s: expected a record at position %d, found none"
                 .formatted(head.getStreamId(), position));
       }
-      return records.subList(0, (int) Math.min(records.size(), head.getNextPosition() - position));
+      return records.subList(0, (int) Math.min(records.size(), endPosition - position));
     }
   }
 }

@@ -50,6 +50,12 @@ public final class HydratedState {
     return snapshotBytes;
   }
 
+  /** Returns the approximate JSON size of the state, or a generous guess after a replay. */
+  public long estimateStateBytes() {
+    long measuredBytes = instance.getMeasuredStateBytes();
+    return measuredBytes > 0 ? measuredBytes : snapshotBytes + replayCost / 4;
+  }
+
   /** Returns the cost of the records after the last snapshot. */
   public long getReplayCost() {
     return replayCost;

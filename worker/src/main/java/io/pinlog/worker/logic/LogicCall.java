@@ -6,6 +6,7 @@ import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.api.v1.Failure;
 import java.lang.management.ManagementFactory;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** One call of user code on the thread that creates this object, as the watchdog observes it. */
@@ -45,12 +46,13 @@ final class LogicCall {
   }
 
   /** Returns whether the call has occupied a carrier thread for several ticks. */
-  synchronized boolean countTick(long heapBytes) {
+  synchronized boolean countTick(Supplier<Long> usedHeapBytes) {
     if (finished) {
       return false;
     }
+    long heapBytes = ++tickCount < BUSY_TICK_COUNT ? 0 : usedHeapBytes.get();
     // A short call can be suspended across one collection, so its first ticks are not compared.
-    if (++tickCount <= BUSY_TICK_COUNT || heapBytes < initialHeapBytes) {
+    if (tickCount <= BUSY_TICK_COUNT || heapBytes < initialHeapBytes) {
       initialHeapBytes = heapBytes;
     }
     heapExceeded |=
@@ -105,6 +107,19 @@ final class LogicCall {
               ErrorCode.LOGIC_FAILED,
               "the logic exceeded its memory limit of " + maxHeapGrowthBytes + " bytes");
     }
+  }
+
+  /**
+   * Computing an object's first identity hash costs more than the rest of the call's bookkeeping.
+   */
+  @Override
+  public int hashCode() {
+    return Long.hashCode(caller.threadId());
+  }
+
+  @Override
+  public boolean equals(@Nullable Object other) {
+    return this == other;
   }
 
   private long getAllocatedBytes() {

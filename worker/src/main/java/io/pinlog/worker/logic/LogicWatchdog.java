@@ -2,14 +2,13 @@ package io.pinlog.worker.logic;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.base.Suppliers;
 import com.google.common.base.Throwables;
-import com.google.common.collect.Lists;
 import io.pinlog.api.PinlogException;
 import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.worker.environment.WorkerEnvironment;
 import java.lang.management.ManagementFactory;
 import java.time.Duration;
-import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -47,12 +46,13 @@ public final class LogicWatchdog implements AutoCloseable {
   // A stream parks after at most this many failed calls: two attempts on each of two releases.
   private static final int RESTART_DELAY_FACTOR = 4;
 
-  private final Set<LogicCall> calls = ConcurrentHashMap.newKeySet(256);
+  private final Set<LogicCall> calls = ConcurrentHashMap.newKeySet(64);
   private final CompletableFuture<Boolean> restartRequest = new CompletableFuture<>();
   private final CompletableFuture<Boolean> closeRequest = new CompletableFuture<>();
   private final long stepTickCount;
   private final HeapLimit heapLimit;
   private final Executor platformThreads;
+  private final StepExecutor stepExecutor;
   private final CompletableFuture<?> tickerEnd;
 
   // Used only by the ticker, and after it has ended.
@@ -66,6 +66,7 @@ public final class LogicWatchdog implements AutoCloseable {
     this.heapLimit = heapLimit;
     stepTickCount = Math.max(LogicCall.BUSY_TICK_COUNT, stepTimeout.toMillis() / LogicCall.TICK_MS);
     platformThreads = task -> environment.startPlatformThread("user-code", task);
+    stepExecutor = new StepExecutor(environment);
     tickerEnd =
         environment.startTicker(
             Duration.ofMillis(LogicCall.TICK_MS), this::countTick, closeRequest);
@@ -75,31 +76,20 @@ public final class LogicWatchdog implements AutoCloseable {
    * Calls {@code logic}, which must be free of side effects, on another thread and waits for it.
    */
   public <T> T runLogic(Supplier<T> logic) {
-    return runOnThread(Thread::startVirtualThread, handler -> runInline(logic, handler));
+    return runOnThread(
+        Thread::startVirtualThread, handler -> runRepeatable(_ -> logic.get(), handler));
   }
 
   /**
-   * Like {@link #runLogic}, without the cost of another thread.
-   *
-   * @param abandonmentHandler continues the caller's work elsewhere, without blocking. If {@code
-   *     logic} returns after that, this method throws {@link CallAbandonedError}.
+   * Like {@link #runLogic}, with one thread for any number of calls. An abandoned call ends them.
    */
-  public <T> T runInline(Supplier<T> logic, Consumer<PinlogException> abandonmentHandler) {
-    return runRepeatable(_ -> logic.get(), abandonmentHandler);
+  public <T> T runCalls(Function<LogicRunner, T> caller) {
+    return runOnThread(
+        Thread::startVirtualThread, handler -> caller.apply(new LogicRunner(this, handler)));
   }
 
-  /** Like {@link #runLogic}, with a new deadline whenever {@code logic} reads an item. */
-  public <E, T> T runLogicPerItem(List<E> items, Function<List<E>, T> logic) {
-    Function<LogicCall, T> code =
-        call ->
-            logic.apply(
-                Lists.transform(
-                    items,
-                    item -> {
-                      call.restartDeadline();
-                      return item;
-                    }));
-    return runOnThread(Thread::startVirtualThread, handler -> runRepeatable(code, handler));
+  public StepExecutor getStepExecutor() {
+    return stepExecutor;
   }
 
   /**
@@ -144,8 +134,13 @@ public final class LogicWatchdog implements AutoCloseable {
     setAddedCarrierCount(0);
   }
 
-  private <T> T runRepeatable(
-      Function<LogicCall, T> code, Consumer<PinlogException> abandonmentHandler) {
+  /**
+   * Calls {@code code} on the current thread.
+   *
+   * @param abandonmentHandler continues the caller's work elsewhere, without blocking. If {@code
+   *     code} returns after that, this method throws {@link CallAbandonedError}.
+   */
+  <T> T runRepeatable(Function<LogicCall, T> code, Consumer<PinlogException> abandonmentHandler) {
     try {
       return runCall(stepTickCount, code, abandonmentHandler);
     } catch (LogicCall.HeapGrowthException e) {
@@ -189,7 +184,8 @@ public final class LogicWatchdog implements AutoCloseable {
   private void countTick() {
     try {
       int busyCallCount = 0;
-      long heapBytes = heapLimit.usedBytes().getAsLong();
+      stepExecutor.checkBacklog();
+      Supplier<Long> heapBytes = Suppliers.memoize(heapLimit.usedBytes()::getAsLong)::get;
       for (LogicCall call : calls) {
         busyCallCount += call.countTick(heapBytes) ? 1 : 0;
         if (call.needsRestart(RESTART_DELAY_FACTOR * (stepTickCount + LogicCall.GRACE_TICK_COUNT))

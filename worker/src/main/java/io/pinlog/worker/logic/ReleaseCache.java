@@ -80,6 +80,12 @@ public final class ReleaseCache implements AutoCloseable {
     return Futures.await(releases.get(id));
   }
 
+  /** Returns whether {@link #getRelease} would return at once. */
+  public boolean isLoaded(ByteString id) {
+    CompletableFuture<Release> release = releases.getIfPresent(id);
+    return release != null && release.isDone();
+  }
+
   /** Sets the callback that drops other references to a release that exceeded the size limit. */
   public void setEvictionListener(Consumer<ByteString> listener) {
     evictionListener = listener;

@@ -1,5 +1,6 @@
 package io.pinlog.worker.ownership;
 
+import com.google.common.base.Suppliers;
 import io.pinlog.api.PinlogException;
 import io.pinlog.api.v1.ApplicationOwnership;
 import io.pinlog.api.v1.Deployment;
@@ -23,6 +24,8 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.RejectedExecutionException;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -46,6 +49,8 @@ public final class OwnedPartition {
   private final OwnershipListener listener;
   private final WorkerEnvironment environment;
   private final long assignedNanos;
+  // One instance, because a revocation fails a whole backlog.
+  private final Supplier<PinlogException> revocation;
   private final WakeupSignal roundRequests;
   private final ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor();
   private final Set<OwnedApplication> fenceRequests = ConcurrentHashMap.newKeySet();
@@ -73,6 +78,14 @@ public final class OwnedPartition {
     this.localStore = localStore;
     this.listener = listener;
     this.environment = environment;
+    this.revocation =
+        Suppliers.memoize(
+                () ->
+                    new PinlogException(
+                        ErrorCode.NOT_LEADER,
+                        "Worker %s no longer owns partition %d"
+                            .formatted(owner, group.getGroupId())))
+            ::get;
     this.assignedNanos = environment.getNanoTime();
     this.roundRequests = new WakeupSignal(environment);
     this.configurationIndex = group.getConfigurationIndex();
@@ -100,6 +113,12 @@ public final class OwnedPartition {
 
   public boolean isRevoked() {
     return revoked;
+  }
+
+  public void checkNotRevoked() {
+    if (revoked) {
+      throw revocation.get();
+    }
   }
 
   /** Returns whether {@code other} is the same group in the same term, with the same slots. */
@@ -180,6 +199,20 @@ public final class OwnedPartition {
     return application;
   }
 
+  /** Returns whether requests must wait for a handoff. */
+  public boolean isHandoffPending() {
+    return completedRound < requiredRound;
+  }
+
+  public void awaitHandoff() {
+    awaitRound(requiredRound);
+  }
+
+  /** Returns what {@link #awaitApplication} would, or null if it would wait. */
+  public @Nullable OwnedApplication findApplication(String streamType) {
+    return isHandoffPending() ? null : applicationsByType.get(streamType);
+  }
+
   /** Reads the partition state again, and waits for any handoff that it calls for. */
   public void awaitReconciliation() {
     awaitRound(requestRound());
@@ -198,11 +231,7 @@ public final class OwnedPartition {
     // roundEnd is read first, so a round that ends after the comparison completes it.
     for (var end = roundEnd; completedRound < round; end = roundEnd) {
       long remainingNanos = deadline - environment.getNanoTime();
-      if (revoked) {
-        throw new PinlogException(
-            ErrorCode.NOT_LEADER,
-            "Worker %s no longer owns partition %d".formatted(owner, getGroupId()));
-      }
+      checkNotRevoked();
       if (remainingNanos <= 0 || Thread.currentThread().isInterrupted()) {
         throw new PinlogException(
             ErrorCode.UNAVAILABLE,

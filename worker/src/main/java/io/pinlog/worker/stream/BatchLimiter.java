@@ -2,16 +2,19 @@ package io.pinlog.worker.stream;
 
 import io.pinlog.worker.environment.WorkerEnvironment;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.List;
 import java.util.TreeSet;
-import java.util.concurrent.CompletableFuture;
 
 /**
  * Limits the number of running batches, and starts the one with the oldest request first. A backlog
  * then waits once, where it can still be batched, instead of in each round trip. Thread-safe.
  */
 final class BatchLimiter {
-  private record Waiter(long arrivalNanos, long sequence, CompletableFuture<Boolean> permit) {}
+  private static final int CHECKS_PER_TIMEOUT = 10;
+
+  private record Waiter(long arrivalNanos, long sequence, long deadlineNanos, Runnable starter) {}
 
   private final int maxRunningCount;
   private final Duration timeout;
@@ -21,6 +24,7 @@ final class BatchLimiter {
           Comparator.comparingLong(Waiter::arrivalNanos).thenComparingLong(Waiter::sequence));
   private long nextSequence;
   private int runningCount;
+  private boolean timerRunning;
 
   /** A batch starts after {@code timeout} anyway, because the running ones may all be blocked. */
   BatchLimiter(int maxRunningCount, Duration timeout) {
@@ -28,29 +32,24 @@ final class BatchLimiter {
     this.timeout = timeout;
   }
 
-  /** Blocks until the batch may start. The caller must then call {@link #releasePermit}. */
-  void acquirePermit(WorkerEnvironment environment, long arrivalNanos) {
-    Waiter waiter;
+  /**
+   * Calls {@code starter}, which must not block, when it has a permit. The batch must then call
+   * {@link #releasePermit}.
+   */
+  void acquirePermit(WorkerEnvironment environment, long arrivalNanos, Runnable starter) {
     synchronized (this) {
-      if (runningCount < maxRunningCount) {
-        runningCount++;
+      if (runningCount >= maxRunningCount) {
+        if (!timerRunning) {
+          Thread.startVirtualThread(() -> runTimer(environment));
+          timerRunning = true;
+        }
+        long deadlineNanos = environment.getNanoTime() + timeout.toNanos();
+        waiters.add(new Waiter(arrivalNanos, nextSequence++, deadlineNanos, starter));
         return;
       }
-      waiter = new Waiter(arrivalNanos, nextSequence++, new CompletableFuture<>());
-      waiters.add(waiter);
+      runningCount++;
     }
-    try {
-      if (environment.awaitCompletion(waiter.permit(), timeout)) {
-        return;
-      }
-    } catch (InterruptedException e) {
-      Thread.currentThread().interrupt();
-    }
-    synchronized (this) {
-      if (waiters.remove(waiter)) {
-        runningCount++;
-      }
-    }
+    starter.run();
   }
 
   void releasePermit() {
@@ -62,6 +61,29 @@ final class BatchLimiter {
       }
       next = waiters.removeFirst();
     }
-    next.permit().complete(true);
+    next.starter().run();
+  }
+
+  private void runTimer(WorkerEnvironment environment) {
+    try {
+      do {
+        environment.sleepFor(timeout.dividedBy(CHECKS_PER_TIMEOUT));
+        takeExpiredWaiters(environment.getNanoTime()).forEach(waiter -> waiter.starter().run());
+      } while (continueTimer());
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    }
+  }
+
+  private synchronized List<Waiter> takeExpiredWaiters(long nowNanos) {
+    List<Waiter> expired = new ArrayList<>();
+    waiters.removeIf(waiter -> waiter.deadlineNanos() <= nowNanos && expired.add(waiter));
+    runningCount += expired.size();
+    return expired;
+  }
+
+  private synchronized boolean continueTimer() {
+    timerRunning = !waiters.isEmpty();
+    return timerRunning;
   }
 }

@@ -1,16 +1,15 @@
 package io.pinlog.worker.stream;
 
 import com.google.protobuf.ByteString;
-import io.pinlog.api.PinlogException;
 import io.pinlog.api.Slots;
 import io.pinlog.api.Tasks;
 import io.pinlog.api.v1.RecordKind;
 import io.pinlog.api.v1.StreamHead;
 import io.pinlog.api.v1.StreamRecord;
 import io.pinlog.worker.logic.HydratedState;
-import io.pinlog.worker.logic.LogicWatchdog;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.stream.Stream;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,11 +17,13 @@ import org.jspecify.annotations.Nullable;
  * store but never wrong. Only the thread that runs the stream's operations modifies it.
  */
 final class CachedStream {
-  private static final int BASE_WEIGHT = 640;
-  private static final int STATE_BASE_WEIGHT = 512;
+  private static final int BASE_WEIGHT = 400;
+  private static final int STATE_BASE_WEIGHT = 400;
   private static final int HEAP_BYTES_PER_JSON_BYTE = 3;
-  private static final long MIN_MEASUREMENT_COST = 4 << 10;
 
+  static final int TYPICAL_WEIGHT = BASE_WEIGHT + STATE_BASE_WEIGHT;
+
+  final String streamId;
   final int slot;
 
   private volatile StreamHead head;
@@ -45,12 +46,15 @@ final class CachedStream {
   long warmGeneration;
 
   /** The weight that the cache has for this entry; 0 if it is not in the cache. */
-  int cachedWeight;
+  volatile int cachedWeight;
 
-  private long stateBytes;
-  private long unmeasuredCost;
+  /** Hints for eviction, which other threads access without synchronization. */
+  int reuseCount;
+
+  long lastUseNanos;
 
   CachedStream(String streamId) {
+    this.streamId = streamId;
     slot = Slots.computeSlot(streamId);
     head = StreamHead.newBuilder().setStreamId(streamId).build();
   }
@@ -65,11 +69,16 @@ final class CachedStream {
         || !stored.getDigest().equals(head.getDigest())) {
       states = List.of();
     }
-    head = stored;
+    // The stored digest may be a slice that keeps a whole response in memory.
+    head =
+        stored.toBuilder()
+            .setStreamId(streamId)
+            .setDigest(ByteString.copyFrom(stored.getDigest().toByteArray()))
+            .build();
   }
 
-  /** Advances the head past committed records. The caller advances or drops every state. */
-  void advanceHead(List<StreamRecord> records) {
+  /** Advances the head past committed records. After an error, no state differs from the head. */
+  void advanceHead(List<StreamRecord> records, Supplier<List<HydratedState>> nextStates) {
     StreamHead.Builder next =
         head.toBuilder()
             .clearParking()
@@ -81,8 +90,16 @@ final class CachedStream {
         next.setPin(record.getPin()).setMigrated(record.getKind() == RecordKind.MIGRATED);
       }
     }
-    head = next.build();
-    unmeasuredCost += HydratedState.computeCost(records);
+    List<HydratedState> current = List.of();
+    try {
+      head = next.build();
+      current = nextStates.get();
+    } finally {
+      // Most steps keep the list, which has already survived its garbage collections.
+      if (!current.equals(states)) {
+        states = current;
+      }
+    }
   }
 
   List<HydratedState> getStates() {
@@ -98,38 +115,22 @@ final class CachedStream {
     return null;
   }
 
-  void setStates(List<HydratedState> current) {
-    states = List.copyOf(current);
-  }
-
   void addState(HydratedState state) {
-    states = Stream.concat(states.stream(), Stream.of(state)).toList();
-    stateBytes = Math.max(stateBytes, state.getSnapshotBytes());
-    unmeasuredCost += state.getReplayCost();
+    List<HydratedState> next = new ArrayList<>(states);
+    next.add(state);
+    states = List.copyOf(next);
   }
 
   void removeState(ByteString release) {
     states = states.stream().filter(state -> !state.getRelease().equals(release)).toList();
   }
 
-  /** Estimates the heap use. The state is measured when its input could have doubled its size. */
-  int estimateWeight(LogicWatchdog watchdog) {
-    if (!states.isEmpty() && unmeasuredCost >= Math.max(MIN_MEASUREMENT_COST, stateBytes)) {
-      HydratedState state = states.getFirst();
-      try {
-        stateBytes =
-            Math.max(
-                state.getSnapshotBytes(),
-                watchdog.runLogic(state.getInstance()::getStateJson).size());
-      } catch (PinlogException e) {
-        stateBytes += unmeasuredCost;
-      }
-      unmeasuredCost = 0;
+  /** Estimates the heap use in bytes. */
+  int estimateWeight() {
+    long weight = BASE_WEIGHT + 2L * streamId.length();
+    for (HydratedState state : states) {
+      weight += STATE_BASE_WEIGHT + HEAP_BYTES_PER_JSON_BYTE * state.estimateStateBytes();
     }
-    long stateWeight = STATE_BASE_WEIGHT + HEAP_BYTES_PER_JSON_BYTE * stateBytes;
-    return Math.clamp(
-        states.size() * stateWeight + BASE_WEIGHT + head.getStreamId().length(),
-        1,
-        Integer.MAX_VALUE);
+    return Math.clamp(weight, 1, Integer.MAX_VALUE);
   }
 }

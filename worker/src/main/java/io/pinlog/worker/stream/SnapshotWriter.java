@@ -3,10 +3,14 @@ package io.pinlog.worker.stream;
 import io.pinlog.api.PinlogException;
 import io.pinlog.api.v1.Snapshot;
 import io.pinlog.client.StoreClient;
+import io.pinlog.engine.WorkflowInstance;
 import io.pinlog.worker.logic.HydratedState;
-import io.pinlog.worker.logic.LogicWatchdog;
+import io.pinlog.worker.logic.LogicRunner;
+import io.pinlog.worker.logic.LogicRunner.CallKey;
+import io.pinlog.worker.logic.LogicRunner.CallKind;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -25,34 +29,44 @@ final class SnapshotWriter {
   private static final long MAX_IN_FLIGHT_BYTES = 16 << 20;
 
   private final StoreClient store;
-  private final LogicWatchdog watchdog;
+
   private final AtomicLong inFlightBytes = new AtomicLong();
 
-  SnapshotWriter(StoreClient store, LogicWatchdog watchdog) {
+  SnapshotWriter(StoreClient store) {
     this.store = store;
-    this.watchdog = watchdog;
   }
 
   /**
-   * Also requires a tail as large as the last snapshot, so snapshot writes are linear in the
-   * history.
+   * Returns a snapshot of {@code instance}, which is {@code addedCost} ahead of {@code state}, if
+   * one is due. That also requires a tail as large as the last snapshot, so snapshot writes are
+   * linear in the history.
    */
-  void writeIfDue(HydratedState state, long minCost) {
-    if (state.getReplayCost() < Math.max(minCost, state.getSnapshotBytes())
+  @Nullable Snapshot createIfDue(
+      HydratedState state,
+      WorkflowInstance instance,
+      long addedCost,
+      long minCost,
+      LogicRunner runner) {
+    long cost = state.getReplayCost() + addedCost;
+    if (cost < Math.max(minCost, state.getSnapshotBytes())
         || inFlightBytes.get() > MAX_IN_FLIGHT_BYTES
-        || !state.getInstance().hasDefinition()) {
-      return;
+        || !instance.hasDefinition()) {
+      return null;
     }
-    String streamId = state.getInstance().getStreamId();
-    Snapshot snapshot;
     try {
-      snapshot = watchdog.runLogic(state.getInstance()::createSnapshot);
+      return runner.runLogic(
+          new CallKey(CallKind.SNAPSHOT, state.getRelease()), instance::createSnapshot);
     } catch (PinlogException e) {
-      LOG.warn("Stream {}: cannot create a snapshot: {}", streamId, e.getMessage());
+      LOG.warn("Stream {}: cannot create a snapshot: {}", instance.getStreamId(), e.getMessage());
       // Doubles the interval between attempts.
-      state.recordSnapshot(2 * state.getReplayCost());
-      return;
+      state.recordSnapshot(2 * cost);
+      return null;
     }
+  }
+
+  /** Stores a snapshot of the current instance of {@code state}. It does not block. */
+  void writeSnapshot(HydratedState state, Snapshot snapshot) {
+    String streamId = snapshot.getStreamId();
     int byteCount = snapshot.getSerializedSize();
     state.recordSnapshot(snapshot.getState().size());
     inFlightBytes.addAndGet(byteCount);

@@ -1,15 +1,19 @@
 package io.pinlog.worker.stream;
 
+import com.google.common.collect.Lists;
+import com.google.common.collect.Maps;
 import com.google.protobuf.ByteString;
 import io.pinlog.api.PinlogException;
+import io.pinlog.api.Protocol;
+import io.pinlog.api.v1.AppendResponse;
 import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.api.v1.Failure;
-import io.pinlog.api.v1.FindRecordResponse;
+import io.pinlog.api.v1.FindRequestsResponse;
 import io.pinlog.api.v1.Pin;
 import io.pinlog.api.v1.SignalResponse;
+import io.pinlog.api.v1.StoredRequest;
 import io.pinlog.api.v1.StreamRecord;
 import io.pinlog.api.v1.Task;
-import io.pinlog.client.Futures;
 import io.pinlog.engine.StepResult;
 import io.pinlog.engine.WorkflowInstance;
 import io.pinlog.worker.stream.Operation.Step;
@@ -19,7 +23,10 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Executes the steps that were queued for one stream, with as few appends as their size allows.
@@ -36,10 +43,16 @@ final class StepBatch {
 
   private record Refusal(Step step, Failure failure) {}
 
+  private record Round(
+      StepExecution execution, List<Acceptance> acceptances, List<Refusal> refusals) {}
+
   private final StreamSession session;
   private final List<Step> pending;
   private final Supplier<List<Step>> queuedSignals;
   private int maxStepCount = MAX_RECORD_COUNT;
+
+  // The steps that have been executed, but not yet answered.
+  private @Nullable Round round;
 
   /** {@code queuedSignals} removes and returns the signals that arrived after {@code steps}. */
   StepBatch(StreamSession session, List<Step> steps, Supplier<List<Step>> queuedSignals) {
@@ -57,25 +70,53 @@ final class StepBatch {
         .build();
   }
 
-  static SignalResponse createOriginalResponse(FindRecordResponse found) {
-    return createOriginalResponse(found.getRecord(), found.getPin());
+  static SignalResponse createOriginalResponse(StoredRequest stored) {
+    return SignalResponse.newBuilder()
+        .setPosition(stored.getPosition())
+        .setEpoch(stored.getEpoch())
+        .setLogicVersion(stored.getLogicVersion())
+        .setDigest(stored.getDigest())
+        .build();
   }
 
-  private static SignalResponse createOriginalResponse(StreamRecord record, Pin pin) {
-    return createResponse(record.getPosition(), record.getEpoch(), pin, record.getDigest());
-  }
-
-  void executeSteps() {
-    boolean hasPending = true;
-    while (hasPending) {
-      hasPending = session.runOperation(this::executeRound);
+  /** Answers every step. It blocks, unless {@link #canFinishWithoutBlocking}. */
+  void finishSteps() {
+    while (!pending.isEmpty()) {
+      advanceRound();
     }
   }
 
-  /** Makes at most one append, and returns whether steps remain. */
-  private boolean executeRound() {
+  /**
+   * Executes the pending steps and sends their append, or answers those that have been executed.
+   */
+  void advanceRound() {
+    session.runOperation(this::runPhase);
+  }
+
+  /**
+   * Returns whether one append has committed every step. Answering them then calls no user code.
+   */
+  boolean canFinishWithoutBlocking() {
+    CompletableFuture<AppendResponse> append = session.findPendingAppend();
+    return pending.isEmpty()
+        || (round != null
+            && round.acceptances().size() == pending.size()
+            && append != null
+            && append.state() == Future.State.SUCCESS
+            && !append.resultNow().getDuplicate());
+  }
+
+  /** Returns whether steps remain. */
+  private boolean runPhase() {
+    Round executed = round;
+    round = null;
     try {
-      executePendingSteps();
+      if (executed == null) {
+        executePendingSteps();
+      } else if (executed.acceptances().isEmpty()
+          || commitSteps(executed.execution(), executed.acceptances())) {
+        answerRefusals(executed.refusals());
+      }
     } catch (ParkingRequiredException e) {
       // A retry of a stored signal must not park the stream.
       if (!answerDuplicates()) {
@@ -117,7 +158,7 @@ final class StepBatch {
       answerDuplicatesInTail(tail);
     }
     execution.completeImport();
-    List<Acceptance> acceptances = new ArrayList<>();
+    List<Acceptance> acceptances = new ArrayList<>(pending.size());
     List<Refusal> refusals = new ArrayList<>();
     Set<String> acceptedIds = new HashSet<>();
     for (Step step : pending) {
@@ -138,7 +179,9 @@ final class StepBatch {
       try {
         switch (executeStep(execution, step)) {
           case StepResult.Accepted(StreamRecord record, WorkflowInstance instance) -> {
-            acceptedIds.add(step.requestId());
+            if (pending.size() > 1) {
+              acceptedIds.add(step.requestId());
+            }
             acceptances.add(
                 new Acceptance(
                     step,
@@ -158,9 +201,11 @@ final class StepBatch {
         break;
       }
     }
-    if (acceptances.isEmpty() || commitSteps(execution, acceptances)) {
-      answerRefusals(refusals);
+    if (!acceptances.isEmpty()) {
+      execution.startCommit();
     }
+    round = new Round(execution, acceptances, refusals);
+    session.suspendOperation();
   }
 
   private StepResult executeStep(StepExecution execution, Step step) {
@@ -173,7 +218,7 @@ final class StepBatch {
 
   private boolean commitSteps(StepExecution execution, List<Acceptance> acceptances) {
     try {
-      if (execution.commitRecords()) {
+      if (execution.finishCommit()) {
         acceptances.forEach(
             acceptance -> acceptance.step().result().complete(acceptance.response()));
         return true;
@@ -205,13 +250,25 @@ final class StepBatch {
 
   /** Answers the pending steps that are already stored, and returns whether there were any. */
   private boolean answerDuplicates() {
-    List<FindRecordResponse> lookups = findRecords(pending);
-    for (int index = 0; index < lookups.size(); index++) {
-      if (lookups.get(index).hasRecord()) {
-        pending.get(index).result().complete(createOriginalResponse(lookups.get(index)));
+    boolean found = false;
+    for (List<Step> steps : Lists.partition(pending, Protocol.MAX_LOOKUP_COUNT)) {
+      found |= answerStoredSteps(steps).getRequestsCount() > 0;
+    }
+    return found;
+  }
+
+  private FindRequestsResponse answerStoredSteps(List<Step> steps) {
+    FindRequestsResponse found =
+        session.findRequests(steps.stream().map(Step::requestId).distinct().toList());
+    Map<String, StoredRequest> storedById =
+        Maps.uniqueIndex(found.getRequestsList(), StoredRequest::getRequestId);
+    for (Step step : steps) {
+      StoredRequest stored = storedById.get(step.requestId());
+      if (stored != null) {
+        step.result().complete(createOriginalResponse(stored));
       }
     }
-    return lookups.stream().anyMatch(FindRecordResponse::hasRecord);
+    return found;
   }
 
   /** Signals whose responses a failover lost are among the newest records, so need no lookup. */
@@ -228,14 +285,21 @@ final class StepBatch {
     for (Step step : pending) {
       StreamRecord record = recordsByRequestId.get(step.requestId());
       if (record != null && step.task() == null) {
-        step.result().complete(createOriginalResponse(record, pin));
+        step.result()
+            .complete(
+                createResponse(record.getPosition(), record.getEpoch(), pin, record.getDigest()));
       }
     }
     pending.removeIf(step -> step.result().isDone());
   }
 
-  private boolean hasPendingTask() {
-    return pending.stream().anyMatch(step -> step.task() != null);
+  boolean hasPendingTask() {
+    for (Step step : pending) {
+      if (step.task() != null) {
+        return true;
+      }
+    }
+    return false;
   }
 
   private void refuseAllSteps(Failure failure) {
@@ -246,21 +310,14 @@ final class StepBatch {
     if (refusals.isEmpty()) {
       return;
     }
-    List<FindRecordResponse> lookups = findRecords(refusals.stream().map(Refusal::step).toList());
-    for (int index = 0; index < lookups.size(); index++) {
-      FindRecordResponse found = lookups.get(index);
-      Refusal refusal = refusals.get(index);
-      if (found.hasRecord()) {
-        refusal.step().result().complete(createOriginalResponse(found));
-      } else {
-        session.checkHead(found.getOwnership(), found.getNextPosition());
-        refusal.step().result().completeExceptionally(new PinlogException(refusal.failure()));
+    for (List<Refusal> chunk : Lists.partition(refusals, Protocol.MAX_LOOKUP_COUNT)) {
+      FindRequestsResponse found = answerStoredSteps(Lists.transform(chunk, Refusal::step));
+      for (Refusal refusal : chunk) {
+        if (!refusal.step().result().isDone()) {
+          session.checkHead(found.getOwnership(), found.getNextPosition());
+          refusal.step().result().completeExceptionally(new PinlogException(refusal.failure()));
+        }
       }
     }
-  }
-
-  private List<FindRecordResponse> findRecords(List<Step> steps) {
-    var lookups = steps.stream().map(step -> session.findRecord(step.requestId())).toList();
-    return lookups.stream().map(Futures::await).toList();
   }
 }

@@ -7,6 +7,7 @@ import io.pinlog.api.PinlogException;
 import io.pinlog.api.v1.Failure;
 import io.pinlog.api.v1.Pin;
 import io.pinlog.api.v1.RecordKind;
+import io.pinlog.api.v1.Snapshot;
 import io.pinlog.api.v1.StreamHead;
 import io.pinlog.api.v1.StreamRecord;
 import io.pinlog.api.v1.StreamStatus;
@@ -18,21 +19,25 @@ import io.pinlog.engine.WorkflowDefinition;
 import io.pinlog.engine.WorkflowInstance;
 import io.pinlog.worker.logic.HistoryReplayer;
 import io.pinlog.worker.logic.HydratedState;
-import io.pinlog.worker.logic.LogicWatchdog;
+import io.pinlog.worker.logic.LogicRunner.CallKey;
+import io.pinlog.worker.logic.LogicRunner.CallKind;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Uncommitted steps on top of a stream's head, executed by the serving release and by its shadow.
- * The cache changes only in {@link #commitRecords}, so dropping this object discards them.
+ * The cache changes only in {@link #finishCommit}, so dropping this object discards them.
  */
 final class StepExecution {
+  private record StateUpdate(
+      HydratedState state, WorkflowInstance instance, @Nullable Snapshot snapshot) {}
+
   private final StreamSession session;
-  private final LogicWatchdog watchdog;
   private final HydratedState servingState;
   private final @Nullable HydratedState shadowState;
-  private final List<StreamRecord> records = new ArrayList<>();
+  private final List<StreamRecord> records = new ArrayList<>(2);
+  private final List<StateUpdate> updates = new ArrayList<>(2);
   private WorkflowInstance instance;
   private @Nullable WorkflowInstance shadowInstance;
   private long byteCount;
@@ -40,7 +45,7 @@ final class StepExecution {
   private StepExecution(
       StreamSession session, HydratedState servingState, @Nullable HydratedState shadowState) {
     this.session = session;
-    this.watchdog = session.services.watchdog();
+
     this.servingState = servingState;
     this.shadowState = shadowState;
     this.instance = servingState.getInstance();
@@ -172,11 +177,10 @@ final class StepExecution {
       }
       return new StepResult.Refused(e.getFailure());
     }
-    StepResult result = session.stepRunner.executeInput(servingState.getRelease(), instance, input);
+    StepResult result = runStep(servingState.getRelease(), instance, input);
     WorkflowInstance shadow = shadowInstance;
     if (shadow != null) {
-      StepResult shadowResult =
-          session.stepRunner.executeInput(requireNonNull(shadowState).getRelease(), shadow, input);
+      StepResult shadowResult = runStep(requireNonNull(shadowState).getRelease(), shadow, input);
       Failure refusal = ShadowComparison.compareResults(instance, result, shadow, shadowResult);
       if (refusal != null) {
         return new StepResult.Refused(refusal);
@@ -195,38 +199,81 @@ final class StepExecution {
 
   /** Appends the steps atomically. Returns false if one of their request IDs is already stored. */
   boolean commitRecords() {
-    List<HydratedState> previousStates = session.stream.getStates();
-    if (!session.appendRecords(records)) {
-      return false;
-    }
-    List<HydratedState> states = new ArrayList<>(2);
-    servingState.advanceTo(instance, records);
-    states.add(servingState);
+    startCommit();
+    return finishCommit();
+  }
+
+  /** Sends the append. It first makes every call of user code that {@link #finishCommit} needs. */
+  void startCommit() {
+    addUpdate(servingState, instance);
     if (shadowState != null) {
-      shadowState.advanceTo(requireNonNull(shadowInstance), records);
-      states.add(shadowState);
+      addUpdate(shadowState, requireNonNull(shadowInstance));
     }
     if (session.stream.warmGeneration == session.getDeployment().getGeneration()) {
-      for (HydratedState state : previousStates) {
-        if (!states.contains(state) && advanceWarmState(state)) {
-          states.add(state);
+      for (HydratedState state : session.stream.getStates()) {
+        if (!state.equals(servingState) && !state.equals(shadowState)) {
+          addWarmUpdate(state);
         }
       }
     }
-    session.stream.setStates(states);
-    for (HydratedState state : states) {
-      session.services.snapshots().writeIfDue(state, SnapshotWriter.MIN_COST_AFTER_STEP);
+    session.startAppend(records);
+  }
+
+  /** Waits for the append. Returns false if one of its request IDs is already stored. */
+  boolean finishCommit() {
+    if (!session.finishAppend(this::advanceStates)) {
+      return false;
+    }
+    for (StateUpdate update : updates) {
+      if (update.snapshot() != null) {
+        session.services.snapshots().writeSnapshot(update.state(), update.snapshot());
+      }
     }
     return true;
   }
 
+  private List<HydratedState> advanceStates() {
+    List<HydratedState> states = new ArrayList<>(updates.size());
+    for (StateUpdate update : updates) {
+      update.state().advanceTo(update.instance(), records);
+      states.add(update.state());
+    }
+    return states;
+  }
+
+  private void addUpdate(HydratedState state, WorkflowInstance next) {
+    long cost = HydratedState.computeCost(records);
+    SnapshotWriter snapshots = session.services.snapshots();
+    Snapshot snapshot =
+        snapshots.createIfDue(
+            state, next, cost, SnapshotWriter.MIN_COST_AFTER_STEP, session.runner);
+    updates.add(new StateUpdate(state, next, snapshot));
+  }
+
   /** A failure drops the state. It recurs, and is reported, if the release takes over. */
-  private boolean advanceWarmState(HydratedState state) {
+  private void addWarmUpdate(HydratedState state) {
     try {
-      session.services.replayer().resumeRehydration(state, session.getHead()).applyRecords(records);
-      return true;
+      addUpdate(
+          state,
+          session.runner.runLogicPerItem(
+              new CallKey(CallKind.REPLAY, state.getRelease()),
+              records,
+              page -> state.getInstance().replayRecords(page, _ -> null)));
     } catch (PinlogException e) {
-      return false;
+      session.stream.removeState(state.getRelease());
+    }
+  }
+
+  private StepResult runStep(ByteString release, WorkflowInstance current, StreamRecord input) {
+    try {
+      return session.runner.runLogic(
+          new CallKey(CallKind.STEP, release, input.getRequestId()),
+          () -> current.executeInput(input));
+    } catch (PinlogException e) {
+      String message =
+          "Stream %s at position %d: %s"
+              .formatted(session.streamId, current.getNextPosition(), e.getMessage());
+      return new StepResult.Refused(e.getFailure().toBuilder().setMessage(message).build());
     }
   }
 
@@ -242,6 +289,8 @@ final class StepExecution {
     }
     Release current =
         session.services.releases().getRelease(session.getDeployment().getCurrentRelease());
-    return watchdog.runLogic(() -> current.downcastInput(input, definition));
+    return session.runner.runLogic(
+        new CallKey(CallKind.DOWNCAST, current.getId(), input.getRequestId()),
+        () -> current.downcastInput(input, definition));
   }
 }

@@ -8,18 +8,19 @@ import io.pinlog.api.v1.CancelWorkflowRequest;
 import io.pinlog.api.v1.DecisionKind;
 import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.api.v1.Failure;
-import io.pinlog.api.v1.FindRecordResponse;
+import io.pinlog.api.v1.FindRequestsResponse;
 import io.pinlog.api.v1.GetWorkflowResponse;
 import io.pinlog.api.v1.SignalResponse;
 import io.pinlog.api.v1.StreamHead;
 import io.pinlog.api.v1.StreamRecord;
 import io.pinlog.api.v1.Task;
 import io.pinlog.api.v1.VersionAssignment;
-import io.pinlog.client.Futures;
 import io.pinlog.engine.Inputs;
 import io.pinlog.engine.WorkflowInstance;
 import io.pinlog.worker.logic.HistoryReplayer;
 import io.pinlog.worker.logic.HydratedState;
+import io.pinlog.worker.logic.LogicRunner.CallKey;
+import io.pinlog.worker.logic.LogicRunner.CallKind;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -33,7 +34,7 @@ final class StreamActions {
     StepExecution execution = session.isOpen() ? StepExecution.beginUnlessParked(session) : null;
     ByteString state =
         execution != null
-            ? session.services.watchdog().runLogic(execution.getInstance()::getStateJson)
+            ? encodeState(session, execution.getInstance())
             : readStateIfReplayable(session);
     return GetWorkflowResponse.newBuilder().setHead(session.getHead()).setState(state).build();
   }
@@ -41,9 +42,9 @@ final class StreamActions {
   /** Needs no release, so that a stream that cannot be replayed can still be closed. */
   static SignalResponse cancelWorkflow(StreamSession session, CancelWorkflowRequest request) {
     requireRecords(session);
-    FindRecordResponse found = Futures.await(session.findRecord(request.getRequestId()));
-    if (found.hasRecord()) {
-      return StepBatch.createOriginalResponse(found);
+    FindRequestsResponse found = session.findRequests(List.of(request.getRequestId()));
+    if (found.getRequestsCount() > 0) {
+      return StepBatch.createOriginalResponse(found.getRequests(0));
     }
     session.checkHead(found.getOwnership(), found.getNextPosition());
     StreamHead head = session.getHead();
@@ -168,9 +169,14 @@ final class StreamActions {
     return session.getState(assignment.getRelease()).getInstance();
   }
 
+  private static ByteString encodeState(StreamSession session, WorkflowInstance instance) {
+    return session.runner.runLogic(
+        new CallKey(CallKind.QUERY, ByteString.EMPTY), instance::getStateJson);
+  }
+
   private static ByteString readStateIfReplayable(StreamSession session) {
     try {
-      return session.services.watchdog().runLogic(replayInstance(session)::getStateJson);
+      return encodeState(session, replayInstance(session));
     } catch (PinlogException e) {
       if (HistoryReplayer.isReplayFailure(e)) {
         return ByteString.EMPTY;

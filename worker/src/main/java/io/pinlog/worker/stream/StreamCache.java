@@ -1,57 +1,104 @@
 package io.pinlog.worker.stream;
 
-import com.github.benmanes.caffeine.cache.Cache;
-import com.github.benmanes.caffeine.cache.Caffeine;
 import com.google.protobuf.ByteString;
-import io.pinlog.worker.logic.LogicWatchdog;
 import io.pinlog.worker.logic.ReleaseCache;
+import java.time.Duration;
+import java.util.Collections;
+import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Predicate;
 
-/** The streams that are kept in memory between operations, bounded by estimated heap use. */
+/**
+ * The streams that are kept in memory between operations, bounded by estimated heap use.
+ * Thread-safe.
+ *
+ * <p>Eviction uses the CLOCK algorithm, so a hit writes no reference. A cache that reorders a
+ * linked list on each hit costs several cache misses and garbage collector barriers
+ * (journal/step-speed.md).
+ */
 final class StreamCache {
-  private final Cache<String, CachedStream> streams;
-  private final LogicWatchdog watchdog;
+  private static final int MAX_REUSE_COUNT = 3;
+  private static final int MAX_SPARED_COUNT = 64;
+  private static final long EXPIRY_INTERVAL_NANOS = Duration.ofMinutes(1).toNanos();
 
-  StreamCache(long maxBytes, LogicWatchdog watchdog) {
-    this.watchdog = watchdog;
-    // A cached state keeps its release's classes loaded, so it expires too.
+  private final Map<String, CachedStream> streams;
+  private final long maxWeight;
+  private volatile long nextExpiryNanos = Long.MIN_VALUE;
+
+  // Guarded by this, like every change of streams and of a cachedWeight.
+  private long totalWeight;
+  private Iterator<CachedStream> clockHand = Collections.emptyIterator();
+
+  StreamCache(long maxBytes) {
+    maxWeight = maxBytes;
+    // Resizing a large table would stall the steps for tens of milliseconds.
     streams =
-        Caffeine.newBuilder()
-            .maximumWeight(maxBytes)
-            .expireAfterAccess(ReleaseCache.IDLE_TIMEOUT)
-            .executor(Runnable::run)
-            .weigher((String streamId, CachedStream stream) -> stream.cachedWeight)
-            .build();
+        new ConcurrentHashMap<>(Math.clamp(maxBytes / CachedStream.TYPICAL_WEIGHT, 16, 1 << 24));
   }
 
   CachedStream getOrCreateStream(String streamId) {
-    CachedStream stream = streams.getIfPresent(streamId);
-    return stream != null ? stream : new CachedStream(streamId);
+    CachedStream stream = streams.get(streamId);
+    if (stream == null) {
+      return new CachedStream(streamId);
+    }
+    stream.reuseCount = Math.min(stream.reuseCount + 1, MAX_REUSE_COUNT);
+    return stream;
   }
 
   /** Adds {@code stream} if it exists, and updates its weight if that has changed by a quarter. */
-  void retainStream(CachedStream stream) {
-    String streamId = stream.getHead().getStreamId();
-    if (stream.getHead().getNextPosition() == 0) {
-      streams.invalidate(streamId);
-      return;
+  void retainStream(CachedStream stream, long nowNanos) {
+    stream.lastUseNanos = nowNanos;
+    int weight = stream.estimateWeight();
+    int cachedWeight = stream.cachedWeight;
+    if (stream.getHead().getNextPosition() == 0 || weight > maxWeight) {
+      removeStream(stream);
+    } else if (Math.abs(weight - cachedWeight) > cachedWeight / 4) {
+      putStream(stream, weight);
     }
-    int weight = stream.estimateWeight(watchdog);
-    if (Math.abs(weight - stream.cachedWeight) > stream.cachedWeight / 4) {
-      stream.cachedWeight = weight;
-      streams.put(streamId, stream);
+    // A cached state keeps its release's classes loaded, so it expires too.
+    if (nowNanos >= nextExpiryNanos) {
+      nextExpiryNanos = nowNanos + EXPIRY_INTERVAL_NANOS;
+      long minUseNanos = nowNanos - ReleaseCache.IDLE_TIMEOUT.toNanos();
+      Thread.startVirtualThread(() -> removeStreams(other -> other.lastUseNanos < minUseNanos));
     }
   }
 
   void removeStreamsOfRelease(ByteString release) {
-    streams.invalidateAll(listStreamIds(stream -> stream.findState(release) != null));
+    removeStreams(stream -> stream.findState(release) != null);
   }
 
   List<String> listStreamIds(Predicate<CachedStream> filter) {
-    return streams.asMap().values().stream()
-        .filter(filter)
-        .map(stream -> stream.getHead().getStreamId())
-        .toList();
+    return streams.values().stream().filter(filter).map(stream -> stream.streamId).toList();
+  }
+
+  private void removeStreams(Predicate<CachedStream> filter) {
+    streams.values().stream().filter(filter).forEach(this::removeStream);
+  }
+
+  private synchronized void putStream(CachedStream stream, int weight) {
+    streams.put(stream.streamId, stream);
+    totalWeight += (long) weight - stream.cachedWeight;
+    stream.cachedWeight = weight;
+    int sparedCount = 0;
+    while (totalWeight > maxWeight) {
+      if (!clockHand.hasNext()) {
+        clockHand = streams.values().iterator();
+      }
+      CachedStream candidate = clockHand.next();
+      if (candidate.reuseCount > 0 && sparedCount++ < MAX_SPARED_COUNT) {
+        candidate.reuseCount--;
+      } else if (!candidate.equals(stream)) {
+        removeStream(candidate);
+        sparedCount = 0;
+      }
+    }
+  }
+
+  private synchronized void removeStream(CachedStream stream) {
+    streams.remove(stream.streamId, stream);
+    totalWeight -= stream.cachedWeight;
+    stream.cachedWeight = 0;
   }
 }

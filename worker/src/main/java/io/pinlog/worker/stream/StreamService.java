@@ -1,5 +1,6 @@
 package io.pinlog.worker.stream;
 
+import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
 import io.pinlog.api.Deployments;
 import io.pinlog.api.PinlogException;
@@ -28,13 +29,11 @@ import io.pinlog.worker.logic.HydratedState;
 import io.pinlog.worker.logic.LogicWatchdog;
 import io.pinlog.worker.logic.ReleaseCache;
 import io.pinlog.worker.ownership.OwnedPartition;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
-import java.util.concurrent.Semaphore;
 import java.util.function.BiPredicate;
 import java.util.function.Function;
 import java.util.function.LongFunction;
@@ -45,7 +44,7 @@ import org.slf4j.LoggerFactory;
 /** The operations on workflows. Thread-safe; a method that returns a future does not block. */
 public final class StreamService {
   private static final Logger LOG = LoggerFactory.getLogger(StreamService.class);
-  private static final int WARMING_CONCURRENCY = 32;
+  private static final int WARMING_BATCH_SIZE = 64;
 
   private final StreamListener listener;
   private final StreamCache cache;
@@ -61,9 +60,9 @@ public final class StreamService {
       long memoryBytes) {
     var services =
         new StreamServices(
-            store, releases, watchdog, replayer, new SnapshotWriter(store, watchdog), listener);
+            store, releases, watchdog, replayer, new SnapshotWriter(store), listener);
     this.listener = listener;
-    cache = new StreamCache(memoryBytes / 3, watchdog);
+    cache = new StreamCache(memoryBytes / 3);
     releases.setEvictionListener(cache::removeStreamsOfRelease);
     scheduler = new StreamScheduler(services, cache, memoryBytes / 8);
   }
@@ -193,37 +192,32 @@ public final class StreamService {
         cache.listStreamIds(
             stream -> {
               StreamHead head = stream.getHead();
-              return head.getStatus() == StreamStatus.STREAM_OPEN
+              return Slots.containsSlot(partition.getSlots(), stream.slot)
+                  && head.getStatus() == StreamStatus.STREAM_OPEN
                   && !head.hasParking()
                   && stream.findState(release) == null
-                  && filter.test(StreamIds.getType(head.getStreamId()), head.getPin())
-                  && Slots.containsSlot(partition.getSlots(), stream.slot);
+                  && filter.test(StreamIds.getType(head.getStreamId()), head.getPin());
             });
-    Semaphore permits = new Semaphore(WARMING_CONCURRENCY);
-    try (ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor()) {
-      for (String streamId : streamIds) {
-        if (partition.isRevoked() || Thread.currentThread().isInterrupted()) {
-          return;
+    for (List<String> batch : Lists.partition(streamIds, WARMING_BATCH_SIZE)) {
+      if (partition.isRevoked() || Thread.currentThread().isInterrupted()) {
+        return;
+      }
+      try {
+        List<CompletableFuture<Boolean>> additions = new ArrayList<>();
+        for (HistoryReplayer.Replay replay :
+            replayer.replayStreams(
+                Lists.transform(batch, streamId -> HistoryReplayer.createStart(streamId, release)),
+                (_, page, runner) -> replayer.startRehydration(page, release, runner))) {
+          HydratedState state = replay.replayToHead();
+          additions.add(
+              submitAction(
+                  partition,
+                  replay.getHead().getStreamId(),
+                  session -> StreamActions.addWarmState(session, state)));
         }
-        permits.acquireUninterruptibly();
-        threads.execute(
-            () -> {
-              try {
-                HydratedState state =
-                    replayer
-                        .startRehydration(replayer.loadStream(streamId, release), release)
-                        .replayToHead();
-                Futures.await(
-                    submitAction(
-                        partition,
-                        streamId,
-                        session -> StreamActions.addWarmState(session, state)));
-              } catch (PinlogException e) {
-                LOG.debug("Stream {} will be rehydrated on demand", streamId, e);
-              } finally {
-                permits.release();
-              }
-            });
+        additions.forEach(Futures::await);
+      } catch (PinlogException e) {
+        LOG.debug("Streams {} will be rehydrated on demand", batch, e);
       }
     }
   }

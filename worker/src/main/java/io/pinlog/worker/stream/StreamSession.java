@@ -1,23 +1,25 @@
 package io.pinlog.worker.stream;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.protobuf.ByteString;
 import io.pinlog.api.Deployments;
 import io.pinlog.api.Failures;
 import io.pinlog.api.PinlogException;
-import io.pinlog.api.StreamIds;
 import io.pinlog.api.v1.AppendRequest;
 import io.pinlog.api.v1.AppendResponse;
 import io.pinlog.api.v1.Deployment;
 import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.api.v1.Failure;
-import io.pinlog.api.v1.FindRecordRequest;
-import io.pinlog.api.v1.FindRecordResponse;
+import io.pinlog.api.v1.FindRequestsRequest;
+import io.pinlog.api.v1.FindRequestsResponse;
 import io.pinlog.api.v1.LoadStreamRequest;
 import io.pinlog.api.v1.LoadStreamResponse;
 import io.pinlog.api.v1.Ownership;
 import io.pinlog.api.v1.Parking;
 import io.pinlog.api.v1.RecordKind;
 import io.pinlog.api.v1.SetParkingRequest;
+import io.pinlog.api.v1.Snapshot;
 import io.pinlog.api.v1.StreamHead;
 import io.pinlog.api.v1.StreamRecord;
 import io.pinlog.api.v1.StreamStatus;
@@ -25,10 +27,13 @@ import io.pinlog.api.v1.VersionAssignment;
 import io.pinlog.client.Futures;
 import io.pinlog.worker.extension.OwnedApplication;
 import io.pinlog.worker.extension.ShadowMismatch;
+import io.pinlog.worker.logic.FirstPage;
 import io.pinlog.worker.logic.HydratedState;
+import io.pinlog.worker.logic.LogicRunner;
 import io.pinlog.worker.ownership.OwnedPartition;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -44,16 +49,27 @@ final class StreamSession {
   private static final int MAX_ATTEMPT_COUNT = 16;
   private static final int MAX_REASON_LENGTH = 1000;
 
+  private record PendingAppend(
+      List<StreamRecord> records, CompletableFuture<AppendResponse> response) {}
+
   final String streamId;
   final String streamType;
   final StreamServices services;
   final CachedStream stream;
-  final StepRunner stepRunner;
+  final LogicRunner runner;
   private final OwnedPartition partition;
 
   private OwnedApplication application;
-  // The result of the last reload, until the serving release has been rehydrated from it.
-  private @Nullable LoadStreamResponse loaded;
+  // The pages of the last reload, until their releases have been rehydrated from them.
+  private @Nullable VersionAssignment loadedAssignment;
+  private @Nullable FirstPage servingPage;
+  private @Nullable FirstPage shadowPage;
+  private @Nullable CompletableFuture<LoadStreamResponse> prefetch;
+
+  private @Nullable PendingAppend pendingAppend;
+  private boolean suspended;
+  private int attemptCount;
+  private boolean hasRequiredParking;
   // The newest records, if the running operation has rehydrated the stream.
   private @Nullable List<StreamRecord> rehydratedTail;
   // The store has confirmed the head during this session, which began after its requests arrived.
@@ -63,14 +79,16 @@ final class StreamSession {
       StreamServices services,
       OwnedPartition partition,
       CachedStream stream,
-      StepRunner stepRunner) {
+      String streamType,
+      OwnedApplication application,
+      LogicRunner runner) {
     this.services = services;
     this.partition = partition;
     this.stream = stream;
-    this.stepRunner = stepRunner;
-    this.streamId = stream.getHead().getStreamId();
-    this.streamType = StreamIds.getType(streamId);
-    this.application = partition.awaitApplication(streamType);
+    this.runner = runner;
+    this.streamId = stream.streamId;
+    this.streamType = streamType;
+    this.application = application;
   }
 
   /**
@@ -79,24 +97,23 @@ final class StreamSession {
    * trusted, because another stream's logic may have exhausted the heap.
    */
   <T> T runOperation(Supplier<T> operation) {
-    boolean hasFailed = false;
-    for (int attempt = 1; attempt <= MAX_ATTEMPT_COUNT; attempt++) {
+    if (!suspended) {
+      attemptCount = 0;
+      hasRequiredParking = false;
+    }
+    for (; attemptCount < MAX_ATTEMPT_COUNT; attemptCount++) {
       try {
-        application = partition.awaitApplication(streamType);
-        // The cache may hold an epoch of a later term, which a revoked deployment must not use.
-        if (isCachedInAnotherTerm()) {
-          stream.invalidated = true;
+        if (!suspended) {
+          refreshHead();
         }
-        if (stream.invalidated || getHead().hasParking() || partition.isRevoked()) {
-          confirmHead();
-        }
+        suspended = false;
         try {
           return operation.get();
         } catch (ParkingRequiredException e) {
-          if (hasFailed) {
+          if (hasRequiredParking) {
             parkStream(e);
           }
-          hasFailed = true;
+          hasRequiredParking = true;
           stream.invalidated = true;
         }
       } catch (PinlogException e) {
@@ -105,7 +122,7 @@ final class StreamSession {
         }
         stream.invalidated = true;
       } finally {
-        loaded = null;
+        dropPages();
         rehydratedTail = null;
       }
     }
@@ -113,6 +130,55 @@ final class StreamSession {
         ErrorCode.UNAVAILABLE,
         "Stream %s: the epoch or the position changed in each of %d attempts"
             .formatted(streamId, MAX_ATTEMPT_COUNT));
+  }
+
+  /** Makes the next {@link #runOperation} continue the running attempt, with its head and epoch. */
+  void suspendOperation() {
+    suspended = true;
+  }
+
+  /**
+   * Starts the load that a step would begin with. Returns null if none is needed or possible now.
+   */
+  @Nullable CompletableFuture<?> startPrefetch() {
+    VersionAssignment assignment = findAssignment();
+    boolean isCurrent =
+        !isCachedInAnotherTerm()
+            && (assignment == null
+                || (hasState(assignment.getRelease()) && hasState(assignment.getShadowRelease())));
+    if (!isCurrent && isOpen() && !getHead().hasParking()) {
+      prefetch = services.replayer().tryStartFirstPage(createLoadRequest(false));
+    }
+    return prefetch;
+  }
+
+  /**
+   * Applies the completed prefetch, and predicts whether steps can execute without waiting. A wrong
+   * prediction only delays other streams briefly.
+   */
+  boolean prepareSteps(boolean includesTask) {
+    if (prefetch != null) {
+      stream.invalidated = true;
+      LoadStreamResponse response =
+          prefetch.state() == Future.State.SUCCESS ? prefetch.resultNow() : null;
+      if (response == null
+          || response.getImporting()
+          || !isOwnEpoch(response.getOwnership(), response.getMinimumEpoch())) {
+        return false;
+      }
+      confirmHead();
+    }
+    VersionAssignment assignment = findAssignment();
+    return !stream.invalidated
+        && !isCachedInAnotherTerm()
+        && !partition.isRevoked()
+        && !partition.isHandoffPending()
+        && isOpen()
+        && !getHead().hasParking()
+        && (!includesTask || stream.confirmedEpoch == getEpoch())
+        && assignment != null
+        && canComputeState(assignment.getRelease(), servingPage)
+        && canComputeState(assignment.getShadowRelease(), shadowPage);
   }
 
   StreamHead getHead() {
@@ -152,7 +218,8 @@ final class StreamSession {
     if (headConfirmed && !stream.invalidated && stream.confirmedEpoch == getEpoch()) {
       return;
     }
-    boolean headOnly = !stream.getStates().isEmpty() && !isCachedInAnotherTerm();
+    boolean headOnly =
+        prefetch == null && !stream.getStates().isEmpty() && !isCachedInAnotherTerm();
     LoadStreamResponse response = loadStream(headOnly);
     if (!isOwnEpoch(response.getOwnership(), response.getMinimumEpoch())) {
       if (partition.awaitApplication(streamType).epoch() == application.epoch()) {
@@ -160,10 +227,12 @@ final class StreamSession {
       }
       throw createOutdatedException();
     }
-    stream.replaceHead(response.getHead().toBuilder().setStreamId(streamId).build());
+    stream.replaceHead(response.getHead());
     stream.minimumEpoch = response.getMinimumEpoch();
     markHeadConfirmed();
-    loaded = headOnly ? null : response;
+    loadedAssignment = findAssignment();
+    servingPage = headOnly ? null : FirstPage.from(response);
+    shadowPage = response.hasShadowPage() ? FirstPage.from(response.getShadowPage()) : null;
   }
 
   /** Checks the cached head against the result of a linearizable read. */
@@ -179,14 +248,18 @@ final class StreamSession {
   HydratedState getState(ByteString release) {
     HydratedState state = stream.findState(release);
     if (state == null) {
-      LoadStreamResponse firstPage = takeFirstPage(release);
-      state = services.replayer().startRehydration(firstPage, release).replayToHead();
+      FirstPage page = takeFirstPage(release);
+      state = services.replayer().startRehydration(page, release, runner).replayToHead();
       stream.addState(state);
-      services.snapshots().writeIfDue(state, SnapshotWriter.MIN_COST_AFTER_REHYDRATION);
-      List<StreamRecord> records = firstPage.getRecordsList();
-      boolean reachesHead =
-          !records.isEmpty() && records.getLast().getPosition() + 1 == getHead().getNextPosition();
-      rehydratedTail = reachesHead ? records : List.of();
+      Snapshot snapshot =
+          services
+              .snapshots()
+              .createIfDue(
+                  state, state.getInstance(), 0, SnapshotWriter.MIN_COST_AFTER_REHYDRATION, runner);
+      if (snapshot != null) {
+        services.snapshots().writeSnapshot(state, snapshot);
+      }
+      rehydratedTail = page.reachesHead() ? page.records() : List.of();
     }
     return state;
   }
@@ -199,11 +272,15 @@ final class StreamSession {
     return rehydratedTail;
   }
 
-  CompletableFuture<FindRecordResponse> findRecord(String requestId) {
-    return services
-        .store()
-        .findRecord(
-            FindRecordRequest.newBuilder().setStreamId(streamId).setRequestId(requestId).build());
+  FindRequestsResponse findRequests(List<String> requestIds) {
+    return Futures.await(
+        services
+            .store()
+            .findRequests(
+                FindRequestsRequest.newBuilder()
+                    .setStreamId(streamId)
+                    .addAllRequestIds(requestIds)
+                    .build()));
   }
 
   /**
@@ -211,17 +288,47 @@ final class StreamSession {
    * nothing appended, if one of the request IDs is already stored.
    */
   boolean appendRecords(List<StreamRecord> records) {
-    StreamHead previous = getHead();
+    startAppend(records);
+    return finishAppend(List::of);
+  }
+
+  /** Sends an append without waiting. The operation's next action must be {@link #finishAppend}. */
+  void startAppend(List<StreamRecord> records) {
     AppendRequest request =
         AppendRequest.newBuilder()
             .setStreamId(streamId)
             .setEpoch(getEpoch())
-            .setExpectedPosition(previous.getNextPosition())
+            .setExpectedPosition(getHead().getNextPosition())
             .addAllRecords(records)
             .build();
+    pendingAppend =
+        new PendingAppend(
+            records, startWrite(() -> services.store().appendRecords(stream.slot, request)));
+  }
+
+  @Nullable CompletableFuture<AppendResponse> findPendingAppend() {
+    return pendingAppend == null ? null : pendingAppend.response();
+  }
+
+  /** Fences the append, if any, whose outcome an error has prevented the session from reading. */
+  void abandonAppend() {
+    if (pendingAppend != null) {
+      partition.fenceEpoch(application);
+    }
+  }
+
+  /**
+   * Waits like {@link #appendRecords}. If the append has committed, {@code nextStates} supplies the
+   * states after it.
+   */
+  boolean finishAppend(Supplier<List<HydratedState>> nextStates) {
+    PendingAppend append = requireNonNull(pendingAppend);
+    pendingAppend = null;
+    List<StreamRecord> records = append.records();
+    StreamHead previous = getHead();
     AppendResponse response;
     try {
-      response = awaitWrite(() -> services.store().appendRecords(request));
+      response = awaitWrite(append.response());
     } catch (PinlogException e) {
       if (e.getCode() == ErrorCode.CONFLICT) {
         // Nothing was written, so the head need not be read again.
@@ -233,8 +340,7 @@ final class StreamSession {
     if (response.getDuplicate()) {
       return false;
     }
-    stream.setStates(List.of());
-    stream.advanceHead(records);
+    stream.advanceHead(records, nextStates);
     if (records.getLast().getKind() == RecordKind.MIGRATED) {
       stream.minimumEpoch = response.getLogIndex();
     }
@@ -268,6 +374,32 @@ final class StreamSession {
   PinlogException createOutdatedException() {
     return new PinlogException(
         ErrorCode.WRONG_POSITION, "Stream " + streamId + ": the cached head is outdated");
+  }
+
+  private void refreshHead() {
+    application = partition.awaitApplication(streamType);
+    // The cache may hold an epoch of a later term, which a revoked deployment must not use.
+    if (isCachedInAnotherTerm()) {
+      stream.invalidated = true;
+    }
+    if (stream.invalidated || getHead().hasParking() || partition.isRevoked()) {
+      confirmHead();
+    }
+  }
+
+  private boolean hasState(ByteString release) {
+    return release.isEmpty() || stream.findState(release) != null;
+  }
+
+  private boolean canComputeState(ByteString release, @Nullable FirstPage page) {
+    return hasState(release)
+        || ((!hasRecords() || (page != null && page.reachesHead()))
+            && services.releases().isLoaded(release));
+  }
+
+  private void dropPages() {
+    servingPage = null;
+    shadowPage = null;
   }
 
   /** Another owner has probably appended since, so trying the cached state wastes round trips. */
@@ -326,19 +458,29 @@ final class StreamSession {
     }
     stream.replaceHead(
         awaitWrite(
-            () -> services.store().setParking(request.build()).thenApply(_ -> head.build())));
+            startWrite(
+                () -> services.store().setParking(request.build()).thenApply(_ -> head.build()))));
     markHeadConfirmed();
   }
 
-  /**
-   * Leaves the head invalidated. A write with an unknown outcome also ends the epoch: otherwise it
-   * could commit after a retry of one of its signals had been rejected.
-   */
-  private <T> T awaitWrite(Supplier<CompletableFuture<T>> write) {
+  /** Leaves the head invalidated. */
+  private <T> CompletableFuture<T> startWrite(Supplier<CompletableFuture<T>> write) {
     stream.invalidated = true;
-    loaded = null;
+    dropPages();
     try {
-      return Futures.await(write.get());
+      return write.get();
+    } catch (RuntimeException | OutOfMemoryError e) {
+      return CompletableFuture.failedFuture(e);
+    }
+  }
+
+  /**
+   * A write with an unknown outcome ends the epoch: otherwise it could commit after a retry of one
+   * of its signals had been rejected.
+   */
+  private <T> T awaitWrite(CompletableFuture<T> write) {
+    try {
+      return Futures.await(write);
     } catch (RuntimeException | OutOfMemoryError e) {
       PinlogException failure = PinlogException.from(e);
       if (failure.getCode() != ErrorCode.UNAVAILABLE && failure.getCode() != ErrorCode.INTERNAL) {
@@ -353,16 +495,23 @@ final class StreamSession {
     }
   }
 
+  private LoadStreamRequest createLoadRequest(boolean headOnly) {
+    return LoadStreamRequest.newBuilder()
+        .setStreamId(streamId)
+        .setUseServingRelease(true)
+        .setIncludeShadow(true)
+        .setHeadOnly(headOnly)
+        .build();
+  }
+
   private LoadStreamResponse loadStream(boolean headOnly) {
-    var request =
-        LoadStreamRequest.newBuilder()
-            .setStreamId(streamId)
-            .setUseServingRelease(true)
-            .setHeadOnly(headOnly);
+    CompletableFuture<LoadStreamResponse> started =
+        headOnly ? services.store().loadStream(createLoadRequest(true)) : prefetch;
+    prefetch = null;
     LoadStreamResponse response =
-        headOnly
-            ? Futures.await(services.store().loadStream(request.build()))
-            : services.replayer().readFirstPage(request.build());
+        started != null
+            ? Futures.await(started)
+            : services.replayer().readFirstPage(createLoadRequest(false));
     if (response.getImporting()) {
       stream.invalidated = true;
       throw new PinlogException(
@@ -373,17 +522,22 @@ final class StreamSession {
     return response;
   }
 
-  private LoadStreamResponse takeFirstPage(ByteString release) {
-    VersionAssignment assignment = findAssignment();
-    LoadStreamResponse response = loaded;
-    loaded = null;
-    if (response == null || assignment == null || !assignment.getRelease().equals(release)) {
-      response = services.replayer().loadStream(streamId, release);
+  private FirstPage takeFirstPage(ByteString release) {
+    FirstPage page = null;
+    if (loadedAssignment != null && release.equals(loadedAssignment.getRelease())) {
+      page = servingPage;
+      servingPage = null;
+    } else if (loadedAssignment != null && release.equals(loadedAssignment.getShadowRelease())) {
+      page = shadowPage;
+      shadowPage = null;
     }
-    if (!response.getHead().equals(getHead())) {
+    if (page == null) {
+      page = services.replayer().loadStream(streamId, release);
+    }
+    if (!page.head().equals(getHead())) {
       throw createOutdatedException();
     }
-    return response;
+    return page;
   }
 
   /** The owner is compared too, because another owner's migration also raises the minimum epoch. */

@@ -6,8 +6,8 @@ import io.pinlog.worker.environment.SystemEnvironment;
 import io.pinlog.worker.environment.WorkerEnvironment;
 import java.time.Duration;
 import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
-import org.awaitility.Awaitility;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
@@ -19,17 +19,9 @@ class BatchLimiterTest {
   void eachReleasedPermitStartsTheOldestBatch() throws InterruptedException {
     BatchLimiter limiter = new BatchLimiter(1, Duration.ofHours(1));
     BlockingQueue<Long> startedBatches = new LinkedBlockingQueue<>();
-    limiter.acquirePermit(environment, 0);
+    limiter.acquirePermit(environment, 0, () -> {});
     for (long arrivalNanos : new long[] {30, 10, 20, 10}) {
-      Thread thread =
-          Thread.startVirtualThread(
-              () -> {
-                limiter.acquirePermit(environment, arrivalNanos);
-                startedBatches.add(arrivalNanos);
-              });
-      Awaitility.await()
-          .atMost(Duration.ofSeconds(60))
-          .until(() -> thread.getState() == Thread.State.TIMED_WAITING);
+      limiter.acquirePermit(environment, arrivalNanos, () -> startedBatches.add(arrivalNanos));
     }
 
     for (long expectedNanos : new long[] {10, 10, 20, 30}) {
@@ -43,11 +35,13 @@ class BatchLimiterTest {
   void blockedBatchDelaysAnotherUntilTheTimeout() {
     Duration timeout = Duration.ofMillis(50);
     BatchLimiter limiter = new BatchLimiter(1, timeout);
-    limiter.acquirePermit(environment, 0);
+    limiter.acquirePermit(environment, 0, () -> {});
 
     for (int attempt = 0; attempt < 2; attempt++) {
       long startNanos = System.nanoTime();
-      limiter.acquirePermit(environment, 0);
+      CompletableFuture<Boolean> started = new CompletableFuture<>();
+      limiter.acquirePermit(environment, 0, () -> started.complete(true));
+      started.join();
       assertThat(System.nanoTime() - startNanos).isGreaterThanOrEqualTo(timeout.toNanos());
       limiter.releasePermit();
     }

@@ -36,7 +36,8 @@ final class BackgroundLimiter {
   private final WorkerEnvironment environment;
   private final Lock lock = new ReentrantLock();
   private final Condition permitAvailable = lock.newCondition();
-  private volatile int limit = MAX_CONCURRENCY / 4;
+  private final int maxConcurrency;
+  private volatile int limit;
   private int runningCount;
   private long intervalStartNanos;
   private long delaySumNanos;
@@ -44,7 +45,9 @@ final class BackgroundLimiter {
   private long adjustmentNanos;
   private long workDeficit;
 
-  BackgroundLimiter(WorkerEnvironment environment) {
+  BackgroundLimiter(WorkerEnvironment environment, int maxConcurrency) {
+    this.maxConcurrency = Math.max(MIN_CONCURRENCY, maxConcurrency);
+    limit = Math.max(MIN_CONCURRENCY, maxConcurrency / 4);
     this.environment = environment;
     adjustmentNanos = environment.getNanoTime();
   }
@@ -92,7 +95,7 @@ final class BackgroundLimiter {
       int next =
           delaySumNanos / sampleCount > TARGET_DELAY_NANOS && workDeficit <= 0
               ? Math.max(MIN_CONCURRENCY, limit / 2)
-              : Math.min(MAX_CONCURRENCY, limit + 1);
+              : Math.min(maxConcurrency, limit + 1);
       limit = next;
       sampleCount = 0;
       delaySumNanos = 0;

@@ -29,6 +29,8 @@ public final class PartitionJobs {
   private static final Duration EXPIRY_INTERVAL = Duration.ofSeconds(45);
   private static final int MAX_RUNNING_JOB_COUNT = 1024;
 
+  private static final int CORES_PER_REPLAY = 8;
+
   private record JobKey(int groupId, String jobId) {}
 
   private static final class RunningJob {
@@ -41,14 +43,21 @@ public final class PartitionJobs {
 
   private final WorkerContext context;
   private final Supplier<List<ApplicationState>> applications;
-  private final BackgroundLimiter limiter;
+  private final BackgroundLimiter writeLimiter;
+  private final BackgroundLimiter replayLimiter;
   private final Map<JobKey, RunningJob> jobs = new HashMap<>();
   private Set<Integer> ledGroupIds = Set.of();
 
   public PartitionJobs(WorkerContext context, Supplier<List<ApplicationState>> applications) {
     this.applications = applications;
     this.context = context;
-    limiter = new BackgroundLimiter(context.getEnvironment());
+    writeLimiter =
+        new BackgroundLimiter(context.getEnvironment(), BackgroundLimiter.MAX_CONCURRENCY);
+    // A replay keeps one core busy, in the store or in the worker.
+    replayLimiter =
+        new BackgroundLimiter(
+            context.getEnvironment(),
+            Runtime.getRuntime().availableProcessors() / CORES_PER_REPLAY);
   }
 
   /** Stops the jobs of every other group. */
@@ -112,7 +121,7 @@ public final class PartitionJobs {
               context.getEnvironment(),
               new StoreClient(context.getExecutor()),
               key.groupId(),
-              limiter,
+              request.hasReplay() ? replayLimiter : writeLimiter,
               job.threads,
               request.getCheckpoint(),
               progress -> job.progress = progress);

@@ -3,6 +3,7 @@ package io.pinlog.worker.deploy.job;
 import static io.pinlog.client.Futures.await;
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
 import io.pinlog.api.Deployments;
 import io.pinlog.api.PinlogException;
@@ -35,7 +36,10 @@ import org.jspecify.annotations.Nullable;
 
 /** Replays histories to verify them, or to write a release's snapshots before a takeover. */
 final class ReplayTask implements StreamTask {
-  private static final int MAX_SNAPSHOT_BATCH_BYTES = 256 << 10;
+  private static final int MAX_SNAPSHOT_BATCH_BYTES = 64 << 10;
+
+  /** About one response of the store, and 2 ms of one core. */
+  private static final int MAX_BATCH_RECORD_COUNT = 400;
 
   private final WorkerContext context;
   private final StoreClient store;
@@ -108,29 +112,46 @@ final class ReplayTask implements StreamTask {
   }
 
   @Override
+  public long getMaxBatchRecordCount() {
+    return MAX_BATCH_RECORD_COUNT;
+  }
+
+  @Override
   public long processStream(StreamHead head) {
-    String streamType = StreamIds.getType(head.getStreamId());
+    return processStreams(List.of(head)).getFirst();
+  }
+
+  @Override
+  public List<Long> processStreams(List<StreamHead> heads) {
     if (!job.getWriteSnapshots()) {
       return context
-          .verifyStream(
-              head.getStreamId(),
-              pin ->
+          .verifyStreams(
+              Lists.transform(heads, StreamHead::getStreamId),
+              (streamId, pin) ->
                   targetsByType.isEmpty()
-                      ? getServingRelease(head.getStreamId(), pin)
-                      : getTargetRelease(streamType, pin))
-          .recordCount();
+                      ? getServingRelease(streamId, pin)
+                      : getTargetRelease(StreamIds.getType(streamId), pin))
+          .stream()
+          .map(ReplaySummary::recordCount)
+          .toList();
     }
-    ReplaySummary summary =
-        context.prepareStream(
-            head.getStreamId(),
-            head.getPin().getLogicVersion(),
-            getTargetRelease(streamType, head.getPin()));
-    Snapshot snapshot = summary.snapshot();
-    if (snapshot != null && !job.getDryRun()) {
-      bufferSnapshot(snapshot);
+    List<Long> recordCounts = new ArrayList<>();
+    for (ReplaySummary summary :
+        context.prepareStreams(heads.stream().map(this::createPreparation).toList())) {
+      Snapshot snapshot = summary.snapshot();
+      if (snapshot != null && !job.getDryRun()) {
+        bufferSnapshot(snapshot);
+      }
+      // The release has verified the records that its own earlier snapshot covers.
+      recordCounts.add(summary.head().getNextPosition());
     }
-    // The release has verified the records that its own earlier snapshot covers.
-    return summary.head().getNextPosition();
+    return recordCounts;
+  }
+
+  private WorkerContext.Preparation createPreparation(StreamHead head) {
+    ByteString release = getTargetRelease(StreamIds.getType(head.getStreamId()), head.getPin());
+    return new WorkerContext.Preparation(
+        head.getStreamId(), head.getPin().getLogicVersion(), release);
   }
 
   @Override

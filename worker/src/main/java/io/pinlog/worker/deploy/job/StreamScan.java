@@ -15,6 +15,7 @@ import io.pinlog.client.JobPoller;
 import io.pinlog.client.StoreClient;
 import io.pinlog.worker.environment.WorkerEnvironment;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.Set;
@@ -29,12 +30,14 @@ import org.jspecify.annotations.Nullable;
  */
 public final class StreamScan {
   private static final int PAGE_STREAM_COUNT = 256;
+  private static final int MAX_BATCH_STREAM_COUNT = 64;
   private static final int MAX_PENDING_PAGE_COUNT = 16;
   private static final int MAX_MESSAGE_LENGTH = 16_000;
 
   private record Outcome(long recordCount, @Nullable StreamFailure failure, boolean unreplayable) {}
 
-  private record PendingPage(int headCount, ByteString cursor, List<Future<Outcome>> outcomes) {}
+  private record PendingPage(
+      int headCount, ByteString cursor, List<Future<List<Outcome>>> outcomes) {}
 
   private final WorkerEnvironment environment;
   private final StoreClient store;
@@ -127,19 +130,46 @@ public final class StreamScan {
   }
 
   private PendingPage submitPage(ListStreamsResponse page, StreamTask task) {
-    List<Future<Outcome>> outcomes =
-        page.getHeadsList().stream()
-            .filter(task::selectsStream)
-            .map(head -> limiter.submitTask(threads, () -> processStream(head, task)))
+    List<List<StreamHead>> batches = new ArrayList<>();
+    long recordCount = 0;
+    for (StreamHead head : page.getHeadsList()) {
+      if (task.selectsStream(head)) {
+        recordCount += head.getNextPosition();
+        if (batches.isEmpty()
+            || recordCount > task.getMaxBatchRecordCount()
+            || batches.getLast().size() == MAX_BATCH_STREAM_COUNT) {
+          batches.add(new ArrayList<>());
+          recordCount = head.getNextPosition();
+        }
+        batches.getLast().add(head);
+      }
+    }
+    var outcomes =
+        batches.stream()
+            .map(batch -> limiter.submitTask(threads, () -> processBatch(batch, task)))
             .toList();
     return new PendingPage(page.getHeadsCount(), page.getCursor(), outcomes);
   }
 
+  private List<Outcome> processBatch(List<StreamHead> heads, StreamTask task) {
+    try {
+      if (heads.size() > 1) {
+        return task.processStreams(heads).stream().map(this::recordSuccess).toList();
+      }
+    } catch (PinlogException e) {
+      // The failure recurs below, for the stream that causes it.
+    }
+    return heads.stream().map(head -> processStream(head, task)).toList();
+  }
+
+  private Outcome recordSuccess(long recordCount) {
+    limiter.recordProcessedStream(recordCount);
+    return new Outcome(recordCount, null, false);
+  }
+
   private Outcome processStream(StreamHead head, StreamTask task) {
     try {
-      long recordCount = Waits.retryOperation(environment, () -> task.processStream(head));
-      limiter.recordProcessedStream(recordCount);
-      return new Outcome(recordCount, null, false);
+      return recordSuccess(Waits.retryOperation(environment, () -> task.processStream(head)));
     } catch (PinlogException e) {
       boolean unreplayable = Waits.retryOperation(environment, () -> task.isUnreplayable(head, e));
 
@@ -157,8 +187,8 @@ public final class StreamScan {
   }
 
   private void completePage(PendingPage page, StreamTask task) {
-    for (Future<Outcome> future : page.outcomes()) {
-      Outcome outcome = await(future);
+    for (Outcome outcome :
+        page.outcomes().stream().flatMap(batch -> await(batch).stream()).toList()) {
       StreamFailure failure = outcome.failure();
       if (failure != null && outcome.unreplayable()) {
         progress.setUnreplayableCount(progress.getUnreplayableCount() + 1);

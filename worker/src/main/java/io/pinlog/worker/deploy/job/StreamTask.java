@@ -2,6 +2,7 @@ package io.pinlog.worker.deploy.job;
 
 import io.pinlog.api.PinlogException;
 import io.pinlog.api.v1.StreamHead;
+import java.util.List;
 
 /** What a job does with each stream. Thread-safe; every method may be repeated. */
 interface StreamTask {
@@ -13,6 +14,16 @@ interface StreamTask {
    * PinlogException} that is not retryable counts as that stream's failure.
    */
   long processStream(StreamHead head);
+
+  /** Returns how many records the streams of one {@link #processStreams} call may have in total. */
+  default long getMaxBatchRecordCount() {
+    return 0;
+  }
+
+  /** Like {@link #processStream}. If it fails, each stream is processed again by itself. */
+  default List<Long> processStreams(List<StreamHead> heads) {
+    return heads.stream().map(this::processStream).toList();
+  }
 
   /** Makes the results of the processed streams durable before a checkpoint passes them. */
   default void flushResults() {}

@@ -6,7 +6,8 @@ import io.pinlog.worker.environment.SystemEnvironment;
 import org.junit.jupiter.api.Test;
 
 class BackgroundLimiterTest {
-  private final BackgroundLimiter limiter = new BackgroundLimiter(new SystemEnvironment());
+  private final BackgroundLimiter limiter =
+      new BackgroundLimiter(new SystemEnvironment(), BackgroundLimiter.MAX_CONCURRENCY);
   private long nowNanos;
 
   @Test

@@ -1,0 +1,103 @@
+package io.pinlog.worker.logic;
+
+import io.pinlog.worker.environment.WorkerEnvironment;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Runs many short tasks on one virtual thread, so that a batch of signals costs one thread handoff.
+ * Another thread joins for each time slice that a backlog lasts. Expensive logic therefore uses all
+ * cores, and a task that loops or blocks delays the others by one slice, or one watchdog tick on an
+ * idle worker. Thread-safe. Callers bound the queues, and tasks must not throw.
+ */
+public final class StepExecutor implements Executor {
+  private static final long SLICE_NANOS = 2_000_000;
+  private static final int CORE_COUNT = Runtime.getRuntime().availableProcessors();
+
+  private final WorkerEnvironment environment;
+  private final Queue<Runnable> continuations = new ConcurrentLinkedQueue<>();
+  private final Queue<Runnable> tasks = new ConcurrentLinkedQueue<>();
+  private final AtomicInteger threadCount = new AtomicInteger();
+  // A thread has been started, but has not read the queues yet.
+  private final AtomicBoolean starting = new AtomicBoolean();
+  // No thread has found the queues empty since the last one started.
+  private volatile boolean draining;
+  private volatile long lastStartNanos;
+
+  StepExecutor(WorkerEnvironment environment) {
+    this.environment = environment;
+  }
+
+  @Override
+  public void execute(Runnable task) {
+    tasks.add(task);
+    startThreadIfNeeded();
+  }
+
+  /**
+   * Runs {@code task} before the tasks of {@link #execute}, so that started work finishes first.
+   */
+  public void executeFirst(Runnable task) {
+    continuations.add(task);
+    startThreadIfNeeded();
+  }
+
+  /** Starts a thread for the tasks that no running thread is taking. */
+  void checkBacklog() {
+    if (!continuations.isEmpty() || !tasks.isEmpty()) {
+      startThreadIfNeeded();
+    }
+  }
+
+  private void startThreadIfNeeded() {
+    if (!starting.get()
+        && (!draining || environment.getNanoTime() - lastStartNanos > SLICE_NANOS)
+        && starting.compareAndSet(false, true)) {
+      try {
+        Thread.startVirtualThread(this::drainQueues);
+      } catch (OutOfMemoryError e) {
+        // Logic has exhausted the heap and is about to fail. The next tick starts the thread.
+        starting.set(false);
+      }
+    }
+  }
+
+  private void drainQueues() {
+    long sliceStartNanos = environment.getNanoTime();
+    lastStartNanos = sliceStartNanos;
+    draining = true;
+    starting.set(false);
+    threadCount.incrementAndGet();
+    try {
+      for (Runnable task = pollTask(); task != null; task = pollTask()) {
+        task.run();
+        if (environment.getNanoTime() - sliceStartNanos > SLICE_NANOS) {
+          if (threadCount.get() > CORE_COUNT) {
+            return;
+          }
+          yieldCarrier();
+          sliceStartNanos = environment.getNanoTime();
+        }
+      }
+      draining = false;
+      checkBacklog();
+    } finally {
+      threadCount.decrementAndGet();
+    }
+  }
+
+  @SuppressWarnings(
+      "ThreadPriorityCheck") // Virtual threads, such as a handoff's, cannot preempt this one.
+  private static void yieldCarrier() {
+    Thread.yield();
+  }
+
+  private @Nullable Runnable pollTask() {
+    Runnable continuation = continuations.poll();
+    return continuation != null ? continuation : tasks.poll();
+  }
+}
