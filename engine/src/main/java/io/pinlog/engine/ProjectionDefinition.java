@@ -35,6 +35,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** A projection, as one release implements it. Thread-safe. */
@@ -48,6 +49,9 @@ public final class ProjectionDefinition {
   private final Set<String> eventNames;
   private final List<Converter> upcasters;
   private final PayloadReader reader;
+
+  /** False if the projector keeps the empty default of applyRowChange, so rows need no parsing. */
+  private final boolean receivesRowChanges;
 
   /** Reads with the upcasters of the projector's class and those of {@code workflow}. */
   ProjectionDefinition(
@@ -70,7 +74,14 @@ public final class ProjectionDefinition {
             .setJdbcSecret(annotation.jdbcSecret())
             .build();
     constructor = UserCode.findConstructor(type);
-    eventType = codecs.resolveTypeArgument(type, isJdbc ? JdbcProjector.class : Projector.class, 0);
+    Class<?> sdkInterface = isJdbc ? JdbcProjector.class : Projector.class;
+    receivesRowChanges =
+        Stream.of(type.getMethods())
+            .anyMatch(
+                method ->
+                    method.getName().equals("applyRowChange")
+                        && method.getDeclaringClass() != sdkInterface);
+    eventType = codecs.resolveTypeArgument(type, sdkInterface, 0);
     // A JDBC projector has no row class.
     rowType =
         isJdbc
@@ -185,7 +196,11 @@ public final class ProjectionDefinition {
     switch (record.getKind()) {
       case SIGNAL, TIMER_FIRED, EFFECT_FINISHED, EVENT ->
           payloads.add(Inputs.getDeliveredPayload(record));
-      case IMPORTED -> RowChanges.parsePayload(record.getPayload()).forEach(applyRowChange);
+      case IMPORTED -> {
+        if (receivesRowChanges) {
+          RowChanges.parsePayload(record.getPayload()).forEach(applyRowChange);
+        }
+      }
       case SIGNAL_SENT, IMPORT_COMPLETED, MIGRATED, CANCELLED -> {}
       case UNRECOGNIZED ->
           throw new PinlogException(

@@ -4,8 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
+import io.pinlog.api.Imports;
 import io.pinlog.api.v1.Decision;
 import io.pinlog.api.v1.Payload;
+import io.pinlog.api.v1.RecordKind;
+import io.pinlog.api.v1.StreamRecord;
 import io.pinlog.api.v1.Task;
 import io.pinlog.engine.json.Codecs;
 import io.pinlog.sdk.Context;
@@ -16,6 +19,7 @@ import io.pinlog.sdk.Logic;
 import io.pinlog.sdk.Projection;
 import io.pinlog.sdk.Projector;
 import io.pinlog.sdk.RecordInfo;
+import io.pinlog.sdk.RowChange;
 import io.pinlog.sdk.Rows;
 import io.pinlog.sdk.Secrets;
 import io.pinlog.sdk.Workflow;
@@ -73,6 +77,11 @@ class ComponentsTest {
     }
 
     @Override
+    public void applyRowChange(RowChange change, RecordInfo record, Rows<Long> rows) {
+      rows.mergeRow(change.table(), 1L);
+    }
+
+    @Override
     public Long mergeRows(Long left, Long right) {
       return left + right;
     }
@@ -80,6 +89,25 @@ class ComponentsTest {
 
   private final Release release =
       Release.fromClasses(ProbeLogic.class, EchoHandler.class, Numbers.class);
+  private final ProjectionDefinition projection = release.findProjection("numbers").orElseThrow();
+  private final List<String> writtenKeys = new ArrayList<>();
+  private final RowStore store =
+      new RowStore() {
+        @Override
+        public ByteString getRow(String key) {
+          return ByteString.copyFromUtf8("0");
+        }
+
+        @Override
+        public void putRow(String key, ByteString json) {
+          writtenKeys.add(key);
+        }
+
+        @Override
+        public void deleteRow(String key) {
+          writtenKeys.add(key);
+        }
+      };
 
   @Test
   void handlerReopensAfterAFailedOpenAndClosesOnce() throws Exception {
@@ -102,25 +130,6 @@ class ComponentsTest {
 
   @Test
   void failedProjectionStepWritesNothing() {
-    ProjectionDefinition projection = release.findProjection("numbers").orElseThrow();
-    List<String> writtenKeys = new ArrayList<>();
-    RowStore store =
-        new RowStore() {
-          @Override
-          public ByteString getRow(String key) {
-            return ByteString.copyFromUtf8("0");
-          }
-
-          @Override
-          public void putRow(String key, ByteString json) {
-            writtenKeys.add(key);
-          }
-
-          @Override
-          public void deleteRow(String key) {
-            writtenKeys.add(key);
-          }
-        };
     Consumer<Payload> projector =
         payload -> projection.applyRecord("probe/1", Inputs.createSignal("r", payload, 0), store);
     assertThatThrownBy(() -> projector.accept(encodePing("text")))
@@ -131,6 +140,18 @@ class ComponentsTest {
     assertThat(writtenKeys).isEmpty();
     projector.accept(encodePing("1"));
     assertThat(writtenKeys).containsExactly("count", "sum");
+  }
+
+  @Test
+  void projectorReceivesImportedRows() {
+    StreamRecord.Builder record = StreamRecord.newBuilder().setKind(RecordKind.IMPORTED);
+    record
+        .getPayloadBuilder()
+        .setType(Imports.BASELINE_TYPE)
+        .setSchemaVersion(Imports.PAYLOAD_SCHEMA_VERSION)
+        .setData(ByteString.copyFromUtf8("{\"tables\":{\"claims\":[{}],\"notes\":[{}]}}"));
+    projection.applyRecord("probe/1", record.build(), store);
+    assertThat(writtenKeys).containsExactly("claims", "notes");
   }
 
   private static Payload encodePing(String key) {

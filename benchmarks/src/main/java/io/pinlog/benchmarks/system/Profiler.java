@@ -24,7 +24,7 @@ public final class Profiler {
   @Option(
       names = "--profiler-options",
       description = "The arguments of async-profiler's start command.")
-  private String startOptions = "event=ctimer,interval=2ms,threads";
+  private String startOptions = "event=ctimer,interval=4ms,threads";
 
   @Option(names = "--profile-dir", description = "Receives NAME.collapsed for each process.")
   private Path outputDirectory = Path.of("target", "profiles");

@@ -1,5 +1,6 @@
 package io.pinlog.cli.stream;
 
+import com.google.common.collect.AbstractIterator;
 import com.google.common.collect.Iterators;
 import io.pinlog.api.HistoryFile;
 import io.pinlog.api.PinlogException;
@@ -15,8 +16,10 @@ import io.pinlog.client.StoreClient;
 import io.pinlog.server.http.ApiJson;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayDeque;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Queue;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -26,6 +29,9 @@ import picocli.CommandLine.Parameters;
     name = "export",
     description = "Export the whole history of a stream, or of every stream of a type.")
 final class ExportCommand extends ClientCommand {
+  /** Each prefetched stream holds one page: 1 MiB, or one larger record. */
+  private static final int MAX_PREFETCH_COUNT = 96;
+
   record Result(String file, long recordCount) {}
 
   @Parameters(paramLabel = "TYPE[/KEY]", description = "The stream or the stream type.")
@@ -42,19 +48,7 @@ final class ExportCommand extends ClientCommand {
     StoreClient store = new StoreClient(client);
     // Stream.flatMap would buffer a whole history behind its iterator.
     Iterator<StreamChange> changes =
-        Iterators.concat(
-            Iterators.transform(
-                listStreamIds(store),
-                streamId ->
-                    store
-                        .scanRecords(streamId, 0)
-                        .map(
-                            record ->
-                                StreamChange.newBuilder()
-                                    .setStreamId(streamId)
-                                    .setRecord(record)
-                                    .build())
-                        .iterator()));
+        Iterators.concat(prefetchHistories(store, listStreamIds(store)));
     if (outputFile != null) {
       long recordCount = HistoryFile.writeChanges(outputFile, changes);
       printResult(
@@ -62,12 +56,31 @@ final class ExportCommand extends ClientCommand {
           "Wrote %d records to %s".formatted(recordCount, outputFile));
       return;
     }
-    while (changes.hasNext()) {
-      JsonOutput.printJson(ApiJson.formatChange(changes.next()));
-      if (System.out.checkError()) {
-        throw new IOException("Cannot write to standard output");
+    JsonOutput.printJsonLines(Iterators.transform(changes, ApiJson::formatChange));
+  }
+
+  private static Iterator<Iterator<StreamChange>> prefetchHistories(
+      StoreClient store, Iterator<String> streamIds) {
+    Queue<Iterator<StreamChange>> histories = new ArrayDeque<>();
+    return new AbstractIterator<>() {
+      @Override
+      protected @Nullable Iterator<StreamChange> computeNext() {
+        // Refilling half of the queue at once lets the requests share a message.
+        if (histories.size() <= MAX_PREFETCH_COUNT / 2) {
+          while (histories.size() < MAX_PREFETCH_COUNT && streamIds.hasNext()) {
+            histories.add(startReading(store, streamIds.next()));
+          }
+        }
+        return histories.isEmpty() ? endOfData() : histories.remove();
       }
-    }
+    };
+  }
+
+  private static Iterator<StreamChange> startReading(StoreClient store, String streamId) {
+    return store
+        .scanRecords(streamId, 0)
+        .map(record -> StreamChange.newBuilder().setStreamId(streamId).setRecord(record).build())
+        .iterator();
   }
 
   private Iterator<String> listStreamIds(StoreClient store) {

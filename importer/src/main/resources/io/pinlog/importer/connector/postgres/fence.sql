@@ -24,11 +24,13 @@ DECLARE
   hash bytea := sha256(convert_to(stream_id, 'UTF8'));
   stream_bucket integer := (get_byte(hash, 0) * 256 + get_byte(hash, 1)) / (65536 / ${bucket_count});
   fenced boolean;
+  ignored boolean;
 BEGIN
   IF stream_id IS NULL THEN
     RETURN;
   END IF;
-  PERFORM pg_advisory_xact_lock_shared(${lock_class}, stream_bucket);
+  -- Unlike PERFORM, an assignment does not start the query executor.
+  ignored := pg_advisory_xact_lock_shared(${lock_class}, stream_bucket) IS NULL;
   IF current_setting('transaction_isolation') = 'read committed' THEN
     SELECT closed INTO fenced FROM ${name}.fence WHERE bucket = stream_bucket;
   ELSE
