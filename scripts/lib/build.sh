@@ -18,3 +18,12 @@ build_if_needed() (
   scripts/mvn --quiet --threads 1C -Dmaven.test.skip=true package >&2
   mv target/build.started target/build.stamp
 )
+
+# Runs `pinlog optimize`, as an installation does, once for each build. Needs run-java.sh.
+optimize_if_needed() (
+  exec 9>"$repository_root/target/optimize.lock"
+  flock 9
+  if [ ! -f "$(get_aot_cache_file "$repository_root/cli/target/lib")" ]; then
+    PINLOG_JAVA_OPTIONS='' "$repository_root/pinlog" optimize >&2
+  fi
+)

@@ -1,9 +1,20 @@
 # Sourced by the launchers, after find-jdk.sh.
 
+# get_aot_cache_file LIBRARY_DIRECTORY prints the path of the cache that `pinlog optimize` creates.
+# A cache fits only one set of JARs and one JDK, so its name includes a checksum of both.
+get_aot_cache_file() {
+  local checksum
+  checksum=$(stat -L -c '%n %s %Y' "$1"/*.jar "$JAVA_HOME/lib/modules" 2>/dev/null | cksum) || true
+  echo "${1%/*}/pinlog-${checksum%% *}.aot"
+}
+
 # run_java CLASS_PATH EXAMPLES_DIRECTORY MAIN_CLASS [ARGUMENT...]
+# The last entry of CLASS_PATH is LIBRARY_DIRECTORY/*, which is the class path of nodes.
 # PINLOG_JAVA_OPTIONS comes last, so it overrides the heap limit.
 run_java() {
   local class_path=$1 examples_directory=$2 java_options
+  local node_class_path=${class_path##*:} aot_cache_file
+  aot_cache_file=$(get_aot_cache_file "${node_class_path%/*}")
   shift 2
   read -r -a java_options <<<"${PINLOG_JAVA_OPTIONS:-}"
   # Most commands end before the optimizing compiler pays off.
@@ -15,9 +26,13 @@ run_java() {
     *" import start" | *" import verify" | *" stream export" | *" backup "*) ;;
     io.pinlog.cli.Main*) java_options=(-XX:TieredStopAtLevel=1 "${java_options[@]}") ;;
   esac
+  if [ "$class_path" = "$node_class_path" ] && [ -r "$aot_cache_file" ]; then
+    java_options=(-XX:AOTCache="$aot_cache_file" -Xlog:aot=off "${java_options[@]}")
+  fi
   # The JVM decodes arguments and paths with the locale's charset.
   [[ $(locale charmap 2>/dev/null) == UTF-8 ]] || export LC_ALL=C.UTF-8
   exec "$JAVA_HOME/bin/java" -Xmx2g --enable-native-access=ALL-UNNAMED \
     --sun-misc-unsafe-memory-access=allow -Dpinlog.examples="$examples_directory" \
-    -Dpinlog.class.path="$class_path" "${java_options[@]}" -cp "$class_path" "$@"
+    -Dpinlog.class.path="$node_class_path" -Dpinlog.aot.cache="$aot_cache_file" \
+    "${java_options[@]}" -cp "$class_path" "$@"
 }

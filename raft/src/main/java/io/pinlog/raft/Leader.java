@@ -13,6 +13,8 @@ import org.jspecify.annotations.Nullable;
 
 /** The leader of one term: replication, commitment, reads, membership and leadership transfer. */
 public final class Leader implements Requester {
+  private static final long SUCCESSOR_DELAY_MILLIS = 1_000;
+
   private final RaftContext context;
   private final RaftOptions options;
   private final RaftLog log;
@@ -25,6 +27,7 @@ public final class Leader implements Requester {
   private long transferTargetId;
   private long transferDeadlineMillis;
   private boolean timeoutNowDue;
+  private boolean avoidedSinceElection = true;
 
   /** A follower is caught up if it has applied this index, a commit index of the recent past. */
   private long catchUpIndex;
@@ -163,6 +166,7 @@ public final class Leader implements Requester {
       return;
     }
     heartbeatPeriod = period;
+    avoidedSinceElection &= context.isLeadershipAvoided();
     quorumContactMillis =
         Math.max(
             quorumContactMillis,
@@ -226,6 +230,9 @@ public final class Leader implements Requester {
     follower.healthy |= message.health() == Health.HEALTHY;
     follower.appliedIndex = response.appliedIndex();
     follower.leadershipAvoided = response.leadershipAvoided();
+    if (follower.leadershipAvoided) {
+      follower.avoidanceMillis = context.getTimeMillis();
+    }
     follower.stateRequired = response.requiredStateIndex() > 0;
     if (!follower.healthy) {
       maybeAppendRecovered(follower, message.nonce());
@@ -379,10 +386,20 @@ public final class Leader implements Requester {
   private boolean isSuccessor(Progress follower) {
     return log.getConfiguration().isVoter(follower.peerId)
         && !isReplaced(follower.peerId)
-        && !follower.leadershipAvoided
+        && !isLeadershipAvoided(follower)
         && (context.requiredStateIndex > 0
             ? isResponsive(follower) && !follower.probing
             : isCaughtUp(follower.peerId));
+  }
+
+  /**
+   * After a power failure, all nodes avoid leadership until their workers have started. Without the
+   * delay, the first to finish would get every group and its whole backlog.
+   */
+  private boolean isLeadershipAvoided(Progress follower) {
+    return follower.leadershipAvoided
+        || (avoidedSinceElection
+            && context.getTimeMillis() < follower.avoidanceMillis + SUCCESSOR_DELAY_MILLIS);
   }
 
   private boolean isReplicating(Progress follower) {

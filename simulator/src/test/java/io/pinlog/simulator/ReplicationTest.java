@@ -138,6 +138,23 @@ class ReplicationTest {
   }
 
   @Test
+  void leaderElectedDuringAStartOfAllNodesWaitsBeforeItYields() {
+    List<Long> nodeIds = List.of(A, B, C);
+    for (long nodeId : nodeIds) {
+      scenario.restartNode(nodeId);
+      scenario.getProcess(nodeId).host.setLeadershipAvoided(true);
+    }
+    scenario.waitUntil(() -> scenario.getStatus(A).leaderId() != 0);
+    scenario.runFor(2_000);
+    long leaderId = scenario.getStatus(A).leaderId();
+    long successorId = leaderId == A ? B : A;
+    scenario.getProcess(successorId).host.setLeadershipAvoided(false);
+    scenario.assertNever(() -> !scenario.getStatus(leaderId).isLeader(), 800);
+    scenario.runFor(600);
+    assertThat(scenario.getStatus(successorId).leaderReady()).isTrue();
+  }
+
+  @Test
   void stallOfAllDisksAndStateMachinesDoesNotMoveLeadership() {
     for (long nodeId : List.of(A, B, C)) {
       stallDisk(nodeId, 3_000);

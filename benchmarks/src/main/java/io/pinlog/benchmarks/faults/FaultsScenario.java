@@ -121,6 +121,7 @@ public final class FaultsScenario extends Scenario {
             List<FaultRecord> faults = runFaults(run, client);
             load.stopLoad();
             reportFailovers(run, workload.getDelays(), faults, stalls);
+            WriteDelay.writeCsv(workload.getDelays(), run.directory().resolve("delays.csv"));
             importedCount = legacyImport == null ? 0 : legacyImport.awaitImportedCount();
           }
         }

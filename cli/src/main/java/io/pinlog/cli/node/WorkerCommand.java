@@ -8,6 +8,7 @@ import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.cli.Main;
 import io.pinlog.cli.TopLevelCommand;
 import io.pinlog.client.WorkerSecret;
+import io.pinlog.harness.cluster.AotCache;
 import io.pinlog.harness.cluster.Processes;
 import io.pinlog.server.security.NodeSecurity;
 import io.pinlog.worker.Worker;
@@ -47,6 +48,7 @@ public final class WorkerCommand implements TopLevelCommand, Callable<Integer> {
     command.add("-Xmx" + heapSize);
     command.add("--enable-native-access=ALL-UNNAMED");
     command.add("--sun-misc-unsafe-memory-access=allow");
+    command.addAll(AotCache.createJavaOptions());
     command.addAll(Processes.NODE_COMPILER_OPTIONS);
     command.add("-XX:ActiveProcessorCount=" + Runtime.getRuntime().availableProcessors());
     Splitter.on(CharMatcher.whitespace())

@@ -106,7 +106,12 @@ public final class LocalNode {
   }
 
   /** Starts the store process unless it is running. Does not wait for readiness. */
-  public synchronized void start() {
+  public void start() {
+    start(List.of());
+  }
+
+  /** Like {@link #start()}, with JVM options that apply to this start only. */
+  public synchronized void start(List<String> javaOptions) {
     if (closed) {
       throw new IllegalStateException("Cannot start node " + address + ": its cluster is closed");
     }
@@ -122,6 +127,7 @@ public final class LocalNode {
           classPathIndex,
           buildDirectory + File.pathSeparator + detachedCommand.get(classPathIndex));
     }
+    detachedCommand.addAll(detachedCommand.indexOf("-cp"), javaOptions);
     ProcessBuilder builder =
         new ProcessBuilder(detachedCommand)
             .redirectInput(new File("/dev/null"))

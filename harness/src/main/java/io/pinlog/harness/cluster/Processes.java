@@ -33,6 +33,7 @@ public final class Processes {
     command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
     command.add("--enable-native-access=ALL-UNNAMED");
     command.add("--sun-misc-unsafe-memory-access=allow");
+    command.addAll(AotCache.createJavaOptions());
     command.addAll(javaOptions);
     command.add("-cp");
     command.add(getClassPath());

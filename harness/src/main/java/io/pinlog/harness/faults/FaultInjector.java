@@ -107,6 +107,7 @@ public final class FaultInjector implements AutoCloseable {
     LOG.info("Ended {}", description);
     try {
       Placement.awaitHealthy(cluster, client, RECOVERY_TIMEOUT);
+      LOG.info("The cluster is healthy");
     } finally {
       faults.add(
           new FaultRecord(

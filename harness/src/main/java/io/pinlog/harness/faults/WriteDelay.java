@@ -1,6 +1,10 @@
 package io.pinlog.harness.faults;
 
 import io.pinlog.api.Slots;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -26,6 +30,21 @@ public record WriteDelay(String streamId, long startNanos, long endNanos) {
       }
     }
     return longestByKind;
+  }
+
+  /** Writes a CSV file with times of day, for comparison with the nodes' logs. */
+  public static void writeCsv(List<WriteDelay> delays, Path file) throws IOException {
+    Instant origin = Instant.now().minusNanos(System.nanoTime());
+    List<String> lines = new ArrayList<>(List.of("stream_id,start_time,duration_ms"));
+    for (WriteDelay delay : delays) {
+      lines.add(
+          delay.streamId()
+              + ","
+              + origin.plusNanos(delay.startNanos())
+              + ","
+              + delay.getDurationMs());
+    }
+    Files.write(file, lines);
   }
 
   public long getDurationMs() {

@@ -1,0 +1,103 @@
+package io.pinlog.cli.local;
+
+import static io.pinlog.client.Futures.await;
+
+import com.google.auto.service.AutoService;
+import io.pinlog.cli.TopLevelCommand;
+import io.pinlog.client.DeployClient;
+import io.pinlog.client.PinlogClient;
+import io.pinlog.harness.cluster.AotCache;
+import io.pinlog.harness.cluster.CliProcess;
+import io.pinlog.harness.cluster.Examples;
+import io.pinlog.harness.cluster.LocalCluster;
+import io.pinlog.harness.cluster.LocalClusterOptions;
+import io.pinlog.harness.cluster.LocalNode;
+import io.pinlog.harness.cluster.TemporaryDirectory;
+import io.pinlog.harness.load.CounterWorkload;
+import io.pinlog.harness.load.LoadGenerator;
+import io.pinlog.harness.load.StoreHistoryReader;
+import io.pinlog.harness.load.Violations;
+import java.io.IOException;
+import java.nio.file.DirectoryStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+
+/** Creates the {@link AotCache} from one node of a temporary cluster. */
+@AutoService(TopLevelCommand.class)
+@Command(
+    name = "optimize",
+    description =
+        "Create the JVM cache that shortens restarts and failovers. Run it after installing Pinlog or a JDK.")
+public final class OptimizeCommand implements TopLevelCommand, Callable<Integer> {
+  private static final int STREAM_COUNT = 1_000;
+  private static final int STEPS_PER_SECOND = 500;
+  private static final Duration ASSEMBLY_TIMEOUT = Duration.ofMinutes(5);
+
+  @Override
+  public Integer call() throws IOException {
+    Path cacheFile = AotCache.getFile();
+    Path partialFile = Files.createTempFile(cacheFile.getParent(), "pinlog-", ".aot.partial");
+    try (TemporaryDirectory directory =
+        new TemporaryDirectory(Path.of(System.getProperty("java.io.tmpdir")), "pinlog-optimize-")) {
+      String configurationOption =
+          "-XX:AOTConfiguration=" + directory.getPath().resolve("node.aotconf");
+      deleteCaches(cacheFile.getParent());
+      System.err.println("Training the JVM on a temporary local cluster...");
+      recordTrainingRun(directory.getPath(), List.of("-XX:AOTMode=record", configurationOption));
+      List<String> assemblyOptions =
+          List.of("-XX:AOTMode=create", configurationOption, "-XX:AOTCache=" + partialFile);
+      new CliProcess(directory.getPath(), Map.of(), assemblyOptions)
+          .awaitResult(ASSEMBLY_TIMEOUT)
+          .requireSuccess();
+      Files.move(partialFile, cacheFile, StandardCopyOption.ATOMIC_MOVE);
+      directory.markSucceeded();
+    } finally {
+      Files.deleteIfExists(partialFile);
+    }
+    System.out.println("Created " + cacheFile);
+    return 0;
+  }
+
+  /** Processes that have mapped a cache keep their copy. */
+  private static void deleteCaches(Path directory) throws IOException {
+    try (DirectoryStream<Path> files = Files.newDirectoryStream(directory, "pinlog-*.aot")) {
+      for (Path file : files) {
+        Files.delete(file);
+      }
+    }
+  }
+
+  /** The recorded node restarts under load, and serves a takeover and the failure of a peer. */
+  private static void recordTrainingRun(Path directory, List<String> recordingOptions)
+      throws IOException {
+    LocalClusterOptions options =
+        new LocalClusterOptions(directory)
+            .setPartitionCount(4)
+            .addNodeArguments("--in-process-worker");
+    try (LocalCluster cluster = LocalCluster.start(options);
+        PinlogClient client = cluster.connectClient();
+        LoadGenerator load =
+            new LoadGenerator(
+                new CounterWorkload(client, "training", STREAM_COUNT, 0), 0, new Violations())) {
+      DeployClient deploys = new DeployClient(client);
+      await(deploys.deployRelease(Examples.getReleaseJar("counter-v1")));
+      load.preloadStreams(_ -> 2);
+      LocalNode recordedNode = cluster.getNode(0);
+      recordedNode.kill();
+      recordedNode.start(recordingOptions);
+      load.startOpenLoop(STEPS_PER_SECOND);
+      cluster.waitUntilHealthy();
+      await(deploys.deployTakeover(Examples.getReleaseJar("counter-v2")));
+      cluster.getNode(1).kill();
+      load.preloadStreams(_ -> 20);
+      load.auditHistories(new StoreHistoryReader(client));
+      recordedNode.stop();
+    }
+  }
+}
