@@ -1,6 +1,7 @@
 package io.pinlog.cli.local;
 
 import static io.pinlog.client.Futures.await;
+import static java.util.Objects.requireNonNull;
 
 import com.google.auto.service.AutoService;
 import io.pinlog.cli.TopLevelCommand;
@@ -42,12 +43,13 @@ public final class OptimizeCommand implements TopLevelCommand, Callable<Integer>
   @Override
   public Integer call() throws IOException {
     Path cacheFile = AotCache.getFile();
-    Path partialFile = Files.createTempFile(cacheFile.getParent(), "pinlog-", ".aot.partial");
+    Path cacheDirectory = requireNonNull(cacheFile.getParent());
+    Path partialFile = Files.createTempFile(cacheDirectory, "pinlog-", ".aot.partial");
     try (TemporaryDirectory directory =
         new TemporaryDirectory(Path.of(System.getProperty("java.io.tmpdir")), "pinlog-optimize-")) {
       String configurationOption =
           "-XX:AOTConfiguration=" + directory.getPath().resolve("node.aotconf");
-      deleteCaches(cacheFile.getParent());
+      deleteCaches(cacheDirectory);
       System.err.println("Training the JVM on a temporary local cluster...");
       recordTrainingRun(directory.getPath(), List.of("-XX:AOTMode=record", configurationOption));
       List<String> assemblyOptions =

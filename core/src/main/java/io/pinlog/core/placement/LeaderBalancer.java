@@ -19,6 +19,9 @@ public final class LeaderBalancer {
 
   private static final long MAX_PACING_INTERVAL_MILLIS = 5_000;
 
+  /** A backlog that lasts longer may be caused by the imbalance itself. */
+  private static final long MAX_BACKLOG_DELAY_MILLIS = 10_000;
+
   private record Backoff(long transferMillis, long delayMillis) {}
 
   private final Map<Integer, Long> eligibleSinceMillis = new HashMap<>();
@@ -41,12 +44,24 @@ public final class LeaderBalancer {
    *
    * @param eligible whether this node leads the group while its preferred leader is eligible
    * @param caughtUp whether the preferred leader could take over without delaying commands
+   * @param backlogged whether either node has a backlog, whose requests a transfer would delay a
+   *     second time
    * @param pacingMillis see {@link #computePacingMillis}
    */
   public boolean pollTransfer(
-      int groupId, boolean eligible, boolean caughtUp, long pacingMillis, long nowMillis) {
+      int groupId,
+      boolean eligible,
+      boolean caughtUp,
+      boolean backlogged,
+      long pacingMillis,
+      long nowMillis) {
     if (!eligible) {
       eligibleSinceMillis.remove(groupId);
+      caughtUpSinceMillis.remove(groupId);
+      return false;
+    }
+    long eligibleMillis = nowMillis - eligibleSinceMillis.computeIfAbsent(groupId, _ -> nowMillis);
+    if (backlogged && eligibleMillis < MAX_BACKLOG_DELAY_MILLIS) {
       caughtUpSinceMillis.remove(groupId);
       return false;
     }
@@ -60,8 +75,7 @@ public final class LeaderBalancer {
         backoff == null || nowMillis - backoff.transferMillis() > RESET_MILLIS
             ? INITIAL_DELAY_MILLIS
             : backoff.delayMillis();
-    if (nowMillis - eligibleSinceMillis.computeIfAbsent(groupId, _ -> nowMillis) < delayMillis
-        || !due) {
+    if (eligibleMillis < delayMillis || !due) {
       return false;
     }
     eligibleSinceMillis.remove(groupId);

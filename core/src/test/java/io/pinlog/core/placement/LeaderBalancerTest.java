@@ -33,11 +33,27 @@ final class LeaderBalancerTest {
     assertThat(getPacedTransferTime(2, 1_000_000)).isEqualTo(10_000);
   }
 
+  @Test
+  void backlogPostponesThePacingForALimitedTime() {
+    assertThat(getTransferTimeWithBacklog(3_000)).isEqualTo(4_000);
+    assertThat(getTransferTimeWithBacklog(60_000)).isEqualTo(11_000);
+  }
+
+  private static long getTransferTimeWithBacklog(long backlogEndMillis) {
+    LeaderBalancer balancer = new LeaderBalancer();
+    return LongStream.range(0, 60_000)
+        .filter(
+            millis ->
+                balancer.pollTransfer(1, true, true, millis < backlogEndMillis, 1_000, millis))
+        .findFirst()
+        .orElseThrow();
+  }
+
   private static long getPacedTransferTime(int groupRank, int commandsPerSecond) {
     LeaderBalancer balancer = new LeaderBalancer();
     long pacingMillis = LeaderBalancer.computePacingMillis(groupRank, commandsPerSecond);
     return LongStream.range(0, 60_000)
-        .filter(millis -> balancer.pollTransfer(1, true, true, pacingMillis, millis))
+        .filter(millis -> balancer.pollTransfer(1, true, true, false, pacingMillis, millis))
         .findFirst()
         .orElseThrow();
   }
@@ -47,7 +63,8 @@ final class LeaderBalancerTest {
     return LongStream.iterate(0, millis -> millis < 300_000, millis -> millis + 100)
         .filter(
             millis ->
-                balancer.pollTransfer(1, eligible.test(millis), caughtUp.test(millis), 0, millis))
+                balancer.pollTransfer(
+                    1, eligible.test(millis), caughtUp.test(millis), false, 0, millis))
         .boxed()
         .toList();
   }

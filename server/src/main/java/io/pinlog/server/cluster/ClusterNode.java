@@ -14,6 +14,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -56,6 +57,9 @@ public interface ClusterNode extends AutoCloseable {
 
   /** An ineligible node transfers its leaderships to eligible peers. Initially eligible. */
   void setLeadershipEligible(boolean eligible);
+
+  /** {@code ageMillis} returns how long the oldest request has waited for the worker. */
+  void setBacklogAgeSupplier(LongSupplier ageMillis);
 
   /** Returns whether every assigned replica is a recovered voter that knows its leader. */
   boolean isReady();

@@ -10,10 +10,13 @@ import io.pinlog.server.transport.PeerTransport;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.function.LongSupplier;
 
 /** Moves each group's leadership to its preferred leader, and away from a node that stops. */
 final class LeadershipManager {
   private static final long RATE_SAMPLE_MILLIS = 1_000;
+  private static final long MIN_BACKLOG_AGE_MILLIS = 300;
+  private static final long BACKLOG_EXPIRY_MILLIS = 1_000;
   private static final Duration HANDOFF_TIMEOUT = Duration.ofSeconds(3);
   private static final Duration HANDOFF_POLL_INTERVAL = Duration.ofMillis(5);
 
@@ -24,6 +27,9 @@ final class LeadershipManager {
   private long sampleMillis;
   private long sampledCommandCount;
   private long groupCommandsPerSecond;
+  private long backlogExpiryMillis = Long.MIN_VALUE;
+  private volatile LongSupplier backlogAgeMillis = () -> 0;
+  private volatile boolean backlogged;
 
   LeadershipManager(Membership membership, GroupTable groups, PeerTransport transport) {
     this.membership = membership;
@@ -31,9 +37,21 @@ final class LeadershipManager {
     this.transport = transport;
   }
 
+  void setBacklogAgeSupplier(LongSupplier ageMillis) {
+    backlogAgeMillis = ageMillis;
+  }
+
+  boolean isBacklogged() {
+    return backlogged;
+  }
+
   /** Runs on the event loop. */
   void balanceLeaders(long nowMillis) {
     sampleCommandRate(nowMillis);
+    if (backlogAgeMillis.getAsLong() >= MIN_BACKLOG_AGE_MILLIS) {
+      backlogExpiryMillis = nowMillis + BACKLOG_EXPIRY_MILLIS;
+    }
+    backlogged = nowMillis < backlogExpiryMillis;
     Map<Long, PeerHeartbeat> heartbeats = transport.getHeartbeats();
     for (GroupInfo group : membership.getHostedGroups()) {
       GroupRuntime runtime = groups.findGroup(group.getGroupId());
@@ -50,6 +68,7 @@ final class LeadershipManager {
           group.getGroupId(),
           eligible,
           status.caughtUpMembers().contains(preferredId),
+          backlogged || getHeartbeat(heartbeats, preferredId).getBacklogged(),
           eligible
               ? LeaderBalancer.computePacingMillis(computeRank(group), groupCommandsPerSecond)
               : 0,
@@ -115,8 +134,10 @@ final class LeadershipManager {
   }
 
   private static boolean isEligible(Map<Long, PeerHeartbeat> heartbeats, long peerId) {
-    return heartbeats
-        .getOrDefault(peerId, PeerHeartbeat.getDefaultInstance())
-        .getLeadershipEligible();
+    return getHeartbeat(heartbeats, peerId).getLeadershipEligible();
+  }
+
+  private static PeerHeartbeat getHeartbeat(Map<Long, PeerHeartbeat> heartbeats, long peerId) {
+    return heartbeats.getOrDefault(peerId, PeerHeartbeat.getDefaultInstance());
   }
 }

@@ -49,6 +49,7 @@ import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -201,6 +202,11 @@ final class NodeRuntime implements ClusterNode, PeerListener {
   }
 
   @Override
+  public void setBacklogAgeSupplier(LongSupplier ageMillis) {
+    leadership.setBacklogAgeSupplier(ageMillis);
+  }
+
+  @Override
   public boolean isReady() {
     return statuses.findReadinessProblem().isEmpty();
   }
@@ -261,7 +267,10 @@ final class NodeRuntime implements ClusterNode, PeerListener {
 
   @Override
   public PeerHeartbeat createHeartbeat() {
-    return membership.createHeartbeat().toBuilder().setDisk(disk.getDiskStatus()).build();
+    return membership.createHeartbeat().toBuilder()
+        .setDisk(disk.getDiskStatus())
+        .setBacklogged(leadership.isBacklogged())
+        .build();
   }
 
   @Override

@@ -90,6 +90,7 @@ public final class NodeServer implements AutoCloseable {
                       fatalErrorHandler)));
       workerLink = new WorkerLink(node::setLeadershipEligible, listener::getCurrentLoop);
       node.addLedGroupsListener(workerLink::updateAssignment);
+      node.setBacklogAgeSupplier(workerLink::getOldestCallAgeMillis);
       client =
           addResource(
               PinlogClient.newBuilder(localAddress)
