@@ -6,6 +6,7 @@ import io.pinlog.api.v1.Deployment;
 import io.pinlog.api.v1.SnapshotKey;
 import io.pinlog.api.v1.StreamTypeDeployment;
 import io.pinlog.api.v1.VersionAssignment;
+import io.pinlog.api.v1.VersionCount;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -119,5 +120,15 @@ public final class Deployments {
     return assignment != null
         && (assignment.getRelease().equals(snapshot.getRelease())
             || assignment.getShadowRelease().equals(snapshot.getRelease()));
+  }
+
+  /** Sums two counts of the same logic version. */
+  public static VersionCount addVersionCounts(VersionCount left, VersionCount right) {
+    return left.toBuilder()
+        .setOpenCount(left.getOpenCount() + right.getOpenCount())
+        .setClosedCount(left.getClosedCount() + right.getClosedCount())
+        .setParkedCount(left.getParkedCount() + right.getParkedCount())
+        .setMigratedCount(left.getMigratedCount() + right.getMigratedCount())
+        .build();
   }
 }

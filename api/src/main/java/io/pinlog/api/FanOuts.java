@@ -9,12 +9,16 @@ import java.util.List;
 public final class FanOuts {
   private FanOuts() {}
 
-  /** Returns a fan-out that sends {@code template} to each of {@code groups}. */
+  /** Returns a fan-out that sends {@code template} to each of the partitions {@code groups}. */
   public static FanOutRequest.Builder createForGroups(
       Request.Builder template, List<GroupInfo> groups) {
     FanOutRequest.Builder fanOut = FanOutRequest.newBuilder().setTemplate(template);
     groups.forEach(
-        group -> fanOut.addVariants(Request.newBuilder().setGroupId(group.getGroupId())));
+        group ->
+            fanOut.addVariants(
+                Request.newBuilder()
+                    .setGroupId(group.getGroupId())
+                    .setPartitionSlots(group.getSlots())));
     return fanOut;
   }
 

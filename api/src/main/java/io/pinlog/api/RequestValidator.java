@@ -45,6 +45,9 @@ public final class RequestValidator {
       new FieldChecker("Request", "target")
           .checkRange("slot", request.getSlot(), 0, Slots.COUNT - 1);
     }
+    if (request.hasPartitionSlots()) {
+      new FieldChecker("Request", "partition_slots").checkSlots(request.getPartitionSlots());
+    }
     if (request.hasStoreCommand()) {
       validateCommand(request.getStoreCommand());
     } else if (request.hasStoreQuery()) {

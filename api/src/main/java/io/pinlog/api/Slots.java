@@ -3,7 +3,9 @@ package io.pinlog.api;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.protobuf.ByteString;
+import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.api.v1.SlotRange;
+import java.util.Locale;
 
 /** Maps streams to slots, the unit of placement and ownership. */
 public final class Slots {
@@ -46,5 +48,20 @@ public final class Slots {
 
   public static int countSlots(SlotRange range) {
     return range.getEnd() - range.getStart();
+  }
+
+  /** Throws {@code WRONG_PARTITION} unless {@code slots} lie in {@code partitionSlots}. */
+  public static void checkPartitionSlots(SlotRange partitionSlots, SlotRange slots) {
+    if (!containsRange(partitionSlots, slots)) {
+      throw new PinlogException(
+          ErrorCode.WRONG_PARTITION,
+          String.format(
+              Locale.ROOT,
+              "Expected slots within the partition's range [%d, %d), found [%d, %d)",
+              partitionSlots.getStart(),
+              partitionSlots.getEnd(),
+              slots.getStart(),
+              slots.getEnd()));
+    }
   }
 }

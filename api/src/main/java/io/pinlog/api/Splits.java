@@ -3,6 +3,7 @@ package io.pinlog.api;
 import io.pinlog.api.v1.ClusterMap;
 import io.pinlog.api.v1.GroupInfo;
 import io.pinlog.api.v1.SlotRange;
+import io.pinlog.api.v1.SplitTarget;
 import java.util.List;
 
 /**
@@ -52,6 +53,13 @@ public final class Splits {
     return List.of(
         partition.toBuilder().setSlots(getLowerHalf(partition.getSlots())).build(),
         partition.toBuilder().setGroupId(computeChildId(childSlots)).setSlots(childSlots).build());
+  }
+
+  public static SplitTarget createTarget(GroupInfo group) {
+    return SplitTarget.newBuilder()
+        .setGroupId(group.getGroupId())
+        .setSlots(group.getSlots())
+        .build();
   }
 
   /** Returns the number of partitions with which the cluster was created. */

@@ -2,6 +2,7 @@ package io.pinlog.client;
 
 import io.pinlog.api.Protocol;
 import io.pinlog.api.RequestExecutor;
+import io.pinlog.api.Splits;
 import io.pinlog.api.v1.ClusterMap;
 import io.pinlog.api.v1.ClusterMapUpdate;
 import io.pinlog.api.v1.ClusterRequest;
@@ -18,6 +19,7 @@ import io.pinlog.api.v1.Request;
 import io.pinlog.api.v1.Response;
 import io.pinlog.api.v1.ScrubReport;
 import io.pinlog.api.v1.ScrubRequest;
+import io.pinlog.api.v1.SplitUpdate;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
@@ -107,6 +109,13 @@ public final class ClusterClient {
   /** Replaces the settings that are present in {@code settings}. */
   public CompletableFuture<ClusterMap> changeSettings(PlacementSettings settings) {
     return updateMap(ClusterMapUpdate.newBuilder().setChangeSettings(settings));
+  }
+
+  /** Requests a split of {@code partition}, unless it no longer has the given slots. */
+  public CompletableFuture<ClusterMap> splitPartition(GroupInfo partition) {
+    return updateMap(
+        ClusterMapUpdate.newBuilder()
+            .setSplit(SplitUpdate.newBuilder().setRequest(Splits.createTarget(partition))));
   }
 
   /** Removes a drained node. Fails with {@code CONFLICT} while it holds a replica. */

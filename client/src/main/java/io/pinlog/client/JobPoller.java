@@ -1,21 +1,26 @@
 package io.pinlog.client;
 
+import io.pinlog.api.PinlogException;
 import io.pinlog.api.RequestExecutor;
+import io.pinlog.api.Slots;
+import io.pinlog.api.Splits;
 import io.pinlog.api.v1.Empty;
 import io.pinlog.api.v1.FanOutRequest;
 import io.pinlog.api.v1.GroupInfo;
 import io.pinlog.api.v1.JobProgress;
 import io.pinlog.api.v1.JobRequest;
 import io.pinlog.api.v1.Response;
+import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 
 /**
  * Runs one job on several partitions and sums their progress. Each poll carries the partition's
- * last progress, so the job resumes there after a failover. Not thread-safe; blocks.
+ * last progress, so the job resumes there after a failover or a split. Not thread-safe; blocks.
  */
 public final class JobPoller {
   /** The most failures that a {@link JobProgress} describes. All are counted. */
@@ -23,12 +28,14 @@ public final class JobPoller {
 
   private final RequestExecutor executor;
   private final JobRequest job;
+  private final Map<Integer, GroupInfo> partitionsByGroup = new HashMap<>();
   private final Map<Integer, JobProgress> progressByGroup = new TreeMap<>();
 
   public JobPoller(RequestExecutor executor, JobRequest job, List<GroupInfo> partitions) {
     this.executor = executor;
     this.job = job;
     for (GroupInfo partition : partitions) {
+      partitionsByGroup.put(partition.getGroupId(), partition);
       progressByGroup.put(partition.getGroupId(), JobProgress.getDefaultInstance());
     }
   }
@@ -38,16 +45,41 @@ public final class JobPoller {
    * caller needs no pause. After an exception, another call continues the job.
    */
   public JobProgress pollPartitions() {
-    sendRequests(job)
-        .forEach(
-            (groupId, response) ->
-                progressByGroup.put(groupId, Futures.await(response).getDeploy().getJob()));
+    sendRequests(job).forEach(this::recordResponse);
     return sumProgress();
   }
 
   /** Asks unfinished partitions to stop. If a request is lost, its job expires instead. */
   public void cancelJob() {
     sendRequests(job.toBuilder().setCancel(Empty.getDefaultInstance()).build());
+  }
+
+  private void recordResponse(int groupId, CompletableFuture<Response> response) {
+    try {
+      progressByGroup.put(groupId, Futures.await(response).getDeploy().getJob());
+    } catch (PinlogException e) {
+      if (!Partitions.hasSplit(e, getPartition(groupId).getSlots())) {
+        throw e;
+      }
+      splitJob(getPartition(groupId));
+    }
+  }
+
+  /** Both halves continue from the cursor, which is a stream key. The parent keeps the counts. */
+  private void splitJob(GroupInfo parent) {
+    JobProgress progress = Objects.requireNonNull(progressByGroup.remove(parent.getGroupId()));
+    String streamId = job.getReplay().getStreamId();
+    for (GroupInfo half : Splits.listHalves(parent)) {
+      if (streamId.isEmpty() || Slots.containsSlot(half.getSlots(), Slots.computeSlot(streamId))) {
+        partitionsByGroup.put(half.getGroupId(), half);
+        progressByGroup.put(half.getGroupId(), progress);
+      }
+      progress = JobProgress.newBuilder().setCursor(progress.getCursor()).build();
+    }
+  }
+
+  private GroupInfo getPartition(int groupId) {
+    return Objects.requireNonNull(partitionsByGroup.get(groupId));
   }
 
   private JobProgress sumProgress() {
@@ -82,6 +114,7 @@ public final class JobPoller {
             fanOut
                 .addVariantsBuilder()
                 .setGroupId(groupId)
+                .setPartitionSlots(getPartition(groupId).getSlots())
                 .getDeployBuilder()
                 .getJobBuilder()
                 .setCheckpoint(progress);

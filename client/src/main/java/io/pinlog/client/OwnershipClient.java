@@ -12,7 +12,6 @@ import io.pinlog.api.v1.HandoffRequest;
 import io.pinlog.api.v1.HandoffResponse;
 import io.pinlog.api.v1.PartitionState;
 import io.pinlog.api.v1.RangeOwnership;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -28,6 +27,7 @@ final class OwnershipClient {
   /** How often a compare-and-set is tried when concurrent ones keep winning. */
   private static final int MAX_ATTEMPT_COUNT = 16;
 
+  private final RequestExecutor executor;
   private final StoreClient store;
   private final MetadataClient metadata;
   private final ClusterClient cluster;
@@ -37,6 +37,7 @@ final class OwnershipClient {
       new ConcurrentHashMap<>();
 
   OwnershipClient(RequestExecutor executor, StoreClient store) {
+    this.executor = executor;
     this.store = store;
     metadata = new MetadataClient(executor);
     cluster = new ClusterClient(executor);
@@ -59,7 +60,8 @@ final class OwnershipClient {
     return retryConflicts(2, () -> reserveStreamType(streamType))
         .thenCompose(
             revision ->
-                callPartitions(group -> store.declareOnPartition(group.getGroupId(), streamType)))
+                callPartitions(
+                    group -> createStore(group).declareOnPartition(group.getGroupId(), streamType)))
         .thenApply(results -> Empty.getDefaultInstance());
   }
 
@@ -94,13 +96,15 @@ final class OwnershipClient {
                 callPartitions(
                     group ->
                         retryConflicts(
-                            MAX_ATTEMPT_COUNT,
-                            () -> acquirePartition(group.getGroupId(), streamType, owner))))
+                            MAX_ATTEMPT_COUNT, () -> acquirePartition(group, streamType, owner))))
         .thenApply(StreamTypeEpochs::new);
   }
 
-  private CompletableFuture<Long> acquirePartition(int groupId, String streamType, String owner) {
-    return store
+  private CompletableFuture<Long> acquirePartition(
+      GroupInfo group, String streamType, String owner) {
+    int groupId = group.getGroupId();
+    StoreClient partition = createStore(group);
+    return partition
         .getPartitionState(groupId)
         .thenCompose(
             state -> {
@@ -109,7 +113,7 @@ final class OwnershipClient {
                       .mapToLong(range -> range.getOwnership().getEpoch())
                       .max()
                       .orElse(0);
-              return store.handOff(
+              return partition.handOff(
                   groupId, createHandoff(owner, epoch).setStreamType(streamType).build());
             })
         .thenApply(HandoffResponse::getEpoch);
@@ -140,18 +144,22 @@ final class OwnershipClient {
     return cluster
         .listPartitions()
         .thenCompose(
-            partitions -> {
-              Map<Integer, CompletableFuture<T>> calls = new HashMap<>();
-              checkInitialized(partitions)
-                  .forEach(group -> calls.put(group.getSlots().getStart(), call.apply(group)));
-              return CompletableFuture.allOf(calls.values().toArray(CompletableFuture<?>[]::new))
-                  .thenApply(
-                      completed -> {
-                        NavigableMap<Integer, T> results = new TreeMap<>();
-                        calls.forEach((slot, result) -> results.put(slot, result.join()));
-                        return results;
-                      });
+            partitions ->
+                Partitions.callEach(
+                    checkInitialized(partitions),
+                    group ->
+                        call.apply(group)
+                            .thenApply(result -> Map.of(group.getSlots().getStart(), result))))
+        .thenApply(
+            entries -> {
+              NavigableMap<Integer, T> results = new TreeMap<>();
+              entries.forEach(results::putAll);
+              return results;
             });
+  }
+
+  private StoreClient createStore(GroupInfo partition) {
+    return new StoreClient(Partitions.requireSlots(executor, partition.getSlots()));
   }
 
   private static List<GroupInfo> checkInitialized(List<GroupInfo> partitions) {

@@ -17,6 +17,7 @@ import io.pinlog.api.v1.ProjectionView;
 import io.pinlog.api.v1.ReadStreamRequest;
 import io.pinlog.api.v1.Request;
 import io.pinlog.api.v1.Response;
+import io.pinlog.api.v1.SlotRange;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -50,7 +51,12 @@ public final class ProjectionClient {
 
   /** Returns watermarks and lag without rows. Fails with {@code NOT_FOUND} for an unknown name. */
   public CompletableFuture<ProjectionView> getStatus(String name) {
-    return readView(ProjectionRequest.newBuilder().setName(name).build(), 0);
+    return getStatus(name, Slots.ALL);
+  }
+
+  /** Like {@link #getStatus(String)}, for at least the partitions that overlap {@code slots}. */
+  public CompletableFuture<ProjectionView> getStatus(String name, SlotRange slots) {
+    return readPartitions(ProjectionRequest.newBuilder().setName(name).build(), slots, 0);
   }
 
   /** Returns a view that has the row of {@code key}, or no row. */
@@ -122,22 +128,47 @@ public final class ProjectionClient {
                     "Stream " + streamId + " has no record at position " + position);
               }
               int slot = Slots.computeSlot(streamId);
-              int groupId =
+              GroupInfo target =
                   partitions.stream()
                       .filter(partition -> Slots.containsSlot(partition.getSlots(), slot))
                       .findFirst()
-                      .orElseThrow()
-                      .getGroupId();
-              return new WatermarkTarget(name, groupId, page.getRecords(0).getLogIndex());
+                      .orElseThrow();
+              return new WatermarkTarget(
+                  name, target, target.hasOrigin(), slot, page.getRecords(0).getLogIndex());
             })
         .thenCompose(target -> pollWatermark(target, isExpired, MIN_POLL_INTERVAL_MS));
   }
 
-  private record WatermarkTarget(String name, int groupId, long logIndex) {}
+  /** The rows of a partition that {@code isChild} may still be served by an ancestor. */
+  private record WatermarkTarget(
+      String name, GroupInfo partition, boolean isChild, int slot, long logIndex) {}
+
+  /** Returns the status of the target's partition, as a read of all partitions would show it. */
+  private CompletableFuture<ProjectionResponse> readTargetStatus(WatermarkTarget target) {
+    ProjectionRequest request = ProjectionRequest.newBuilder().setName(target.name()).build();
+    return Partitions.callAll(
+            List.of(target.partition()), targets -> callPartitions(targets, request))
+        .thenCompose(
+            responses -> {
+              ProjectionResponse status = responses.get(0).getProjection();
+              if (responses.size() == 1
+                  && (status.getWatermark() < target.logIndex()
+                      || !(target.isChild() || status.hasInherited()))) {
+                return CompletableFuture.completedFuture(status);
+              }
+              return getStatus(target.name())
+                  .thenApply(
+                      view ->
+                          view.getPartitionsList().stream()
+                              .filter(page -> Slots.containsSlot(page.getSlots(), target.slot()))
+                              .findAny()
+                              .orElseThrow());
+            });
+  }
 
   private CompletableFuture<ProjectionView> pollWatermark(
       WatermarkTarget target, BooleanSupplier isExpired, long intervalMs) {
-    return getPartitionStatus(target.name(), target.groupId())
+    return readTargetStatus(target)
         .thenCompose(
             status -> {
               if (status.getWatermark() >= target.logIndex()) {
@@ -149,7 +180,7 @@ public final class ProjectionClient {
                         .formatted(
                             target.name(),
                             target.logIndex(),
-                            target.groupId(),
+                            status.getGroupId(),
                             status.getWatermark(),
                             status.getError().isEmpty() ? "" : ". " + status.getError()));
               }
@@ -169,7 +200,7 @@ public final class ProjectionClient {
   /** A conflict means that a partition switched versions between two requests of the read. */
   private CompletableFuture<ProjectionView> readView(
       ProjectionRequest request, int maxRowCount, int attempt) {
-    return readPartitions(request, maxRowCount)
+    return readPartitions(request, Slots.ALL, maxRowCount)
         .exceptionallyCompose(
             error -> {
               PinlogException failure = PinlogException.from(error);
@@ -184,15 +215,22 @@ public final class ProjectionClient {
   }
 
   private CompletableFuture<ProjectionView> readPartitions(
-      ProjectionRequest request, int maxRowCount) {
+      ProjectionRequest request, SlotRange slots, int maxRowCount) {
     return new ClusterClient(executor)
         .listPartitions()
-        .thenCompose(partitions -> Futures.collectResults(callPartitions(partitions, request)))
+        .thenCompose(
+            partitions ->
+                Partitions.callAll(
+                    partitions.stream()
+                        .filter(partition -> Slots.overlapsRange(partition.getSlots(), slots))
+                        .toList(),
+                    targets -> callPartitions(targets, request)))
         .thenCompose(
             responses ->
                 unifyVersions(
                     request,
-                    responses.stream().map(Response::getProjection).toList(),
+                    InheritedRows.selectPages(
+                        responses.stream().map(Response::getProjection).toList()),
                     maxRowCount));
   }
 
@@ -234,7 +272,7 @@ public final class ProjectionClient {
                         "Projection "
                             + request.getName()
                             + " has different versions on its partitions during a deploy"));
-    return readPartitions(request.toBuilder().setVersion(version).build(), maxRowCount);
+    return readPartitions(request.toBuilder().setVersion(version).build(), Slots.ALL, maxRowCount);
   }
 
   private CompletableFuture<ProjectionView> combinePages(

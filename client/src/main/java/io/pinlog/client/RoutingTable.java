@@ -2,6 +2,7 @@ package io.pinlog.client;
 
 import io.pinlog.api.ClusterMaps;
 import io.pinlog.api.Slots;
+import io.pinlog.api.Splits;
 import io.pinlog.api.v1.ClusterMap;
 import io.pinlog.api.v1.GroupInfo;
 import io.pinlog.api.v1.Request;
@@ -42,7 +43,7 @@ final class RoutingTable {
   @Nullable GroupRoute findRoute(Request request) {
     return switch (request.getTargetCase()) {
       case SLOT -> routesBySlot[request.getSlot()];
-      case GROUP_ID -> routesByGroupId.get(request.getGroupId());
+      case GROUP_ID -> findGroupRoute(request.getGroupId());
       case TARGET_NOT_SET -> anyNodeRoute;
     };
   }
@@ -86,5 +87,13 @@ final class RoutingTable {
     routesByGroupId = newRoutesByGroupId;
     routesBySlot = newRoutesBySlot;
     return true;
+  }
+
+  /** A child that the cached map lacks was created on the replicas of its parent. */
+  private @Nullable GroupRoute findGroupRoute(int groupId) {
+    GroupRoute route = routesByGroupId.get(groupId);
+    return route != null || groupId < 2 || groupId > Slots.COUNT / Splits.MIN_SLOT_COUNT
+        ? route
+        : routesBySlot[Splits.computeChildSlots(groupId).getStart()];
   }
 }

@@ -16,7 +16,6 @@ import io.pinlog.api.v1.FindRecordRequest;
 import io.pinlog.api.v1.FindRecordResponse;
 import io.pinlog.api.v1.FindRequestsRequest;
 import io.pinlog.api.v1.FindRequestsResponse;
-import io.pinlog.api.v1.GroupInfo;
 import io.pinlog.api.v1.HandoffRequest;
 import io.pinlog.api.v1.HandoffResponse;
 import io.pinlog.api.v1.HistoryPage;
@@ -50,9 +49,7 @@ import io.pinlog.api.v1.StoreResponse;
 import io.pinlog.api.v1.StreamHead;
 import io.pinlog.api.v1.StreamRecord;
 import io.pinlog.api.v1.WriteValuesRequest;
-import java.util.ArrayDeque;
 import java.util.List;
-import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -255,27 +252,13 @@ public final class StoreClient {
   /** Returns the matching heads of every partition, in slot order. Each page is read atomically. */
   public Stream<StreamHead> scanStreams(ListStreamsRequest filter) {
     SlotRange slots = filter.hasSlots() ? filter.getSlots() : Slots.ALL;
-    Queue<GroupInfo> partitions =
-        new ArrayDeque<>(Futures.await(new ClusterClient(executor).listPartitions()));
-    partitions.removeIf(
-        group ->
-            group.getSlots().getEnd() <= slots.getStart()
-                || group.getSlots().getStart() >= slots.getEnd());
-    if (partitions.isEmpty()) {
+    StreamLister lister = new StreamLister(executor, slots, ByteString.EMPTY);
+    if (!lister.hasNextPage()) {
       return Stream.empty();
     }
-    Function<ByteString, CompletableFuture<ListStreamsResponse>> readPage =
-        cursor ->
-            listStreams(
-                partitions.element().getGroupId(), filter.toBuilder().setCursor(cursor).build());
     return PageIterator.streamItems(
-        readPage.apply(ByteString.EMPTY),
-        page -> {
-          if (page.getCursor().isEmpty()) {
-            partitions.remove();
-          }
-          return partitions.isEmpty() ? null : readPage.apply(page.getCursor());
-        },
+        lister.readNextPage(filter),
+        page -> lister.hasNextPage() ? lister.readNextPage(filter) : null,
         ListStreamsResponse::getHeadsList);
   }
 

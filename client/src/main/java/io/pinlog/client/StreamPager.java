@@ -5,7 +5,6 @@ import io.pinlog.api.PinlogException;
 import io.pinlog.api.RequestExecutor;
 import io.pinlog.api.Slots;
 import io.pinlog.api.v1.ErrorCode;
-import io.pinlog.api.v1.GroupInfo;
 import io.pinlog.api.v1.ListStreamsRequest;
 import io.pinlog.api.v1.ListStreamsResponse;
 import io.pinlog.api.v1.SlotRange;
@@ -26,16 +25,14 @@ public final class StreamPager {
   private static final byte CURSOR_VERSION = 1;
   private static final int CURSOR_HEADER_BYTES = 3;
 
-  private final StoreClient store;
-  private final ClusterClient cluster;
+  private final RequestExecutor executor;
   private final Function<CompletableFuture<ListStreamsResponse>, ListStreamsResponse> awaiter;
 
   /** {@code awaiter} blocks until a partition has responded. */
   public StreamPager(
       RequestExecutor executor,
       Function<CompletableFuture<ListStreamsResponse>, ListStreamsResponse> awaiter) {
-    store = new StoreClient(executor);
-    cluster = new ClusterClient(executor);
+    this.executor = executor;
     this.awaiter = awaiter;
   }
 
@@ -48,30 +45,18 @@ public final class StreamPager {
     ListStreamsResponse.Builder result = ListStreamsResponse.newBuilder();
     int readCount = 0;
     int byteCount = 0;
-    for (GroupInfo partition : Futures.await(cluster.listPartitions())) {
-      SlotRange partitionSlots = partition.getSlots();
-      if (partitionSlots.getEnd() <= firstSlot || partitionSlots.getStart() >= slots.getEnd()) {
-        continue;
+    StreamLister lister =
+        new StreamLister(executor, Slots.createRange(firstSlot, slots.getEnd()), cursor);
+    while (lister.hasNextPage()) {
+      int remainingCount = limit - result.getHeadsCount();
+      if (remainingCount <= 0 || byteCount >= MAX_LIST_BYTES || ++readCount > MAX_READS_PER_LIST) {
+        return result.setCursor(createCursor(lister.getNextSlot(), lister.getCursor())).build();
       }
-      do {
-        int remainingCount = limit - result.getHeadsCount();
-        if (remainingCount <= 0
-            || byteCount >= MAX_LIST_BYTES
-            || ++readCount > MAX_READS_PER_LIST) {
-          return result.setCursor(createCursor(partitionSlots.getStart(), cursor)).build();
-        }
-        ListStreamsResponse page =
-            awaiter.apply(
-                store.listStreams(
-                    partition.getGroupId(),
-                    request.toBuilder()
-                        .setCursor(cursor)
-                        .setMaxStreamCount(remainingCount)
-                        .build()));
-        result.addAllHeads(page.getHeadsList());
-        byteCount += page.getSerializedSize();
-        cursor = page.getCursor();
-      } while (!cursor.isEmpty());
+      ListStreamsResponse page =
+          awaiter.apply(
+              lister.readNextPage(request.toBuilder().setMaxStreamCount(remainingCount).build()));
+      result.addAllHeads(page.getHeadsList());
+      byteCount += page.getSerializedSize();
     }
     return result.build();
   }

@@ -4,6 +4,7 @@ import io.pinlog.api.PinlogException;
 import io.pinlog.api.Protocol;
 import io.pinlog.api.RequestExecutor;
 import io.pinlog.api.Slots;
+import io.pinlog.api.Splits;
 import io.pinlog.api.StreamIds;
 import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.api.v1.GroupInfo;
@@ -195,9 +196,25 @@ public final class Subscription {
         partition.idleDelayNanos = 0;
       }
       return response.getChangesList();
+    } catch (PinlogException e) {
+      if (!Partitions.hasSplit(e, partition.cursor.getSlots())) {
+        throw e;
+      }
+      splitPartition(partition);
+      return List.of();
     } finally {
       partition.nextReadNanos = System.nanoTime() + partition.idleDelayNanos;
       idlePartitions.add(partition);
     }
+  }
+
+  private void splitPartition(Partition parent) {
+    SlotRange slots = parent.cursor.getSlots();
+    Partition child =
+        new Partition(parent.cursor.toBuilder().setSlots(Splits.getUpperHalf(slots)).build());
+    parent.cursor = parent.cursor.toBuilder().setSlots(Splits.getLowerHalf(slots)).build();
+    parent.idleDelayNanos = 0;
+    partitions.add(partitions.indexOf(parent) + 1, child);
+    idlePartitions.add(child);
   }
 }

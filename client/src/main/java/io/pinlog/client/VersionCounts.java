@@ -1,10 +1,12 @@
 package io.pinlog.client;
 
+import io.pinlog.api.Deployments;
 import io.pinlog.api.FanOuts;
 import io.pinlog.api.RequestExecutor;
 import io.pinlog.api.v1.Empty;
 import io.pinlog.api.v1.Request;
 import io.pinlog.api.v1.Response;
+import io.pinlog.api.v1.StoreQuery;
 import io.pinlog.api.v1.VersionCount;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -18,14 +20,20 @@ public final class VersionCounts {
   private VersionCounts() {}
 
   public static CompletableFuture<VersionCounts> fetchCounts(RequestExecutor executor) {
-    Request.Builder query = Request.newBuilder();
-    query.getStoreQueryBuilder().setGetPartitionState(Empty.getDefaultInstance());
+    StoreQuery query =
+        StoreQuery.newBuilder().setGetPartitionState(Empty.getDefaultInstance()).build();
     return new ClusterClient(executor)
         .listPartitions()
-        .thenApply(
+        .thenCompose(
             partitions ->
-                FanOuts.createForGroups(query, partitions).setMergeVersionCounts(true).build())
-        .thenCompose(fanOut -> Futures.collectResults(executor.executeAll(fanOut)))
+                Partitions.callAll(
+                    partitions,
+                    targets ->
+                        executor.executeAll(
+                            FanOuts.createForGroups(
+                                    Request.newBuilder().setStoreQuery(query), targets)
+                                .setMergeVersionCounts(true)
+                                .build())))
         .thenApply(VersionCounts::sumCounts);
   }
 
@@ -51,12 +59,6 @@ public final class VersionCounts {
     counts.merge(
         Map.entry(count.getStreamType(), count.getLogicVersion()),
         count,
-        (left, right) ->
-            left.toBuilder()
-                .setOpenCount(left.getOpenCount() + right.getOpenCount())
-                .setClosedCount(left.getClosedCount() + right.getClosedCount())
-                .setParkedCount(left.getParkedCount() + right.getParkedCount())
-                .setMigratedCount(left.getMigratedCount() + right.getMigratedCount())
-                .build());
+        Deployments::addVersionCounts);
   }
 }

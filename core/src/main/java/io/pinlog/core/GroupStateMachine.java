@@ -4,11 +4,14 @@ import com.google.protobuf.ByteString;
 import io.pinlog.api.v1.BuildInfo;
 import io.pinlog.api.v1.Request;
 import io.pinlog.api.v1.Response;
+import io.pinlog.api.v1.SlotRange;
+import io.pinlog.api.v1.SplitOrigin;
 import io.pinlog.core.history.HistoryStore;
 import io.pinlog.core.history.HistoryView;
 import io.pinlog.core.replica.CorruptDataException;
 import io.pinlog.core.replica.StateMachine;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 
@@ -28,6 +31,16 @@ public interface GroupStateMachine extends StateMachine<List<Response>> {
 
   /** Returns the log index of the last change that the group's worker must read, or 0. */
   long getConfigurationIndex();
+
+  /** Returns the slots of the applied state. The metadata group has none. */
+  default SlotRange getSlots() {
+    return SlotRange.getDefaultInstance();
+  }
+
+  /** Returns the last split that narrowed the applied state, or an ancestor's state. */
+  default Optional<SplitOrigin> findLastSplit() {
+    return Optional.empty();
+  }
 
   /** Returns the SHA-256 of every release that the replica's node must hold. */
   Set<ByteString> getReferencedReleases();

@@ -19,10 +19,12 @@ import io.pinlog.core.history.HistoryView;
 import io.pinlog.core.replica.CorruptDataException;
 import io.pinlog.core.replica.StateExport;
 import io.pinlog.core.replica.StateImport;
+import io.pinlog.core.replica.StateMachine;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -77,7 +79,10 @@ public abstract class HistoryStateMachine implements GroupStateMachine {
   /** Called after a transaction has become visible to queries. */
   protected void onCommit() {}
 
-  /** Called after an import or a deletion has replaced the state, which invalidates every cache. */
+  /**
+   * Called after an import, a split or a deletion has replaced the state, which invalidates every
+   * cache.
+   */
   protected void onStateReplaced(HistoryView view) {}
 
   @Override
@@ -199,6 +204,28 @@ public abstract class HistoryStateMachine implements GroupStateMachine {
         stateImport.abortImport();
       }
     };
+  }
+
+  @Override
+  public final void copyState(StateMachine<?> parent, long index, byte[] newDescriptor) {
+    HistoryStateMachine source = (HistoryStateMachine) parent;
+    source.finishBatch();
+    store.copyState(source.store, getSlots(), index, ByteString.copyFrom(newDescriptor));
+    reloadState();
+  }
+
+  protected final HistoryView openView() {
+    return store.openView();
+  }
+
+  /** Commits the non-command entry at {@code index} by itself, and reloads every cache. */
+  protected final void commitSeparately(
+      long index, byte[] newDescriptor, Consumer<HistoryTransaction> writer) {
+    finishBatch();
+    writer.accept(getTransaction());
+    applyDescriptor(index, newDescriptor);
+    finishBatch();
+    reloadState();
   }
 
   @Override

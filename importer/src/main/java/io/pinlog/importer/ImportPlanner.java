@@ -6,10 +6,12 @@ import io.pinlog.api.Imports;
 import io.pinlog.api.PinlogException;
 import io.pinlog.api.Protocol;
 import io.pinlog.api.RequestExecutor;
+import io.pinlog.api.Splits;
 import io.pinlog.api.StreamIds;
 import io.pinlog.api.v1.ApplicationOwnership;
 import io.pinlog.api.v1.ClusterMap;
 import io.pinlog.api.v1.ErrorCode;
+import io.pinlog.api.v1.GroupInfo;
 import io.pinlog.api.v1.ImportDefinition;
 import io.pinlog.api.v1.ImportNamespace;
 import io.pinlog.api.v1.ImportPhase;
@@ -212,7 +214,10 @@ public final class ImportPlanner {
     int bucketCount =
         map.getGroupsList().stream()
             .filter(group -> group.getGroupId() != Protocol.METADATA_GROUP_ID)
-            .mapToInt(group -> Imports.computeMinBucketCount(group.getSlots()))
+            // Until the namespace is declared, nothing keeps a split from dividing a bucket.
+            .map(GroupInfo::getSlots)
+            .map(slots -> Splits.isDivisible(slots) ? Splits.getUpperHalf(slots) : slots)
+            .mapToInt(Imports::computeMinBucketCount)
             .reduce(MIN_BUCKET_COUNT, Math::max);
     return new SourceSetup(map.getClusterId(), bucketCount, configuration.copy().chunkRowCount());
   }

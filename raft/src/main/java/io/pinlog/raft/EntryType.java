@@ -9,7 +9,9 @@ public enum EntryType {
   /** An encoded {@link Configuration}, effective as soon as it is appended. */
   CONFIGURATION(3),
   /** A node ID and a nonce. That incarnation becomes healthy when it applies the entry. */
-  RECOVERED(4);
+  RECOVERED(4),
+  /** The ID of a new group, which takes part of the state and continues the log indexes. */
+  SPLIT(5);
 
   private final byte code;
 
@@ -28,8 +30,9 @@ public enum EntryType {
       case 2 -> NO_OP;
       case 3 -> CONFIGURATION;
       case 4 -> RECOVERED;
+      case 5 -> SPLIT;
       default ->
-          throw new IllegalArgumentException("Unknown entry type: expected 1 to 4, found " + code);
+          throw new IllegalArgumentException("Unknown entry type: expected 1 to 5, found " + code);
     };
   }
 }

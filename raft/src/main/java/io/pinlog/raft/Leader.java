@@ -145,6 +145,12 @@ public final class Leader implements Requester {
     updateFollowers();
   }
 
+  /** Appends a split entry and returns its index. */
+  public long appendSplit(byte[] data) {
+    appendEntry(EntryType.SPLIT, data);
+    return log.getLastIndex();
+  }
+
   /** Returns the target of the transfer in progress, or 0. Append no commands during a transfer. */
   public long getTransferTargetId() {
     return transferTargetId;

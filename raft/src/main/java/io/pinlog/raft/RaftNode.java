@@ -262,6 +262,11 @@ public final class RaftNode {
     context.becomeFollower();
   }
 
+  /** Becomes healthy. No earlier incarnation on this node can have been part of the group. */
+  public void skipRecovery() {
+    context.recovering = false;
+  }
+
   /** Discards an unreadable log. The replica then resembles a disk restored to {@code index}. */
   public void discardLog(long index) {
     log.resetLog(log.createCheckpoint(index));

@@ -2,8 +2,11 @@ package io.pinlog.simulator;
 
 import static java.util.Objects.requireNonNull;
 
+import io.pinlog.api.Imports;
+import io.pinlog.api.Slots;
 import io.pinlog.core.replica.ReplicaException;
 import io.pinlog.core.replica.ReplicaStatus;
+import io.pinlog.raft.Checkpoint;
 import io.pinlog.raft.Configuration;
 import io.pinlog.simulator.Coverage.Path;
 import java.util.ArrayList;
@@ -24,6 +27,7 @@ final class Cluster {
   final Coverage coverage = new Coverage();
   final Network network;
   final Upgrades upgrades;
+  final SplitController splits = new SplitController(this);
   final List<Node> nodes = new ArrayList<>();
   final List<GroupHistory> groups = new ArrayList<>();
   final Set<Long> lostNodeIds = new TreeSet<>();
@@ -39,7 +43,10 @@ final class Cluster {
         (groupId, coverage) ->
             groupId == 0
                 ? new MetadataWorkload(scheduler, coverage)
-                : new PartitionWorkload(scheduler, coverage));
+                : new PartitionWorkload(
+                    scheduler,
+                    coverage,
+                    Imports.computeSlots(settings.groupCount() - 1, groupId - 1)));
   }
 
   /** Gets the workload of each group ID from {@code workloadFactory}. */
@@ -60,9 +67,11 @@ final class Cluster {
               .mapToObj(i -> i % settings.nodeCount() + 1)
               .toList();
       Workload workload = workloadFactory.apply(groupId, coverage);
-      groups.add(new GroupHistory(this, groupId, workload, Configuration.ofVoters(voters)));
+      Checkpoint origin = new Checkpoint(0, 0, Configuration.ofVoters(voters));
+      groups.add(new GroupHistory(this, groupId, workload, origin));
+      splits.addInitialGroup(groups.getLast());
       for (long voter : voters) {
-        requireNonNull(getNode(voter).process).openReplica(groupId, Configuration.ofVoters(voters));
+        requireNonNull(getNode(voter).process).openReplica(groupId, origin);
       }
     }
     // Initialization is complete once the new replicas are durable.
@@ -71,6 +80,17 @@ final class Cluster {
 
   Node getNode(long nodeId) {
     return nodes.get((int) nodeId - 1);
+  }
+
+  GroupHistory getGroup(int groupId) {
+    return groups.stream().filter(group -> group.groupId == groupId).findAny().orElseThrow();
+  }
+
+  GroupHistory getPartition(int slot) {
+    return groups.stream()
+        .filter(group -> Slots.containsSlot(group.workload.getSlots(), slot))
+        .findAny()
+        .orElseThrow();
   }
 
   List<Node> getIntactNodes() {

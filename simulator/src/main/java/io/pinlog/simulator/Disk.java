@@ -1,34 +1,51 @@
 package io.pinlog.simulator;
 
+import io.pinlog.api.v1.ClusterMap;
 import io.pinlog.core.history.InMemoryHistoryStore;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.concurrent.atomic.AtomicReference;
 
 /**
  * A node's data directory: its log files, and its state machine stores by group ID.
  *
  * @param movedGroupIds the groups that have moved according to the node's possibly outdated map
+ * @param splitMap the part of that map that describes splits
  */
 record Disk(
     SimulatedDirectory logDirectory,
     Map<Integer, InMemoryHistoryStore> stores,
-    Set<Integer> movedGroupIds) {
+    Set<Integer> movedGroupIds,
+    AtomicReference<ClusterMap> splitMap) {
   static Disk createEmpty() {
-    return new Disk(new SimulatedDirectory(), new TreeMap<>(), new TreeSet<>());
+    return new Disk(
+        new SimulatedDirectory(),
+        new TreeMap<>(),
+        new TreeSet<>(),
+        new AtomicReference<>(ClusterMap.getDefaultInstance()));
   }
 
   Disk createBackup() {
     Disk backup =
-        new Disk(logDirectory.copyDirectory(), new TreeMap<>(stores), new TreeSet<>(movedGroupIds));
+        new Disk(
+            logDirectory.copyDirectory(),
+            new TreeMap<>(stores),
+            new TreeSet<>(movedGroupIds),
+            new AtomicReference<>(splitMap.get()));
     backup.discardUnflushedState();
     return backup;
   }
 
   /** Returns a disk with only the node file. */
   Disk copyWithoutReplicas() {
-    return new Disk(new SimulatedDirectory(), new TreeMap<>(), new TreeSet<>(movedGroupIds));
+    return new Disk(
+        new SimulatedDirectory(),
+        new TreeMap<>(),
+        new TreeSet<>(movedGroupIds),
+        new AtomicReference<>(splitMap.get()));
   }
 
   boolean hasState(int groupId) {
@@ -38,5 +55,9 @@ record Disk(
 
   void discardUnflushedState() {
     stores.replaceAll((_, store) -> store.copyDurableState());
+  }
+
+  ClusterMap getSplitMap() {
+    return Objects.requireNonNull(splitMap.get());
   }
 }

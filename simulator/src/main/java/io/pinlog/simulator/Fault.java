@@ -35,6 +35,7 @@ enum Fault {
   /** Nodes restart on a newer build, one may roll back, and the upgrade is finalized. */
   UPGRADE,
   MEMBERSHIP_CHANGE,
+  SPLIT,
   LEADERSHIP_TRANSFER,
   LEADERSHIP_AVOIDANCE
 }

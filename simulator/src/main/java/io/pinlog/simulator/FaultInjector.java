@@ -40,6 +40,10 @@ final class FaultInjector {
     for (int count = scheduler.random.nextInt(2, 16); count > 0; count--) {
       enabledFaults.add(scheduler.drawElement(List.of(Fault.values())));
     }
+    // A split is short, so it needs more runs than other faults to overlap with each of them.
+    if (scheduler.drawBoolean(0.3)) {
+      enabledFaults.addAll(List.of(Fault.SPLIT, Fault.SPLIT));
+    }
     maxIntervalMillis = scheduler.drawElement(List.of(300, 1_000, 2_000));
     cluster.network.maxLatencyMillis = scheduler.drawElement(List.of(1, 5, 25));
     scheduleFault();
@@ -89,6 +93,7 @@ final class FaultInjector {
       case LOG_BIT_FLIP, STATE_CORRUPTION, STATE_LOSS ->
           node.findReplica(group.groupId) != null && isDamageAllowed(node);
       case KILL, CRASH, FAILED_FSYNC, LEADERSHIP_AVOIDANCE -> node.process != null;
+      case SPLIT -> cluster.splits.canSplit(group);
       default -> true;
     };
   }
@@ -162,6 +167,7 @@ final class FaultInjector {
       case UPGRADE -> cluster.upgrades.startUpgrade(durationMillis, this::scheduleRepair);
       case MEMBERSHIP_CHANGE ->
           operator.addLearner(group, scheduler.drawElement(cluster.getIntactNodes()));
+      case SPLIT -> cluster.splits.requestSplit(group);
       case LEADERSHIP_TRANSFER ->
           operator.transferLeadership(group, scheduler.drawElement(cluster.getIntactNodes()));
       case LEADERSHIP_AVOIDANCE -> {
@@ -186,7 +192,7 @@ final class FaultInjector {
         if (scheduler.drawBoolean(0.5)) {
           // A move while the node is down leaves it with an outdated map.
           operator.addLearner(
-              cluster.groups.get(groupId), scheduler.drawElement(cluster.getIntactNodes()));
+              cluster.getGroup(groupId), scheduler.drawElement(cluster.getIntactNodes()));
         }
         scheduleRepair(durationMillis, node::startProcess);
       }

@@ -3,11 +3,13 @@ package io.pinlog.simulator;
 import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
+import io.pinlog.api.ClusterMaps;
 import io.pinlog.api.FeatureLevels;
 import io.pinlog.api.Protocol;
 import io.pinlog.api.v1.Request;
 import io.pinlog.api.v1.RequestBatch;
 import io.pinlog.api.v1.Response;
+import io.pinlog.core.placement.PartitionSplits;
 import io.pinlog.raft.Checkpoint;
 import io.pinlog.raft.Configuration;
 import java.util.ArrayList;
@@ -66,15 +68,16 @@ final class GroupHistory {
   private final Map<ByteString, Proposal> proposals = new HashMap<>();
   private final NavigableMap<Long, Integer> featureLevels =
       new TreeMap<>(Map.of(0L, FeatureLevels.FIRST_LEVEL));
-  private final Configuration initialConfiguration;
+
+  private final Checkpoint origin;
   private Configuration configuration;
   private boolean reconfigured;
 
-  GroupHistory(Cluster cluster, int groupId, Workload workload, Configuration configuration) {
+  GroupHistory(Cluster cluster, int groupId, Workload workload, Checkpoint origin) {
     this.groupId = groupId;
     this.workload = workload;
-    this.configuration = configuration;
-    initialConfiguration = configuration;
+    this.origin = origin;
+    configuration = origin.configuration();
     electionChecker = new ElectionChecker(cluster);
   }
 
@@ -87,10 +90,20 @@ final class GroupHistory {
    * Like the server, an initial member without state bootstraps again until its own map shows that
    * the group has moved.
    */
-  Configuration getBootstrapConfiguration(Node node) {
-    return initialConfiguration.isVoter(node.nodeId) && !node.disk.movedGroupIds().contains(groupId)
-        ? initialConfiguration
-        : Configuration.EMPTY;
+  Checkpoint getBootstrapCheckpoint(Node node) {
+    if (isChild()) {
+      return ClusterMaps.findGroup(node.disk.getSplitMap(), groupId)
+          .map(group -> PartitionSplits.getBootstrapCheckpoint(group, node.nodeId))
+          .orElse(Checkpoint.EMPTY);
+    }
+    return origin.configuration().isVoter(node.nodeId)
+            && !node.disk.movedGroupIds().contains(groupId)
+        ? origin
+        : Checkpoint.EMPTY;
+  }
+
+  boolean isChild() {
+    return origin.index() > 0;
   }
 
   boolean hasMoved() {
@@ -98,7 +111,7 @@ final class GroupHistory {
   }
 
   long getLastIndex() {
-    return entries.size();
+    return origin.index() + entries.size();
   }
 
   Proposal createProposal(Request command, int featureLevel) {
@@ -123,6 +136,10 @@ final class GroupHistory {
     }
   }
 
+  void inheritFeatureLevel(GroupHistory parent) {
+    featureLevels.putAll(parent.featureLevels);
+  }
+
   void checkFeatureLevel(long index, int level) {
     Invariant.FEATURE_LEVEL.checkCondition(
         level == getFeatureLevel(index),
@@ -145,10 +162,10 @@ final class GroupHistory {
 
   /** Returns whether no replica has applied {@code index} before. */
   private boolean recordEntry(long index, AppliedEntry entry) {
-    if (index == entries.size() + 1L) {
+    if (index == getLastIndex() + 1) {
       return entries.add(entry);
     }
-    AppliedEntry expected = entries.get((int) index - 1);
+    AppliedEntry expected = entries.get((int) (index - origin.index()) - 1);
     Invariant.LOG_AGREEMENT.checkCondition(
         entry.equals(expected),
         () ->

@@ -2,11 +2,13 @@ package io.pinlog.simulator;
 
 import io.pinlog.api.v1.Response;
 import io.pinlog.core.history.InMemoryHistoryStore;
+import io.pinlog.core.placement.PartitionSplits;
 import io.pinlog.core.replica.HostEnvironment;
 import io.pinlog.core.replica.Replica;
 import io.pinlog.core.replica.ReplicaHost;
+import io.pinlog.core.replica.SplitHandler;
 import io.pinlog.core.replica.Transport;
-import io.pinlog.raft.Configuration;
+import io.pinlog.raft.Checkpoint;
 import io.pinlog.simulator.Coverage.Path;
 import io.pinlog.storage.wal.SegmentedLog;
 import java.io.IOException;
@@ -16,13 +18,15 @@ import java.util.Deque;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.IntSupplier;
 import java.util.stream.Stream;
 
 /** One run of a node: the production host and log, on simulated executors. */
-final class NodeProcess implements Transport {
+final class NodeProcess implements Transport, SplitHandler {
   /** An open replica, its state machine, and the feature level of its proposals. */
   record LocalReplica(
       Replica<List<Response>> replica,
@@ -71,17 +75,18 @@ final class NodeProcess implements Transport {
           scheduler.writeTrace(() -> "node " + node.nodeId + " " + event);
         });
     host.setLostNodes(cluster.lostNodeIds);
+    host.setSplitHandler(this);
     Stream.concat(host.getRecoveredGroupIds().stream(), node.disk.stores().keySet().stream())
         .toList()
         .forEach(
             groupId ->
-                openReplica(groupId, cluster.groups.get(groupId).getBootstrapConfiguration(node)));
+                openReplica(groupId, cluster.getGroup(groupId).getBootstrapCheckpoint(node)));
     for (GroupHistory group : cluster.groups) {
-      Configuration configuration = group.getBootstrapConfiguration(node);
-      if (configuration.isVoter(node.nodeId) && !replicas.containsKey(group.groupId)) {
+      Checkpoint origin = group.getBootstrapCheckpoint(node);
+      if (origin.configuration().isVoter(node.nodeId) && !replicas.containsKey(group.groupId)) {
         cluster.coverage.incrementCount(
             group.hasMoved() ? Path.BOOTSTRAPPED_WITH_OUTDATED_MAP : Path.BOOTSTRAPPED_AGAIN);
-        openReplica(group.groupId, configuration);
+        openReplica(group.groupId, origin);
       }
     }
     scheduleTick();
@@ -104,20 +109,20 @@ final class NodeProcess implements Transport {
   }
 
   /** Does nothing if the replica is open or being deleted. */
-  void openReplica(int groupId, Configuration initialConfiguration) {
+  void openReplica(int groupId, Checkpoint origin) {
     if (replicas.containsKey(groupId) || deletingGroupIds.contains(groupId)) {
       return;
     }
     InMemoryHistoryStore store =
         node.disk.stores().computeIfAbsent(groupId, _ -> new InMemoryHistoryStore());
-    GroupHistory history = cluster.groups.get(groupId);
+    GroupHistory history = cluster.getGroup(groupId);
     ObservedStateMachine stateMachine =
         new ObservedStateMachine(history.workload.createStateMachine(store), history, scheduler);
     stateMachine.setBuild(cluster.upgrades.getBuild(node));
     Replica<List<Response>> replica =
         host.bootstrapReplica(
             groupId,
-            initialConfiguration,
+            origin,
             stateMachine,
             task ->
                 runInBackground(
@@ -140,6 +145,33 @@ final class NodeProcess implements Transport {
                 cluster.coverage.incrementCount(Path.REPLICA_DELETED);
               });
     }
+  }
+
+  @Override
+  public CompletableFuture<Optional<Replica<?>>> openChild(int childId, Checkpoint origin) {
+    cluster.splits.onSplitReached(childId, origin);
+    return CompletableFuture.supplyAsync(
+        () -> {
+          if (!PartitionSplits.canBootstrap(node.disk.getSplitMap(), childId, node.nodeId)) {
+
+            return Optional.empty();
+          }
+          if (replicas.containsKey(childId)) {
+            cluster.coverage.incrementCount(Path.SPLIT_WITH_OPEN_CHILD);
+          }
+          openReplica(childId, origin);
+          return Optional.ofNullable(replicas.get(childId)).map(LocalReplica::replica);
+        },
+        task ->
+            runInBackground(node.diskStalledUntilMillis, cluster.settings.maxDiskMillis(), task));
+  }
+
+  @Override
+  public boolean isSplitIncomplete(int groupId) {
+    return Optional.ofNullable(replicas.get(groupId))
+        .flatMap(local -> local.stateMachine().getDelegate().findLastSplit())
+        .filter(split -> !PartitionSplits.isComplete(node.disk.getSplitMap(), split))
+        .isPresent();
   }
 
   void receiveFrame(long senderId, byte[] frame) {

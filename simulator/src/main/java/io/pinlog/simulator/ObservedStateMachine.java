@@ -44,8 +44,8 @@ final class ObservedStateMachine implements StateMachine<List<Response>> {
     return delegate.executeQuery(query);
   }
 
-  long getConfigurationIndex() {
-    return delegate.getConfigurationIndex();
+  GroupStateMachine getDelegate() {
+    return delegate;
   }
 
   ByteString exportBytes() {
@@ -72,6 +72,26 @@ final class ObservedStateMachine implements StateMachine<List<Response>> {
     checkNextIndex(index);
     delegate.applyDescriptor(index, descriptor);
     history.onDescriptorApplied(index, descriptor);
+  }
+
+  @Override
+  public boolean canSplit(int childId) {
+    checkIntact();
+    return delegate.canSplit(childId);
+  }
+
+  @Override
+  public void applySplit(long index, byte[] descriptor, int childId) {
+    checkNextIndex(index);
+    delegate.applySplit(index, descriptor, childId);
+    history.onDescriptorApplied(index, descriptor);
+  }
+
+  @Override
+  public void copyState(StateMachine<?> parent, long index, byte[] descriptor) {
+    ObservedStateMachine source = (ObservedStateMachine) parent;
+    source.checkNextIndex(index);
+    delegate.copyState(source.delegate, index, descriptor);
   }
 
   @Override

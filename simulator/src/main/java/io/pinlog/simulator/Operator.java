@@ -2,7 +2,10 @@ package io.pinlog.simulator;
 
 import static java.util.Objects.requireNonNull;
 
+import io.pinlog.api.ClusterMaps;
+import io.pinlog.api.v1.GroupInfo;
 import io.pinlog.core.replica.Replica;
+import io.pinlog.raft.Checkpoint;
 import io.pinlog.raft.Configuration;
 import io.pinlog.simulator.Coverage.Path;
 import java.util.List;
@@ -35,7 +38,7 @@ final class Operator {
 
   private void reconcileGroups() {
     for (GroupHistory group : cluster.groups) {
-      Configuration configuration = group.getConfiguration();
+
       for (Node node : List.copyOf(cluster.nodes)) {
         if (isBlockingElection(group, node) && scheduler.drawBoolean(0.2)) {
           cluster.wipeNode(node);
@@ -45,11 +48,8 @@ final class Operator {
           if (group.hasMoved()) {
             node.disk.movedGroupIds().add(group.groupId);
           }
-          if (configuration.isMember(node.nodeId)) {
-            node.process.openReplica(group.groupId, group.getBootstrapConfiguration(node));
-          } else if (scheduler.drawBoolean(0.2)) {
-            node.process.deleteReplica(group.groupId);
-          }
+          reconcileReplica(group, node, node.process);
+          cluster.splits.advanceSplit(group, node);
         }
       }
       cluster
@@ -61,6 +61,27 @@ final class Operator {
     }
     cluster.expireLostDeclarations();
     scheduler.scheduleTask(scheduler.random.nextInt(50, 400), this::reconcileGroups);
+  }
+
+  private void reconcileReplica(GroupHistory group, Node node, NodeProcess process) {
+    if (scheduler.drawBoolean(0.3)) {
+      cluster.splits.copyMap(node);
+    }
+    GroupInfo listed = ClusterMaps.findGroup(node.disk.getSplitMap(), group.groupId).orElse(null);
+    boolean member = group.getConfiguration().isMember(node.nodeId);
+    if (group.isChild()
+        && (listed == null || ClusterMaps.listHostIds(listed).contains(node.nodeId) != member)) {
+      return;
+    }
+    if (member) {
+      Checkpoint origin = group.getBootstrapCheckpoint(node);
+      if (origin.index() > 0 && node.findReplica(group.groupId) == null) {
+        cluster.coverage.incrementCount(Path.CHILD_BOOTSTRAPPED_FROM_MAP);
+      }
+      process.openReplica(group.groupId, origin);
+    } else if (scheduler.drawBoolean(0.2)) {
+      process.deleteReplica(group.groupId);
+    }
   }
 
   /**

@@ -1,6 +1,8 @@
 package io.pinlog.simulator;
 
 import com.google.protobuf.ByteString;
+import io.pinlog.api.Slots;
+import io.pinlog.api.Splits;
 import io.pinlog.api.v1.AppendRequest;
 import io.pinlog.api.v1.AppendResponse;
 import io.pinlog.api.v1.ErrorCode;
@@ -8,6 +10,7 @@ import io.pinlog.api.v1.HandoffRequest;
 import io.pinlog.api.v1.LoadStreamRequest;
 import io.pinlog.api.v1.LoadStreamResponse;
 import io.pinlog.api.v1.Response;
+import io.pinlog.api.v1.SlotRange;
 import io.pinlog.api.v1.Snapshot;
 import io.pinlog.api.v1.StoreCommand;
 import io.pinlog.api.v1.StreamRecord;
@@ -30,9 +33,31 @@ final class PartitionModel {
   private final Set<Snapshot> snapshots = new HashSet<>();
   private long epoch;
   private long generation;
+  private SlotRange slots;
 
-  PartitionModel(Coverage coverage) {
+  PartitionModel(Coverage coverage, SlotRange slots) {
     this.coverage = coverage;
+    this.slots = slots;
+  }
+
+  SlotRange getSlots() {
+    return slots;
+  }
+
+  boolean containsStream(String streamId) {
+    return Slots.containsSlot(slots, Slots.computeSlot(streamId));
+  }
+
+  /** Narrows this model, and returns the child's. */
+  PartitionModel splitModel() {
+    PartitionModel child = new PartitionModel(coverage, Splits.getUpperHalf(slots));
+    slots = Splits.getLowerHalf(slots);
+    child.streams.putAll(streams);
+    child.appendsByRequestId.putAll(appendsByRequestId);
+    child.snapshots.addAll(snapshots);
+    child.epoch = epoch;
+    child.generation = generation;
+    return child;
   }
 
   List<StreamRecord> getRecords(String streamId) {
@@ -97,7 +122,11 @@ final class PartitionModel {
     String requestId = append.getRecords(0).getRequestId();
     AppendResponse original = appendsByRequestId.get(requestId);
     AppendResponse result = response.getStore().getAppend();
-    if (original != null) {
+    if (!containsStream(append.getStreamId())) {
+      Invariant.FENCING.checkCondition(
+          response.getFailure().getCode() == ErrorCode.WRONG_PARTITION, description);
+      coverage.incrementCount(Path.WRONG_PARTITION_REFUSED);
+    } else if (original != null) {
       Invariant.DEDUPLICATION.checkCondition(
           result.equals(original.toBuilder().setDuplicate(true).build()), description);
       coverage.incrementCount(Path.APPEND_DEDUPLICATED);

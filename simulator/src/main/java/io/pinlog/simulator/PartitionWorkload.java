@@ -8,6 +8,7 @@ import io.pinlog.api.v1.AppendRequest;
 import io.pinlog.api.v1.Decision;
 import io.pinlog.api.v1.DecisionKind;
 import io.pinlog.api.v1.Deployment;
+import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.api.v1.HandoffRequest;
 import io.pinlog.api.v1.InstallDeploymentRequest;
 import io.pinlog.api.v1.LoadStreamRequest;
@@ -21,6 +22,7 @@ import io.pinlog.api.v1.ReadStreamResponse;
 import io.pinlog.api.v1.RecordKind;
 import io.pinlog.api.v1.Request;
 import io.pinlog.api.v1.Response;
+import io.pinlog.api.v1.SlotRange;
 import io.pinlog.api.v1.Snapshot;
 import io.pinlog.api.v1.StoreCommand;
 import io.pinlog.api.v1.StoreQuery;
@@ -33,6 +35,8 @@ import io.pinlog.core.history.HistoryStore;
 import io.pinlog.core.partition.PartitionStateMachine;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -40,7 +44,7 @@ import java.util.function.Supplier;
 /** Workers that deploy two releases in turn, take a partition from each other, append and read. */
 final class PartitionWorkload implements Workload {
   private static final String APPLICATION = "claim";
-  private static final List<String> STREAM_IDS = List.of("claim/a", "claim/b", "claim/c");
+  private static final int INITIAL_STREAM_COUNT = 4;
   private static final List<ByteString> RELEASES =
       List.of(ByteString.copyFromUtf8("0".repeat(32)), ByteString.copyFromUtf8("1".repeat(32)));
   private static final Pin PIN =
@@ -52,16 +56,48 @@ final class PartitionWorkload implements Workload {
 
   private final Scheduler scheduler;
   private final PartitionModel model;
+  private final SlotRange initialSlots;
+  private final List<String> streamIds;
+
+  /** Any worker may repeat one of these. A child starts with its parent's appends. */
+  private final List<Request> sentCommands = new ArrayList<>();
+
   private int idCount;
 
-  PartitionWorkload(Scheduler scheduler, Coverage coverage) {
+  PartitionWorkload(Scheduler scheduler, Coverage coverage, SlotRange slots) {
+    this(scheduler, new PartitionModel(coverage, slots), selectStreams(slots));
+  }
+
+  private PartitionWorkload(Scheduler scheduler, PartitionModel model, List<String> streamIds) {
     this.scheduler = scheduler;
-    model = new PartitionModel(coverage);
+    this.model = model;
+    this.streamIds = new ArrayList<>(streamIds.stream().filter(model::containsStream).toList());
+    initialSlots = model.getSlots();
+  }
+
+  @Override
+  public SlotRange getSlots() {
+    return model.getSlots();
+  }
+
+  @Override
+  public boolean isSplitAllowed() {
+    return streamIds.size() > 1;
+  }
+
+  @Override
+  public Workload splitWorkload(int childId) {
+    PartitionWorkload child = new PartitionWorkload(scheduler, model.splitModel(), streamIds);
+    streamIds.removeAll(child.streamIds);
+    sentCommands.stream()
+        .filter(command -> command.getStoreCommand().hasAppend())
+        .forEach(child.sentCommands::add);
+    return child;
   }
 
   @Override
   public GroupStateMachine createStateMachine(HistoryStore store) {
-    return new PartitionStateMachine(store, Slots.ALL);
+    return new PartitionStateMachine(store, initialSlots);
   }
 
   @Override
@@ -76,7 +112,7 @@ final class PartitionWorkload implements Workload {
 
   @Override
   public void checkFinalState(Function<Request, Response> replica) {
-    for (String streamId : STREAM_IDS) {
+    for (String streamId : streamIds) {
       List<StreamRecord> records = new ArrayList<>();
       ReadStreamResponse page;
       do {
@@ -98,7 +134,21 @@ final class PartitionWorkload implements Workload {
   }
 
   private String createId() {
-    return "id" + ++idCount;
+    return "id" + initialSlots.getStart() + "-" + ++idCount;
+  }
+
+  /** Returns one stream for each of a few equal parts of {@code slots}. */
+  private static List<String> selectStreams(SlotRange slots) {
+    int partSlotCount = Slots.countSlots(slots) / INITIAL_STREAM_COUNT;
+    Map<Integer, String> streamIdsByPart = new TreeMap<>();
+    for (int key = 0; streamIdsByPart.size() < INITIAL_STREAM_COUNT; key++) {
+      String streamId = APPLICATION + "/" + key;
+      int slot = Slots.computeSlot(streamId);
+      if (Slots.containsSlot(slots, slot)) {
+        streamIdsByPart.putIfAbsent(slot / partSlotCount, streamId);
+      }
+    }
+    return List.copyOf(streamIdsByPart.values());
   }
 
   private static ByteString getRelease(long generation) {
@@ -116,8 +166,7 @@ final class PartitionWorkload implements Workload {
   /** Acts on its last view of one stream, which other workers make stale. */
   private final class Worker {
     private final String owner = createId();
-    private final List<Request> sentCommands = new ArrayList<>();
-    private StreamHead head = StreamHead.newBuilder().setStreamId(STREAM_IDS.getFirst()).build();
+    private StreamHead head = StreamHead.newBuilder().setStreamId(streamIds.getFirst()).build();
     private Ownership ownership = Ownership.getDefaultInstance();
     private long installedGeneration;
     private boolean refused;
@@ -149,13 +198,17 @@ final class PartitionWorkload implements Workload {
     private Operation createLoad() {
       LoadStreamRequest load =
           LoadStreamRequest.newBuilder()
-              .setStreamId(scheduler.drawElement(STREAM_IDS))
+              .setStreamId(scheduler.drawElement(streamIds))
               .setRelease(scheduler.drawElement(RELEASES))
               .build();
       Consumer<LoadStreamResponse> checker = model.beginLoad(load);
       return new Operation(
           createQuery(StoreQuery.newBuilder().setLoadStream(load)),
           response -> {
+            if (response.getFailure().getCode() == ErrorCode.WRONG_PARTITION
+                && !model.containsStream(load.getStreamId())) {
+              return;
+            }
             LoadStreamResponse result = response.getStore().getLoadStream();
             checker.accept(result);
             head = result.getHead().toBuilder().setStreamId(load.getStreamId()).build();

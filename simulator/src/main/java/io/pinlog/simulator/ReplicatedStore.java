@@ -3,12 +3,16 @@ package io.pinlog.simulator;
 import static java.util.Objects.requireNonNull;
 
 import io.pinlog.api.Failures;
+import io.pinlog.api.v1.ClusterMap;
+import io.pinlog.api.v1.ClusterResponse;
 import io.pinlog.api.v1.ErrorCode;
+import io.pinlog.api.v1.GroupInfo;
 import io.pinlog.api.v1.LedGroup;
 import io.pinlog.api.v1.Request;
 import io.pinlog.api.v1.Response;
 import io.pinlog.core.replica.ReplicaException;
 import io.pinlog.simulator.NodeProcess.LocalReplica;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
@@ -41,7 +45,7 @@ public final class ReplicatedStore {
       process.host.setLeadershipAvoided(avoided);
     }
 
-    /** Returns the group, without its slots, if the process considers itself its leader. */
+    /** Returns the group if the process considers itself its leader. */
     public Optional<LedGroup> findLedGroup(int groupId) {
       return Optional.ofNullable(process.replicas.get(groupId))
           .filter(local -> local.replica().getStatus().leaderReady())
@@ -50,7 +54,9 @@ public final class ReplicatedStore {
                   LedGroup.newBuilder()
                       .setGroupId(groupId)
                       .setTerm(local.replica().getStatus().term())
-                      .setConfigurationIndex(local.stateMachine().getConfigurationIndex())
+                      .setSlots(local.stateMachine().getDelegate().getSlots())
+                      .setConfigurationIndex(
+                          local.stateMachine().getDelegate().getConfigurationIndex())
                       .build());
     }
 
@@ -58,7 +64,7 @@ public final class ReplicatedStore {
     public void executeRequest(int groupId, Request request, Consumer<Response> responseHandler) {
       LocalReplica local = requireNonNull(process.replicas.get(groupId));
       cluster.handleResult(
-          Client.executeRequest(cluster, cluster.groups.get(groupId), local, request),
+          Client.executeRequest(cluster, cluster.getGroup(groupId), local, request),
           responseHandler,
           error ->
               responseHandler.accept(
@@ -75,7 +81,7 @@ public final class ReplicatedStore {
 
   private final Cluster cluster;
   private final FaultInjector faults;
-  private final List<Client> clients;
+  private final List<Client> clients = new ArrayList<>();
 
   /** Starts one group and one client per workload, and injects faults until the given time. */
   public ReplicatedStore(Scheduler scheduler, List<Workload> workloads, long faultEndMillis) {
@@ -83,7 +89,9 @@ public final class ReplicatedStore {
     scheduler.writeTrace(settings::toString);
     cluster = new Cluster(scheduler, settings, (groupId, _) -> workloads.get(groupId));
     faults = new FaultInjector(cluster, new Operator(cluster), faultEndMillis);
-    clients = cluster.groups.stream().map(group -> new Client(cluster, group)).toList();
+    Consumer<GroupHistory> clientStarter = group -> clients.add(new Client(cluster, group));
+    cluster.groups.forEach(clientStarter);
+    cluster.splits.setChildListener(clientStarter);
   }
 
   /** Node IDs count from 1. A machine whose disk is wiped gets a new one. */
@@ -98,6 +106,24 @@ public final class ReplicatedStore {
 
   public boolean isLinkBlocked(long senderId, long receiverId) {
     return cluster.network.blockedLinks.contains(new Network.Link(senderId, receiverId));
+  }
+
+  /**
+   * Returns the map of the metadata group, without replicas. It shows a split only after a delay.
+   */
+  public Response createMapResponse() {
+    ClusterMap.Builder map = cluster.splits.getMap().toBuilder();
+    map.getGroupsBuilderList().forEach(GroupInfo.Builder::clearReplicaNodeIds);
+    return Response.newBuilder()
+        .setCluster(ClusterResponse.newBuilder().setClusterMap(map))
+        .build();
+  }
+
+  /** Returns the group that the request's target denotes now. */
+  public int resolveGroupId(Request request) {
+    return request.hasSlot()
+        ? cluster.getPartition(request.getSlot()).groupId
+        : request.getGroupId();
   }
 
   public boolean haveFaultsEnded() {

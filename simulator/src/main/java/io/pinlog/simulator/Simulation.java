@@ -33,12 +33,18 @@ final class Simulation {
     Cluster cluster = new Cluster(scheduler, Settings.drawRandom(scheduler));
     scheduler.writeTrace(cluster.settings::toString);
     List<Client> clients = new ArrayList<>();
-    for (int i = 0; i < CLIENTS_PER_GROUP; i++) {
-      cluster.groups.forEach(group -> clients.add(new Client(cluster, group)));
-    }
+    Consumer<GroupHistory> clientStarter =
+        group -> {
+          for (int i = 0; i < CLIENTS_PER_GROUP; i++) {
+            clients.add(new Client(cluster, group));
+          }
+        };
+    cluster.groups.forEach(clientStarter);
+    cluster.splits.setChildListener(clientStarter);
     FaultInjector faults = new FaultInjector(cluster, new Operator(cluster), FAULT_PHASE_MILLIS);
     waitUntil(cluster, "the faults end", faults::isFinished);
 
+    waitUntil(cluster, "every split ends", cluster.splits::isIdle);
     long healedMillis = scheduler.getTimeMillis();
     scheduler.writeTrace(() -> "all faults have ended");
     waitUntil(
@@ -52,10 +58,13 @@ final class Simulation {
 
   /** Waits until all replicas are healthy and current, then checks their content. */
   static void checkConvergence(Cluster cluster) {
+    cluster.splits.setChildListener(_ -> {});
     waitUntil(
         cluster,
         "every replica is healthy and current",
-        () -> cluster.groups.stream().allMatch(group -> isConverged(cluster, group)));
+        () ->
+            cluster.splits.isIdle()
+                && cluster.groups.stream().allMatch(group -> isConverged(cluster, group)));
     for (GroupHistory group : cluster.groups) {
       Set<ByteString> exports = new HashSet<>();
       for (long voter : group.getConfiguration().voters()) {

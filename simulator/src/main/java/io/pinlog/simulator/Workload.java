@@ -2,6 +2,7 @@ package io.pinlog.simulator;
 
 import io.pinlog.api.v1.Request;
 import io.pinlog.api.v1.Response;
+import io.pinlog.api.v1.SlotRange;
 import io.pinlog.core.GroupStateMachine;
 import io.pinlog.core.history.HistoryStore;
 import java.util.function.Consumer;
@@ -14,6 +15,20 @@ public interface Workload {
   record Operation(Request request, Consumer<Response> onResponse) {}
 
   GroupStateMachine createStateMachine(HistoryStore store);
+
+  /** Returns the slots that the group has now. */
+  default SlotRange getSlots() {
+    return SlotRange.getDefaultInstance();
+  }
+
+  default boolean isSplitAllowed() {
+    return false;
+  }
+
+  /** Narrows the model to the lower half of its slots, and returns the child's workload. */
+  default Workload splitWorkload(int childId) {
+    throw new IllegalStateException("Only a partition can split");
+  }
 
   /** Returns the source of one client's operations. Each is created when it is invoked. */
   Supplier<Operation> createClient();

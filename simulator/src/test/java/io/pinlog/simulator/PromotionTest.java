@@ -7,7 +7,7 @@ import static io.pinlog.simulator.Scenario.D;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.pinlog.core.replica.ReplicaException.Reason;
-import io.pinlog.raft.Configuration;
+import io.pinlog.raft.Checkpoint;
 import org.junit.jupiter.api.Test;
 
 /** The schedules in which a promotion without a joint configuration loses data or stops a group. */
@@ -54,7 +54,7 @@ class PromotionTest {
 
   private static Scenario createScenarioWithLearner(int voterCount, long learnerId) {
     Scenario scenario = new Scenario(voterCount);
-    scenario.getProcess(learnerId).openReplica(0, Configuration.EMPTY);
+    scenario.getProcess(learnerId).openReplica(0, Checkpoint.EMPTY);
     scenario.awaitSuccess(scenario.getReplica(A).addLearner(learnerId));
     scenario.waitUntil(() -> scenario.getStatus(A).caughtUpMembers().size() == voterCount + 1);
     return scenario;

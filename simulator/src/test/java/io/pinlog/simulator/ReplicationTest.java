@@ -15,7 +15,7 @@ import io.pinlog.core.replica.CorruptDataException;
 import io.pinlog.core.replica.ReplicaException.Reason;
 import io.pinlog.core.replica.ReplicaOptions;
 import io.pinlog.core.replica.ReplicaStatus;
-import io.pinlog.raft.Configuration;
+import io.pinlog.raft.Checkpoint;
 import io.pinlog.raft.Entry;
 import io.pinlog.raft.Message;
 import io.pinlog.raft.RaftOptions;
@@ -190,7 +190,7 @@ class ReplicationTest {
     scenario.awaitSuccess(scenario.getReplica(A).addLearner(D));
     assertThat(scenario.awaitFailure(scenario.getReplica(A).promoteLearner(D, 0)).getReason())
         .isEqualTo(Reason.NOT_READY);
-    scenario.getProcess(D).openReplica(0, Configuration.EMPTY);
+    scenario.getProcess(D).openReplica(0, Checkpoint.EMPTY);
     scenario.waitUntil(() -> !scenario.getStatus(D).recovering());
 
     scenario.connectOnly(A, D);

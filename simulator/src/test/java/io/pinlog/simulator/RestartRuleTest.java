@@ -10,7 +10,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.pinlog.api.v1.Response;
 import io.pinlog.core.replica.ReplicaException.Reason;
-import io.pinlog.raft.Configuration;
+import io.pinlog.raft.Checkpoint;
 import io.pinlog.raft.Message;
 import io.pinlog.raft.Message.AppendRequest;
 import io.pinlog.raft.Message.TimeoutNow;
@@ -122,7 +122,7 @@ class RestartRuleTest {
     replaceBWithoutC(scenario);
     scenario.getProcess(B).deleteReplica(0);
     scenario.runFor(100);
-    scenario.getProcess(B).openReplica(0, Configuration.EMPTY);
+    scenario.getProcess(B).openReplica(0, Checkpoint.EMPTY);
 
     scenario.restoreNode(A, backup);
     scenario.connectOnly(A, B, C);
@@ -237,7 +237,7 @@ class RestartRuleTest {
   /** Changes the voters from ABC to ACD and commits a write, while C is disconnected. */
   private static void replaceBWithoutC(Scenario scenario) {
     scenario.connectOnly(A, B, D);
-    scenario.getProcess(D).openReplica(0, Configuration.EMPTY);
+    scenario.getProcess(D).openReplica(0, Checkpoint.EMPTY);
     scenario.awaitSuccess(scenario.getReplica(A).addLearner(D));
     scenario.waitUntil(() -> scenario.getStatus(A).caughtUpMembers().contains(D));
     scenario.awaitSuccess(scenario.getReplica(A).promoteLearner(D, B));

@@ -1,14 +1,10 @@
 package io.pinlog.audit.clients;
 
-import static io.pinlog.client.Futures.await;
-
 import com.google.protobuf.ByteString;
 import io.pinlog.api.Slots;
-import io.pinlog.api.v1.GroupInfo;
 import io.pinlog.api.v1.SignalRequest;
 import io.pinlog.audit.record.AuditRecord;
 import io.pinlog.audit.record.Operation;
-import io.pinlog.client.ClusterClient;
 import io.pinlog.client.ProjectionClient;
 import io.pinlog.client.WorkflowClient;
 import io.pinlog.harness.faults.WriteDelay;
@@ -26,7 +22,7 @@ final class AccountClient {
   private final AuditRecord record;
   private final String streamType;
   private final StreamReader reader;
-  private final List<GroupInfo> partitions;
+
   private final ZipfSampler sampler = new ZipfSampler(INITIAL_STREAM_COUNT);
   private final long creationNanos = System.nanoTime();
 
@@ -35,7 +31,6 @@ final class AccountClient {
     this.record = record;
     this.streamType = streamType;
     this.reader = new StreamReader(client, record);
-    this.partitions = await(new ClusterClient(client.getClient()).listPartitions());
   }
 
   void createStreams() {
@@ -103,12 +98,7 @@ final class AccountClient {
 
   Operation<String, AuditRecord.ProjectionRead> readRow(String streamId) {
     int slot = Slots.computeSlot(streamId);
-    int groupId =
-        partitions.stream()
-            .filter(group -> Slots.containsSlot(group.getSlots(), slot))
-            .findFirst()
-            .orElseThrow()
-            .getGroupId();
+
     return client.recordCall(
         record.projectionReads,
         streamId,
@@ -121,7 +111,7 @@ final class AccountClient {
                     view ->
                         new AuditRecord.ProjectionRead(
                             view.getPartitionsList().stream()
-                                .filter(partition -> partition.getGroupId() == groupId)
+                                .filter(partition -> Slots.containsSlot(partition.getSlots(), slot))
                                 .findFirst()
                                 .orElseThrow()
                                 .getWatermark(),

@@ -4,6 +4,7 @@ import static io.pinlog.client.Futures.await;
 
 import io.pinlog.api.PinlogException;
 import io.pinlog.api.Protocol;
+import io.pinlog.api.Slots;
 import io.pinlog.api.v1.BackupFile;
 import io.pinlog.api.v1.BackupManifest;
 import io.pinlog.api.v1.BackupResponse;
@@ -56,8 +57,7 @@ final class BackupRestorer {
     progress.accept("Verifying the files of backup " + manifest.getNumber());
     directory.verifyFiles(manifest);
     // The verification can take long.
-    checkTarget();
-    List<PartitionBackup> partitions = manifest.getPartitionsList();
+    List<PartitionBackup> partitions = checkTarget();
     // In sequence, so that of two concurrent restores, one fails before it has changed anything.
     for (PartitionBackup partition : partitions) {
       executeCommand(
@@ -84,19 +84,14 @@ final class BackupRestorer {
     Parallel.runAll(partitions, partition -> executeFile(partition, partition.getCatalogFile()));
   }
 
-  /** Accepts an empty cluster, or one with an unfinished restore of this backup. */
-  private void checkTarget() {
+  /**
+   * Accepts an empty cluster, or one with an unfinished restore of this backup. Returns the backup
+   * of each of its partitions.
+   */
+  private List<PartitionBackup> checkTarget() {
     List<GroupInfo> partitions = await(new ClusterClient(client).listPartitions());
-    if (!partitions.stream()
-        .map(GroupInfo::getSlots)
-        .toList()
-        .equals(manifest.getPartitionsList().stream().map(PartitionBackup::getSlots).toList())) {
-      throw new PinlogException(
-          ErrorCode.CONFLICT,
-          "Expected a cluster with %d partitions, found %d; create one with `--partitions %d` in `pinlog cluster init` or `pinlog cluster start`"
-              .formatted(
-                  manifest.getPartitionsCount(), partitions.size(), manifest.getPartitionsCount()));
-    }
+    List<PartitionBackup> backups =
+        partitions.stream().map(partition -> selectBackup(partition, partitions.size())).toList();
     List<StoredCatalog> catalogs =
         reader.readCatalogs(partitions).stream()
             .map(BackupResponse::getCatalog)
@@ -121,6 +116,23 @@ final class BackupRestorer {
                       .map(id -> "an unfinished restore of backup " + id)
                       .orElse("releases, deployments or stream types")));
     }
+    return backups;
+  }
+
+  /** A partition can take its slots from a larger one. Two partitions' log indexes cannot merge. */
+  private PartitionBackup selectBackup(GroupInfo partition, int partitionCount) {
+    int minSlotCount = Slots.COUNT;
+    for (PartitionBackup backup : manifest.getPartitionsList()) {
+      if (Slots.containsRange(backup.getSlots(), partition.getSlots())) {
+        return backup.toBuilder().setSlots(partition.getSlots()).build();
+      }
+      minSlotCount = Math.min(minSlotCount, Slots.countSlots(backup.getSlots()));
+    }
+    int requiredCount = Slots.COUNT / minSlotCount;
+    throw new PinlogException(
+        ErrorCode.CONFLICT,
+        "Expected a cluster with at least %d partitions, found %d; create one with `--partitions %d` in `pinlog cluster init` or `pinlog cluster start`"
+            .formatted(requiredCount, partitionCount, requiredCount));
   }
 
   private void restoreMetadata() throws IOException {
@@ -167,7 +179,11 @@ final class BackupRestorer {
   }
 
   private void executeCommand(PartitionBackup partition, RestoreCommand command) {
-    executeCommand(Request.newBuilder().setSlot(partition.getSlots().getStart()), command);
+    executeCommand(
+        Request.newBuilder()
+            .setSlot(partition.getSlots().getStart())
+            .setPartitionSlots(partition.getSlots()),
+        command);
   }
 
   private void executeCommand(Request.Builder target, RestoreCommand command) {

@@ -42,15 +42,18 @@ final class BackupWriter {
   private final PinlogClient client;
   private final ClusterReader reader;
   private final BackupDirectory directory;
-  private final List<GroupInfo> partitions;
+
   private final BackupManifest previous;
   private final BackupManifest.Builder manifest;
+
+  /** The partitions of the current attempt. */
+  private List<GroupInfo> partitions = List.of();
 
   BackupWriter(PinlogClient client, BackupDirectory directory) throws IOException {
     this.client = client;
     this.reader = new ClusterReader(client);
     this.directory = directory;
-    this.partitions = await(new ClusterClient(client).listPartitions());
+
     this.previous =
         directory.findLatestNumber() == 0
             ? BackupManifest.getDefaultInstance()
@@ -68,35 +71,38 @@ final class BackupWriter {
       checkPreviousBackup();
     }
     for (int attempt = 0; attempt < MAX_ATTEMPT_COUNT; attempt++) {
-      if (tryWriteFiles()) {
-        directory.writeManifest(manifest.build());
-        return manifest.build();
+      try {
+        if (tryWriteFiles()) {
+          directory.writeManifest(manifest.build());
+          return manifest.build();
+        }
+      } catch (PinlogException e) {
+        if (e.getCode() != ErrorCode.WRONG_PARTITION) {
+          throw e;
+        }
       }
       Thread.sleep(RETRY_DELAY);
     }
     throw new PinlogException(
         ErrorCode.UNAVAILABLE,
-        "Deployments or import fences changed during each of %d attempts; repeat the backup after the rollout or cutover"
+        "Deployments, import fences or partitions changed during each of %d attempts; repeat the backup after the rollout, cutover or splits"
             .formatted(MAX_ATTEMPT_COUNT));
   }
 
   private void checkPreviousBackup() throws IOException {
-    if (!previous.getClusterId().equals(manifest.getClusterId())
-        || previous.getPartitionsCount() != partitions.size()) {
+    if (!previous.getClusterId().equals(manifest.getClusterId())) {
       throw new PinlogException(
           ErrorCode.CONFLICT,
-          "The directory has backups of cluster %s (%d partitions), not of cluster %s (%d partitions); use a new directory"
-              .formatted(
-                  previous.getClusterId(),
-                  previous.getPartitionsCount(),
-                  manifest.getClusterId(),
-                  partitions.size()));
+          "The directory has backups of cluster %s, not of cluster %s; use a new directory"
+              .formatted(previous.getClusterId(), manifest.getClusterId()));
     }
     directory.checkFileSizes(previous);
   }
 
   /** Returns false, before it copies any record, if the configuration changed around the cut. */
   private boolean tryWriteFiles() throws IOException {
+    partitions = await(new ClusterClient(client).listPartitions());
+    manifest.clearReleaseFiles();
     List<MetadataEntry> metadata = reader.readMetadata();
     List<BackupResponse> initial = reader.readCatalogs(partitions);
     if (initial.stream().anyMatch(response -> response.getCatalog().getRestoring())) {
@@ -163,12 +169,15 @@ final class BackupWriter {
   private PartitionBackup.Builder writePartition(int index, BackupResponse catalog)
       throws IOException {
     GroupInfo partition = partitions.get(index);
+    // The halves of a partition that has split since the previous backup are copied in full.
     PartitionBackup.Builder backup =
-        previous.getNumber() > 0
-            ? previous.getPartitions(index).toBuilder()
-            : PartitionBackup.newBuilder()
-                .setGroupId(partition.getGroupId())
-                .setSlots(partition.getSlots());
+        previous.getPartitionsList().stream()
+            .filter(candidate -> candidate.getSlots().equals(partition.getSlots()))
+            .findAny()
+            .orElse(PartitionBackup.getDefaultInstance())
+            .toBuilder()
+            .setGroupId(partition.getGroupId())
+            .setSlots(partition.getSlots());
     if (catalog.getLogIndex() > backup.getLogIndex()) {
       backup.addRecordFiles(
           directory.writeCommands(

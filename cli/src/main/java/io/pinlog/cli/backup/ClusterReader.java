@@ -43,7 +43,7 @@ final class ClusterReader {
         partitions,
         partition ->
             executeQuery(
-                    partition.getGroupId(),
+                    targetPartition(partition),
                     BackupQuery.newBuilder().setGetCatalog(Empty.getDefaultInstance()))
                 .getBackup());
   }
@@ -55,7 +55,8 @@ final class ClusterReader {
       String afterKey = entries.isEmpty() ? "" : entries.getLast().getKey();
       page =
           executeQuery(
-                  Protocol.METADATA_GROUP_ID, BackupQuery.newBuilder().setReadMetadata(afterKey))
+                  Request.newBuilder().setGroupId(Protocol.METADATA_GROUP_ID),
+                  BackupQuery.newBuilder().setReadMetadata(afterKey))
               .getMetadata();
       entries.addAll(page.getEntriesList());
     } while (page.getHasMore());
@@ -67,7 +68,7 @@ final class ClusterReader {
     do {
       page =
           executeQuery(
-                  partition.getGroupId(),
+                  targetPartition(partition),
                   BackupQuery.newBuilder().setReadImportEntries(page.getNext()))
               .getBackup();
       pageConsumer.accept(page.getImportEntriesList());
@@ -115,8 +116,13 @@ final class ClusterReader {
     }
   }
 
-  private Response executeQuery(int groupId, BackupQuery.Builder query) {
-    return await(
-        executor.execute(Request.newBuilder().setGroupId(groupId).setBackupQuery(query).build()));
+  private static Request.Builder targetPartition(GroupInfo partition) {
+    return Request.newBuilder()
+        .setGroupId(partition.getGroupId())
+        .setPartitionSlots(partition.getSlots());
+  }
+
+  private Response executeQuery(Request.Builder target, BackupQuery.Builder query) {
+    return await(executor.execute(target.setBackupQuery(query).build()));
   }
 }

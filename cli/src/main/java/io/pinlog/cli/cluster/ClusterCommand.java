@@ -19,6 +19,7 @@ import picocli.CommandLine.Command;
       ConfigureCommand.class,
       ScrubCommand.class,
       FinalizeUpgradeCommand.class,
+      SplitCommand.class,
       DrainCommand.class,
       RemoveCommand.class
     })

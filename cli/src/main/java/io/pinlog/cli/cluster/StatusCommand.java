@@ -16,6 +16,7 @@ import io.pinlog.client.ClusterClient;
 import io.pinlog.client.Futures;
 import io.pinlog.client.PinlogClient;
 import io.pinlog.core.placement.ClusterHealth;
+import io.pinlog.core.placement.PartitionSplits;
 import io.pinlog.server.http.ApiJson;
 import java.util.HashMap;
 import java.util.List;
@@ -102,6 +103,8 @@ public final class StatusCommand extends ClientCommand {
   private static String formatGroupState(Map<Long, String> addresses, GroupStatus group) {
     if (group.getHealthy()) {
       return "healthy";
+    } else if (group.getAvailable() && PartitionSplits.isSplitting(group.getGroup())) {
+      return "splitting";
     } else if (group.getAvailable()) {
       return group.getGroup().getRetiringNodeIdsCount() > 0 ? "moving a replica" : "degraded";
     } else if (group.getAwaitedNodeIdsCount() == 0) {

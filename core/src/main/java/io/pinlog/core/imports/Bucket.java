@@ -73,12 +73,13 @@ final class Bucket {
     this.state = storedState.toBuilder();
   }
 
+  /** Returns the buckets whose first slot is in the partition. */
   static List<BucketState> listStates(
       HistoryReader reader, SlotRange partitionSlots, ImportNamespace namespace) {
-    int bucketCount = namespace.getBucketCount();
+    int slotCount = Slots.COUNT / namespace.getBucketCount();
     return IntStream.range(
-            Imports.computeBucket(bucketCount, partitionSlots.getStart()),
-            Imports.computeBucket(bucketCount, partitionSlots.getEnd()))
+            Math.ceilDiv(partitionSlots.getStart(), slotCount),
+            Math.ceilDiv(partitionSlots.getEnd(), slotCount))
         .mapToObj(index -> readState(reader, namespace, index))
         .toList();
   }

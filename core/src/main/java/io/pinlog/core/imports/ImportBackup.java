@@ -23,7 +23,7 @@ public final class ImportBackup {
 
   /** In order of ID. */
   private static final List<Table> TABLES =
-      List.of(ImportTables.NAMESPACES, ImportTables.BUCKETS, ImportTables.QUARANTINE);
+      List.of(ImportTables.BUCKETS, ImportTables.QUARANTINE, ImportTables.NAMESPACES);
 
   private ImportBackup() {}
 

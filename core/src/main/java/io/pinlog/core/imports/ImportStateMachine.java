@@ -2,6 +2,7 @@ package io.pinlog.core.imports;
 
 import io.pinlog.api.Imports;
 import io.pinlog.api.PinlogException;
+import io.pinlog.api.Slots;
 import io.pinlog.api.v1.BucketPhase;
 import io.pinlog.api.v1.BucketState;
 import io.pinlog.api.v1.ErrorCode;
@@ -114,6 +115,18 @@ public final class ImportStateMachine implements ImportHandler {
       case OPERATION_NOT_SET -> throw createUnknownOperationError(query.getImportName());
     }
     return Response.newBuilder().setImportResponse(response).build();
+  }
+
+  /** Only a completed bucket may be divided. An abandoned one can still be resynchronized. */
+  @Override
+  public boolean canSplit(HistoryView view, SlotRange childSlots) {
+    SlotRange parentSlots =
+        Slots.createRange(
+            childSlots.getStart() - Slots.countSlots(childSlots), childSlots.getEnd());
+    return Namespaces.listNamespaces(view).stream()
+        .filter(namespace -> namespace.getBucketCount() < Imports.computeMinBucketCount(childSlots))
+        .flatMap(namespace -> Bucket.listStates(view, parentSlots, namespace).stream())
+        .allMatch(bucket -> bucket.getPhase() == BucketPhase.BUCKET_COMPLETED);
   }
 
   private static PinlogException createUnknownOperationError(String importName) {

@@ -10,7 +10,7 @@ import io.pinlog.core.history.Table;
  */
 final class ImportTables {
   /** Import name to {@code ImportNamespace}. */
-  static final Table NAMESPACES = new Table(32);
+  static final Table NAMESPACES = new Table(40);
 
   /** Bucket to {@code BucketState}. */
   static final Table BUCKETS = new Table(33);

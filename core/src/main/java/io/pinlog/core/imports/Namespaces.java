@@ -40,7 +40,8 @@ final class Namespaces {
             Imports.computeSlots(namespace.getBucketCount(), bucket.getBucket()));
       }
     } else {
-      validateNamespace(namespace, context.getPartitionSlots());
+      // The bucket count cannot change, and a split may have divided a completed bucket.
+      validateNamespace(namespace, Slots.ALL);
       checkReplacement(previous, namespace);
     }
     transaction.putValue(

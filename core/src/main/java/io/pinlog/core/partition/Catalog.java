@@ -16,6 +16,7 @@ import io.pinlog.api.v1.SlotRange;
 import io.pinlog.api.v1.StoredCatalog;
 import io.pinlog.api.v1.StoredStream;
 import io.pinlog.api.v1.StreamTypeBinding;
+import io.pinlog.api.v1.StreamTypeOwnership;
 import io.pinlog.api.v1.VersionAssignment;
 import io.pinlog.core.history.HistoryReader;
 import io.pinlog.core.history.HistoryTransaction;
@@ -34,7 +35,7 @@ import org.jspecify.annotations.Nullable;
 
 /** An immutable, indexed copy of the partition's ownership, deployments and import fences. */
 final class Catalog {
-  static final Catalog EMPTY = new Catalog(StoredCatalog.getDefaultInstance());
+  static final Catalog EMPTY = new Catalog(StoredCatalog.getDefaultInstance(), Slots.ALL);
 
   private static final ByteString CONTENT_KEY = ByteString.copyFromUtf8("content");
   private static final ByteString REVISION_KEY = ByteString.copyFromUtf8("revision");
@@ -43,6 +44,7 @@ final class Catalog {
   private record BucketLayout(String streamIdPrefix, int slotCount) {}
 
   private final StoredCatalog stored;
+  private final SlotRange storeSlots;
   private final long logIndexOffset;
   private final Map<String, ApplicationOwnership> applications = new HashMap<>();
   private final Map<String, ApplicationOwnership> applicationsByType = new HashMap<>();
@@ -51,7 +53,8 @@ final class Catalog {
   private final Map<BucketLayout, NavigableMap<Integer, ImportFence>> fences =
       new LinkedHashMap<>();
 
-  private Catalog(StoredCatalog stored) {
+  private Catalog(StoredCatalog stored, SlotRange storeSlots) {
+    this.storeSlots = storeSlots;
     this.stored = stored;
     this.logIndexOffset =
         stored.getLogIndexGapsCount() == 0 ? 0 : stored.getLogIndexGapsList().getLast().getEnd();
@@ -79,11 +82,33 @@ final class Catalog {
   /** Returns the catalog that {@code reader} sees, which is {@code cached} if revisions match. */
   static Catalog loadCatalog(HistoryReader reader, Catalog cached) {
     ByteString revision = reader.getValue(Tables.CATALOG, REVISION_KEY);
-    if (revision != null && Keys.decodeLong(revision, 0) == cached.stored.getRevision()) {
+    if (revision != null
+        && Keys.decodeLong(revision, 0) == cached.stored.getRevision()
+        && reader.getSlots().equals(cached.storeSlots)) {
       return cached;
     }
     StoredCatalog stored = reader.getMessage(Tables.CATALOG, CONTENT_KEY, StoredCatalog.parser());
-    return stored == null ? EMPTY : new Catalog(stored);
+    return stored == null
+        ? EMPTY
+        : new Catalog(restrictCatalog(stored, reader.getSlots()), reader.getSlots());
+  }
+
+  /** Removes the ownership and the fences of other slots, which a split leaves in both halves. */
+  static StoredCatalog restrictCatalog(StoredCatalog stored, SlotRange slots) {
+    StoredCatalog.Builder restricted = stored.toBuilder().clearImportFences();
+    for (ApplicationOwnership.Builder application : restricted.getApplicationsBuilderList()) {
+      List<RangeOwnership> ranges =
+          OwnershipRanges.restrictRanges(application.getRangesList(), slots);
+      application.clearRanges().addAllRanges(ranges);
+    }
+    for (StreamTypeOwnership.Builder type : restricted.getStreamTypesBuilderList()) {
+      List<RangeOwnership> ranges = OwnershipRanges.restrictRanges(type.getRangesList(), slots);
+      type.clearRanges().addAllRanges(ranges);
+    }
+    stored.getImportFencesList().stream()
+        .filter(fence -> Slots.overlapsRange(fence.getSlots(), slots))
+        .forEach(restricted::addImportFences);
+    return restricted.build();
   }
 
   /** Stores {@code content} as the next revision. */
@@ -91,7 +116,7 @@ final class Catalog {
     StoredCatalog stored = content.setRevision(content.getRevision() + 1).build();
     transaction.putValue(Tables.CATALOG, CONTENT_KEY, stored.toByteString());
     transaction.putValue(Tables.CATALOG, REVISION_KEY, Keys.encodeLong(stored.getRevision()));
-    return new Catalog(stored);
+    return new Catalog(stored, transaction.getSlots());
   }
 
   StoredCatalog getStored() {

@@ -3,6 +3,7 @@ package io.pinlog.core.partition;
 import static io.pinlog.core.partition.Refusals.createRefusal;
 
 import com.google.protobuf.ByteString;
+import io.pinlog.api.Slots;
 import io.pinlog.api.StreamIds;
 import io.pinlog.api.v1.ApplicationOwnership;
 import io.pinlog.api.v1.Deployment;
@@ -60,12 +61,19 @@ final class Handoff {
   /** Returns the new epoch, or the original one if the request has been applied before. */
   long handOffSlots() {
     SlotRange slots = request.hasSlots() ? request.getSlots() : context.slots;
-    Refusals.checkSlots(context.slots, slots);
+    // After a split, the half with the first slot still answers a retry.
+    Slots.checkPartitionSlots(
+        context.slots, Slots.createRange(slots.getStart(), slots.getStart() + 1));
     return applyOnce(
         slots.getStart(),
-        request.hasApplication()
-            ? () -> handOffApplication(slots)
-            : () -> handOffStreamType(slots));
+        () -> {
+          Slots.checkPartitionSlots(context.slots, slots);
+          if (request.hasApplication()) {
+            handOffApplication(slots);
+          } else {
+            handOffStreamType(slots);
+          }
+        });
   }
 
   private long applyOnce(int slot, Runnable change) {
@@ -167,7 +175,7 @@ final class Handoff {
     long generation = 0;
     for (RangeOwnership range : ranges) {
       Ownership ownership = range.getOwnership();
-      boolean overlapping = OwnershipRanges.overlapsSlots(range, slots);
+      boolean overlapping = Slots.overlapsRange(range.getSlots(), slots);
       // Disjoint ranges may share an epoch only if they also share the owner and generation.
       if (ownership.getEpoch() == context.logIndex
           && (overlapping || !ownership.equals(newOwnership))) {

@@ -6,7 +6,7 @@ import io.pinlog.api.v1.Response;
 import io.pinlog.api.v1.SlotRange;
 import io.pinlog.core.history.HistoryView;
 
-/** Runs a partition's import commands and queries. All of its state is in tables 32 to 47. */
+/** Runs a partition's import commands and queries. All of its state is in tables 32 to 40. */
 public interface ImportHandler {
   /**
    * Applies a command deterministically. A {@code PinlogException} undoes everything that the
@@ -16,4 +16,9 @@ public interface ImportHandler {
 
   /** Answers a query on any thread. A {@code PinlogException} becomes the response. */
   Response executeQuery(HistoryView view, SlotRange partitionSlots, ImportQuery query);
+
+  /** Returns whether the imports allow a split that gives {@code childSlots} to the child. */
+  default boolean canSplit(HistoryView view, SlotRange childSlots) {
+    return true;
+  }
 }

@@ -30,9 +30,13 @@ final class OwnershipRanges {
     return ranges.get(low).getOwnership();
   }
 
-  static boolean overlapsSlots(RangeOwnership range, SlotRange slots) {
-    return range.getSlots().getStart() < slots.getEnd()
-        && slots.getStart() < range.getSlots().getEnd();
+  static List<RangeOwnership> restrictRanges(List<RangeOwnership> ranges, SlotRange slots) {
+    return ranges.stream()
+        .filter(range -> Slots.overlapsRange(range.getSlots(), slots))
+        .map(
+            range ->
+                createRange(Slots.intersectRanges(range.getSlots(), slots), range.getOwnership()))
+        .toList();
   }
 
   /** Returns {@code ranges} with {@code slots} assigned to {@code ownership}. */

@@ -3,6 +3,7 @@ package io.pinlog.core.partition;
 import static io.pinlog.core.partition.Refusals.createRefusal;
 
 import io.pinlog.api.RequestValidator;
+import io.pinlog.api.Slots;
 import io.pinlog.api.StreamIds;
 import io.pinlog.api.v1.ApplicationOwnership;
 import io.pinlog.api.v1.Deployment;
@@ -54,7 +55,7 @@ record PartitionImportContext(CommandContext context) implements ImportContext {
 
   @Override
   public void fenceBucket(String streamIdPrefix, SlotRange slots) {
-    Refusals.checkSlots(context.slots, slots);
+    Slots.checkPartitionSlots(context.slots, slots);
     context.updateCatalog(
         catalog ->
             getFence(catalog.setConfigurationIndex(context.logIndex), streamIdPrefix, slots)
@@ -63,7 +64,7 @@ record PartitionImportContext(CommandContext context) implements ImportContext {
 
   @Override
   public void activateBucket(String streamIdPrefix, SlotRange slots) {
-    Refusals.checkSlots(context.slots, slots);
+    Slots.checkPartitionSlots(context.slots, slots);
     context.raisedStreamTypes.add(StreamIds.getType(streamIdPrefix));
     context.updateCatalog(
         catalog ->

@@ -5,6 +5,7 @@ import static io.pinlog.core.partition.Refusals.createRefusal;
 import com.google.protobuf.ByteString;
 import io.pinlog.api.RequestValidator;
 import io.pinlog.api.Slots;
+import io.pinlog.api.Splits;
 import io.pinlog.api.v1.BackupQuery;
 import io.pinlog.api.v1.BackupResponse;
 import io.pinlog.api.v1.ErrorCode;
@@ -14,6 +15,7 @@ import io.pinlog.api.v1.PartitionState;
 import io.pinlog.api.v1.Request;
 import io.pinlog.api.v1.Response;
 import io.pinlog.api.v1.SlotRange;
+import io.pinlog.api.v1.SplitOrigin;
 import io.pinlog.api.v1.StoreCommand;
 import io.pinlog.api.v1.StoreQuery;
 import io.pinlog.api.v1.StoreResponse;
@@ -25,14 +27,19 @@ import io.pinlog.core.history.HistoryView;
 import io.pinlog.core.history.StreamKey;
 import io.pinlog.core.imports.ImportBackup;
 import io.pinlog.core.imports.ImportStateMachine;
+import io.pinlog.core.placement.PartitionSplits;
 import io.pinlog.core.replica.CorruptDataException;
+import io.pinlog.raft.Checkpoint;
 import java.util.HashSet;
+import java.util.Optional;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Validates and routes the commands and queries of one partition. */
 public final class PartitionStateMachine extends HistoryStateMachine {
-  private final SlotRange slots;
+  private static final ByteString LAST_SPLIT_KEY = ByteString.copyFromUtf8("last-split");
+
+  private final SlotRange initialSlots;
   private final ImportHandler importHandler;
 
   /** Belongs to the log entry at {@code entryIndex}. */
@@ -44,15 +51,18 @@ public final class PartitionStateMachine extends HistoryStateMachine {
   private @Nullable Catalog appliedCatalog;
 
   private volatile Catalog committedCatalog = Catalog.EMPTY;
+  private volatile SlotRange appliedSlots;
+  private volatile @Nullable SplitOrigin lastSplit;
 
-  /** The caller closes {@code store}. */
+  /** {@code slots} are those before the partition's splits. The caller closes {@code store}. */
   public PartitionStateMachine(HistoryStore store, SlotRange slots) {
     this(store, slots, new ImportStateMachine());
   }
 
   public PartitionStateMachine(HistoryStore store, SlotRange slots, ImportHandler importHandler) {
     super(store);
-    this.slots = slots;
+    this.initialSlots = slots;
+    this.appliedSlots = slots;
     this.importHandler = importHandler;
     try (HistoryView view = store.openView()) {
       onStateReplaced(view);
@@ -73,6 +83,47 @@ public final class PartitionStateMachine extends HistoryStateMachine {
   }
 
   @Override
+  public SlotRange getSlots() {
+    return appliedSlots;
+  }
+
+  @Override
+  public Optional<SplitOrigin> findLastSplit() {
+    return Optional.ofNullable(lastSplit);
+  }
+
+  /** Thread-safe. If it sees a split, so does a later call of {@link #getSlots}. */
+  @Override
+  public synchronized boolean canSplit(int childId) {
+    try (HistoryView view = openView()) {
+      SlotRange childSlots = Splits.getUpperHalf(readSlots(view));
+      return Splits.isDivisible(readSlots(view))
+          && Splits.computeChildId(childSlots) == childId
+          && !loadCatalog(view).getStored().getRestoring()
+          && importHandler.canSplit(view, childSlots);
+    }
+  }
+
+  @Override
+  public synchronized void applySplit(long index, byte[] descriptor, int childId) {
+    finishBatch();
+    if (!canSplit(childId)) {
+      applyDescriptor(index, descriptor);
+      return;
+    }
+    SplitOrigin split =
+        PartitionSplits.createOrigin(
+            Splits.getUpperHalf(appliedSlots), Checkpoint.fromBytes(descriptor));
+    commitSeparately(
+        index,
+        descriptor,
+        transaction -> {
+          transaction.putValue(Tables.CATALOG, LAST_SPLIT_KEY, split.toByteString());
+          transaction.restrictSlots(Splits.getLowerHalf(appliedSlots));
+        });
+  }
+
+  @Override
   protected Response applyRequest(HistoryTransaction transaction, long index, Request request) {
     if (index != entryIndex) {
       entryIndex = index;
@@ -80,7 +131,8 @@ public final class PartitionStateMachine extends HistoryStateMachine {
     }
     Catalog catalog =
         appliedCatalog == null ? Catalog.loadCatalog(transaction, Catalog.EMPTY) : appliedCatalog;
-    validateRequest(request);
+    SlotRange slots = appliedSlots;
+    validateRequest(slots, request);
     if (!request.hasRestoreCommand()) {
       Restore.checkNotRestoring(catalog);
     }
@@ -106,7 +158,8 @@ public final class PartitionStateMachine extends HistoryStateMachine {
 
   @Override
   protected Response answerQuery(HistoryView view, Request request) {
-    validateRequest(request);
+    SlotRange slots = readSlots(view);
+    validateRequest(slots, request);
     if (!request.hasBackupQuery()) {
       Restore.checkNotRestoring(committedCatalog);
     }
@@ -135,17 +188,20 @@ public final class PartitionStateMachine extends HistoryStateMachine {
   @Override
   protected void onStateReplaced(HistoryView view) {
     entryIndex = 0;
+    appliedSlots = readSlots(view);
+    lastSplit = view.getMessage(Tables.CATALOG, LAST_SPLIT_KEY, SplitOrigin.parser());
     appliedCatalog = Catalog.loadCatalog(view, Catalog.EMPTY);
     committedCatalog = appliedCatalog;
   }
 
   private Response applyStoreCommand(CommandContext context, Request request) {
     StoreCommand command = request.getStoreCommand();
+    SlotRange slots = context.slots;
     StoreResponse.Builder response = StoreResponse.newBuilder();
     switch (command.getOperationCase()) {
       case APPEND -> {
         return new StreamCommands(
-                context, resolveStream(request, command.getAppend().getStreamId()))
+                context, resolveStream(slots, request, command.getAppend().getStreamId()))
             .appendRecords(command.getAppend());
       }
       case HANDOFF -> {
@@ -153,7 +209,7 @@ public final class PartitionStateMachine extends HistoryStateMachine {
         Handoff handoff = new Handoff(context, scope);
         long epoch =
             scope.hasStreamId()
-                ? handoff.handOffStream(resolveStream(request, scope.getStreamId()))
+                ? handoff.handOffStream(resolveStream(slots, request, scope.getStreamId()))
                 : handoff.handOffSlots();
         response.setHandoff(HandoffResponse.newBuilder().setEpoch(epoch));
       }
@@ -162,7 +218,8 @@ public final class PartitionStateMachine extends HistoryStateMachine {
       case DECLARE_STREAM_TYPE ->
           Declarations.declareStreamType(context, command.getDeclareStreamType().getStreamType());
       case SET_PARKING ->
-          new StreamCommands(context, resolveStream(request, command.getSetParking().getStreamId()))
+          new StreamCommands(
+                  context, resolveStream(slots, request, command.getSetParking().getStreamId()))
               .setParking(command.getSetParking());
       case PUT_SNAPSHOTS ->
           command
@@ -179,23 +236,28 @@ public final class PartitionStateMachine extends HistoryStateMachine {
 
   private StoreResponse.Builder answerStoreQuery(HistoryView view, Request request) {
     StoreQuery query = request.getStoreQuery();
+    SlotRange slots = readSlots(view);
     StoreResponse.Builder response = StoreResponse.newBuilder();
     return switch (query.getOperationCase()) {
       case READ_STREAM ->
           response.setReadStream(
-              new StreamQueries(view, resolveStream(request, query.getReadStream().getStreamId()))
+              new StreamQueries(
+                      view, resolveStream(slots, request, query.getReadStream().getStreamId()))
                   .readStream(query.getReadStream()));
       case LOAD_STREAM ->
           response.setLoadStream(
-              new StreamQueries(view, resolveStream(request, query.getLoadStream().getStreamId()))
+              new StreamQueries(
+                      view, resolveStream(slots, request, query.getLoadStream().getStreamId()))
                   .loadStream(loadCatalog(view), query.getLoadStream()));
       case FIND_RECORD ->
           response.setFindRecord(
-              new StreamQueries(view, resolveStream(request, query.getFindRecord().getStreamId()))
+              new StreamQueries(
+                      view, resolveStream(slots, request, query.getFindRecord().getStreamId()))
                   .findRecord(loadCatalog(view), query.getFindRecord().getRequestId()));
       case FIND_REQUESTS ->
           response.setFindRequests(
-              new StreamQueries(view, resolveStream(request, query.getFindRequests().getStreamId()))
+              new StreamQueries(
+                      view, resolveStream(slots, request, query.getFindRequests().getStreamId()))
                   .findRequests(loadCatalog(view), query.getFindRequests().getRequestIdsList()));
       case READ_HISTORIES ->
           response.setReadHistories(
@@ -239,12 +301,12 @@ public final class PartitionStateMachine extends HistoryStateMachine {
   private PartitionState getPartitionState(HistoryView view) {
     StoredCatalog catalog = loadCatalog(view).getStored();
     return PartitionState.newBuilder()
-        .setSlots(slots)
+        .setSlots(readSlots(view))
         .setAppliedIndex(loadCatalog(view).toLogIndex(view.getAppliedIndex()))
         .addAllApplications(catalog.getApplicationsList())
         .addAllStreamTypes(catalog.getStreamTypesList())
-        .addAllVersionCounts(Statistics.listVersionCounts(view))
-        .setStaleAppendCount(Statistics.getStaleAppendCount(view))
+        .addAllVersionCounts(Statistics.listVersionCounts(view, readSlots(view)))
+        .setStaleAppendCount(Statistics.getStaleAppendCount(view, readSlots(view)))
         .build();
   }
 
@@ -252,7 +314,11 @@ public final class PartitionStateMachine extends HistoryStateMachine {
     return Catalog.loadCatalog(view, committedCatalog);
   }
 
-  private void validateRequest(Request request) {
+  private SlotRange readSlots(HistoryView view) {
+    return Slots.containsRange(view.getSlots(), initialSlots) ? initialSlots : view.getSlots();
+  }
+
+  private static void validateRequest(SlotRange slots, Request request) {
     RequestValidator.validateRequest(request);
 
     if (request.hasSlot() && !Slots.containsSlot(slots, request.getSlot())) {
@@ -263,9 +329,12 @@ public final class PartitionStateMachine extends HistoryStateMachine {
           slots.getEnd(),
           request.getSlot());
     }
+    if (request.hasPartitionSlots()) {
+      Slots.checkPartitionSlots(slots, request.getPartitionSlots());
+    }
   }
 
-  private StreamKey resolveStream(Request request, String streamId) {
+  private static StreamKey resolveStream(SlotRange slots, Request request, String streamId) {
     StreamKey stream = new StreamKey(streamId);
     if (request.hasSlot() && request.getSlot() != stream.getSlot()) {
       throw createRefusal(

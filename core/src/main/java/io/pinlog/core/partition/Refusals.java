@@ -17,24 +17,11 @@ final class Refusals {
     return new PinlogException(code, String.format(Locale.ROOT, format, arguments));
   }
 
-  /** Refuses {@code slots} unless they lie in {@code partitionSlots}. */
-  static void checkSlots(SlotRange partitionSlots, SlotRange slots) {
-    if (slots.getStart() < partitionSlots.getStart() || slots.getEnd() > partitionSlots.getEnd()) {
-      throw createRefusal(
-          ErrorCode.INVALID_ARGUMENT,
-          "Expected slots within the partition's range [%d, %d), found [%d, %d)",
-          partitionSlots.getStart(),
-          partitionSlots.getEnd(),
-          slots.getStart(),
-          slots.getEnd());
-    }
-  }
-
   /** Refuses {@code stream} unless it lies in {@code partitionSlots}. */
   static void checkStream(SlotRange partitionSlots, StreamKey stream) {
     if (!Slots.containsSlot(partitionSlots, stream.getSlot())) {
       throw createRefusal(
-          ErrorCode.INVALID_ARGUMENT,
+          ErrorCode.WRONG_PARTITION,
           "Stream %s: expected a slot in the partition's range [%d, %d), found %d",
           stream,
           partitionSlots.getStart(),

@@ -2,6 +2,7 @@ package io.pinlog.core.partition;
 
 import static io.pinlog.core.partition.Refusals.createRefusal;
 
+import io.pinlog.api.Slots;
 import io.pinlog.api.StreamIds;
 import io.pinlog.api.v1.BackupResponse;
 import io.pinlog.api.v1.ErrorCode;
@@ -15,8 +16,10 @@ import io.pinlog.api.v1.StreamChange;
 import io.pinlog.api.v1.StreamHead;
 import io.pinlog.api.v1.StreamRecord;
 import io.pinlog.core.history.StreamKey;
+import io.pinlog.core.history.Table;
 import io.pinlog.core.imports.ImportBackup;
 import java.util.List;
+import java.util.function.IntPredicate;
 
 /**
  * Fills an empty partition from a backup: empty, then restoring, then active. Every command is
@@ -71,8 +74,16 @@ final class Restore {
   }
 
   private static void loadBatch(CommandContext context, RestoreBatch batch) {
-    batch.getChangesList().forEach(change -> loadRecord(context, change));
+    // The backup's partition may be larger than this one.
+    IntPredicate included =
+        slot -> slot == Table.NO_SLOT || Slots.containsSlot(context.slots, slot);
+    batch.getChangesList().stream()
+        .filter(change -> included.test(Slots.computeSlot(change.getStreamId())))
+        .forEach(change -> loadRecord(context, change));
     for (StreamHead head : batch.getParkedHeadsList()) {
+      if (!included.test(Slots.computeSlot(head.getStreamId()))) {
+        continue;
+      }
       StreamWriter writer = openWriter(context, head.getStreamId());
       if (head.getNextPosition() > 0
           && writer.getHead().getNextPosition() == head.getNextPosition()) {
@@ -80,8 +91,8 @@ final class Restore {
         writer.saveStream();
       }
     }
-    batch
-        .getImportEntriesList()
+    batch.getImportEntriesList().stream()
+        .filter(entry -> included.test(Table.getSlot(entry.getTableId(), entry.getKey())))
         .forEach(entry -> ImportBackup.restoreEntry(context.transaction, entry));
   }
 
@@ -116,7 +127,6 @@ final class Restore {
   private static StreamWriter openWriter(CommandContext context, String streamId) {
     StreamIds.validateStreamId(streamId);
     StreamKey stream = new StreamKey(streamId);
-    Refusals.checkStream(context.slots, stream);
     return new StreamWriter(context, stream);
   }
 
@@ -129,7 +139,7 @@ final class Restore {
         catalog -> {
           catalog
               .clear()
-              .mergeFrom(backup.getCatalog())
+              .mergeFrom(Catalog.restrictCatalog(backup.getCatalog(), context.slots))
               .setRevision(current.getRevision())
               .setBackupId(current.getBackupId())
               .setConfigurationIndex(epoch)

@@ -2,6 +2,7 @@ package io.pinlog.core.partition;
 
 import com.google.protobuf.ByteString;
 import io.pinlog.api.Deployments;
+import io.pinlog.api.Slots;
 import io.pinlog.api.StreamIds;
 import io.pinlog.api.v1.ApplicationOwnership;
 import io.pinlog.api.v1.DeleteSnapshotsRequest;
@@ -28,7 +29,9 @@ final class Snapshots {
   static void putSnapshot(CommandContext context, Snapshot snapshot) {
     HistoryTransaction transaction = context.transaction;
     StreamKey stream = new StreamKey(snapshot.getStreamId());
-    Refusals.checkStream(context.slots, stream);
+    if (!Slots.containsSlot(context.slots, stream.getSlot())) {
+      return; // The batch was formed before a split.
+    }
     StreamHead head = transaction.getStream(stream).getHead();
     long position = snapshot.getPosition();
     if (position >= head.getNextPosition()) {

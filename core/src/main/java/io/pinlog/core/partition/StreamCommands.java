@@ -48,7 +48,7 @@ final class StreamCommands {
     }
     access.checkCutOver(stream);
     if (!access.isCurrentEpoch(request.getEpoch())) {
-      Statistics.countStaleAppend(context.transaction);
+      Statistics.countStaleAppend(context);
       return Response.newBuilder()
           .setFailure(access.createStaleEpochFailure(stream, request.getEpoch()))
           .build();

@@ -151,7 +151,7 @@ final class StreamWriter {
   /** Stores the head. Must be the last call. */
   void saveStream() {
     StreamState updated = state.setTaskCount(tasks.getTaskCount()).build();
-    Statistics.countStateChange(context.transaction, stream, original, updated);
+    Statistics.countStateChange(context, stream, original, updated);
     context.transaction.putStreamState(stream, updated.toByteString());
   }
 

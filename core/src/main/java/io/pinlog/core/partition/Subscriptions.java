@@ -2,6 +2,7 @@ package io.pinlog.core.partition;
 
 import static io.pinlog.core.partition.Refusals.createRefusal;
 
+import io.pinlog.api.Slots;
 import io.pinlog.api.StreamIds;
 import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.api.v1.LogIndexGap;
@@ -25,7 +26,7 @@ final class Subscriptions {
         request.getCursor().hasSlots()
             ? request.getCursor()
             : request.getCursor().toBuilder().setSlots(partitionSlots).build();
-    Refusals.checkSlots(partitionSlots, cursor.getSlots());
+    Slots.checkPartitionSlots(partitionSlots, cursor.getSlots());
     checkOutsideGaps(catalog, cursor);
     long lastLogIndex = catalog.toLogIndex(view.getAppliedIndex());
     if (cursor.getLowIndex() > lastLogIndex) {

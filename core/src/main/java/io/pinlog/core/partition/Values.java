@@ -116,7 +116,7 @@ final class Values {
   }
 
   private static void checkSlot(SlotRange partitionSlots, int slot) {
-    Refusals.checkSlots(partitionSlots, Slots.createRange(slot, slot + 1));
+    Slots.checkPartitionSlots(partitionSlots, Slots.createRange(slot, slot + 1));
   }
 
   private static ByteString createKey(String table, KeyValue entry) {

@@ -108,6 +108,7 @@ public final class ClusterHealth {
             .setHealthy(
                 available
                     && absentIds.isEmpty()
+                    && !PartitionSplits.isSplitting(group)
                     && group.getRetiringNodeIdsCount() == 0
                     && latest.getConfigurationCommitted()
                     && Set.copyOf(voterIds).equals(Set.copyOf(group.getReplicaNodeIdsList()))

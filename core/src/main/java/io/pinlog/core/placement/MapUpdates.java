@@ -46,6 +46,7 @@ public final class MapUpdates {
       case ASSIGN_GROUP -> assignGroup(update.getAssignGroup(), next);
       case CHANGE_NOT_SET -> {}
     }
+    PartitionSplits.removeFormerInitialNodes(next);
     ClusterMap updated = next.build();
     return updated.equals(unchanged) ? map : MapDeltas.stampChanges(map, updated);
   }

@@ -8,10 +8,14 @@ import io.pinlog.api.v1.ClusterMap;
 import io.pinlog.api.v1.ClusterMapUpdate;
 import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.api.v1.GroupInfo;
+import io.pinlog.api.v1.SlotRange;
 import io.pinlog.api.v1.SplitOrigin;
 import io.pinlog.api.v1.SplitPhase;
 import io.pinlog.api.v1.SplitTarget;
 import io.pinlog.api.v1.SplitUpdate;
+import io.pinlog.raft.Checkpoint;
+import io.pinlog.raft.Configuration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Predicate;
@@ -40,7 +44,7 @@ public final class PartitionSplits {
 
   public static ClusterMapUpdate createRequest(GroupInfo group) {
     return ClusterMapUpdate.newBuilder()
-        .setSplit(SplitUpdate.newBuilder().setRequest(createTarget(group)))
+        .setSplit(SplitUpdate.newBuilder().setRequest(Splits.createTarget(group)))
         .build();
   }
 
@@ -51,19 +55,58 @@ public final class PartitionSplits {
         .isPresent();
   }
 
+  public static SplitOrigin createOrigin(SlotRange childSlots, Checkpoint entry) {
+    return SplitOrigin.newBuilder()
+        .setChildSlots(childSlots)
+        .setIndex(entry.index())
+        .setTerm(entry.term())
+        .addAllVoterNodeIds(entry.configuration().voters())
+        .build();
+  }
+
+  /**
+   * Returns whether a voter of a child's origin may bootstrap it. A node deletes a replica only
+   * once its durable {@code map} has the group without the node. Until then, having no replica is
+   * the same as having the oldest one, which the restart rule covers.
+   */
+  public static boolean canBootstrap(ClusterMap map, int childId, long nodeId) {
+    return ClusterMaps.findGroup(map, childId)
+        .map(child -> child.getInitialNodeIdsList().contains(nodeId))
+        .orElse(true);
+  }
+
+  /** Returns the start of the log of a child's replica on a node that has no state for it. */
+  public static Checkpoint getBootstrapCheckpoint(GroupInfo child, long nodeId) {
+    SplitOrigin origin = child.getOrigin();
+    return child.getInitialNodeIdsList().contains(nodeId)
+        ? new Checkpoint(
+            origin.getIndex(),
+            origin.getTerm(),
+            Configuration.ofVoters(origin.getVoterNodeIdsList()))
+        : Checkpoint.EMPTY;
+  }
+
+  /** Must be part of every update of the map, because {@link #canBootstrap} relies on it. */
+  public static void removeFormerInitialNodes(ClusterMap.Builder next) {
+    for (int index = 0; index < next.getGroupsCount(); index++) {
+      GroupInfo group = next.getGroups(index);
+      if (group.getInitialNodeIdsCount() == 0) {
+        continue;
+      }
+      List<Long> nodeIds = new ArrayList<>(group.getInitialNodeIdsList());
+      if (nodeIds.retainAll(ClusterMaps.listHostIds(group))) {
+        next.setGroups(
+            index, group.toBuilder().clearInitialNodeIds().addAllInitialNodeIds(nodeIds));
+      }
+    }
+  }
+
   static Optional<GroupInfo> findChild(ClusterMap map, SplitOrigin split) {
     return ClusterMaps.findGroup(map, Splits.computeChildId(split.getChildSlots()));
   }
 
-  static SplitTarget createTarget(GroupInfo group) {
-    return SplitTarget.newBuilder()
-        .setGroupId(group.getGroupId())
-        .setSlots(group.getSlots())
-        .build();
-  }
-
   /** Applies {@code update} to {@code next}, which has the groups of {@code map}. */
-  static void applyUpdate(ClusterMap map, SplitUpdate update, ClusterMap.Builder next) {
+  public static void applyUpdate(ClusterMap map, SplitUpdate update, ClusterMap.Builder next) {
     switch (update.getStepCase()) {
       case REQUEST -> requestSplit(map, update.getRequest(), next);
       case CANCEL ->
@@ -71,10 +114,11 @@ public final class PartitionSplits {
               next,
               group ->
                   group.getSplitPhase() == SplitPhase.SPLIT_REQUESTED
-                      && createTarget(group).equals(update.getCancel()),
+                      && Splits.createTarget(group).equals(update.getCancel()),
               SplitPhase.SPLIT_NONE);
       case PUBLISH -> publishSplit(map, update.getPublish(), next);
-      case COMPLETE_CHILD_ID -> completeSplit(requireGroup(map, update.getCompleteChildId()), next);
+      case COMPLETE_CHILD_ID ->
+          completeSplit(map, requireGroup(map, update.getCompleteChildId()), next);
       case STEP_NOT_SET ->
           throw new PinlogException(
               ErrorCode.INVALID_ARGUMENT, "Expected a known step of a split, found none");
@@ -103,7 +147,7 @@ public final class PartitionSplits {
     if (findChild(map, split).isPresent()) {
       return;
     }
-    GroupInfo parent = requireGroup(map, split.getParentGroupId());
+    GroupInfo parent = requireParent(map, split);
     List<GroupInfo> halves = Splits.listHalves(parent);
     if (!halves.getLast().getSlots().equals(split.getChildSlots())) {
       throw new PinlogException(
@@ -122,6 +166,8 @@ public final class PartitionSplits {
             halves.getLast().toBuilder()
                 .setSplitPhase(SplitPhase.SPLIT_CHILD)
                 .setOrigin(split)
+                .clearInitialNodeIds()
+                .addAllInitialNodeIds(split.getVoterNodeIdsList())
                 .setPlacementVersion(next.getVersion())
                 .addAllRetiringNodeIds(
                     split.getVoterNodeIdsList().stream()
@@ -129,13 +175,11 @@ public final class PartitionSplits {
                         .toList()));
   }
 
-  private static void completeSplit(GroupInfo child, ClusterMap.Builder next) {
+  private static void completeSplit(ClusterMap map, GroupInfo child, ClusterMap.Builder next) {
     if (child.getSplitPhase() == SplitPhase.SPLIT_CHILD) {
+      GroupInfo parent = requireParent(map, child.getOrigin());
       changePhase(
-          next,
-          group ->
-              group.equals(child) || group.getGroupId() == child.getOrigin().getParentGroupId(),
-          SplitPhase.SPLIT_NONE);
+          next, group -> group.equals(child) || group.equals(parent), SplitPhase.SPLIT_NONE);
     }
   }
 
@@ -157,6 +201,14 @@ public final class PartitionSplits {
         next.setGroups(index, next.getGroups(index).toBuilder().setSplitPhase(phase));
       }
     }
+  }
+
+  /** Until the split is complete, the parent has the slot before the child's first. */
+  private static GroupInfo requireParent(ClusterMap map, SplitOrigin split) {
+    return map.getGroupsList().stream()
+        .filter(group -> Slots.containsSlot(group.getSlots(), split.getChildSlots().getStart() - 1))
+        .findAny()
+        .orElseThrow();
   }
 
   private static GroupInfo requireGroup(ClusterMap map, int groupId) {

@@ -2,6 +2,7 @@ package io.pinlog.core.placement;
 
 import io.pinlog.api.ClusterMaps;
 import io.pinlog.api.Slots;
+import io.pinlog.api.Splits;
 import io.pinlog.api.v1.ClusterMap;
 import io.pinlog.api.v1.ClusterMapUpdate;
 import io.pinlog.api.v1.GroupAssignment;
@@ -193,7 +194,7 @@ public final class PlacementPlanner {
           && isSettled(group)
           && hasCapacity(group)
           && PartitionSplits.canSplit(map, group.info)
-          && !observation.deferredSplits().contains(PartitionSplits.createTarget(group.info))) {
+          && !observation.deferredSplits().contains(Splits.createTarget(group.info))) {
         addOperation(group);
         requests.add(PartitionSplits.createRequest(group.info));
       }

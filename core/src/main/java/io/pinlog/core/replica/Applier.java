@@ -37,7 +37,11 @@ final class Applier<R> {
     group.applyMillis = applying ? group.host.timeMillis - batchStartMillis : 0;
     RaftLog log = group.log;
     long firstIndex = group.dispatchedIndex + 1;
-    if (reading || applying || firstIndex > log.getCommitIndex() || !isStateUsable()) {
+    if (reading
+        || applying
+        || group.splitter.isPreparing()
+        || firstIndex > log.getCommitIndex()
+        || !isStateUsable()) {
       return;
     }
     if (firstIndex >= log.getFirstCachedIndex()) {
@@ -92,7 +96,11 @@ final class Applier<R> {
     return !group.importing && !node.isStateRequired();
   }
 
-  private void dispatchBatch(List<Entry> entries) {
+  private void dispatchBatch(List<Entry> committedEntries) {
+    List<Entry> entries = group.splitter.limitBatch(committedEntries);
+    if (entries.isEmpty()) {
+      return;
+    }
     List<Step<R>> steps = new ArrayList<>(entries.size());
     for (Entry entry : entries) {
       Checkpoint checkpoint =
@@ -110,6 +118,10 @@ final class Applier<R> {
                 () -> {
                   applying = false;
                   node.onEntriesApplied(entries);
+                  if (entries.getFirst().type() == EntryType.SPLIT) {
+                    group.publishEvent(
+                        ReplicaEvent.Kind.SPLIT_APPLIED, "index " + node.getAppliedIndex());
+                  }
                 });
           } catch (CorruptDataException e) {
             group.runOnLoop(
@@ -132,7 +144,7 @@ final class Applier<R> {
     for (Step<R> step : steps) {
       Entry entry = step.entry();
       if (step.checkpoint() != null) {
-        stateMachine.applyDescriptor(entry.index(), step.checkpoint().toBytes());
+        applyDescriptor(entry, step.checkpoint().toBytes());
         continue;
       }
       R result = stateMachine.applyCommand(entry.index(), entry.data());
@@ -143,5 +155,13 @@ final class Applier<R> {
     }
     stateMachine.finishBatch();
     completions.forEach(Runnable::run);
+  }
+
+  private void applyDescriptor(Entry entry, byte[] descriptor) {
+    if (entry.type() == EntryType.SPLIT) {
+      stateMachine.applySplit(entry.index(), descriptor, Splitter.decodeChildId(entry));
+    } else {
+      stateMachine.applyDescriptor(entry.index(), descriptor);
+    }
   }
 }

@@ -27,6 +27,7 @@ final class Group implements RaftEnvironment {
   final RaftNode node;
   final RaftLog log;
   final StateMachine<?> stateMachine;
+  final Splitter splitter;
 
   /** The peers that asked for a state since the last flush, with the nonce of each request. */
   final Map<Long, Long> stateRequests = new LinkedHashMap<>();
@@ -69,6 +70,7 @@ final class Group implements RaftEnvironment {
             state.log(),
             dispatchedIndex);
     log = node.getLog();
+    splitter = new Splitter(this);
   }
 
   boolean isClosed() {
@@ -109,6 +111,11 @@ final class Group implements RaftEnvironment {
   /** Returns a future that completes once all tasks submitted so far have ended. */
   CompletableFuture<?> awaitExecutor() {
     return lastTask;
+  }
+
+  /** Makes this group's later tasks wait for those that {@code other} has submitted so far. */
+  void awaitTasksOf(Group other) {
+    lastTask = CompletableFuture.allOf(lastTask, other.lastTask);
   }
 
   void onStateCorrupt(CorruptDataException cause) {

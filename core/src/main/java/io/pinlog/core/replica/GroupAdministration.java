@@ -136,6 +136,10 @@ final class GroupAdministration {
     if (refusal != null) {
       throw group.createException(Reason.NOT_READY, refusal);
     }
+    // A leader that is not ready may have a split entry that it has yet to apply.
+    if (!leader.isReady() || group.splitter.isSplitting()) {
+      throw group.createException(Reason.NOT_READY, "the leader is catching up or splitting");
+    }
     leader.appendConfiguration(target);
     pendingChange = new PendingChange(group.node.getTerm(), target, new CompletableFuture<>());
     return pendingChange.future();

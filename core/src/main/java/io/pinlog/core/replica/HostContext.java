@@ -9,6 +9,7 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** What all replicas of a host share. Confined to the event loop unless stated otherwise. */
 final class HostContext {
@@ -32,6 +33,7 @@ final class HostContext {
   long slowDiskAvoidanceUntilMillis;
   long slowDiskTransferUntilMillis;
   int exportCount;
+  @Nullable SplitHandler splitHandler;
 
   private final AtomicBoolean failed = new AtomicBoolean();
   private final Runnable flushTask;

@@ -85,6 +85,11 @@ final class HostedReplica<R> implements Replica<R> {
   }
 
   @Override
+  public void requestSplit(int childId) {
+    group.runOnLoop(() -> group.splitter.requestSplit(childId));
+  }
+
+  @Override
   public void reportCorruption(CorruptDataException cause) {
     group.runOnLoop(() -> group.onStateCorrupt(cause));
   }
@@ -111,6 +116,10 @@ final class HostedReplica<R> implements Replica<R> {
 
   void compactLog(long targetIndex) {
     applier.compactLog(Math.min(targetIndex, transfers.getCompactionLimit()));
+  }
+
+  void abortTransfers() {
+    transfers.abortTransfers();
   }
 
   /** Fails all requests and ignores all further input. */

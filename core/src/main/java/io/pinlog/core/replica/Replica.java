@@ -55,6 +55,12 @@ public interface Replica<R> {
   /** Removes a voter or a learner. To remove the leader, transfer leadership first. */
   CompletableFuture<Configuration> removeMember(long nodeId);
 
+  /**
+   * On the leader, takes the next step toward an entry that splits off the group {@code childId}.
+   * Repeat the call until the state machine shows the split.
+   */
+  void requestSplit(int childId);
+
   /** Reports corrupt state. The replica becomes recovering and imports a peer's state. */
   void reportCorruption(CorruptDataException cause);
 }

@@ -13,6 +13,9 @@ public record ReplicaEvent(int groupId, Kind kind, String detail) {
     STATE_CORRUPT,
     EXPORT_STARTED,
     IMPORT_COMPLETED,
-    IMPORT_ABORTED
+    IMPORT_ABORTED,
+    /** The replica has copied its state from the local replica of its parent. */
+    CHILD_CREATED,
+    SPLIT_APPLIED
   }
 }

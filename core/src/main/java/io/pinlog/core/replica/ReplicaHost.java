@@ -3,7 +3,6 @@ package io.pinlog.core.replica;
 import io.pinlog.core.replica.FrameCodec.GroupMessage;
 import io.pinlog.core.replica.ReplicaEvent.Kind;
 import io.pinlog.raft.Checkpoint;
-import io.pinlog.raft.Configuration;
 import io.pinlog.raft.HardState;
 import io.pinlog.raft.LogMetadata;
 import java.nio.ByteBuffer;
@@ -68,25 +67,22 @@ public final class ReplicaHost {
 
   /**
    * Opens an initial member of a new group, unless the node has state for it. All initial members
-   * must pass the same {@code configuration}. Never call this for a group that the node has
-   * deleted: the replica would vote in an obsolete configuration.
+   * must pass the same {@code origin}. If its index is not 0, the replica waits for a state. Never
+   * call this for a group that the node has deleted: the replica would vote in an obsolete
+   * configuration.
    *
    * @param executor runs the state machine; the host submits one task per group at a time
    * @throws CorruptDataException if the only voter has lost state that its log no longer covers
    */
   public <R> Replica<R> bootstrapReplica(
-      int groupId, Configuration configuration, StateMachine<R> stateMachine, Executor executor) {
+      int groupId, Checkpoint origin, StateMachine<R> stateMachine, Executor executor) {
     if (stopped || replicas.containsKey(groupId) || deletions.containsKey(groupId)) {
       throw new IllegalStateException(
           "Group " + groupId + " is open or being deleted, or the host is stopped");
     }
     Group group =
         new Group(
-            groupId,
-            context,
-            reconcileLog(groupId, configuration, stateMachine),
-            stateMachine,
-            executor);
+            groupId, context, reconcileLog(groupId, origin, stateMachine), stateMachine, executor);
     maybeStoreInitialDescriptor(group);
     HostedReplica<R> replica = new HostedReplica<>(group, stateMachine);
     // Removed last: a retry after a failed open must not mistake the group for a new one.
@@ -99,7 +95,7 @@ public final class ReplicaHost {
 
   /** Opens the node's replica of a group, or an empty one that waits for a leader's state. */
   public <R> Replica<R> openReplica(int groupId, StateMachine<R> stateMachine, Executor executor) {
-    return bootstrapReplica(groupId, Configuration.EMPTY, stateMachine, executor);
+    return bootstrapReplica(groupId, Checkpoint.EMPTY, stateMachine, executor);
   }
 
   /** Durably deletes an open replica. Call it only after the node's removal has committed. */
@@ -193,6 +189,11 @@ public final class ReplicaHost {
     context.moveRateLimiter.setRate(bytesPerSecond);
   }
 
+  /** Must precede the opening of a replica that can split. */
+  public void setSplitHandler(SplitHandler handler) {
+    context.splitHandler = handler;
+  }
+
   /** Calls {@code listener} on the event loop for every later event. */
   public void addEventListener(Consumer<ReplicaEvent> listener) {
     context.eventListeners.add(listener);
@@ -220,11 +221,11 @@ public final class ReplicaHost {
 
   /** Makes the log contain the state machine's applied index, unless that precedes the log. */
   private RecoveredGroup reconcileLog(
-      int groupId, Configuration initialConfiguration, StateMachine<?> stateMachine) {
+      int groupId, Checkpoint origin, StateMachine<?> stateMachine) {
     RecoveredGroup recovered = unopenedGroups.get(groupId);
     HardState hardState = recovered == null ? HardState.INITIAL : recovered.hardState();
     long appliedIndex = stateMachine.getAppliedIndex();
-    Checkpoint applied = new Checkpoint(0, 0, initialConfiguration);
+    Checkpoint applied = origin;
     if (stateMachine.getDescriptor().length > 0) {
       // The term and the configuration change only at entries that store a descriptor.
       Checkpoint descriptor = Checkpoint.fromBytes(stateMachine.getDescriptor());

@@ -20,6 +20,25 @@ public interface StateMachine<R> {
   /** Advances over the non-command entry at {@code index} and stores {@code descriptor} with it. */
   void applyDescriptor(long index, byte[] descriptor);
 
+  /** Returns whether a split entry for {@code childId} would take effect as the next entry. */
+  default boolean canSplit(int childId) {
+    return false;
+  }
+
+  /**
+   * Like {@link #applyDescriptor}, for a split entry. If it takes effect, the child's part of the
+   * state is dropped.
+   */
+  default void applySplit(long index, byte[] descriptor, int childId) {
+    applyDescriptor(index, descriptor);
+  }
+
+  /**
+   * Atomically and durably replaces a child's state with its part of the state of {@code parent},
+   * whose next entry is the split at {@code index}. Nothing else runs on either state machine.
+   */
+  void copyState(StateMachine<?> parent, long index, byte[] descriptor);
+
   /**
    * Ends a batch of applied entries. Results and read barriers are released only after this call,
    * so an implementation may buffer its writes until then.

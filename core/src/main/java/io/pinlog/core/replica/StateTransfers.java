@@ -85,6 +85,9 @@ final class StateTransfers {
   }
 
   private void onOffer(long senderId, StateOffer offer) {
+    if (group.splitter.isPreparing()) {
+      return; // The sender repeats the offer.
+    }
     StateReceiver receiver = getReceiver();
     if (receiver != null) {
       int order = receiver.compareTransfer(offer.transferId());
@@ -108,6 +111,7 @@ final class StateTransfers {
     if (group.node.getLeader() != null
         && group.node.getPeerNonce(peerId) == peerNonce
         && !senders.containsKey(peerId)
+        && group.splitter.isExportAllowed()
         && host.exportCount < host.options.maxStateTransfers()) {
       host.exportCount++;
       senders.put(peerId, new StateSender(group, peerId, ++lastTransferId));

@@ -199,7 +199,7 @@ class AppendTest extends PartitionFixture {
     Request append = createAppend(LOG, epoch, 0, createEvent("a"));
     assertRefused(ErrorCode.INVALID_ARGUMENT, append.toBuilder().setSlot(slot - 1).build());
     assertRefused(ErrorCode.NOT_LEADER, append.toBuilder().setSlot(slot - 2).build());
-    assertRefused(ErrorCode.INVALID_ARGUMENT, createAppend("log/2", epoch, 0, createEvent("a")));
+    assertRefused(ErrorCode.WRONG_PARTITION, createAppend("log/2", epoch, 0, createEvent("a")));
     applySuccessfully(append.toBuilder().setSlot(slot).build());
   }
 

@@ -73,7 +73,12 @@ final class RestoredPartition extends PartitionFixture {
     assertThat(readChanges(this)).isNotEmpty().isEqualTo(readChanges(source));
     assertThat(listStreams(this)).isEqualTo(listStreams(source));
     for (Table table :
-        List.of(Tables.DUE_TASKS, Tables.TASKS, Tables.PREVIOUS_PINS, Tables.VERSION_COUNTS)) {
+        List.of(
+            Tables.DUE_TASKS,
+            Tables.TASKS,
+            Tables.PREVIOUS_PINS,
+            Tables.FINE_VERSION_COUNTS,
+            Tables.COARSE_VERSION_COUNTS)) {
       assertThat(readTable(this, table)).as("%s", table).isEqualTo(readTable(source, table));
     }
   }

@@ -77,7 +77,6 @@ final class ModelCluster {
     GroupInfo child = Splits.listHalves(group).getLast();
     SplitOrigin.Builder origin =
         SplitOrigin.newBuilder()
-            .setParentGroupId(group.getGroupId())
             .setChildSlots(child.getSlots())
             .addAllVoterNodeIds(group.getReplicaNodeIdsList());
     return Stream.of(

@@ -36,10 +36,17 @@ public enum FaultKind {
   POWER_OFF,
   POWER_OFF_WITH_CORRUPTION,
   /** SIGKILL of a majority of the metadata group, and then of a surviving leader's worker. */
-  METADATA_LOSS;
+  METADATA_LOSS,
+  /** An online split of the target partition. */
+  SPLIT,
+  /** SIGKILL of the leader's node shortly after a split is requested. */
+  KILL_DURING_SPLIT;
 
   boolean killsStores() {
-    return this != KILL_WORKER && !name().startsWith("PAUSE_") && !name().startsWith("PARTITION_");
+    return this != KILL_WORKER
+        && this != SPLIT
+        && !name().startsWith("PAUSE_")
+        && !name().startsWith("PARTITION_");
   }
 
   /** Returns whether the cluster must advertise the addresses of a {@link ProxyNetwork}. */

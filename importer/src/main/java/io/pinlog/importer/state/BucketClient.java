@@ -15,6 +15,7 @@ import io.pinlog.api.v1.Request;
 import io.pinlog.api.v1.Response;
 import io.pinlog.client.ClusterClient;
 import io.pinlog.client.Futures;
+import io.pinlog.client.Partitions;
 import io.pinlog.importer.environment.ImportEnvironment;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -151,14 +152,14 @@ public final class BucketClient {
   }
 
   private List<ImportResponse> queryPartitions(ImportQuery.Builder query) {
-    Request.Builder request =
-        Request.newBuilder().setImportQuery(query.setImportName(namespace.getImportName()));
-    return awaitAll(
-        Futures.await(new ClusterClient(executor).listPartitions()).stream()
-            .map(
-                partition ->
-                    executor
-                        .execute(request.setGroupId(partition.getGroupId()).build())
-                        .thenApply(Response::getImportResponse)));
+    Request request =
+        Request.newBuilder().setImportQuery(query.setImportName(namespace.getImportName())).build();
+    return Futures.await(
+        Partitions.callEach(
+            Futures.await(new ClusterClient(executor).listPartitions()),
+            partition ->
+                Partitions.requireSlots(executor, partition.getSlots())
+                    .execute(request.toBuilder().setGroupId(partition.getGroupId()).build())
+                    .thenApply(Response::getImportResponse)));
   }
 }

@@ -1,6 +1,7 @@
 package io.pinlog.server.cluster;
 
 import io.pinlog.api.PinlogException;
+import io.pinlog.api.Splits;
 import io.pinlog.api.v1.ClusterMap;
 import io.pinlog.api.v1.ControlRequest;
 import io.pinlog.api.v1.Empty;
@@ -61,7 +62,7 @@ final class ClusterInitializer {
     checkParameter(
         map, "replication factor", parameters.getReplicationFactor(), map.getReplicationFactor());
     checkParameter(
-        map, "partition count", parameters.getPartitionCount(), map.getGroupsCount() - 1);
+        map, "partition count", parameters.getPartitionCount(), Splits.countInitialPartitions(map));
     return map;
   }
 

@@ -101,6 +101,8 @@ final class ControlPlane {
         if (request.getUpdateMap().hasJoinNode()
             || request.getUpdateMap().hasAssignGroup()
             || request.getUpdateMap().hasCompleteMove()
+            || (request.getUpdateMap().hasSplit()
+                && !request.getUpdateMap().getSplit().hasRequest())
             || request.getUpdateMap().hasRaiseFeatureLevel()) {
           throw new PinlogException(
               ErrorCode.INVALID_ARGUMENT,

@@ -6,7 +6,6 @@ import io.pinlog.api.PinlogException;
 import io.pinlog.api.Protocol;
 import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.api.v1.Failure;
-import io.pinlog.api.v1.GroupInfo;
 import io.pinlog.api.v1.LedGroup;
 import io.pinlog.api.v1.NodeInfo;
 import io.pinlog.api.v1.Request;
@@ -42,7 +41,7 @@ final class GroupRuntime implements LocalGroup {
           "Only nodes write the metadata keys that start with " + RESERVED_KEY_PREFIX);
 
   private final int groupId;
-  private final SlotRange slots;
+
   private final Replica<List<Response>> replica;
   private final GroupStateMachine stateMachine;
   private final Membership membership;
@@ -55,14 +54,14 @@ final class GroupRuntime implements LocalGroup {
 
   /** {@code changeListener} runs when a command has changed the configuration index. */
   GroupRuntime(
-      GroupInfo group,
+      int groupId,
       Replica<List<Response>> replica,
       GroupStateMachine stateMachine,
       Membership membership,
       NodeThreads threads,
       Runnable changeListener) {
-    this.groupId = group.getGroupId();
-    this.slots = group.getSlots();
+    this.groupId = groupId;
+
     this.replica = replica;
     this.stateMachine = stateMachine;
     this.membership = membership;
@@ -82,7 +81,7 @@ final class GroupRuntime implements LocalGroup {
   }
 
   SlotRange getSlots() {
-    return slots;
+    return stateMachine.getSlots();
   }
 
   Replica<List<Response>> getReplica() {
@@ -112,7 +111,7 @@ final class GroupRuntime implements LocalGroup {
         ? Optional.of(
             LedGroup.newBuilder()
                 .setGroupId(groupId)
-                .setSlots(slots)
+                .setSlots(getSlots())
                 .setTerm(status.term())
                 .setConfigurationIndex(stateMachine.getConfigurationIndex())
                 .build())

@@ -48,6 +48,12 @@ final class GroupTable {
     publishLedGroups();
   }
 
+  /** Call this after a replica's slots may have changed. */
+  synchronized void refreshSlots() {
+    indexSlots();
+    publishLedGroups();
+  }
+
   synchronized void addListener(Consumer<List<LedGroup>> listener) {
     listeners.add(listener);
     listener.accept(ledGroups);
@@ -62,6 +68,7 @@ final class GroupTable {
     }
   }
 
+  /** A parent that lags still has its child's slots. The child has the higher ID, so it wins. */
   private void indexSlots() {
     @Nullable GroupRuntime[] table = new @Nullable GroupRuntime[Slots.COUNT];
     for (GroupRuntime group : groups.values()) {

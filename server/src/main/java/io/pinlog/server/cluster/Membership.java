@@ -231,6 +231,11 @@ final class Membership {
     }
   }
 
+  /** Makes the current map durable, even if it differs only in other nodes' groups. */
+  synchronized void saveMap() {
+    saveView(view);
+  }
+
   synchronized void adoptDelta(ClusterMapDelta delta) {
     adoptMap(MapDeltas.applyDelta(getMap(), delta));
   }

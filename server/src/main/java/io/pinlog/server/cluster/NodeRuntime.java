@@ -313,6 +313,10 @@ final class NodeRuntime implements ClusterNode, PeerListener {
         PlacementController.INTERVAL,
         () -> placement.updatePlacement(getClockMillis()));
     threads.repeatInBackground(
+        "Splitting partitions",
+        CONTROL_INTERVAL,
+        () -> replicas.advanceSplits().forEach(maps::forwardUpdate));
+    threads.repeatInBackground(
         "Moving replicas",
         CONTROL_INTERVAL,
         new ReplicaMover(membership, groups, replicas, maps, statuses)::moveReplicas);
@@ -363,7 +367,7 @@ final class NodeRuntime implements ClusterNode, PeerListener {
     Level level =
         switch (event.kind()) {
           case LOG_COMPACTED -> Level.DEBUG;
-          case EXPORT_STARTED, IMPORT_COMPLETED -> Level.INFO;
+          case EXPORT_STARTED, IMPORT_COMPLETED, CHILD_CREATED, SPLIT_APPLIED -> Level.INFO;
           default -> Level.WARN;
         };
     LOGGER.atLevel(level).log("Group {}: {}: {}", event.groupId(), event.kind(), event.detail());

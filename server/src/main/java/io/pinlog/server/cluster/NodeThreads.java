@@ -25,6 +25,7 @@ final class NodeThreads implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(NodeThreads.class);
   private static final int PROCESSOR_COUNT = Runtime.getRuntime().availableProcessors();
   private static final int MAX_CONTROL_THREADS = 64;
+  private static final Duration REJECTION_DELAY = Duration.ofMillis(10);
   private static final Duration SHUTDOWN_TIMEOUT = Duration.ofSeconds(30);
 
   private final Consumer<Throwable> fatalErrorHandler;
@@ -88,6 +89,27 @@ final class NodeThreads implements AutoCloseable {
    */
   void repeatInBackground(String description, Duration interval, Runnable task) {
     controlExecutor.execute(() -> repeatTask(description, interval, task));
+  }
+
+  /** Runs a blocking task on its own thread. An exception is fatal, except during shutdown. */
+  void runInBackground(Runnable task) {
+    try {
+      controlExecutor.execute(
+          () -> {
+            try {
+              task.run();
+            } catch (RuntimeException | Error e) {
+              if (!controlExecutor.isShutdown()) {
+                fatalErrorHandler.accept(e);
+              }
+            }
+          });
+    } catch (RejectedExecutionException e) {
+      if (!controlExecutor.isShutdown()) {
+        CompletableFuture.delayedExecutor(REJECTION_DELAY.toMillis(), TimeUnit.MILLISECONDS)
+            .execute(() -> runInBackground(task));
+      }
+    }
   }
 
   /** Interrupts and awaits all membership operations. */

@@ -4,20 +4,33 @@ import static java.util.Objects.requireNonNull;
 
 import io.pinlog.api.ClusterMaps;
 import io.pinlog.api.Protocol;
+import io.pinlog.api.Splits;
+import io.pinlog.api.v1.ClusterMap;
+import io.pinlog.api.v1.ClusterMapUpdate;
 import io.pinlog.api.v1.GroupInfo;
 import io.pinlog.api.v1.Response;
+import io.pinlog.api.v1.SlotRange;
 import io.pinlog.client.Futures;
 import io.pinlog.core.GroupStateMachine;
 import io.pinlog.core.history.HistoryStore;
 import io.pinlog.core.metadata.MetadataStateMachine;
 import io.pinlog.core.partition.PartitionStateMachine;
 import io.pinlog.core.placement.InitialPlacement;
+import io.pinlog.core.placement.PartitionSplits;
+import io.pinlog.core.placement.SplitDriver;
 import io.pinlog.core.replica.Replica;
+import io.pinlog.core.replica.ReplicaEvent;
 import io.pinlog.core.replica.ReplicaHost;
+import io.pinlog.core.replica.SplitHandler;
+import io.pinlog.raft.Checkpoint;
 import io.pinlog.raft.Configuration;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
@@ -25,9 +38,10 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Opens, deletes and closes a node's replicas with their stores. Thread-safe; every method blocks.
+ * Opens, deletes and closes a node's replicas with their stores. Thread-safe. Every method blocks,
+ * except those of {@link SplitHandler}.
  */
-final class ReplicaManager implements AutoCloseable {
+final class ReplicaManager implements AutoCloseable, SplitHandler {
   private static final Logger LOGGER = LoggerFactory.getLogger(ReplicaManager.class);
 
   private final Membership membership;
@@ -52,16 +66,52 @@ final class ReplicaManager implements AutoCloseable {
 
   /** Also opens the replicas that are only in the log: a map alone never authorizes a deletion. */
   synchronized void openRecoveredReplicas() {
-    for (int groupId : threads.callOnLoop(host::getRecoveredGroupIds)) {
-      openReplica(
-          ClusterMaps.findGroup(membership.getMap(), groupId)
-              .orElseThrow(
-                  () ->
-                      new IllegalStateException(
-                          "The log has group %d, which map version %d in the node file lacks"
-                              .formatted(groupId, membership.getMap().getVersion()))));
+    for (int groupId : threads.callOnLoop(this::attachToHost)) {
+      ClusterMap map = membership.getMap();
+      Optional<GroupInfo> group = ClusterMaps.findGroup(map, groupId);
+      if (group.isPresent()) {
+        openReplica(group.get());
+      } else if (map.getVersion() > 0 && groupId > Splits.countInitialPartitions(map)) {
+        openReplica(groupId, Splits.computeChildSlots(groupId), Checkpoint.EMPTY);
+      } else {
+        throw new IllegalStateException(
+            "The log has group %d, which map version %d in the node file lacks"
+                .formatted(groupId, map.getVersion()));
+      }
     }
     openHostedReplicas();
+  }
+
+  @Override
+  public CompletableFuture<Optional<Replica<?>>> openChild(int childId, Checkpoint origin) {
+    CompletableFuture<Optional<Replica<?>>> result = new CompletableFuture<>();
+    threads.runInBackground(() -> result.complete(bootstrapChild(childId, origin)));
+    return result;
+  }
+
+  @Override
+  public boolean isSplitIncomplete(int groupId) {
+    GroupRuntime group = groups.findGroup(groupId);
+    return group == null
+        || group
+            .getStateMachine()
+            .findLastSplit()
+            .filter(split -> !PartitionSplits.isComplete(membership.getMap(), split))
+            .isPresent();
+  }
+
+  /** Returns the updates of the map that the splits of the hosted groups need. */
+  synchronized List<ClusterMapUpdate> advanceSplits() {
+    List<ClusterMapUpdate> updates = new ArrayList<>();
+    for (GroupInfo group : membership.getHostedGroups()) {
+      GroupRuntime runtime = groups.findGroup(group.getGroupId());
+      if (runtime != null) {
+        SplitDriver.advanceSplit(
+                membership.getMap(), group, runtime.getReplica(), runtime.getStateMachine())
+            .ifPresent(updates::add);
+      }
+    }
+    return updates;
   }
 
   synchronized void openHostedReplicas() {
@@ -73,6 +123,8 @@ final class ReplicaManager implements AutoCloseable {
   }
 
   synchronized void deleteReplica(int groupId) {
+    // An earlier map could bootstrap the replica again.
+    membership.saveMap();
     groups.removeGroup(groupId);
     Futures.<@Nullable Void>await(threads.callOnLoop(() -> host.deleteReplica(groupId)));
     requireNonNull(stores.remove(groupId)).close();
@@ -87,25 +139,50 @@ final class ReplicaManager implements AutoCloseable {
     stores.clear();
   }
 
+  /** Runs on the event loop, and returns the groups in the log. */
+  private Set<Integer> attachToHost() {
+    host.setSplitHandler(this);
+    host.addEventListener(
+        event -> {
+          if (event.kind() == ReplicaEvent.Kind.SPLIT_APPLIED
+              || event.kind() == ReplicaEvent.Kind.IMPORT_COMPLETED) {
+            groups.refreshSlots();
+          }
+        });
+    return host.getRecoveredGroupIds();
+  }
+
+  private synchronized Optional<Replica<?>> bootstrapChild(int childId, Checkpoint origin) {
+    if (!PartitionSplits.canBootstrap(membership.getMap(), childId, membership.getNodeId())) {
+      return Optional.empty();
+    }
+    if (!stores.containsKey(childId)) {
+      openReplica(childId, Splits.computeChildSlots(childId), origin);
+    }
+    return Optional.of(requireNonNull(groups.findGroup(childId)).getReplica());
+  }
+
   private void openReplica(GroupInfo group) {
-    int groupId = group.getGroupId();
+    // No node has deleted a replica of a group that never moved. An initial member without state
+    // is therefore either new or the same as its oldest disk, and the restart rule covers both.
+    openReplica(
+        group.getGroupId(),
+        Splits.computeInitialSlots(membership.getMap(), group),
+        group.getPlacementVersion() == InitialPlacement.MAP_VERSION
+            ? new Checkpoint(0, 0, Configuration.ofVoters(group.getReplicaNodeIdsList()))
+            : PartitionSplits.getBootstrapCheckpoint(group, membership.getNodeId()));
+  }
+
+  private void openReplica(int groupId, SlotRange initialSlots, Checkpoint origin) {
     HistoryStore store = storeOpener.apply(groupId);
     stores.put(groupId, store);
     GroupStateMachine stateMachine =
         groupId == Protocol.METADATA_GROUP_ID
             ? new MetadataStateMachine(store)
-            : new PartitionStateMachine(store, group.getSlots());
-    // No node has deleted a replica of a group that never moved. An initial member without state
-    // is therefore either new or the same as its oldest disk, and the restart rule covers both.
-    Configuration initialConfiguration =
-        group.getPlacementVersion() == InitialPlacement.MAP_VERSION
-            ? Configuration.ofVoters(group.getReplicaNodeIdsList())
-            : Configuration.EMPTY;
+            : new PartitionStateMachine(store, initialSlots);
     Replica<List<Response>> replica =
         threads.callOnLoop(
-            () ->
-                host.bootstrapReplica(
-                    groupId, initialConfiguration, stateMachine, threads.getApplyExecutor()));
+            () -> host.bootstrapReplica(groupId, origin, stateMachine, threads.getApplyExecutor()));
     AtomicLong loggedTerm = new AtomicLong();
     replica.addStatusListener(
         status -> {
@@ -115,6 +192,6 @@ final class ReplicaManager implements AutoCloseable {
         });
     groups.addGroup(
         new GroupRuntime(
-            group, replica, stateMachine, membership, threads, groups::publishLedGroups));
+            groupId, replica, stateMachine, membership, threads, groups::publishLedGroups));
   }
 }

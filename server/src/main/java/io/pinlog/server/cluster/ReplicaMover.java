@@ -47,7 +47,7 @@ final class ReplicaMover {
       return;
     }
     // Acting on an outdated map could undo a move that another leader has made.
-    ClusterMap map = maps.readLatestMap();
+    maps.readLatestMap();
     for (GroupRuntime runtime : groups.getGroups()) {
       findHostedGroup(runtime.getGroupId())
           .ifPresent(
@@ -57,7 +57,7 @@ final class ReplicaMover {
     }
     for (int groupId : listUnassignedGroupIds()) {
       // The group may be assigned to this node again while its replicas are asked.
-      if (isRemovalCommitted(ClusterMaps.findGroup(map, groupId).orElseThrow())
+      if (isRemovalCommitted(ClusterMaps.findGroup(membership.getMap(), groupId).orElseThrow())
           && findHostedGroup(groupId).isEmpty()) {
         replicas.deleteReplica(groupId);
       }
@@ -103,6 +103,8 @@ final class ReplicaMover {
         : groups.getGroups().stream()
             .map(GroupRuntime::getGroupId)
             .filter(id -> findHostedGroup(id).isEmpty())
+            // A child is in the map only once its split is published.
+            .filter(id -> ClusterMaps.findGroup(membership.getMap(), id).isPresent())
             .toList();
   }
 

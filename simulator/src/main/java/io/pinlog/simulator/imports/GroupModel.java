@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import io.pinlog.api.Imports;
 import io.pinlog.api.Protocol;
 import io.pinlog.api.Slots;
+import io.pinlog.api.Splits;
 import io.pinlog.api.v1.BucketState;
 import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.api.v1.ImportCommand;
@@ -12,6 +13,7 @@ import io.pinlog.api.v1.ReadStreamRequest;
 import io.pinlog.api.v1.RecordKind;
 import io.pinlog.api.v1.Request;
 import io.pinlog.api.v1.Response;
+import io.pinlog.api.v1.SlotRange;
 import io.pinlog.api.v1.StoreQuery;
 import io.pinlog.api.v1.StreamRecord;
 import io.pinlog.core.GroupStateMachine;
@@ -35,16 +37,46 @@ final class GroupModel implements Workload {
   private final BitSet appendedBuckets = new BitSet();
   private final Map<Integer, BucketState> states = new HashMap<>();
 
-  GroupModel(ImportSimulation simulation, int groupId) {
+  private final SlotRange initialSlots;
+  private SlotRange slots;
+
+  GroupModel(ImportSimulation simulation, int groupId, SlotRange slots) {
     this.simulation = simulation;
     this.groupId = groupId;
+    this.initialSlots = slots;
+    this.slots = slots;
+  }
+
+  @Override
+  public SlotRange getSlots() {
+    return slots;
+  }
+
+  /** Once the import is declared, the partition itself must refuse to divide a bucket. */
+  @Override
+  public boolean isSplitAllowed() {
+    return Slots.countSlots(slots) > Slots.COUNT / ImportSimulation.BUCKET_COUNT
+        || simulation.acquiredBuckets.cardinality() == ImportSimulation.BUCKET_COUNT;
+  }
+
+  @Override
+  public Workload splitWorkload(int childId) {
+    GroupModel child = new GroupModel(simulation, childId, Splits.getUpperHalf(slots));
+    slots = Splits.getLowerHalf(slots);
+    child.appendedBuckets.or(appendedBuckets);
+    child.states.putAll(states);
+    simulation.coverage.incrementCount(
+        simulation.liveBuckets.isEmpty()
+            ? ImportPath.SPLIT_BEFORE_CUTOVER
+            : ImportPath.SPLIT_AFTER_CUTOVER);
+    return child;
   }
 
   @Override
   public GroupStateMachine createStateMachine(HistoryStore store) {
     return groupId == Protocol.METADATA_GROUP_ID
         ? new MetadataStateMachine(store)
-        : new PartitionStateMachine(store, ImportSimulation.computeSlots(groupId));
+        : new PartitionStateMachine(store, initialSlots);
   }
 
   /** The client only adds reads; the import's processes write. */
@@ -90,8 +122,7 @@ final class GroupModel implements Workload {
   @Override
   public void checkFinalState(Function<Request, Response> replica) {
     for (int claim = 0; claim < SourceModel.CLAIM_COUNT; claim++) {
-      if (ImportSimulation.computeGroupId(Slots.computeSlot(ImportSimulation.STREAM_PREFIX + claim))
-          == groupId) {
+      if (Slots.containsSlot(slots, Slots.computeSlot(ImportSimulation.STREAM_PREFIX + claim))) {
         checkStream(
             claim, replica.apply(createRead(claim)).getStore().getReadStream().getRecordsList());
       }

@@ -68,7 +68,7 @@ final class ImportProcess implements ImportEnvironment, RequestExecutor {
   public CompletableFuture<Response> execute(Request request) {
     CompletableFuture<Response> result = new CompletableFuture<>();
     if (request.hasCluster()) {
-      result.complete(ImportSimulation.createMapResponse());
+      result.complete(simulation.createMapResponse());
     } else {
       sendAttempt(request, result, 0);
     }

@@ -1,9 +1,8 @@
 package io.pinlog.simulator.imports;
 
 import io.pinlog.api.Imports;
+import io.pinlog.api.Protocol;
 import io.pinlog.api.Slots;
-import io.pinlog.api.v1.ClusterMap;
-import io.pinlog.api.v1.ClusterResponse;
 import io.pinlog.api.v1.Request;
 import io.pinlog.api.v1.Response;
 import io.pinlog.api.v1.SlotRange;
@@ -53,7 +52,14 @@ public final class ImportSimulation {
         new ReplicatedStore(
             scheduler,
             IntStream.rangeClosed(0, PARTITION_COUNT)
-                .<Workload>mapToObj(groupId -> new GroupModel(this, groupId))
+                .<Workload>mapToObj(
+                    groupId ->
+                        new GroupModel(
+                            this,
+                            groupId,
+                            groupId == Protocol.METADATA_GROUP_ID
+                                ? SlotRange.getDefaultInstance()
+                                : Imports.computeSlots(PARTITION_COUNT, groupId - 1)))
                 .toList(),
             scheduler.drawElement(List.of(2_000L, FAULT_PHASE_MILLIS)));
   }
@@ -71,22 +77,8 @@ public final class ImportSimulation {
     return Imports.computeBucket(BUCKET_COUNT, Slots.computeSlot(STREAM_PREFIX + claim));
   }
 
-  static int computeGroupId(int slot) {
-    return 1 + Imports.computeBucket(PARTITION_COUNT, slot);
-  }
-
-  static SlotRange computeSlots(int groupId) {
-    return Imports.computeSlots(PARTITION_COUNT, groupId - 1);
-  }
-
-  static Response createMapResponse() {
-    ClusterMap.Builder map = ClusterMap.newBuilder();
-    IntStream.rangeClosed(1, PARTITION_COUNT)
-        .forEach(
-            groupId -> map.addGroupsBuilder().setGroupId(groupId).setSlots(computeSlots(groupId)));
-    return Response.newBuilder()
-        .setCluster(ClusterResponse.newBuilder().setClusterMap(map))
-        .build();
+  Response createMapResponse() {
+    return store.createMapResponse();
   }
 
   boolean isInFaultPhase() {
@@ -105,7 +97,7 @@ public final class ImportSimulation {
 
   /** Picks any node that considers itself the leader. Without one, the request is lost. */
   void deliverRequest(Request request, Consumer<Response> responseHandler) {
-    int groupId = request.hasSlot() ? computeGroupId(request.getSlot()) : request.getGroupId();
+    int groupId = store.resolveGroupId(request);
     List<ReplicatedStore.StoreProcess> leaders =
         LongStream.rangeClosed(1, store.getNodeCount())
             .mapToObj(store::findProcess)

@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import io.pinlog.api.Deployments;
 import io.pinlog.api.Hashes;
 import io.pinlog.api.Slots;
+import io.pinlog.api.Splits;
 import io.pinlog.api.v1.AppendRequest;
 import io.pinlog.api.v1.Deployment;
 import io.pinlog.api.v1.Empty;
@@ -35,18 +36,21 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
 
 /** Follows one partition's log, and checks each handoff, append and snapshot. */
 final class OwnershipModel implements Workload {
   final int groupId;
-  final SlotRange slots;
+  private final SlotRange initialSlots;
+  private final Consumer<OwnershipModel> childListener;
 
   private final Scheduler scheduler;
   private final Coverage coverage;
   private final ApplicationModel application;
   private final Map<AppendRequest, String> sendersByAppend = new HashMap<>();
+  private SlotRange slots;
   private Ownership ownership = Ownership.getDefaultInstance();
 
   OwnershipModel(
@@ -54,7 +58,10 @@ final class OwnershipModel implements Workload {
       SlotRange slots,
       Scheduler scheduler,
       Coverage coverage,
-      ApplicationModel application) {
+      ApplicationModel application,
+      Consumer<OwnershipModel> childListener) {
+    this.childListener = childListener;
+    this.initialSlots = slots;
     this.groupId = groupId;
     this.slots = slots;
     this.scheduler = scheduler;
@@ -104,7 +111,33 @@ final class OwnershipModel implements Workload {
 
   @Override
   public GroupStateMachine createStateMachine(HistoryStore store) {
-    return new PartitionStateMachine(store, slots);
+    return new PartitionStateMachine(store, initialSlots);
+  }
+
+  @Override
+  public SlotRange getSlots() {
+    return slots;
+  }
+
+  @Override
+  public boolean isSplitAllowed() {
+    return true;
+  }
+
+  @Override
+  public Workload splitWorkload(int childId) {
+    OwnershipModel child =
+        new OwnershipModel(
+            childId, Splits.getUpperHalf(slots), scheduler, coverage, application, childListener);
+    slots = Splits.getLowerHalf(slots);
+    child.ownership = ownership;
+    child.sendersByAppend.putAll(sendersByAppend);
+    childListener.accept(child);
+    coverage.incrementCount(
+        application.getState().hasRollout()
+            ? WorkflowPath.SPLIT_IN_ROLLOUT
+            : WorkflowPath.SPLIT_OUTSIDE_ROLLOUT);
+    return child;
   }
 
   @Override

@@ -50,7 +50,7 @@ final class RequestRouter implements RequestExecutor {
   @Override
   public CompletableFuture<Response> execute(Request request) {
     if (request.hasCluster()) {
-      return CompletableFuture.completedFuture(cluster.createMapResponse());
+      return CompletableFuture.completedFuture(cluster.store.createMapResponse());
     }
     if (request.hasBlob()) {
       // Every simulated node already has every release.
@@ -111,15 +111,12 @@ final class RequestRouter implements RequestExecutor {
   private final class Call {
     final CompletableFuture<Response> result = new CompletableFuture<>();
     private final Request request;
-    private final int groupId;
+    private int groupId;
     private int attemptCount;
 
     Call(Request request) {
       this.request = request;
-      groupId =
-          request.hasSlot()
-              ? cluster.getPartition(request.getSlot()).groupId
-              : request.getGroupId();
+      groupId = cluster.store.resolveGroupId(request);
     }
 
     void startAttempt() {
@@ -127,6 +124,7 @@ final class RequestRouter implements RequestExecutor {
         return;
       }
       int attempt = attemptCount;
+      groupId = cluster.store.resolveGroupId(request);
       if (nodeId == EXTERNAL_NODE_ID && scheduler.drawBoolean(0.5)) {
         // Stands for other clients, some of which still route to a deposed leader.
         presumedLeaderIds.remove(groupId);

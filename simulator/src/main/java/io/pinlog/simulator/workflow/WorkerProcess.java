@@ -116,8 +116,7 @@ final class WorkerProcess {
     if (scheduler.getTimeMillis() >= detachedUntilMillis) {
       node.findLedGroup(Protocol.METADATA_GROUP_ID).ifPresent(next::addGroups);
       for (OwnershipModel partition : cluster.partitions) {
-        node.findLedGroup(partition.groupId)
-            .ifPresent(group -> next.addGroups(group.toBuilder().setSlots(partition.slots)));
+        node.findLedGroup(partition.groupId).ifPresent(next::addGroups);
       }
     }
     if (!next.build().equals(assignment)) {

@@ -64,7 +64,8 @@ final class WorkflowCluster {
               Slots.createRange(start, start + slotCount),
               scheduler,
               coverage,
-              application));
+              application,
+              partitions::add));
     }
     store =
         new ReplicatedStore(
@@ -101,20 +102,10 @@ final class WorkflowCluster {
   }
 
   OwnershipModel getPartition(int slot) {
-    return partitions.get(slot * partitions.size() / Slots.COUNT);
-  }
-
-  Response createMapResponse() {
-    Response.Builder response = Response.newBuilder();
-    for (OwnershipModel partition : partitions) {
-      response
-          .getClusterBuilder()
-          .getClusterMapBuilder()
-          .addGroupsBuilder()
-          .setGroupId(partition.groupId)
-          .setSlots(partition.slots);
-    }
-    return response.build();
+    return partitions.stream()
+        .filter(partition -> Slots.containsSlot(partition.getSlots(), slot))
+        .findAny()
+        .orElseThrow();
   }
 
   /** Returns a node that considers itself the leader, possibly a deposed one, or else any node. */
@@ -213,7 +204,10 @@ final class WorkflowCluster {
     }
     scheduler.scheduleTask(
         1L + scheduler.random.nextInt(maxFaultIntervalMillis), this::injectFaults);
-    injectWorkerFault(drawLeaderHint(scheduler.random.nextInt(partitions.size() + 1)));
+    int index = scheduler.random.nextInt(partitions.size() + 1);
+    injectWorkerFault(
+        drawLeaderHint(
+            index == 0 ? Protocol.METADATA_GROUP_ID : partitions.get(index - 1).groupId));
   }
 
   private void injectWorkerFault(long nodeId) {

@@ -61,7 +61,9 @@ public final class DeployExtension implements WorkerExtension {
     DeployRequest request = envelope.getDeploy();
     DeployResponse.Builder response = DeployResponse.newBuilder();
     switch (request.getOperationCase()) {
-      case JOB -> response.setJob(jobs.pollJob(envelope.getGroupId(), request.getJob()));
+      case JOB ->
+          response.setJob(
+              jobs.pollJob(envelope.getGroupId(), envelope.getPartitionSlots(), request.getJob()));
       case ROLLOUT -> response.setRollout(getCoordinator().pollRollout(request.getRollout()));
       case INSPECT_RELEASE ->
           response.setManifest(catalog.getManifest(request.getInspectRelease()));

@@ -1,9 +1,12 @@
 package io.pinlog.worker.projection;
 
 import com.google.protobuf.InvalidProtocolBufferException;
+import io.pinlog.api.Slots;
+import io.pinlog.api.Splits;
 import io.pinlog.api.v1.ProjectionBuild;
 import io.pinlog.api.v1.ProjectionCheckpoint;
 import io.pinlog.api.v1.ProjectionManifest;
+import io.pinlog.api.v1.SlotRange;
 import io.pinlog.engine.SqlStatement;
 import io.pinlog.worker.extension.OwnedApplication;
 import java.sql.ResultSet;
@@ -11,6 +14,8 @@ import java.sql.SQLException;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Optional;
+import java.util.stream.Stream;
 
 /**
  * One partition's access to the builds, owners and checkpoints of a projection, in the database
@@ -37,6 +42,7 @@ final class JdbcCatalog {
         state text NOT NULL, version int NOT NULL, stream_type text NOT NULL);
       CREATE TABLE IF NOT EXISTS pinlog_projections.checkpoints (
         build_id bigint REFERENCES pinlog_projections.builds ON DELETE CASCADE, group_id int,
+        slots int4range NOT NULL,
         watermark bigint NOT NULL DEFAULT 0, highest_index bigint NOT NULL DEFAULT 0,
         watermark_time timestamptz, progress bytea NOT NULL, PRIMARY KEY (build_id, group_id))
       """;
@@ -97,6 +103,52 @@ final class JdbcCatalog {
    * Returns the builds with this partition's progress, and its epoch, which is 0 if it has none.
    */
   ProjectionCheckpoint readBuilds() {
+    ProjectionCheckpoint builds = queryBuilds();
+    Optional<ProjectionBuild> unsplit =
+        Stream.of(builds.getLive(), builds.getPending())
+            .filter(
+                build ->
+                    Slots.countSlots(build.getCursor().getSlots())
+                        > Slots.countSlots(ownership.slots()))
+            .findAny();
+    if (unsplit.isEmpty()) {
+      return builds;
+    }
+    runFenced(() -> splitCheckpoint(unsplit.get()));
+    return readBuilds();
+  }
+
+  /** The tables are shared, so both halves of a split continue from their parent's cursor. */
+  private void splitCheckpoint(ProjectionBuild parent) throws SQLException {
+    SlotRange lower = Splits.getLowerHalf(parent.getCursor().getSlots());
+    SlotRange upper = Splits.getUpperHalf(parent.getCursor().getSlots());
+    session.executeSql(
+        """
+        WITH parent AS (
+          UPDATE pinlog_projections.checkpoints SET slots = int4range(?, ?), progress = ?
+          WHERE build_id = ? AND progress = ? RETURNING *)
+        INSERT INTO pinlog_projections.checkpoints
+        SELECT build_id, ?, int4range(?, ?), watermark, highest_index, watermark_time, ? FROM parent
+        """,
+        lower.getStart(),
+        lower.getEnd(),
+        encodeProgress(parent, lower),
+        parent.getBuildId(),
+        parent.toByteArray(),
+        Splits.computeChildId(upper),
+        upper.getStart(),
+        upper.getEnd(),
+        encodeProgress(parent, upper));
+  }
+
+  private static byte[] encodeProgress(ProjectionBuild build, SlotRange slots) {
+    return build.toBuilder()
+        .setCursor(build.getCursor().toBuilder().setSlots(slots))
+        .build()
+        .toByteArray();
+  }
+
+  private ProjectionCheckpoint queryBuilds() {
     ProjectionCheckpoint.Builder builds = ProjectionCheckpoint.newBuilder();
     session
         .callInTransaction(
@@ -106,9 +158,10 @@ final class JdbcCatalog {
                     """
         SELECT epoch, state, build_id, progress FROM pinlog_projections.owners
         LEFT JOIN (pinlog_projections.builds JOIN pinlog_projections.checkpoints USING (build_id))
-          USING (name, group_id)
-        WHERE name = ? AND group_id = ?
+          ON builds.name = owners.name AND slots @> ?::int
+        WHERE owners.name = ? AND owners.group_id = ?
         """,
+                    ownership.slots().getStart(),
                     name,
                     ownership.groupId()))
         .forEach(builds::mergeFrom);
@@ -209,8 +262,8 @@ final class JdbcCatalog {
             if (session
                 .queryLongs(
                     """
-                SELECT group_id FROM pinlog_projections.checkpoints pending
-                JOIN pinlog_projections.checkpoints live USING (group_id)
+                SELECT live.group_id FROM pinlog_projections.checkpoints pending
+                JOIN pinlog_projections.checkpoints live ON live.slots && pending.slots
                 WHERE pending.build_id = ? AND live.build_id = ?
                   AND pending.watermark < live.highest_index
                 """,
@@ -283,10 +336,13 @@ final class JdbcCatalog {
             .formatted(schema, buildId));
     session.executeStatements(schema, plan.statements());
     for (Map.Entry<Integer, ProjectionBuild> entry : plan.checkpoints().entrySet()) {
+      SlotRange slots = entry.getValue().getCursor().getSlots();
       session.executeSql(
-          "INSERT INTO pinlog_projections.checkpoints (build_id, group_id, progress) VALUES (?, ?, ?)",
+          "INSERT INTO pinlog_projections.checkpoints (build_id, group_id, slots, progress) VALUES (?, ?, int4range(?, ?), ?)",
           buildId,
           entry.getKey(),
+          slots.getStart(),
+          slots.getEnd(),
           entry.getValue().toBuilder().setBuildId(buildId).build().toByteArray());
     }
   }

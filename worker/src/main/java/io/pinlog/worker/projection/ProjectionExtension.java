@@ -5,12 +5,14 @@ import static java.util.Objects.requireNonNull;
 
 import io.pinlog.api.PinlogException;
 import io.pinlog.api.Protocol;
+import io.pinlog.api.Slots;
 import io.pinlog.api.StreamIds;
 import io.pinlog.api.v1.Assignment;
 import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.api.v1.ProjectionManifest;
 import io.pinlog.api.v1.Request;
 import io.pinlog.api.v1.Response;
+import io.pinlog.api.v1.SlotRange;
 import io.pinlog.client.StoreClient;
 import io.pinlog.worker.extension.OwnedApplication;
 import io.pinlog.worker.extension.WorkerContext;
@@ -54,7 +56,7 @@ public final class ProjectionExtension implements WorkerExtension {
           "A projection request must be addressed to a partition's group ID");
     }
     ProjectionRunner runner = runners.get(new RunnerKey(request.getGroupId(), name));
-    if (runner != null) {
+    if (runner != null && matchesSlots(runner.getOwnership(), request)) {
       return Response.newBuilder()
           .setProjection(runner.handleRequest(request.getProjection()))
           .build();
@@ -87,6 +89,13 @@ public final class ProjectionExtension implements WorkerExtension {
   public synchronized void close() {
     closed = true;
     reconcileRunners();
+  }
+
+  /** Returns false if the sender knows of a split that the runner precedes. */
+  private static boolean matchesSlots(OwnedApplication ownership, Request request) {
+    SlotRange slots = request.hasPartitionSlots() ? request.getPartitionSlots() : ownership.slots();
+    Slots.checkPartitionSlots(ownership.slots(), slots);
+    return slots.equals(ownership.slots());
   }
 
   private synchronized void reconcileRunners() {

@@ -14,6 +14,7 @@ import io.pinlog.api.v1.ReadChangesResponse;
 import io.pinlog.api.v1.SlotRange;
 import io.pinlog.api.v1.StreamChange;
 import io.pinlog.api.v1.SubscriptionCursor;
+import io.pinlog.client.Partitions;
 import io.pinlog.client.StoreClient;
 import io.pinlog.engine.ProjectionDefinition;
 import io.pinlog.worker.deploy.BackgroundLoop;
@@ -49,7 +50,7 @@ abstract class ProjectionRunner implements AutoCloseable {
     this.context = context;
     this.ownership = ownership;
     this.manifest = manifest;
-    store = new StoreClient(context.getExecutor());
+    store = new StoreClient(Partitions.requireSlots(context.getExecutor(), ownership.slots()));
     loop =
         new BackgroundLoop(
             context.getEnvironment(),
@@ -148,6 +149,7 @@ abstract class ProjectionRunner implements AutoCloseable {
     ProjectionResponse.Builder response =
         ProjectionResponse.newBuilder()
             .setGroupId(ownership.groupId())
+            .setSlots(ownership.slots())
             .setVersion(build.getVersion())
             .setRebuilding(builds.hasPending())
             .setReadyVersion(isPendingReady(builds) ? builds.getPending().getVersion() : 0)

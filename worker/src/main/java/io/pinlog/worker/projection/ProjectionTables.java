@@ -110,6 +110,12 @@ final class ProjectionTables {
     }
   }
 
+  static void discardInheritedBuild(ProjectionCheckpoint.Builder next) {
+    if (next.hasInherited()) {
+      next.addObsoleteBuildIds(next.getInherited().getBuildId()).clearInherited();
+    }
+  }
+
   static void replaceLiveBuild(ProjectionCheckpoint.Builder next, ProjectionBuild build) {
     if (next.hasLive()) {
       next.addObsoleteBuildIds(next.getLive().getBuildId());

@@ -55,6 +55,7 @@ final class RowCleaner implements AutoCloseable {
           stored.toBuilder().setEpoch(ownership.epoch()).clearVersion();
       if (stored.getVersion() != 0) {
         ProjectionTables.discardPendingBuild(next);
+        ProjectionTables.discardInheritedBuild(next);
         ProjectionTables.replaceLiveBuild(
             next,
             ProjectionBuild.newBuilder()

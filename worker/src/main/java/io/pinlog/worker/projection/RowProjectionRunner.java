@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
 import io.pinlog.api.PinlogException;
+import io.pinlog.api.Slots;
 import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.api.v1.ProjectionBuild;
 import io.pinlog.api.v1.ProjectionCheckpoint;
@@ -12,6 +13,7 @@ import io.pinlog.api.v1.ProjectionRequest;
 import io.pinlog.api.v1.ProjectionResponse;
 import io.pinlog.api.v1.ProjectionRow;
 import io.pinlog.api.v1.ProjectionView;
+import io.pinlog.api.v1.SlotRange;
 import io.pinlog.api.v1.StreamChange;
 import io.pinlog.client.ProjectionClient;
 import io.pinlog.engine.ProjectionDefinition;
@@ -27,6 +29,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -42,11 +45,14 @@ final class RowProjectionRunner extends ProjectionRunner {
   private final ProjectionTables tables;
   private final ReentrantLock lock = new ReentrantLock();
 
-  /** The stored checkpoint; null while it is unknown. Guarded by lock, like the next two fields. */
+  /**
+   * The stored checkpoint; null while it is unknown. Guarded by lock, like the next three fields.
+   */
   private @Nullable ProjectionCheckpoint storedCheckpoint;
 
   private int pageRecordCount = MAX_PAGE_RECORD_COUNT;
   private long nextReadinessCheckNanos;
+  private int replacedPollCount;
 
   /** A checkpoint that was stored, with cursors advanced over entries that had no records. */
   private volatile ProjectionCheckpoint checkpoint = ProjectionCheckpoint.getDefaultInstance();
@@ -76,6 +82,34 @@ final class RowProjectionRunner extends ProjectionRunner {
     }
     long buildId = build.getBuildId();
     ProjectionResponse.Builder response = describeProgress(current, build);
+    addRows(request, buildId, response);
+    ProjectionBuild inherited = current.getInherited();
+    if (inherited.getVersion() == build.getVersion()) {
+      addRows(
+          request,
+          inherited.getBuildId(),
+          response
+              .getInheritedBuilder()
+              .setSlots(inherited.getCursor().getSlots())
+              .setWatermark(inherited.getCursor().getLowIndex())
+              .setLagMs(
+                  Math.max(
+                      1, context.getEnvironment().getTimeMs() - inherited.getWatermarkTimeMs())));
+    }
+    ProjectionCheckpoint stored = tables.readCheckpoint();
+    if ((stored.getLive().getBuildId() != buildId && stored.getPending().getBuildId() != buildId)
+        || (response.hasInherited() && !stored.getInherited().equals(inherited))) {
+      runLocked(() -> storedCheckpoint = null);
+      loop.wakeUp();
+      throw new PinlogException(
+          ErrorCode.UNAVAILABLE,
+          "The rows of projection " + manifest.getName() + " were replaced during the read");
+    }
+    return response.build();
+  }
+
+  private void addRows(
+      ProjectionRequest request, long buildId, ProjectionResponse.Builder response) {
     if (request.hasGetRow()) {
       tables
           .readRows(buildId, List.of(request.getGetRow()))
@@ -84,15 +118,6 @@ final class RowProjectionRunner extends ProjectionRunner {
       ProjectionTables.RowPage page = tables.listRows(buildId, request.getListRows());
       response.addAllRows(page.rows()).setHasMore(page.hasMore());
     }
-    ProjectionCheckpoint stored = tables.readCheckpoint();
-    if (stored.getLive().getBuildId() != buildId && stored.getPending().getBuildId() != buildId) {
-      runLocked(() -> storedCheckpoint = null);
-      loop.wakeUp();
-      throw new PinlogException(
-          ErrorCode.UNAVAILABLE,
-          "The rows of projection " + manifest.getName() + " were replaced during the read");
-    }
-    return response.build();
   }
 
   private ProjectionBuild selectBuild(ProjectionCheckpoint current, int version) {
@@ -152,6 +177,11 @@ final class RowProjectionRunner extends ProjectionRunner {
 
   @Override
   Optional<ProjectionBuild> maintainBuilds() {
+    if (checkpoint.hasInherited() && canDiscardInheritedBuild()) {
+      ProjectionCheckpoint.Builder next = checkpoint.toBuilder();
+      ProjectionTables.discardInheritedBuild(next);
+      commitRows(next, 0, Map.of());
+    }
     if (checkpoint.getObsoleteBuildIdsCount() > 0) {
       ProjectionCheckpoint.Builder next = checkpoint.toBuilder();
       commitRows(next, checkpoint.getObsoleteBuildIds(0), tables.planDeletion(next));
@@ -174,22 +204,32 @@ final class RowProjectionRunner extends ProjectionRunner {
   /** Rows of two versions cannot be merged, so every partition must first have the new version. */
   private boolean canSwitchBuilds() {
     int version = checkpoint.getPending().getVersion();
+    return version == checkpoint.getLive().getVersion()
+        || pollPartitions(
+            Slots.ALL,
+            partition ->
+                partition.getVersion() == version || partition.getReadyVersion() == version);
+  }
+
+  /** Waits for a second poll, so that a read that saw a half still behind gets the old rows. */
+  private boolean canDiscardInheritedBuild() {
+    SlotRange slots = checkpoint.getInherited().getCursor().getSlots();
+    return pollPartitions(slots, partition -> !partition.hasInherited()) && ++replacedPollCount > 1;
+  }
+
+  /** Returns whether a poll was due, and found that the partitions in {@code slots} are ready. */
+  private boolean pollPartitions(SlotRange slots, Predicate<ProjectionResponse> isReady) {
     long nowNanos = context.getEnvironment().getNanoTime();
-    if (version == checkpoint.getLive().getVersion()) {
-      return true;
-    } else if (nowNanos - nextReadinessCheckNanos < 0) {
+    if (nowNanos - nextReadinessCheckNanos < 0) {
       return false;
     }
     nextReadinessCheckNanos = nowNanos + MAX_POLL_INTERVAL.toNanos();
     // The wait is bounded, because this runner's own answer may need the lock.
     CompletableFuture<ProjectionView> status =
-        new ProjectionClient(context.getExecutor()).getStatus(manifest.getName());
+        new ProjectionClient(context.getExecutor()).getStatus(manifest.getName(), slots);
     Waits.awaitCompletion(context.getEnvironment(), status, STATUS_TIMEOUT);
     return status.state() == Future.State.SUCCESS
-        && status.resultNow().getPartitionsList().stream()
-            .allMatch(
-                partition ->
-                    partition.getVersion() == version || partition.getReadyVersion() == version);
+        && status.resultNow().getPartitionsList().stream().allMatch(isReady);
   }
 
   @Override
@@ -229,7 +269,8 @@ final class RowProjectionRunner extends ProjectionRunner {
   }
 
   /**
-   * Another version or stream type gets a pending build. Another slot range starts with no rows.
+   * Another version or stream type gets a pending build. Rows cannot be divided, so after a split
+   * both halves start with none, and the parent keeps the old ones for readers meanwhile.
    */
   @Override
   void loadBuilds() {
@@ -247,6 +288,9 @@ final class RowProjectionRunner extends ProjectionRunner {
         || !stored.getLive().getCursor().getSlots().equals(ownership.slots())) {
       tables.registerName();
       ProjectionTables.discardPendingBuild(next);
+      if (!stored.hasInherited() && matchesManifest(stored.getLive())) {
+        next.setInherited(stored.getLive()).clearLive();
+      }
       ProjectionTables.replaceLiveBuild(next, createNextBuild(stored));
     } else if (matchesManifest(stored.getPending())) {
       next.setPending(adoptRelease(stored.getPending()));

@@ -59,7 +59,8 @@ final class HandoffTask implements StreamTask {
                   (streamType, pin) ->
                       versions.contains(Map.entry(streamType, pin.getLogicVersion()))));
       Waits.retryAction(
-          context.getEnvironment(), () -> await(store.installDeployment(groupId, deployment)));
+          context.getEnvironment(),
+          () -> await(scan.getPartitionStore().installDeployment(groupId, deployment)));
     } catch (RuntimeException e) {
       versionsByRelease.keySet().forEach(context::cancelWarming);
       throw e;
@@ -69,6 +70,8 @@ final class HandoffTask implements StreamTask {
         () ->
             context.awaitOwnership(
                 groupId, deployment.getApplication(), deployment.getGeneration()));
+    // Fails if a split came before the handoff, which then did not cover the child.
+    scan.readPartitionState();
     if (job.getPark()) {
       List<Integer> versions =
           deployment.getStreamTypesList().stream()

@@ -2,10 +2,13 @@ package io.pinlog.worker.deploy.job;
 
 import io.pinlog.api.PinlogException;
 import io.pinlog.api.Protocol;
+import io.pinlog.api.Slots;
 import io.pinlog.api.v1.ApplicationState;
 import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.api.v1.JobProgress;
 import io.pinlog.api.v1.JobRequest;
+import io.pinlog.api.v1.SlotRange;
+import io.pinlog.client.Partitions;
 import io.pinlog.client.StoreClient;
 import io.pinlog.worker.extension.WorkerContext;
 import java.time.Duration;
@@ -31,7 +34,7 @@ public final class PartitionJobs {
 
   private static final int CORES_PER_REPLAY = 8;
 
-  private record JobKey(int groupId, String jobId) {}
+  private record JobKey(int groupId, SlotRange slots, String jobId) {}
 
   private static final class RunningJob {
     final ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor();
@@ -60,21 +63,26 @@ public final class PartitionJobs {
             Runtime.getRuntime().availableProcessors() / CORES_PER_REPLAY);
   }
 
-  /** Stops the jobs of every other group. */
+  /** Stops the jobs of every other group, and those of a partition that has split. */
   public synchronized void setLedGroups(Set<Integer> groupIds) {
     ledGroupIds = groupIds;
     Map.copyOf(jobs)
         .forEach(
             (key, job) -> {
-              if (!groupIds.contains(key.groupId())) {
+              if (!groupIds.contains(key.groupId())
+                  || context.getAssignment().getGroupsList().stream()
+                      .noneMatch(group -> Slots.containsRange(group.getSlots(), key.slots()))) {
                 removeJob(key, job);
               }
             });
   }
 
-  /** Starts the job unless it exists, and returns its progress when it ends or after a delay. */
-  public JobProgress pollJob(int groupId, JobRequest request) {
-    JobKey key = new JobKey(groupId, request.getJobId());
+  /**
+   * Starts the job unless it exists, and returns its progress when it ends or after a delay. It
+   * fails with {@code WRONG_PARTITION} if the partition no longer has all of {@code slots}.
+   */
+  public JobProgress pollJob(int groupId, SlotRange slots, JobRequest request) {
+    JobKey key = new JobKey(groupId, slots, request.getJobId());
     if (request.hasCancel()) {
       cancelJob(key);
       return JobProgress.getDefaultInstance();
@@ -119,7 +127,7 @@ public final class PartitionJobs {
       StreamScan scan =
           new StreamScan(
               context.getEnvironment(),
-              new StoreClient(context.getExecutor()),
+              new StoreClient(Partitions.requireSlots(context.getExecutor(), key.slots())),
               key.groupId(),
               request.hasReplay() ? replayLimiter : writeLimiter,
               job.threads,
@@ -134,7 +142,8 @@ public final class PartitionJobs {
             new HandoffTask(context, key.groupId(), request.getHandoff()).handOffPartition(scan);
         case COLLECT_SNAPSHOTS ->
             scan.setRecordCount(
-                SnapshotCollector.collectSnapshots(context, key.groupId(), applications));
+                SnapshotCollector.collectSnapshots(
+                    context, scan.getPartitionStore(), key.groupId(), applications));
         case CANCEL, JOB_NOT_SET ->
             throw new PinlogException(
                 ErrorCode.INVALID_ARGUMENT, "Job " + key.jobId() + " has no known operation");

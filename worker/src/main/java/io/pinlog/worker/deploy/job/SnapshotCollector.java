@@ -19,8 +19,11 @@ final class SnapshotCollector {
 
   /** Returns the number of deleted snapshots. */
   static long collectSnapshots(
-      WorkerContext context, int groupId, Supplier<List<ApplicationState>> applications) {
-    StoreClient store = new StoreClient(context.getExecutor());
+      WorkerContext context,
+      StoreClient store,
+      int groupId,
+      Supplier<List<ApplicationState>> applications) {
+
     WorkerEnvironment environment = context.getEnvironment();
     ListUnusedSnapshotsRequest.Builder request = ListUnusedSnapshotsRequest.newBuilder();
     long deletedCount = 0;

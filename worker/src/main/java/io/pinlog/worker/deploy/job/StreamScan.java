@@ -75,6 +75,11 @@ public final class StreamScan {
         : message.substring(0, MAX_MESSAGE_LENGTH) + "...";
   }
 
+  /** Returns a client whose requests fail once the partition has split. */
+  StoreClient getPartitionStore() {
+    return store;
+  }
+
   JobProgress getProgress() {
     return progress.build();
   }
