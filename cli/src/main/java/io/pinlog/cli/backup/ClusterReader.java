@@ -88,7 +88,7 @@ final class ClusterReader {
     } while (!request.getCursor().isEmpty());
   }
 
-  /** Delivers the records with {@code lowIndex < logIndex <= highIndex}, in log order. */
+  /** Delivers the records with {@code lowIndex < logIndex <= highIndex}, each stream's in order. */
   void readChanges(
       GroupInfo partition,
       long lowIndex,
@@ -106,12 +106,10 @@ final class ClusterReader {
               store.readChanges(
                   ReadChangesRequest.newBuilder()
                       .setCursor(cursor)
+                      .setMaxLogIndex(highIndex)
                       .setMaxRecordCount(PAGE_RECORD_COUNT)
                       .build()));
-      pageConsumer.accept(
-          page.getChangesList().stream()
-              .filter(change -> change.getRecord().getLogIndex() <= highIndex)
-              .toList());
+      pageConsumer.accept(page.getChangesList());
       cursor = page.getCursor();
     }
   }

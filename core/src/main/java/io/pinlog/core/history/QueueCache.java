@@ -14,12 +14,13 @@ import org.pcollections.TreePMap;
  * tombstone for each deleted key, so a scan from the front of a queue would otherwise visit every
  * recently deleted entry.
  */
-final class QueueCache {
+public final class QueueCache {
   private static final int TARGET_ENTRY_COUNT = 4096;
   private static final byte[] TABLE_START = KeyLayout.createKey(Table.QUEUE.id(), ByteString.EMPTY);
   private static final byte[] TABLE_END = KeyLayout.createEndKey(Table.QUEUE.id(), null);
 
-  static final QueueCache EMPTY = new QueueCache(TreePMap.empty(KeyLayout.KEY_ORDER), TABLE_START);
+  public static final QueueCache EMPTY =
+      new QueueCache(TreePMap.empty(KeyLayout.KEY_ORDER), TABLE_START);
 
   private final TreePMap<byte[], byte[]> entries;
   private final byte[] endKey;
@@ -30,7 +31,8 @@ final class QueueCache {
   }
 
   /** Returns the cache of {@code database}, which already contains {@code writes}. */
-  QueueCache applyWrites(NavigableMap<byte[], byte @Nullable []> writes, KeyValueReader database) {
+  public QueueCache applyWrites(
+      NavigableMap<byte[], byte @Nullable []> writes, KeyValueReader database) {
     TreePMap<byte[], byte[]> updated = entries;
     for (Map.Entry<byte[], byte @Nullable []> write :
         writes.subMap(TABLE_START, endKey).entrySet()) {
@@ -57,7 +59,7 @@ final class QueueCache {
   }
 
   /** Scans any table, and reads from {@code database} only what is not cached. */
-  boolean scanRange(
+  public boolean scanRange(
       KeyValueReader database,
       byte[] scanStart,
       byte[] scanEnd,

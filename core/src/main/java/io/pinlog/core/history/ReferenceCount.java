@@ -16,6 +16,13 @@ public final class ReferenceCount {
     return count.getAndUpdate(value -> value == 0 ? 0 : value + 1) != 0;
   }
 
+  /** Adds a reference on behalf of a caller that already holds one. */
+  public void retain() {
+    if (!tryRetain()) {
+      throw new IllegalStateException("Expected a positive reference count, found 0");
+    }
+  }
+
   public void release() {
     if (count.decrementAndGet() == 0) {
       releaseAction.run();

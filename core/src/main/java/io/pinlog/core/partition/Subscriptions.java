@@ -42,7 +42,9 @@ final class Subscriptions {
     SubscriptionCursor next =
         view.scanChanges(
             cursor,
-            lastLogIndex,
+            request.hasMaxLogIndex()
+                ? Math.min(lastLogIndex, request.getMaxLogIndex())
+                : lastLogIndex,
             streamId -> streamTypes.isEmpty() || streamTypes.contains(StreamIds.getType(streamId)),
             change -> limit.tryAdd(change) && changes.add(change));
     return ReadChangesResponse.newBuilder()

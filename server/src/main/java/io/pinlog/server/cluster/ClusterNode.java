@@ -8,6 +8,7 @@ import io.pinlog.api.v1.LedGroup;
 import io.pinlog.api.v1.NodeStatus;
 import io.pinlog.api.v1.Response;
 import io.pinlog.server.scrub.ScrubTarget;
+import io.pinlog.storage.runs.StoreStatistics;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
@@ -66,6 +67,8 @@ public interface ClusterNode extends AutoCloseable {
 
   /** Returns the state of each replica and, if the node is not ready, the reason. */
   NodeStatus getNodeStatus();
+
+  StoreStatistics getStoreStatistics();
 
   /** Returns the cached map with the leaders of local groups; version 0 before initialization. */
   ClusterMap getClusterMap();

@@ -73,10 +73,6 @@ final class DataDirectory implements Closeable {
     return path.resolve("groups").resolve(Integer.toString(groupId));
   }
 
-  Path getNativeLibraryDirectory() {
-    return path.resolve("native");
-  }
-
   /** Returns the stored node file or, for a directory without data, one with a new node ID. */
   NodeFile loadNodeFile() throws IOException {
     for (ChecksummedFile file : nodeFiles) {

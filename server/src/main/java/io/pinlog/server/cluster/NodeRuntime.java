@@ -32,7 +32,10 @@ import io.pinlog.server.transport.LocalIdentity;
 import io.pinlog.server.transport.PeerDialer;
 import io.pinlog.server.transport.PeerListener;
 import io.pinlog.server.transport.PeerTransport;
-import io.pinlog.storage.rocksdb.RocksDbEnvironment;
+import io.pinlog.storage.runs.BackgroundThreads;
+import io.pinlog.storage.runs.RunEnvironment;
+import io.pinlog.storage.runs.StoreOptions;
+import io.pinlog.storage.runs.StoreStatistics;
 import io.pinlog.storage.wal.DiskDirectory;
 import io.pinlog.storage.wal.LogOptions;
 import io.pinlog.storage.wal.SegmentedLog;
@@ -62,16 +65,11 @@ final class NodeRuntime implements ClusterNode, PeerListener {
   private static final Duration TICK_INTERVAL = Duration.ofMillis(20);
   private static final Duration CONTROL_INTERVAL = Duration.ofMillis(100);
 
-  /**
-   * The off-heap memory of all stores scales with the heap, which is the operator's one setting.
-   */
-  private static final long STORE_MEMORY_BYTES =
-      Math.clamp(Runtime.getRuntime().maxMemory() / 2, 32L << 20, 4L << 30);
-
   private final Closer closer;
   private final Membership membership;
   private final NodeThreads threads;
   private final GroupTable groups = new GroupTable();
+  private final RunEnvironment stores;
   private final PeerTransport transport;
   private final ReplicaHost host;
   private final DiskSupervisor disk;
@@ -90,9 +88,14 @@ final class NodeRuntime implements ClusterNode, PeerListener {
     SyncTimer syncTimer = new SyncTimer();
     SegmentedLog log =
         closer.register(openLog(directory, syncTimer, membership, threads, random.split()));
-    RocksDbEnvironment stores =
-        new RocksDbEnvironment(directory.getNativeLibraryDirectory(), STORE_MEMORY_BYTES);
-    closer.register(stores::close);
+    BackgroundThreads storeThreads = new BackgroundThreads();
+    closer.register(storeThreads::close);
+    stores =
+        new RunEnvironment(
+            StoreOptions.createForHeap(Runtime.getRuntime().maxMemory()),
+            storeThreads,
+            random.split(),
+            config.fatalErrorHandler());
 
     PeerDialer dialer =
         new PeerDialer(
@@ -131,7 +134,8 @@ final class NodeRuntime implements ClusterNode, PeerListener {
     MapCommitter committer = new MapCommitter(membership, groups);
     MapService maps = new MapService(membership, groups, control, committer);
     DiskMonitor monitor =
-        new DiskMonitor(config.dataDirectory(), syncTimer, stores::getLargestStoreBytes);
+        new DiskMonitor(
+            config.dataDirectory(), syncTimer, () -> stores.getStatistics().largestStoreBytes());
     disk = new DiskSupervisor(membership, groups, transport, control, threads, monitor);
     ScrubService scrubs = closer.register(disk.getScrubService());
     scrubs.addTarget(new LogScrubTarget(log.getScrubber()));
@@ -164,6 +168,11 @@ final class NodeRuntime implements ClusterNode, PeerListener {
   @Override
   public long getNodeId() {
     return membership.getNodeId();
+  }
+
+  @Override
+  public StoreStatistics getStoreStatistics() {
+    return stores.getStatistics();
   }
 
   @Override

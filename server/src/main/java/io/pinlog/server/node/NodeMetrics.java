@@ -15,8 +15,10 @@ import io.pinlog.api.v1.ScrubStatus;
 import io.pinlog.server.cluster.ClusterNode;
 import io.pinlog.server.dispatch.MemoryBudget;
 import io.pinlog.server.worker.WorkerLink;
+import io.pinlog.storage.runs.StoreStatistics;
 import io.prometheus.metrics.model.registry.MultiCollector;
 import java.util.function.Supplier;
+import java.util.function.ToDoubleFunction;
 import java.util.function.ToLongFunction;
 
 /** The node's Prometheus registry. No label names a stream, a group or a release. */
@@ -49,6 +51,7 @@ final class NodeMetrics implements AutoCloseable {
         "pinlog.unapplied.entries",
         replica -> Math.max(0, replica.getCommitIndex() - replica.getAppliedIndex()));
     addDiskMetrics();
+    addStoreMetrics();
   }
 
   PrometheusMeterRegistry getRegistry() {
@@ -90,6 +93,22 @@ final class NodeMetrics implements AutoCloseable {
     addScrubCounter("pinlog.scrub.bytes", ScrubStatus::getScrubbedBytes);
     addScrubCounter("pinlog.scrub.corruptions", ScrubStatus::getCorruptionCount);
     addScrubCounter("pinlog.scrub.divergences", ScrubStatus::getDivergenceCount);
+  }
+
+  private void addStoreMetrics() {
+    addGauge("pinlog.store.bytes", () -> node.getStoreStatistics().storedBytes());
+    addGauge("pinlog.store.runs", () -> node.getStoreStatistics().runCount());
+    addGauge("pinlog.store.memtable.bytes", () -> node.getStoreStatistics().memtableBytes());
+    addGauge(
+        "pinlog.store.merge.backlog.bytes", () -> node.getStoreStatistics().mergeBacklogBytes());
+    addStoreCounter("pinlog.store.flushed.bytes", store -> (double) store.flushedBytes());
+    addStoreCounter("pinlog.store.merged.bytes", store -> (double) store.mergedBytes());
+    addStoreCounter("pinlog.store.throttled.seconds", store -> store.throttledNanos() / 1e9);
+  }
+
+  private void addStoreCounter(String name, ToDoubleFunction<StoreStatistics> value) {
+    FunctionCounter.builder(name, node, source -> value.applyAsDouble(source.getStoreStatistics()))
+        .register(registry);
   }
 
   private void addScrubCounter(String name, ToLongFunction<ScrubStatus> value) {

@@ -16,14 +16,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class MetadataDamageTest {
   @ParameterizedTest
   @ValueSource(
-      strings = {
-        "node",
-        "node\\.copy",
-        "wal/.*\\.wal",
-        "groups/0/.*/CURRENT",
-        "groups/0/.*/MANIFEST.*",
-        "groups/0/.*\\.sst"
-      })
+      strings = {"node", "node\\.copy", "wal/.*\\.wal", "groups/0/manifest", "groups/0/.*\\.run"})
   void nodeRepairsItselfAndKeepsEveryReplica(String filePattern, @TempDir Path directory)
       throws IOException {
     try (TestCluster cluster = new TestCluster(directory)) {
@@ -37,7 +30,7 @@ class MetadataDamageTest {
 
       for (boolean truncate : List.of(false, true)) {
         node.stop();
-        List<Path> partitionFiles = listFiles(node, "groups/[12]/.*/CURRENT");
+        List<Path> partitionFiles = listFiles(node, "groups/[12]/manifest");
         for (Path file : listFiles(node, filePattern)) {
           byte[] content = Files.readAllBytes(file);
           content[10] ^= 1;

@@ -1,5 +1,8 @@
 package io.pinlog.storage.wal;
 
+import static java.util.Objects.requireNonNull;
+
+import io.pinlog.storage.runs.RunDirectory;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -14,11 +17,13 @@ import java.util.random.RandomGenerator;
  * An in-memory directory that can fail at any one operation. A power loss keeps a random subset of
  * the unsynced sectors and of the unsynced directory changes.
  */
-final class PowerLossDirectory implements LogDirectory {
+public final class PowerLossDirectory implements RunDirectory {
   private static final int SECTOR_BYTES = 64;
 
   /** The count of modifying operations that succeed before exactly one fails. */
-  int operationsUntilFailure = -1;
+  public int operationsUntilFailure = -1;
+
+  public long usableBytes = Long.MAX_VALUE;
 
   int dataSyncCount;
 
@@ -26,7 +31,7 @@ final class PowerLossDirectory implements LogDirectory {
   private Map<String, MemoryFile> files = new TreeMap<>();
   private Map<String, MemoryFile> durableFiles = new TreeMap<>();
 
-  void losePower(RandomGenerator random) {
+  public void losePower(RandomGenerator random) {
     unsyncedChanges.stream()
         .filter(_ -> random.nextBoolean())
         .forEach(change -> change.accept(durableFiles));
@@ -48,6 +53,25 @@ final class PowerLossDirectory implements LogDirectory {
     }
     return files.get(name);
   }
+
+  @Override
+  public LogFile openReadOnlyFile(String name) {
+    return requireNonNull(files.get(name));
+  }
+
+  @Override
+  public void linkFile(RunDirectory source, String sourceName, String name) throws IOException {
+    MemoryFile file = (MemoryFile) source.openReadOnlyFile(sourceName);
+    changeDirectory(entries -> entries.put(name, file));
+  }
+
+  @Override
+  public long getUsableBytes() {
+    return usableBytes;
+  }
+
+  @Override
+  public void deleteDirectory() {}
 
   @Override
   public void renameFile(String name, String newName) throws IOException {

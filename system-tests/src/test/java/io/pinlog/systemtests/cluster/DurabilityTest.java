@@ -142,7 +142,7 @@ final class DurabilityTest {
   void corruptStoreIsRepairedFromPeers() throws IOException {
     truncateLogs(List.of(faultyNode));
     faultyNode.kill();
-    for (Path file : listFiles(faultyNode, ".sst")) {
+    for (Path file : listFiles(faultyNode, ".run")) {
       flipByte(file, (int) (Files.size(file) / 3));
     }
 

@@ -14,7 +14,9 @@ import io.pinlog.harness.cluster.CliProcess;
 import io.pinlog.harness.cluster.Examples;
 import io.pinlog.harness.cluster.LocalCluster;
 import io.pinlog.harness.cluster.LocalNode;
-import io.pinlog.storage.rocksdb.RocksDbEnvironment;
+import io.pinlog.storage.runs.BackgroundThreads;
+import io.pinlog.storage.runs.RunEnvironment;
+import io.pinlog.storage.runs.StoreOptions;
 import io.pinlog.systemtests.ClusterExtension;
 import io.pinlog.systemtests.cluster.AuditedLoad;
 import java.io.IOException;
@@ -23,6 +25,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Comparator;
 import java.util.Optional;
+import java.util.SplittableRandom;
 import java.util.stream.Stream;
 import org.awaitility.Awaitility;
 import org.junit.jupiter.api.AfterEach;
@@ -65,7 +68,7 @@ final class ScrubTest {
     waitUntil(() -> findLargestFile(node, "releases", ".jar").isPresent());
     Path release = corruptFile(node, "releases", ".jar");
     Path segment = corruptFile(node, "wal", ".wal");
-    Path table = corruptFile(node, "groups/" + GROUP_ID, ".sst");
+    Path table = corruptFile(node, "groups/" + GROUP_ID, ".records.run");
     Files.writeString(node.getDataDirectory().resolve("node.copy"), "corrupt");
 
     assertThat(runScrub().requireSuccess().output())
@@ -100,7 +103,7 @@ final class ScrubTest {
 
     assertThat(readMetric(node, "pinlog_scrub_divergences_total")).isEqualTo(1);
     assertThat(runStatus()).contains("Last repair on " + node.getAddress());
-    waitUntil(() -> Files.exists(getStoreDirectory(node).resolve("corrupt")));
+    waitUntil(() -> Files.exists(getStoreDirectory(node).resolve("corrupt-1.manifest")));
     cluster.waitUntilHealthy();
     load.assertNoViolations();
   }
@@ -147,9 +150,16 @@ final class ScrubTest {
   /** Adds a value with valid checksums to one replica, as a bug or a memory error could. */
   static void changeState(LocalNode node, String value) {
     node.stop();
-    try (RocksDbEnvironment environment =
-            new RocksDbEnvironment(Path.of("target", "native"), 8 << 20);
-        HistoryStore store = environment.openStore(getStoreDirectory(node))) {
+    try (BackgroundThreads threads = new BackgroundThreads();
+        HistoryStore store =
+            new RunEnvironment(
+                    StoreOptions.createForHeap(64 << 20),
+                    threads,
+                    new SplittableRandom(),
+                    error -> {
+                      throw new AssertionError(error);
+                    })
+                .openStore(getStoreDirectory(node))) {
       HistoryTransaction transaction = store.beginTransaction();
       transaction.putValue(new Table(63), ByteString.EMPTY, ByteString.copyFromUtf8(value));
       transaction.commit(store.getAppliedIndex(), store.getDescriptor());

@@ -1,4 +1,4 @@
-// Preloaded into a node, injects faults into the calls that the JDK and RocksDB make for files
+// Preloaded into a node, injects faults into the calls that the JDK makes for files
 // under --data-dir. The test sets them in the file DATA_DIR.faults, which has the layout of Faults.
 #define _GNU_SOURCE
 #include <dlfcn.h>
@@ -19,7 +19,7 @@ typedef struct {
   int64_t write_errno;    // The error of each write, unless 0.
   int64_t sync_errno;     // The error of each sync, unless 0.
   int64_t sync_delay_ms;  // A change also applies to the syncs in progress.
-  int64_t tables_only;    // Limits the faults of writes and syncs to RocksDB's table files.
+  int64_t tables_only;    // Limits the faults of writes and syncs to the runs of stores.
 } Faults;
 
 enum { DELAY_STEP_MS = 10 };
@@ -60,7 +60,7 @@ static bool is_affected(int fd) {
   char path[PATH_MAX] = "";
   snprintf(link, sizeof link, "/proc/self/fd/%d", fd);
   return readlink(link, path, sizeof path - 1) > 0 && is_in_directory(path) &&
-         (!faults->tables_only || strstr(path, ".sst"));
+         (!faults->tables_only || strstr(path, ".run"));
 }
 
 static bool inject_write_fault(int fd) {

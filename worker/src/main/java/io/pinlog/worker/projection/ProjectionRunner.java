@@ -13,6 +13,7 @@ import io.pinlog.api.v1.ReadChangesRequest;
 import io.pinlog.api.v1.ReadChangesResponse;
 import io.pinlog.api.v1.SlotRange;
 import io.pinlog.api.v1.StreamChange;
+import io.pinlog.api.v1.StreamRecord;
 import io.pinlog.api.v1.SubscriptionCursor;
 import io.pinlog.client.Partitions;
 import io.pinlog.client.StoreClient;
@@ -113,35 +114,33 @@ abstract class ProjectionRunner implements AutoCloseable {
       ProjectionBuild.Builder build, Optional<ProjectionBuild> pending, int maxRecordCount) {
     SubscriptionCursor cursor = build.getCursor();
     long readTimeMs = context.getEnvironment().getTimeMs();
-    ReadChangesResponse page = readChanges(build.getStreamType(), cursor, maxRecordCount);
     long maxIndex =
         pending
             .filter(other -> hasCaughtUp(other, cursor))
             .map(other -> other.getCursor().getLowIndex())
             .orElse(Long.MAX_VALUE);
-    List<StreamChange> changes =
-        page.getChangesList().stream()
-            .filter(change -> change.getRecord().getLogIndex() <= maxIndex)
-            .toList();
-    if (getHighestIndex(page.getCursor()) > maxIndex) {
-      build
-          .setCursor(cursor.toBuilder().setLowIndex(maxIndex).setHighIndex(maxIndex).clearLastKey())
-          .setWatermarkTimeMs(pending.orElseThrow().getWatermarkTimeMs());
-    } else if (page.getCaughtUp()) {
-      build.setCursor(page.getCursor()).setWatermarkTimeMs(readTimeMs);
+    ReadChangesResponse page = readChanges(build.getStreamType(), cursor, maxIndex, maxRecordCount);
+    long watermark = page.getCursor().getLowIndex();
+    build.setCursor(page.getCursor());
+    if (page.getCaughtUp()) {
+      build.setWatermarkTimeMs(readTimeMs);
+    } else if (watermark == maxIndex) {
+      build.setWatermarkTimeMs(pending.orElseThrow().getWatermarkTimeMs());
     } else {
-      // A record gets its time before it commits, and the unread records commit no earlier.
-      long lastTimeMs = changes.isEmpty() ? 0 : changes.getLast().getRecord().getTimeMs();
-      build
-          .setCursor(page.getCursor())
-          .setWatermarkTimeMs(
-              Math.max(build.getWatermarkTimeMs(), lastTimeMs <= readTimeMs ? lastTimeMs : 0));
+      // A record gets its time before it commits, and those above the watermark commit no earlier.
+      build.setWatermarkTimeMs(
+          page.getChangesList().stream()
+              .map(StreamChange::getRecord)
+              .filter(
+                  record -> record.getLogIndex() <= watermark && record.getTimeMs() <= readTimeMs)
+              .mapToLong(StreamRecord::getTimeMs)
+              .reduce(build.getWatermarkTimeMs(), Math::max));
     }
     hasBacklog = !page.getCaughtUp();
     if (page.getChangesCount() > 0) {
       pollInterval = MIN_POLL_INTERVAL;
     }
-    return changes;
+    return page.getChangesList();
   }
 
   /** Describes {@code build}, which is the live or the pending build of {@code builds}. */
@@ -154,7 +153,8 @@ abstract class ProjectionRunner implements AutoCloseable {
             .setRebuilding(builds.hasPending())
             .setReadyVersion(isPendingReady(builds) ? builds.getPending().getVersion() : 0)
             .setError(loop.getLastError());
-    ReadChangesResponse unapplied = readChanges(build.getStreamType(), build.getCursor(), 1);
+    ReadChangesResponse unapplied =
+        readChanges(build.getStreamType(), build.getCursor(), Long.MAX_VALUE, 1);
     if (unapplied.getChangesCount() == 0 && unapplied.getCaughtUp()) {
       return response.setWatermark(unapplied.getCursor().getLowIndex());
     }
@@ -215,11 +215,12 @@ abstract class ProjectionRunner implements AutoCloseable {
   }
 
   private ReadChangesResponse readChanges(
-      String streamType, SubscriptionCursor cursor, int maxRecordCount) {
+      String streamType, SubscriptionCursor cursor, long maxLogIndex, int maxRecordCount) {
     return await(
         store.readChanges(
             ReadChangesRequest.newBuilder()
                 .setCursor(cursor)
+                .setMaxLogIndex(maxLogIndex)
                 .addStreamTypes(streamType)
                 .setMaxRecordCount(maxRecordCount)
                 .build()));

@@ -1,0 +1,128 @@
+package io.pinlog.storage.runs;
+
+import com.google.common.util.concurrent.MoreExecutors;
+import com.google.common.util.concurrent.Uninterruptibles;
+import io.pinlog.storage.DiskSpace;
+import io.pinlog.storage.wal.DiskDirectory;
+import io.pinlog.storage.wal.LogFile;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.AsynchronousFileChannel;
+import java.nio.channels.NonWritableChannelException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ExecutionException;
+
+/** A store's directory in the real file system. Writes wait while the disk is full. */
+public final class DiskRunDirectory implements RunDirectory {
+  /** The JDK copies each heap buffer from a cached, per-thread direct buffer of the same size. */
+  private static final int MAX_TRANSFER_BYTES = 128 << 10;
+
+  private final Path path;
+  private final DiskDirectory directory;
+
+  /** Opens {@code path}, after durably creating it if it is absent. */
+  public DiskRunDirectory(Path path) throws IOException {
+    this.path = path;
+    directory = DiskDirectory.open(path);
+  }
+
+  @Override
+  public List<String> listFiles() throws IOException {
+    return directory.listFiles();
+  }
+
+  @Override
+  public LogFile openFile(String name) throws IOException {
+    return directory.openFile(name);
+  }
+
+  /** An asynchronous channel on a direct executor reads on the calling thread, uninterruptibly. */
+  @Override
+  public LogFile openReadOnlyFile(String name) throws IOException {
+    return new ReadOnlyFile(
+        AsynchronousFileChannel.open(
+            path.resolve(name),
+            Set.of(StandardOpenOption.READ),
+            MoreExecutors.newDirectExecutorService()));
+  }
+
+  @Override
+  public void linkFile(RunDirectory source, String sourceName, String name) throws IOException {
+    Path existing = ((DiskRunDirectory) source).path.resolve(sourceName);
+    DiskSpace.retryWhileFull(path, () -> Files.createLink(path.resolve(name), existing));
+  }
+
+  @Override
+  public void renameFile(String name, String newName) throws IOException {
+    directory.renameFile(name, newName);
+  }
+
+  @Override
+  public void deleteFile(String name) throws IOException {
+    directory.deleteFile(name);
+  }
+
+  @Override
+  public void syncDirectory() throws IOException {
+    directory.syncDirectory();
+  }
+
+  @Override
+  public long getUsableBytes() {
+    return path.toFile().getUsableSpace();
+  }
+
+  @Override
+  public void deleteDirectory() throws IOException {
+    Files.delete(path);
+  }
+
+  @Override
+  public String toString() {
+    return path.toString();
+  }
+
+  private record ReadOnlyFile(AsynchronousFileChannel channel) implements LogFile {
+    @Override
+    public long getSize() throws IOException {
+      return channel.size();
+    }
+
+    @Override
+    public void readBytes(ByteBuffer target, long offset) throws IOException {
+      long baseOffset = offset - target.position();
+      int end = target.limit();
+      try {
+        for (int count = 0; count >= 0 && target.position() < end; ) {
+          target.limit(Math.min(end, target.position() + MAX_TRANSFER_BYTES));
+          count =
+              Uninterruptibles.getUninterruptibly(
+                  channel.read(target, baseOffset + target.position()));
+        }
+      } catch (ExecutionException e) {
+        throw e.getCause() instanceof IOException cause ? cause : new IOException(e);
+      } finally {
+        target.limit(end);
+      }
+    }
+
+    @Override
+    public void writeBytes(ByteBuffer source, long offset) {
+      throw new NonWritableChannelException();
+    }
+
+    @Override
+    public void syncData() {
+      throw new NonWritableChannelException();
+    }
+
+    @Override
+    public void close() throws IOException {
+      channel.close();
+    }
+  }
+}

@@ -1,0 +1,92 @@
+package io.pinlog.storage.runs;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Writes the frozen memtables of one store as runs, in order. Its monitor covers a flush. */
+final class Flusher {
+  private static final byte[] FIRST_KEY = {0};
+  private static final byte[] END_KEY = {RunKeys.TABLE_COUNT};
+
+  private final RunStore store;
+
+  Flusher(RunStore store) {
+    this.store = store;
+  }
+
+  /** Returns whether a memtable was flushed. A failure is reported to the store. */
+  synchronized boolean flushOldest() {
+    if (!store.state.isUsable()) {
+      return false;
+    }
+    Layout layout = store.state.retainCommit().layout();
+    try {
+      if (!layout.frozen.isEmpty()) {
+        flushMemtable(layout, layout.frozen.getFirst());
+      }
+      return !layout.frozen.isEmpty();
+    } catch (IOException | RuntimeException e) {
+      store.reportFailure(e);
+      return false;
+    } finally {
+      layout.references.release();
+    }
+  }
+
+  /** Flushes every frozen memtable on the calling thread. */
+  void flushAll() {
+    while (flushOldest()) {
+      // Each call flushes one.
+    }
+  }
+
+  private void flushMemtable(Layout layout, Layout.Frozen frozen) throws IOException {
+    Memtable.Snapshot content = frozen.content();
+    EntryFilter filter = new EntryFilter(List.of(layout.runs.state), layout.hashSeed, null);
+    List<RunFile> runs = new ArrayList<>();
+    try {
+      for (RunKind kind : RunKind.ALL) {
+        RunWriter writer = new RunWriter(store.files, kind, layout.hashSeed, /* merged= */ false);
+        try {
+          writer.copyEntries(openCursor(kind, content), filter, Long.MAX_VALUE);
+          runs.addAll(
+              writer.finishRun(
+                  store.files.getManifest().slots(), content.minLogIndex(), content.maxLogIndex()));
+        } finally {
+          writer.discardRun();
+        }
+      }
+      synchronized (store.files) {
+        store.state.checkUsable();
+        store.saveRuns(
+            new Manifest(
+                frozen.appliedIndex(),
+                frozen.descriptor(),
+                layout.hashSeed,
+                frozen.slots(),
+                store.files.getManifest().runs().addRuns(runs)),
+            /* flushedCount= */ 1);
+      }
+    } catch (IOException | RuntimeException e) {
+      RunFile.releaseRuns(runs);
+      throw e;
+    }
+    content.memtable().flushedRuns = runs;
+    store.files.environment.flushedBytes.addAndGet(RunFile.sumSizes(runs));
+  }
+
+  private Cursor openCursor(RunKind kind, Memtable.Snapshot content) {
+    Memtable memtable = content.memtable();
+    List<Cursor> cursors = new ArrayList<>();
+    switch (kind) {
+      case STATE -> memtable.values.openCursors(FIRST_KEY, END_KEY, content.valueLimit(), cursors);
+      case RECORDS -> content.openChunkCursors(RecordRange.ALL, /* reusing= */ true, cursors);
+      case REQUESTS ->
+          cursors.add(
+              memtable.records.openRequestCursor(
+                  content.rowLimit(), store.files.environment.options.getEntryBytes()));
+    }
+    return MergingCursor.mergeCursors(cursors);
+  }
+}

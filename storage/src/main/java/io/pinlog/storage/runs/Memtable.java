@@ -1,0 +1,114 @@
+package io.pinlog.storage.runs;
+
+import io.pinlog.core.history.ReferenceCount;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The writes since a flush, off the heap and without an object per entry. A transaction writes
+ * directly into it. Everything is appended, so a {@link Snapshot} is a pair of address limits, and
+ * readers take no lock.
+ */
+final class Memtable {
+  /**
+   * The content of a memtable at one moment.
+   *
+   * @param inLogOrder whether log indexes never decrease, which a restore does not ensure
+   */
+  record Snapshot(
+      Memtable memtable,
+      int valueLimit,
+      int rowLimit,
+      long sizeBytes,
+      long minLogIndex,
+      long maxLogIndex,
+      boolean inLogOrder) {
+    /** Above this many records, a range is read through the sorted keys of all streams. */
+    private static final int MAX_COLLECTED_ROW_COUNT = 4096;
+
+    /** Adds cursors, whose streams are disjoint, for the records in {@code range}. */
+    void openChunkCursors(RecordRange range, boolean reusing, List<Cursor> cursors) {
+      if (range.overlapsIndexes(minLogIndex, maxLogIndex)) {
+        for (int[] sortedKeys : findStreams(range)) {
+          cursors.add(new MemtableChunkCursor(this, sortedKeys, range, reusing));
+        }
+      }
+    }
+
+    /** Returns the log index of the record {@code recordCount} records after {@code lowIndex}. */
+    long findLogIndex(long lowIndex, int recordCount) {
+      int row =
+          inLogOrder
+              ? memtable.records.findRowAfter(lowIndex, rowLimit)
+                  + recordCount * MemtableRecords.ROW_BYTES
+              : rowLimit;
+      return row < rowLimit ? memtable.records.getLogIndex(row) : maxLogIndex;
+    }
+
+    private List<int[]> findStreams(RecordRange range) {
+      if (inLogOrder) {
+        int startRow = memtable.records.findRowAfter(range.lowIndex, rowLimit);
+        int endRow = memtable.records.findRowAfter(range.highIndex, rowLimit);
+        if (endRow - startRow <= MAX_COLLECTED_ROW_COUNT * MemtableRecords.ROW_BYTES) {
+          return List.of(memtable.records.collectKeys(startRow, endRow));
+        }
+      }
+      return memtable.keys.getSortedKeys(RunKeys.STREAM_TABLE);
+    }
+  }
+
+  final MemtableKeys keys;
+  final MemtableValues values;
+  final MemtableRecords records;
+  final int maxChunkBytes;
+
+  /** The creator holds the first reference. */
+  final ReferenceCount references = new ReferenceCount(this::releaseResources);
+
+  /** Set by the flush. The runs stay open with the memtable, so that an export can send them. */
+  volatile @Nullable List<RunFile> flushedRuns;
+
+  private final List<PagedBuffer> buffers = new ArrayList<>();
+
+  Memtable(PagePool pool, int maxChunkBytes) {
+    this.maxChunkBytes = maxChunkBytes;
+    keys = new MemtableKeys(addBuffer(pool));
+    values = new MemtableValues(keys, addBuffer(pool));
+    records = new MemtableRecords(keys, addBuffer(pool), addBuffer(pool));
+  }
+
+  /** Only the writer may call it. */
+  Snapshot createSnapshot() {
+    return new Snapshot(
+        this,
+        values.getLimit(),
+        records.getLimit(),
+        getSizeBytes(),
+        records.minLogIndex,
+        records.maxLogIndex,
+        records.inLogOrder);
+  }
+
+  /** Only the writer may call it. */
+  long getSizeBytes() {
+    long sizeBytes = 0;
+    for (PagedBuffer buffer : buffers) {
+      sizeBytes += buffer.getSizeBytes();
+    }
+    return sizeBytes;
+  }
+
+  private PagedBuffer addBuffer(PagePool pool) {
+    buffers.add(new PagedBuffer(pool));
+    return buffers.getLast();
+  }
+
+  private void releaseResources() {
+    buffers.forEach(PagedBuffer::releasePages);
+    List<RunFile> runs = flushedRuns;
+    if (runs != null) {
+      RunFile.releaseRuns(runs);
+    }
+  }
+}

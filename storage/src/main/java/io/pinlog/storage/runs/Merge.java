@@ -1,0 +1,149 @@
+package io.pinlog.storage.runs;
+
+import io.pinlog.api.Slots;
+import io.pinlog.api.v1.SlotRange;
+import java.io.IOException;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Replaces adjacent runs with one, in steps. Chunks are copied without decoding their records, and
+ * those of a stream become adjacent.
+ */
+final class Merge {
+  private static final int STEP_BLOCK_COUNT = 1024;
+
+  /** The runs that a merge reads, to which it holds references, and its progress. */
+  private record Work(
+      List<RunFile> inputs,
+      List<RunFile> retained,
+      SlotRange slots,
+      Cursor entries,
+      EntryFilter filter,
+      RunWriter writer) {}
+
+  final RunStore store;
+
+  private final RunKind kind;
+  private @Nullable Work work;
+  private boolean ended;
+
+  Merge(RunStore store, RunKind kind) {
+    this.store = store;
+    this.kind = kind;
+  }
+
+  /** A merge must not take the space that the log and the flushes need. */
+  static boolean hasSpace(RunStore store, long outputBytes) {
+    return store.files.directory.getUsableBytes() > outputBytes + outputBytes / 4;
+  }
+
+  /** Returns the size of the entries that the step has read. */
+  synchronized long runStep() {
+    if (ended || !store.state.isUsable()) {
+      endMerge();
+      return 0;
+    }
+    long stepLimit = (long) STEP_BLOCK_COUNT * store.files.environment.options.blockBytes();
+    try {
+      Work current = work == null ? startWork() : work;
+      if (current == null || !hasSpace(store, stepLimit)) {
+        endMerge();
+        return stepLimit;
+      }
+      long stepBytes = current.writer().copyEntries(current.entries(), current.filter(), stepLimit);
+      if (stepBytes < stepLimit) {
+        installOutput(current);
+        endMerge();
+      }
+      return stepBytes;
+    } catch (IOException | RuntimeException e) {
+      store.reportFailure(e);
+      endMerge();
+      return 0;
+    }
+  }
+
+  synchronized boolean hasEnded() {
+    return ended;
+  }
+
+  /** Releases the inputs, and deletes the output unless it is complete. */
+  synchronized void endMerge() {
+    Work current = work;
+    ended = true;
+    work = null;
+    if (current != null) {
+      RunFile.releaseRuns(current.retained());
+      try {
+        current.writer().discardRun();
+      } catch (IOException e) {
+        store.reportFailure(e);
+      }
+    }
+  }
+
+  private @Nullable Work startWork() {
+    synchronized (store.files) {
+      Manifest manifest = store.files.getManifest();
+      List<RunFile> inputs = store.files.getMergePlan().selectInputs(kind);
+      if (inputs.isEmpty()) {
+        return null;
+      }
+      List<RunFile> runs = manifest.runs().getRuns(kind);
+      int start = runs.indexOf(inputs.getFirst());
+      List<RunFile> retained =
+          kind == RunKind.STATE ? runs.subList(0, start + inputs.size()) : inputs;
+      // The slots are those of the manifest, because a crash can undo a later split.
+      Cursor entries =
+          kind == RunKind.REQUESTS
+              ? RequestIds.mergeRuns(
+                  inputs, manifest.slots(), store.files.environment.options.getEntryBytes())
+              : MergingCursor.mergeCursors(inputs.stream().map(RunCursor::new).toList());
+      boolean narrowing =
+          kind != RunKind.REQUESTS
+              && inputs.stream()
+                  .anyMatch(run -> !Slots.containsRange(manifest.slots(), run.info.slots()));
+      EntryFilter filter =
+          new EntryFilter(
+              runs.subList(0, start), manifest.hashSeed(), narrowing ? manifest.slots() : null);
+      RunFile.retainRuns(retained);
+      work =
+          new Work(
+              inputs,
+              retained,
+              manifest.slots(),
+              entries,
+              filter,
+              new RunWriter(store.files, kind, manifest.hashSeed(), /* merged= */ true));
+      return work;
+    }
+  }
+
+  private void installOutput(Work current) throws IOException {
+    List<RunFile> inputs = current.inputs();
+    List<RunFile> outputs =
+        current
+            .writer()
+            .finishRun(
+                current.slots(),
+                inputs.stream().mapToLong(run -> run.info.minLogIndex()).min().orElseThrow(),
+                inputs.stream().mapToLong(run -> run.info.maxLogIndex()).max().orElseThrow());
+    try {
+      boolean installed;
+      synchronized (store.files) {
+        Manifest manifest = store.files.getManifest();
+        installed = store.state.isUsable() && manifest.runs().all.containsAll(inputs);
+        if (installed) {
+          store.saveRuns(
+              manifest.replaceRuns(manifest.runs().replaceRuns(inputs, outputs)),
+              /* flushedCount= */ 0);
+        }
+      }
+      store.files.environment.mergedBytes.addAndGet(RunFile.sumSizes(outputs));
+      store.files.deleteRuns(installed ? inputs : outputs);
+    } finally {
+      RunFile.releaseRuns(outputs);
+    }
+  }
+}

@@ -1,0 +1,132 @@
+package io.pinlog.storage.runs;
+
+import static java.util.Objects.requireNonNull;
+
+import io.pinlog.api.Slots;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * The merges that are due for a manifest. Adjacent runs are merged once the result would be a fixed
+ * multiple, the fan-in, of the largest of them. Records have a wide fan-in, because they are large
+ * and an append never reads them. The other kinds have a narrow one, because it does.
+ */
+final class MergePlan {
+  private static final int INDEX_FAN_IN = 4;
+
+  /** Smaller runs count as this many blocks, so that their differences in size do not matter. */
+  private static final int MIN_RUN_BLOCK_COUNT = 32;
+
+  /** Bounds the temporary space and the duration of a merge of records. */
+  private static final long MAX_RECORD_RUN_BYTES = 4L << 30;
+
+  /** Bounds the read buffers of a merge. */
+  private static final int MAX_INPUT_COUNT = 96;
+
+  /** Writes slow down once this many runs more than three times the fan-in wait for a merge. */
+  private static final int THROTTLE_RUN_COUNT = 16;
+
+  /** 0 or less while merges keep up; it rises by 1 with every 4 runs that they fall behind. */
+  final double writePressure;
+
+  private final StoreOptions options;
+  private final Map<RunKind, List<RunFile>> dueRuns = new EnumMap<>(RunKind.class);
+
+  MergePlan(Manifest manifest, StoreOptions options) {
+    this.options = options;
+    int excessCount = 0;
+    for (RunKind kind : RunKind.ALL) {
+      List<RunFile> runs = manifest.runs().getRuns(kind);
+      List<RunFile> due = findDueRuns(kind, runs);
+      if (due.isEmpty()) {
+        // After a split, each run is rewritten without the other half's keys.
+        due =
+            runs.stream()
+                .filter(run -> !Slots.containsRange(manifest.slots(), run.info.slots()))
+                .limit(1)
+                .toList();
+      }
+      dueRuns.put(kind, due);
+      excessCount = Math.max(excessCount, due.size() - 3 * getFanIn(kind) - THROTTLE_RUN_COUNT);
+    }
+    writePressure = excessCount / 4.0;
+  }
+
+  long getBacklogBytes() {
+    return dueRuns.values().stream().mapToLong(RunFile::sumSizes).sum();
+  }
+
+  /** Returns the count of due runs in multiples of the fan-in, which is 0 if no merge is due. */
+  double getUrgency(RunKind kind) {
+    return (double) requireNonNull(dueRuns.get(kind)).size() / getFanIn(kind);
+  }
+
+  /** Returns the oldest due runs that fit in one merge. */
+  List<RunFile> selectInputs(RunKind kind) {
+    List<RunFile> due = requireNonNull(dueRuns.get(kind));
+    int count = 0;
+    for (long sizeBytes = 0;
+        count < Math.min(due.size(), MAX_INPUT_COUNT) && sizeBytes < getMaxRunBytes(kind);
+        count++) {
+      sizeBytes += due.get(count).info.sizeBytes();
+    }
+    return due.subList(0, count);
+  }
+
+  /** Returns the due range of runs with the smallest members, which is the cheapest per run. */
+  private List<RunFile> findDueRuns(RunKind kind, List<RunFile> runs) {
+    long minBytes = (long) MIN_RUN_BLOCK_COUNT * options.blockBytes();
+    long[] sizes =
+        runs.stream().mapToLong(run -> Math.max(minBytes, run.info.sizeBytes())).toArray();
+    List<RunFile> due = List.of();
+    long sizeLimit = getMaxRunBytes(kind) / INDEX_FAN_IN;
+    for (int index = 0; index < sizes.length; index++) {
+      if (sizes[index] < sizeLimit) {
+        Window window = Window.extendAround(sizes, index, sizes[index]);
+        // Many runs of very different sizes are worth a merge with less growth.
+        int growth =
+            window.end - window.start >= 2 * getFanIn(kind)
+                ? Math.min(INDEX_FAN_IN, getFanIn(kind))
+                : getFanIn(kind);
+        if (window.sizeBytes >= Math.min(growth * sizes[index], getMaxRunBytes(kind))) {
+          // A slightly larger neighbor would otherwise stay behind until the next tier's merge.
+          window =
+              Window.extendAround(
+                  sizes,
+                  index,
+                  Math.max(
+                      sizes[index],
+                      Math.min(window.sizeBytes / 2, getMaxRunBytes(kind) / INDEX_FAN_IN)));
+          due = runs.subList(window.start, window.end);
+          sizeLimit = sizes[index];
+        }
+      }
+    }
+    return due;
+  }
+
+  private int getFanIn(RunKind kind) {
+    return kind == RunKind.RECORDS ? options.recordFanIn() : INDEX_FAN_IN;
+  }
+
+  private static long getMaxRunBytes(RunKind kind) {
+    return kind == RunKind.RECORDS ? MAX_RECORD_RUN_BYTES : Long.MAX_VALUE;
+  }
+
+  private record Window(int start, int end, long sizeBytes) {
+    /** Returns the widest range around {@code index} without a run above {@code maxBytes}. */
+    static Window extendAround(long[] sizes, int index, long maxBytes) {
+      int start = index;
+      while (start > 0 && sizes[start - 1] <= maxBytes) {
+        start--;
+      }
+      int end = start;
+      long sizeBytes = 0;
+      while (end < sizes.length && sizes[end] <= maxBytes) {
+        sizeBytes += sizes[end++];
+      }
+      return new Window(start, end, sizeBytes);
+    }
+  }
+}

@@ -1,0 +1,88 @@
+package io.pinlog.storage.runs;
+
+import com.google.protobuf.ByteString;
+import io.pinlog.core.replica.CorruptDataException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Predicate;
+
+/**
+ * Reads one stream from a position. It searches from the newest source backwards until one holds
+ * that position, so a read of the tail never touches the older runs.
+ */
+final class RecordScan {
+  private final byte[] streamKey;
+  private final long streamHash;
+  private final long fromPosition;
+
+  /** The sources with records to read, from newest to oldest, each at its first such chunk. */
+  private final List<Cursor> sources = new ArrayList<>();
+
+  RecordScan(byte[] streamKey, long streamHash, long fromPosition) {
+    this.streamKey = streamKey;
+    this.streamHash = streamHash;
+    this.fromPosition = Math.max(0, fromPosition);
+  }
+
+  boolean scanRecords(
+      List<Memtable.Snapshot> memtables, RunFile[] runs, Predicate<ByteString> visitor) {
+    findSources(memtables, runs);
+    long nextPosition = fromPosition;
+    for (Cursor chunks : sources.reversed()) {
+      do {
+        ChunkReader records = new ChunkReader(chunks);
+        while (records.advanceRecord()) {
+          if (records.position >= fromPosition) {
+            checkPosition(nextPosition++, records.position);
+            if (!visitor.test(records.wrapRecord())) {
+              return false;
+            }
+          }
+        }
+      } while (advanceChunk(chunks));
+    }
+    return true;
+  }
+
+  private void findSources(List<Memtable.Snapshot> memtables, RunFile[] runs) {
+    RecordRange range = new RecordRange(streamKey, fromPosition);
+    for (Memtable.Snapshot content : memtables.reversed()) {
+      int key = content.memtable().keys.findKey(streamKey, streamHash);
+      if (key != MemtableKeys.NONE
+          && addSource(
+              new MemtableChunkCursor(content, new int[] {key}, range, /* reusing= */ false))) {
+        return;
+      }
+    }
+    byte[] startKey = range.createChunkKey();
+    byte[] lastKey = RunKeys.createChunkKey(streamKey, Long.MAX_VALUE);
+    for (int index = runs.length - 1; index >= 0; index--) {
+      if (runs[index].mayContain(startKey, streamHash)
+          && addSource(new RunCursor(runs[index], startKey, lastKey))) {
+        return;
+      }
+    }
+  }
+
+  /** Returns whether {@code chunks} holds the first position. */
+  private boolean addSource(Cursor chunks) {
+    if (!advanceChunk(chunks)) {
+      return false;
+    }
+    sources.add(chunks);
+    ChunkReader records = new ChunkReader(chunks);
+    return records.advanceRecord() && records.position <= fromPosition;
+  }
+
+  private boolean advanceChunk(Cursor chunks) {
+    return chunks.advanceEntry() && ChunkReader.hasStreamKey(chunks, streamKey);
+  }
+
+  private void checkPosition(long expected, long found) {
+    if (found != expected) {
+      throw new CorruptDataException(
+          "Stream %s: expected a record at position %d, found position %d"
+              .formatted(RunKeys.decodeStreamId(streamKey), expected, found));
+    }
+  }
+}

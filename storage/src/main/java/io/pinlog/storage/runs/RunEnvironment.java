@@ -1,0 +1,217 @@
+package io.pinlog.storage.runs;
+
+import io.pinlog.core.history.HistoryStore;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Comparator;
+import java.util.Deque;
+import java.util.List;
+import java.util.LongSummaryStatistics;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
+
+/**
+ * The memory and the background work that a node's stores share. When the memtables together reach
+ * half of their budget, the largest is flushed, which staggers the flushes. Thread-safe.
+ */
+public final class RunEnvironment {
+  static final int MAX_FLUSH_TASK_COUNT = 2;
+
+  private static final long MAX_FLUSH_BYTES = 64 << 20;
+
+  /** The delay per written byte just below the memory budget, which allows a store 20 MB/s. */
+  private static final double MAX_DELAY_NANOS_PER_BYTE = 50;
+
+  private static final long MAX_DELAY_NANOS = Duration.ofMillis(50).toNanos();
+
+  final StoreOptions options;
+  final BlockCache blockCache;
+  final AtomicLong flushedBytes = new AtomicLong();
+  final AtomicLong mergedBytes = new AtomicLong();
+  final List<RunStore> stores = new CopyOnWriteArrayList<>();
+
+  private final BackgroundExecutor executor;
+  private final RandomGenerator random;
+  private final Consumer<Throwable> fatalErrorHandler;
+  private final PagePool pagePool;
+  private final List<MergeQueue> mergeQueues;
+  private final AtomicLong activeBytes = new AtomicLong();
+  private final AtomicLong frozenBytes = new AtomicLong();
+  private final AtomicLong throttledNanos = new AtomicLong();
+
+  /** The store of each frozen memtable whose flush has not started. */
+  private final Deque<RunStore> flushQueue = new ArrayDeque<>();
+
+  private int flushTaskCount;
+
+  /**
+   * Creates an environment without stores.
+   *
+   * @param fatalErrorHandler must stop the node; it gets background failures other than corruption
+   */
+  public RunEnvironment(
+      StoreOptions options,
+      BackgroundExecutor executor,
+      RandomGenerator random,
+      Consumer<Throwable> fatalErrorHandler) {
+    this.options = options;
+    this.executor = executor;
+    this.random = random;
+    this.fatalErrorHandler = fatalErrorHandler;
+    blockCache = new BlockCache(options.indexCacheBytes());
+    pagePool =
+        new PagePool(
+            Math.clamp(Long.highestOneBit(options.memtableBytes() / 1024), 1 << 10, 128 << 10));
+    mergeQueues = RunKind.ALL.stream().map(kind -> new MergeQueue(this, kind)).toList();
+  }
+
+  /**
+   * Opens or creates a store. One that is too damaged to open is quarantined and replaced by an
+   * empty one, which its replica then fills from a peer. Closing an empty store deletes {@code
+   * directory}.
+   */
+  public HistoryStore openStore(RunDirectory directory) {
+    try {
+      RunStore store = new RunStore(new StoreFiles(this, directory));
+      stores.add(store);
+      startMerges();
+      return store;
+    } catch (IOException e) {
+      throw createOpenFailure(directory, e);
+    }
+  }
+
+  public HistoryStore openStore(Path directory) {
+    try {
+      return openStore(new DiskRunDirectory(directory));
+    } catch (IOException e) {
+      throw createOpenFailure(directory, e);
+    }
+  }
+
+  public StoreStatistics getStatistics() {
+    List<RunSet> runSets = stores.stream().map(store -> store.files.getManifest().runs()).toList();
+    LongSummaryStatistics sizes =
+        runSets.stream().mapToLong(runs -> RunFile.sumSizes(runs.all)).summaryStatistics();
+    return new StoreStatistics(
+        sizes.getSum(),
+        Math.max(0, sizes.getMax()),
+        runSets.stream().mapToLong(runs -> runs.all.size()).sum(),
+        activeBytes.get() + frozenBytes.get(),
+        stores.stream().mapToLong(store -> store.files.getMergePlan().getBacklogBytes()).sum(),
+        flushedBytes.get(),
+        mergedBytes.get(),
+        throttledNanos.get());
+  }
+
+  synchronized long drawRandomLong() {
+    return random.nextLong();
+  }
+
+  Memtable createMemtable() {
+    return new Memtable(pagePool, options.getEntryBytes());
+  }
+
+  long getHeadCacheShare() {
+    return options.headCacheBytes() / Math.max(1, stores.size());
+  }
+
+  /** Returns the size at which a memtable is flushed even if the others are small. */
+  long getMaxMemtableBytes() {
+    return Math.min(MAX_FLUSH_BYTES, options.memtableBytes() / 4);
+  }
+
+  void addMemtableBytes(long activeDelta, long frozenDelta) {
+    activeBytes.addAndGet(activeDelta);
+    if (frozenDelta != 0) {
+      frozenBytes.addAndGet(frozenDelta);
+    }
+  }
+
+  /**
+   * Applies backpressure after a commit. Writers slow down gradually from three quarters of the
+   * memory budget, or while their merges are far behind. At the budget, they wait for a flush.
+   */
+  void regulateWrites(RunStore writer, long writtenBytes) {
+    long budget = options.memtableBytes();
+    if (activeBytes.get() > budget / 2) {
+      stores.stream()
+          .max(Comparator.comparingLong(store -> store.state.getActiveBytes()))
+          .ifPresent(store -> store.state.requestFreeze());
+    }
+    double usage = (double) (activeBytes.get() + frozenBytes.get()) / budget;
+    double pressure = Math.max(4 * usage - 3, writer.files.getMergePlan().writePressure);
+    if (pressure <= 0 || writtenBytes == 0) {
+      return;
+    }
+    long startNanos = System.nanoTime();
+    if (usage < 1) {
+      executor.delayCaller(
+          Math.min(MAX_DELAY_NANOS, (long) (pressure * MAX_DELAY_NANOS_PER_BYTE * writtenBytes)));
+    } else {
+      if (frozenBytes.get() == 0) {
+        writer.state.requestFreeze();
+      }
+      stores.stream()
+          .max(Comparator.comparingLong(store -> store.state.getFrozenBytes()))
+          .ifPresent(store -> store.flusher.flushOldest());
+    }
+    throttledNanos.addAndGet(System.nanoTime() - startNanos);
+  }
+
+  synchronized void enqueueFlush(RunStore store) {
+    flushQueue.add(store);
+    if (flushTaskCount < MAX_FLUSH_TASK_COUNT) {
+      flushTaskCount++;
+      scheduleTask(0, this::runNextFlush);
+    }
+  }
+
+  void startMerges() {
+    mergeQueues.forEach(MergeQueue::startIfIdle);
+  }
+
+  void scheduleTask(long delayNanos, Runnable task) {
+    executor.scheduleTask(
+        delayNanos,
+        () -> {
+          try {
+            task.run();
+          } catch (RuntimeException | Error e) {
+            reportFatalError(e);
+          }
+        });
+  }
+
+  void reportFatalError(Throwable error) {
+    fatalErrorHandler.accept(error);
+  }
+
+  /** Returns once no merge of {@code store} that had started uses its directory. */
+  void cancelMerges(RunStore store) {
+    mergeQueues.forEach(queue -> queue.cancelMerge(store));
+  }
+
+  private void runNextFlush() {
+    RunStore store;
+    synchronized (this) {
+      store = flushQueue.poll();
+      if (store == null) {
+        flushTaskCount--;
+        return;
+      }
+    }
+    store.flusher.flushOldest();
+    scheduleTask(0, this::runNextFlush);
+  }
+
+  private static UncheckedIOException createOpenFailure(Object directory, IOException cause) {
+    return new UncheckedIOException(
+        "Cannot open the store %s: %s".formatted(directory, cause.getMessage()), cause);
+  }
+}

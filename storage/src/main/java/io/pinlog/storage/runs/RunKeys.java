@@ -1,0 +1,67 @@
+package io.pinlog.storage.runs;
+
+import com.google.protobuf.ByteString;
+import io.pinlog.api.Slots;
+import io.pinlog.api.v1.SlotRange;
+import io.pinlog.core.history.Keys;
+import io.pinlog.core.history.Table;
+import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
+import net.jpountz.xxhash.XXHash64;
+import net.jpountz.xxhash.XXHashFactory;
+
+/**
+ * The keys of runs and their hashes. A state key is a table ID and the table's key. A chunk key is
+ * the state key of a stream and the position of the chunk's last record.
+ */
+final class RunKeys {
+  static final int STREAM_TABLE = 1;
+  static final int TABLE_COUNT = 64;
+  static final int MAX_KEY_BYTES = 32_000;
+
+  /** A table ID, a slot, a terminator and a position. */
+  static final int MIN_CHUNK_KEY_BYTES = 1 + Short.BYTES + 1 + Long.BYTES;
+
+  private static final XXHash64 HASH = XXHashFactory.safeInstance().hash64();
+
+  private RunKeys() {}
+
+  static byte[] createKey(int tableId, ByteString key) {
+    byte[] bytes = new byte[1 + key.size()];
+    bytes[0] = (byte) tableId;
+    key.copyTo(bytes, 1);
+    return bytes;
+  }
+
+  /** Returns a key below those of the streams in {@code slot}, and above all earlier streams. */
+  static byte[] createSlotKey(int slot) {
+    return createKey(STREAM_TABLE, Keys.encodeSlot(slot));
+  }
+
+  static byte[] createChunkKey(byte[] streamKey, long position) {
+    byte[] bytes = Arrays.copyOf(streamKey, streamKey.length + Long.BYTES);
+    Bytes.putLong(bytes, streamKey.length, position);
+    return bytes;
+  }
+
+  static String decodeStreamId(byte[] streamKey) {
+    int start = 1 + Short.BYTES;
+    return new String(streamKey, start, streamKey.length - start - 1, StandardCharsets.UTF_8);
+  }
+
+  static long hashKey(byte[] bytes, int offset, int length, long seed) {
+    return HASH.hash(bytes, offset, length, seed);
+  }
+
+  /** Never returns 0, which stands for the absence of a request ID. */
+  static long hashRequestId(ByteString requestId, long streamHash) {
+    long hash = HASH.hash(requestId.toByteArray(), 0, requestId.size(), streamHash);
+    return hash == 0 ? 1 : hash;
+  }
+
+  /** Returns whether a state that covers {@code slots} includes a state key or a chunk key. */
+  static boolean containsKey(SlotRange slots, Cursor entry) {
+    int slot = Table.getSlot(entry.keyBytes[entry.keyOffset], entry.wrapTableKey());
+    return slot == Table.NO_SLOT || Slots.containsSlot(slots, slot);
+  }
+}

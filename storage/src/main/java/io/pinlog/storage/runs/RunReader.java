@@ -1,0 +1,285 @@
+package io.pinlog.storage.runs;
+
+import static com.google.common.base.Preconditions.checkState;
+import static io.pinlog.storage.runs.MemtableKeys.NONE;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
+import io.pinlog.api.Slots;
+import io.pinlog.api.v1.SlotRange;
+import io.pinlog.api.v1.StreamRecord;
+import io.pinlog.core.history.HistoryReader;
+import io.pinlog.core.history.KeyValueReader;
+import io.pinlog.core.history.QueueCache;
+import io.pinlog.core.history.StoredMessages;
+import io.pinlog.core.history.StreamKey;
+import io.pinlog.core.history.Table;
+import io.pinlog.core.replica.CorruptDataException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.BiPredicate;
+import java.util.function.LongPredicate;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/** Reads the memtables and the runs of a commit, to whose layout it holds a reference. */
+abstract class RunReader implements HistoryReader {
+  final RunStore store;
+  final Commit commit;
+  final Layout layout;
+
+  /** The state tables of {@link #getSlots}, without the queue cache. */
+  final KeyValueReader tables =
+      new KeyValueReader() {
+        @Override
+        public byte @Nullable [] getValue(byte[] key) {
+          return findValue(key, hashKey(key));
+        }
+
+        @Override
+        public boolean scanRange(
+            byte[] startKey, byte[] endKey, BiPredicate<byte[], byte[]> visitor) {
+          return scanEntries(
+              startKey, endKey, entry -> visitor.test(entry.copyKey(), entry.copyValue()));
+        }
+      };
+
+  /** The state key and the hash of the stream that was selected last. */
+  byte[] streamKey = Bytes.EMPTY;
+
+  long streamHash;
+
+  private @Nullable StreamKey selectedStream;
+  private @Nullable ByteString hashedRequestId;
+  private long requestHash;
+  private boolean open = true;
+
+  RunReader(RunStore store, Commit commit) {
+    this.store = store;
+    this.commit = commit;
+    layout = commit.layout();
+  }
+
+  /** Returns the address limit of the values that this reader sees in the active memtable. */
+  abstract int getValueLimit();
+
+  abstract int getRowLimit();
+
+  abstract Memtable.Snapshot getActiveSnapshot();
+
+  /** Returns a cache that agrees with what this reader sees. */
+  abstract QueueCache getQueueCache();
+
+  @Override
+  public SlotRange getSlots() {
+    return commit.slots();
+  }
+
+  @Override
+  public final @Nullable ByteString getValue(Table table, ByteString key) {
+    return wrapNullable(tables.getValue(RunKeys.createKey(table.id(), key)));
+  }
+
+  @Override
+  public final boolean scanRange(
+      Table table,
+      ByteString startKey,
+      @Nullable ByteString endKey,
+      BiPredicate<ByteString, ByteString> visitor) {
+    return scanTable(table.id(), startKey, endKey, visitor);
+  }
+
+  @Override
+  public @Nullable ByteString getStreamState(StreamKey stream) {
+    selectStream(stream);
+    return wrapNullable(findValue(streamKey, streamHash));
+  }
+
+  @Override
+  public final boolean scanStreamStates(
+      ByteString startKey,
+      @Nullable ByteString endKey,
+      BiPredicate<ByteString, ByteString> visitor) {
+    return scanTable(RunKeys.STREAM_TABLE, startKey, endKey, visitor);
+  }
+
+  @Override
+  public final boolean scanRecordBytes(
+      StreamKey stream, long fromPosition, Predicate<ByteString> visitor) {
+    selectStream(stream);
+    return new RecordScan(streamKey, streamHash, fromPosition)
+        .scanRecords(getSnapshots(), layout.runs.records, visitor);
+  }
+
+  @Override
+  public final ByteString getRecordBytes(StreamKey stream, long position) {
+    ByteString record = findRecordBytes(stream, position);
+    if (record == null) {
+      throw new CorruptDataException(
+          "Stream %s: expected a record at position %d, found none".formatted(stream, position));
+    }
+    return record;
+  }
+
+  @Override
+  public final long findPosition(StreamKey stream, ByteString requestId) {
+    selectStream(stream);
+    long hash = hashRequestId(requestId);
+    if (hash == 0) {
+      return -1;
+    }
+    LongPredicate verifier = candidate -> hasRequestId(stream, candidate, requestId);
+    long position = -1;
+    for (RunFile run : layout.runs.requests) {
+      if (run.mayContainRequest(hash)) {
+        position = Math.max(position, RequestIds.findPosition(run, hash, verifier));
+      }
+    }
+    for (int index = 0; index < layout.frozen.size(); index++) {
+      Memtable.Snapshot content = layout.frozen.get(index).content();
+      position =
+          Math.max(
+              position, content.memtable().records.findRequest(hash, content.rowLimit(), verifier));
+    }
+    return Math.max(position, layout.active.records.findRequest(hash, getRowLimit(), verifier));
+  }
+
+  /** Visits the state entries in a key range that are neither deleted nor in other slots. */
+  final boolean scanEntries(byte[] startKey, byte[] endKey, Predicate<Cursor> visitor) {
+    checkOpen();
+    List<Cursor> cursors = new ArrayList<>();
+    for (RunFile run : layout.runs.state) {
+      cursors.add(new RunCursor(run, startKey, endKey));
+    }
+    for (Memtable.Snapshot content : getSnapshots()) {
+      content.memtable().values.openCursors(startKey, endKey, content.valueLimit(), cursors);
+    }
+    Cursor entries = MergingCursor.mergeCursors(cursors);
+    SlotRange slots = getSlots();
+    boolean allSlots = Slots.countSlots(slots) == Slots.COUNT;
+    while (entries.advanceEntry() && entries.compareKey(endKey) < 0) {
+      if (!entries.deleted
+          && (allSlots || RunKeys.containsKey(slots, entries))
+          && !visitor.test(entries)) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  /** Returns the visible part of each memtable, from oldest to newest. */
+  final List<Memtable.Snapshot> getSnapshots() {
+    List<Memtable.Snapshot> snapshots = new ArrayList<>(layout.frozen.size() + 1);
+    layout.frozen.forEach(frozen -> snapshots.add(frozen.content()));
+    snapshots.add(getActiveSnapshot());
+    return snapshots;
+  }
+
+  /** A command makes several calls with one instance, which is encoded and hashed once. */
+  @SuppressWarnings("ReferenceEquality")
+  final void selectStream(StreamKey stream) {
+    checkOpen();
+    if (stream != selectedStream) {
+      selectedStream = stream;
+      hashedRequestId = null;
+      streamKey = RunKeys.createKey(RunKeys.STREAM_TABLE, stream.toBytes());
+      streamHash = hashKey(streamKey);
+    }
+  }
+
+  /** Hashes a request ID of the selected stream, once per instance. Returns 0 if it is empty. */
+  @SuppressWarnings("ReferenceEquality")
+  final long hashRequestId(ByteString requestId) {
+    if (requestId != hashedRequestId) {
+      hashedRequestId = requestId;
+      requestHash = requestId.isEmpty() ? 0 : RunKeys.hashRequestId(requestId, streamHash);
+    }
+    return requestHash;
+  }
+
+  final long hashKey(byte[] key) {
+    return RunKeys.hashKey(key, 0, key.length, layout.hashSeed);
+  }
+
+  final boolean isOpen() {
+    return open;
+  }
+
+  final void checkOpen() {
+    checkState(open, "The view or transaction has ended");
+  }
+
+  final void releaseLayout() {
+    if (open) {
+      open = false;
+      hashedRequestId = null;
+      layout.references.release();
+    }
+  }
+
+  private byte @Nullable [] findValue(byte[] key, long hash) {
+    checkOpen();
+    Memtable memtable = layout.active;
+    int version = memtable.values.findVersion(memtable.keys.findKey(key, hash), getValueLimit());
+    for (int index = layout.frozen.size() - 1; version == NONE && index >= 0; index--) {
+      Memtable.Snapshot content = layout.frozen.get(index).content();
+      memtable = content.memtable();
+      version = memtable.values.findVersion(memtable.keys.findKey(key, hash), content.valueLimit());
+    }
+    return version == NONE ? findStoredValue(key, hash) : memtable.values.copyContent(version);
+  }
+
+  private byte @Nullable [] findStoredValue(byte[] key, long hash) {
+    RunFile[] runs = layout.runs.state;
+    for (int index = runs.length - 1; index >= 0; index--) {
+      if (runs[index].mayContain(key, hash)) {
+        Cursor entry = new RunCursor(runs[index], key, key);
+        if (entry.advanceEntry() && entry.compareKey(key) == 0) {
+          return entry.deleted ? null : entry.copyValue();
+        }
+      }
+    }
+    return null;
+  }
+
+  private boolean scanTable(
+      int tableId,
+      ByteString startKey,
+      @Nullable ByteString endKey,
+      BiPredicate<ByteString, ByteString> visitor) {
+    byte[] start = RunKeys.createKey(tableId, startKey);
+    byte[] end =
+        endKey == null
+            ? RunKeys.createKey(tableId + 1, ByteString.EMPTY)
+            : RunKeys.createKey(tableId, endKey);
+    return Arrays.compareUnsigned(start, end) >= 0
+        || getQueueCache()
+            .scanRange(
+                tables,
+                start,
+                end,
+                (key, value) ->
+                    visitor.test(
+                        UnsafeByteOperations.unsafeWrap(key, 1, key.length - 1),
+                        UnsafeByteOperations.unsafeWrap(value)));
+  }
+
+  private @Nullable ByteString findRecordBytes(StreamKey stream, long position) {
+    List<ByteString> found = new ArrayList<>(1);
+    scanRecordBytes(stream, position, record -> !found.add(record));
+    return found.isEmpty() ? null : found.getFirst();
+  }
+
+  private boolean hasRequestId(StreamKey stream, long position, ByteString requestId) {
+    ByteString record = findRecordBytes(stream, position);
+    return record != null
+        && StoredMessages.parseMessage(StreamRecord.parser(), record)
+            .getRequestIdBytes()
+            .equals(requestId);
+  }
+
+  private static @Nullable ByteString wrapNullable(byte @Nullable [] bytes) {
+    return bytes == null ? null : UnsafeByteOperations.unsafeWrap(bytes);
+  }
+}

@@ -1,0 +1,226 @@
+package io.pinlog.storage.runs;
+
+import com.google.protobuf.ByteString;
+import io.pinlog.api.v1.SlotRange;
+import io.pinlog.core.history.HistoryStore;
+import io.pinlog.core.history.HistoryTransaction;
+import io.pinlog.core.history.HistoryView;
+import io.pinlog.core.replica.CorruptDataException;
+import io.pinlog.core.replica.StateExport;
+import io.pinlog.core.replica.StateImport;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A history store that keeps recent writes in a {@link Memtable} and the rest in {@link RunFile}s.
+ * The monitors are taken in this order: {@link Flusher} or {@link Merge}, {@link StoreFiles},
+ * {@link StoreState}.
+ */
+final class RunStore implements HistoryStore {
+  private static final Logger LOGGER = LoggerFactory.getLogger(RunStore.class);
+
+  final StoreFiles files;
+  final StoreState state;
+  final Flusher flusher = new Flusher(this);
+
+  private final HeadCache headCache;
+  private @Nullable RunTransaction transaction;
+  private @Nullable RunImport lastImport;
+  private boolean closed;
+
+  RunStore(StoreFiles files) throws IOException {
+    this.files = files;
+    RunEnvironment environment = files.environment;
+    Manifest manifest = files.recoverManifest();
+    state =
+        new StoreState(
+            environment,
+            Commit.createForManifest(manifest, environment),
+            () -> environment.enqueueFlush(this));
+    RunFile.releaseRuns(manifest.runs().all);
+    headCache = new HeadCache(environment::getHeadCacheShare);
+  }
+
+  @Override
+  public HistoryTransaction beginTransaction() {
+    abortTransaction();
+    transaction = new RunTransaction(this, state.beginTransaction(), headCache);
+    return transaction;
+  }
+
+  @Override
+  public HistoryView openView() {
+    return new RunView(this, state.retainCommit());
+  }
+
+  @Override
+  public long getAppliedIndex() {
+    return state.getCommit().appliedIndex();
+  }
+
+  @Override
+  public ByteString getDescriptor() {
+    return state.getCommit().descriptor();
+  }
+
+  @Override
+  public long getDurableIndex() {
+    return files.getManifest().appliedIndex();
+  }
+
+  @Override
+  public void requestFlush() {
+    state.checkUsable();
+    state.requestFreeze();
+  }
+
+  @Override
+  public StateExport exportState() {
+    abortTransaction();
+    state.freezeMemtable();
+    state.checkUsable();
+    return new RunExport(this, state.retainCommit());
+  }
+
+  @Override
+  public StateImport importState(long appliedIndex, ByteString descriptor) {
+    state.checkReplaceable();
+    lastImport = new RunImport(this, appliedIndex, descriptor);
+    return lastImport;
+  }
+
+  @Override
+  public void copyState(
+      HistoryStore source, SlotRange slots, long appliedIndex, ByteString descriptor) {
+    RunStore parent = (RunStore) source;
+    parent.flushState();
+    parent.state.checkUsable();
+    List<RunFile> linked = new ArrayList<>();
+    try {
+      synchronized (parent.files) {
+        for (RunFile run : parent.files.getManifest().runs().all) {
+          linked.add(files.linkRun(parent.files, run));
+        }
+      }
+      replaceState(
+          new Manifest(
+              appliedIndex,
+              descriptor,
+              parent.files.getManifest().hashSeed(),
+              slots,
+              new RunSet(linked)));
+    } catch (IOException e) {
+      throw files.createFailure(e);
+    } finally {
+      RunFile.releaseRuns(linked);
+    }
+  }
+
+  @Override
+  public void rejectState() {
+    state.checkReplaceable();
+    try {
+      files.markRejected();
+    } catch (IOException e) {
+      throw files.createFailure(e);
+    }
+  }
+
+  /** Flushes first, so that the next start replays nothing. */
+  @Override
+  public void close() {
+    if (closed) {
+      return;
+    }
+    closed = true;
+    flushState();
+    synchronized (flusher) {
+      state.setFailure(StoreState.createClosedException());
+    }
+    files.environment.stores.remove(this);
+    files.environment.cancelMerges(this);
+    boolean empty = getAppliedIndex() == 0;
+    state.releaseState();
+    if (lastImport != null) {
+      lastImport.abortImport();
+    }
+    try {
+      if (empty) {
+        files.deleteIfEmpty();
+      }
+    } catch (IOException e) {
+      throw files.createFailure(e);
+    }
+  }
+
+  /** Makes {@code manifest}, whose runs are all new, the state. */
+  void replaceState(Manifest manifest) {
+    abortTransaction();
+    synchronized (flusher) {
+      // This stops the merges, so that none reports damage in a replaced run afterwards.
+      state.setFailure(new CorruptDataException("The state is being replaced"));
+      files.environment.cancelMerges(this);
+      synchronized (files) {
+        state.checkReplaceable();
+        try {
+          files.replaceManifest(manifest);
+        } catch (IOException | UncheckedIOException e) {
+          throw recordFailure(e);
+        }
+        state.replaceState(manifest);
+      }
+    }
+    headCache.clearEntries();
+    files.environment.startMerges();
+  }
+
+  /**
+   * Makes the result of a flush or a merge durable and visible. The caller holds the monitor of the
+   * files, and has found the state usable under it.
+   */
+  void saveRuns(Manifest manifest, int flushedCount) {
+    try {
+      files.saveManifest(manifest);
+    } catch (IOException | UncheckedIOException e) {
+      // Either manifest may be the durable one, so no other change may follow.
+      throw recordFailure(e);
+    }
+    state.installRuns(manifest.runs(), flushedCount);
+    files.environment.startMerges();
+  }
+
+  /** Handles a failed flush or merge. The next write throws corruption to the replica. */
+  void reportFailure(Exception cause) {
+    RuntimeException failure = recordFailure(cause);
+    if (failure instanceof CorruptDataException) {
+      LOGGER.error("The store {} is corrupt", files.directory, failure);
+    } else {
+      files.environment.reportFatalError(failure);
+    }
+  }
+
+  private RuntimeException recordFailure(Exception cause) {
+    RuntimeException failure =
+        cause instanceof IOException error ? files.createFailure(error) : (RuntimeException) cause;
+    state.setFailure(failure);
+    return failure;
+  }
+
+  private void flushState() {
+    abortTransaction();
+    state.freezeMemtable();
+    flusher.flushAll();
+  }
+
+  private void abortTransaction() {
+    if (transaction != null) {
+      transaction.abortIfOpen();
+      transaction = null;
+    }
+  }
+}

@@ -1,0 +1,98 @@
+package io.pinlog.storage.runs;
+
+import com.google.protobuf.ByteString;
+import io.pinlog.api.v1.SubscriptionCursor;
+import io.pinlog.core.history.HistoryView;
+import io.pinlog.core.history.QueueCache;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.BiPredicate;
+import java.util.function.LongConsumer;
+import java.util.function.Predicate;
+
+/** The state at one commit. */
+final class RunView extends RunReader implements HistoryView {
+  private static final int READ_BYTES = 256 << 10;
+
+  RunView(RunStore store, Commit commit) {
+    super(store, commit);
+  }
+
+  @Override
+  public long getAppliedIndex() {
+    return commit.appliedIndex();
+  }
+
+  @Override
+  public SubscriptionCursor scanChangeBytes(
+      SubscriptionCursor cursor,
+      long lastLogIndex,
+      Predicate<String> streamFilter,
+      BiPredicate<String, ByteString> visitor) {
+    return new ChangeScan(this, cursor, lastLogIndex, streamFilter, visitor).scanWindows();
+  }
+
+  @Override
+  public void verifyFiles(LongConsumer throttle) {
+    checkOpen();
+    try {
+      store.state.checkReplaceable();
+      store.files.verifyManifest();
+      for (RunFile run : layout.runs.all) {
+        run.verifyHeader();
+        for (long offset = 0; offset < run.info.sizeBytes(); ) {
+          int length = run.readVerifiedFrames(offset, READ_BYTES).remaining();
+          offset += length;
+          throttle.accept(length);
+        }
+      }
+    } catch (IOException e) {
+      throw store.files.createFailure(e);
+    }
+  }
+
+  @Override
+  public ByteString computeHash(LongConsumer throttle) {
+    return new StateHasher(throttle).computeHash(this);
+  }
+
+  @Override
+  public void close() {
+    releaseLayout();
+  }
+
+  /** Opens the chunks with a record in {@code range}. They may hold other records too. */
+  Cursor openChunks(RecordRange range, byte[] endKey) {
+    checkOpen();
+    List<Cursor> cursors = new ArrayList<>();
+    for (RunFile run : layout.runs.records) {
+      if (range.overlapsIndexes(run.info.minLogIndex(), run.info.maxLogIndex())) {
+        cursors.add(new RunCursor(run, range.createChunkKey(), endKey));
+      }
+    }
+    getSnapshots()
+        .forEach(content -> content.openChunkCursors(range, /* reusing= */ false, cursors));
+    return MergingCursor.mergeCursors(cursors);
+  }
+
+  @Override
+  int getValueLimit() {
+    return commit.active().valueLimit();
+  }
+
+  @Override
+  int getRowLimit() {
+    return commit.active().rowLimit();
+  }
+
+  @Override
+  Memtable.Snapshot getActiveSnapshot() {
+    return commit.active();
+  }
+
+  @Override
+  QueueCache getQueueCache() {
+    return commit.queueCache();
+  }
+}

@@ -1,0 +1,237 @@
+package io.pinlog.storage.runs;
+
+import com.google.protobuf.ByteString;
+import io.pinlog.api.Slots;
+import io.pinlog.core.replica.CorruptDataException;
+import io.pinlog.storage.wal.ChecksummedFile;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.NoSuchFileException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The files of one store. A manifest exists before any run does, and a run is deleted only if an
+ * intact manifest omits it. Thread-safe; the monitor serializes changes of the manifest.
+ */
+final class StoreFiles {
+  static final String MANIFEST_NAME = "manifest";
+
+  private static final Logger LOGGER = LoggerFactory.getLogger(StoreFiles.class);
+  private static final String REJECTED_NAME = "rejected";
+  private static final Pattern RUN_NAME = Pattern.compile("([0-9]{1,18})\\.[a-z]+\\.run");
+
+  final RunEnvironment environment;
+  final RunDirectory directory;
+
+  private final ChecksummedFile manifestFile;
+  private final AtomicLong lastFileNumber = new AtomicLong();
+  private volatile Manifest manifest;
+  private volatile MergePlan mergePlan;
+
+  StoreFiles(RunEnvironment environment, RunDirectory directory) {
+    this.environment = environment;
+    this.directory = directory;
+    manifestFile = new ChecksummedFile(directory, MANIFEST_NAME, Manifest.FORMAT_VERSION);
+    manifest =
+        new Manifest(0, ByteString.EMPTY, environment.drawRandomLong(), Slots.ALL, RunSet.EMPTY);
+    mergePlan = new MergePlan(manifest, environment.options);
+  }
+
+  /** Returns the durable state. The caller gets the first reference to each of its runs. */
+  Manifest recoverManifest() throws IOException {
+    // A killed process may have renamed the manifest without making that durable.
+    directory.syncDirectory();
+    List<String> names = directory.listFiles();
+    List<String> runNames = new ArrayList<>();
+    for (String name : names) {
+      Matcher matcher = RUN_NAME.matcher(name);
+      if (matcher.matches()) {
+        runNames.add(name);
+        lastFileNumber.accumulateAndGet(Long.parseLong(matcher.group(1)), Math::max);
+      }
+    }
+    try {
+      if (names.contains(REJECTED_NAME)) {
+        throw new CorruptDataException("The state differed from the majority of its replicas");
+      }
+      if (names.contains(MANIFEST_NAME) || !runNames.isEmpty()) {
+        setManifest(loadManifest(runNames));
+        runNames.removeAll(getNames(manifest.runs().all));
+        deleteFiles(runNames);
+        return manifest;
+      }
+    } catch (CorruptDataException e) {
+      LOGGER.error(
+          "Renamed the files of the corrupt store {} to {}*",
+          directory,
+          quarantineFiles(runNames),
+          e);
+    }
+    saveManifest(manifest);
+    return manifest;
+  }
+
+  Manifest getManifest() {
+    return manifest;
+  }
+
+  MergePlan getMergePlan() {
+    return mergePlan;
+  }
+
+  /** Makes {@code next} durable. The content of its runs must already be. */
+  synchronized void saveManifest(Manifest next) throws IOException {
+    if (!manifest.runs().all.containsAll(next.runs().all)) {
+      directory.syncDirectory();
+    }
+    manifestFile.saveContent(next.encodeManifest());
+    setManifest(next);
+  }
+
+  /** Saves a manifest that shares no run with the current one, and removes the previous runs. */
+  synchronized void replaceManifest(Manifest next) throws IOException {
+    List<String> previousNames = getNames(manifest.runs().all);
+    if (directory.listFiles().contains(REJECTED_NAME)) {
+      quarantineFiles(previousNames);
+    }
+    saveManifest(next);
+    deleteFiles(previousNames);
+    if (next.appliedIndex() > 0) {
+      Quarantine.deleteEarlierGenerations(directory);
+    }
+  }
+
+  synchronized void markRejected() throws IOException {
+    directory.openFile(REJECTED_NAME).close();
+    directory.syncDirectory();
+  }
+
+  /** Checks that a restart would find the manifest and its runs. */
+  synchronized void verifyManifest() throws IOException {
+    if (!Arrays.equals(manifestFile.loadContent(), manifest.encodeManifest())) {
+      throw new CorruptDataException(manifestFile + " is missing or outdated");
+    }
+    List<String> names = directory.listFiles();
+    getNames(manifest.runs().all).forEach(name -> checkPresent(names, name));
+  }
+
+  RunOutput createRun(RunKind kind) throws IOException {
+    long fileNumber = lastFileNumber.incrementAndGet();
+    String name = getName(fileNumber, kind);
+    return new RunOutput(this, fileNumber, name, directory.openFile(name));
+  }
+
+  RunFile linkRun(StoreFiles source, RunFile run) throws IOException {
+    long fileNumber = lastFileNumber.incrementAndGet();
+    try {
+      directory.linkFile(
+          source.directory,
+          getName(run.fileNumber, run.info.kind()),
+          getName(fileNumber, run.info.kind()));
+    } catch (NoSuchFileException e) {
+      throw new CorruptDataException(run + " is missing", e);
+    }
+    return openRun(fileNumber, run.info);
+  }
+
+  RunFile openRun(long fileNumber, RunInfo info) throws IOException {
+    String name = getName(fileNumber, info.kind());
+    RunFile run =
+        new RunFile(
+            fileNumber,
+            info,
+            directory.openReadOnlyFile(name),
+            directory + "/" + name,
+            environment.blockCache,
+            task -> environment.scheduleTask(0, task));
+    try {
+      run.verifyHeader();
+      return run;
+    } catch (IOException | RuntimeException e) {
+      run.references.release();
+      throw e;
+    }
+  }
+
+  /** Unlinks runs that the manifest does not list. Their readers are not affected. */
+  void deleteRuns(List<RunFile> runs) throws IOException {
+    deleteFiles(getNames(runs));
+  }
+
+  /** Deletes the manifest if there are no runs, and then the directory if it is empty. */
+  synchronized void deleteIfEmpty() throws IOException {
+    if (directory.listFiles().stream().noneMatch(RUN_NAME.asMatchPredicate())) {
+      directory.deleteFile(MANIFEST_NAME);
+      if (directory.listFiles().isEmpty()) {
+        directory.deleteDirectory();
+      }
+    }
+  }
+
+  UncheckedIOException createFailure(IOException cause) {
+    return new UncheckedIOException(
+        "I/O error in the store %s: %s".formatted(directory, cause.getMessage()), cause);
+  }
+
+  private Manifest loadManifest(List<String> runNames) throws IOException {
+    byte[] content = manifestFile.loadContent();
+    if (content == null) {
+      throw new CorruptDataException(manifestFile + " is missing");
+    }
+    List<RunFile> opened = new ArrayList<>();
+    try {
+      return Manifest.decodeManifest(
+          content,
+          (fileNumber, info) -> {
+            checkPresent(runNames, getName(fileNumber, info.kind()));
+            opened.add(openRun(fileNumber, info));
+            return opened.getLast();
+          });
+    } catch (IOException | RuntimeException e) {
+      RunFile.releaseRuns(opened);
+      throw e;
+    }
+  }
+
+  /** Until the marker is deleted, a crash leads here again. */
+  private String quarantineFiles(List<String> runNames) throws IOException {
+    String prefix =
+        Quarantine.addFiles(
+            directory, Stream.concat(Stream.of(MANIFEST_NAME), runNames.stream()).toList());
+    directory.deleteFile(REJECTED_NAME);
+    return prefix;
+  }
+
+  private void setManifest(Manifest next) {
+    mergePlan = new MergePlan(next, environment.options);
+    manifest = next;
+  }
+
+  private void checkPresent(List<String> names, String name) {
+    if (!names.contains(name)) {
+      throw new CorruptDataException(directory + "/" + name + " is missing");
+    }
+  }
+
+  private void deleteFiles(List<String> names) throws IOException {
+    for (String name : names) {
+      directory.deleteFile(name);
+    }
+  }
+
+  private static List<String> getNames(List<RunFile> runs) {
+    return runs.stream().map(run -> getName(run.fileNumber, run.info.kind())).toList();
+  }
+
+  private static String getName(long fileNumber, RunKind kind) {
+    return fileNumber + "." + kind.getExtension() + ".run";
+  }
+}

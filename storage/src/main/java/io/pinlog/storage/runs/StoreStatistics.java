@@ -1,0 +1,17 @@
+package io.pinlog.storage.runs;
+
+/**
+ * Totals over a node's stores. The last three count from the start of the process.
+ *
+ * @param mergeBacklogBytes the size of the runs whose merge is due or running
+ * @param throttledNanos the time for which commits waited for flushes or merges
+ */
+public record StoreStatistics(
+    long storedBytes,
+    long largestStoreBytes,
+    long runCount,
+    long memtableBytes,
+    long mergeBacklogBytes,
+    long flushedBytes,
+    long mergedBytes,
+    long throttledNanos) {}

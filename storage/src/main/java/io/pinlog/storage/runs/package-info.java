@@ -1,0 +1,8 @@
+/**
+ * The history store: an off-heap memtable, immutable sorted runs, and tiered merges.
+ * docs/storage.md explains the design, and docs/formats/store.md has the formats.
+ */
+@NullMarked
+package io.pinlog.storage.runs;
+
+import org.jspecify.annotations.NullMarked;

@@ -1,0 +1,224 @@
+package io.pinlog.storage.runs;
+
+import static io.pinlog.storage.runs.StoreFixture.applyNextEntry;
+import static io.pinlog.storage.runs.StoreFixture.assertConsistent;
+import static io.pinlog.storage.runs.StoreFixture.startTransfer;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import io.pinlog.api.Protocol;
+import io.pinlog.api.Slots;
+import io.pinlog.api.v1.StreamRecord;
+import io.pinlog.core.history.HistoryStore;
+import io.pinlog.core.history.HistoryTransaction;
+import io.pinlog.core.history.HistoryView;
+import io.pinlog.core.replica.StateExport;
+import io.pinlog.core.replica.StateImport;
+import io.pinlog.storage.wal.PowerLossDirectory;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import java.util.SplittableRandom;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Resource bounds and concurrency. The experiments module compares reads with other stores. */
+class RunStoreTest {
+  private final PowerLossDirectory directory = new PowerLossDirectory();
+  private final StoreFixture fixture = new StoreFixture();
+  private final HistoryStore store = fixture.environment.openStore(directory);
+
+  @Test
+  void reportsOnlyAFlushedIndexAsDurable() {
+    fixture.applyEntries(store, 2);
+    store.requestFlush();
+    applyNextEntry(store);
+    assertThat(store.getDurableIndex()).isZero();
+    fixture.runTasks();
+    assertThat(store.getDurableIndex()).isEqualTo(2);
+  }
+
+  @Test
+  void manyStoresStayWithinOneMemoryBudgetWhileFlushesStall() {
+    List<HistoryStore> stores =
+        Stream.generate(() -> fixture.environment.openStore(new PowerLossDirectory()))
+            .limit(24)
+            .toList();
+    for (int index = 0; index < 24 * 30; index++) {
+      applyNextEntry(stores.get(index % stores.size()));
+      assertThat(getStatistics().memtableBytes())
+          .isLessThan(StoreFixture.OPTIONS.memtableBytes() + 1024);
+    }
+    assertThat(fixture.delayedNanos).isPositive();
+    stores.forEach(each -> assertThat(assertConsistent(each)).isEqualTo(30));
+  }
+
+  @Test
+  void mergesWaitForDiskSpaceAndThenBoundTheRunCount() {
+    directory.usableBytes = 100;
+    fixture.applyEntries(store, 400);
+    assertThat(getStatistics().mergedBytes()).isZero();
+    assertThat(getStatistics().mergeBacklogBytes()).isPositive();
+    assertThat(fixture.delayedNanos).isPositive();
+
+    directory.usableBytes = Long.MAX_VALUE;
+    fixture.applyEntries(store, 1000);
+
+    assertThat(getStatistics().mergeBacklogBytes()).isZero();
+    assertThat(getStatistics().runCount())
+        .isLessThan(30)
+        .isEqualTo(directory.listFiles().size() - 1);
+    assertThat(assertConsistent(store)).isEqualTo(1000);
+  }
+
+  @Test
+  void mergesDropTombstonesAndCompressRecords() throws IOException {
+    fixture.applyEntries(store, 1000);
+    assertThat(sumFileSizes(".state.run")).isLessThan(4000);
+    assertThat(sumFileSizes(".records.run"))
+        .isLessThan(1000L * StoreFixture.createRecord(500).getSerializedSize());
+  }
+
+  @Test
+  void splitCopiesNothingAndThenDropsTheOtherHalf() {
+    fixture.applyEntries(store, 300);
+    StoreFixture childFixture = new StoreFixture();
+    HistoryStore child = childFixture.environment.openStore(new PowerLossDirectory());
+    int slot = StoreFixture.getStream(1).getSlot();
+
+    child.copyState(store, Slots.createRange(slot, slot + 1), 300, ByteString.EMPTY);
+
+    long linkedBytes = childFixture.environment.getStatistics().storedBytes();
+    assertThat(linkedBytes).isEqualTo(getStatistics().storedBytes());
+    childFixture.runTasks();
+    assertThat(childFixture.environment.getStatistics().storedBytes()).isLessThan(linkedBytes / 3);
+    assertThat(assertConsistent(child)).isEqualTo(300);
+  }
+
+  @Test
+  void viewAndExportOutliveLaterWritesAndTheStore() {
+    fixture.applyEntries(store, 45);
+    HistoryView view = store.openView();
+    HistoryStore copy = fixture.environment.openStore(new PowerLossDirectory());
+    StateImport stateImport = copy.importState(45, ByteString.EMPTY);
+    try (StateExport export = store.exportState()) {
+      fixture.applyEntries(store, 300);
+      Stream.generate(export::readChunk)
+          .takeWhile(Objects::nonNull)
+          .forEach(stateImport::writeChunk);
+    }
+    stateImport.commitImport();
+    assertThat(assertConsistent(copy)).isEqualTo(45);
+
+    store.deleteState();
+    store.close();
+    fixture.applyEntries(copy, 100);
+
+    assertThat(directory.listFiles()).isEmpty();
+    assertConsistent(view);
+  }
+
+  @Test
+  void storesAndTransfersTheLargestRecord(@TempDir Path path) {
+    RunEnvironment environment = new StoreFixture(StoreOptions.createForHeap(64 << 20)).environment;
+    byte[] content = new byte[Protocol.MAX_APPEND_BYTES];
+    new SplittableRandom(1).nextBytes(content);
+    StreamRecord record =
+        StoreFixture.createRecord(1).toBuilder().setDigest(ByteString.copyFrom(content)).build();
+    try (HistoryStore source = environment.openStore(path.resolve("source"));
+        HistoryStore target = environment.openStore(path.resolve("target"))) {
+      HistoryTransaction transaction = source.beginTransaction();
+      transaction.appendRecord(StoreFixture.getStream(1), record);
+      transaction.commit(1, ByteString.EMPTY);
+      startTransfer(source, target).commitImport();
+      try (HistoryView view = target.openView()) {
+        assertThat(record.equals(view.findRecord(StoreFixture.getStream(1), "request-1"))).isTrue();
+      }
+    }
+  }
+
+  @Test
+  void equalRequestHashesAreAllOffered() throws IOException {
+    int itemCount = 1000;
+    long[] pairs = new long[2 * itemCount];
+    Arrays.setAll(pairs, index -> index % 2 == 0 ? index % 3 - 1L : index / 2);
+    RunWriter writer =
+        new RunWriter(((RunStore) store).files, RunKind.REQUESTS, 0, /* merged= */ false);
+    writer.copyEntries(
+        RequestIds.sortItems(pairs, itemCount, 64),
+        new EntryFilter(List.of(), 0, null),
+        Long.MAX_VALUE);
+    RunFile run = writer.finishRun(Slots.ALL, 0, 0).getFirst();
+    for (int index = 0; index < itemCount; index++) {
+      long expected = index;
+      assertThat(run.mayContainRequest(pairs[2 * index])).isTrue();
+      assertThat(RequestIds.findPosition(run, pairs[2 * index], position -> position == expected))
+          .isEqualTo(expected);
+    }
+  }
+
+  @Test
+  void concurrentViewsStayConsistentOnRealFilesAndThreads(@TempDir Path path) throws Exception {
+    List<Throwable> fatalErrors = new CopyOnWriteArrayList<>();
+    AtomicBoolean writing = new AtomicBoolean(true);
+    StoreOptions options =
+        new StoreOptions(128 << 10, 16 << 10, 2 << 10, /* blockBytes= */ 128, /* recordFanIn= */ 4);
+    try (BackgroundThreads threads = new BackgroundThreads();
+        HistoryStore shared =
+            new RunEnvironment(options, threads, new SplittableRandom(1), fatalErrors::add)
+                .openStore(path);
+        ExecutorService readers = Executors.newCachedThreadPool()) {
+      Runnable reader =
+          () -> {
+            do {
+              // An interrupt must not close a file that other threads read.
+              Thread.currentThread().interrupt();
+              assertConsistent(shared);
+              assertThat(Thread.interrupted()).isTrue();
+              StoreFixture.verifyFiles(shared);
+            } while (writing.get());
+          };
+      List<Future<?>> results = List.of(readers.submit(reader), readers.submit(reader));
+      try {
+        for (long index = 1; index <= 1500; index++) {
+          HistoryTransaction abandoned = shared.beginTransaction();
+          abandoned.appendRecord(
+              StoreFixture.getStream(index),
+              StoreFixture.createRecord(index).toBuilder().clearDigest().build());
+          abandoned.putStreamState(StoreFixture.getStream(index), ByteString.EMPTY);
+          applyNextEntry(shared);
+          if (index % 500 == 0) {
+            startTransfer(shared, shared).commitImport();
+          }
+        }
+      } finally {
+        writing.set(false);
+      }
+      for (Future<?> result : results) {
+        result.get();
+      }
+      assertThat(assertConsistent(shared)).isEqualTo(1500);
+    }
+    assertThat(fatalErrors).isEmpty();
+  }
+
+  private StoreStatistics getStatistics() {
+    return fixture.environment.getStatistics();
+  }
+
+  private long sumFileSizes(String suffix) throws IOException {
+    long sizeBytes = 0;
+    for (String name : directory.listFiles()) {
+      sizeBytes += name.endsWith(suffix) ? directory.openFile(name).getSize() : 0;
+    }
+    return sizeBytes;
+  }
+}
