@@ -13,9 +13,9 @@ import java.util.function.Predicate;
 import java.util.function.ToIntFunction;
 
 /**
- * Coalesces items from any thread into batches for one gRPC stream. There is no timer: a batch is
- * whatever has been queued when the executor runs, so batches grow with load. The caller bounds the
- * queue by admitting a bounded number of requests.
+ * Coalesces items from any thread into batches for one gRPC stream. A batch is whatever has been
+ * queued when the executor runs, so batches grow with load. The caller bounds the queue by
+ * admitting a bounded number of requests.
  */
 public final class MessageBatcher<T> {
   /** The largest item that fits in one message together with its envelope. */
@@ -30,6 +30,8 @@ public final class MessageBatcher<T> {
   private final ToIntFunction<T> sizeFunction;
   private final BooleanSupplier readiness;
   private final Consumer<List<T>> sink;
+  private boolean lastBatchFull;
+  private boolean deferred;
 
   /**
    * Creates a batcher that calls {@code readiness} and {@code sink} on {@code executor}, which must
@@ -57,6 +59,22 @@ public final class MessageBatcher<T> {
     }
   }
 
+  /**
+   * Lets the next batch grow until {@code timer} runs its task. Call it from the sink. It has no
+   * effect if the sink's batch is full.
+   */
+  public void deferNextBatch(Executor timer) {
+    if (!lastBatchFull) {
+      deferred = true;
+      flushScheduled.set(true);
+      timer.execute(
+          () -> {
+            deferred = false;
+            flushBatch();
+          });
+    }
+  }
+
   public boolean isEmpty() {
     return queue.isEmpty();
   }
@@ -70,6 +88,9 @@ public final class MessageBatcher<T> {
 
   /** Sends one batch per task, so that a busy stream does not starve its event loop. */
   private void flushBatch() {
+    if (deferred) {
+      return;
+    }
     flushScheduled.set(false);
     if (queue.isEmpty() || !readiness.getAsBoolean()) {
       return;
@@ -78,7 +99,8 @@ public final class MessageBatcher<T> {
     long batchBytes = 0;
     for (T item = queue.peek(); item != null; item = queue.peek()) {
       batchBytes += (long) sizeFunction.applyAsInt(item) + ITEM_OVERHEAD_BYTES;
-      if (batchBytes > MAX_BATCH_BYTES && !batch.isEmpty()) {
+      lastBatchFull = batchBytes > MAX_BATCH_BYTES;
+      if (lastBatchFull && !batch.isEmpty()) {
         scheduleFlush();
         break;
       }

@@ -24,6 +24,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -39,6 +40,14 @@ final class NodeConnection {
   private static final int UNRESPONSIVE_TICKS = 10;
   private static final int RECONNECT_TICKS = 200;
   private static final int EXPIRY_TICKS = 4;
+
+  /** With this many calls in flight, a short wait for larger batches saves both sides much CPU. */
+  private static final int PACING_CALL_COUNT = 32;
+
+  private static final int PACING_MS = 1;
+
+  /** Without this timeout, forwarding would leave a connection between every pair of nodes. */
+  private static final int IDLE_TIMEOUT_MS = 60_000;
 
   private final String address;
   private final EventLoop loop;
@@ -121,6 +130,7 @@ final class NodeConnection {
     if (stream == null) {
       silentTicks = 0;
       stream = new Stream();
+      scheduleIdleCheck(stream);
     }
     return stream.getSender().isReady();
   }
@@ -137,6 +147,9 @@ final class NodeConnection {
       }
     }
     requireNonNull(stream).getSender().onNext(batch.build());
+    if (sentCalls.size() >= PACING_CALL_COUNT) {
+      batcher.deferNextBatch(flush -> loop.schedule(flush, PACING_MS, MILLISECONDS));
+    }
   }
 
   private void receiveBatch(ResponseBatch batch) {
@@ -156,6 +169,26 @@ final class NodeConnection {
         rerouted.future.completeExceptionally(new PinlogException(response.getFailure()));
       }
     }
+  }
+
+  private void scheduleIdleCheck(Stream opened) {
+    long initialCallId = nextCallId;
+    opened.idleCheck =
+        loop.schedule(
+            () -> {
+              if (nextCallId == initialCallId
+                  && responsive
+                  && sentCalls.isEmpty()
+                  && batcher.isEmpty()) {
+                stream = null;
+                reroutedCalls.clear();
+                opened.closeChannel();
+              } else {
+                scheduleIdleCheck(opened);
+              }
+            },
+            IDLE_TIMEOUT_MS,
+            MILLISECONDS);
   }
 
   private void scheduleTick() {
@@ -215,7 +248,7 @@ final class NodeConnection {
 
   private void closeStream(Failure failure) {
     if (stream != null) {
-      stream.channel.shutdownNow();
+      stream.closeChannel();
       stream = null;
     }
     List<Call> calls = new ArrayList<>(sentCalls.values());
@@ -246,6 +279,7 @@ final class NodeConnection {
     final ManagedChannel channel;
     private @Nullable ClientCallStreamObserver<RequestBatch> sender;
     private boolean pingOutstanding;
+    private @Nullable Future<?> idleCheck;
 
     Stream() {
       channel =
@@ -259,6 +293,11 @@ final class NodeConnection {
 
     ClientCallStreamObserver<RequestBatch> getSender() {
       return requireNonNull(sender);
+    }
+
+    void closeChannel() {
+      requireNonNull(idleCheck).cancel(false);
+      channel.shutdownNow();
     }
 
     void sendPing() {

@@ -47,6 +47,7 @@ final class GroupRuntime implements LocalGroup {
   private final Membership membership;
   private final Executor readExecutor;
   private final Runnable changeListener;
+  private final ProposalPacer pacer;
   private final CommandBatcher batcher;
   private final AtomicInteger pendingQueryCount = new AtomicInteger();
   private volatile long reportedConfigurationIndex;
@@ -67,10 +68,11 @@ final class GroupRuntime implements LocalGroup {
     this.membership = membership;
     this.readExecutor = threads.getReadExecutor();
     this.changeListener = changeListener;
+    this.pacer = threads.getProposalPacer();
     this.batcher =
         new CommandBatcher(
             groupId,
-            threads::runOnLoop,
+            pacer::scheduleProposer,
             () -> FeatureLevels.getActiveLevel(membership.getMap()),
             this::proposeEntry);
   }
@@ -198,19 +200,17 @@ final class GroupRuntime implements LocalGroup {
   }
 
   private CompletableFuture<List<Response>> proposeEntry(byte[] entry, int commandCount) {
-    return replica
-        .proposeCommand(entry)
-        .handle(
-            (responses, error) -> {
-              long configurationIndex = stateMachine.getConfigurationIndex();
-              if (configurationIndex != reportedConfigurationIndex) {
-                changeListener.run();
-                reportedConfigurationIndex = configurationIndex;
-              }
-              return error == null
-                  ? responses
-                  : Collections.nCopies(commandCount, convertError(error));
-            });
+    CompletableFuture<List<Response>> result = replica.proposeCommand(entry);
+    pacer.addEntry(result);
+    return result.handle(
+        (responses, error) -> {
+          long configurationIndex = stateMachine.getConfigurationIndex();
+          if (configurationIndex != reportedConfigurationIndex) {
+            changeListener.run();
+            reportedConfigurationIndex = configurationIndex;
+          }
+          return error == null ? responses : Collections.nCopies(commandCount, convertError(error));
+        });
   }
 
   private static List<Response> answerQueries(

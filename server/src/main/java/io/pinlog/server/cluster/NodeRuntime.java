@@ -107,7 +107,7 @@ final class NodeRuntime implements ClusterNode, PeerListener {
                 () -> FeatureLevels.getRequiredLevel(membership.getMap())),
             config.credentials());
     closer.register(dialer::close);
-    transport = new PeerTransport(dialer, this);
+    transport = new PeerTransport(dialer, this, threads.getEventLoop());
     closer.register(transport::close);
     host =
         new ReplicaHost(
@@ -305,7 +305,12 @@ final class NodeRuntime implements ClusterNode, PeerListener {
 
   private void startTasks(ReplicaManager replicas, MapService maps, MapCommitter committer) {
     membership.setChangeListener(() -> threads.runOnLoop(this::onMembershipChange));
-    threads.repeatOnLoop(TICK_INTERVAL, host::tick);
+    threads.repeatOnLoop(
+        TICK_INTERVAL,
+        () -> {
+          host.tick();
+          threads.getApplyExecutor().maybeAddThread();
+        });
     disk.startTasks();
     replicas.openRecoveredReplicas();
     threads.repeatOnLoop(CONTROL_INTERVAL, () -> leadership.balanceLeaders(getClockMillis()));

@@ -1,10 +1,11 @@
 package io.pinlog.server.cluster;
 
 import com.google.common.util.concurrent.Uninterruptibles;
-import io.netty.util.concurrent.DefaultEventExecutor;
+import io.netty.channel.EventLoop;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.pinlog.api.PinlogException;
 import io.pinlog.client.Futures;
+import io.pinlog.server.transport.EventLoops;
 import java.time.Duration;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
@@ -24,34 +25,50 @@ import org.slf4j.LoggerFactory;
 final class NodeThreads implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(NodeThreads.class);
   private static final int PROCESSOR_COUNT = Runtime.getRuntime().availableProcessors();
+  private static final int APPLY_THREAD_COUNT = Math.clamp(PROCESSOR_COUNT, 2, 8);
   private static final int MAX_CONTROL_THREADS = 64;
   private static final Duration REJECTION_DELAY = Duration.ofMillis(10);
   private static final Duration SHUTDOWN_TIMEOUT = Duration.ofSeconds(30);
 
   private final Consumer<Throwable> fatalErrorHandler;
-  private final DefaultEventExecutor eventLoop =
-      new DefaultEventExecutor(new DefaultThreadFactory("pinlog-raft", true));
+
+  /** Runs the replica host and its peer connections, so that a message needs no thread handoff. */
+  private final EventLoop eventLoop = EventLoops.createGroup("pinlog-raft", 1).next();
 
   /** Grows on demand, so that a sync never queues behind reads or segment preparation. */
   private final ExecutorService logExecutor =
       createPool("pinlog-wal", 0, Integer.MAX_VALUE, new SynchronousQueue<>());
 
-  private final ExecutorService applyExecutor =
-      createFixedPool("pinlog-apply", Math.clamp(PROCESSOR_COUNT, 2, 8));
+  /** A SynchronousQueue wakes the thread that ran last, whose caches are still warm. */
+  private final ExecutorService applyPool =
+      createPool("pinlog-apply", 0, Integer.MAX_VALUE, new SynchronousQueue<>());
+
+  private final CoalescingExecutor applyExecutor =
+      new CoalescingExecutor(applyPool, APPLY_THREAD_COUNT, System::nanoTime);
   private final ExecutorService readExecutor =
       createFixedPool("pinlog-read", Math.clamp(PROCESSOR_COUNT, 4, 16));
   private final ExecutorService controlExecutor =
       createPool("pinlog-control", 0, MAX_CONTROL_THREADS, new SynchronousQueue<>());
 
+  private final ProposalPacer proposalPacer = new ProposalPacer(this::runOnLoop, eventLoop);
+
   NodeThreads(Consumer<Throwable> fatalErrorHandler) {
     this.fatalErrorHandler = fatalErrorHandler;
+  }
+
+  EventLoop getEventLoop() {
+    return eventLoop;
+  }
+
+  ProposalPacer getProposalPacer() {
+    return proposalPacer;
   }
 
   Executor getLogExecutor() {
     return logExecutor;
   }
 
-  Executor getApplyExecutor() {
+  CoalescingExecutor getApplyExecutor() {
     return applyExecutor;
   }
 
@@ -128,7 +145,7 @@ final class NodeThreads implements AutoCloseable {
     stopControlThreads();
     eventLoop.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly();
     stopReadThreads();
-    stopPool(applyExecutor);
+    stopPool(applyPool);
     stopPool(logExecutor);
   }
 

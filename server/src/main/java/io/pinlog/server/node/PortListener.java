@@ -20,21 +20,15 @@ import io.netty.channel.ChannelHandler;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelPipeline;
 import io.netty.channel.EventLoopGroup;
-import io.netty.channel.MultiThreadIoEventLoopGroup;
-import io.netty.channel.epoll.Epoll;
-import io.netty.channel.epoll.EpollIoHandler;
-import io.netty.channel.epoll.EpollServerSocketChannel;
 import io.netty.channel.group.ChannelGroup;
 import io.netty.channel.group.DefaultChannelGroup;
-import io.netty.channel.nio.NioIoHandler;
-import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.handler.codec.ByteToMessageDecoder;
 import io.netty.util.AsciiString;
-import io.netty.util.concurrent.DefaultThreadFactory;
 import io.netty.util.concurrent.EventExecutor;
 import io.pinlog.api.Protocol;
 import io.pinlog.client.Addresses;
 import io.pinlog.server.security.NodeSecurity;
+import io.pinlog.server.transport.EventLoops;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.List;
@@ -61,10 +55,8 @@ final class PortListener implements AutoCloseable {
   private static final int MAX_CALLS_PER_CONNECTION = 4096;
 
   private final EventLoopGroup loops =
-      new MultiThreadIoEventLoopGroup(
-          Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, 8),
-          new DefaultThreadFactory("pinlog-io", true),
-          Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory());
+      EventLoops.createGroup(
+          "pinlog-io", Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, 8));
 
   /** The connections that gRPC has accepted but does not serve, and therefore cannot close. */
   private final ChannelGroup otherChannels = new DefaultChannelGroup(loops.next(), true);
@@ -88,8 +80,7 @@ final class PortListener implements AutoCloseable {
         NettyServerBuilder.forAddress(address, InternalNettyServerCredentials.create(negotiator))
             .bossEventLoopGroup(loops)
             .workerEventLoopGroup(loops)
-            .channelType(
-                Epoll.isAvailable() ? EpollServerSocketChannel.class : NioServerSocketChannel.class)
+            .channelType(EventLoops.getServerChannelType())
             .directExecutor()
             // gRPC would close the HTTP and peer connections, which never finish its handshake.
             .handshakeTimeout(Long.MAX_VALUE, MILLISECONDS)

@@ -7,10 +7,6 @@ import io.netty.channel.ChannelHandler;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoopGroup;
-import io.netty.channel.MultiThreadIoEventLoopGroup;
-import io.netty.channel.nio.NioIoHandler;
-import io.netty.channel.socket.nio.NioSocketChannel;
-import io.netty.util.concurrent.DefaultThreadFactory;
 import io.pinlog.api.v1.PeerHandshake;
 import io.pinlog.client.Addresses;
 import io.pinlog.client.Credentials;
@@ -20,15 +16,13 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 
-/** Opens connections to other nodes, and owns the I/O thread of those connections. */
+/** Opens connections to other nodes, and owns the I/O thread of handshakes and control requests. */
 public final class PeerDialer implements AutoCloseable {
   private static final int CONNECT_TIMEOUT_MILLIS = 1_500;
 
   private final LocalIdentity identity;
   private final Credentials credentials;
-  private final EventLoopGroup ioThreads =
-      new MultiThreadIoEventLoopGroup(
-          1, new DefaultThreadFactory("pinlog-peer", true), NioIoHandler.newFactory());
+  private final EventLoopGroup ioThreads = EventLoops.createGroup("pinlog-peer", 1);
 
   public PeerDialer(LocalIdentity identity, Credentials credentials) {
     this.credentials = credentials;
@@ -63,7 +57,7 @@ public final class PeerDialer implements AutoCloseable {
       HostAndPort target = Addresses.parseAddress(address);
       new Bootstrap()
           .group(ioThreads)
-          .channel(NioSocketChannel.class)
+          .channel(EventLoops.getChannelType())
           .option(ChannelOption.TCP_NODELAY, true)
           .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MILLIS)
           .handler(

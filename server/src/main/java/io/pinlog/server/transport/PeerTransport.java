@@ -1,7 +1,10 @@
 package io.pinlog.server.transport;
 
+import io.netty.channel.ChannelHandler;
 import io.netty.channel.ChannelPipeline;
+import io.netty.channel.EventLoop;
 import io.pinlog.api.v1.Gossip;
+import io.pinlog.api.v1.PeerHandshake;
 import io.pinlog.api.v1.PeerHeartbeat;
 import io.pinlog.core.replica.Transport;
 import java.util.HashMap;
@@ -27,6 +30,7 @@ public final class PeerTransport implements Transport, AutoCloseable {
   private final PeerDialer dialer;
   private final LocalIdentity identity;
   private final PeerListener listener;
+  private final EventLoop loop;
   private final Map<Long, PeerConnection> connections = new ConcurrentHashMap<>();
 
   /** The peers with a dial in progress, or in the delay that follows one. */
@@ -37,7 +41,9 @@ public final class PeerTransport implements Transport, AutoCloseable {
 
   private volatile boolean closed;
 
-  public PeerTransport(PeerDialer dialer, PeerListener listener) {
+  /** Established connections move to {@code loop}, which must come from {@link EventLoops}. */
+  public PeerTransport(PeerDialer dialer, PeerListener listener, EventLoop loop) {
+    this.loop = loop;
     this.dialer = dialer;
     this.identity = dialer.getIdentity();
     this.listener = listener;
@@ -51,7 +57,7 @@ public final class PeerTransport implements Transport, AutoCloseable {
             remote ->
                 remote.getControl()
                     ? new ControlConnection(listener)
-                    : new PeerConnection(this, listener, remote, remote.getSenderNodeId()))
+                    : createHandler(remote, remote.getSenderNodeId()))
         .addToPipeline(pipeline);
   }
 
@@ -128,6 +134,10 @@ public final class PeerTransport implements Transport, AutoCloseable {
     }
   }
 
+  private ChannelHandler createHandler(PeerHandshake remote, long dialerId) {
+    return new ChannelMover(loop, new PeerConnection(this, listener, remote, dialerId));
+  }
+
   private void connectPeer(long peerId) {
     if (closed || !dialingPeerIds.add(peerId)) {
       return;
@@ -139,10 +149,7 @@ public final class PeerTransport implements Transport, AutoCloseable {
     }
     dialer
         .openConnection(
-            address.get(),
-            peerId,
-            false,
-            remote -> new PeerConnection(this, listener, remote, identity.nodeId()))
+            address.get(), peerId, false, remote -> createHandler(remote, identity.nodeId()))
         .whenComplete(
             (_, error) -> {
               if (error != null

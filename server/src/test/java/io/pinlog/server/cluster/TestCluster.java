@@ -4,8 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import io.netty.channel.EventLoopGroup;
-import io.netty.channel.MultiThreadIoEventLoopGroup;
-import io.netty.channel.nio.NioIoHandler;
 import io.pinlog.api.PinlogException;
 import io.pinlog.api.v1.ClusterStatus;
 import io.pinlog.api.v1.ErrorCode;
@@ -14,6 +12,7 @@ import io.pinlog.api.v1.Request;
 import io.pinlog.api.v1.Response;
 import io.pinlog.client.Futures;
 import io.pinlog.client.MetadataClient;
+import io.pinlog.server.transport.EventLoops;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -31,8 +30,7 @@ final class TestCluster implements AutoCloseable {
   final List<TestNode> nodes = new ArrayList<>();
 
   private final Path directory;
-  private final EventLoopGroup ioThreads =
-      new MultiThreadIoEventLoopGroup(2, NioIoHandler.newFactory());
+  private final EventLoopGroup ioThreads = EventLoops.createGroup("test-io", 2);
   private final List<Throwable> fatalErrors = new CopyOnWriteArrayList<>();
   private final List<String> acknowledgedKeys = new ArrayList<>();
   final MetadataClient metadata =

@@ -5,8 +5,8 @@ import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.EventLoopGroup;
-import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.pinlog.client.ClusterClient;
+import io.pinlog.server.transport.EventLoops;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
@@ -28,7 +28,7 @@ final class TestNode {
     Channel server =
         new ServerBootstrap()
             .group(ioThreads)
-            .channel(NioServerSocketChannel.class)
+            .channel(EventLoops.getServerChannelType())
             .childHandler(
                 new ChannelInitializer<>() {
                   @Override

@@ -8,13 +8,11 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.UnpooledByteBufAllocator;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelInitializer;
+import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
-import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.embedded.EmbeddedChannel;
 import io.netty.channel.group.ChannelGroup;
 import io.netty.channel.group.DefaultChannelGroup;
-import io.netty.channel.nio.NioIoHandler;
-import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.pinlog.api.v1.ControlRequest;
 import io.pinlog.api.v1.ControlResponse;
 import io.pinlog.api.v1.NodeInfo;
@@ -42,8 +40,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 final class PeerTransportTest {
   private static final long REMOVED_NODE_ID = 9;
 
-  private final EventLoopGroup ioThreads =
-      new MultiThreadIoEventLoopGroup(2, NioIoHandler.newFactory());
+  private final EventLoopGroup ioThreads = EventLoops.createGroup("test-io", 3);
   private final ChannelGroup acceptedChannels = new DefaultChannelGroup(ioThreads.next());
   private final Map<Long, String> addresses = new ConcurrentHashMap<>();
   private final AtomicLong relayedRequestCount = new AtomicLong();
@@ -197,6 +194,7 @@ final class PeerTransportTest {
   }
 
   private final class Endpoint implements PeerListener {
+    final EventLoop loop = ioThreads.next();
     final PeerDialer dialer;
     final PeerTransport transport;
     final AtomicLong receivedBytes = new AtomicLong();
@@ -207,11 +205,11 @@ final class PeerTransportTest {
           new PeerDialer(
               new LocalIdentity(nodeId, 1, () -> clusterId, id -> id == REMOVED_NODE_ID, () -> 1),
               Credentials.NONE);
-      transport = new PeerTransport(dialer, this);
+      transport = new PeerTransport(dialer, this, loop);
       Channel server =
           new ServerBootstrap()
               .group(ioThreads)
-              .channel(NioServerSocketChannel.class)
+              .channel(EventLoops.getServerChannelType())
               .childHandler(
                   new ChannelInitializer<>() {
                     @Override
@@ -239,6 +237,7 @@ final class PeerTransportTest {
 
     @Override
     public CompletableFuture<?> onReplicationFrame(long peerId, byte[] frame) {
+      assertThat(loop.inEventLoop()).isTrue();
       receivedBytes.addAndGet(frame.length);
       return consumption;
     }

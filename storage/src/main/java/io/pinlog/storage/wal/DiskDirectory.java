@@ -22,7 +22,7 @@ import org.slf4j.LoggerFactory;
  */
 public final class DiskDirectory implements LogDirectory {
   private static final Logger LOGGER = LoggerFactory.getLogger(DiskDirectory.class);
-  private static final int DIRECT_BLOCK_BYTES = 4096;
+  static final int DIRECT_BLOCK_BYTES = 4096;
 
   private final Path path;
 

@@ -1,5 +1,6 @@
 package io.pinlog.storage.wal;
 
+import com.google.common.math.IntMath;
 import io.pinlog.storage.DiskSpace;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -10,10 +11,11 @@ import java.nio.file.Path;
  * A file of a {@link DiskDirectory}. With O_DIRECT, {@code channel} transfers only whole blocks.
  */
 record DiskFile(Path directory, FileChannel channel, int blockBytes) implements LogFile {
-  /**
-   * The JDK copies each heap buffer into a cached, aligned, per-thread direct buffer of its size.
-   */
   private static final int MAX_TRANSFER_BYTES = 1 << 20;
+
+  /** Given a heap buffer, the JDK would allocate an aligned one for most O_DIRECT transfers. */
+  private static final ThreadLocal<ByteBuffer> TRANSFER_BUFFER =
+      ThreadLocal.withInitial(() -> ByteBuffer.allocate(0));
 
   @Override
   public long getSize() throws IOException {
@@ -27,29 +29,30 @@ record DiskFile(Path directory, FileChannel channel, int blockBytes) implements 
 
   @Override
   public void readBytes(ByteBuffer target, long offset) throws IOException {
-    int skippedBytes = (int) (offset % blockBytes);
-    if (skippedBytes == 0 && target.remaining() % blockBytes == 0) {
-      readBlocks(target, offset);
-      return;
+    long baseOffset = offset - target.position();
+    while (target.hasRemaining()) {
+      long nextOffset = baseOffset + target.position();
+      int skippedBytes = (int) (nextOffset % blockBytes);
+      ByteBuffer blocks = getTransferBuffer(roundUpToBlock(skippedBytes + target.remaining()));
+      int count =
+          Math.min(
+              channel.read(blocks, nextOffset - skippedBytes) - skippedBytes, target.remaining());
+      if (count <= 0) {
+        return;
+      }
+      target.put(blocks.slice(skippedBytes, count));
     }
-    ByteBuffer blocks =
-        ByteBuffer.allocate(
-            Math.ceilDiv(skippedBytes + target.remaining(), blockBytes) * blockBytes);
-    readBlocks(blocks, offset - skippedBytes);
-    target.put(
-        blocks.array(),
-        skippedBytes,
-        Math.clamp((long) blocks.position() - skippedBytes, 0, target.remaining()));
   }
 
   @Override
   public void writeBytes(ByteBuffer source, long offset) throws IOException {
     long baseOffset = offset - source.position();
     while (source.hasRemaining()) {
+      ByteBuffer blocks = getTransferBuffer(source.remaining());
+      blocks.put(0, source, source.position(), blocks.limit());
       int count =
           DiskSpace.retryWhileFull(
-              directory,
-              () -> channel.write(sliceTransfer(source), baseOffset + source.position()));
+              directory, () -> channel.write(blocks, baseOffset + source.position()));
       source.position(source.position() + count);
     }
   }
@@ -64,21 +67,13 @@ record DiskFile(Path directory, FileChannel channel, int blockBytes) implements 
     channel.close();
   }
 
-  private void readBlocks(ByteBuffer target, long offset) throws IOException {
-    long baseOffset = offset - target.position();
-    while (target.hasRemaining()) {
-      int count = channel.read(sliceTransfer(target), baseOffset + target.position());
-      if (count < 0) {
-        return;
-      }
-      target.position(target.position() + count);
-      if (count % blockBytes != 0) {
-        return; // The file ends inside this block.
-      }
+  private static ByteBuffer getTransferBuffer(int byteCount) {
+    int length = Math.min(byteCount, MAX_TRANSFER_BYTES);
+    if (TRANSFER_BUFFER.get().capacity() < length) {
+      int alignment = DiskDirectory.DIRECT_BLOCK_BYTES;
+      int capacity = Math.max(IntMath.ceilingPowerOfTwo(length), alignment);
+      TRANSFER_BUFFER.set(ByteBuffer.allocateDirect(capacity + alignment).alignedSlice(alignment));
     }
-  }
-
-  private static ByteBuffer sliceTransfer(ByteBuffer buffer) {
-    return buffer.slice(buffer.position(), Math.min(buffer.remaining(), MAX_TRANSFER_BYTES));
+    return TRANSFER_BUFFER.get().slice(0, length);
   }
 }
