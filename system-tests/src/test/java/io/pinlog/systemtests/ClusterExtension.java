@@ -53,6 +53,15 @@ public final class ClusterExtension
     return startCommand(Map.of(), arguments).awaitResult(COMMAND_TIMEOUT);
   }
 
+  /** Splits a partition, and returns the child's group ID. */
+  public int splitPartition(int groupId) {
+    return runCommand("cluster", "split", String.valueOf(groupId), "--json")
+        .requireSuccess()
+        .parseJson()
+        .get("childGroupId")
+        .asInt();
+  }
+
   public CliProcess startCommand(Map<String, String> extraEnvironment, String... arguments) {
     Map<String, String> environment = new HashMap<>(extraEnvironment);
     environment.putIfAbsent("PINLOG_ADDRESS", cluster.getAddresses());

@@ -25,6 +25,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
@@ -118,6 +119,32 @@ class JdbcProjectionTest {
     System.out.printf(
         "%d records, %d SQL and %d API watermark samples%n",
         expectedEntries.size(), samples.size(), apiSamples.size());
+  }
+
+  @Test
+  void bothHalvesOfASplitContinueFromTheCheckpoint() throws IOException {
+    selectApplication("halves");
+    deployLedger(1, "reports", "?");
+    int streamCount = 200;
+    application.incrementStreams(streamCount);
+    waitUntilSettled();
+
+    CompletableFuture<Integer> split =
+        CompletableFuture.supplyAsync(() -> CLUSTER.splitPartition(CLUSTER.splitPartition(1)));
+    long expectedTotal = streamCount;
+    for (boolean finished = false; !finished; expectedTotal += streamCount) {
+      finished = split.isDone();
+      application.incrementStreams(streamCount);
+      Polling.sleepFor(Duration.ofMillis(200));
+    }
+    waitUntilSettled();
+    assertThat(ledger.readTotal()).isEqualTo(expectedTotal);
+    assertThat(ledger.queryColumn("SELECT group_id FROM halves.pinlog_watermarks"))
+        .contains(String.valueOf(await(split)));
+
+    await(projections.startRebuild(application.name));
+    waitUntilSettled();
+    assertThat(ledger.readTotal()).isEqualTo(expectedTotal);
   }
 
   @Test

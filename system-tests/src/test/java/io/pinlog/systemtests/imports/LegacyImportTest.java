@@ -94,6 +94,7 @@ final class LegacyImportTest {
       CliProcess importer = startImporterUntil(status -> status.copyPercent() >= 60);
       Processes.sendSignal(staleImporter.getHandle(), "CONT");
       assertThat(staleImporter.awaitResult(EXIT_TIMEOUT).errorOutput()).contains("STALE_EPOCH");
+      int childId = cluster.splitPartition(1);
       server.crashServer();
       server.startServer();
 
@@ -116,6 +117,7 @@ final class LegacyImportTest {
           new DeployClient(cluster.getClient())
               .deployRelease(Examples.getReleaseJar("freight-v2")));
       leader.start();
+      cluster.splitPartition(childId);
       finishAndAudit(legacy, importer);
       assertThat(queryCount(server, "pg_replication_slots")).isZero();
     }
