@@ -2,6 +2,7 @@ package io.pinlog.benchmarks;
 
 import io.pinlog.benchmarks.backup.BackupScenario;
 import io.pinlog.benchmarks.deploy.DeployScenario;
+import io.pinlog.benchmarks.deploy.ReplayScenario;
 import io.pinlog.benchmarks.deploy.VersionsScenario;
 import io.pinlog.benchmarks.faults.FaultsScenario;
 import io.pinlog.benchmarks.imports.ImportScenario;
@@ -35,6 +36,7 @@ import picocli.CommandLine.ScopeType;
       InterfacesScenario.class,
       LatencyScenario.class,
       OverloadScenario.class,
+      ReplayScenario.class,
       StepsScenario.class,
       UpgradeScenario.class,
       VersionsScenario.class,

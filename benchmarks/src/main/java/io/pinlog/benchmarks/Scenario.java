@@ -45,6 +45,9 @@ public abstract class Scenario implements Callable<Integer> {
   @Option(names = "--heap", description = "The heap limit of each local store and worker.")
   private String heapSize;
 
+  @Option(names = "--worker-heap", description = "Overrides --heap for the workers.")
+  protected @Nullable String workerHeapSize;
+
   private final Violations violations = new Violations();
 
   protected Scenario() {
@@ -126,7 +129,7 @@ public abstract class Scenario implements Callable<Integer> {
         new LocalClusterOptions(directory)
             .setNodeCount(nodeCount)
             .addJavaOptions("-Xmx" + heapSize)
-            .addNodeArguments("--worker-heap", heapSize);
+            .addNodeArguments("--worker-heap", workerHeapSize == null ? heapSize : workerHeapSize);
     configureCluster(options);
     return LocalCluster.start(options);
   }

@@ -20,6 +20,7 @@ import io.pinlog.client.Credentials;
 import io.pinlog.client.MessageBatcher;
 import io.pinlog.client.WorkerSecret;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -33,6 +34,8 @@ import org.slf4j.LoggerFactory;
 final class NodeLink implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(NodeLink.class);
   private static final long HEARTBEAT_INTERVAL_MS = 50;
+  private static final long IDLE_HEARTBEAT_INTERVAL_MS = 200;
+  private static final int HEARTBEATS_UNTIL_IDLE = 20;
   private static final long RECONNECT_DELAY_MS = 100;
 
   private final String nodeAddress;
@@ -84,6 +87,7 @@ final class NodeLink implements AutoCloseable {
         new MessageBatcher<>(loop, Response::getSerializedSize, this::isReady, this::sendBatch);
     private volatile @Nullable ClientCallStreamObserver<ResponseBatch> sender;
     private volatile boolean ended;
+    private final AtomicInteger heartbeatsSinceMessage = new AtomicInteger();
     private boolean attached;
 
     @Override
@@ -99,6 +103,7 @@ final class NodeLink implements AutoCloseable {
         return;
       }
       attached = true;
+      heartbeatsSinceMessage.set(0);
       if (message.hasAssignment()) {
         message.getAssignment().getGroupsList().forEach(routeUpdater);
         runtime.applyAssignment(message.getAssignment());
@@ -128,7 +133,13 @@ final class NodeLink implements AutoCloseable {
         loop.schedule(NodeLink.this::openSession, RECONNECT_DELAY_MS, MILLISECONDS);
         return;
       }
-      loop.schedule(this::sendHeartbeat, HEARTBEAT_INTERVAL_MS, MILLISECONDS);
+      boolean isIdle =
+          heartbeatsSinceMessage.updateAndGet(count -> Math.min(count + 1, HEARTBEATS_UNTIL_IDLE))
+              == HEARTBEATS_UNTIL_IDLE;
+      loop.schedule(
+          this::sendHeartbeat,
+          isIdle ? IDLE_HEARTBEAT_INTERVAL_MS : HEARTBEAT_INTERVAL_MS,
+          MILLISECONDS);
       if (isReady()) {
         sendBatch(List.of());
       }

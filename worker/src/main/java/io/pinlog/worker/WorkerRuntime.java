@@ -41,6 +41,7 @@ public final class WorkerRuntime implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(WorkerRuntime.class);
   private static final int MAX_EXTENSION_REQUESTS = 1024;
   private static final long HEAP_BYTES_PER_REPLAY_PAGE = 64 << 20;
+  private static final int CORES_PER_BACKGROUND_CORE = 16;
   private static final long MIN_RELEASE_CACHE_BYTES = 16 << 20;
 
   private final String owner;
@@ -74,17 +75,15 @@ public final class WorkerRuntime implements AutoCloseable {
             Math.max(MIN_RELEASE_CACHE_BYTES, config.memoryBytes() / 3));
     effects = new EffectRunner(releases, watchdog, environment);
     StoreClient store = new StoreClient(cluster.executor());
-    int maxPageCount =
-        Math.clamp(
-            config.memoryBytes() / HEAP_BYTES_PER_REPLAY_PAGE,
-            2,
-            Math.max(2, Runtime.getRuntime().availableProcessors()));
+    int maxPageCount = Math.clamp(config.memoryBytes() / HEAP_BYTES_PER_REPLAY_PAGE, 2, 64);
+    int backgroundCoreCount =
+        Math.max(2, Runtime.getRuntime().availableProcessors() / CORES_PER_BACKGROUND_CORE);
     streams =
         new StreamService(
             store,
             releases,
             watchdog,
-            new HistoryReplayer(store, releases, watchdog, maxPageCount),
+            new HistoryReplayer(store, releases, watchdog, maxPageCount, maxPageCount),
             new StreamEvents(),
             config.memoryBytes());
     workflowHandler = new WorkflowRequestHandler(partitions, streams);
@@ -97,7 +96,7 @@ public final class WorkerRuntime implements AutoCloseable {
             releases,
             watchdog,
             streams,
-            new HistoryReplayer(store, releases, watchdog, maxPageCount));
+            new HistoryReplayer(store, releases, watchdog, maxPageCount, backgroundCoreCount));
   }
 
   /** Starts a runtime without partitions. */

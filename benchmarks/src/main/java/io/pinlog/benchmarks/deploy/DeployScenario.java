@@ -7,19 +7,25 @@ import io.pinlog.api.v1.DeployOptions;
 import io.pinlog.api.v1.Rollout;
 import io.pinlog.benchmarks.Scenario;
 import io.pinlog.benchmarks.ScenarioRun;
+import io.pinlog.benchmarks.system.DataFiles;
+import io.pinlog.benchmarks.system.Profiler;
 import io.pinlog.client.DeployClient;
 import io.pinlog.harness.load.ClusterAudit;
 import io.pinlog.harness.load.LatencySummary;
 import io.pinlog.harness.load.LoadGenerator;
-import io.pinlog.harness.load.StoreHistoryReader;
+import io.pinlog.harness.load.SubscriptionScanner;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** {@code scripts/bench deploy}. */
@@ -27,7 +33,11 @@ import picocli.CommandLine.Option;
     name = "deploy",
     description = "Step latency through a takeover with a new state layout, and its rollback.")
 public final class DeployScenario extends Scenario {
-  private static final Duration STEADY_DURATION = Duration.ofSeconds(10);
+  private static final int STREAMS_PER_HUGE_HISTORY = 500_000;
+  private static final int STREAMS_PER_LONG_HISTORY = 10_000;
+
+  @Option(names = "--seconds", description = "The length of the warm-up and of each steady phase.")
+  private int phaseSeconds = 8;
 
   @Option(names = "--streams")
   private int streamCount = 2_000_000;
@@ -48,24 +58,62 @@ public final class DeployScenario extends Scenario {
   @Option(names = "--plot", paramLabel = "FILE.svg", description = "Write latency over time.")
   private @Nullable Path plotFile;
 
+  @Option(
+      names = "--variants",
+      description = "Then repeat the run without preparation, and without a shadow.")
+  private boolean runVariants;
+
+  @Mixin private Profiler profiler = new Profiler();
+
+  /** With this heap, the workers' caches hold less than half of the default streams. */
+  public DeployScenario() {
+    workerHeapSize = "768m";
+  }
+
+  @Override
+  protected long executeRuns(Map<String, Object> results) throws Exception {
+    long acknowledgedCount = runOnCluster(results);
+    if (runVariants) {
+      plotFile = null;
+      for (boolean withoutPreparation : List.of(true, false)) {
+        skipPreparation = withoutPreparation;
+        skipShadow = !withoutPreparation;
+        Map<String, Object> variantResults = new LinkedHashMap<>();
+        acknowledgedCount += runOnCluster(variantResults);
+        results.put(withoutPreparation ? "withoutPreparation" : "withoutShadow", variantResults);
+      }
+    }
+    return acknowledgedCount;
+  }
+
   @Override
   protected long runScenario(ScenarioRun run) throws InterruptedException, IOException {
     DeployClient deploys = new DeployClient(run.client());
     await(deploys.deployRelease(getReleaseJar("counter-v1")));
     try (LoadGenerator load = run.createCounterLoad(streamCount)) {
       LOG.info("Creating {} workflows", streamCount);
-      load.preloadStreams(DeployScenario::getInitialRecordCount);
+      load.preloadStreams(this::getInitialRecordCount);
       load.startOpenLoop(rate);
       runSteadyLoad("Warm-up", load);
 
+      List<ProcessHandle> stores = run.listStoreProcesses();
+      profiler.startProfiles(Profiler.nameProcesses(stores));
       LatencySummary summary = runPhases(run, deploys, load);
+      profiler.stopProfiles(Profiler.nameProcesses(stores));
       run.putResult("streamCount", streamCount);
       run.putResult("stepsPerSecond", summary.getRatePerSecond());
       run.putResult("p99Ms", summary.p99Ms());
       run.putResult("maxMs", summary.maxMs());
-      LOG.info("Auditing");
-      ClusterAudit.replayAllStreams(run.client(), run.violations());
-      return load.auditHistories(new StoreHistoryReader(run.client()));
+      run.putResult("diskBytes", DataFiles.sumFileSizes(run.directory()));
+      LOG.info("Auditing {}", run.results());
+      CompletableFuture<?> replay =
+          CompletableFuture.runAsync(
+              () -> ClusterAudit.replayAllStreams(run.client(), run.violations()),
+              Thread::startVirtualThread);
+      long acknowledgedCount =
+          load.auditChanges(new SubscriptionScanner(run.client(), "counter/" + run.keyPrefix()));
+      await(replay);
+      return acknowledgedCount;
     }
   }
 
@@ -109,20 +157,24 @@ public final class DeployScenario extends Scenario {
     }
   }
 
-  /** With 512-byte events, one history in 500,000 has 60 MB, and one in 10,000 has 4 MB. */
-  private static int getInitialRecordCount(int streamIndex) {
+  /**
+   * With 512-byte events, a huge history has 60 MB and a long one 4 MB. The huge ones have low
+   * indexes, so that each gets a signal every few seconds and no run avoids them by chance.
+   */
+  private int getInitialRecordCount(int streamIndex) {
     int streamNumber = streamIndex + 1;
-    if (streamNumber % 500_000 == 0) {
+    if (streamNumber % STREAMS_PER_LONG_HISTORY == STREAMS_PER_LONG_HISTORY / 2
+        && streamNumber / STREAMS_PER_LONG_HISTORY < streamCount / STREAMS_PER_HUGE_HISTORY) {
       return 120_000;
-    } else if (streamNumber % 10_000 == 0) {
+    } else if (streamNumber % STREAMS_PER_LONG_HISTORY == 0) {
       return 8_000;
     }
     return streamNumber % 100 == 0 ? 50 : 1;
   }
 
-  private static void runSteadyLoad(String phase, LoadGenerator load) throws InterruptedException {
+  private void runSteadyLoad(String phase, LoadGenerator load) throws InterruptedException {
     LoadGenerator.Measurement measurement = load.startMeasurement();
-    Thread.sleep(STEADY_DURATION);
+    Thread.sleep(Duration.ofSeconds(phaseSeconds));
     LOG.info("{}: {}", phase, measurement.finish());
   }
 

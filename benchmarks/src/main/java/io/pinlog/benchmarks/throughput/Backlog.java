@@ -7,13 +7,13 @@ import java.util.List;
 import java.util.Map;
 
 /** The work that servers do after their load has stopped: applying, flushing, merging or replay. */
-record Backlog(double seconds, long cpuMicros) {
+public record Backlog(double seconds, long cpuMicros) {
   private static final Duration SAMPLE_INTERVAL = Duration.ofMillis(250);
   private static final Duration TIMEOUT = Duration.ofSeconds(20);
   private static final double IDLE_CORE_COUNT = 0.5;
 
   /** Waits until the servers together use less than half a core, for at most 20 s. */
-  static Backlog drainBacklog(List<ProcessHandle> servers) {
+  public static Backlog drainBacklog(List<ProcessHandle> servers) {
     List<ProcessHandle> processes = ProcessUsage.listTrees(servers);
     long startNanos = System.nanoTime();
     long startCpuMicros = ProcessUsage.measureProcesses(processes).cpuMicros();

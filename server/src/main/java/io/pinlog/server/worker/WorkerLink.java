@@ -35,7 +35,6 @@ import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
-import java.util.concurrent.Future;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
@@ -277,7 +276,7 @@ public final class WorkerLink {
     private final ServerCallStreamObserver<StoreMessage> stream;
     private final Map<Long, WorkerCall> sentCalls = new HashMap<>();
     volatile long oldestCallAgeNanos;
-    private final Future<?> ticker;
+
     private @Nullable Assignment sentAssignment;
     private long nextCallId;
     private int silentTicks;
@@ -293,7 +292,7 @@ public final class WorkerLink {
               this::sendBatch);
       stream.setOnReadyHandler(batcher::scheduleFlush);
       stream.setOnCancelHandler(this::closeSession);
-      ticker = loop.scheduleWithFixedDelay(this::runTick, TICK_MS, TICK_MS, MILLISECONDS);
+      scheduleTick();
     }
 
     void sendAssignment() {
@@ -346,16 +345,27 @@ public final class WorkerLink {
       }
     }
 
-    private void runTick() {
+    /** An idle link counts two ticks per wakeup. */
+    private void scheduleTick() {
+      int tickCount = sentCalls.isEmpty() && silentTicks < MAX_SILENT_TICKS / 2 ? 2 : 1;
+      loop.schedule(() -> runTicks(tickCount), (long) tickCount * TICK_MS, MILLISECONDS);
+    }
+
+    private void runTicks(int tickCount) {
+      if (closed) {
+        return;
+      }
       oldestCallAgeNanos = computeOldestAgeNanos(sentCalls.values());
-      if (++silentTicks >= MAX_SILENT_TICKS) {
+      silentTicks += silentTicks == 0 ? 1 : tickCount;
+      scheduleTick();
+      if (silentTicks >= MAX_SILENT_TICKS) {
         failCalls();
       }
     }
 
     private void closeSession() {
       closed = true;
-      ticker.cancel(false);
+
       failCalls();
     }
 

@@ -49,9 +49,16 @@ public final class HistoryReplayer {
   private final LogicWatchdog watchdog;
   private final Semaphore firstPagePermits;
   private final Semaphore pagePermits;
+  private final Semaphore corePermits;
 
+  /** At most {@code maxCoreCount} batches or further pages execute at a time. */
   public HistoryReplayer(
-      StoreClient store, ReleaseCache releases, LogicWatchdog watchdog, int maxPageCount) {
+      StoreClient store,
+      ReleaseCache releases,
+      LogicWatchdog watchdog,
+      int maxPageCount,
+      int maxCoreCount) {
+    this.corePermits = new Semaphore(maxCoreCount, true);
     this.store = store;
     this.releases = releases;
     this.watchdog = watchdog;
@@ -106,7 +113,7 @@ public final class HistoryReplayer {
       List<FirstPage> pages = loadStreams(starts.subList(replays.size(), starts.size()));
       int offset = replays.size();
       replays.addAll(
-          watchdog.runCalls(
+          runCalls(
               runner ->
                   IntStream.range(0, pages.size())
                       .mapToObj(
@@ -115,6 +122,16 @@ public final class HistoryReplayer {
     }
     replays.forEach(Replay::replayToHead);
     return replays;
+  }
+
+  /** Runs {@link LogicWatchdog#runCalls} on one of this replayer's cores. */
+  public <T> T runCalls(Function<LogicRunner, T> caller) {
+    corePermits.acquireUninterruptibly();
+    try {
+      return watchdog.runCalls(caller);
+    } finally {
+      corePermits.release();
+    }
   }
 
   public static HistoryStart createStart(String streamId, ByteString release) {
@@ -229,7 +246,7 @@ public final class HistoryReplayer {
         pagePermits.acquireUninterruptibly();
         try {
           List<ByteString> page = readPage();
-          watchdog.runCalls(runner -> applyRecords(FirstPage.parseRecords(page), runner));
+          runCalls(runner -> applyRecords(FirstPage.parseRecords(page), runner));
         } finally {
           pagePermits.release();
         }

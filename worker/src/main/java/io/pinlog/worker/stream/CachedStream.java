@@ -115,6 +115,11 @@ final class CachedStream {
     return null;
   }
 
+  /** Returns false for an empty {@code release}, such as an absent shadow. */
+  boolean lacksState(ByteString release) {
+    return !release.isEmpty() && findState(release) == null;
+  }
+
   void addState(HydratedState state) {
     List<HydratedState> next = new ArrayList<>(states);
     next.add(state);

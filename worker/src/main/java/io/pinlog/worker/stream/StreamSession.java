@@ -13,7 +13,6 @@ import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.api.v1.Failure;
 import io.pinlog.api.v1.FindRequestsRequest;
 import io.pinlog.api.v1.FindRequestsResponse;
-import io.pinlog.api.v1.LoadStreamRequest;
 import io.pinlog.api.v1.LoadStreamResponse;
 import io.pinlog.api.v1.Ownership;
 import io.pinlog.api.v1.Parking;
@@ -60,11 +59,7 @@ final class StreamSession {
   private final OwnedPartition partition;
 
   private OwnedApplication application;
-  // The pages of the last reload, until their releases have been rehydrated from them.
-  private @Nullable VersionAssignment loadedAssignment;
-  private @Nullable FirstPage servingPage;
-  private @Nullable FirstPage shadowPage;
-  private @Nullable CompletableFuture<LoadStreamResponse> prefetch;
+  private final StreamLoader loader;
 
   private @Nullable PendingAppend pendingAppend;
   private boolean suspended;
@@ -86,6 +81,7 @@ final class StreamSession {
     this.partition = partition;
     this.stream = stream;
     this.runner = runner;
+    this.loader = new StreamLoader(services, stream);
     this.streamId = stream.streamId;
     this.streamType = streamType;
     this.application = application;
@@ -122,7 +118,7 @@ final class StreamSession {
         }
         stream.invalidated = true;
       } finally {
-        dropPages();
+        loader.dropPages();
         rehydratedTail = null;
       }
     }
@@ -142,14 +138,12 @@ final class StreamSession {
    */
   @Nullable CompletableFuture<?> startPrefetch() {
     VersionAssignment assignment = findAssignment();
-    boolean isCurrent =
-        !isCachedInAnotherTerm()
-            && (assignment == null
-                || (hasState(assignment.getRelease()) && hasState(assignment.getShadowRelease())));
-    if (!isCurrent && isOpen() && !getHead().hasParking()) {
-      prefetch = services.replayer().tryStartFirstPage(createLoadRequest(false));
-    }
-    return prefetch;
+    boolean needsLoad =
+        isCachedInAnotherTerm()
+            || (assignment != null
+                && (stream.lacksState(assignment.getRelease())
+                    || stream.lacksState(assignment.getShadowRelease())));
+    return needsLoad && isOpen() && !getHead().hasParking() ? loader.startPrefetch() : null;
   }
 
   /**
@@ -157,6 +151,7 @@ final class StreamSession {
    * prediction only delays other streams briefly.
    */
   boolean prepareSteps(boolean includesTask) {
+    CompletableFuture<LoadStreamResponse> prefetch = loader.findPrefetch();
     if (prefetch != null) {
       stream.invalidated = true;
       LoadStreamResponse response =
@@ -177,8 +172,8 @@ final class StreamSession {
         && !getHead().hasParking()
         && (!includesTask || stream.confirmedEpoch == getEpoch())
         && assignment != null
-        && canComputeState(assignment.getRelease(), servingPage)
-        && canComputeState(assignment.getShadowRelease(), shadowPage);
+        && loader.canComputeState(assignment.getRelease())
+        && loader.canComputeState(assignment.getShadowRelease());
   }
 
   StreamHead getHead() {
@@ -219,8 +214,8 @@ final class StreamSession {
       return;
     }
     boolean headOnly =
-        prefetch == null && !stream.getStates().isEmpty() && !isCachedInAnotherTerm();
-    LoadStreamResponse response = loadStream(headOnly);
+        loader.findPrefetch() == null && !stream.getStates().isEmpty() && !isCachedInAnotherTerm();
+    LoadStreamResponse response = loader.loadStream(headOnly);
     if (!isOwnEpoch(response.getOwnership(), response.getMinimumEpoch())) {
       if (partition.awaitApplication(streamType).epoch() == application.epoch()) {
         partition.awaitReconciliation();
@@ -230,9 +225,11 @@ final class StreamSession {
     stream.replaceHead(response.getHead());
     stream.minimumEpoch = response.getMinimumEpoch();
     markHeadConfirmed();
-    loadedAssignment = findAssignment();
-    servingPage = headOnly ? null : FirstPage.from(response);
-    shadowPage = response.hasShadowPage() ? FirstPage.from(response.getShadowPage()) : null;
+    loader.dropPages();
+    VersionAssignment assignment = findAssignment();
+    if (!headOnly && assignment != null) {
+      loader.retainPages(response, assignment);
+    }
   }
 
   /** Checks the cached head against the result of a linearizable read. */
@@ -248,7 +245,10 @@ final class StreamSession {
   HydratedState getState(ByteString release) {
     HydratedState state = stream.findState(release);
     if (state == null) {
-      FirstPage page = takeFirstPage(release);
+      FirstPage page = loader.getFirstPage(release);
+      if (!page.head().equals(getHead())) {
+        throw createOutdatedException();
+      }
       state = services.replayer().startRehydration(page, release, runner).replayToHead();
       stream.addState(state);
       Snapshot snapshot =
@@ -387,21 +387,6 @@ final class StreamSession {
     }
   }
 
-  private boolean hasState(ByteString release) {
-    return release.isEmpty() || stream.findState(release) != null;
-  }
-
-  private boolean canComputeState(ByteString release, @Nullable FirstPage page) {
-    return hasState(release)
-        || ((!hasRecords() || (page != null && page.reachesHead()))
-            && services.releases().isLoaded(release));
-  }
-
-  private void dropPages() {
-    servingPage = null;
-    shadowPage = null;
-  }
-
   /** Another owner has probably appended since, so trying the cached state wastes round trips. */
   private boolean isCachedInAnotherTerm() {
     return stream.confirmedTerm != partition.getTerm();
@@ -466,7 +451,7 @@ final class StreamSession {
   /** Leaves the head invalidated. */
   private <T> CompletableFuture<T> startWrite(Supplier<CompletableFuture<T>> write) {
     stream.invalidated = true;
-    dropPages();
+    loader.dropPages();
     try {
       return write.get();
     } catch (RuntimeException | OutOfMemoryError e) {
@@ -493,51 +478,6 @@ final class StreamSession {
               .formatted(streamId, failure.getMessage()),
           failure);
     }
-  }
-
-  private LoadStreamRequest createLoadRequest(boolean headOnly) {
-    return LoadStreamRequest.newBuilder()
-        .setStreamId(streamId)
-        .setUseServingRelease(true)
-        .setIncludeShadow(true)
-        .setHeadOnly(headOnly)
-        .build();
-  }
-
-  private LoadStreamResponse loadStream(boolean headOnly) {
-    CompletableFuture<LoadStreamResponse> started =
-        headOnly ? services.store().loadStream(createLoadRequest(true)) : prefetch;
-    prefetch = null;
-    LoadStreamResponse response =
-        started != null
-            ? Futures.await(started)
-            : services.replayer().readFirstPage(createLoadRequest(false));
-    if (response.getImporting()) {
-      stream.invalidated = true;
-      throw new PinlogException(
-          ErrorCode.NOT_CUT_OVER,
-          "Stream %s belongs to an import: expected a bucket that is cut over, found one that is still importing"
-              .formatted(streamId));
-    }
-    return response;
-  }
-
-  private FirstPage takeFirstPage(ByteString release) {
-    FirstPage page = null;
-    if (loadedAssignment != null && release.equals(loadedAssignment.getRelease())) {
-      page = servingPage;
-      servingPage = null;
-    } else if (loadedAssignment != null && release.equals(loadedAssignment.getShadowRelease())) {
-      page = shadowPage;
-      shadowPage = null;
-    }
-    if (page == null) {
-      page = services.replayer().loadStream(streamId, release);
-    }
-    if (!page.head().equals(getHead())) {
-      throw createOutdatedException();
-    }
-    return page;
   }
 
   /** The owner is compared too, because another owner's migration also raises the minimum epoch. */

@@ -32,7 +32,8 @@ public final class PartitionJobs {
   private static final Duration EXPIRY_INTERVAL = Duration.ofSeconds(45);
   private static final int MAX_RUNNING_JOB_COUNT = 1024;
 
-  private static final int CORES_PER_REPLAY = 8;
+  /** A replay task is a batch of streams. */
+  private static final int MAX_REPLAY_CONCURRENCY = 16;
 
   private record JobKey(int groupId, SlotRange slots, String jobId) {}
 
@@ -56,11 +57,7 @@ public final class PartitionJobs {
     this.context = context;
     writeLimiter =
         new BackgroundLimiter(context.getEnvironment(), BackgroundLimiter.MAX_CONCURRENCY);
-    // A replay keeps one core busy, in the store or in the worker.
-    replayLimiter =
-        new BackgroundLimiter(
-            context.getEnvironment(),
-            Runtime.getRuntime().availableProcessors() / CORES_PER_REPLAY);
+    replayLimiter = new BackgroundLimiter(context.getEnvironment(), MAX_REPLAY_CONCURRENCY);
   }
 
   /** Stops the jobs of every other group, and those of a partition that has split. */

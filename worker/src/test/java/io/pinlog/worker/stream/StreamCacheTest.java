@@ -1,0 +1,48 @@
+package io.pinlog.worker.stream;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.pinlog.api.v1.StreamHead;
+import io.pinlog.worker.logic.ReleaseCache;
+import java.time.Duration;
+import org.awaitility.Awaitility;
+import org.junit.jupiter.api.Test;
+
+class StreamCacheTest {
+  private static final int MAX_BYTES = 100_000;
+
+  private final StreamCache cache = new StreamCache(MAX_BYTES);
+
+  @Test
+  void scanStaysWithinTheLimitAndKeepsAReusedStream() {
+    CachedStream reused = useStream("type/reused", 0);
+    for (int index = 0; index < 10_000; index++) {
+      assertThat(useStream("type/reused", 0)).isSameAs(reused);
+      useStream("type/" + index, 0);
+    }
+
+    int totalWeight =
+        cache.listStreamIds(_ -> true).stream()
+            .mapToInt(id -> cache.getOrCreateStream(id).estimateWeight())
+            .sum();
+    assertThat(totalWeight).isBetween(MAX_BYTES - 1_000, MAX_BYTES);
+  }
+
+  @Test
+  void idleStreamExpires() {
+    useStream("type/idle", 0);
+    useStream("type/active", ReleaseCache.IDLE_TIMEOUT.toNanos() + 1);
+
+    Awaitility.await()
+        .atMost(Duration.ofSeconds(60))
+        .untilAsserted(
+            () -> assertThat(cache.listStreamIds(_ -> true)).containsExactly("type/active"));
+  }
+
+  private CachedStream useStream(String streamId, long nowNanos) {
+    CachedStream stream = cache.getOrCreateStream(streamId);
+    stream.replaceHead(StreamHead.newBuilder().setNextPosition(1).build());
+    cache.retainStream(stream, nowNanos);
+    return stream;
+  }
+}
