@@ -35,6 +35,7 @@ public final class Subscription {
   /** Bounds the fetched pages that have not been polled. */
   private static final int MAX_PENDING_COUNT = 64;
 
+  private static final int MIN_PAGE_RECORD_COUNT = 100;
   private static final Duration MIN_IDLE_DELAY = Duration.ofMillis(5);
   private static final Duration MAX_IDLE_DELAY = Duration.ofMillis(200);
 
@@ -46,6 +47,7 @@ public final class Subscription {
   private static final class Partition {
     SubscriptionCursor cursor;
     boolean caughtUp;
+    boolean finished;
     long idleDelayNanos;
     long nextReadNanos = System.nanoTime();
 
@@ -62,6 +64,7 @@ public final class Subscription {
   private final BlockingQueue<Page> completedPages = new ArrayBlockingQueue<>(MAX_PENDING_COUNT);
 
   private boolean upcast;
+  private int singleRoundRecordCount;
 
   private Subscription(RequestExecutor executor, SubscriptionCheckpoint checkpoint) {
     store = new StoreClient(executor);
@@ -122,6 +125,20 @@ public final class Subscription {
   }
 
   /**
+   * Reads each partition only until it has returned records, about {@code recordCount} from all
+   * together. It suits a caller that resumes for every page, and would discard prefetched ones.
+   * Call it before the first poll.
+   */
+  public void setSingleRound(int recordCount) {
+    singleRoundRecordCount = Math.max(MIN_PAGE_RECORD_COUNT, recordCount / partitions.size());
+  }
+
+  /** Returns whether each partition is caught up, or has returned its records of a single round. */
+  public boolean isRoundComplete() {
+    return partitions.stream().allMatch(partition -> partition.caughtUp || partition.finished);
+  }
+
+  /**
    * Returns the next records of one partition, or an empty list if none arrive within {@code
    * timeout}. After a {@link PinlogException}, polling again continues without loss.
    */
@@ -174,6 +191,7 @@ public final class Subscription {
               ReadChangesRequest.newBuilder()
                   .setCursor(partition.cursor)
                   .setUpcast(upcast)
+                  .setMaxRecordCount(singleRoundRecordCount)
                   .addAllStreamTypes(streamTypes)
                   .build());
       response.whenComplete((result, error) -> completedPages.add(new Page(partition, response)));
@@ -192,6 +210,7 @@ public final class Subscription {
       ReadChangesResponse response = Futures.await(page.response());
       partition.cursor = response.getCursor();
       partition.caughtUp = response.getCaughtUp();
+      partition.finished = singleRoundRecordCount > 0 && response.getChangesCount() > 0;
       if (!response.getCaughtUp() || response.getChangesCount() > 0) {
         partition.idleDelayNanos = 0;
       }
@@ -204,7 +223,9 @@ public final class Subscription {
       return List.of();
     } finally {
       partition.nextReadNanos = System.nanoTime() + partition.idleDelayNanos;
-      idlePartitions.add(partition);
+      if (!partition.finished) {
+        idlePartitions.add(partition);
+      }
     }
   }
 

@@ -24,6 +24,7 @@ import java.sql.SQLException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicReference;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -118,7 +119,8 @@ public final class ImportScenario extends Scenario {
     legacy.setImportName(importName);
     DebeziumBaseline debezium = new DebeziumBaseline(run, server, !omitsDebezium);
     debezium.measureSnapshot(rowCount);
-    try (ImporterProcess importer = startImporter(run, legacy, "copy: {maxRowsPerSecond: 0}")) {
+    try (ImporterProcess importer =
+        startImporter(run, legacy, load, "copy: {maxRowsPerSecond: 0}")) {
       long copyStartNanos = System.nanoTime();
       PhaseCost copyCost = new PhaseCost(run, "copy", profiler, server, importer.getHandle());
       LoadGenerator.Measurement measurement = load.startMeasurement();
@@ -163,7 +165,7 @@ public final class ImportScenario extends Scenario {
       throws IOException, InterruptedException {
     legacy.setImportName("live" + run.keyPrefix());
     LoadGenerator.Measurement measurement = load.startMeasurement();
-    try (ImporterProcess importer = startImporter(run, legacy, "")) {
+    try (ImporterProcess importer = startImporter(run, legacy, load, "")) {
       LoadGenerator.Measurement copy = load.startMeasurement();
       long initialCount = legacy.getCommittedChangeCount();
       long startNanos = System.nanoTime();
@@ -177,7 +179,10 @@ public final class ImportScenario extends Scenario {
     // A feed that is slower than the source keeps its backlog throughout the cutover.
     try (ImporterProcess importer =
         startImporter(
-            run, legacy, "feed: {maxChangesPerSecond: " + Math.ceilDiv(changeRate, 10) + "}")) {
+            run,
+            legacy,
+            load,
+            "feed: {maxChangesPerSecond: " + Math.ceilDiv(changeRate, 10) + "}")) {
       ImportStatus lagging =
           importer.awaitStatus(
               status ->
@@ -187,9 +192,11 @@ public final class ImportScenario extends Scenario {
       run.putResult("cutoverBacklogCount", lagging.spooledChangeCount());
       try (CutoverProbe probe = legacy.startCutoverProbe(run.client(), lagging.bucketCount())) {
         long startNanos = System.nanoTime();
+        LoadGenerator.Measurement cutover = load.startMeasurement();
         importer.requestCutover();
         run.putResult("maxFenceMs", importer.awaitCompletion().maxFenceMs());
         run.putResult("cutoverSeconds", (System.nanoTime() - startNanos) / 1e9);
+        run.putResult("cutoverP99Ms", cutover.finish().p99Ms());
         reportProbe(run, probe);
       }
     }
@@ -222,14 +229,18 @@ public final class ImportScenario extends Scenario {
   }
 
   private static ImporterProcess startImporter(
-      ScenarioRun run, LegacyDatabase legacy, String settings)
+      ScenarioRun run, LegacyDatabase legacy, LoadGenerator load, String settings)
       throws IOException, InterruptedException {
+    AtomicReference<LoadGenerator.Measurement> interval =
+        new AtomicReference<>(load.startMeasurement());
     return new ImporterProcess(
         run.client(),
         run.addresses(),
         run.directory(),
         legacy.writeConfiguration(settings),
-        LOG::info);
+        progress ->
+            LOG.info(
+                "{}. Steps: {}", progress, interval.getAndSet(load.startMeasurement()).finish()));
   }
 
   private void createBacklog(LegacyDatabase legacy) throws IOException, InterruptedException {

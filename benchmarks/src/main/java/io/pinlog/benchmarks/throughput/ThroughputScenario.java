@@ -48,7 +48,7 @@ abstract class ThroughputScenario extends PinnedScenario {
   private boolean auditByReads;
 
   @Option(names = "--postgres-connections")
-  private int postgresConnectionCount = 6;
+  private int postgresConnectionCount = 8;
 
   @Option(names = "--postgres-batch-size", description = "The most appends in one statement.")
   private int postgresBatchSize = 2_048;

@@ -13,6 +13,7 @@ import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 
 /**
  * A PostgreSQL primary with two standbys, tuned for appends. As in a Pinlog partition, a commit
@@ -40,6 +41,11 @@ public final class ReplicatedPostgres implements AutoCloseable {
           Map.entry("random_page_cost", "1.1"),
           Map.entry("plan_cache_mode", "force_generic_plan"));
 
+  /** Keeps glibc from unmapping, and faulting in again, the memory of every batch. */
+  private static final List<String> ALLOCATOR_PREFIX =
+      List.of(
+          "env", "MALLOC_TRIM_THRESHOLD_=" + (256 << 20), "MALLOC_MMAP_THRESHOLD_=" + (32 << 20));
+
   private final List<LocalPostgres> servers = new ArrayList<>();
 
   private ReplicatedPostgres() {}
@@ -49,18 +55,19 @@ public final class ReplicatedPostgres implements AutoCloseable {
    */
   public static ReplicatedPostgres start(Path parentDirectory, List<String> commandPrefix)
       throws IOException, SQLException {
+    List<String> prefix = Stream.concat(commandPrefix.stream(), ALLOCATOR_PREFIX.stream()).toList();
     ReplicatedPostgres cluster = new ReplicatedPostgres();
     try {
       LocalPostgres primary =
           LocalPostgres.start(
               parentDirectory,
-              commandPrefix,
+              prefix,
               server -> server.initializeDatabase(SETTINGS, WAL_SEGMENT_MIB));
       cluster.servers.add(primary);
       for (String name : STANDBY_NAMES) {
         cluster.servers.add(
             LocalPostgres.start(
-                parentDirectory, commandPrefix, server -> server.initializeStandby(primary, name)));
+                parentDirectory, prefix, server -> server.initializeStandby(primary, name)));
       }
       cluster.preallocateWal();
       return cluster;

@@ -15,6 +15,8 @@ import java.util.List;
 /** A subscription that the node runs for a client. Prefetched pages count against a budget. */
 public final class SubscriptionReader implements AutoCloseable {
   private static final int TARGET_PAGE_BYTES = 1 << 20;
+  private static final int SINGLE_PAGE_BYTES = 3 << 20;
+  private static final int SINGLE_PAGE_RECORD_COUNT = 3_000;
   private static final Duration POLL_TIMEOUT = Duration.ofMillis(10);
 
   /** How long a page that has changes waits for the partitions that have not answered. */
@@ -49,6 +51,16 @@ public final class SubscriptionReader implements AutoCloseable {
 
   /** Returns the next changes. Once caught up, waits at most {@code idleTimeout} for one. */
   public SubscriptionPage readPage(Duration idleTimeout) {
+    return fillPage(idleTimeout, TARGET_PAGE_BYTES);
+  }
+
+  /** Like {@link #readPage}, for a caller that reads no further page. */
+  public SubscriptionPage readSinglePage(Duration idleTimeout) {
+    subscription.setSingleRound(SINGLE_PAGE_RECORD_COUNT);
+    return fillPage(idleTimeout, SINGLE_PAGE_BYTES);
+  }
+
+  private SubscriptionPage fillPage(Duration idleTimeout, int targetBytes) {
     SubscriptionPage.Builder page = SubscriptionPage.newBuilder();
     long startNanos = System.nanoTime();
     long pageBytes = 0;
@@ -64,8 +76,8 @@ public final class SubscriptionReader implements AutoCloseable {
             pageBytes == 0
                 ? elapsedNanos >= idleTimeout.toNanos()
                     && (subscription.isCaughtUp() || elapsedNanos >= SCAN_TIMEOUT.toNanos())
-                : subscription.isCaughtUp()
-                    || pageBytes >= TARGET_PAGE_BYTES
+                : subscription.isRoundComplete()
+                    || pageBytes >= targetBytes
                     || elapsedNanos >= FILL_TIMEOUT.toNanos();
       }
     } catch (PinlogException e) {

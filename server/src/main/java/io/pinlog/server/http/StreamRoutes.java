@@ -161,7 +161,7 @@ final class StreamRoutes {
               "cursor", "a page's cursor", StreamRoutes::parseCheckpoint));
     }
     try (SubscriptionReader reader = call.forwarder().openSubscription(request.build())) {
-      SubscriptionPage page = reader.readPage(idleTimeout);
+      SubscriptionPage page = reader.readSinglePage(idleTimeout);
       ObjectNode json = JsonText.MAPPER.createObjectNode();
       json.set("changes", ApiJson.formatList(page.getChangesList(), ApiJson::formatChange));
       json.set(

@@ -125,7 +125,6 @@ final class Database implements AutoCloseable {
       PGProperty.ASSUME_MIN_SERVER_VERSION.set(properties, "14");
       PGProperty.PREFER_QUERY_MODE.set(properties, "simple");
       PGProperty.SOCKET_FACTORY.set(properties, FeedSocketFactory.class.getName());
-      PGProperty.RECEIVE_BUFFER_SIZE.set(properties, FeedSocketFactory.BUFFER_BYTES);
     }
     return properties;
   }

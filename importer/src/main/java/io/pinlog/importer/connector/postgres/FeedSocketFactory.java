@@ -16,13 +16,12 @@ import org.jspecify.annotations.Nullable;
  * Creates the replication connection's socket, which is read at most once per millisecond.
  *
  * <p>The WAL sender is one process that makes a system call for each message. With an eager reader,
- * it spends three quarters of its time sending each message as its own packet. While data waits in
- * a receive buffer of fixed size, TCP withholds acknowledgements and the sender's kernel coalesces
- * the messages, which doubles the feed's rate (journal/import-speed.md).
+ * it spends three quarters of its time sending each message as its own packet. While data waits
+ * unread, TCP delays its acknowledgements and the sender's kernel coalesces the messages, which
+ * doubles the feed's rate (journal/import-speed.md).
  */
 public final class FeedSocketFactory extends SocketFactory {
-  static final int BUFFER_BYTES = 1 << 20;
-
+  private static final int BUFFER_BYTES = 1 << 20;
   private static final long READ_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
 
   /** The driver calls only this method, and connects the socket itself. */
