@@ -7,6 +7,8 @@ import io.pinlog.benchmarks.deploy.VersionsScenario;
 import io.pinlog.benchmarks.faults.FaultsScenario;
 import io.pinlog.benchmarks.imports.ImportScenario;
 import io.pinlog.benchmarks.interfaces.InterfacesScenario;
+import io.pinlog.benchmarks.placement.ControlPlaneScenario;
+import io.pinlog.benchmarks.placement.ResizeScenario;
 import io.pinlog.benchmarks.throughput.AppendScenario;
 import io.pinlog.benchmarks.throughput.CapacityScenario;
 import io.pinlog.benchmarks.throughput.HotStreamScenario;
@@ -29,6 +31,7 @@ import picocli.CommandLine.ScopeType;
       AppendScenario.class,
       BackupScenario.class,
       CapacityScenario.class,
+      ControlPlaneScenario.class,
       DeployScenario.class,
       FaultsScenario.class,
       HotStreamScenario.class,
@@ -37,6 +40,7 @@ import picocli.CommandLine.ScopeType;
       LatencyScenario.class,
       OverloadScenario.class,
       ReplayScenario.class,
+      ResizeScenario.class,
       StepsScenario.class,
       UpgradeScenario.class,
       VersionsScenario.class,

@@ -1,5 +1,7 @@
 package io.pinlog.benchmarks;
 
+import io.pinlog.api.PinlogException;
+import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.client.PinlogClient;
 import io.pinlog.harness.cluster.LocalCluster;
 import io.pinlog.harness.load.CounterWorkload;
@@ -39,6 +41,15 @@ public record ScenarioRun(
         : localCluster.getNodes().stream()
             .flatMap(node -> node.findStoreProcess().stream())
             .toList();
+  }
+
+  public LocalCluster requireLocalCluster() {
+    if (localCluster == null) {
+      throw new PinlogException(
+          ErrorCode.INVALID_ARGUMENT,
+          "This scenario starts and stops nodes, so it cannot use --address");
+    }
+    return localCluster;
   }
 
   public ScenarioRun withClient(PinlogClient otherClient) {

@@ -6,6 +6,7 @@ import io.grpc.ManagedChannel;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import io.pinlog.api.Failures;
+import io.pinlog.api.MapDeltas;
 import io.pinlog.api.PinlogException;
 import io.pinlog.api.v1.ClusterMap;
 import io.pinlog.api.v1.ClusterRequest;
@@ -121,12 +122,28 @@ final class Router {
   }
 
   CompletableFuture<ClusterMap> fetchClusterMap(Duration timeout) {
-    Call call = new Call(CLUSTER_MAP_REQUEST, timeout);
+    return fetchClusterMap(ClusterMap.getDefaultInstance(), timeout);
+  }
+
+  /** The node may answer with only the changes since {@code cached}. */
+  private CompletableFuture<ClusterMap> fetchClusterMap(ClusterMap cached, Duration timeout) {
+    Request.Builder request = CLUSTER_MAP_REQUEST.toBuilder();
+    if (cached.getVersion() > 0) {
+      request
+          .getClusterBuilder()
+          .getCachedMapBuilder()
+          .setClusterId(cached.getClusterId())
+          .setVersion(cached.getVersion());
+    }
+    Call call = new Call(request.build(), timeout);
     call.usesConnectTimeout = true;
     routeCall(call);
     return call.future.thenApplyAsync(
         response -> {
-          ClusterMap map = response.getCluster().getClusterMap();
+          ClusterMap map =
+              response.getCluster().hasMapDelta()
+                  ? MapDeltas.applyDelta(cached, response.getCluster().getMapDelta())
+                  : response.getCluster().getClusterMap();
           if (table.applyClusterMap(map, this::getConnection)) {
             drainCalls(unroutedCalls).forEach(this::routeCall);
             List.copyOf(leaderlessRoutes).forEach(this::releaseWaitingCalls);
@@ -204,7 +221,7 @@ final class Router {
 
   private void retryCall(Call call, GroupRoute route, NodeConnection node, Failure failure) {
     call.recordFailure(failure);
-    if (call.request.equals(CLUSTER_MAP_REQUEST)) {
+    if (call.request.getCluster().hasGetClusterMap()) {
       refreshError = failure.getMessage();
     }
     if (expireCall(call, System.nanoTime(), failure.getMessage())) {
@@ -316,7 +333,7 @@ final class Router {
       return;
     }
     refreshing = true;
-    fetchClusterMap(REFRESH_TIMEOUT)
+    fetchClusterMap(table.getClusterMap(), REFRESH_TIMEOUT)
         .whenCompleteAsync(
             (map, error) -> {
               refreshing = false;

@@ -35,6 +35,10 @@ final class RoutingTable {
     anyNodeRoute.replicaAddresses = seedAddresses;
   }
 
+  ClusterMap getClusterMap() {
+    return currentMap;
+  }
+
   /** Returns the ID in the first map that was applied, or an empty string. */
   String getClusterId() {
     return currentMap.getClusterId();

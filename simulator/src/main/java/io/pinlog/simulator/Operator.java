@@ -4,13 +4,19 @@ import static java.util.Objects.requireNonNull;
 
 import io.pinlog.api.ClusterMaps;
 import io.pinlog.api.v1.GroupInfo;
+import io.pinlog.core.placement.MoveStep;
 import io.pinlog.core.replica.Replica;
 import io.pinlog.raft.Checkpoint;
 import io.pinlog.raft.Configuration;
 import io.pinlog.simulator.Coverage.Path;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,6 +26,11 @@ final class Operator {
   private final Cluster cluster;
   private final Scheduler scheduler;
 
+  /** By group ID, the target replicas of each move that follows {@link MoveStep}. */
+  private final Map<Integer, GroupInfo> plannedMoves = new HashMap<>();
+
+  private boolean planningStopped;
+
   Operator(Cluster cluster) {
     this.cluster = cluster;
     scheduler = cluster.scheduler;
@@ -28,12 +39,22 @@ final class Operator {
 
   /** Starts moving a replica to {@code node}. Reconciliation promotes it and removes a voter. */
   void addLearner(GroupHistory group, Node node) {
-    callLeaders(group, replica -> replica.addLearner(node.nodeId), null);
+    if (!planningStopped && scheduler.drawBoolean(0.5)) {
+      planMove(group, node.nodeId);
+    } else {
+      callLeaders(group, replica -> replica.addLearner(node.nodeId), null);
+    }
   }
 
   void transferLeadership(GroupHistory group, Node node) {
     callLeaders(
         group, replica -> replica.transferLeadership(node.nodeId), Path.LEADERSHIP_TRANSFERRED);
+  }
+
+  /** Lets a run converge: the other orders finish any move in progress. */
+  void stopPlannedMoves() {
+    planningStopped = true;
+    plannedMoves.clear();
   }
 
   private void reconcileGroups() {
@@ -57,7 +78,7 @@ final class Operator {
           .forEach(
               leader ->
                   reconcileMembers(
-                      requireNonNull(leader.findReplica(group.groupId)).replica(), leader));
+                      group, requireNonNull(leader.findReplica(group.groupId)).replica(), leader));
     }
     cluster.expireLostDeclarations();
     scheduler.scheduleTask(scheduler.random.nextInt(50, 400), this::reconcileGroups);
@@ -108,8 +129,9 @@ final class Operator {
    * Uses every order of a move: a replacement in one change, a promotion before the removal, and
    * the removal of a wiped voter before the promotion, as in a cluster without a spare node.
    */
-  private void reconcileMembers(Replica<?> replica, Node leader) {
-    if (leader.pausedUntilMillis >= scheduler.getTimeMillis()) {
+  private void reconcileMembers(GroupHistory group, Replica<?> replica, Node leader) {
+    if (leader.pausedUntilMillis >= scheduler.getTimeMillis()
+        || advancePlannedMove(group, replica, leader)) {
       return;
     }
     Configuration configuration = replica.getStatus().configuration();
@@ -140,8 +162,46 @@ final class Operator {
           cluster.getIntactNodes().stream()
               .filter(node -> !configuration.isMember(node.nodeId))
               .toList();
-      countResult(replica.addLearner(scheduler.drawElement(candidates).nodeId), null);
+      addLearner(group, scheduler.drawElement(candidates));
     }
+  }
+
+  /** Replaces a wiped voter if there is one. It may supersede a planned move in progress. */
+  private void planMove(GroupHistory group, long targetId) {
+    List<Long> voterIds = new ArrayList<>(group.getConfiguration().voters());
+    Collections.shuffle(voterIds, scheduler.random);
+    List<Long> assignedIds =
+        Stream.concat(
+                Stream.of(targetId), voterIds.stream().filter(id -> !cluster.getNode(id).wiped))
+            .distinct()
+            .limit(cluster.settings.replicaCount())
+            .toList();
+    voterIds.removeAll(assignedIds);
+    if (assignedIds.size() == cluster.settings.replicaCount() && !voterIds.isEmpty()) {
+      plannedMoves.put(
+          group.groupId,
+          GroupInfo.newBuilder()
+              .addAllReplicaNodeIds(assignedIds)
+              .addAllRetiringNodeIds(voterIds)
+              .build());
+    }
+  }
+
+  /** Returns false if the group has no planned move, or one of its target replicas was wiped. */
+  private boolean advancePlannedMove(GroupHistory group, Replica<?> replica, Node leader) {
+    GroupInfo move = plannedMoves.get(group.groupId);
+    if (move == null
+        || move.getReplicaNodeIdsList().stream().anyMatch(id -> cluster.getNode(id).wiped)) {
+      return false;
+    }
+    Runnable completion =
+        () -> {
+          plannedMoves.remove(group.groupId);
+          cluster.coverage.incrementCount(Path.PLANNED_MOVE_COMPLETED);
+        };
+    MoveStep.planStep(move, replica.getStatus(), leader.nodeId)
+        .ifPresent(step -> countResult(step.executeOn(replica, completion), null));
+    return true;
   }
 
   private <T> void callLeaders(

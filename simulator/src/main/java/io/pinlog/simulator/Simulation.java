@@ -41,7 +41,8 @@ final class Simulation {
         };
     cluster.groups.forEach(clientStarter);
     cluster.splits.setChildListener(clientStarter);
-    FaultInjector faults = new FaultInjector(cluster, new Operator(cluster), FAULT_PHASE_MILLIS);
+    Operator operator = new Operator(cluster);
+    FaultInjector faults = new FaultInjector(cluster, operator, FAULT_PHASE_MILLIS);
     waitUntil(cluster, "the faults end", faults::isFinished);
 
     waitUntil(cluster, "every split ends", cluster.splits::isIdle);
@@ -52,6 +53,7 @@ final class Simulation {
         "every client succeeds",
         () -> clients.stream().allMatch(client -> client.getResponseMillis() > healedMillis));
     clients.forEach(Client::stopOperations);
+    operator.stopPlannedMoves();
     checkConvergence(cluster);
     return cluster.coverage;
   }

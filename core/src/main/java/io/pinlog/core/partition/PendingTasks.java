@@ -19,6 +19,8 @@ import java.util.function.Consumer;
  * parked tasks cost a scan nothing. Tasks are never added to a parked stream.
  */
 final class PendingTasks implements Tasks.Listener {
+  private static final long LOOKAHEAD_MS = 10_000;
+
   private final HistoryTransaction transaction;
   private final StreamKey stream;
   private long taskCount;
@@ -39,7 +41,9 @@ final class PendingTasks implements Tasks.Listener {
     view.scanRange(
         Tables.DUE_TASKS,
         startKey,
-        Keys.getPrefixEnd(Keys.encodeLong(request.getMaxDueTimeMs())),
+        Keys.getPrefixEnd(
+            Keys.encodeLong(
+                Math.min(request.getMaxDueTimeMs(), Long.MAX_VALUE - LOOKAHEAD_MS) + LOOKAHEAD_MS)),
         (dueKey, empty) -> {
           Task task = view.getMessage(Tables.TASKS, dueKey.substring(Long.BYTES), Task.parser());
           if (task == null) {
@@ -47,6 +51,10 @@ final class PendingTasks implements Tasks.Listener {
                 "Expected a task for the due index key "
                     + Hashes.formatHex(dueKey)
                     + ", found none");
+          }
+          if (task.getDueTimeMs() > request.getMaxDueTimeMs()) {
+            response.setNextDueTimeMs(task.getDueTimeMs());
+            return false;
           }
           if (!limit.tryAdd(task)) {
             response.setCursor(dueKey);

@@ -38,6 +38,8 @@ public final class ClusterHealth {
             .map(node -> node.getNode().getNodeId())
             .collect(toSet());
     boolean available = !groups.isEmpty() && groups.stream().allMatch(GroupStatus::getAvailable);
+    boolean rebalancing =
+        !PlacementPlanner.planUpdates(map, ClusterObservation.createHealthy(map)).isEmpty();
     return ClusterStatus.newBuilder()
         .setClusterId(map.getClusterId())
         .setMapVersion(map.getVersion())
@@ -61,8 +63,8 @@ public final class ClusterHealth {
                         group ->
                             group.getLeaderNodeId() == group.getReplicaNodeIds(0)
                                 && eligibleIds.contains(group.getLeaderNodeId()))
-                && PlacementPlanner.planUpdates(map, ClusterObservation.createHealthy(map))
-                    .isEmpty())
+                && !rebalancing)
+        .setRebalancing(rebalancing)
         .addAllNodes(nodes)
         .addAllGroups(groups)
         .build();

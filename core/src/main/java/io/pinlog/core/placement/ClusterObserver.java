@@ -64,6 +64,10 @@ public final class ClusterObserver {
         accepting.put(id, acceptingSinceMillis.getOrDefault(id, nowMillis));
       }
     }
+    // Otherwise the last nodes to return from an outage would count as failed at once.
+    if (PlacementPlanner.isOutage(map, unreachable.size())) {
+      unreachable.replaceAll((_, _) -> nowMillis);
+    }
     unreachableSinceMillis = unreachable;
     acceptingSinceMillis = accepting;
     if (!retainedIds.equals(retainedNodeIds)) {

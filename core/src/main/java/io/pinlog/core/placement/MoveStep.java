@@ -1,11 +1,13 @@
 package io.pinlog.core.placement;
 
 import io.pinlog.api.v1.GroupInfo;
+import io.pinlog.core.replica.Replica;
 import io.pinlog.core.replica.ReplicaStatus;
 import io.pinlog.raft.Configuration;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 
 /**
@@ -52,6 +54,20 @@ public record MoveStep(Action action, long nodeId, long replacedNodeId) {
     }
     return findStep(Action.REMOVE_MEMBER, members.getMembers(), id -> !assignedIds.contains(id))
         .or(() -> findStep(Action.COMPLETE_MOVE, group.getRetiringNodeIdsList(), _ -> true));
+  }
+
+  /** Executes the step on the leader. {@code COMPLETE_MOVE} changes only the map. */
+  public CompletableFuture<?> executeOn(Replica<?> replica, Runnable moveCompletion) {
+    return switch (action) {
+      case ADD_LEARNER -> replica.addLearner(nodeId);
+      case PROMOTE_LEARNER -> replica.promoteLearner(nodeId, replacedNodeId);
+      case TRANSFER_LEADERSHIP -> replica.transferLeadership(nodeId);
+      case REMOVE_MEMBER -> replica.removeMember(nodeId);
+      case COMPLETE_MOVE -> {
+        moveCompletion.run();
+        yield CompletableFuture.completedFuture(true);
+      }
+    };
   }
 
   /**

@@ -57,12 +57,15 @@ public final class PlacementPlanner {
     return new PlacementPlanner(map, observation).createPlan();
   }
 
+  static boolean isOutage(ClusterMap map, long unreachableCount) {
+    return unreachableCount > Math.max(1, map.getNodesCount() * MAX_UNREACHABLE_PERCENT / 100);
+  }
+
   private List<ClusterMapUpdate> createPlan() {
     model.groups.forEach(this::countCurrentOperation);
     long unreachableCount =
         model.nodes.values().stream().filter(node -> !isReachable(node)).count();
-    boolean outage =
-        unreachableCount > Math.max(1, map.getNodesCount() * MAX_UNREACHABLE_PERCENT / 100);
+    boolean outage = isOutage(map, unreachableCount);
     // The replicas of failed nodes go first.
     map.getNodesList().stream()
         .filter(

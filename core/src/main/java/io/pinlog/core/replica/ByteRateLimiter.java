@@ -2,7 +2,7 @@ package io.pinlog.core.replica;
 
 /** A token bucket in bytes, which one send may overdraw. Unlimited until a rate is set. */
 final class ByteRateLimiter {
-  private static final long BURST_MILLIS = 50;
+  private static final long BURST_MILLIS = 100;
 
   private double bytesPerMillisecond = Double.POSITIVE_INFINITY;
   private double nextSendMillis;

@@ -7,6 +7,7 @@ import io.pinlog.api.v1.ClusterMap;
 import io.pinlog.api.v1.ClusterMapUpdate;
 import io.pinlog.api.v1.PlacementSettings;
 import java.util.Set;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -49,6 +50,13 @@ final class ControlPlaneSimulationTest {
     assertCost(cluster, 30, 12, 12);
     assertThat(cluster.isMapCurrentEverywhere()).isTrue();
     assertThat(cluster.countReportedNodes()).isEqualTo(cluster.listRunningNodes().size());
+    // The zone returns over several seconds.
+    for (long maxNodeId = 200; maxNodeId <= 1_000; maxNodeId += 200) {
+      LongStream.rangeClosed(1, maxNodeId)
+          .forEach(id -> cluster.nodes.get(id).running |= id != leaderId);
+      cluster.runForSeconds(1);
+    }
+    cluster.runUntil(() -> cluster.countReportedNodes() == 999);
     assertThat(cluster.map.getVersion()).isEqualTo(2);
   }
 

@@ -2,10 +2,12 @@ package io.pinlog.harness.cluster;
 
 import static io.pinlog.client.Futures.await;
 
+import com.google.common.collect.Iterables;
 import io.pinlog.api.ClusterMaps;
 import io.pinlog.api.PinlogException;
 import io.pinlog.api.v1.ClusterStatus;
 import io.pinlog.api.v1.ErrorCode;
+import io.pinlog.api.v1.InitializeCluster;
 import io.pinlog.api.v1.NodeStatus;
 import io.pinlog.client.Addresses;
 import io.pinlog.client.ClusterClient;
@@ -72,7 +74,12 @@ public final class LocalCluster implements AutoCloseable {
       cluster.waitForNodes(nodes, "listen", () -> nodes.stream().allMatch(LocalNode::isLive));
       await(
           new ClusterClient(client.withTimeout(READY_TIMEOUT))
-              .initializeCluster(options.replicaCount, options.partitionCount));
+              .initializeCluster(
+                  InitializeCluster.newBuilder()
+                      .setReplicationFactor(options.replicaCount)
+                      .setPartitionCount(options.partitionCount)
+                      .setMinNodeCount(options.nodeCount)
+                      .build()));
       cluster.waitUntilHealthy();
       cluster.writeClusterFile(client);
     } catch (RuntimeException e) {
@@ -103,16 +110,13 @@ public final class LocalCluster implements AutoCloseable {
   }
 
   /**
-   * Starts a node with the first node's options and seeds, on a free port and without a proxy. Does
-   * not wait for it to join.
+   * Starts a node with the options and the zone of {@code template}, on a free port and without a
+   * proxy. Does not wait for it to join.
    */
-  public LocalNode addNode() {
+  public LocalNode addNode(LocalNode template) {
     LocalNode node =
-        nodes
-            .getFirst()
-            .createCopy(
-                HOST + ":" + FreePorts.reservePort(),
-                directory.resolve("node-" + (nodes.size() + 1)));
+        template.createCopy(
+            HOST + ":" + FreePorts.reservePort(), directory.resolve("node-" + (nodes.size() + 1)));
     nodes.add(node);
     node.start();
     return node;
@@ -292,7 +296,12 @@ public final class LocalCluster implements AutoCloseable {
           new ArrayList<>(List.of("node", "--data-dir", dataDirectory.toString()));
       arguments.addAll(List.of("--listen", addresses.get(index)));
       arguments.addAll(List.of("--advertise", advertisedAddresses.get(index)));
-      arguments.addAll(List.of("--join", String.join(",", advertisedAddresses)));
+      arguments.addAll(
+          List.of(
+              "--join", String.join(",", Iterables.limit(advertisedAddresses, options.seedCount))));
+      if (options.zoneCount > 0) {
+        arguments.addAll(List.of("--zone", "zone-" + index % options.zoneCount));
+      }
       arguments.addAll(options.nodeArguments);
       List<String> command = new ArrayList<>(commandPrefix);
       command.addAll(Processes.createPinlogCommand(javaOptions, arguments));

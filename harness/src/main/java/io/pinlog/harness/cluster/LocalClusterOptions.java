@@ -16,6 +16,8 @@ public final class LocalClusterOptions {
   final List<String> nodeArguments = new ArrayList<>();
   final Map<String, String> environment = new HashMap<>();
   int nodeCount = 3;
+  int zoneCount;
+  int seedCount = Integer.MAX_VALUE;
   int basePort;
   int partitionCount;
   int replicaCount;
@@ -29,6 +31,18 @@ public final class LocalClusterOptions {
 
   public LocalClusterOptions setNodeCount(int nodeCount) {
     this.nodeCount = nodeCount;
+    return this;
+  }
+
+  /** Assigns the nodes to this many zones in turn. With 0, the default, they have no zone. */
+  public LocalClusterOptions setZoneCount(int zoneCount) {
+    this.zoneCount = zoneCount;
+    return this;
+  }
+
+  /** Lists only this many nodes in {@code --join}, instead of all. */
+  public LocalClusterOptions setSeedCount(int seedCount) {
+    this.seedCount = seedCount;
     return this;
   }
 

@@ -151,6 +151,8 @@ public final class FaultInjector implements AutoCloseable {
       case RESTORE_WITH_LAGGING_PEER -> RestartFaults.restoreWithLaggingPeers(context);
       case POWER_OFF -> RestartFaults.powerOff(context);
       case POWER_OFF_WITH_CORRUPTION -> RestartFaults.powerOffWithCorruption(context);
+      case MOVE_REPLICAS -> MoveFaults.moveReplicas(context);
+      case KILL_DURING_MOVE -> MoveFaults.killDuringMove(context);
       case SPLIT -> SplitFaults.splitPartition(context);
       case KILL_DURING_SPLIT -> SplitFaults.killDuringSplit(context);
       case METADATA_LOSS -> ProcessFaults.killMetadataMajority(context);

@@ -37,6 +37,10 @@ public enum FaultKind {
   POWER_OFF_WITH_CORRUPTION,
   /** SIGKILL of a majority of the metadata group, and then of a surviving leader's worker. */
   METADATA_LOSS,
+  /** The leader's node is drained for a few seconds, and rebalancing then refills it. */
+  MOVE_REPLICAS,
+  /** SIGKILL of a random node while replicas move. */
+  KILL_DURING_MOVE,
   /** An online split of the target partition. */
   SPLIT,
   /** SIGKILL of the leader's node shortly after a split is requested. */
@@ -45,6 +49,7 @@ public enum FaultKind {
   boolean killsStores() {
     return this != KILL_WORKER
         && this != SPLIT
+        && this != MOVE_REPLICAS
         && !name().startsWith("PAUSE_")
         && !name().startsWith("PARTITION_");
   }

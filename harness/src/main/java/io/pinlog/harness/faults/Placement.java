@@ -35,7 +35,10 @@ record Placement(Group metadataGroup, List<Group> partitions) {
     }
   }
 
-  /** Waits until every node is ready and every group is healthy. Throws after {@code timeout}. */
+  /**
+   * Waits until every node is ready, every group is healthy and no move is pending. Throws after
+   * {@code timeout}.
+   */
   static Placement awaitHealthy(LocalCluster cluster, PinlogClient client, Duration timeout) {
     long deadlineNanos = System.nanoTime() + timeout.toNanos();
     String problem;
@@ -48,6 +51,7 @@ record Placement(Group metadataGroup, List<Group> partitions) {
                 .toList();
         ClusterStatus status = await(connectTo(client, cluster.getNode(0)).getStatus());
         if (status.getHealthy()
+            && !status.getRebalancing()
             && status.getNodesList().stream()
                 .allMatch(node -> nodeIds.contains(node.getNode().getNodeId()))) {
           return fromStatus(status, nodeIds);
@@ -77,7 +81,7 @@ record Placement(Group metadataGroup, List<Group> partitions) {
     }
   }
 
-  private static ClusterClient connectTo(PinlogClient client, LocalNode node) {
+  static ClusterClient connectTo(PinlogClient client, LocalNode node) {
     return new ClusterClient(
         request -> client.executeOnNode(node.getAddress(), request, Duration.ofSeconds(5)));
   }

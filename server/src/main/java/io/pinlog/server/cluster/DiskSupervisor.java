@@ -60,10 +60,10 @@ final class DiskSupervisor implements ScrubHost {
 
   /** Each task that can block on a hung disk has its own thread. */
   void startTasks() {
-    threads.repeatOnLoop(DiskMonitor.SAMPLE_INTERVAL, this::applyDiskStatuses);
+    threads.repeatOnLoop(DiskMonitor.SAMPLE_INTERVAL, SCHEDULE_INTERVAL, this::applyDiskStatuses);
     threads.repeatOnLoop(SCHEDULE_INTERVAL, scrubs::startDueScrubs);
-    threads.repeatInBackground("Probing the disk", PROBE_INTERVAL, monitor::probeLatency);
-    threads.repeatInBackground(
+    threads.repeatWhileActive("Probing the disk", PROBE_INTERVAL, monitor::probeLatency);
+    threads.repeatWhileActive(
         "Measuring free space",
         SPACE_INTERVAL,
         () -> {
@@ -116,6 +116,9 @@ final class DiskSupervisor implements ScrubHost {
               }
             });
     membership.setDiskSlow(monitor.updateLatency(disks.values()));
+    if (monitor.isProbeNeeded()) {
+      threads.reportActivity();
+    }
     disks.put(membership.getNodeId(), monitor.getStatus());
     for (GroupRuntime group : groups.getGroups()) {
       group.setDiskFullResponse(

@@ -64,6 +64,7 @@ final class NodeRuntime implements ClusterNode, PeerListener {
   private static final Logger LOGGER = LoggerFactory.getLogger(NodeRuntime.class);
   private static final Duration TICK_INTERVAL = Duration.ofMillis(20);
   private static final Duration CONTROL_INTERVAL = Duration.ofMillis(100);
+  private static final Duration IDLE_CONTROL_INTERVAL = Duration.ofSeconds(1);
 
   private final Closer closer;
   private final Membership membership;
@@ -77,6 +78,7 @@ final class NodeRuntime implements ClusterNode, PeerListener {
   private final StatusReporter statuses;
   private final ControlPlane controlPlane;
   private final LeadershipManager leadership;
+  private long logIndexSum;
 
   private NodeRuntime(ClusterNodeConfig config, Closer closer) throws IOException {
     this.closer = closer;
@@ -296,6 +298,7 @@ final class NodeRuntime implements ClusterNode, PeerListener {
   @Override
   public void onConnectionLost(long peerId) {
     threads.runOnLoop(() -> host.reportPeerDown(peerId));
+    threads.reportActivity();
   }
 
   @Override
@@ -307,36 +310,51 @@ final class NodeRuntime implements ClusterNode, PeerListener {
     membership.setChangeListener(() -> threads.runOnLoop(this::onMembershipChange));
     threads.repeatOnLoop(
         TICK_INTERVAL,
-        () -> {
-          host.tick();
-          threads.getApplyExecutor().maybeAddThread();
-        });
+        Duration.ofMillis(ReplicaOptions.DEFAULT.raft().heartbeatMillis()),
+        this::runTick);
     disk.startTasks();
     replicas.openRecoveredReplicas();
-    threads.repeatOnLoop(CONTROL_INTERVAL, () -> leadership.balanceLeaders(getClockMillis()));
-    threads.repeatInBackground("Opening replicas", CONTROL_INTERVAL, replicas::openHostedReplicas);
-    threads.repeatInBackground(
+    threads.repeatOnLoop(
+        CONTROL_INTERVAL, IDLE_CONTROL_INTERVAL, () -> leadership.balanceLeaders(getClockMillis()));
+    threads.repeatWhileActive("Opening replicas", CONTROL_INTERVAL, replicas::openHostedReplicas);
+    threads.repeatWhileActive(
         "Updating the cluster map",
         MapSynchronizer.INTERVAL,
         new MapSynchronizer(membership, transport, maps, gossip)::synchronizeMap);
     gossip.startTasks(threads);
     threads.repeatInBackground("Committing map changes", Duration.ZERO, committer::commitChanges);
     PlacementController placement = new PlacementController(membership, groups, gossip, committer);
-    threads.repeatInBackground(
+    threads.repeatWhileActive(
         "Planning placement",
         PlacementController.INTERVAL,
         () -> placement.updatePlacement(getClockMillis()));
-    threads.repeatInBackground(
+    threads.repeatWhileActive(
         "Splitting partitions",
         CONTROL_INTERVAL,
         () -> replicas.advanceSplits().forEach(maps::forwardUpdate));
-    threads.repeatInBackground(
+    threads.repeatWhileActive(
         "Moving replicas",
         CONTROL_INTERVAL,
         new ReplicaMover(membership, groups, replicas, maps, statuses)::moveReplicas);
   }
 
+  private void runTick() {
+    host.tick();
+    threads.getApplyExecutor().maybeAddThread();
+    long indexSum = 0;
+    boolean leaderMissing = false;
+    for (GroupRuntime group : groups.getGroups()) {
+      indexSum += group.getStatus().lastIndex();
+      leaderMissing |= group.getStatus().leaderId() == 0;
+    }
+    if (leaderMissing || indexSum != logIndexSum) {
+      logIndexSum = indexSum;
+      threads.reportActivity();
+    }
+  }
+
   private void onMembershipChange() {
+    threads.reportActivity();
     host.setLostNodes(membership.getLostPeerIds());
     host.setLeadershipAvoided(!membership.isLeadershipEligible());
     host.setMoveRate(

@@ -11,8 +11,10 @@ import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Future;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.SynchronousQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
@@ -27,10 +29,12 @@ final class NodeThreads implements AutoCloseable {
   private static final int PROCESSOR_COUNT = Runtime.getRuntime().availableProcessors();
   private static final int APPLY_THREAD_COUNT = Math.clamp(PROCESSOR_COUNT, 2, 8);
   private static final int MAX_CONTROL_THREADS = 64;
+  private static final Duration IDLE_BACKGROUND_INTERVAL = Duration.ofSeconds(2);
   private static final Duration REJECTION_DELAY = Duration.ofMillis(10);
   private static final Duration SHUTDOWN_TIMEOUT = Duration.ofSeconds(30);
 
   private final Consumer<Throwable> fatalErrorHandler;
+  private final ActivityMonitor activity = new ActivityMonitor();
 
   /** Runs the replica host and its peer connections, so that a message needs no thread handoff. */
   private final EventLoop eventLoop = EventLoops.createGroup("pinlog-raft", 1).next();
@@ -100,12 +104,38 @@ final class NodeThreads implements AutoCloseable {
         () -> runGuarded(task), 0, interval.toMillis(), TimeUnit.MILLISECONDS);
   }
 
+  /** Waits {@code idleInterval} instead of {@code interval} while the node is idle. */
+  void repeatOnLoop(Duration interval, Duration idleInterval, Runnable task) {
+    LoopTask loopTask = new LoopTask(interval, idleInterval, task);
+    activity.addWakeupListener(() -> runOnLoop(loopTask));
+    runOnLoop(loopTask);
+  }
+
+  /** See {@link ActivityMonitor}. */
+  void reportActivity() {
+    activity.reportActivity();
+  }
+
+  /** Like {@link #repeatInBackground}, but only every few seconds while the node is idle. */
+  void repeatWhileActive(String description, Duration interval, Runnable task) {
+    Semaphore wakeups = new Semaphore(0);
+    activity.addWakeupListener(wakeups::release);
+    Pause pause =
+        () -> {
+          Duration timeout = activity.isIdle() ? IDLE_BACKGROUND_INTERVAL : interval;
+          if (wakeups.tryAcquire(timeout.toNanos(), TimeUnit.NANOSECONDS)) {
+            wakeups.drainPermits();
+          }
+        };
+    controlExecutor.execute(() -> repeatTask(description, pause, task));
+  }
+
   /**
    * Repeats a blocking task on its own thread. A {@link PinlogException} is logged and the next run
    * retries; any other exception is fatal.
    */
   void repeatInBackground(String description, Duration interval, Runnable task) {
-    controlExecutor.execute(() -> repeatTask(description, interval, task));
+    controlExecutor.execute(() -> repeatTask(description, () -> Thread.sleep(interval), task));
   }
 
   /** Runs a blocking task on its own thread. An exception is fatal, except during shutdown. */
@@ -149,7 +179,7 @@ final class NodeThreads implements AutoCloseable {
     stopPool(logExecutor);
   }
 
-  private void repeatTask(String description, Duration interval, Runnable task) {
+  private void repeatTask(String description, Pause pause, Runnable task) {
     String lastError = "";
     try {
       while (!controlExecutor.isShutdown()) {
@@ -162,7 +192,7 @@ final class NodeThreads implements AutoCloseable {
           }
           lastError = error;
         }
-        Thread.sleep(interval);
+        pause.awaitNextRun();
       }
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
@@ -200,5 +230,32 @@ final class NodeThreads implements AutoCloseable {
             coreCount, maxCount, 1, TimeUnit.MINUTES, queue, new DefaultThreadFactory(name, true));
     pool.allowCoreThreadTimeOut(true);
     return pool;
+  }
+
+  private interface Pause {
+    void awaitNextRun() throws InterruptedException;
+  }
+
+  /** Each run replaces the one that is scheduled. Confined to the event loop. */
+  private final class LoopTask implements Runnable {
+    private final Duration interval;
+    private final Duration idleInterval;
+    private final Runnable task;
+    private Future<?> nextRun = CompletableFuture.completedFuture(true);
+
+    LoopTask(Duration interval, Duration idleInterval, Runnable task) {
+      this.interval = interval;
+      this.idleInterval = idleInterval;
+      this.task = task;
+    }
+
+    @Override
+    public void run() {
+      nextRun.cancel(false);
+      runGuarded(task);
+      nextRun =
+          eventLoop.schedule(
+              this, (activity.isIdle() ? idleInterval : interval).toNanos(), TimeUnit.NANOSECONDS);
+    }
   }
 }

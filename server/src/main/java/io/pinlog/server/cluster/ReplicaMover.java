@@ -1,7 +1,6 @@
 package io.pinlog.server.cluster;
 
 import io.pinlog.api.ClusterMaps;
-import io.pinlog.api.v1.ClusterMap;
 import io.pinlog.api.v1.ClusterMapUpdate;
 import io.pinlog.api.v1.CompleteMove;
 import io.pinlog.api.v1.GroupInfo;
@@ -10,7 +9,6 @@ import io.pinlog.core.placement.MoveStep;
 import io.pinlog.core.replica.Replica;
 import java.util.List;
 import java.util.Optional;
-import java.util.concurrent.CompletableFuture;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -71,29 +69,22 @@ final class ReplicaMover {
 
   /** A step that the replica refuses is planned again by the next run. */
   private void executeStep(GroupInfo group, Replica<?> replica, MoveStep step) {
-    CompletableFuture<?> result =
-        switch (step.action()) {
-          case ADD_LEARNER -> replica.addLearner(step.nodeId());
-          case PROMOTE_LEARNER -> replica.promoteLearner(step.nodeId(), step.replacedNodeId());
-          case TRANSFER_LEADERSHIP -> replica.transferLeadership(step.nodeId());
-          case REMOVE_MEMBER -> replica.removeMember(step.nodeId());
-          case COMPLETE_MOVE -> CompletableFuture.completedFuture(completeMove(group));
-        };
-    result.thenRun(
-        () ->
-            LOGGER.info(
-                "Group {}: {} for node {}",
-                group.getGroupId(),
-                step.action(),
-                ClusterMaps.describeNode(membership.getMap(), step.nodeId())));
+    step.executeOn(replica, () -> completeMove(group))
+        .thenRun(
+            () ->
+                LOGGER.info(
+                    "Group {}: {} for node {}",
+                    group.getGroupId(),
+                    step.action(),
+                    ClusterMaps.describeNode(membership.getMap(), step.nodeId())));
   }
 
-  private ClusterMap completeMove(GroupInfo group) {
+  private void completeMove(GroupInfo group) {
     CompleteMove.Builder move =
         CompleteMove.newBuilder()
             .setGroupId(group.getGroupId())
             .setPlacementVersion(group.getPlacementVersion());
-    return maps.forwardUpdate(ClusterMapUpdate.newBuilder().setCompleteMove(move).build());
+    maps.forwardUpdate(ClusterMapUpdate.newBuilder().setCompleteMove(move).build());
   }
 
   /** A node outside the map keeps its data: it is about to rejoin, or the operator deletes it. */

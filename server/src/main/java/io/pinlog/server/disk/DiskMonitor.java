@@ -106,6 +106,10 @@ public final class DiskMonitor {
     return detector.isSlow();
   }
 
+  public boolean isProbeNeeded() {
+    return probeNeeded;
+  }
+
   /**
    * Syncs a small file while this disk or a peer's seems slow, so that an idle node's latency is
    * current. Blocks. A failure must stop the node.

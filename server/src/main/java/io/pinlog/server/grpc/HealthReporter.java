@@ -11,11 +11,12 @@ import java.util.function.BooleanSupplier;
 
 /** Publishes the node's readiness through the standard gRPC health service. */
 public final class HealthReporter implements AutoCloseable {
-  private static final int UPDATE_INTERVAL_MS = 250;
+  private static final int UPDATE_INTERVAL_MS = 500;
 
   private final HealthStatusManager manager = new HealthStatusManager();
   private final ScheduledExecutorService executor =
-      Executors.newSingleThreadScheduledExecutor(Thread.ofVirtual().name("grpc-health").factory());
+      Executors.newSingleThreadScheduledExecutor(
+          Thread.ofPlatform().name("grpc-health").daemon().factory());
   private final BooleanSupplier readiness;
 
   public HealthReporter(BooleanSupplier readiness) {

@@ -26,11 +26,11 @@ import org.slf4j.LoggerFactory;
  */
 final class PeerConnection extends SimpleChannelInboundHandler<Frame> {
   private static final Logger LOGGER = LoggerFactory.getLogger(PeerConnection.class);
-  private static final int HEARTBEAT_MILLIS = 500;
+  private static final int HEARTBEAT_MILLIS = 1_000;
   private static final int READ_TIMEOUT_MILLIS = 3_000;
 
   /** A connection is closed after this many heartbeats without any other frame. */
-  private static final int MAX_UNUSED_HEARTBEATS = 120;
+  private static final int MAX_UNUSED_HEARTBEATS = 60;
 
   private static final int WRITABLE_BYTES = 4 << 20;
   private static final int MAX_UNSENT_BYTES = 64 << 20;

@@ -697,6 +697,7 @@ components:
         available: {type: boolean}
         healthy: {type: boolean}
         balanced: {type: boolean}
+        rebalancing: {type: boolean}
         nodes: {type: array, items: {type: object}}
         groups: {type: array, items: {type: object}}
     Health:

@@ -42,6 +42,10 @@ public final class LogicWatchdog implements AutoCloseable {
 
   private static final Logger LOG = LoggerFactory.getLogger(LogicWatchdog.class);
   private static final int MAX_ADDED_CARRIERS = 128;
+
+  /** After this many ticks without a call, the ticker sleeps until the next call. */
+  private static final int IDLE_TICK_COUNT = 5;
+
   private static final long CLASS_LOADING_TICK_COUNT = 15_000 / LogicCall.TICK_MS;
   // A stream parks after at most this many failed calls: two attempts on each of two releases.
   private static final int RESTART_DELAY_FACTOR = 4;
@@ -54,9 +58,12 @@ public final class LogicWatchdog implements AutoCloseable {
   private final Executor platformThreads;
   private final StepExecutor stepExecutor;
   private final CompletableFuture<?> tickerEnd;
+  private volatile CompletableFuture<Boolean> tickerWakeup =
+      CompletableFuture.completedFuture(true);
 
   // Used only by the ticker, and after it has ended.
   private int addedCarrierCount;
+  private int idleTickCount;
 
   public LogicWatchdog(Duration stepTimeout, WorkerEnvironment environment) {
     this(stepTimeout, HeapLimit.createDefault(), environment);
@@ -66,7 +73,7 @@ public final class LogicWatchdog implements AutoCloseable {
     this.heapLimit = heapLimit;
     stepTickCount = Math.max(LogicCall.BUSY_TICK_COUNT, stepTimeout.toMillis() / LogicCall.TICK_MS);
     platformThreads = task -> environment.startPlatformThread("user-code", task);
-    stepExecutor = new StepExecutor(environment);
+    stepExecutor = new StepExecutor(environment, this::wakeTicker);
     tickerEnd =
         environment.startTicker(
             Duration.ofMillis(LogicCall.TICK_MS), this::countTick, closeRequest);
@@ -130,6 +137,7 @@ public final class LogicWatchdog implements AutoCloseable {
   @Override
   public void close() {
     closeRequest.complete(true);
+    wakeTicker();
     tickerEnd.join();
     setAddedCarrierCount(0);
   }
@@ -155,6 +163,7 @@ public final class LogicWatchdog implements AutoCloseable {
     LogicCall call = new LogicCall(maxTickCount, heapLimit.maxGrowthBytes(), abandonmentHandler);
     try {
       calls.add(call);
+      wakeTicker();
       return code.apply(call);
     } finally {
       calls.remove(call);
@@ -195,8 +204,42 @@ public final class LogicWatchdog implements AutoCloseable {
         }
       }
       setAddedCarrierCount(Math.min(busyCallCount, MAX_ADDED_CARRIERS));
+      if (busyCallCount > 0) {
+        startMissingCarrier();
+      }
+      sleepWhileIdle();
     } catch (OutOfMemoryError e) {
       // Logic has exhausted the heap and is about to fail. The next tick repeats the work.
+    }
+  }
+
+  /**
+   * The scheduler starts a carrier only for a task that is submitted to an empty queue. Each
+   * submitting thread draws its queue at random, and the ticker's may hold a task already.
+   */
+  private void startMissingCarrier() {
+    var scheduler = ManagementFactory.getPlatformMXBean(VirtualThreadSchedulerMXBean.class);
+    if (scheduler.getQueuedVirtualThreadCount() > 0
+        && scheduler.getMountedVirtualThreadCount() < scheduler.getParallelism()) {
+      platformThreads.execute(() -> Thread.startVirtualThread(() -> {}));
+    }
+  }
+
+  private void wakeTicker() {
+    if (!tickerWakeup.isDone()) {
+      tickerWakeup.complete(true);
+    }
+  }
+
+  private void sleepWhileIdle() {
+    idleTickCount = calls.isEmpty() ? idleTickCount + 1 : 0;
+    if (idleTickCount >= IDLE_TICK_COUNT) {
+      idleTickCount = 0;
+      tickerWakeup = new CompletableFuture<>();
+      // A call or a task that is added after this check sees the new future.
+      if (calls.isEmpty() && !stepExecutor.hasBacklog() && !closeRequest.isDone()) {
+        tickerWakeup.join();
+      }
     }
   }
 
@@ -210,7 +253,5 @@ public final class LogicWatchdog implements AutoCloseable {
       scheduler.setParallelism(scheduler.getParallelism() + count - addedCarrierCount);
     }
     addedCarrierCount = count;
-    // The scheduler starts a carrier only when a task is submitted.
-    Thread.startVirtualThread(() -> {});
   }
 }

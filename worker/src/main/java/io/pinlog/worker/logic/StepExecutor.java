@@ -19,6 +19,7 @@ public final class StepExecutor implements Executor {
   private static final int CORE_COUNT = Runtime.getRuntime().availableProcessors();
 
   private final WorkerEnvironment environment;
+  private final Runnable taskListener;
   private final Queue<Runnable> continuations = new ConcurrentLinkedQueue<>();
   private final Queue<Runnable> tasks = new ConcurrentLinkedQueue<>();
   private final AtomicInteger threadCount = new AtomicInteger();
@@ -28,13 +29,16 @@ public final class StepExecutor implements Executor {
   private volatile boolean draining;
   private volatile long lastStartNanos;
 
-  StepExecutor(WorkerEnvironment environment) {
+  /** {@code taskListener} runs after each task is queued. */
+  StepExecutor(WorkerEnvironment environment, Runnable taskListener) {
+    this.taskListener = taskListener;
     this.environment = environment;
   }
 
   @Override
   public void execute(Runnable task) {
     tasks.add(task);
+    taskListener.run();
     startThreadIfNeeded();
   }
 
@@ -43,12 +47,17 @@ public final class StepExecutor implements Executor {
    */
   public void executeFirst(Runnable task) {
     continuations.add(task);
+    taskListener.run();
     startThreadIfNeeded();
+  }
+
+  boolean hasBacklog() {
+    return !continuations.isEmpty() || !tasks.isEmpty();
   }
 
   /** Starts a thread for the tasks that no running thread is taking. */
   void checkBacklog() {
-    if (!continuations.isEmpty() || !tasks.isEmpty()) {
+    if (hasBacklog()) {
       startThreadIfNeeded();
     }
   }

@@ -17,6 +17,7 @@ import io.pinlog.worker.ownership.OwnedPartition;
 import io.pinlog.worker.stream.StreamService;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -24,13 +25,17 @@ import org.slf4j.LoggerFactory;
  * Finds the due tasks of one partition, without rehydrating any stream. Thread-safe.
  *
  * <p>A task that is due when its step commits is offered at once. One thread reads the tasks that
- * have just become due, so timers are punctual behind any backlog. Another reads all overdue tasks,
- * which alone guarantees that every task runs.
+ * have just become due, so timers are punctual behind any backlog; it sleeps until the next known
+ * due time. Another reads all overdue tasks, which alone guarantees that every task runs.
  */
 public final class TaskScanner {
   private static final Logger LOG = LoggerFactory.getLogger(TaskScanner.class);
   private static final Duration RECENT_SCAN_INTERVAL = Duration.ofMillis(100);
   private static final Duration FULL_SCAN_INTERVAL = Duration.ofSeconds(1);
+
+  /** Below the store's lookahead, so that each due time is known in advance. */
+  private static final Duration IDLE_SCAN_INTERVAL = Duration.ofSeconds(5);
+
   private static final long MIN_FULL_SCAN_INTERVAL_NANOS = Duration.ofMillis(10).toNanos();
 
   private final OwnedPartition partition;
@@ -38,6 +43,8 @@ public final class TaskScanner {
   private final TaskDispatcher dispatcher;
   private final WorkerEnvironment environment;
   private final WakeupSignal scanRequests;
+  private final WakeupSignal dueTimeChanges;
+  private final AtomicLong nextDueTimeMs = new AtomicLong(Long.MAX_VALUE);
 
   public TaskScanner(
       OwnedPartition partition,
@@ -47,6 +54,7 @@ public final class TaskScanner {
     this.partition = partition;
     this.environment = partition.getEnvironment();
     this.scanRequests = new WakeupSignal(environment);
+    this.dueTimeChanges = new WakeupSignal(environment);
     this.store = new StoreClient(executor);
     this.dispatcher =
         new TaskDispatcher(
@@ -77,6 +85,8 @@ public final class TaskScanner {
           public void putTask(Task task) {
             if (task.getDueTimeMs() <= nowMs) {
               dispatcher.offerTask(task);
+            } else {
+              recordDueTime(task.getDueTimeMs());
             }
           }
 
@@ -93,18 +103,35 @@ public final class TaskScanner {
   private void runRecentScans() throws InterruptedException {
     long scannedTimeMs = environment.getTimeMs();
     while (!partition.isRevoked()) {
-      environment.sleepFor(RECENT_SCAN_INTERVAL);
       long nowMs = environment.getTimeMs();
-      scanTasks(scannedTimeMs, nowMs);
+      long dueTimeMs = nextDueTimeMs.get();
+      if (dueTimeMs > nowMs) {
+        // The wait is bounded, because the wall clock may jump.
+        dueTimeChanges.awaitWakeup(
+            Duration.ofMillis(Math.min(dueTimeMs, nowMs + IDLE_SCAN_INTERVAL.toMillis()) - nowMs));
+        continue;
+      }
+      if (scanTasks(Math.min(scannedTimeMs, nextDueTimeMs.getAndSet(Long.MAX_VALUE)), nowMs)) {
+        recordDueTime(nowMs);
+      }
       scannedTimeMs = nowMs;
+      environment.sleepFor(RECENT_SCAN_INTERVAL);
+    }
+  }
+
+  private void recordDueTime(long dueTimeMs) {
+    if (dueTimeMs < nextDueTimeMs.get()) {
+      nextDueTimeMs.accumulateAndGet(dueTimeMs, Math::min);
+      dueTimeChanges.wakeUp();
     }
   }
 
   private void runFullScans() throws InterruptedException {
+    boolean tasksPending = true;
     while (!partition.isRevoked()) {
-      scanRequests.awaitWakeup(FULL_SCAN_INTERVAL);
+      scanRequests.awaitWakeup(tasksPending ? FULL_SCAN_INTERVAL : IDLE_SCAN_INTERVAL);
       long startNanos = environment.getNanoTime();
-      scanTasks(Long.MIN_VALUE, environment.getTimeMs());
+      tasksPending = scanTasks(Long.MIN_VALUE, environment.getTimeMs());
       // A large backlog is scanned for at most half of the time.
       environment.sleepFor(
           Duration.ofNanos(
@@ -112,11 +139,13 @@ public final class TaskScanner {
     }
   }
 
-  private void scanTasks(long minDueTimeMs, long maxDueTimeMs) {
+  /** Returns false if no task is due in the range, and true if one is or the scan fails. */
+  private boolean scanTasks(long minDueTimeMs, long maxDueTimeMs) {
     if (partition.getApplications().isEmpty()) {
-      return;
+      return false;
     }
     try {
+      boolean found = false;
       var request =
           ListDueTasksRequest.newBuilder()
               .setMinDueTimeMs(minDueTimeMs)
@@ -125,12 +154,18 @@ public final class TaskScanner {
         ListDueTasksResponse page =
             Futures.await(store.listDueTasks(partition.getGroupId(), request.build()));
         page.getTasksList().forEach(dispatcher::offerTask);
+        found |= page.getTasksCount() > 0;
+        if (page.hasNextDueTimeMs()) {
+          recordDueTime(page.getNextDueTimeMs());
+        }
         request.setCursor(page.getTasksCount() == 0 ? ByteString.EMPTY : page.getCursor());
       } while (!request.getCursor().isEmpty());
+      return found;
     } catch (PinlogException | OutOfMemoryError e) {
       if (!PinlogException.from(e).isRetryable()) {
         LOG.warn("Cannot list the due tasks of partition {}", partition.getGroupId(), e);
       }
+      return true;
     }
   }
 }

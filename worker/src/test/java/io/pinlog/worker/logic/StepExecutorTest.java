@@ -30,7 +30,7 @@ class StepExecutorTest {
 
   @Test
   void noTaskIsLostWhileThreadsStartAndEnd() {
-    StepExecutor executor = new StepExecutor(new SystemEnvironment());
+    StepExecutor executor = new StepExecutor(new SystemEnvironment(), () -> {});
     LongAdder runCount = new LongAdder();
     try (ExecutorService submitters = Executors.newFixedThreadPool(3)) {
       for (int index = 0; index < 3_000; index++) {
