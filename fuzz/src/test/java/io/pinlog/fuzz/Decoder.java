@@ -16,6 +16,9 @@ import io.pinlog.importer.feed.SpoolPageTarget;
 import io.pinlog.raft.CheckpointTarget;
 import io.pinlog.server.http.HttpBodyTarget;
 import io.pinlog.server.transport.PeerFrameTarget;
+import io.pinlog.storage.runs.ManifestTarget;
+import io.pinlog.storage.runs.RunFileTarget;
+import io.pinlog.storage.runs.RunTransferTarget;
 import io.pinlog.storage.wal.LogRecordTarget;
 import io.pinlog.storage.wal.LogSegmentTarget;
 import io.pinlog.storage.wal.NodeFileTarget;
@@ -31,6 +34,9 @@ enum Decoder {
   NODE_FILE,
   STATE_CHUNK,
   STORE_KEY,
+  STORE_MANIFEST,
+  RUN_FILE,
+  RUN_TRANSFER,
   PARTITION_ENTRY,
   IMPORT_ENTRY,
   METADATA_ENTRY,
@@ -55,6 +61,9 @@ enum Decoder {
           case NODE_FILE -> new NodeFileTarget();
           case STATE_CHUNK -> new StateChunkTarget();
           case STORE_KEY -> new StoreKeyTarget();
+          case STORE_MANIFEST -> new ManifestTarget();
+          case RUN_FILE -> new RunFileTarget();
+          case RUN_TRANSFER -> new RunTransferTarget();
           case PARTITION_ENTRY ->
               new LogEntryTarget(LogEntryTarget::createPartition, "events.txtpb", "workflow.txtpb");
           case IMPORT_ENTRY -> new LogEntryTarget(LogEntryTarget::createPartition, "import.txtpb");

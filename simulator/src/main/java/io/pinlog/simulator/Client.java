@@ -2,6 +2,7 @@ package io.pinlog.simulator;
 
 import io.pinlog.api.v1.Request;
 import io.pinlog.api.v1.Response;
+import io.pinlog.core.replica.CorruptDataException;
 import io.pinlog.core.replica.ReplicaException;
 import io.pinlog.simulator.NodeProcess.LocalReplica;
 import io.pinlog.simulator.Workload.Operation;
@@ -30,14 +31,20 @@ final class Client {
     scheduleOperation();
   }
 
+  private static Response executeQuery(LocalReplica local, Request query) {
+    try {
+      return local.stateMachine().executeQuery(query);
+    } catch (CorruptDataException e) {
+      local.replica().reportCorruption(e);
+      throw new ReplicaException(ReplicaException.Reason.NOT_LEADER, 0, e.toString());
+    }
+  }
+
   /** Sends one request to one replica, as the server would. */
   static CompletableFuture<Response> executeRequest(
       Cluster cluster, GroupHistory history, LocalReplica local, Request request) {
     if (request.hasStoreQuery() || request.hasImportQuery() || request.hasMetadataQuery()) {
-      return local
-          .replica()
-          .awaitReadBarrier()
-          .thenApply(_ -> local.stateMachine().executeQuery(request));
+      return local.replica().awaitReadBarrier().thenApply(_ -> executeQuery(local, request));
     }
     GroupHistory.Proposal proposal =
         history.createProposal(request, local.featureLevel().getAsInt());

@@ -1,7 +1,6 @@
 package io.pinlog.simulator;
 
 import io.pinlog.api.v1.ClusterMap;
-import io.pinlog.core.history.InMemoryHistoryStore;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
@@ -17,7 +16,7 @@ import java.util.concurrent.atomic.AtomicReference;
  */
 record Disk(
     SimulatedDirectory logDirectory,
-    Map<Integer, InMemoryHistoryStore> stores,
+    Map<Integer, SimulatedDirectory> stores,
     Set<Integer> movedGroupIds,
     AtomicReference<ClusterMap> splitMap) {
   static Disk createEmpty() {
@@ -32,10 +31,12 @@ record Disk(
     Disk backup =
         new Disk(
             logDirectory.copyDirectory(),
-            new TreeMap<>(stores),
+            new TreeMap<>(),
             new TreeSet<>(movedGroupIds),
             new AtomicReference<>(splitMap.get()));
-    backup.discardUnflushedState();
+    stores.forEach(
+        (groupId, store) ->
+            backup.stores.put(groupId, store.copyDirectory().shareDevice(backup.logDirectory)));
     return backup;
   }
 
@@ -49,12 +50,18 @@ record Disk(
   }
 
   boolean hasState(int groupId) {
-    InMemoryHistoryStore store = stores.get(groupId);
-    return store != null && !store.getDescriptor().isEmpty();
+    SimulatedDirectory store = stores.get(groupId);
+    return store != null
+        && !NodeStores.openPassiveStore(store.copyDirectory()).getDescriptor().isEmpty();
   }
 
-  void discardUnflushedState() {
-    stores.replaceAll((_, store) -> store.copyDurableState());
+  SimulatedDirectory getStoreDirectory(int groupId) {
+    return stores.computeIfAbsent(groupId, _ -> new SimulatedDirectory().shareDevice(logDirectory));
+  }
+
+  void losePower(Scheduler scheduler, Coverage coverage) {
+    logDirectory.losePower(scheduler, coverage);
+    stores.values().forEach(store -> store.losePower(scheduler, coverage));
   }
 
   ClusterMap getSplitMap() {

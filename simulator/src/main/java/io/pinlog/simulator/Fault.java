@@ -26,6 +26,8 @@ enum Fault {
   OLD_DISK,
   EMPTY_DISK,
   LOG_BIT_FLIP,
+  /** A read, a merge, a transfer, a restart or a scrub finds the damage. */
+  STORE_BIT_FLIP,
   /** The next operation on a state machine finds corruption. */
   STATE_CORRUPTION,
   /** A state machine is empty after a restart, while its log survives. */

@@ -90,7 +90,7 @@ final class FaultInjector {
     return switch (fault) {
       case OLD_DISK -> backups.containsKey(node.nodeId) && isDamageAllowed(node);
       case EMPTY_DISK, LOG_AND_STATE_LOSS -> isDamageAllowed(node);
-      case LOG_BIT_FLIP, STATE_CORRUPTION, STATE_LOSS ->
+      case LOG_BIT_FLIP, STORE_BIT_FLIP, STATE_CORRUPTION, STATE_LOSS ->
           node.findReplica(group.groupId) != null && isDamageAllowed(node);
       case KILL, CRASH, FAILED_FSYNC, LEADERSHIP_AVOIDANCE -> node.process != null;
       case SPLIT -> cluster.splits.canSplit(group);
@@ -162,7 +162,13 @@ final class FaultInjector {
               restartNode(node);
             });
       }
-      case OLD_DISK, EMPTY_DISK, LOG_AND_STATE_LOSS, LOG_BIT_FLIP, STATE_CORRUPTION, STATE_LOSS ->
+      case OLD_DISK,
+          EMPTY_DISK,
+          LOG_AND_STATE_LOSS,
+          LOG_BIT_FLIP,
+          STORE_BIT_FLIP,
+          STATE_CORRUPTION,
+          STATE_LOSS ->
           damageNode(fault, node, group.groupId, durationMillis);
       case UPGRADE -> cluster.upgrades.startUpgrade(durationMillis, this::scheduleRepair);
       case MEMBERSHIP_CHANGE ->
@@ -205,6 +211,14 @@ final class FaultInjector {
         cluster.corruptedNodeIds.add(node.nodeId);
         // The restart finds the damage, unless a read has found it earlier.
         scheduleRepair(durationMillis, () -> restartNode(node));
+      }
+      case STORE_BIT_FLIP -> {
+        node.storeBitFlipped = true;
+        // Damage to a manifest or a header empties each store that has the file.
+        cluster.groups.forEach(group -> node.deletedStoreGroupIds.add(group.groupId));
+        for (int count = scheduler.drawElement(List.of(1, 1, 10)); count > 0; count--) {
+          node.disk.getStoreDirectory(groupId).flipBit(scheduler);
+        }
       }
       case STATE_CORRUPTION -> {
         NodeProcess.LocalReplica local = requireNonNull(node.findReplica(groupId));

@@ -23,6 +23,9 @@ final class Node {
   /** The groups whose store was deleted, but not their log. Cleared likewise. */
   final Set<Integer> deletedStoreGroupIds = new HashSet<>();
 
+  /** Whether a store has ever had a bit flipped. No other node's store may be found corrupt. */
+  boolean storeBitFlipped;
+
   long clockOffsetMillis;
   long pausedUntilMillis;
   long congestedUntilMillis;
@@ -42,7 +45,8 @@ final class Node {
     if (process == null && !wiped) {
       cluster.scheduler.writeTrace(() -> "node " + nodeId + " starts");
       try {
-        process = new NodeProcess(cluster, this);
+        NodeProcess started = new NodeProcess(cluster, this);
+        process = started.isRunning() ? started : null;
       } catch (IOException e) {
         onFatalError(e);
       }
@@ -73,11 +77,10 @@ final class Node {
       process = null;
     }
     powerFailing = false;
-    disk.discardUnflushedState();
     disk.logDirectory().remainingOperations = Long.MAX_VALUE;
     disk.logDirectory().syncFailing = false;
     if (powerFailure) {
-      disk.logDirectory().losePower(cluster.scheduler, cluster.coverage);
+      disk.losePower(cluster.scheduler, cluster.coverage);
     }
   }
 

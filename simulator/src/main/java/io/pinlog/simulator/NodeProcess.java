@@ -1,7 +1,8 @@
 package io.pinlog.simulator;
 
+import io.pinlog.api.ClusterMaps;
 import io.pinlog.api.v1.Response;
-import io.pinlog.core.history.InMemoryHistoryStore;
+import io.pinlog.core.history.HistoryStore;
 import io.pinlog.core.placement.PartitionSplits;
 import io.pinlog.core.replica.HostEnvironment;
 import io.pinlog.core.replica.Replica;
@@ -12,6 +13,7 @@ import io.pinlog.raft.Checkpoint;
 import io.pinlog.simulator.Coverage.Path;
 import io.pinlog.storage.wal.SegmentedLog;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -25,8 +27,10 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.IntSupplier;
 import java.util.stream.Stream;
 
-/** One run of a node: the production host and log, on simulated executors. */
+/** One run of a node: the production host, log and stores, on simulated executors. */
 final class NodeProcess implements Transport, SplitHandler {
+  private static final long SCRUB_INTERVAL_MILLIS = 2_000;
+
   /** An open replica, its state machine, and the feature level of its proposals. */
   record LocalReplica(
       Replica<List<Response>> replica,
@@ -34,6 +38,7 @@ final class NodeProcess implements Transport, SplitHandler {
       IntSupplier featureLevel) {}
 
   final ReplicaHost host;
+  final NodeStores stores;
   final Map<Integer, LocalReplica> replicas = new TreeMap<>();
 
   private final Cluster cluster;
@@ -58,6 +63,11 @@ final class NodeProcess implements Transport, SplitHandler {
     if (log.isCorruptionDetected()) {
       cluster.onLogCorruptAtOpen(node);
     }
+    stores =
+        new NodeStores(
+            cluster,
+            node,
+            task -> runInBackground(node.diskStalledUntilMillis, settings.maxDiskMillis(), task));
     host =
         new ReplicaHost(
             node.nodeId,
@@ -76,7 +86,9 @@ final class NodeProcess implements Transport, SplitHandler {
         });
     host.setLostNodes(cluster.lostNodeIds);
     host.setSplitHandler(this);
-    Stream.concat(host.getRecoveredGroupIds().stream(), node.disk.stores().keySet().stream())
+    Stream.concat(
+            host.getRecoveredGroupIds().stream(),
+            node.disk.stores().keySet().stream().filter(this::isInMap))
         .toList()
         .forEach(
             groupId ->
@@ -90,6 +102,7 @@ final class NodeProcess implements Transport, SplitHandler {
       }
     }
     scheduleTick();
+    scheduleScrub();
   }
 
   boolean isRunning() {
@@ -103,6 +116,7 @@ final class NodeProcess implements Transport, SplitHandler {
   /** Returns whether every replica is healthy, and no deletion is incomplete. */
   boolean isHealthy() {
     return deletingGroupIds.isEmpty()
+        && stores.findDamage().isEmpty()
         && replicas.values().stream()
             .noneMatch(
                 local -> local.replica().getStatus().recovering() || local.stateMachine().corrupt);
@@ -110,11 +124,16 @@ final class NodeProcess implements Transport, SplitHandler {
 
   /** Does nothing if the replica is open or being deleted. */
   void openReplica(int groupId, Checkpoint origin) {
-    if (replicas.containsKey(groupId) || deletingGroupIds.contains(groupId)) {
+    if (!running || replicas.containsKey(groupId) || deletingGroupIds.contains(groupId)) {
       return;
     }
-    InMemoryHistoryStore store =
-        node.disk.stores().computeIfAbsent(groupId, _ -> new InMemoryHistoryStore());
+    HistoryStore store;
+    try {
+      store = stores.openStore(groupId);
+    } catch (UncheckedIOException e) {
+      stopOnError(e);
+      return;
+    }
     GroupHistory history = cluster.getGroup(groupId);
     ObservedStateMachine stateMachine =
         new ObservedStateMachine(history.workload.createStateMachine(store), history, scheduler);
@@ -141,7 +160,11 @@ final class NodeProcess implements Transport, SplitHandler {
           .thenRun(
               () -> {
                 deletingGroupIds.remove(groupId);
-                node.disk.stores().remove(groupId);
+                try {
+                  stores.closeDeletedStore(groupId);
+                } catch (UncheckedIOException e) {
+                  stopOnError(e);
+                }
                 cluster.coverage.incrementCount(Path.REPLICA_DELETED);
               });
     }
@@ -209,6 +232,31 @@ final class NodeProcess implements Transport, SplitHandler {
         Math.max(0, stalledUntilMillis - scheduler.getTimeMillis())
             + scheduler.random.nextInt(maxDelayMillis + 1),
         task);
+  }
+
+  /** The server finds its replicas in the log and in the map, never by their directories. */
+  private boolean isInMap(int groupId) {
+    return !cluster.getGroup(groupId).isChild()
+        || ClusterMaps.findGroup(node.disk.getSplitMap(), groupId).isPresent();
+  }
+
+  private void stopOnError(UncheckedIOException error) {
+    markStopped();
+    node.onFatalError(error);
+  }
+
+  private void scheduleScrub() {
+    scheduleTask(
+        SCRUB_INTERVAL_MILLIS,
+        () -> {
+          stores
+              .findDamage()
+              .forEach(
+                  (groupId, damage) ->
+                      Optional.ofNullable(replicas.get(groupId))
+                          .ifPresent(local -> local.replica().reportCorruption(damage)));
+          scheduleScrub();
+        });
   }
 
   private void scheduleTick() {

@@ -1,6 +1,5 @@
 package io.pinlog.simulator;
 
-import com.google.protobuf.ByteString;
 import io.pinlog.api.v1.BuildInfo;
 import io.pinlog.api.v1.Request;
 import io.pinlog.api.v1.Response;
@@ -46,16 +45,6 @@ final class ObservedStateMachine implements StateMachine<List<Response>> {
 
   GroupStateMachine getDelegate() {
     return delegate;
-  }
-
-  ByteString exportBytes() {
-    ByteString bytes = ByteString.EMPTY;
-    try (StateExport export = delegate.exportState()) {
-      for (byte[] chunk = export.readChunk(); chunk != null; chunk = export.readChunk()) {
-        bytes = bytes.concat(ByteString.copyFrom(chunk));
-      }
-    }
-    return bytes;
   }
 
   @Override

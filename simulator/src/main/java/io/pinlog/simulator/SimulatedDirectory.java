@@ -3,7 +3,7 @@ package io.pinlog.simulator;
 import static java.util.Objects.requireNonNull;
 
 import io.pinlog.simulator.Coverage.Path;
-import io.pinlog.storage.wal.LogDirectory;
+import io.pinlog.storage.runs.RunDirectory;
 import io.pinlog.storage.wal.LogFile;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -15,7 +15,7 @@ import java.util.TreeMap;
 import java.util.stream.IntStream;
 
 /** A directory with a page cache: unsynced writes and names may not survive a power failure. */
-public final class SimulatedDirectory implements LogDirectory {
+public final class SimulatedDirectory implements RunDirectory {
   /** An I/O error that the simulation caused. */
   static final class InjectedException extends IOException {
     InjectedException(String message) {
@@ -37,8 +37,17 @@ public final class SimulatedDirectory implements LogDirectory {
   /** The durable names, followed by the names after each unsynced change. */
   private final List<NavigableMap<String, SimulatedFile>> nameHistory = new ArrayList<>();
 
+  /** The directory whose injected failures apply to this one. */
+  private SimulatedDirectory device = this;
+
   public SimulatedDirectory() {
     makeNamesDurable();
+  }
+
+  /** Puts this directory on the disk of {@code other}, and returns it. */
+  SimulatedDirectory shareDevice(SimulatedDirectory other) {
+    device = other;
+    return this;
   }
 
   /** Returns a durable copy of the current content. */
@@ -88,6 +97,27 @@ public final class SimulatedDirectory implements LogDirectory {
   }
 
   @Override
+  public LogFile openReadOnlyFile(String name) {
+    return requireNonNull(files.get(name));
+  }
+
+  @Override
+  public void linkFile(RunDirectory source, String sourceName, String name) throws IOException {
+    changeNames(
+        () ->
+            files.put(
+                name, (SimulatedFile) ((SimulatedDirectory) source).openReadOnlyFile(sourceName)));
+  }
+
+  @Override
+  public long getUsableBytes() {
+    return device.full ? 0 : Long.MAX_VALUE;
+  }
+
+  @Override
+  public void deleteDirectory() {}
+
+  @Override
   public void renameFile(String name, String newName) throws IOException {
     changeNames(() -> files.put(newName, requireNonNull(files.remove(name))));
   }
@@ -99,7 +129,7 @@ public final class SimulatedDirectory implements LogDirectory {
 
   @Override
   public void syncDirectory() throws IOException {
-    beginOperation(syncFailing, "fsync failed");
+    beginOperation(device.syncFailing, "fsync failed");
     makeNamesDurable();
   }
 
@@ -115,7 +145,7 @@ public final class SimulatedDirectory implements LogDirectory {
   }
 
   private void beginOperation(boolean failing, String reason) throws IOException {
-    if (remainingOperations-- <= 0) {
+    if (device.remainingOperations-- <= 0) {
       throw new InjectedException("the process has ended");
     }
     if (failing) {
@@ -150,7 +180,7 @@ public final class SimulatedDirectory implements LogDirectory {
     @Override
     public void writeBytes(ByteBuffer source, long offset) throws IOException {
       int end = (int) offset + source.remaining();
-      beginOperation(full && end > content.length, "no space left on device");
+      beginOperation(device.full && end > content.length, "no space left on device");
       content = extendArray(content, end);
       source.get(content, (int) offset, source.remaining());
       dirtyStart = Math.min(dirtyStart, (int) offset);
@@ -159,7 +189,7 @@ public final class SimulatedDirectory implements LogDirectory {
 
     @Override
     public void syncData() throws IOException {
-      beginOperation(syncFailing, "fsync failed");
+      beginOperation(device.syncFailing, "fsync failed");
       if (dirtyStart < dirtyEnd) {
         persistRange(dirtyStart, dirtyEnd);
       }

@@ -66,17 +66,21 @@ final class Simulation {
         "every replica is healthy and current",
         () ->
             cluster.splits.isIdle()
+                && cluster.nodes.stream()
+                    .allMatch(
+                        node -> node.process == null || node.process.stores.findDamage().isEmpty())
                 && cluster.groups.stream().allMatch(group -> isConverged(cluster, group)));
     for (GroupHistory group : cluster.groups) {
-      Set<ByteString> exports = new HashSet<>();
+      Set<ByteString> hashes = new HashSet<>();
       for (long voter : group.getConfiguration().voters()) {
         LocalReplica local = requireNonNull(cluster.getNode(voter).findReplica(group.groupId));
         group.workload.checkFinalState(local.stateMachine()::executeQuery);
-        exports.add(local.stateMachine().exportBytes());
+        hashes.add(
+            requireNonNull(cluster.getNode(voter).process).stores.computeHash(group.groupId));
       }
       Invariant.REPLICA_EQUALITY.checkCondition(
-          exports.size() == 1,
-          () -> "group " + group.groupId + " has " + exports.size() + " different states");
+          hashes.size() == 1,
+          () -> "group " + group.groupId + " has " + hashes.size() + " different states");
     }
   }
 

@@ -5,10 +5,10 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 
 /** Reads and writes whole files of an in-memory directory. */
-final class MemoryFiles {
+public final class MemoryFiles {
   private MemoryFiles() {}
 
-  static LogDirectory createDirectory(String fileName, byte[] content) throws IOException {
+  public static LogDirectory createDirectory(String fileName, byte[] content) throws IOException {
     LogDirectory directory = new SimulatedDirectory();
     try (LogFile file = directory.openFile(fileName)) {
       file.writeBytes(ByteBuffer.wrap(content), 0);
@@ -16,7 +16,7 @@ final class MemoryFiles {
     return directory;
   }
 
-  static byte[] readFile(LogDirectory directory, String fileName) throws IOException {
+  public static byte[] readFile(LogDirectory directory, String fileName) throws IOException {
     try (LogFile file = directory.openFile(fileName)) {
       ByteBuffer content = ByteBuffer.allocate((int) file.getSize());
       file.readBytes(content, 0);
