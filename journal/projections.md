@@ -35,7 +35,7 @@ None of these was benchmarked. One run of `JdbcProjectionTest` applied 9,151 rec
 ## Switching builds
 
 - A switch needs the pending build at or past the live one in every partition at once. If both advance freely they overtake each other, and under load that may never hold. The live build therefore stops at the watermark of a pending build that has caught up.
-- The first attempt bounded the live cursor with `high_index`. That was a wrong guess: the change feed reads in log order, and `high_index` only marks a partly read entry. The page is now truncated by the runner.
+- The first attempt bounded the live cursor with `high_index`. That was a wrong guess: the change feed reads in log order, and `high_index` only marks a partly read entry. The runner then truncated the page. Since the feed reads [windows in stream order](run-store.md), it passes `max_log_index` instead.
 - The same outdated assumption made `lagMs` too low: any page that raised the watermark reset the lag, even with a backlog behind it. The lag now counts from the last applied record's time until a read reaches the end of the log.
 - Keyed rows switch per partition, and two versions cannot be merged. A partition waits until all are ready, and a read that sees both versions asks the remaining partitions for their pending rows.
 

@@ -99,6 +99,7 @@ final class AppendWorkload {
     long startNanos = System.nanoTime();
     long logIndex = store.getAppliedIndex() + 1;
     HistoryTransaction transaction = store.beginTransaction();
+    batch.forEach(append -> transaction.announceAppend(append.stream(), append.requestId()));
     for (Append append : batch) {
       transaction.setSavepoint();
       ByteString state = transaction.getStreamState(append.stream());

@@ -133,6 +133,12 @@ public final class SimulatedDirectory implements RunDirectory {
     makeNamesDurable();
   }
 
+  /** Error messages in a trace name the directory, and must be the same in every run. */
+  @Override
+  public String toString() {
+    return "simulated";
+  }
+
   private void changeNames(Runnable change) throws IOException {
     beginOperation(false, "");
     change.run();

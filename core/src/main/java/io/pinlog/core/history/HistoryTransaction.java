@@ -48,6 +48,12 @@ public interface HistoryTransaction extends HistoryReader {
         record.toBuilder().clearPosition().clearEpoch().clearLogIndex().build().toByteString());
   }
 
+  /**
+   * Announces an append, so that the store can prepare several at once. It helps only if the later
+   * calls pass the same instances, in the order of the announcements.
+   */
+  default void announceAppend(StreamKey stream, ByteString requestId) {}
+
   /** Must precede {@link #appendRecord} if an earlier commit may have used {@code logIndex}. */
   void resumeLogEntry(long logIndex);
 

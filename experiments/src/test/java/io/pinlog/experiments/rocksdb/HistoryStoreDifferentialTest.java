@@ -272,7 +272,14 @@ class HistoryStoreDifferentialTest {
     model.changes.add(
         StreamChange.newBuilder().setStreamId(stream.getStreamId()).setRecord(record).build());
     for (HistoryTransaction transaction : transactions) {
-      transaction.appendRecord(stream, record);
+      // A new instance, as each command has.
+      StreamKey announced = new StreamKey(stream.getStreamId());
+      int candidate = random.nextInt(position + 1);
+      ByteString requestId = ByteString.copyFromUtf8("r" + candidate);
+      transaction.announceAppend(announced, requestId);
+      assertThat(transaction.findPosition(announced, requestId))
+          .isEqualTo(candidate == position ? -1 : candidate);
+      transaction.appendRecord(announced, record);
       transaction.putStream(stream, model.getStream(stream));
     }
   }

@@ -15,6 +15,9 @@ final class BloomFilters {
   /** Spreads the low bits upwards, because the hashes in one section may share their high bits. */
   private static final long MULTIPLIER = 0x9E3779B97F4A7C15L;
 
+  /** Contains no hash. */
+  static final long[] EMPTY = new long[BLOCK_WORDS];
+
   private BloomFilters() {}
 
   /** Returns a frame, without its header, that holds the filter of {@code hashes}. */

@@ -46,7 +46,8 @@ final class Flusher {
     EntryFilter filter = new EntryFilter(List.of(layout.runs.state), layout.hashSeed, null);
     List<RunFile> runs = new ArrayList<>();
     try {
-      for (RunKind kind : RunKind.ALL) {
+      // The request IDs read the rows sequentially, which loads them for the records.
+      for (RunKind kind : RunKind.ALL.reversed()) {
         RunWriter writer = new RunWriter(store.files, kind, layout.hashSeed, /* merged= */ false);
         try {
           writer.copyEntries(openCursor(kind, content), filter, Long.MAX_VALUE);
@@ -81,7 +82,7 @@ final class Flusher {
     List<Cursor> cursors = new ArrayList<>();
     switch (kind) {
       case STATE -> memtable.values.openCursors(FIRST_KEY, END_KEY, content.valueLimit(), cursors);
-      case RECORDS -> content.openChunkCursors(RecordRange.ALL, /* reusing= */ true, cursors);
+      case RECORDS -> content.openChunkCursors(RecordRange.ALL, /* flushing= */ true, cursors);
       case REQUESTS ->
           cursors.add(
               memtable.records.openRequestCursor(

@@ -24,6 +24,11 @@ final class HashIndex {
     }
   }
 
+  long prefetchSlot(long hash) {
+    AtomicLongArray table = entries;
+    return table.getPlain(getHomeIndex(table, hash));
+  }
+
   /** Adds {@code address}, in place of an address of {@code hash} that is {@code obsolete}. */
   void addAddress(long hash, int address, IntPredicate obsolete) {
     if (++entryCount > entries.length() / 8 * 5) {

@@ -2,6 +2,7 @@ package io.pinlog.storage.runs;
 
 import com.google.protobuf.ByteString;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -13,8 +14,7 @@ import org.jspecify.annotations.Nullable;
 final class HeadCache {
   private static final int MIN_RING_BYTES = 1 << 10;
   private static final int MAX_RING_BYTES = 1 << 30;
-  private static final int GROWTH_FACTOR = 4;
-  private static final int RING_BYTES_PER_SLOT = 32;
+  private static final int RING_BYTES_PER_SLOT = 20;
   private static final int SET_SLOTS = 8;
 
   // An entry is three lengths of one byte, the key and the state.
@@ -35,6 +35,7 @@ final class HeadCache {
   private static final long OFFSET_MASK = (1L << OFFSET_BITS) - 1;
 
   private final LongSupplier budgetBytes;
+  private final LongSupplier hashSeed;
   private byte[] ring = Bytes.EMPTY;
   private long[] slots = new long[SET_SLOTS];
 
@@ -44,7 +45,8 @@ final class HeadCache {
   /** The value of {@code writtenBytes} at the start of the current pass over the ring. */
   private long passStart = 1;
 
-  HeadCache(LongSupplier budgetBytes) {
+  HeadCache(LongSupplier budgetBytes, LongSupplier hashSeed) {
+    this.hashSeed = hashSeed;
     this.budgetBytes = budgetBytes;
   }
 
@@ -55,6 +57,23 @@ final class HeadCache {
     }
     int entry = getEntry(slots[slot]);
     return ByteString.copyFrom(ring, entry + KEY + key.length, ring[entry + STATE_LENGTH] & 0xff);
+  }
+
+  long prefetchSlots(long hash) {
+    int first = getFirstSlot(hash);
+    return slots[first] + slots[first + SET_SLOTS - 1];
+  }
+
+  long prefetchEntry(long hash) {
+    int first = getFirstSlot(hash);
+    for (int slot = first; slot < first + SET_SLOTS; slot++) {
+      if (isCandidate(slots[slot], hash)) {
+        int entry = getEntry(slots[slot]);
+        return (long) ring[entry]
+            + ring[Math.min(ring.length - 1, entry + 2 * RING_BYTES_PER_SLOT)];
+      }
+    }
+    return 0;
   }
 
   void putState(byte[] key, long hash, ByteString state) {
@@ -98,7 +117,7 @@ final class HeadCache {
   private int findSlot(byte[] key, long hash) {
     int first = getFirstSlot(hash);
     for (int slot = first; slot < first + SET_SLOTS; slot++) {
-      if (hasTag(slots[slot], hash) && writtenBytes - (slots[slot] & OFFSET_MASK) <= ring.length) {
+      if (isCandidate(slots[slot], hash)) {
         int entry = getEntry(slots[slot]);
         if (Arrays.equals(
             ring,
@@ -114,18 +133,21 @@ final class HeadCache {
     return -1;
   }
 
+  private boolean isCandidate(long slotValue, long hash) {
+    return hasTag(slotValue, hash) && isIntact(slotValue);
+  }
+
+  private boolean isIntact(long slotValue) {
+    return writtenBytes - (slotValue & OFFSET_MASK) <= ring.length;
+  }
+
   private int addEntry(byte[] key, long hash, int stateCapacity) {
     int entryBytes = KEY + key.length + stateCapacity;
-    if (writtenBytes - passStart + entryBytes > ring.length) {
-      startPass();
+    while (writtenBytes - passStart + entryBytes > ring.length) {
+      extendOrWrap();
     }
-    int first = getFirstSlot(hash);
-    int oldest = first;
-    for (int slot = first + 1; slot < first + SET_SLOTS; slot++) {
-      oldest = (slots[slot] & OFFSET_MASK) < (slots[oldest] & OFFSET_MASK) ? slot : oldest;
-    }
-    slots[oldest] = (hash << OFFSET_BITS) | writtenBytes;
     int entry = (int) (writtenBytes - passStart);
+    addSlot(hash, entry);
     writtenBytes += entryBytes;
     ring[entry + KEY_LENGTH] = (byte) key.length;
     ring[entry + STATE_CAPACITY] = (byte) stateCapacity;
@@ -133,16 +155,46 @@ final class HeadCache {
     return entry;
   }
 
-  /** Growing loses the entries, which costs fewer misses in total than the final ring holds. */
-  private void startPass() {
-    int ringBytes =
-        Math.clamp((long) GROWTH_FACTOR * ring.length, MIN_RING_BYTES, getMaxRingBytes());
-    if (Math.abs(ringBytes - ring.length) > ring.length / 4 || writtenBytes > OFFSET_MASK / 2) {
+  private void addSlot(long hash, int entry) {
+    int first = getFirstSlot(hash);
+    int oldest = first;
+    for (int slot = first + 1; slot < first + SET_SLOTS; slot++) {
+      oldest = (slots[slot] & OFFSET_MASK) < (slots[oldest] & OFFSET_MASK) ? slot : oldest;
+    }
+    slots[oldest] = (hash << OFFSET_BITS) | (passStart + entry);
+  }
+
+  private void extendOrWrap() {
+    int ringBytes = Math.clamp(2L * ring.length, MIN_RING_BYTES, getMaxRingBytes());
+    if (ringBytes > ring.length + ring.length / 8) {
+      extendRing(ringBytes);
+    } else if (writtenBytes > OFFSET_MASK / 2) {
       resizeRing(ringBytes);
     } else {
       passStart += ring.length;
       writtenBytes = passStart;
     }
+  }
+
+  /** The entries keep their offsets, and are hashed again in that order. */
+  private void extendRing(int ringBytes) {
+    BitSet entries = new BitSet(ring.length);
+    for (long slotValue : slots) {
+      if (isIntact(slotValue)) {
+        entries.set(getEntry(slotValue));
+      }
+    }
+    byte[] previous = ring;
+    resizeRing(ringBytes);
+    System.arraycopy(previous, 0, ring, 0, previous.length);
+    writtenBytes += previous.length;
+    long seed = hashSeed.getAsLong();
+    entries.stream()
+        .forEach(
+            entry ->
+                addSlot(
+                    RunKeys.hashKey(ring, entry + KEY, ring[entry + KEY_LENGTH] & 0xff, seed),
+                    entry));
   }
 
   private void resizeRing(int ringBytes) {

@@ -28,10 +28,10 @@ final class Memtable {
     private static final int MAX_COLLECTED_ROW_COUNT = 4096;
 
     /** Adds cursors, whose streams are disjoint, for the records in {@code range}. */
-    void openChunkCursors(RecordRange range, boolean reusing, List<Cursor> cursors) {
+    void openChunkCursors(RecordRange range, boolean flushing, List<Cursor> cursors) {
       if (range.overlapsIndexes(minLogIndex, maxLogIndex)) {
         for (int[] sortedKeys : findStreams(range)) {
-          cursors.add(new MemtableChunkCursor(this, sortedKeys, range, reusing));
+          cursors.add(new MemtableChunkCursor(this, sortedKeys, range, flushing));
         }
       }
     }

@@ -4,6 +4,11 @@ import static io.pinlog.storage.runs.MemtableKeys.NONE;
 
 /** Presents the records of some streams of a memtable as the chunks of a run. */
 final class MemtableChunkCursor extends Cursor {
+  private static final int PREFETCH_ROW_COUNT = 64;
+
+  /** See {@link AppendPrefetcher#loadedSum}. */
+  long loadedSum;
+
   private final MemtableKeys keys;
   private final MemtableRecords records;
   private final int rowLimit;
@@ -11,22 +16,23 @@ final class MemtableChunkCursor extends Cursor {
   private final int[] sortedKeys;
   private final RecordRange range;
 
-  /** Whether each chunk overwrites the previous one. */
-  private final boolean reusing;
+  /** Whether a flush reads the chunks. Each then overwrites the previous one. */
+  private final boolean flushing;
 
   private int index;
   private long startPosition;
   private int row = NONE;
+  private int prefetchedCount;
 
   MemtableChunkCursor(
-      Memtable.Snapshot snapshot, int[] sortedKeys, RecordRange range, boolean reusing) {
+      Memtable.Snapshot snapshot, int[] sortedKeys, RecordRange range, boolean flushing) {
     keys = snapshot.memtable().keys;
     records = snapshot.memtable().records;
     rowLimit = snapshot.rowLimit();
     maxChunkBytes = snapshot.memtable().maxChunkBytes;
     this.sortedKeys = sortedKeys;
     this.range = range;
-    this.reusing = reusing;
+    this.flushing = flushing;
     index = keys.findIndex(sortedKeys, range.startKey);
     if (index < sortedKeys.length && keys.compareKey(sortedKeys[index], range.startKey) == 0) {
       startPosition = range.startPosition;
@@ -42,24 +48,48 @@ final class MemtableChunkCursor extends Cursor {
       row = records.findRow(sortedKeys[index++], startPosition, range.lowIndex, rowLimit);
       startPosition = 0;
     }
+    if (flushing && prefetchedCount <= 0) {
+      prefetchRecords();
+    }
     valueLength = records.getContentLength(row);
     int endRow = records.getNextRow(row, rowLimit);
     while (isInRange(endRow) && valueLength + records.getContentLength(endRow) <= maxChunkBytes) {
       valueLength += records.getContentLength(endRow);
       endRow = records.getNextRow(endRow, rowLimit);
     }
-    if (!reusing || valueLength > valueBytes.length) {
+    if (!flushing || valueLength > valueBytes.length) {
       valueBytes = new byte[valueLength];
     }
     int lastRow = row;
     for (int offset = 0; row != endRow; row = records.getNextRow(row, rowLimit)) {
       offset += records.copyContent(row, valueBytes, offset);
       lastRow = row;
+      prefetchedCount--;
     }
     keys.loadKey(sortedKeys[index - 1], this);
     Bytes.putLong(keyBytes, keyLength, records.getPosition(lastRow));
     keyLength += Long.BYTES;
     return true;
+  }
+
+  /** The records are scattered in memory, so loading many together overlaps their cache misses. */
+  private void prefetchRecords() {
+    int[] rows = new int[PREFETCH_ROW_COUNT];
+    int count = 0;
+    for (int next = row, keyIndex = index; count < rows.length; ) {
+      if (next != NONE) {
+        rows[count++] = next;
+        next = records.getNextRow(next, rowLimit);
+      } else if (keyIndex < sortedKeys.length) {
+        next = records.findRow(sortedKeys[keyIndex++], 0, range.lowIndex, rowLimit);
+      } else {
+        break;
+      }
+    }
+    for (int rowIndex = 0; rowIndex < count; rowIndex++) {
+      loadedSum += records.prefetchContent(rows[rowIndex]);
+    }
+    prefetchedCount = count;
   }
 
   private boolean isInRange(int candidate) {

@@ -36,8 +36,9 @@ final class MemtableKeys {
   /** The keys of a table up to {@code lastKey}, as sorted arrays of decreasing lengths. */
   private record SortedKeys(int lastKey, List<int[]> segments) {}
 
+  final HashIndex index = new HashIndex();
+
   private final PagedBuffer buffer;
-  private final HashIndex index = new HashIndex();
 
   /** By table ID, the address of the newest key plus one. */
   private final AtomicIntegerArray lastKeys = new AtomicIntegerArray(RunKeys.TABLE_COUNT);
@@ -75,6 +76,10 @@ final class MemtableKeys {
     index.addAddress(hash, key, _ -> false);
     lastKeys.setRelease(bytes[0], key + 1);
     return key;
+  }
+
+  long prefetchKey(int key, int length) {
+    return buffer.prefetchBytes(key, WORDS + length);
   }
 
   int getLink(int key, int link) {

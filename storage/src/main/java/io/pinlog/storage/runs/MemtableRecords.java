@@ -33,10 +33,11 @@ final class MemtableRecords {
 
   private static final int SKIP_INTERVAL = 32;
 
+  final HashIndex requestIndex = new HashIndex();
+
   private final MemtableKeys keys;
   private final PagedBuffer rows;
   private final PagedBuffer contents;
-  private final HashIndex requestIndex = new HashIndex();
   private final byte[] header = new byte[ChunkReader.MAX_HEADER_BYTES];
 
   // These include the rows that were rolled back. Only the writer reads them.
@@ -190,6 +191,10 @@ final class MemtableRecords {
   /** Returns the size of the record in a chunk. */
   int getContentLength(int row) {
     return rows.getInt(row + CONTENT_LENGTH);
+  }
+
+  long prefetchContent(int row) {
+    return contents.prefetchBytes(rows.getInt(row + CONTENT_ADDRESS), getContentLength(row));
   }
 
   /** Copies the record as it is stored in a chunk, and returns its size. */

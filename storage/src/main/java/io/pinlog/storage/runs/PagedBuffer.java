@@ -13,6 +13,7 @@ import java.util.List;
  * that was published to them. A number must be aligned to its size, so that it is within one page.
  */
 final class PagedBuffer {
+  private static final int CACHE_LINE_BYTES = 64;
   private static final VarHandle INT =
       MethodHandles.byteBufferViewVarHandle(int[].class, ByteOrder.nativeOrder());
 
@@ -61,6 +62,17 @@ final class PagedBuffer {
   /** Reads what {@link #publishInt} wrote, and with it everything that was written before. */
   int acquireInt(int address) {
     return (int) INT.getAcquire(pages[address >> pageShift], address & offsetMask);
+  }
+
+  /** Loads each cache line of a range, up to the end of its first page. */
+  long prefetchBytes(int address, int length) {
+    ByteBuffer page = pages[address >> pageShift];
+    int last = Math.min(offsetMask, (address & offsetMask) + length - 1);
+    long sum = page.get(last);
+    for (int offset = address & offsetMask; offset < last; offset += CACHE_LINE_BYTES) {
+      sum += page.get(offset);
+    }
+    return sum;
   }
 
   void putInt(int address, int value) {

@@ -50,7 +50,7 @@ final class RecordScan {
       int key = content.memtable().keys.findKey(streamKey, streamHash);
       if (key != MemtableKeys.NONE
           && addSource(
-              new MemtableChunkCursor(content, new int[] {key}, range, /* reusing= */ false))) {
+              new MemtableChunkCursor(content, new int[] {key}, range, /* flushing= */ false))) {
         return;
       }
     }

@@ -131,12 +131,16 @@ final class RunFile {
   /** Tests {@code hash} in the filter of the section with the first key at or above {@code key}. */
   boolean mayContain(byte[] key, long hash) {
     Summary summary = getSummary();
-    return testFilter(summary, summary.findSection(key), hash);
+    return BloomFilters.mayContain(getFilter(summary, summary.findSection(key)), hash);
   }
 
   boolean mayContainRequest(long hash) {
+    return BloomFilters.mayContain(getRequestFilter(hash), hash);
+  }
+
+  long[] getRequestFilter(long hash) {
     Summary summary = getSummary();
-    return testFilter(summary, summary.findHashSection(hash), hash);
+    return getFilter(summary, summary.findHashSection(hash));
   }
 
   Summary getSummary() {
@@ -205,12 +209,12 @@ final class RunFile {
     return path;
   }
 
-  private boolean testFilter(Summary summary, int section, long hash) {
+  private long[] getFilter(Summary summary, int section) {
     if (section == summary.prefixes.length) {
-      return false;
+      return BloomFilters.EMPTY;
     }
     long[] filter = summary.filters.get(section);
-    return BloomFilters.mayContain(filter == null ? loadFilter(summary, section) : filter, hash);
+    return filter == null ? loadFilter(summary, section) : filter;
   }
 
   private Summary loadSummary() {

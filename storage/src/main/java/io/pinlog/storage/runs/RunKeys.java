@@ -53,10 +53,10 @@ final class RunKeys {
     return HASH.hash(bytes, offset, length, seed);
   }
 
-  /** Never returns 0, which stands for the absence of a request ID. */
+  /** Returns 0 if and only if {@code requestId} is empty. */
   static long hashRequestId(ByteString requestId, long streamHash) {
     long hash = HASH.hash(requestId.toByteArray(), 0, requestId.size(), streamHash);
-    return hash == 0 ? 1 : hash;
+    return requestId.isEmpty() ? 0 : hash == 0 ? 1 : hash;
   }
 
   /** Returns whether a state that covers {@code slots} includes a state key or a chunk key. */

@@ -53,6 +53,10 @@ abstract class RunReader implements HistoryReader {
   private @Nullable StreamKey selectedStream;
   private @Nullable ByteString hashedRequestId;
   private long requestHash;
+
+  /** False if the filters of all runs are known to lack {@code requestHash}. */
+  private boolean requestMayBeStored;
+
   private boolean open = true;
 
   RunReader(RunStore store, Commit commit) {
@@ -132,7 +136,7 @@ abstract class RunReader implements HistoryReader {
     LongPredicate verifier = candidate -> hasRequestId(stream, candidate, requestId);
     long position = -1;
     for (RunFile run : layout.runs.requests) {
-      if (run.mayContainRequest(hash)) {
+      if (requestMayBeStored && run.mayContainRequest(hash)) {
         position = Math.max(position, RequestIds.findPosition(run, hash, verifier));
       }
     }
@@ -180,12 +184,26 @@ abstract class RunReader implements HistoryReader {
   @SuppressWarnings("ReferenceEquality")
   final void selectStream(StreamKey stream) {
     checkOpen();
-    if (stream != selectedStream) {
-      selectedStream = stream;
-      hashedRequestId = null;
+    if (stream == selectedStream) {
+      return;
+    }
+    AppendPrefetcher.Append prefetched = takePrefetched(stream);
+    selectedStream = stream;
+    if (prefetched == null) {
       streamKey = RunKeys.createKey(RunKeys.STREAM_TABLE, stream.toBytes());
       streamHash = hashKey(streamKey);
+      hashedRequestId = null;
+    } else {
+      streamKey = prefetched.streamKey;
+      streamHash = prefetched.streamHash;
+      hashedRequestId = prefetched.requestId;
+      requestHash = prefetched.requestHash;
+      requestMayBeStored = prefetched.requestMayBeStored;
     }
+  }
+
+  AppendPrefetcher.@Nullable Append takePrefetched(StreamKey stream) {
+    return null;
   }
 
   /** Hashes a request ID of the selected stream, once per instance. Returns 0 if it is empty. */
@@ -193,7 +211,8 @@ abstract class RunReader implements HistoryReader {
   final long hashRequestId(ByteString requestId) {
     if (requestId != hashedRequestId) {
       hashedRequestId = requestId;
-      requestHash = requestId.isEmpty() ? 0 : RunKeys.hashRequestId(requestId, streamHash);
+      requestMayBeStored = true;
+      requestHash = RunKeys.hashRequestId(requestId, streamHash);
     }
     return requestHash;
   }

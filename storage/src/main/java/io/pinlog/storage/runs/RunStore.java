@@ -43,7 +43,7 @@ final class RunStore implements HistoryStore {
             Commit.createForManifest(manifest, environment),
             () -> environment.enqueueFlush(this));
     RunFile.releaseRuns(manifest.runs().all);
-    headCache = new HeadCache(environment::getHeadCacheShare);
+    headCache = new HeadCache(environment::getHeadCacheShare, () -> files.getManifest().hashSeed());
   }
 
   @Override

@@ -21,6 +21,7 @@ final class RunTransaction extends RunReader implements HistoryTransaction {
 
   private final Memtable memtable;
   private final HeadCache headCache;
+  private final AppendPrefetcher prefetcher;
   private final long startBytes;
   private final List<QueueWrite> queueWrites = new ArrayList<>();
   private SlotRange slots;
@@ -46,6 +47,7 @@ final class RunTransaction extends RunReader implements HistoryTransaction {
     super(store, commit);
     this.headCache = headCache;
     memtable = layout.active;
+    prefetcher = new AppendPrefetcher(layout, headCache);
     startBytes = memtable.getSizeBytes();
     slots = commit.slots();
     savedSlots = slots;
@@ -102,6 +104,11 @@ final class RunTransaction extends RunReader implements HistoryTransaction {
         logIndex,
         hashRequestId(requestId),
         body);
+  }
+
+  @Override
+  public void announceAppend(StreamKey stream, ByteString requestId) {
+    prefetcher.announceAppend(stream, requestId);
   }
 
   /** Nothing is stored per log entry. */
@@ -165,6 +172,11 @@ final class RunTransaction extends RunReader implements HistoryTransaction {
       releaseLayout();
       store.state.endTransaction();
     }
+  }
+
+  @Override
+  AppendPrefetcher.@Nullable Append takePrefetched(StreamKey stream) {
+    return prefetcher.takeAppend(stream);
   }
 
   @Override

@@ -72,7 +72,7 @@ final class RunView extends RunReader implements HistoryView {
       }
     }
     getSnapshots()
-        .forEach(content -> content.openChunkCursors(range, /* reusing= */ false, cursors));
+        .forEach(content -> content.openChunkCursors(range, /* flushing= */ false, cursors));
     return MergingCursor.mergeCursors(cursors);
   }
 

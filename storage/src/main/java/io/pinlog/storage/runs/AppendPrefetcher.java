@@ -1,0 +1,136 @@
+package io.pinlog.storage.runs;
+
+import com.google.protobuf.ByteString;
+import io.pinlog.core.history.StreamKey;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Loads the memory that announced appends will need. An append follows three chains of cache
+ * misses. Taking one step of each chain for many appends at a time lets the processor overlap them.
+ */
+final class AppendPrefetcher {
+  private static final int WINDOW_SIZE = 32;
+
+  /** An announced append, and what was computed for it. */
+  static final class Append {
+    final StreamKey stream;
+    final ByteString requestId;
+    byte[] streamKey = Bytes.EMPTY;
+    long streamHash;
+    long requestHash;
+
+    /** Whether the filter of some run has the request ID. */
+    boolean requestMayBeStored;
+
+    private int keyAddress;
+    private long[] filter = BloomFilters.EMPTY;
+
+    private Append(StreamKey stream, ByteString requestId) {
+      this.stream = stream;
+      this.requestId = requestId;
+    }
+  }
+
+  /** Java has no prefetch instruction, and the compiler would remove a load without a use. */
+  long loadedSum;
+
+  private final Layout layout;
+  private final HeadCache headCache;
+  private Append[] appends = new Append[0];
+  private int appendCount;
+  private int takenCount;
+  private int prefetchedCount;
+
+  AppendPrefetcher(Layout layout, HeadCache headCache) {
+    this.layout = layout;
+    this.headCache = headCache;
+  }
+
+  void announceAppend(StreamKey stream, ByteString requestId) {
+    if (takenCount > 0) {
+      appendCount = 0;
+      takenCount = 0;
+      prefetchedCount = 0;
+    }
+    if (appendCount == appends.length) {
+      appends = Arrays.copyOf(appends, WINDOW_SIZE + 2 * appendCount);
+    }
+    appends[appendCount++] = new Append(stream, requestId);
+  }
+
+  /** Returns the next announced append, if it has this instance of {@code stream}. */
+  @SuppressWarnings("ReferenceEquality")
+  @Nullable Append takeAppend(StreamKey stream) {
+    if (takenCount == appendCount || appends[takenCount].stream != stream) {
+      return null;
+    }
+    if (takenCount == prefetchedCount) {
+      prefetchedCount = Math.min(appendCount, takenCount + WINDOW_SIZE);
+      prefetchWindow(Arrays.copyOfRange(appends, takenCount, prefetchedCount));
+    }
+    return appends[takenCount++];
+  }
+
+  private void prefetchWindow(Append[] window) {
+    computeHashes(window);
+    loadedSum += loadSlots(window) + loadEntries(window) + loadLastRows(window);
+    for (RunFile run : layout.runs.requests) {
+      testFilters(window, run);
+    }
+  }
+
+  private void computeHashes(Append[] window) {
+    for (Append append : window) {
+      append.streamKey = RunKeys.createKey(RunKeys.STREAM_TABLE, append.stream.toBytes());
+      append.streamHash =
+          RunKeys.hashKey(append.streamKey, 0, append.streamKey.length, layout.hashSeed);
+      append.requestHash = RunKeys.hashRequestId(append.requestId, append.streamHash);
+    }
+  }
+
+  private long loadSlots(Append[] window) {
+    long sum = 0;
+    for (Append append : window) {
+      sum +=
+          headCache.prefetchSlots(append.streamHash)
+              + layout.active.keys.index.prefetchSlot(append.streamHash)
+              + layout.active.records.requestIndex.prefetchSlot(append.requestHash);
+    }
+    return sum;
+  }
+
+  private long loadEntries(Append[] window) {
+    MemtableKeys keys = layout.active.keys;
+    long sum = 0;
+    for (Append append : window) {
+      sum += headCache.prefetchEntry(append.streamHash);
+      append.keyAddress = keys.index.findAddress(append.streamHash, _ -> true);
+      sum +=
+          append.keyAddress == MemtableKeys.NONE
+              ? 0
+              : keys.prefetchKey(append.keyAddress, append.streamKey.length);
+    }
+    return sum;
+  }
+
+  private long loadLastRows(Append[] window) {
+    long sum = 0;
+    for (Append append : window) {
+      if (append.keyAddress != MemtableKeys.NONE) {
+        int row = layout.active.keys.getLink(append.keyAddress, MemtableKeys.LAST_ROW);
+        sum += row == MemtableKeys.NONE ? 0 : layout.active.records.getContentLength(row);
+      }
+    }
+    return sum;
+  }
+
+  private static void testFilters(Append[] window, RunFile run) {
+    for (Append append : window) {
+      append.filter = run.getRequestFilter(append.requestHash);
+    }
+    for (Append append : window) {
+      append.requestMayBeStored |= BloomFilters.mayContain(append.filter, append.requestHash);
+    }
+  }
+}

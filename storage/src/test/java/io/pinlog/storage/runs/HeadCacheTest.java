@@ -1,0 +1,70 @@
+package io.pinlog.storage.runs;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import io.pinlog.core.history.Keys;
+import io.pinlog.core.history.StreamKey;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class HeadCacheTest {
+  private static final long SEED = 7;
+
+  private final AtomicLong budgetBytes = new AtomicLong(1 << 20);
+  private final HeadCache cache = new HeadCache(budgetBytes::get, () -> SEED);
+
+  @Test
+  void neverReturnsAnOutdatedState() {
+    SplittableRandom random = new SplittableRandom(1);
+    Map<Integer, ByteString> expected = new HashMap<>();
+    int hitCount = 0;
+    for (int step = 0; step < 200_000; step++) {
+      int stream = random.nextInt(1 + random.nextInt(2000));
+      ByteString found = cache.findState(createKey(stream), hashKey(stream));
+      if (found != null) {
+        hitCount++;
+        assertThat(found).isEqualTo(expected.get(stream));
+      }
+      if (step % 10 == 0) {
+        cache.removeState(hashKey(stream));
+        expected.remove(stream);
+      } else {
+        byte[] state = new byte[random.nextInt(1 + random.nextInt(400))];
+        random.nextBytes(state);
+        expected.put(stream, ByteString.copyFrom(state));
+        cache.putState(createKey(stream), hashKey(stream), expected.get(stream));
+      }
+      if (step % 5000 == 0) {
+        budgetBytes.set(1L << random.nextInt(20));
+        cache.enforceBudget();
+      }
+    }
+    assertThat(hitCount).isGreaterThan(10_000);
+  }
+
+  @Test
+  void keepsItsEntriesWhileItGrows() {
+    IntStream.range(0, 10_000)
+        .forEach(
+            stream -> cache.putState(createKey(stream), hashKey(stream), Keys.encodeLong(stream)));
+    assertThat(
+            IntStream.range(0, 10_000)
+                .filter(stream -> cache.findState(createKey(stream), hashKey(stream)) == null)
+                .count())
+        .isLessThan(500);
+  }
+
+  private static byte[] createKey(int stream) {
+    return RunKeys.createKey(RunKeys.STREAM_TABLE, new StreamKey("shipment/" + stream).toBytes());
+  }
+
+  private static long hashKey(int stream) {
+    byte[] key = createKey(stream);
+    return RunKeys.hashKey(key, 0, key.length, SEED);
+  }
+}
