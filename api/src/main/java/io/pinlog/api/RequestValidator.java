@@ -25,8 +25,8 @@ import java.util.Set;
 
 /**
  * The checks of a store request that need no state. The server runs them before it proposes a
- * command, and the state machine again. Failures are {@link PinlogException}s with the code {@code
- * INVALID_ARGUMENT} or {@code LIMIT_EXCEEDED}.
+ * command, and the state machine again, except for appends. Failures are {@link PinlogException}s
+ * with the code {@code INVALID_ARGUMENT} or {@code LIMIT_EXCEEDED}.
  */
 public final class RequestValidator {
   /** Leaves room for the largest record in the same response. */
@@ -50,8 +50,20 @@ public final class RequestValidator {
     }
     if (request.hasStoreCommand()) {
       validateCommand(request.getStoreCommand());
+      if (request.getStoreCommand().hasAppend()) {
+        String streamId = request.getStoreCommand().getAppend().getStreamId();
+        validateTargetSlot(request, streamId, Slots.computeSlot(streamId));
+      }
     } else if (request.hasStoreQuery()) {
       validateQuery(request.getStoreQuery());
+    }
+  }
+
+  /** Checks that {@code request} targets either a group or {@code slot}, the slot of its stream. */
+  public static void validateTargetSlot(Request request, String streamId, int slot) {
+    if (request.hasSlot() && request.getSlot() != slot) {
+      throw new FieldChecker("Stream", streamId)
+          .createException("target slot " + slot, request.getSlot());
     }
   }
 

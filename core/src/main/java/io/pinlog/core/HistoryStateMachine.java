@@ -1,18 +1,16 @@
 package io.pinlog.core;
 
 import com.google.protobuf.ByteString;
-import com.google.protobuf.CodedInputStream;
-import com.google.protobuf.InvalidProtocolBufferException;
-import com.google.protobuf.UnsafeByteOperations;
 import io.pinlog.api.Failures;
 import io.pinlog.api.FeatureLevels;
 import io.pinlog.api.PinlogException;
-import io.pinlog.api.Protocol;
 import io.pinlog.api.v1.BuildInfo;
 import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.api.v1.Request;
-import io.pinlog.api.v1.RequestBatch;
+import io.pinlog.api.v1.RequestBatchOrBuilder;
 import io.pinlog.api.v1.Response;
+import io.pinlog.core.command.Command;
+import io.pinlog.core.command.LogEntry;
 import io.pinlog.core.history.HistoryStore;
 import io.pinlog.core.history.HistoryTransaction;
 import io.pinlog.core.history.HistoryView;
@@ -70,8 +68,8 @@ public abstract class HistoryStateMachine implements GroupStateMachine {
    * Applies one command of the entry at {@code index}. An exception undoes the command's writes and
    * becomes its response. A returned failure keeps the writes.
    */
-  protected abstract Response applyRequest(
-      HistoryTransaction transaction, long index, Request command);
+  protected abstract Response applyDecodedCommand(
+      HistoryTransaction transaction, long index, Command command);
 
   /** Answers a query on any thread. An exception becomes the response. */
   protected abstract Response answerQuery(HistoryView view, Request query);
@@ -86,18 +84,18 @@ public abstract class HistoryStateMachine implements GroupStateMachine {
   protected void onStateReplaced(HistoryView view) {}
 
   @Override
-  public final List<Response> applyCommand(long index, byte[] command) {
-    RequestBatch batch = decodeBatch(index, command);
-    List<Request> requests = batch.getRequestsList();
+  public final List<Response> applyCommand(long index, byte[] data) {
+    LogEntry entry = LogEntry.decodeEntry(index, data);
+    RequestBatchOrBuilder batch = entry.header();
     HistoryTransaction current = getTransaction();
     if (featureLevel == 0 || batch.getFeatureLevel() > featureLevel) {
       applyFeatureLevel(current, index, batch.getFeatureLevel());
     }
-    List<Response> responses = new ArrayList<>(requests.size());
-    for (Request request : requests) {
+    List<Response> responses = new ArrayList<>(entry.commands().size());
+    for (Command command : entry.commands()) {
       current.setSavepoint();
       try {
-        responses.add(applyRequest(current, index, request));
+        responses.add(applyDecodedCommand(current, index, command));
       } catch (CorruptDataException | UncheckedIOException e) {
         // Storage errors are local to this replica, so they must not decide a replicated result.
         storageFailure = e;
@@ -276,24 +274,5 @@ public abstract class HistoryStateMachine implements GroupStateMachine {
       transaction = store.beginTransaction();
     }
     return transaction;
-  }
-
-  /** Stops the node on an unreadable entry: skipping it could make this replica diverge. */
-  private static RequestBatch decodeBatch(long index, byte[] command) {
-    RequestBatch batch;
-    try {
-      // Byte fields are slices of the entry. Whoever retains one should copy it.
-      CodedInputStream input = UnsafeByteOperations.unsafeWrap(command).newCodedInput();
-      input.enableAliasing(true);
-      batch = RequestBatch.parser().parseFrom(input);
-    } catch (InvalidProtocolBufferException e) {
-      throw new IllegalStateException("Log entry " + index + " is not a RequestBatch", e);
-    }
-    if (batch.getFormatVersion() != Protocol.FORMAT_VERSION) {
-      throw new IllegalStateException(
-          "Log entry %d: expected format version %d, found %d"
-              .formatted(index, Protocol.FORMAT_VERSION, batch.getFormatVersion()));
-    }
-    return batch;
   }
 }

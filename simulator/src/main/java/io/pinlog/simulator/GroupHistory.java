@@ -40,9 +40,10 @@ final class GroupHistory {
           RequestBatch.newBuilder()
               .setFormatVersion(Protocol.FORMAT_VERSION)
               .setFeatureLevel(featureLevel)
-              .addRequests(command)
+              .setValidated(true)
               .build()
-              .toByteString();
+              .toByteString()
+              .concat(RequestBatch.newBuilder().addRequests(command).build().toByteString());
     }
 
     void onAcknowledged(List<Response> received) {

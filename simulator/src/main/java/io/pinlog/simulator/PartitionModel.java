@@ -124,7 +124,7 @@ final class PartitionModel {
     AppendResponse result = response.getStore().getAppend();
     if (!containsStream(append.getStreamId())) {
       Invariant.FENCING.checkCondition(
-          response.getFailure().getCode() == ErrorCode.WRONG_PARTITION, description);
+          response.getFailure().getCode() == ErrorCode.NOT_LEADER, description);
       coverage.incrementCount(Path.WRONG_PARTITION_REFUSED);
     } else if (original != null) {
       Invariant.DEDUPLICATION.checkCondition(

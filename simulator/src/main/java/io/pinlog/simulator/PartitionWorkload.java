@@ -312,7 +312,9 @@ final class PartitionWorkload implements Workload {
         nextHead.setNextPosition(nextHead.getNextPosition() + 1).setDigest(record.getDigest());
       }
       return new Operation(
-          createCommand(StoreCommand.newBuilder().setAppend(append)),
+          createCommand(StoreCommand.newBuilder().setAppend(append)).toBuilder()
+              .setSlot(Slots.computeSlot(append.getStreamId()))
+              .build(),
           response -> {
             refused = response.hasFailure();
             if (!refused) {

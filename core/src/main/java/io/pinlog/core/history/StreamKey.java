@@ -16,9 +16,21 @@ public final class StreamKey {
   private @Nullable String streamType;
 
   public StreamKey(String streamId) {
+    this(streamId, streamId.getBytes(UTF_8));
+  }
+
+  /** Trusts that {@code slot} is the slot of {@code utf8StreamId}. */
+  public StreamKey(int slot, byte[] utf8StreamId) {
+    this(new String(utf8StreamId, UTF_8), slot, utf8StreamId);
+  }
+
+  private StreamKey(String streamId, byte[] utf8) {
+    this(streamId, Slots.computeSlot(utf8), utf8);
+  }
+
+  private StreamKey(String streamId, int slot, byte[] utf8) {
     this.streamId = streamId;
-    byte[] utf8 = streamId.getBytes(UTF_8);
-    this.slot = Slots.computeSlot(utf8);
+    this.slot = slot;
     byte[] key = new byte[Short.BYTES + utf8.length + 1];
     key[0] = (byte) (slot >>> Byte.SIZE);
     key[1] = (byte) slot;

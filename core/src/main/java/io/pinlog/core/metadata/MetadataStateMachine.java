@@ -12,6 +12,7 @@ import io.pinlog.api.v1.MetadataResponse;
 import io.pinlog.api.v1.Request;
 import io.pinlog.api.v1.Response;
 import io.pinlog.core.HistoryStateMachine;
+import io.pinlog.core.command.Command;
 import io.pinlog.core.history.HistoryReader;
 import io.pinlog.core.history.HistoryStore;
 import io.pinlog.core.history.HistoryTransaction;
@@ -54,7 +55,12 @@ public final class MetadataStateMachine extends HistoryStateMachine {
   }
 
   @Override
-  protected Response applyRequest(HistoryTransaction transaction, long index, Request request) {
+  protected Response applyDecodedCommand(
+      HistoryTransaction transaction, long index, Command decoded) {
+    if (!(decoded instanceof Command.Parsed(Request request))) {
+      throw new PinlogException(
+          ErrorCode.INVALID_ARGUMENT, "Expected a metadata command, found an append");
+    }
     MetadataCommand command = getCommand(request);
     validateCommand(command);
     ByteString requestId = command.getRequestIdBytes();

@@ -14,6 +14,7 @@ import io.pinlog.api.v1.RecordKind;
 import io.pinlog.api.v1.SlotRange;
 import io.pinlog.api.v1.StoredCatalog;
 import io.pinlog.api.v1.StreamRecord;
+import io.pinlog.core.command.EncodedRecord;
 import io.pinlog.core.history.HistoryTransaction;
 import io.pinlog.core.history.StreamKey;
 import java.util.List;
@@ -108,7 +109,7 @@ record PartitionImportContext(CommandContext context) implements ImportContext {
           stream,
           record.getRequestId());
     }
-    writer.appendRecord(record, epoch);
+    writer.appendRecord(EncodedRecord.fromMessage(record), epoch);
     writer.saveStream();
   }
 

@@ -21,6 +21,7 @@ import io.pinlog.api.v1.StoreQuery;
 import io.pinlog.api.v1.StoreResponse;
 import io.pinlog.api.v1.StoredCatalog;
 import io.pinlog.core.HistoryStateMachine;
+import io.pinlog.core.command.Command;
 import io.pinlog.core.history.HistoryStore;
 import io.pinlog.core.history.HistoryTransaction;
 import io.pinlog.core.history.HistoryView;
@@ -124,33 +125,21 @@ public final class PartitionStateMachine extends HistoryStateMachine {
   }
 
   @Override
-  protected Response applyRequest(HistoryTransaction transaction, long index, Request request) {
+  protected Response applyDecodedCommand(
+      HistoryTransaction transaction, long index, Command command) {
     if (index != entryIndex) {
       entryIndex = index;
       raisedStreamTypes.clear();
     }
     Catalog catalog =
         appliedCatalog == null ? Catalog.loadCatalog(transaction, Catalog.EMPTY) : appliedCatalog;
-    SlotRange slots = appliedSlots;
-    validateRequest(slots, request);
-    if (!request.hasRestoreCommand()) {
-      Restore.checkNotRestoring(catalog);
-    }
     CommandContext context =
         new CommandContext(
-            transaction, catalog.toLogIndex(index), slots, raisedStreamTypes, catalog);
+            transaction, catalog.toLogIndex(index), appliedSlots, raisedStreamTypes, catalog);
     Response response =
-        switch (request.getOperationCase()) {
-          case STORE_COMMAND -> applyStoreCommand(context, request);
-          case RESTORE_COMMAND -> Restore.applyCommand(context, request.getRestoreCommand());
-          case IMPORT_COMMAND ->
-              importHandler.applyCommand(
-                  new PartitionImportContext(context), request.getImportCommand());
-          default ->
-              throw createRefusal(
-                  ErrorCode.INVALID_ARGUMENT,
-                  "Expected a partition command, found %s",
-                  request.getOperationCase());
+        switch (command) {
+          case Command.Append append -> applyAppend(context, append);
+          case Command.Parsed parsed -> applyRequest(context, parsed.request());
         };
     appliedCatalog = context.getCatalog();
     return response;
@@ -194,15 +183,39 @@ public final class PartitionStateMachine extends HistoryStateMachine {
     committedCatalog = appliedCatalog;
   }
 
+  private static Response applyAppend(CommandContext context, Command.Append append) {
+    checkTargetSlot(context.slots, append.stream().getSlot());
+    Restore.checkNotRestoring(context.getCatalog());
+    return new StreamCommands(context, append.stream()).appendRecords(append);
+  }
+
+  private Response applyRequest(CommandContext context, Request request) {
+    validateRequest(context.slots, request);
+    if (!request.hasRestoreCommand()) {
+      Restore.checkNotRestoring(context.getCatalog());
+    }
+    return switch (request.getOperationCase()) {
+      case STORE_COMMAND -> applyStoreCommand(context, request);
+      case RESTORE_COMMAND -> Restore.applyCommand(context, request.getRestoreCommand());
+      case IMPORT_COMMAND ->
+          importHandler.applyCommand(
+              new PartitionImportContext(context), request.getImportCommand());
+      default ->
+          throw createRefusal(
+              ErrorCode.INVALID_ARGUMENT,
+              "Expected a partition command, found %s",
+              request.getOperationCase());
+    };
+  }
+
   private Response applyStoreCommand(CommandContext context, Request request) {
     StoreCommand command = request.getStoreCommand();
     SlotRange slots = context.slots;
     StoreResponse.Builder response = StoreResponse.newBuilder();
     switch (command.getOperationCase()) {
       case APPEND -> {
-        return new StreamCommands(
-                context, resolveStream(slots, request, command.getAppend().getStreamId()))
-            .appendRecords(command.getAppend());
+        StreamKey stream = resolveStream(slots, request, command.getAppend().getStreamId());
+        return applyAppend(context, Command.Append.fromRequest(stream, command.getAppend()));
       }
       case HANDOFF -> {
         HandoffRequest scope = command.getHandoff();
@@ -321,29 +334,28 @@ public final class PartitionStateMachine extends HistoryStateMachine {
   private static void validateRequest(SlotRange slots, Request request) {
     RequestValidator.validateRequest(request);
 
-    if (request.hasSlot() && !Slots.containsSlot(slots, request.getSlot())) {
-      throw createRefusal(
-          ErrorCode.NOT_LEADER,
-          "Expected a target slot in the partition's range [%d, %d), found %d",
-          slots.getStart(),
-          slots.getEnd(),
-          request.getSlot());
+    if (request.hasSlot()) {
+      checkTargetSlot(slots, request.getSlot());
     }
     if (request.hasPartitionSlots()) {
       Slots.checkPartitionSlots(slots, request.getPartitionSlots());
     }
   }
 
+  private static void checkTargetSlot(SlotRange slots, int slot) {
+    if (!Slots.containsSlot(slots, slot)) {
+      throw createRefusal(
+          ErrorCode.NOT_LEADER,
+          "Expected a target slot in the partition's range [%d, %d), found %d",
+          slots.getStart(),
+          slots.getEnd(),
+          slot);
+    }
+  }
+
   private static StreamKey resolveStream(SlotRange slots, Request request, String streamId) {
     StreamKey stream = new StreamKey(streamId);
-    if (request.hasSlot() && request.getSlot() != stream.getSlot()) {
-      throw createRefusal(
-          ErrorCode.INVALID_ARGUMENT,
-          "Stream %s: expected target slot %d, found %d",
-          streamId,
-          stream.getSlot(),
-          request.getSlot());
-    }
+    RequestValidator.validateTargetSlot(request, streamId, stream.getSlot());
     Refusals.checkStream(slots, stream);
     return stream;
   }

@@ -15,6 +15,7 @@ import io.pinlog.api.v1.StoredCatalog;
 import io.pinlog.api.v1.StreamChange;
 import io.pinlog.api.v1.StreamHead;
 import io.pinlog.api.v1.StreamRecord;
+import io.pinlog.core.command.EncodedRecord;
 import io.pinlog.core.history.StreamKey;
 import io.pinlog.core.history.Table;
 import io.pinlog.core.imports.ImportBackup;
@@ -112,8 +113,9 @@ final class Restore {
       return;
     }
     context.transaction.resumeLogEntry(record.getLogIndex());
-    StreamRecord stored = writer.appendRecord(record, record.getEpoch());
-    if (record.getPosition() != position || stored.hasPin() != record.hasPin()) {
+    boolean storedWithPin = writer.startsSegment(record);
+    writer.appendRecord(EncodedRecord.fromMessage(record), record.getEpoch());
+    if (record.getPosition() != position || storedWithPin != record.hasPin()) {
       throw createRefusal(
           ErrorCode.CONFLICT,
           "Stream %s: expected a record that can be stored unchanged at position %d, found another with position %d",

@@ -6,7 +6,6 @@ import com.google.protobuf.ByteString;
 import io.pinlog.api.Hashes;
 import io.pinlog.api.PinlogException;
 import io.pinlog.api.Tasks;
-import io.pinlog.api.v1.AppendRequest;
 import io.pinlog.api.v1.AppendResponse;
 import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.api.v1.Pin;
@@ -15,8 +14,11 @@ import io.pinlog.api.v1.Response;
 import io.pinlog.api.v1.SetParkingRequest;
 import io.pinlog.api.v1.StoreResponse;
 import io.pinlog.api.v1.StreamRecord;
+import io.pinlog.api.v1.StreamRecordOrBuilder;
 import io.pinlog.api.v1.StreamStatus;
 import io.pinlog.api.v1.VersionAssignment;
+import io.pinlog.core.command.Command;
+import io.pinlog.core.command.EncodedRecord;
 import io.pinlog.core.history.StreamKey;
 import org.jspecify.annotations.Nullable;
 
@@ -36,8 +38,8 @@ final class StreamCommands {
     this.access = writer.getWriteAccess();
   }
 
-  Response appendRecords(AppendRequest request) {
-    StreamRecord first = request.getRecords(0);
+  Response appendRecords(Command.Append request) {
+    EncodedRecord first = request.records().getFirst();
     StreamRecord original = findStoredRecord(first);
     if (original != null) {
       return createResponse(
@@ -47,15 +49,16 @@ final class StreamCommands {
           /* duplicate= */ true);
     }
     access.checkCutOver(stream);
-    if (!access.isCurrentEpoch(request.getEpoch())) {
+    if (!access.isCurrentEpoch(request.epoch())) {
       Statistics.countStaleAppend(context);
       return Response.newBuilder()
-          .setFailure(access.createStaleEpochFailure(stream, request.getEpoch()))
+          .setFailure(access.createStaleEpochFailure(stream, request.epoch()))
           .build();
     }
-    checkPosition(request.getExpectedPosition());
+    checkPosition(request.expectedPosition());
     if (writer.getHead().hasParking()) {
-      if (first.getKind() != RecordKind.CANCELLED && first.getKind() != RecordKind.MIGRATED) {
+      if (first.header().getKind() != RecordKind.CANCELLED
+          && first.header().getKind() != RecordKind.MIGRATED) {
         throw createRefusal(
             ErrorCode.STREAM_PARKED,
             "Stream %s is parked: %s",
@@ -64,10 +67,10 @@ final class StreamCommands {
       }
       writer.setParking(null);
     }
-    long firstEpoch = appendRecord(first, request.getEpoch());
+    long firstEpoch = appendRecord(first, request.epoch());
     long epoch = firstEpoch;
-    for (int index = 1; index < request.getRecordsCount(); index++) {
-      StreamRecord record = request.getRecords(index);
+    for (int index = 1; index < request.records().size(); index++) {
+      EncodedRecord record = request.records().get(index);
       StreamRecord duplicate = findStoredRecord(record);
       if (duplicate != null) {
         throw createRefusal(
@@ -75,7 +78,7 @@ final class StreamCommands {
             "Stream %s: expected a new request ID in record %d of the append, found %s, which is stored at position %d",
             stream,
             index,
-            record.getRequestId(),
+            duplicate.getRequestId(),
             duplicate.getPosition());
       }
       epoch = appendRecord(record, epoch);
@@ -83,7 +86,7 @@ final class StreamCommands {
     writer.saveStream();
     PartitionImportContext.markAppended(context, access.fences());
     return createResponse(
-        request.getExpectedPosition(), firstEpoch, context.logIndex, /* duplicate= */ false);
+        request.expectedPosition(), firstEpoch, context.logIndex, /* duplicate= */ false);
   }
 
   void setParking(SetParkingRequest request) {
@@ -99,10 +102,12 @@ final class StreamCommands {
     writer.saveStream();
   }
 
-  private @Nullable StreamRecord findStoredRecord(StreamRecord record) {
-    return writer.getHead().getNextPosition() == 0
-        ? null
-        : context.transaction.findRecord(stream, record.getRequestId());
+  private @Nullable StreamRecord findStoredRecord(EncodedRecord record) {
+    long position =
+        writer.getHead().getNextPosition() == 0
+            ? -1
+            : context.transaction.findPosition(stream, record.requestId());
+    return position < 0 ? null : context.transaction.getRecord(stream, position);
   }
 
   private void checkPosition(long expectedPosition) {
@@ -118,8 +123,8 @@ final class StreamCommands {
   }
 
   /** Returns the epoch with which {@code record} was stored. */
-  private long appendRecord(StreamRecord record, long epoch) {
-    RecordKind kind = record.getKind();
+  private long appendRecord(EncodedRecord record, long epoch) {
+    RecordKind kind = record.header().getKind();
     boolean workflow = context.getCatalog().findApplicationOfType(streamType) != null;
     if (kind == RecordKind.IMPORTED || workflow == (kind == RecordKind.EVENT)) {
       throw createRefusal(
@@ -131,7 +136,7 @@ final class StreamCommands {
     }
     StreamStatus status = writer.getHead().getStatus();
     if (status != StreamStatus.STREAM_OPEN
-        && !(Tasks.isAllowedAfterClose(kind) && record.getDecisionsCount() == 0)) {
+        && !(Tasks.isAllowedAfterClose(kind) && record.header().getDecisionsCount() == 0)) {
       throw createRefusal(
           ErrorCode.CONFLICT, "Stream %s: expected status STREAM_OPEN, found %s", stream, status);
     }
@@ -146,7 +151,8 @@ final class StreamCommands {
     return epoch;
   }
 
-  private void checkRelease(StreamRecord record) {
+  private void checkRelease(EncodedRecord encoded) {
+    StreamRecordOrBuilder record = encoded.header();
     boolean isCancelled =
         record.getKind() == RecordKind.CANCELLED
             || writer.getHead().getStatus() == StreamStatus.STREAM_CANCELLED;
@@ -154,7 +160,7 @@ final class StreamCommands {
       // A cancellation and the task outcomes after it run no logic, so they need no release.
       return;
     }
-    Pin pin = writer.resolvePin(record);
+    Pin pin = writer.resolvePin(encoded);
     long generation = access.ownership().getGeneration();
     VersionAssignment assignment = context.getCatalog().findAssignment(streamType, generation, pin);
     if (assignment == null) {

@@ -11,8 +11,10 @@ import io.pinlog.api.v1.Pin;
 import io.pinlog.api.v1.RecordKind;
 import io.pinlog.api.v1.StoredStream;
 import io.pinlog.api.v1.StreamRecord;
+import io.pinlog.api.v1.StreamRecordOrBuilder;
 import io.pinlog.api.v1.StreamState;
 import io.pinlog.api.v1.StreamStateOrBuilder;
+import io.pinlog.core.command.EncodedRecord;
 import io.pinlog.core.history.HistoryReader;
 import io.pinlog.core.history.Keys;
 import io.pinlog.core.history.StoredMessages;
@@ -65,8 +67,9 @@ final class StreamWriter {
     return context.getCatalog().getWriteAccess(stream, state.getOwnership());
   }
 
-  /** Returns the stream's pin once {@code record} is appended, or refuses the record's pin. */
-  Pin resolvePin(StreamRecord record) {
+  /** Returns the stream's pin once {@code encoded} is appended, or refuses the record's pin. */
+  Pin resolvePin(EncodedRecord encoded) {
+    StreamRecordOrBuilder record = encoded.header();
     if (!startsSegment(record)) {
       if (record.hasPin() && !record.getPin().equals(state.getPin())) {
         throw createRefusal(
@@ -89,11 +92,12 @@ final class StreamWriter {
           record.getKind(),
           state.getNextPosition());
     }
-    return Pin.newBuilder().setSchemaVersion(record.getPayload().getSchemaVersion()).build();
+    StreamRecord event = StoredMessages.parseMessage(StreamRecord.parser(), encoded.body());
+    return Pin.newBuilder().setSchemaVersion(event.getPayload().getSchemaVersion()).build();
   }
 
-  /** Returns the record as stored, without its position, epoch and log index. */
-  StreamRecord appendRecord(StreamRecord record, long epoch) {
+  void appendRecord(EncodedRecord encoded, long epoch) {
+    StreamRecordOrBuilder record = encoded.header();
     long position = state.getNextPosition();
     RecordKind kind = record.getKind();
     if (position == 0 && (kind == RecordKind.MIGRATED || kind == RecordKind.CANCELLED)) {
@@ -106,7 +110,7 @@ final class StreamWriter {
           stream,
           record.getTaskId());
     }
-    Pin pin = resolvePin(record);
+    Pin pin = resolvePin(encoded);
     if (kind == RecordKind.MIGRATED) {
       context.transaction.putValue(
           Tables.PREVIOUS_PINS,
@@ -115,25 +119,20 @@ final class StreamWriter {
       state.setOwnership(Ownership.newBuilder().setEpoch(epoch)).setPinPosition(position);
       state.setMigrated(true);
     }
-    StreamRecord body = removeAssignedFields(record);
+    ByteString body = encoded.body();
     if (startsSegment(record)) {
-      body = body.toBuilder().setPin(pin).build();
+      // Concatenated protobuf messages parse as their merge.
+      body = body.concat(StreamRecord.newBuilder().setPin(pin).build().toByteString());
       state.setPin(pin);
     }
     context.transaction.appendRecord(
-        stream,
-        position,
-        epoch,
-        context.logIndex,
-        ByteString.copyFromUtf8(body.getRequestId()),
-        body.toByteString());
-    Tasks.deriveChanges(stream.getStreamId(), position, body, tasks);
+        stream, position, epoch, context.logIndex, encoded.requestId(), body);
+    Tasks.deriveChanges(stream.getStreamId(), position, record, tasks);
     state
         .setNextPosition(position + 1)
-        .setDigest(body.getDigest())
-        .setStatus(Tasks.deriveStatus(state.getStatus(), body))
+        .setDigest(record.getDigest())
+        .setStatus(Tasks.deriveStatus(state.getStatus(), record))
         .setLastKind(kind);
-    return body;
   }
 
   /** Parks the stream, or unparks it if {@code parking} is null. */
@@ -155,16 +154,8 @@ final class StreamWriter {
     context.transaction.putStreamState(stream, updated.toByteString());
   }
 
-  private static StreamRecord removeAssignedFields(StreamRecord record) {
-    return record.getPosition() == 0
-            && record.getEpoch() == 0
-            && record.getLogIndex() == 0
-            && !record.hasPin()
-        ? record
-        : record.toBuilder().clearPosition().clearEpoch().clearLogIndex().clearPin().build();
-  }
-
-  private boolean startsSegment(StreamRecord record) {
+  /** Returns whether {@code record}, if appended next, is stored with its pin. */
+  boolean startsSegment(StreamRecordOrBuilder record) {
     return state.getNextPosition() == 0 || record.getKind() == RecordKind.MIGRATED;
   }
 

@@ -198,8 +198,9 @@ class AppendTest extends PartitionFixture {
     long epoch = acquireEventType();
     Request append = createAppend(LOG, epoch, 0, createEvent("a"));
     assertRefused(ErrorCode.INVALID_ARGUMENT, append.toBuilder().setSlot(slot - 1).build());
-    assertRefused(ErrorCode.NOT_LEADER, append.toBuilder().setSlot(slot - 2).build());
-    assertRefused(ErrorCode.WRONG_PARTITION, createAppend("log/2", epoch, 0, createEvent("a")));
+    Request outside = createAppend("log/2", epoch, 0, createEvent("a"));
+    assertRefused(ErrorCode.NOT_LEADER, outside);
+    assertRefused(ErrorCode.WRONG_PARTITION, outside.toBuilder().clearTarget().build());
     applySuccessfully(append.toBuilder().setSlot(slot).build());
   }
 

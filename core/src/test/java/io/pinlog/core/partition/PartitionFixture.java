@@ -3,9 +3,12 @@ package io.pinlog.core.partition;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.primitives.Bytes;
 import com.google.protobuf.ByteString;
 import io.pinlog.api.Hashes;
+import io.pinlog.api.PinlogException;
 import io.pinlog.api.Protocol;
+import io.pinlog.api.RequestValidator;
 import io.pinlog.api.Slots;
 import io.pinlog.api.v1.AppendRequest;
 import io.pinlog.api.v1.Decision;
@@ -106,7 +109,9 @@ abstract class PartitionFixture {
             .setEpoch(epoch)
             .setExpectedPosition(position);
     Arrays.stream(records).forEach(append::addRecords);
-    return createRequest(StoreCommand.newBuilder().setAppend(append));
+    return createRequest(StoreCommand.newBuilder().setAppend(append)).toBuilder()
+        .setSlot(Slots.computeSlot(streamId))
+        .build();
   }
 
   static Request createParking(String streamId, long epoch, long position, boolean parked) {
@@ -178,9 +183,20 @@ abstract class PartitionFixture {
         .toByteArray();
   }
 
+  /** Marks the entry as validated, if it is valid. */
+  static byte[] encodeLikeLeader(List<Request> requests) {
+    try {
+      requests.forEach(RequestValidator::validateRequest);
+    } catch (PinlogException e) {
+      return encodeEntry(requests);
+    }
+    return Bytes.concat(
+        RequestBatch.newBuilder().setValidated(true).build().toByteArray(), encodeEntry(requests));
+  }
+
   List<Response> applyEntry(Request... requests) {
     List<Response> responses =
-        machine.applyCommand(machine.getAppliedIndex() + 1, encodeEntry(List.of(requests)));
+        machine.applyCommand(machine.getAppliedIndex() + 1, encodeLikeLeader(List.of(requests)));
     machine.finishBatch();
     assertThat(responses).hasSameSizeAs(requests);
     return responses;

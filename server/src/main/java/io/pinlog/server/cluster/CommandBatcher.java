@@ -19,8 +19,8 @@ import java.util.function.IntSupplier;
 import java.util.stream.Stream;
 
 /**
- * Coalesces one group's commands into log entries, without a timer: an entry takes whatever queued
- * up while earlier entries were in flight. Thread-safe and non-blocking.
+ * Coalesces one group's validated commands into log entries, without a timer: an entry takes
+ * whatever queued up while earlier entries were in flight. Thread-safe and non-blocking.
  *
  * <p>Callers serialize their own commands. Concatenated protobuf messages parse as their merge, so
  * building an entry only copies bytes.
@@ -172,6 +172,7 @@ final class CommandBatcher {
         RequestBatch.newBuilder()
             .setFormatVersion(Protocol.FORMAT_VERSION)
             .setFeatureLevel(featureLevel.getAsInt())
+            .setValidated(true)
             .build()
             .toByteArray();
     ByteBuffer entry = ByteBuffer.allocate(prefix.length + sizeBytes).put(prefix);

@@ -1,0 +1,80 @@
+package io.pinlog.core.command;
+
+import static io.pinlog.core.command.FieldReader.DELIMITED;
+import static io.pinlog.core.command.FieldReader.TYPE_BITS;
+import static io.pinlog.core.command.FieldReader.VARINT;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.CodedInputStream;
+import com.google.protobuf.ExtensionRegistryLite;
+import io.pinlog.api.v1.Decision;
+import io.pinlog.api.v1.Pin;
+import io.pinlog.api.v1.StreamRecord;
+import io.pinlog.api.v1.StreamRecordOrBuilder;
+import java.io.IOException;
+
+/**
+ * A {@link StreamRecord} that stays serialized from the log entry to the store.
+ *
+ * @param header only the kind, release, digest, pin, task ID and decisions
+ * @param requestId in UTF-8
+ * @param body the record without the fields that the store assigns: position, epoch, log index and
+ *     pin
+ */
+public record EncodedRecord(StreamRecordOrBuilder header, ByteString requestId, ByteString body) {
+  public static EncodedRecord fromMessage(StreamRecord record) {
+    try {
+      return readRecord(new FieldReader(record.toByteArray()));
+    } catch (IOException e) {
+      throw new IllegalStateException("Cannot read a record that was just serialized", e);
+    }
+  }
+
+  static EncodedRecord readRecord(FieldReader reader) throws IOException {
+    CodedInputStream input = reader.input;
+    StreamRecord.Builder header = StreamRecord.newBuilder();
+    ByteString requestId = ByteString.EMPTY;
+    ByteString body = ByteString.EMPTY;
+    int keptOffset = 0;
+    while (!input.isAtEnd()) {
+      int fieldOffset = reader.getOffset();
+      int tag = input.readTag();
+      switch (tag) {
+        case StreamRecord.REQUEST_ID_FIELD_NUMBER << TYPE_BITS | DELIMITED ->
+            requestId = input.readBytes();
+        case StreamRecord.KIND_FIELD_NUMBER << TYPE_BITS | VARINT ->
+            header.setKindValue(input.readEnum());
+        case StreamRecord.RELEASE_FIELD_NUMBER << TYPE_BITS | DELIMITED ->
+            header.setRelease(input.readBytes());
+        case StreamRecord.DIGEST_FIELD_NUMBER << TYPE_BITS | DELIMITED ->
+            header.setDigest(input.readBytes());
+        case StreamRecord.TASK_ID_FIELD_NUMBER << TYPE_BITS | DELIMITED ->
+            header.setTaskId(input.readString());
+        case StreamRecord.PIN_FIELD_NUMBER << TYPE_BITS | DELIMITED ->
+            header.setPin(
+                input.readMessage(Pin.parser(), ExtensionRegistryLite.getEmptyRegistry()));
+        case StreamRecord.DECISIONS_FIELD_NUMBER << TYPE_BITS | DELIMITED ->
+            header.addDecisions(
+                input.readMessage(Decision.parser(), ExtensionRegistryLite.getEmptyRegistry()));
+        default -> input.skipField(tag);
+      }
+      if (isAssignedField(tag)) {
+        body = body.concat(reader.getSlice(keptOffset, fieldOffset));
+        keptOffset = reader.getOffset();
+      }
+    }
+    return new EncodedRecord(
+        header, requestId, body.concat(reader.getSlice(keptOffset, reader.getOffset())));
+  }
+
+  private static boolean isAssignedField(int tag) {
+    return switch (tag) {
+      case StreamRecord.POSITION_FIELD_NUMBER << TYPE_BITS | VARINT,
+          StreamRecord.EPOCH_FIELD_NUMBER << TYPE_BITS | VARINT,
+          StreamRecord.LOG_INDEX_FIELD_NUMBER << TYPE_BITS | VARINT,
+          StreamRecord.PIN_FIELD_NUMBER << TYPE_BITS | DELIMITED ->
+          true;
+      default -> false;
+    };
+  }
+}

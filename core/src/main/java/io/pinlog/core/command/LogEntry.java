@@ -1,0 +1,116 @@
+package io.pinlog.core.command;
+
+import static io.pinlog.core.command.FieldReader.DELIMITED;
+import static io.pinlog.core.command.FieldReader.TYPE_BITS;
+import static io.pinlog.core.command.FieldReader.VARINT;
+
+import com.google.protobuf.CodedInputStream;
+import io.pinlog.api.Protocol;
+import io.pinlog.api.v1.AppendRequest;
+import io.pinlog.api.v1.Request;
+import io.pinlog.api.v1.RequestBatch;
+import io.pinlog.api.v1.RequestBatchOrBuilder;
+import io.pinlog.api.v1.StoreCommand;
+import io.pinlog.core.history.StreamKey;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A decoded {@link RequestBatch}. Appends that the leader has validated are read in place, because
+ * parsing, validating and serializing them again on each replica costs more than storing them.
+ *
+ * @param header the batch without its requests
+ */
+public record LogEntry(RequestBatchOrBuilder header, List<Command> commands) {
+  /**
+   * Decodes the entry at {@code index}. Byte fields are slices of {@code data}, so whoever retains
+   * one should copy it.
+   *
+   * @throws IllegalStateException which stops the node: skipping an unreadable entry could make
+   *     this replica diverge
+   */
+  public static LogEntry decodeEntry(long index, byte[] data) {
+    LogEntry entry;
+    try {
+      entry = readEntry(new FieldReader(data));
+    } catch (IOException e) {
+      throw new IllegalStateException("Log entry " + index + " is not a RequestBatch", e);
+    }
+    if (entry.header.getFormatVersion() != Protocol.FORMAT_VERSION) {
+      throw new IllegalStateException(
+          "Log entry %d: expected format version %d, found %d"
+              .formatted(index, Protocol.FORMAT_VERSION, entry.header.getFormatVersion()));
+    }
+    return entry;
+  }
+
+  private static LogEntry readEntry(FieldReader batch) throws IOException {
+    RequestBatch.Builder header = RequestBatch.newBuilder();
+    List<Command> commands = new ArrayList<>();
+    while (!batch.input.isAtEnd()) {
+      int fieldOffset = batch.getOffset();
+      int tag = batch.input.readTag();
+      if (tag == (RequestBatch.REQUESTS_FIELD_NUMBER << TYPE_BITS | DELIMITED)) {
+        FieldReader request = batch.readMessage();
+        Command append = header.getValidated() ? findAppend(request) : null;
+        commands.add(append != null ? append : parseRequest(request));
+      } else {
+        batch.input.skipField(tag);
+        header.mergeFrom(batch.getSlice(fieldOffset, batch.getOffset()));
+      }
+    }
+    return new LogEntry(header, commands);
+  }
+
+  private static Command parseRequest(FieldReader request) throws IOException {
+    CodedInputStream input = request.getMessage().newCodedInput();
+    input.enableAliasing(true);
+    return new Command.Parsed(Request.parseFrom(input));
+  }
+
+  /** Returns null unless {@code request} has a slot, an append, and at most a call ID besides. */
+  private static @Nullable Command findAppend(FieldReader request) throws IOException {
+    int slot = -1;
+    FieldReader command = null;
+    while (!request.input.isAtEnd()) {
+      switch (request.input.readTag()) {
+        case Request.CALL_ID_FIELD_NUMBER << TYPE_BITS | VARINT -> request.input.readInt64();
+        case Request.SLOT_FIELD_NUMBER << TYPE_BITS | VARINT -> slot = request.input.readInt32();
+        case Request.STORE_COMMAND_FIELD_NUMBER << TYPE_BITS | DELIMITED ->
+            command = request.readMessage();
+        default -> {
+          return null;
+        }
+      }
+    }
+    return slot >= 0
+            && command != null
+            && command.input.readTag()
+                == (StoreCommand.APPEND_FIELD_NUMBER << TYPE_BITS | DELIMITED)
+        ? readAppend(slot, command.readMessage())
+        : null;
+  }
+
+  private static Command readAppend(int slot, FieldReader append) throws IOException {
+    CodedInputStream input = append.input;
+    byte[] streamId = {};
+    long epoch = 0;
+    long expectedPosition = 0;
+    List<EncodedRecord> records = new ArrayList<>(1);
+    for (int tag = input.readTag(); tag != 0; tag = input.readTag()) {
+      switch (tag) {
+        case AppendRequest.STREAM_ID_FIELD_NUMBER << TYPE_BITS | DELIMITED ->
+            streamId = input.readByteArray();
+        case AppendRequest.EPOCH_FIELD_NUMBER << TYPE_BITS | VARINT -> epoch = input.readInt64();
+        case AppendRequest.EXPECTED_POSITION_FIELD_NUMBER << TYPE_BITS | VARINT ->
+            expectedPosition = input.readInt64();
+        case AppendRequest.RECORDS_FIELD_NUMBER << TYPE_BITS | DELIMITED ->
+            records.add(EncodedRecord.readRecord(append.readMessage()));
+        default -> input.skipField(tag);
+      }
+    }
+    return new Command.Append(new StreamKey(slot, streamId), epoch, expectedPosition, records);
+  }
+}

@@ -1,0 +1,5 @@
+/** Decodes log entries into commands. */
+@NullMarked
+package io.pinlog.core.command;
+
+import org.jspecify.annotations.NullMarked;
