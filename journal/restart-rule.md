@@ -53,5 +53,4 @@ These were decided by reasoning and then run in the simulator.
 - **A leader without a usable state transfers to a recovering voter.** After a power failure it may
   have the only electable log, yet be unable to send the state that a commit by all voters needs.
 
-Not implemented: splits. A child group can open from a state machine's descriptor, but it would start
-as recovering instead of inheriting its parent's health.
+[Splits](splits.md) extend the rule to child groups.

@@ -18,6 +18,7 @@ import io.pinlog.client.PinlogClient;
 import io.pinlog.core.placement.ClusterHealth;
 import io.pinlog.core.placement.PartitionSplits;
 import io.pinlog.server.http.ApiJson;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -84,7 +85,10 @@ public final class StatusCommand extends ClientCommand {
         .forEach(node -> addresses.put(node.getNode().getNodeId(), node.getNode().getAddress()));
     TextTable table =
         new TextTable("GROUP", "SLOTS", "LEADER", "TERM", "COMMITTED", "REPLICAS", "STATE");
-    for (GroupStatus group : status.getGroupsList()) {
+    for (GroupStatus group :
+        status.getGroupsList().stream()
+            .sorted(Comparator.comparingInt(entry -> entry.getGroup().getSlots().getEnd()))
+            .toList()) {
       GroupInfo info = group.getGroup();
       table.addRow(
           info.getGroupId(),

@@ -122,12 +122,17 @@ final class ReplicaManager implements AutoCloseable, SplitHandler {
     }
   }
 
-  synchronized void deleteReplica(int groupId) {
+  /** Holds no lock while it waits, because a split stalls writes until its child is open. */
+  void deleteReplica(int groupId) {
     // An earlier map could bootstrap the replica again.
     membership.saveMap();
-    groups.removeGroup(groupId);
+    synchronized (this) {
+      groups.removeGroup(groupId);
+    }
     Futures.<@Nullable Void>await(threads.callOnLoop(() -> host.deleteReplica(groupId)));
-    requireNonNull(stores.remove(groupId)).close();
+    synchronized (this) {
+      requireNonNull(stores.remove(groupId)).close();
+    }
     LOGGER.info("Deleted the replica of group {}, which has moved to another node", groupId);
   }
 
