@@ -53,6 +53,11 @@ public final class MessageBatcher<T> {
     scheduleFlush();
   }
 
+  public void addItems(List<T> items) {
+    queue.addAll(items);
+    scheduleFlush();
+  }
+
   public void scheduleFlush() {
     if (!flushScheduled.get() && flushScheduled.compareAndSet(false, true)) {
       executor.execute(this::flushBatch);

@@ -19,6 +19,7 @@ import io.pinlog.server.security.AccessControl;
 import io.pinlog.server.security.ResponseFilter;
 import io.pinlog.server.worker.WorkerLink;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -39,6 +40,11 @@ public final class Dispatcher {
   private static final Response RESPONSES_OVERLOADED =
       Failures.createResponse(ErrorCode.OVERLOADED, "The node's response buffer is full");
 
+  private static final Response APPENDS_OVERLOADED =
+      Failures.createResponse(
+          ErrorCode.OVERLOADED, "The stream's slot has too many pending appends");
+
+  private final AppendAdmission appendAdmission = new AppendAdmission();
   private final ClusterNode node;
   private final WorkerLink workerLink;
   private final ReleaseStore releases;
@@ -99,11 +105,15 @@ public final class Dispatcher {
     dispatchRequests(batch.getFormatVersion(), authorizedRequests, dispatch);
   }
 
-  private static void dispatchRequests(
-      int formatVersion, List<Request> requests, BatchDispatch dispatch) {
+  private void dispatchRequests(int formatVersion, List<Request> requests, BatchDispatch dispatch) {
     Map<LocalGroup, List<Request>> commands = new HashMap<>();
     Map<LocalGroup, List<Request>> queries = new HashMap<>();
+    List<Request> refused = new ArrayList<>();
     for (Request request : requests) {
+      if (appendAdmission.isRefused(request)) {
+        refused.add(request);
+        continue;
+      }
       try {
         checkFormatVersion(formatVersion);
         RequestValidator.validateRequest(request);
@@ -124,6 +134,9 @@ public final class Dispatcher {
     }
     commands.forEach(dispatch::executeCommands);
     queries.forEach(dispatch::executeQueries);
+    if (!refused.isEmpty()) {
+      dispatch.sendResponses(refused, Collections.nCopies(refused.size(), APPENDS_OVERLOADED));
+    }
   }
 
   private static void checkFormatVersion(int formatVersion) {
@@ -181,7 +194,14 @@ public final class Dispatcher {
     }
 
     void executeCommands(LocalGroup group, List<Request> commands) {
-      group.executeCommands(commands).thenAccept(responses -> sendResponses(commands, responses));
+      appendAdmission.chargeRequests(commands);
+      group
+          .executeCommands(commands)
+          .thenAccept(
+              responses -> {
+                appendAdmission.releaseRequests(commands);
+                finishRequests(commands, responses);
+              });
     }
 
     /** A query's size is known only once it has run, so the budget is checked before each one. */
@@ -192,7 +212,7 @@ public final class Dispatcher {
           .thenAccept(
               responses -> {
                 sink.getBudget().releaseBytes(chargedBytes.get());
-                sendResponses(queries, responses);
+                finishRequests(queries, responses);
               });
     }
 
@@ -247,14 +267,29 @@ public final class Dispatcher {
       };
     }
 
-    private void sendResponses(List<Request> requests, List<Response> responses) {
-      storeBudget.releaseBytes(requests.stream().mapToLong(Dispatcher::computeCost).sum());
-      for (int index = 0; index < requests.size(); index++) {
-        sendResponse(requests.get(index), responses.get(index));
+    private void finishRequests(List<Request> requests, List<Response> results) {
+      long costBytes = 0;
+      for (Request request : requests) {
+        costBytes += computeCost(request);
       }
+      storeBudget.releaseBytes(costBytes);
+      sendResponses(requests, results);
     }
 
     void sendResponse(Request request, Response result) {
+      sink.sendResponses(List.of(prepareResponse(request, result, System.nanoTime() - startNanos)));
+    }
+
+    void sendResponses(List<Request> requests, List<Response> results) {
+      long elapsedNanos = System.nanoTime() - startNanos;
+      List<Response> responses = new ArrayList<>(requests.size());
+      for (int index = 0; index < requests.size(); index++) {
+        responses.add(prepareResponse(requests.get(index), results.get(index), elapsedNanos));
+      }
+      sink.sendResponses(responses);
+    }
+
+    private Response prepareResponse(Request request, Response result, long elapsedNanos) {
       Response response =
           result.getSerializedSize() <= MessageBatcher.MAX_ITEM_BYTES
               ? result
@@ -262,11 +297,10 @@ public final class Dispatcher {
                   ErrorCode.LIMIT_EXCEEDED,
                   "Expected a response of at most %d bytes, found %d"
                       .formatted(MessageBatcher.MAX_ITEM_BYTES, result.getSerializedSize()));
-      metrics.recordResponse(request.getOperationCase(), response, System.nanoTime() - startNanos);
-      sink.sendResponse(
-          ResponseFilter.filterResponse(caller, response).toBuilder()
-              .setCallId(request.getCallId())
-              .build());
+      metrics.recordResponse(request.getOperationCase(), response, elapsedNanos);
+      return ResponseFilter.filterResponse(caller, response).toBuilder()
+          .setCallId(request.getCallId())
+          .build();
     }
   }
 }

@@ -1,11 +1,12 @@
 package io.pinlog.server.dispatch;
 
 import io.pinlog.api.v1.Response;
+import java.util.List;
 
 /** The connection to which responses go. Thread-safe. */
 public interface ResponseSink {
-  /** Queues {@code response} and charges it to {@link #getBudget} until it is written. */
-  void sendResponse(Response response);
+  /** Queues {@code responses} and charges them to {@link #getBudget} until they are written. */
+  void sendResponses(List<Response> responses);
 
   MemoryBudget getBudget();
 }

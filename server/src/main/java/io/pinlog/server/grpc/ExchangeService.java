@@ -39,8 +39,12 @@ public final class ExchangeService extends ExchangeServiceGrpc.ExchangeServiceIm
     return new Session((ServerCallStreamObserver<ResponseBatch>) responses);
   }
 
-  private static long computeCost(Response response) {
-    return (long) response.getSerializedSize() + RESPONSE_OVERHEAD_BYTES;
+  private static long computeCost(List<Response> responses) {
+    long costBytes = 0;
+    for (Response response : responses) {
+      costBytes += (long) response.getSerializedSize() + RESPONSE_OVERHEAD_BYTES;
+    }
+    return costBytes;
   }
 
   /** One stream. Except for {@link ResponseSink}, it runs on the connection's event loop. */
@@ -101,9 +105,9 @@ public final class ExchangeService extends ExchangeServiceGrpc.ExchangeServiceIm
     }
 
     @Override
-    public void sendResponse(Response response) {
-      budget.chargeBytes(computeCost(response));
-      batcher.addItem(response);
+    public void sendResponses(List<Response> responses) {
+      budget.chargeBytes(computeCost(responses));
+      batcher.addItems(responses);
     }
 
     @Override
@@ -126,7 +130,7 @@ public final class ExchangeService extends ExchangeServiceGrpc.ExchangeServiceIm
     }
 
     private void writeBatch(List<Response> responses) {
-      budget.releaseBytes(responses.stream().mapToLong(ExchangeService::computeCost).sum());
+      budget.releaseBytes(computeCost(responses));
       pendingCount -= responses.size();
       if (!closed) {
         stream.onNext(ResponseBatch.newBuilder().addAllResponses(responses).build());
