@@ -105,7 +105,7 @@ final class AppendPrefetcher {
     long sum = 0;
     for (Append append : window) {
       sum += headCache.prefetchEntry(append.streamHash);
-      append.keyAddress = keys.index.findAddress(append.streamHash, _ -> true);
+      append.keyAddress = keys.index.findAddress(append.streamHash, MemtableKeys.NONE);
       sum +=
           append.keyAddress == MemtableKeys.NONE
               ? 0

@@ -1,7 +1,8 @@
 package io.pinlog.storage.runs;
 
+import static io.pinlog.storage.runs.MemtableKeys.NONE;
+
 import java.util.concurrent.atomic.AtomicLongArray;
-import java.util.function.IntPredicate;
 
 /**
  * An open-addressing table from hashes to addresses, for one writer and concurrent readers. An
@@ -13,13 +14,20 @@ final class HashIndex {
   private volatile AtomicLongArray entries = new AtomicLongArray(16);
   private int entryCount;
 
-  /** Returns an address of {@code hash} that {@code matcher} accepts, or -1. */
-  int findAddress(long hash, IntPredicate matcher) {
+  /** Returns the lowest address above {@code previous} that may have {@code hash}, or NONE. */
+  int findAddress(long hash, int previous) {
     AtomicLongArray table = entries;
+    int lowest = NONE;
     for (int index = getHomeIndex(table, hash); ; index = (index + 1) & (table.length() - 1)) {
       long entry = table.getAcquire(index);
-      if (endsProbe(entry, hash, matcher)) {
-        return (int) entry - 1;
+      int address = (int) entry - 1;
+      if (entry == 0) {
+        return lowest;
+      }
+      if (((entry ^ hash) & TAG_MASK) == 0
+          && address > previous
+          && (lowest == NONE || address < lowest)) {
+        lowest = address;
       }
     }
   }
@@ -29,12 +37,12 @@ final class HashIndex {
     return table.getPlain(getHomeIndex(table, hash));
   }
 
-  /** Adds {@code address}, in place of an address of {@code hash} that is {@code obsolete}. */
-  void addAddress(long hash, int address, IntPredicate obsolete) {
+  /** Adds {@code address} in place of {@code replaced}, an address of {@code hash} or NONE. */
+  void addAddress(long hash, int address, int replaced) {
     if (++entryCount > entries.length() / 8 * 5) {
       growTable();
     }
-    insertEntry(entries, (hash & TAG_MASK) | (address + 1L), obsolete);
+    insertEntry(entries, (hash & TAG_MASK) | (address + 1L), replaced);
   }
 
   private void growTable() {
@@ -43,22 +51,18 @@ final class HashIndex {
     for (int index = 0; index < previous.length(); index++) {
       long entry = previous.getPlain(index);
       if (entry != 0) {
-        insertEntry(table, entry, _ -> false);
+        insertEntry(table, entry, NONE);
       }
     }
     entries = table;
   }
 
-  private static void insertEntry(AtomicLongArray table, long entry, IntPredicate obsolete) {
+  private static void insertEntry(AtomicLongArray table, long entry, int replaced) {
     int index = getHomeIndex(table, entry);
-    while (!endsProbe(table.getPlain(index), entry, obsolete)) {
+    while ((int) table.getPlain(index) - 1 != replaced) {
       index = (index + 1) & (table.length() - 1);
     }
     table.setRelease(index, entry);
-  }
-
-  private static boolean endsProbe(long entry, long hash, IntPredicate matcher) {
-    return entry == 0 || (((entry ^ hash) & TAG_MASK) == 0 && matcher.test((int) entry - 1));
   }
 
   /** Uses the high bits, so that growing the table reads and writes sequentially. */

@@ -13,7 +13,10 @@ import org.jspecify.annotations.Nullable;
  */
 final class HeadCache {
   private static final int MIN_RING_BYTES = 1 << 10;
-  private static final int MAX_RING_BYTES = 1 << 30;
+
+  /** Bounds the pause of an extension, which hashes every entry again. */
+  private static final int MAX_RING_BYTES = 32 << 20;
+
   private static final int RING_BYTES_PER_SLOT = 20;
   private static final int SET_SLOTS = 8;
 

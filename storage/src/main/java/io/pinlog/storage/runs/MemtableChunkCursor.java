@@ -19,9 +19,13 @@ final class MemtableChunkCursor extends Cursor {
   /** Whether a flush reads the chunks. Each then overwrites the previous one. */
   private final boolean flushing;
 
+  /** In a flush, every row in the order of the chunks. */
+  private final int[] orderedRows;
+
   private int index;
   private long startPosition;
   private int row = NONE;
+  private int copiedCount;
   private int prefetchedCount;
 
   MemtableChunkCursor(
@@ -33,6 +37,7 @@ final class MemtableChunkCursor extends Cursor {
     this.sortedKeys = sortedKeys;
     this.range = range;
     this.flushing = flushing;
+    orderedRows = flushing ? records.listRows(sortedKeys, rowLimit) : new int[0];
     index = keys.findIndex(sortedKeys, range.startKey);
     if (index < sortedKeys.length && keys.compareKey(sortedKeys[index], range.startKey) == 0) {
       startPosition = range.startPosition;
@@ -48,7 +53,7 @@ final class MemtableChunkCursor extends Cursor {
       row = records.findRow(sortedKeys[index++], startPosition, range.lowIndex, rowLimit);
       startPosition = 0;
     }
-    if (flushing && prefetchedCount <= 0) {
+    if (flushing && copiedCount >= prefetchedCount) {
       prefetchRecords();
     }
     valueLength = records.getContentLength(row);
@@ -64,7 +69,7 @@ final class MemtableChunkCursor extends Cursor {
     for (int offset = 0; row != endRow; row = records.getNextRow(row, rowLimit)) {
       offset += records.copyContent(row, valueBytes, offset);
       lastRow = row;
-      prefetchedCount--;
+      copiedCount++;
     }
     keys.loadKey(sortedKeys[index - 1], this);
     Bytes.putLong(keyBytes, keyLength, records.getPosition(lastRow));
@@ -74,22 +79,17 @@ final class MemtableChunkCursor extends Cursor {
 
   /** The records are scattered in memory, so loading many together overlaps their cache misses. */
   private void prefetchRecords() {
-    int[] rows = new int[PREFETCH_ROW_COUNT];
-    int count = 0;
-    for (int next = row, keyIndex = index; count < rows.length; ) {
-      if (next != NONE) {
-        rows[count++] = next;
-        next = records.getNextRow(next, rowLimit);
-      } else if (keyIndex < sortedKeys.length) {
-        next = records.findRow(sortedKeys[keyIndex++], 0, range.lowIndex, rowLimit);
-      } else {
-        break;
-      }
+    prefetchedCount = Math.min(orderedRows.length, copiedCount + PREFETCH_ROW_COUNT);
+    long sum = 0;
+    for (int rowIndex = copiedCount; rowIndex < prefetchedCount; rowIndex++) {
+      sum +=
+          records.getContentLength(orderedRows[rowIndex])
+              + records.getLogIndex(orderedRows[rowIndex]);
     }
-    for (int rowIndex = 0; rowIndex < count; rowIndex++) {
-      loadedSum += records.prefetchContent(rows[rowIndex]);
+    for (int rowIndex = copiedCount; rowIndex < prefetchedCount; rowIndex++) {
+      sum += records.prefetchContent(orderedRows[rowIndex]);
     }
-    prefetchedCount = count;
+    loadedSum += sum;
   }
 
   private boolean isInRange(int candidate) {

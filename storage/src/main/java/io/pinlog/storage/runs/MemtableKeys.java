@@ -51,7 +51,11 @@ final class MemtableKeys {
   }
 
   int findKey(byte[] bytes, long hash) {
-    return index.findAddress(hash, key -> compareKey(key, bytes) == 0);
+    int key = NONE;
+    do {
+      key = index.findAddress(hash, key);
+    } while (key != NONE && compareKey(key, bytes) != 0);
+    return key;
   }
 
   /** Returns the address of the key, which is added if it is absent. */
@@ -73,7 +77,7 @@ final class MemtableKeys {
     for (int offset = 0; offset < bytes.length; offset += Long.BYTES) {
       buffer.putLong(key + WORDS + offset, Bytes.getWord(bytes, offset, bytes.length));
     }
-    index.addAddress(hash, key, _ -> false);
+    index.addAddress(hash, key, NONE);
     lastKeys.setRelease(bytes[0], key + 1);
     return key;
   }

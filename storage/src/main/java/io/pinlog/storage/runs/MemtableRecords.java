@@ -7,7 +7,6 @@ import static io.pinlog.storage.runs.MemtableKeys.NONE;
 
 import com.google.protobuf.ByteString;
 import java.util.Arrays;
-import java.util.function.LongPredicate;
 
 /**
  * The records of a memtable. Each has a row of a fixed size, in the order of the appends, and a
@@ -44,6 +43,7 @@ final class MemtableRecords {
   long minLogIndex = Long.MAX_VALUE;
   long maxLogIndex;
   boolean inLogOrder = true;
+  private boolean hasRolledBack;
 
   MemtableRecords(MemtableKeys keys, PagedBuffer rows, PagedBuffer contents) {
     this.keys = keys;
@@ -84,7 +84,8 @@ final class MemtableRecords {
       keys.setLink(key, LAST_SKIP_ROW, row);
     }
     if (requestHash != 0) {
-      requestIndex.addAddress(requestHash, row, this::isRolledBack);
+      requestIndex.addAddress(
+          requestHash, row, hasRolledBack ? findRolledBackRow(requestHash) : NONE);
     }
     inLogOrder &= logIndex >= maxLogIndex;
     minLogIndex = Math.min(minLogIndex, logIndex);
@@ -101,21 +102,38 @@ final class MemtableRecords {
         keys.setLink(key, LAST_ROW, previous);
         keys.setLink(key, LAST_SKIP_ROW, rows.getInt(row + SKIP));
         rows.putInt(row + KEY, NONE);
+        hasRolledBack = true;
       }
     }
   }
 
-  /** Returns the position of a record with {@code hash} that {@code verifier} accepts, or -1. */
-  long findRequest(long hash, int limit, LongPredicate verifier) {
-    int found =
-        requestIndex.findAddress(
-            hash,
-            row ->
-                row < limit
-                    && rows.getLong(row + REQUEST_HASH) == hash
-                    && !isRolledBack(row)
-                    && verifier.test(getPosition(row)));
-    return found == NONE ? -1 : getPosition(found);
+  /** Returns the first row above {@code previous} whose request ID has {@code hash}, or NONE. */
+  int findRequest(long hash, int previous, int limit) {
+    int row = previous;
+    do {
+      row = limitRow(requestIndex.findAddress(hash, row), limit);
+    } while (row != NONE && (rows.getLong(row + REQUEST_HASH) != hash || isRolledBack(row)));
+    return row;
+  }
+
+  /** Returns the rows of streams in order. It follows a copy of the links that fits in a cache. */
+  int[] listRows(int[] sortedKeys, int limit) {
+    int[] nextRows = new int[limit / ROW_BYTES];
+    for (int index = 0; index < nextRows.length; index++) {
+      nextRows[index] = getNextRow(index * ROW_BYTES, limit);
+    }
+    int[] firstRows = new int[sortedKeys.length];
+    for (int index = 0; index < firstRows.length; index++) {
+      firstRows[index] = keys.getLink(sortedKeys[index], FIRST_ROW);
+    }
+    int[] ordered = new int[nextRows.length];
+    int count = 0;
+    for (int firstRow : firstRows) {
+      for (int row = limitRow(firstRow, limit); row != NONE; row = nextRows[row / ROW_BYTES]) {
+        ordered[count++] = row;
+      }
+    }
+    return Arrays.copyOf(ordered, count);
   }
 
   Cursor openRequestCursor(int limit, int entryBytes) {
@@ -206,6 +224,15 @@ final class MemtableRecords {
 
   private boolean isBefore(int row, long position, long lowIndex) {
     return getPosition(row) < position || getLogIndex(row) <= lowIndex;
+  }
+
+  /** Its slot is reused, so that a request that fails repeatedly does not lengthen the probes. */
+  private int findRolledBackRow(long requestHash) {
+    int row = NONE;
+    do {
+      row = requestIndex.findAddress(requestHash, row);
+    } while (row != NONE && !isRolledBack(row));
+    return row;
   }
 
   private boolean isRolledBack(int row) {

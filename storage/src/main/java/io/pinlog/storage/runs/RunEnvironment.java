@@ -10,9 +10,11 @@ import java.util.Comparator;
 import java.util.Deque;
 import java.util.List;
 import java.util.LongSummaryStatistics;
+import java.util.Optional;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
+import java.util.function.ToLongFunction;
 import java.util.random.RandomGenerator;
 
 /**
@@ -140,9 +142,7 @@ public final class RunEnvironment {
   void regulateWrites(RunStore writer, long writtenBytes) {
     long budget = options.memtableBytes();
     if (activeBytes.get() > budget / 2) {
-      stores.stream()
-          .max(Comparator.comparingLong(store -> store.state.getActiveBytes()))
-          .ifPresent(store -> store.state.requestFreeze());
+      freezeLargestMemtable();
     }
     double usage = (double) (activeBytes.get() + frozenBytes.get()) / budget;
     double pressure = Math.max(4 * usage - 3, writer.files.getMergePlan().writePressure);
@@ -153,13 +153,9 @@ public final class RunEnvironment {
     if (usage < 1) {
       executor.delayCaller(
           Math.min(MAX_DELAY_NANOS, (long) (pressure * MAX_DELAY_NANOS_PER_BYTE * writtenBytes)));
-    } else {
-      if (frozenBytes.get() == 0) {
-        writer.state.requestFreeze();
-      }
-      stores.stream()
-          .max(Comparator.comparingLong(store -> store.state.getFrozenBytes()))
-          .ifPresent(store -> store.flusher.flushOldest());
+    } else if (!awaitFlush()) {
+      writer.state.requestFreeze();
+      writer.flusher.flushOldest();
     }
     throttledNanos.addAndGet(System.nanoTime() - startNanos);
   }
@@ -195,6 +191,29 @@ public final class RunEnvironment {
   /** Returns once no merge of {@code store} that had started uses its directory. */
   void cancelMerges(RunStore store) {
     mergeQueues.forEach(queue -> queue.cancelMerge(store));
+  }
+
+  /**
+   * Passes over a store that awaits the end of a transaction, or a repair. The others are frozen
+   * only if they are large enough by themselves, or each commit would flush one of them.
+   */
+  private void freezeLargestMemtable() {
+    ToLongFunction<RunStore> freezableBytes = store -> store.state.getFreezableBytes();
+    if (stores.stream().mapToLong(freezableBytes).sum() > options.memtableBytes() / 16 * 7) {
+      stores.stream()
+          .max(Comparator.comparingLong(freezableBytes))
+          .ifPresent(store -> store.state.requestFreeze());
+    }
+  }
+
+  /** Runs or waits for a pending flush, and returns false if there is none. */
+  private boolean awaitFlush() {
+    Optional<RunStore> pending =
+        stores.stream()
+            .filter(store -> store.state.isUsable() && store.state.getFrozenBytes() > 0)
+            .findFirst();
+    pending.ifPresent(store -> store.flusher.flushOldest());
+    return pending.isPresent();
   }
 
   private void runNextFlush() {

@@ -1,6 +1,5 @@
 package io.pinlog.storage.runs;
 
-import static com.google.common.base.Preconditions.checkState;
 import static io.pinlog.storage.runs.MemtableKeys.NONE;
 
 import com.google.protobuf.ByteString;
@@ -15,11 +14,12 @@ import io.pinlog.core.history.StoredMessages;
 import io.pinlog.core.history.StreamKey;
 import io.pinlog.core.history.Table;
 import io.pinlog.core.replica.CorruptDataException;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.BiPredicate;
-import java.util.function.LongPredicate;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -133,20 +133,21 @@ abstract class RunReader implements HistoryReader {
     if (hash == 0) {
       return -1;
     }
-    LongPredicate verifier = candidate -> hasRequestId(stream, candidate, requestId);
-    long position = -1;
-    for (RunFile run : layout.runs.requests) {
-      if (requestMayBeStored && run.mayContainRequest(hash)) {
-        position = Math.max(position, RequestIds.findPosition(run, hash, verifier));
-      }
-    }
-    for (int index = 0; index < layout.frozen.size(); index++) {
+    long position = findRecentRequest(layout.active.records, getRowLimit(), stream, requestId);
+    for (int index = 0; position < 0 && index < layout.frozen.size(); index++) {
       Memtable.Snapshot content = layout.frozen.get(index).content();
       position =
-          Math.max(
-              position, content.memtable().records.findRequest(hash, content.rowLimit(), verifier));
+          findRecentRequest(content.memtable().records, content.rowLimit(), stream, requestId);
     }
-    return Math.max(position, layout.active.records.findRequest(hash, getRowLimit(), verifier));
+    RunFile[] runs = layout.runs.requests;
+    for (int index = 0; position < 0 && requestMayBeStored && index < runs.length; index++) {
+      if (runs[index].mayContainRequest(hash)) {
+        position =
+            RequestIds.findPosition(
+                runs[index], hash, candidate -> hasRequestId(stream, candidate, requestId));
+      }
+    }
+    return position;
   }
 
   /** Visits the state entries in a key range that are neither deleted nor in other slots. */
@@ -226,7 +227,10 @@ abstract class RunReader implements HistoryReader {
   }
 
   final void checkOpen() {
-    checkState(open, "The view or transaction has ended");
+    if (!open) {
+      // Any other exception would become the result of a replicated command.
+      throw new UncheckedIOException(new IOException("The view or transaction has ended"));
+    }
   }
 
   final void releaseLayout() {
@@ -288,6 +292,15 @@ abstract class RunReader implements HistoryReader {
     List<ByteString> found = new ArrayList<>(1);
     scanRecordBytes(stream, position, record -> !found.add(record));
     return found.isEmpty() ? null : found.getFirst();
+  }
+
+  private long findRecentRequest(
+      MemtableRecords records, int limit, StreamKey stream, ByteString requestId) {
+    int row = NONE;
+    do {
+      row = records.findRequest(requestHash, row, limit);
+    } while (row != NONE && !hasRequestId(stream, records.getPosition(row), requestId));
+    return row == NONE ? -1 : records.getPosition(row);
   }
 
   private boolean hasRequestId(StreamKey stream, long position, ByteString requestId) {

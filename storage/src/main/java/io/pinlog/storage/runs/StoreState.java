@@ -26,7 +26,7 @@ final class StoreState {
 
   private volatile boolean released;
   private boolean transactionOpen;
-  private boolean freezeRequested;
+  private volatile boolean freezeRequested;
 
   /** Whether there has been a commit since the last freeze. */
   private boolean dirty;
@@ -63,6 +63,11 @@ final class StoreState {
 
   long getActiveBytes() {
     return commit.active().sizeBytes();
+  }
+
+  /** Returns the active bytes, or 0 if a request to freeze them would have no further effect. */
+  long getFreezableBytes() {
+    return freezeRequested || !isUsable() ? 0 : getActiveBytes();
   }
 
   long getFrozenBytes() {

@@ -62,6 +62,22 @@ class RunStoreTest {
   }
 
   @Test
+  void storeWithAnAbandonedTransactionDoesNotThrottleTheOthers() {
+    fixture.applyEntries(store, 5);
+    store.beginTransaction();
+    List<HistoryStore> others =
+        Stream.generate(() -> fixture.environment.openStore(new PowerLossDirectory()))
+            .limit(24)
+            .toList();
+    for (long index = 1; index <= 10; index++) {
+      for (HistoryStore other : others) {
+        fixture.applyEntries(other, index);
+      }
+    }
+    assertThat(fixture.delayedNanos).isZero();
+  }
+
+  @Test
   void mergesWaitForDiskSpaceAndThenBoundTheRunCount() {
     directory.usableBytes = 100;
     fixture.applyEntries(store, 400);
