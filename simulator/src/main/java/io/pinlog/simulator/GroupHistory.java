@@ -17,7 +17,9 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -65,6 +67,9 @@ final class GroupHistory {
   final Workload workload;
   final ElectionChecker electionChecker;
 
+  /** The nodes that have ever had a state of the group. */
+  final Set<Long> stateHolderIds = new TreeSet<>();
+
   private final List<AppliedEntry> entries = new ArrayList<>();
   private final Map<ByteString, Proposal> proposals = new HashMap<>();
   private final NavigableMap<Long, Integer> featureLevels =
@@ -101,6 +106,10 @@ final class GroupHistory {
             && !node.disk.movedGroupIds().contains(groupId)
         ? origin
         : Checkpoint.EMPTY;
+  }
+
+  Checkpoint getOrigin() {
+    return origin;
   }
 
   boolean isChild() {

@@ -28,6 +28,11 @@ enum Invariant {
   REPLICA_EQUALITY,
   /** Every replica applies a command at the highest feature level in the log up to its entry. */
   FEATURE_LEVEL,
+  /**
+   * No state transfer skips a split before a majority has had the child's state, and only a process
+   * that is older than a child is healthy in it without a Recovered entry.
+   */
+  SPLIT_SAFETY,
   /** A node stops only because of an injected I/O error. */
   NO_UNEXPECTED_FAILURE,
   /** After the faults end, every replica becomes healthy and every client succeeds again. */

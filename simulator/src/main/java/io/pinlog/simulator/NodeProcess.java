@@ -44,6 +44,7 @@ final class NodeProcess implements Transport, SplitHandler {
   private final Cluster cluster;
   private final Scheduler scheduler;
   private final Node node;
+  private final SplitChecker splitChecker;
   private final Set<Integer> deletingGroupIds = new HashSet<>();
   private final Deque<Runnable> loopTasks = new ArrayDeque<>();
   private boolean loopScheduled;
@@ -52,6 +53,7 @@ final class NodeProcess implements Transport, SplitHandler {
   NodeProcess(Cluster cluster, Node node) throws IOException {
     this.cluster = cluster;
     this.node = node;
+    splitChecker = new SplitChecker(cluster, node);
     scheduler = cluster.scheduler;
     Settings settings = cluster.settings;
     SegmentedLog log =
@@ -86,6 +88,7 @@ final class NodeProcess implements Transport, SplitHandler {
         });
     host.setLostNodes(cluster.lostNodeIds);
     host.setSplitHandler(this);
+    host.addEventListener(splitChecker::checkEvent);
     Stream.concat(
             host.getRecoveredGroupIds().stream(),
             node.disk.stores().keySet().stream().filter(this::isInMap))
@@ -147,6 +150,7 @@ final class NodeProcess implements Transport, SplitHandler {
                 runInBackground(
                     node.stateMachineStalledUntilMillis, cluster.settings.maxApplyMillis(), task));
     replica.addStatusListener(history.electionChecker.createListener(node.nodeId));
+    replica.addStatusListener(status -> splitChecker.checkStatus(history, status));
     replicas.put(
         groupId,
         new LocalReplica(replica, stateMachine, () -> cluster.upgrades.getActiveLevel(node)));

@@ -22,6 +22,7 @@ import io.pinlog.api.v1.StoreResponse;
 import io.pinlog.api.v1.StoredCatalog;
 import io.pinlog.core.HistoryStateMachine;
 import io.pinlog.core.command.Command;
+import io.pinlog.core.history.HistoryReader;
 import io.pinlog.core.history.HistoryStore;
 import io.pinlog.core.history.HistoryTransaction;
 import io.pinlog.core.history.HistoryView;
@@ -131,8 +132,7 @@ public final class PartitionStateMachine extends HistoryStateMachine {
       entryIndex = index;
       raisedStreamTypes.clear();
     }
-    Catalog catalog =
-        appliedCatalog == null ? Catalog.loadCatalog(transaction, Catalog.EMPTY) : appliedCatalog;
+    Catalog catalog = appliedCatalog == null ? loadCachedState(transaction) : appliedCatalog;
     CommandContext context =
         new CommandContext(
             transaction, catalog.toLogIndex(index), appliedSlots, raisedStreamTypes, catalog);
@@ -178,9 +178,13 @@ public final class PartitionStateMachine extends HistoryStateMachine {
   protected void onStateReplaced(HistoryView view) {
     entryIndex = 0;
     appliedSlots = readSlots(view);
-    lastSplit = view.getMessage(Tables.CATALOG, LAST_SPLIT_KEY, SplitOrigin.parser());
-    appliedCatalog = Catalog.loadCatalog(view, Catalog.EMPTY);
+    appliedCatalog = loadCachedState(view);
     committedCatalog = appliedCatalog;
+  }
+
+  private Catalog loadCachedState(HistoryReader reader) {
+    lastSplit = reader.getMessage(Tables.CATALOG, LAST_SPLIT_KEY, SplitOrigin.parser());
+    return Catalog.loadCatalog(reader, Catalog.EMPTY);
   }
 
   private static Response applyAppend(CommandContext context, Command.Append append) {

@@ -60,8 +60,11 @@ function countWithFlag(items, flagName) {
   return items.filter((item) => item[flagName]).length;
 }
 
-function getHealthState({ healthy, available }) {
+function getHealthState({ healthy, available, group }) {
   if (healthy) return { severity: "success", label: "Healthy" };
+  if (available && (group?.splitPhase ?? "SPLIT_NONE") !== "SPLIT_NONE") {
+    return { severity: "warning", label: "Splitting" };
+  }
   return available
     ? { severity: "warning", label: "Degraded" }
     : { severity: "error", label: "Unavailable" };

@@ -1,0 +1,56 @@
+package io.pinlog.simulator;
+
+import io.pinlog.api.Splits;
+import io.pinlog.api.v1.SplitOrigin;
+import io.pinlog.core.replica.ReplicaEvent;
+import io.pinlog.core.replica.ReplicaEvent.Kind;
+import io.pinlog.core.replica.ReplicaStatus;
+import java.util.List;
+
+/** Checks {@link Invariant#SPLIT_SAFETY} for one process. */
+final class SplitChecker {
+  private final Cluster cluster;
+  private final Node node;
+
+  /** An earlier process of the node may have voted in these. */
+  private final List<GroupHistory> olderGroups;
+
+  SplitChecker(Cluster cluster, Node node) {
+    this.cluster = cluster;
+    this.node = node;
+    olderGroups = List.copyOf(cluster.groups);
+  }
+
+  void checkStatus(GroupHistory group, ReplicaStatus status) {
+    if (status.appliedIndex() > 0) {
+      group.stateHolderIds.add(node.nodeId);
+    }
+    Invariant.SPLIT_SAFETY.checkCondition(
+        status.recovering()
+            || !group.isChild()
+            || !olderGroups.contains(group)
+            || status.appliedIndex() > group.getOrigin().index(),
+        () -> "node " + node.nodeId + " is healthy without a Recovered entry: " + status);
+  }
+
+  void checkEvent(ReplicaEvent event) {
+    if (event.kind() == Kind.CHILD_CREATED || event.kind() == Kind.IMPORT_COMPLETED) {
+      cluster.getGroup(event.groupId()).stateHolderIds.add(node.nodeId);
+    }
+    NodeProcess.LocalReplica local = node.findReplica(event.groupId());
+    if (event.kind() == Kind.IMPORT_COMPLETED && local != null) {
+      local.stateMachine().getDelegate().findLastSplit().ifPresent(this::checkCopyCount);
+    }
+  }
+
+  private void checkCopyCount(SplitOrigin split) {
+    GroupHistory child = cluster.getGroup(Splits.computeChildId(split.getChildSlots()));
+    int voterCount =
+        Math.min(split.getVoterNodeIdsCount(), child.getConfiguration().voters().size());
+    Invariant.SPLIT_SAFETY.checkCondition(
+        2 * child.stateHolderIds.size() > voterCount,
+        () ->
+            "node %d dropped the slots of group %d, which only nodes %s have had"
+                .formatted(node.nodeId, child.groupId, child.stateHolderIds));
+  }
+}
