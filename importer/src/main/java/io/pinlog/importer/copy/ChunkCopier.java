@@ -12,7 +12,6 @@ import io.pinlog.api.v1.ImportResponse;
 import io.pinlog.api.v1.LoadSliceRequest;
 import io.pinlog.api.v1.OpenSliceRequest;
 import io.pinlog.api.v1.SlicePhase;
-import io.pinlog.api.v1.SliceState;
 import io.pinlog.client.Futures;
 import io.pinlog.importer.environment.ImportEnvironment;
 import io.pinlog.importer.feed.RateLimiter;
@@ -34,12 +33,17 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Collectors;
+import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 
 /** Copies the chunks that are not yet loaded. Several threads may call {@link #copyChunks}. */
 public final class ChunkCopier {
   private static final int MAX_PART_BYTES = 1 << 20;
   private static final int MAX_IN_FLIGHT_SLICE_COUNT = 32;
+
+  /** A chunk's slices are opened in this many steps, so that workflow steps pass in between. */
+  private static final int OPEN_WINDOW_COUNT = 4;
+
   private static final long MAX_SNAPSHOT_RETRY_DELAY_MS = 500;
 
   private final ImportEnvironment environment;
@@ -47,6 +51,7 @@ public final class ChunkCopier {
   private final ImportDefinition definition;
   private final BucketClient buckets;
   private final RateLimiter rateLimiter;
+  private final List<List<Integer>> bucketWindows;
   private final int chunkCount;
   private final int firstChunk;
   private final long startTimeNanos;
@@ -67,6 +72,16 @@ public final class ChunkCopier {
     this.buckets = buckets;
     this.rateLimiter = new RateLimiter(environment, maxRowsPerSecond);
     this.chunkCount = definition.getNamespace().getChunkCount();
+    int bucketCount = definition.getNamespace().getBucketCount();
+    // Reversing the bits alternates between partitions, whose buckets are adjacent.
+    this.bucketWindows =
+        IntStream.range(0, bucketCount)
+            .boxed()
+            .sorted(Comparator.comparingInt(Integer::reverse))
+            .gather(
+                Gatherers.windowFixed(
+                    Math.max(MAX_IN_FLIGHT_SLICE_COUNT, bucketCount / OPEN_WINDOW_COUNT)))
+            .toList();
     this.firstChunk = firstChunk;
     this.startTimeNanos = environment.getNanoTime();
     this.nextChunk = new AtomicInteger(firstChunk);
@@ -121,28 +136,22 @@ public final class ChunkCopier {
   }
 
   private void copyChunk(ChunkReader reader, int chunkIndex) throws InterruptedException {
-    List<SliceState> slices =
-        buckets
-            .broadcastCommand(
-                ImportCommand.newBuilder()
-                    .setOpenSlice(OpenSliceRequest.newBuilder().setChunk(chunkIndex)))
-            .stream()
-            .map(ImportResponse::getSlice)
-            .toList();
-    // Reversing the bits alternates between partitions, whose buckets are adjacent.
-    List<Integer> openBuckets =
-        IntStream.range(0, slices.size())
-            .filter(bucket -> slices.get(bucket).getPhase() == SlicePhase.SLICE_OPEN)
-            .boxed()
-            .sorted(Comparator.comparingInt(Integer::reverse))
-            .toList();
+    List<Integer> openBuckets = new ArrayList<>();
+    long floor = definition.getSource().getInitialFloor();
+    ImportCommand.Builder open =
+        ImportCommand.newBuilder().setOpenSlice(OpenSliceRequest.newBuilder().setChunk(chunkIndex));
+    for (List<Integer> window : bucketWindows) {
+      for (ImportResponse response :
+          BucketClient.awaitAll(window.stream().map(bucket -> buckets.sendCommand(bucket, open)))) {
+        floor = Math.max(floor, response.getSlice().getFloor());
+        if (response.getSlice().getPhase() == SlicePhase.SLICE_OPEN) {
+          openBuckets.add(response.getBuckets(0).getBucket());
+        }
+      }
+    }
     if (openBuckets.isEmpty()) {
       return;
     }
-    long floor =
-        slices.stream()
-            .mapToLong(SliceState::getFloor)
-            .reduce(definition.getSource().getInitialFloor(), Math::max);
     ChunkReader.Chunk chunk = readAboveFloor(reader, chunkIndex, floor);
     Map<Integer, List<String>> keysByBucket =
         chunk.rowsByKey().keySet().stream()

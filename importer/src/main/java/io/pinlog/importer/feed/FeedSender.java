@@ -115,7 +115,7 @@ public final class FeedSender {
     if (inFlight[bucket]) {
       return 0;
     }
-    dueTimesNanos[bucket] = environment.getNanoTime() + BATCH_DELAY_NANOS;
+    dueTimesNanos[bucket] = computeDueTime(bucket);
     AppendFeedRequest batch = spool.peekBatch(bucket);
     if (batch == null) {
       return 0;
@@ -131,6 +131,17 @@ public final class FeedSender {
               nextCompletion.complete(true);
             });
     return batch.getRecordsCount();
+  }
+
+  /**
+   * Each bucket has its own phase, so that batches do not arrive in bursts. Reversing the bits
+   * spreads the phases of a partition's buckets, which are adjacent.
+   */
+  private long computeDueTime(int bucket) {
+    long phaseNanos =
+        (Integer.toUnsignedLong(Integer.reverse(bucket)) * BATCH_DELAY_NANOS) >>> Integer.SIZE;
+    long latestNanos = environment.getNanoTime() + BATCH_DELAY_NANOS;
+    return latestNanos - Math.floorMod(latestNanos - phaseNanos, BATCH_DELAY_NANOS);
   }
 
   private void handleCompletion(Completion completion) {

@@ -6,7 +6,7 @@ import java.util.concurrent.TimeUnit;
 
 /** Spaces out work: whatever is consumed now delays the next work. Thread-safe. */
 public final class RateLimiter {
-  private static final long MAX_BURST_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
+  private static final long MAX_BURST_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
 
   private final ImportEnvironment environment;
   private final double nanosPerUnit;
