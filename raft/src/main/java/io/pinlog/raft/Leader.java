@@ -177,8 +177,7 @@ public final class Leader implements Requester {
         Math.max(
             quorumContactMillis,
             computeQuorumValue(log.getConfiguration(), now, follower -> follower.responseMillis));
-    if (now - quorumContactMillis > options.maxElectionMillis()) {
-      context.becomeFollower();
+    if (now - quorumContactMillis > options.minElectionMillis() + options.heartbeatMillis()) { stepDown();
       return;
     }
     followers.forEach(follower -> follower.heartbeatDue = true);
@@ -318,7 +317,16 @@ public final class Leader implements Requester {
     }
   }
 
-  private boolean isReplaced(long voterId) {
+  /** Followers that still receive this leader's heartbeats would wait another election timeout. */
+private void stepDown() {
+followers.stream()
+.filter(follower -> log.getConfiguration().isVoter(follower.peerId) && !follower.leadershipAvoided)
+.max(Comparator.comparingLong(follower -> follower.matchIndex))
+.ifPresent(follower -> context.sendMessage(follower.peerId, round, new TimeoutNow()));
+context.becomeFollower();
+}
+
+private boolean isReplaced(long voterId) {
     return log.getConfiguration().removedVoter() == voterId;
   }
 
