@@ -21,4 +21,6 @@ final class GroupRoute {
       new PriorityQueue<>(Comparator.comparingLong(call -> call.startNanos));
 
   int nextReplicaIndex;
+
+
 }

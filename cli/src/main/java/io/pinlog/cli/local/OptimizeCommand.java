@@ -51,7 +51,7 @@ public final class OptimizeCommand implements TopLevelCommand, Callable<Integer>
           "-XX:AOTConfiguration=" + directory.getPath().resolve("node.aotconf");
       deleteCaches(cacheDirectory);
       System.err.println("Training the JVM on a temporary local cluster...");
-      recordTrainingRun(directory.getPath(), List.of("-XX:AOTMode=record", configurationOption));
+      recordTrainingRun(directory.getPath(), List.of("-XX:AOTMode=record", configurationOption, "-XX:TieredStopAtLevel=" + System.getenv().getOrDefault("TL", "3")));
       List<String> assemblyOptions =
           List.of("-XX:AOTMode=create", configurationOption, "-XX:AOTCache=" + partialFile);
       new CliProcess(directory.getPath(), Map.of(), assemblyOptions)

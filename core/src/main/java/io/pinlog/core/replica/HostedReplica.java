@@ -65,6 +65,11 @@ final class HostedReplica<R> implements Replica<R> {
   }
 
   @Override
+  public void postponeElection() {
+    group.runOnLoop(node::postponeElection);
+  }
+
+  @Override
   public CompletableFuture<ReplicaStatus> transferLeadership(long nodeId) {
     return submitOperation(() -> administration.transferLeadership(nodeId));
   }

@@ -17,14 +17,19 @@ final class LeadershipManager {
   private static final long RATE_SAMPLE_MILLIS = 1_000;
   private static final long MIN_BACKLOG_AGE_MILLIS = 300;
   private static final long BACKLOG_EXPIRY_MILLIS = 1_000;
-  private static final Duration HANDOFF_TIMEOUT = Duration.ofSeconds(3);
+  
+/** Lets the preferred leaders win after a power failure, which spreads the backlog evenly. */
+private static final long START_ELECTION_DELAY_MILLIS = 2_000;
+
+private static final Duration HANDOFF_TIMEOUT = Duration.ofSeconds(3);
   private static final Duration HANDOFF_POLL_INTERVAL = Duration.ofMillis(5);
 
   private final Membership membership;
   private final GroupTable groups;
   private final PeerTransport transport;
   private final LeaderBalancer balancer = new LeaderBalancer();
-  private long sampleMillis;
+  private long startMillis = Long.MAX_VALUE;
+private long sampleMillis;
   private long sampledCommandCount;
   private long groupCommandsPerSecond;
   private long backlogExpiryMillis = Long.MIN_VALUE;
@@ -47,7 +52,8 @@ final class LeadershipManager {
 
   /** Runs on the event loop. */
   void balanceLeaders(long nowMillis) {
-    sampleCommandRate(nowMillis);
+    startMillis = Math.min(startMillis, nowMillis);
+sampleCommandRate(nowMillis);
     if (backlogAgeMillis.getAsLong() >= MIN_BACKLOG_AGE_MILLIS) {
       backlogExpiryMillis = nowMillis + BACKLOG_EXPIRY_MILLIS;
     }
@@ -74,12 +80,13 @@ final class LeadershipManager {
               : 0,
           nowMillis)) {
         runtime.getReplica().transferLeadership(preferredId);
-      } else if (status.term() == 0
-          && preferredId == membership.getNodeId()
-          && status.configuration().isVoter(preferredId)) {
-        // A new group need not wait for an election timeout.
-        runtime.getReplica().startElection();
-      }
+      } else if (status.leaderId() == 0 && (status.term() == 0 || status.recovering()) && status.configuration().isVoter(preferredId)) {
+if (preferredId == membership.getNodeId()) {
+runtime.getReplica().startElection();
+} else if (nowMillis - startMillis < START_ELECTION_DELAY_MILLIS) {
+runtime.getReplica().postponeElection();
+}
+}
     }
   }
 
