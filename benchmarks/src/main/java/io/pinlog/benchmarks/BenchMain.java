@@ -1,5 +1,6 @@
 package io.pinlog.benchmarks;
 
+import io.pinlog.benchmarks.faults.FailoverScenario;
 import io.pinlog.benchmarks.backup.BackupScenario;
 import io.pinlog.benchmarks.deploy.DeployScenario;
 import io.pinlog.benchmarks.deploy.ReplayScenario;
@@ -33,6 +34,7 @@ import picocli.CommandLine.ScopeType;
       CapacityScenario.class,
       ControlPlaneScenario.class,
       DeployScenario.class,
+      FailoverScenario.class,
       FaultsScenario.class,
       HotStreamScenario.class,
       ImportScenario.class,

@@ -112,7 +112,9 @@ public abstract class Scenario implements Callable<Integer> {
     return acknowledgedCount;
   }
 
-  protected final long getSeed() {
+  protected final int getNodeCount() { return nodeCount; }
+
+protected final long getSeed() {
     return seed;
   }
 

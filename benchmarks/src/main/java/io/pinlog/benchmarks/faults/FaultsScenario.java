@@ -1,5 +1,6 @@
 package io.pinlog.benchmarks.faults;
 
+import io.pinlog.harness.load.Violations;
 import static io.pinlog.client.Futures.await;
 import static io.pinlog.harness.cluster.Polling.sleepFor;
 
@@ -44,9 +45,11 @@ import picocli.CommandLine.Option;
     defaultValueProvider = FaultsScenario.Defaults.class)
 public final class FaultsScenario extends Scenario {
   /** Longer than any fault and its recovery, so a request that still fails is a violation. */
-  private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(150);
+  static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(150);
 
-  private final ProxyNetwork network = new ProxyNetwork();
+  private static final long MAX_FAILOVER_MS = 2_000;
+
+private final ProxyNetwork network = new ProxyNetwork();
 
   @Option(names = "--streams")
   private int streamCount = 10_000;
@@ -112,7 +115,7 @@ public final class FaultsScenario extends Scenario {
         sleepFor(Duration.ofSeconds(warmUpSeconds));
         long importedCount;
         try (StallMonitor stalls = new StallMonitor(run.directory())) {
-          measureFaultFreeLoad(run, load);
+          measureFaultFreeLoad(run, load, faultFreeSeconds);
           workload.startTiming();
           try (ImportFaults legacyImport =
               omitsImport || !LocalPostgres.isInstalled()
@@ -134,7 +137,14 @@ public final class FaultsScenario extends Scenario {
     }
   }
 
-  private void measureFaultFreeLoad(ScenarioRun run, LoadGenerator load) {
+  static void reportMaxFailover(ScenarioRun run, long maxFailoverMs) {
+run.putResult("maxFailoverMs", maxFailoverMs);
+if (maxFailoverMs > MAX_FAILOVER_MS) {
+run.violations().addViolation(Violations.Kind.LATE, "Expected writes to wait at most %d ms, found %d ms".formatted(MAX_FAILOVER_MS, maxFailoverMs));
+}
+}
+
+static void measureFaultFreeLoad(ScenarioRun run, LoadGenerator load, int faultFreeSeconds) {
     long initialTermSum = sumTerms(run.client());
     LoadGenerator.Measurement measurement = load.startMeasurement();
     sleepFor(Duration.ofSeconds(faultFreeSeconds));
@@ -181,9 +191,7 @@ public final class FaultsScenario extends Scenario {
                   stalls.describeStalls(delay.startNanos(), delay.endNanos()));
             });
     run.putResult("faultCount", faults.size());
-    run.putResult(
-        "maxFailoverMs",
-        maxMsByKind.values().stream().reduce(TimedWorkload.MIN_DELAY_MS, Math::max));
+    reportMaxFailover(run, maxMsByKind.values().stream().reduce(TimedWorkload.MIN_DELAY_MS, Math::max));
     run.putResult("maxFailoverMsByKind", maxMsByKind);
     run.putResult(
         "maxOutageMs",

@@ -12,7 +12,9 @@ public final class Violations {
   public enum Kind {
     /** A request failed after all retries. */
     FAILED,
-    /** An acknowledged request is not stored. */
+    /** A write waited longer than promised, although its partition had a quorum. */
+LATE,
+/** An acknowledged request is not stored. */
     LOST,
     /** A request is stored more than once. */
     DUPLICATED,

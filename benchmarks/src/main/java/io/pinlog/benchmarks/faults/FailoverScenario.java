@@ -1,0 +1,144 @@
+package io.pinlog.benchmarks.faults;
+
+import static io.pinlog.client.Futures.await;
+import static io.pinlog.harness.cluster.Polling.sleepFor;
+
+import io.pinlog.benchmarks.Scenario;
+import io.pinlog.benchmarks.ScenarioRun;
+import io.pinlog.benchmarks.system.CpuAffinity;
+import io.pinlog.client.DeployClient;
+import io.pinlog.client.PinlogClient;
+import io.pinlog.harness.cluster.Examples;
+import io.pinlog.harness.cluster.LocalCluster;
+import io.pinlog.harness.cluster.LocalClusterOptions;
+import io.pinlog.harness.faults.FaultInjector;
+import io.pinlog.harness.faults.FaultKind;
+import io.pinlog.harness.faults.ProxyNetwork;
+import io.pinlog.harness.load.ClusterAudit;
+import io.pinlog.harness.load.CounterWorkload;
+import io.pinlog.harness.load.LatencySummary;
+import io.pinlog.harness.load.LoadGenerator;
+import io.pinlog.harness.load.SubscriptionScanner;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicReference;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+/** {@code scripts/bench failover}. Latency counts from the intended send time. */
+@Command(name = "failover", description = "Elections and the worst step latency when a node fails, at a share of the peak load.")
+public final class FailoverScenario extends Scenario {
+  private static final int PEAK_IN_FLIGHT_COUNT = 8_192;
+
+  /** The load continues during a stall of this length, as that of independent users would. */
+  private static final int MAX_BACKLOG_SECONDS = 4;
+
+  @Option(names = "--streams")
+  private int streamCount = 100_000;
+
+  @Option(names = "--node-cores", description = "The cores of each local node, which no other process uses.")
+  private int nodeCoreCount = 2;
+
+  @Option(names = "--peak-seconds", description = "The duration of the warm-up, and then of the measurement of the peak rate.")
+  private int peakSeconds = 30;
+
+  @Option(names = "--load-percent", description = "The share of the peak rate.")
+  private int loadPercent = 70;
+
+  @Option(names = "--fault-free-seconds", description = "Load before the first fault, for which electionCount is reported.")
+  private int faultFreeSeconds = 10;
+
+  @Option(names = "--kinds", split = ",", description = "The faults, in order.")
+  private List<FaultKind> kinds = List.of(FaultKind.PAUSE_NODE, FaultKind.KILL_NODE);
+
+  @Option(names = "--seconds", description = "Load after the leaders have returned from each fault. With --address: how long to wait for others' faults.")
+  private int settlingSeconds = 5;
+
+  private record Failover(String fault, long maxMs) {}
+
+  @Override
+  protected void configureCluster(LocalClusterOptions options) {
+    options.setCommandPrefixFactory(CpuAffinity.reserveServerCores(getNodeCount(), nodeCoreCount)::get);
+  }
+
+  @Override
+  protected void configureClient(PinlogClient.Builder builder) {
+    builder.setRequestTimeout(FaultsScenario.REQUEST_TIMEOUT);
+  }
+
+  @Override
+  protected long runScenario(ScenarioRun run) throws IOException {
+    await(new DeployClient(run.client()).deployRelease(Examples.getReleaseJar("counter-v1")));
+    CounterWorkload workload = new CounterWorkload(run.client(), run.keyPrefix(), streamCount, run.seed());
+    try (LoadGenerator load = new LoadGenerator(workload, run.seed(), run.violations())) {
+      load.preloadStreams(_ -> 1);
+      try (ScheduledExecutorService _ = startProgressLog(load)) {
+        startShareOfPeak(run, load);
+        FaultsScenario.measureFaultFreeLoad(run, load, faultFreeSeconds);
+        List<Failover> failovers = measureFailovers(run, load);
+        run.putResult("failovers", failovers);
+        FaultsScenario.reportMaxFailover(run, failovers.stream().mapToLong(Failover::maxMs).max().orElseThrow());
+      }
+      LOG.info("Auditing");
+      long acknowledgedCount = load.auditChanges(new SubscriptionScanner(run.client(), "counter/" + run.keyPrefix() + "-"));
+      ClusterAudit.replayAllStreams(run.client(), run.violations());
+      return acknowledgedCount;
+    }
+  }
+
+  private void startShareOfPeak(ScenarioRun run, LoadGenerator load) {
+    load.startClosedLoop(PEAK_IN_FLIGHT_COUNT);
+    sleepFor(Duration.ofSeconds(peakSeconds));
+    LoadGenerator.Measurement measurement = load.startMeasurement();
+    sleepFor(Duration.ofSeconds(peakSeconds));
+    LatencySummary peak = measurement.finish();
+    LOG.info("Peak: {}", peak);
+    run.putResult("peakStepsPerSecond", peak.getRatePerSecond());
+    int rate = (int) (peak.getRatePerSecond() * loadPercent / 100);
+    load.setMaxInFlightCount(Math.max(PEAK_IN_FLIGHT_COUNT, rate * MAX_BACKLOG_SECONDS));
+    load.startOpenLoop(rate);
+  }
+
+  private List<Failover> measureFailovers(ScenarioRun run, LoadGenerator load) {
+    LocalCluster cluster = run.localCluster();
+    if (cluster == null) {
+      LOG.info("Ready for faults during the next {} s", settlingSeconds);
+      return List.of(measureFailover("EXTERNAL", load, () -> {}, true));
+    }
+    List<Failover> failovers = new ArrayList<>();
+    try (ProxyNetwork network = new ProxyNetwork();
+        FaultInjector injector = new FaultInjector(cluster, network, run.seed())) {
+      for (FaultKind kind : kinds) {
+        Runnable fault = () -> {
+          injector.injectFault(kind);
+          cluster.waitUntilHealthy();
+        };
+        failovers.add(measureFailover(kind.name(), load, fault, failovers.size() == kinds.size() - 1));
+      }
+    }
+    return failovers;
+  }
+
+  private Failover measureFailover(String name, LoadGenerator load, Runnable fault, boolean isLast) {
+    LoadGenerator.Measurement measurement = load.startMeasurement();
+    fault.run();
+    sleepFor(Duration.ofSeconds(settlingSeconds));
+    if (isLast) {
+      // A write counts only once it is answered.
+      load.stopLoad();
+    }
+    return new Failover(name, Math.round(measurement.finish().maxMs()));
+  }
+
+  private static ScheduledExecutorService startProgressLog(LoadGenerator load) {
+    ScheduledExecutorService timer = Executors.newSingleThreadScheduledExecutor();
+    AtomicReference<LoadGenerator.Measurement> current = new AtomicReference<>(load.startMeasurement());
+    var _ = timer.scheduleAtFixedRate(() -> LOG.info("{}", current.getAndSet(load.startMeasurement()).finish()), 1, 1, TimeUnit.SECONDS);
+    return timer;
+  }
+}
