@@ -303,7 +303,8 @@ public final class LocalCluster implements AutoCloseable {
         arguments.addAll(List.of("--zone", "zone-" + index % options.zoneCount));
       }
       arguments.addAll(options.nodeArguments);
-      List<String> command = new ArrayList<>(commandPrefix);
+      List<String> command = new ArrayList<>(options.commandPrefixFactory.apply(index));
+command.addAll(commandPrefix);
       command.addAll(Processes.createPinlogCommand(javaOptions, arguments));
       nodes.add(new LocalNode(addresses.get(index), dataDirectory, command, options.environment));
     }

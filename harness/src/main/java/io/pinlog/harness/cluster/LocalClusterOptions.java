@@ -1,5 +1,6 @@
 package io.pinlog.harness.cluster;
 
+import java.util.function.IntFunction;
 import io.pinlog.client.Credentials;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -18,6 +19,7 @@ public final class LocalClusterOptions {
   int nodeCount = 3;
   int zoneCount;
   int seedCount = Integer.MAX_VALUE;
+  IntFunction<List<String>> commandPrefixFactory = _ -> List.of();
   int basePort;
   int partitionCount;
   int replicaCount;
@@ -82,7 +84,10 @@ public final class LocalClusterOptions {
     return this;
   }
 
-  public LocalClusterOptions addJavaOptions(String... options) {
+  /** Like {@link #addCommandPrefix}, with a prefix for each node index. */
+public LocalClusterOptions setCommandPrefixFactory(IntFunction<List<String>> factory) { commandPrefixFactory = factory; return this; }
+
+public LocalClusterOptions addJavaOptions(String... options) {
     javaOptions.addAll(List.of(options));
     return this;
   }
