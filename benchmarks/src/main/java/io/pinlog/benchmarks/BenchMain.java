@@ -1,10 +1,10 @@
 package io.pinlog.benchmarks;
 
-import io.pinlog.benchmarks.faults.FailoverScenario;
 import io.pinlog.benchmarks.backup.BackupScenario;
 import io.pinlog.benchmarks.deploy.DeployScenario;
 import io.pinlog.benchmarks.deploy.ReplayScenario;
 import io.pinlog.benchmarks.deploy.VersionsScenario;
+import io.pinlog.benchmarks.faults.FailoverScenario;
 import io.pinlog.benchmarks.faults.FaultsScenario;
 import io.pinlog.benchmarks.imports.ImportScenario;
 import io.pinlog.benchmarks.interfaces.InterfacesScenario;

@@ -112,9 +112,11 @@ public abstract class Scenario implements Callable<Integer> {
     return acknowledgedCount;
   }
 
-  protected final int getNodeCount() { return nodeCount; }
+  protected final int getNodeCount() {
+    return nodeCount;
+  }
 
-protected final long getSeed() {
+  protected final long getSeed() {
     return seed;
   }
 

@@ -21,6 +21,4 @@ final class GroupRoute {
       new PriorityQueue<>(Comparator.comparingLong(call -> call.startNanos));
 
   int nextReplicaIndex;
-
-
 }

@@ -47,12 +47,12 @@ final class Router {
           .build();
   private static final int TICK_MS = 10;
   private static final int EXPIRY_TICKS = 10;
-  
-/** A longer wait is an outage, and frequent probes would slow the nodes that are starting. */
-private static final Duration FAST_PROBE_DURATION = Duration.ofSeconds(2);
 
-private static final int SLOW_PROBE_TICKS = 5;
-private static final int MAX_REDIRECT_COUNT = 2;
+  /** A longer wait is an outage, and frequent probes would slow the nodes that are starting. */
+  private static final Duration FAST_PROBE_DURATION = Duration.ofSeconds(2);
+
+  private static final int SLOW_PROBE_TICKS = 5;
+  private static final int MAX_REDIRECT_COUNT = 2;
   private static final long MAX_UNAVAILABLE_BACKOFF_MS = 100;
   private static final long MAX_OVERLOADED_BACKOFF_MS = 500;
   private static final Duration MISSING_ROUTE_REFRESH_INTERVAL = Duration.ofMillis(100);
@@ -381,9 +381,11 @@ private static final int MAX_REDIRECT_COUNT = 2;
     }
     leaderlessRoutes.removeIf(route -> route.waitingCalls.isEmpty());
     for (GroupRoute route : leaderlessRoutes) {
-long waitNanos = nowNanos - route.waitingCalls.element().startNanos;
-if (waitNanos < FAST_PROBE_DURATION.toNanos() || tickCount % SLOW_PROBE_TICKS == 0) { probeReplica(route); }
-}
+      long waitNanos = nowNanos - route.waitingCalls.element().startNanos;
+      if (waitNanos < FAST_PROBE_DURATION.toNanos() || tickCount % SLOW_PROBE_TICKS == 0) {
+        probeReplica(route);
+      }
+    }
     if (!unroutedCalls.isEmpty()) {
       refreshClusterMap(MISSING_ROUTE_REFRESH_INTERVAL);
     }

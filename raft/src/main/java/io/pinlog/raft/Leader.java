@@ -177,7 +177,8 @@ public final class Leader implements Requester {
         Math.max(
             quorumContactMillis,
             computeQuorumValue(log.getConfiguration(), now, follower -> follower.responseMillis));
-    if (now - quorumContactMillis > options.minElectionMillis() + options.heartbeatMillis()) { stepDown();
+    if (now - quorumContactMillis > options.minElectionMillis() + options.heartbeatMillis()) {
+      stepDown();
       return;
     }
     followers.forEach(follower -> follower.heartbeatDue = true);
@@ -318,15 +319,17 @@ public final class Leader implements Requester {
   }
 
   /** Followers that still receive this leader's heartbeats would wait another election timeout. */
-private void stepDown() {
-followers.stream()
-.filter(follower -> log.getConfiguration().isVoter(follower.peerId) && !follower.leadershipAvoided)
-.max(Comparator.comparingLong(follower -> follower.matchIndex))
-.ifPresent(follower -> context.sendMessage(follower.peerId, round, new TimeoutNow()));
-context.becomeFollower();
-}
+  private void stepDown() {
+    followers.stream()
+        .filter(
+            follower ->
+                log.getConfiguration().isVoter(follower.peerId) && !follower.leadershipAvoided)
+        .max(Comparator.comparingLong(follower -> follower.matchIndex))
+        .ifPresent(follower -> context.sendMessage(follower.peerId, round, new TimeoutNow()));
+    context.becomeFollower();
+  }
 
-private boolean isReplaced(long voterId) {
+  private boolean isReplaced(long voterId) {
     return log.getConfiguration().removedVoter() == voterId;
   }
 

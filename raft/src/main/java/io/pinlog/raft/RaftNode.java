@@ -126,10 +126,12 @@ public final class RaftNode {
   }
 
   public void postponeElection() {
-if (context.getRoleState() instanceof Follower follower) { follower.resetElectionTimer(); }
-}
+    if (context.getRoleState() instanceof Follower follower) {
+      follower.resetElectionTimer();
+    }
+  }
 
-/** Campaigns early if {@code peerId} leads. */
+  /** Campaigns early if {@code peerId} leads. */
   public void onPeerDown(long peerId) {
     if (context.getRoleState() instanceof Follower follower && follower.getLeaderId() == peerId) {
       follower.onLeaderDown();
@@ -313,14 +315,16 @@ if (context.getRoleState() instanceof Follower follower) { follower.resetElectio
       return;
     }
     long lastTerm = log.getMetadata().getLastTerm();
-    boolean upToDate = request.lastTerm() > lastTerm
+    boolean upToDate =
+        request.lastTerm() > lastTerm
             || (request.lastTerm() == lastTerm && request.lastIndex() >= log.getLastIndex());
-boolean granted = upToDate;
+    boolean granted = upToDate;
     RoleState state = context.getRoleState();
     if (request.preVote()) {
       granted &=
           !(state instanceof Leader
-              || (state instanceof Follower follower && follower.hasActiveLeader())); } else {
+              || (state instanceof Follower follower && follower.hasActiveLeader()));
+    } else {
       HardState vote = new HardState(getTerm(), candidateId, message.nonce());
       granted &= context.getHardState().votedFor() == 0 || context.getHardState().equals(vote);
       if (granted) {
@@ -330,9 +334,9 @@ boolean granted = upToDate;
       }
     }
     context.sendMessage(candidateId, message.round(), new VoteResponse(granted));
-if (!upToDate && request.preVote() && context.recovering) {
-// After a restart of all voters, only the one with the newest log can win.
-startElection();
-}
+    if (!upToDate && request.preVote() && context.recovering) {
+      // After a restart of all voters, only the one with the newest log can win.
+      startElection();
+    }
   }
 }

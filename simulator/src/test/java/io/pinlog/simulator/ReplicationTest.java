@@ -156,13 +156,13 @@ class ReplicationTest {
 
   @Test
   void leaderThatReceivesNothingIsReplacedAfterOneTimeout() {
-scenario.deliverOnly((link, _) -> link.receiverId() != A);
-scenario.runFor(900);
-assertThat(List.of(B, C)).anyMatch(nodeId -> scenario.getStatus(nodeId).leaderReady());
-}
+    scenario.deliverOnly((link, _) -> link.receiverId() != A);
+    scenario.runFor(900);
+    assertThat(List.of(B, C)).anyMatch(nodeId -> scenario.getStatus(nodeId).leaderReady());
+  }
 
-@Test
-void stallOfAllDisksAndStateMachinesDoesNotMoveLeadership() {
+  @Test
+  void stallOfAllDisksAndStateMachinesDoesNotMoveLeadership() {
     for (long nodeId : List.of(A, B, C)) {
       stallDisk(nodeId, 3_000);
       scenario.cluster.getNode(nodeId).stateMachineStalledUntilMillis =

@@ -31,7 +31,10 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
 /** {@code scripts/bench failover}. Latency counts from the intended send time. */
-@Command(name = "failover", description = "Elections and the worst step latency when a node fails, at a share of the peak load.")
+@Command(
+    name = "failover",
+    description =
+        "Elections and the worst step latency when a node fails, at a share of the peak load.")
 public final class FailoverScenario extends Scenario {
   private static final int PEAK_IN_FLIGHT_COUNT = 8_192;
 
@@ -41,29 +44,39 @@ public final class FailoverScenario extends Scenario {
   @Option(names = "--streams")
   private int streamCount = 100_000;
 
-  @Option(names = "--node-cores", description = "The cores of each local node, which no other process uses.")
+  @Option(
+      names = "--node-cores",
+      description = "The cores of each local node, which no other process uses.")
   private int nodeCoreCount = 2;
 
-  @Option(names = "--peak-seconds", description = "The duration of the warm-up, and then of the measurement of the peak rate.")
+  @Option(
+      names = "--peak-seconds",
+      description = "The duration of the warm-up, and then of the measurement of the peak rate.")
   private int peakSeconds = 30;
 
   @Option(names = "--load-percent", description = "The share of the peak rate.")
   private int loadPercent = 70;
 
-  @Option(names = "--fault-free-seconds", description = "Load before the first fault, for which electionCount is reported.")
+  @Option(
+      names = "--fault-free-seconds",
+      description = "Load before the first fault, for which electionCount is reported.")
   private int faultFreeSeconds = 10;
 
   @Option(names = "--kinds", split = ",", description = "The faults, in order.")
   private List<FaultKind> kinds = List.of(FaultKind.PAUSE_NODE, FaultKind.KILL_NODE);
 
-  @Option(names = "--seconds", description = "Load after the leaders have returned from each fault. With --address: how long to wait for others' faults.")
+  @Option(
+      names = "--seconds",
+      description =
+          "Load after the leaders have returned from each fault. With --address: how long to wait for others' faults.")
   private int settlingSeconds = 5;
 
   private record Failover(String fault, long maxMs) {}
 
   @Override
   protected void configureCluster(LocalClusterOptions options) {
-    options.setCommandPrefixFactory(CpuAffinity.reserveServerCores(getNodeCount(), nodeCoreCount)::get);
+    options.setCommandPrefixFactory(
+        CpuAffinity.reserveServerCores(getNodeCount(), nodeCoreCount)::get);
   }
 
   @Override
@@ -74,7 +87,8 @@ public final class FailoverScenario extends Scenario {
   @Override
   protected long runScenario(ScenarioRun run) throws IOException {
     await(new DeployClient(run.client()).deployRelease(Examples.getReleaseJar("counter-v1")));
-    CounterWorkload workload = new CounterWorkload(run.client(), run.keyPrefix(), streamCount, run.seed());
+    CounterWorkload workload =
+        new CounterWorkload(run.client(), run.keyPrefix(), streamCount, run.seed());
     try (LoadGenerator load = new LoadGenerator(workload, run.seed(), run.violations())) {
       load.preloadStreams(_ -> 1);
       try (ScheduledExecutorService _ = startProgressLog(load)) {
@@ -82,10 +96,13 @@ public final class FailoverScenario extends Scenario {
         FaultsScenario.measureFaultFreeLoad(run, load, faultFreeSeconds);
         List<Failover> failovers = measureFailovers(run, load);
         run.putResult("failovers", failovers);
-        FaultsScenario.reportMaxFailover(run, failovers.stream().mapToLong(Failover::maxMs).max().orElseThrow());
+        FaultsScenario.reportMaxFailover(
+            run, failovers.stream().mapToLong(Failover::maxMs).max().orElseThrow());
       }
       LOG.info("Auditing");
-      long acknowledgedCount = load.auditChanges(new SubscriptionScanner(run.client(), "counter/" + run.keyPrefix() + "-"));
+      long acknowledgedCount =
+          load.auditChanges(
+              new SubscriptionScanner(run.client(), "counter/" + run.keyPrefix() + "-"));
       ClusterAudit.replayAllStreams(run.client(), run.violations());
       return acknowledgedCount;
     }
@@ -114,17 +131,20 @@ public final class FailoverScenario extends Scenario {
     try (ProxyNetwork network = new ProxyNetwork();
         FaultInjector injector = new FaultInjector(cluster, network, run.seed())) {
       for (FaultKind kind : kinds) {
-        Runnable fault = () -> {
-          injector.injectFault(kind);
-          cluster.waitUntilHealthy();
-        };
-        failovers.add(measureFailover(kind.name(), load, fault, failovers.size() == kinds.size() - 1));
+        Runnable fault =
+            () -> {
+              injector.injectFault(kind);
+              cluster.waitUntilHealthy();
+            };
+        failovers.add(
+            measureFailover(kind.name(), load, fault, failovers.size() == kinds.size() - 1));
       }
     }
     return failovers;
   }
 
-  private Failover measureFailover(String name, LoadGenerator load, Runnable fault, boolean isLast) {
+  private Failover measureFailover(
+      String name, LoadGenerator load, Runnable fault, boolean isLast) {
     LoadGenerator.Measurement measurement = load.startMeasurement();
     fault.run();
     sleepFor(Duration.ofSeconds(settlingSeconds));
@@ -137,8 +157,14 @@ public final class FailoverScenario extends Scenario {
 
   private static ScheduledExecutorService startProgressLog(LoadGenerator load) {
     ScheduledExecutorService timer = Executors.newSingleThreadScheduledExecutor();
-    AtomicReference<LoadGenerator.Measurement> current = new AtomicReference<>(load.startMeasurement());
-    var _ = timer.scheduleAtFixedRate(() -> LOG.info("{}", current.getAndSet(load.startMeasurement()).finish()), 1, 1, TimeUnit.SECONDS);
+    AtomicReference<LoadGenerator.Measurement> current =
+        new AtomicReference<>(load.startMeasurement());
+    var _ =
+        timer.scheduleAtFixedRate(
+            () -> LOG.info("{}", current.getAndSet(load.startMeasurement()).finish()),
+            1,
+            1,
+            TimeUnit.SECONDS);
     return timer;
   }
 }

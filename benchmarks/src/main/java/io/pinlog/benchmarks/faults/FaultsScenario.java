@@ -1,6 +1,5 @@
 package io.pinlog.benchmarks.faults;
 
-import io.pinlog.harness.load.Violations;
 import static io.pinlog.client.Futures.await;
 import static io.pinlog.harness.cluster.Polling.sleepFor;
 
@@ -25,6 +24,7 @@ import io.pinlog.harness.load.CounterWorkload;
 import io.pinlog.harness.load.LatencySummary;
 import io.pinlog.harness.load.LoadGenerator;
 import io.pinlog.harness.load.StoreHistoryReader;
+import io.pinlog.harness.load.Violations;
 import io.pinlog.harness.postgres.LocalPostgres;
 import java.io.IOException;
 import java.time.Duration;
@@ -49,7 +49,7 @@ public final class FaultsScenario extends Scenario {
 
   private static final long MAX_FAILOVER_MS = 2_000;
 
-private final ProxyNetwork network = new ProxyNetwork();
+  private final ProxyNetwork network = new ProxyNetwork();
 
   @Option(names = "--streams")
   private int streamCount = 10_000;
@@ -138,13 +138,17 @@ private final ProxyNetwork network = new ProxyNetwork();
   }
 
   static void reportMaxFailover(ScenarioRun run, long maxFailoverMs) {
-run.putResult("maxFailoverMs", maxFailoverMs);
-if (maxFailoverMs > MAX_FAILOVER_MS) {
-run.violations().addViolation(Violations.Kind.LATE, "Expected writes to wait at most %d ms, found %d ms".formatted(MAX_FAILOVER_MS, maxFailoverMs));
-}
-}
+    run.putResult("maxFailoverMs", maxFailoverMs);
+    if (maxFailoverMs > MAX_FAILOVER_MS) {
+      run.violations()
+          .addViolation(
+              Violations.Kind.LATE,
+              "Expected writes to wait at most %d ms, found %d ms"
+                  .formatted(MAX_FAILOVER_MS, maxFailoverMs));
+    }
+  }
 
-static void measureFaultFreeLoad(ScenarioRun run, LoadGenerator load, int faultFreeSeconds) {
+  static void measureFaultFreeLoad(ScenarioRun run, LoadGenerator load, int faultFreeSeconds) {
     long initialTermSum = sumTerms(run.client());
     LoadGenerator.Measurement measurement = load.startMeasurement();
     sleepFor(Duration.ofSeconds(faultFreeSeconds));
@@ -191,7 +195,8 @@ static void measureFaultFreeLoad(ScenarioRun run, LoadGenerator load, int faultF
                   stalls.describeStalls(delay.startNanos(), delay.endNanos()));
             });
     run.putResult("faultCount", faults.size());
-    reportMaxFailover(run, maxMsByKind.values().stream().reduce(TimedWorkload.MIN_DELAY_MS, Math::max));
+    reportMaxFailover(
+        run, maxMsByKind.values().stream().reduce(TimedWorkload.MIN_DELAY_MS, Math::max));
     run.putResult("maxFailoverMsByKind", maxMsByKind);
     run.putResult(
         "maxOutageMs",

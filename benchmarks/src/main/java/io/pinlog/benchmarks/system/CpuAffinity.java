@@ -1,8 +1,8 @@
 package io.pinlog.benchmarks.system;
 
 import com.google.common.collect.Lists;
-import java.util.Collections;
 import java.math.BigInteger;
+import java.util.Collections;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.slf4j.Logger;
@@ -19,12 +19,12 @@ public final class CpuAffinity {
    * that runs a server on them. If no core would remain, all are shared. Call it only once.
    */
   public static List<String> reserveServerCores(int serverCoreCount) {
-return reserveServerCores(1, serverCoreCount).getFirst();
-}
+    return reserveServerCores(1, serverCoreCount).getFirst();
+  }
 
-/** Like {@link #reserveServerCores(int)}, with separate cores and a prefix for each server. */
-public static List<List<String>> reserveServerCores(int serverCount, int coresPerServer) {
-int serverCoreCount = serverCount * coresPerServer;
+  /** Like {@link #reserveServerCores(int)}, with separate cores and a prefix for each server. */
+  public static List<List<String>> reserveServerCores(int serverCount, int coresPerServer) {
+    int serverCoreCount = serverCount * coresPerServer;
     String hexMask =
         ProcessUsage.findField(ProcessHandle.current(), "status", "Cpus_allowed").orElseThrow();
     BigInteger mask = new BigInteger(hexMask.replace(",", ""), 16);
@@ -45,6 +45,8 @@ int serverCoreCount = serverCount * coresPerServer;
             "--cpu-list",
             String.join(",", cores.subList(serverCoreCount, cores.size())),
             Long.toString(ProcessHandle.current().pid())));
-    return Lists.partition(cores.subList(0, serverCoreCount), coresPerServer).stream().map(serverCores -> List.of("taskset", "--cpu-list", String.join(",", serverCores))).toList();
+    return Lists.partition(cores.subList(0, serverCoreCount), coresPerServer).stream()
+        .map(serverCores -> List.of("taskset", "--cpu-list", String.join(",", serverCores)))
+        .toList();
   }
 }

@@ -38,13 +38,15 @@ import picocli.CommandLine.Command;
 public final class OptimizeCommand implements TopLevelCommand, Callable<Integer> {
   private static final int STREAM_COUNT = 1_000;
   private static final int STEPS_PER_SECOND = 500;
-  
-/**
- * A method that was trained without C2 first runs as C1 code without profiling, and reaches C2 only once it is very hot. A restarted node then spends its CPU time on the backlog (journal/failover.md).
- */
-private static final String TRAINING_COMPILER_OPTION = "-XX:TieredStopAtLevel=3";
 
-private static final Duration ASSEMBLY_TIMEOUT = Duration.ofMinutes(5);
+  /**
+   * A method that was trained without C2 first runs as C1 code without profiling, and reaches C2
+   * only once it is very hot. A restarted node then spends its CPU time on the backlog
+   * (journal/failover.md).
+   */
+  private static final String TRAINING_COMPILER_OPTION = "-XX:TieredStopAtLevel=3";
+
+  private static final Duration ASSEMBLY_TIMEOUT = Duration.ofMinutes(5);
 
   @Override
   public Integer call() throws IOException {
@@ -57,7 +59,9 @@ private static final Duration ASSEMBLY_TIMEOUT = Duration.ofMinutes(5);
           "-XX:AOTConfiguration=" + directory.getPath().resolve("node.aotconf");
       deleteCaches(cacheDirectory);
       System.err.println("Training the JVM on a temporary local cluster...");
-      recordTrainingRun(directory.getPath(), List.of("-XX:AOTMode=record", configurationOption, TRAINING_COMPILER_OPTION));
+      recordTrainingRun(
+          directory.getPath(),
+          List.of("-XX:AOTMode=record", configurationOption, TRAINING_COMPILER_OPTION));
       List<String> assemblyOptions =
           List.of("-XX:AOTMode=create", configurationOption, "-XX:AOTCache=" + partialFile);
       new CliProcess(directory.getPath(), Map.of(), assemblyOptions)

@@ -37,8 +37,8 @@ public interface Replica<R> {
   /** Campaigns without waiting for the election timeout, unless a leader is known. */
   void startElection();
 
-/** Restarts the election timeout, so that another voter can campaign first. */
-void postponeElection();
+  /** Restarts the election timeout, so that another voter can campaign first. */
+  void postponeElection();
 
   /** Completes once the voter {@code nodeId} leads. */
   CompletableFuture<ReplicaStatus> transferLeadership(long nodeId);

@@ -304,7 +304,7 @@ public final class LocalCluster implements AutoCloseable {
       }
       arguments.addAll(options.nodeArguments);
       List<String> command = new ArrayList<>(options.commandPrefixFactory.apply(index));
-command.addAll(commandPrefix);
+      command.addAll(commandPrefix);
       command.addAll(Processes.createPinlogCommand(javaOptions, arguments));
       nodes.add(new LocalNode(addresses.get(index), dataDirectory, command, options.environment));
     }

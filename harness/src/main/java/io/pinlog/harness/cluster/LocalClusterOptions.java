@@ -1,12 +1,12 @@
 package io.pinlog.harness.cluster;
 
-import java.util.function.IntFunction;
 import io.pinlog.client.Credentials;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.IntFunction;
 import java.util.function.UnaryOperator;
 
 /** How to start the nodes of a {@link LocalCluster}. */
@@ -85,9 +85,12 @@ public final class LocalClusterOptions {
   }
 
   /** Like {@link #addCommandPrefix}, with a prefix for each node index. */
-public LocalClusterOptions setCommandPrefixFactory(IntFunction<List<String>> factory) { commandPrefixFactory = factory; return this; }
+  public LocalClusterOptions setCommandPrefixFactory(IntFunction<List<String>> factory) {
+    commandPrefixFactory = factory;
+    return this;
+  }
 
-public LocalClusterOptions addJavaOptions(String... options) {
+  public LocalClusterOptions addJavaOptions(String... options) {
     javaOptions.addAll(List.of(options));
     return this;
   }

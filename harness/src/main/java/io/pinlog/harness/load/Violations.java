@@ -13,8 +13,8 @@ public final class Violations {
     /** A request failed after all retries. */
     FAILED,
     /** A write waited longer than promised, although its partition had a quorum. */
-LATE,
-/** An acknowledged request is not stored. */
+    LATE,
+    /** An acknowledged request is not stored. */
     LOST,
     /** A request is stored more than once. */
     DUPLICATED,

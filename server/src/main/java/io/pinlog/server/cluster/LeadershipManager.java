@@ -17,11 +17,11 @@ final class LeadershipManager {
   private static final long RATE_SAMPLE_MILLIS = 1_000;
   private static final long MIN_BACKLOG_AGE_MILLIS = 300;
   private static final long BACKLOG_EXPIRY_MILLIS = 1_000;
-  
-/** Lets the preferred leaders win after a power failure, which spreads the backlog evenly. */
-private static final long START_ELECTION_DELAY_MILLIS = 2_000;
 
-private static final Duration HANDOFF_TIMEOUT = Duration.ofSeconds(3);
+  /** Lets the preferred leaders win after a power failure, which spreads the backlog evenly. */
+  private static final long START_ELECTION_DELAY_MILLIS = 2_000;
+
+  private static final Duration HANDOFF_TIMEOUT = Duration.ofSeconds(3);
   private static final Duration HANDOFF_POLL_INTERVAL = Duration.ofMillis(5);
 
   private final Membership membership;
@@ -29,7 +29,7 @@ private static final Duration HANDOFF_TIMEOUT = Duration.ofSeconds(3);
   private final PeerTransport transport;
   private final LeaderBalancer balancer = new LeaderBalancer();
   private long startMillis = Long.MAX_VALUE;
-private long sampleMillis;
+  private long sampleMillis;
   private long sampledCommandCount;
   private long groupCommandsPerSecond;
   private long backlogExpiryMillis = Long.MIN_VALUE;
@@ -53,7 +53,7 @@ private long sampleMillis;
   /** Runs on the event loop. */
   void balanceLeaders(long nowMillis) {
     startMillis = Math.min(startMillis, nowMillis);
-sampleCommandRate(nowMillis);
+    sampleCommandRate(nowMillis);
     if (backlogAgeMillis.getAsLong() >= MIN_BACKLOG_AGE_MILLIS) {
       backlogExpiryMillis = nowMillis + BACKLOG_EXPIRY_MILLIS;
     }
@@ -80,13 +80,15 @@ sampleCommandRate(nowMillis);
               : 0,
           nowMillis)) {
         runtime.getReplica().transferLeadership(preferredId);
-      } else if (status.leaderId() == 0 && (status.term() == 0 || status.recovering()) && status.configuration().isVoter(preferredId)) {
-if (preferredId == membership.getNodeId()) {
-runtime.getReplica().startElection();
-} else if (nowMillis - startMillis < START_ELECTION_DELAY_MILLIS) {
-runtime.getReplica().postponeElection();
-}
-}
+      } else if (status.leaderId() == 0
+          && (status.term() == 0 || status.recovering())
+          && status.configuration().isVoter(preferredId)) {
+        if (preferredId == membership.getNodeId()) {
+          runtime.getReplica().startElection();
+        } else if (nowMillis - startMillis < START_ELECTION_DELAY_MILLIS) {
+          runtime.getReplica().postponeElection();
+        }
+      }
     }
   }
 
