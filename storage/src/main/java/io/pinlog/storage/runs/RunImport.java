@@ -27,6 +27,7 @@ final class RunImport implements StateImport {
   private @Nullable Manifest manifest;
 
   private @Nullable RunOutput output;
+  private @Nullable RunInfo outputInfo;
 
   /** The start of a frame that continues in the next chunk. */
   private ByteString partialFrame = ByteString.EMPTY;
@@ -106,6 +107,11 @@ final class RunImport implements StateImport {
   }
 
   private void writeFrames(RunInfo info, byte[] chunk, int offset) throws IOException {
+    if (output != null && !info.equals(outputInfo)) {
+      throw new CorruptDataException(
+          "Expected the rest of %s, found %s".formatted(outputInfo, info));
+    }
+    outputInfo = info;
     byte[] bytes = chunk;
     int start = offset;
     if (!partialFrame.isEmpty()) {
