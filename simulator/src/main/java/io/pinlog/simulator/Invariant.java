@@ -29,8 +29,8 @@ enum Invariant {
   /** Every replica applies a command at the highest feature level in the log up to its entry. */
   FEATURE_LEVEL,
   /**
-   * No state transfer skips a split before a majority has had the child's state, and only a process
-   * that is older than a child is healthy in it without a Recovered entry.
+   * No state transfer skips a split before the map shows that a majority has had the child's state,
+   * and only a process that is older than a child is healthy in it without a Recovered entry.
    */
   SPLIT_SAFETY,
   /** A node stops only because of an injected I/O error. */

@@ -2,6 +2,7 @@ package io.pinlog.simulator;
 
 import io.pinlog.api.Splits;
 import io.pinlog.api.v1.SplitOrigin;
+import io.pinlog.core.placement.PartitionSplits;
 import io.pinlog.core.replica.ReplicaEvent;
 import io.pinlog.core.replica.ReplicaEvent.Kind;
 import io.pinlog.core.replica.ReplicaStatus;
@@ -39,18 +40,19 @@ final class SplitChecker {
     }
     NodeProcess.LocalReplica local = node.findReplica(event.groupId());
     if (event.kind() == Kind.IMPORT_COMPLETED && local != null) {
-      local.stateMachine().getDelegate().findLastSplit().ifPresent(this::checkCopyCount);
+      local.stateMachine().getDelegate().findLastSplit().ifPresent(this::checkSplitComplete);
     }
   }
 
-  private void checkCopyCount(SplitOrigin split) {
+  private void checkSplitComplete(SplitOrigin split) {
     GroupHistory child = cluster.getGroup(Splits.computeChildId(split.getChildSlots()));
     int voterCount =
         Math.min(split.getVoterNodeIdsCount(), child.getConfiguration().voters().size());
     Invariant.SPLIT_SAFETY.checkCondition(
-        2 * child.stateHolderIds.size() > voterCount,
+        PartitionSplits.isComplete(cluster.splits.getMap(), split)
+            && 2 * child.stateHolderIds.size() > voterCount,
         () ->
-            "node %d dropped the slots of group %d, which only nodes %s have had"
+            "node %d dropped the slots of group %d before its split was complete; nodes %s have had its state"
                 .formatted(node.nodeId, child.groupId, child.stateHolderIds));
   }
 }
