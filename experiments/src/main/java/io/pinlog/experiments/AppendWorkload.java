@@ -20,6 +20,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.UUID;
+import java.util.function.LongToIntFunction;
 import java.util.stream.Stream;
 import org.HdrHistogram.Histogram;
 
@@ -61,9 +62,19 @@ final class AppendWorkload {
     return nextPositions[streamIndex];
   }
 
+  /** Appends once to each stream, the busiest last. */
+  void createStreams(List<HistoryStore> stores) {
+    appendRecords(stores, nextPositions.length, count -> nextPositions.length - 1 - (int) count);
+  }
+
   void appendRecords(List<HistoryStore> stores, long appendCount) {
+    appendRecords(stores, appendCount, _ -> sampler.drawIndex(random));
+  }
+
+  private void appendRecords(
+      List<HistoryStore> stores, long appendCount, LongToIntFunction streamSelector) {
     for (long count = 0; count < appendCount; count++) {
-      Append append = createAppend(sampler.drawIndex(random));
+      Append append = createAppend(streamSelector.applyAsInt(count));
       int storeIndex = getStoreIndex(append.stream());
       List<Append> batch = batches.get(storeIndex);
       batch.add(append);

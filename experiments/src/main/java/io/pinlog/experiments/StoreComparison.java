@@ -2,6 +2,7 @@ package io.pinlog.experiments;
 
 import static com.google.common.base.Preconditions.checkState;
 
+import com.google.common.collect.Streams;
 import com.google.common.io.MoreFiles;
 import com.google.protobuf.ByteString;
 import com.sun.management.OperatingSystemMXBean;
@@ -11,6 +12,7 @@ import io.pinlog.core.history.HistoryStore;
 import io.pinlog.core.history.HistoryView;
 import io.pinlog.core.history.StreamKey;
 import io.pinlog.experiments.rocksdb.RocksDbEnvironment;
+import io.pinlog.storage.PageCache;
 import io.pinlog.storage.runs.BackgroundThreads;
 import io.pinlog.storage.runs.RunEnvironment;
 import io.pinlog.storage.runs.StoreOptions;
@@ -26,10 +28,12 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.concurrent.Callable;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.slf4j.LoggerFactory;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -72,6 +76,11 @@ public final class StoreComparison implements Callable<Integer> {
 
   @Option(names = "--memtable-bytes", description = "Off-heap memory for memtables.")
   private long memtableBytes = DEFAULTS.memtableBytes();
+
+  @Option(
+      names = "--cold",
+      description = "Creates every stream first, and empties the page cache every second.")
+  private boolean cold;
 
   @Option(names = "--data-dir", description = "Where a temporary directory is created.")
   private Path parentDirectory = Path.of(System.getProperty("java.io.tmpdir"));
@@ -122,12 +131,24 @@ public final class StoreComparison implements Callable<Integer> {
       throws IOException, InterruptedException {
     List<HistoryStore> stores = openStores(directory, opener);
     AppendWorkload workload = new AppendWorkload(streamCount, storeCount);
-    long totalCount = appendCount + appendCount / 10;
-    workload.appendRecords(stores, totalCount - appendCount);
+    if (cold) {
+      workload.createStreams(stores);
+    }
+    workload.appendRecords(stores, appendCount / 10);
+    long totalCount = (cold ? streamCount : 0) + appendCount / 10 + appendCount;
     workload.batchMicros.reset();
     workload.applyCpuNanos = 0;
     long startCpuNanos = getOtherThreadsCpuNanos();
-    workload.appendRecords(stores, appendCount);
+    long startNanos = System.nanoTime();
+    try (ScheduledExecutorService evictor = Executors.newSingleThreadScheduledExecutor()) {
+      if (cold) {
+        var _ =
+            evictor.scheduleAtFixedRate(
+                () -> listFiles(directory).forEach(PageCache::evictFile), 0, 1, TimeUnit.SECONDS);
+      }
+      workload.appendRecords(stores, appendCount);
+    }
+    results.put("wallUs", (System.nanoTime() - startNanos) / 1e3 / appendCount);
     // The cost includes the due merges of runs. RocksDB abandons its compactions when it closes.
     while (runs.getStatistics().mergeBacklogBytes() > 0) {
       Thread.sleep(100);
@@ -143,12 +164,12 @@ public final class StoreComparison implements Callable<Integer> {
         (double) listFiles(directory).stream().mapToLong(file -> file.toFile().length()).sum()
             / totalCount);
 
-    evictFiles(directory);
-    long startNanos = System.nanoTime();
+    listFiles(directory).forEach(PageCache::evictFile);
+    startNanos = System.nanoTime();
     stores = openStores(directory, opener);
     results.put("coldOpenMs", (System.nanoTime() - startNanos) / 1e6);
     measureHistoryRead(stores, workload);
-    evictFiles(directory);
+    listFiles(directory).forEach(PageCache::evictFile);
     startNanos = System.nanoTime();
     long changeCount = stores.stream().mapToLong(StoreComparison::countChanges).sum();
     checkState(changeCount == totalCount, "Expected %s changes, found %s", totalCount, changeCount);
@@ -218,23 +239,10 @@ public final class StoreComparison implements Callable<Integer> {
         .sum();
   }
 
-  /** Removes the files from the page cache, with GNU dd. */
-  private static void evictFiles(Path directory) throws IOException, InterruptedException {
-    for (Path file : listFiles(directory)) {
-      int exitCode =
-          new ProcessBuilder("dd", "if=" + file, "iflag=nocache", "count=0", "status=none")
-              .start()
-              .waitFor();
-      checkState(
-          exitCode == 0 || Files.notExists(file),
-          "Expected exit code 0 from dd, found %s",
-          exitCode);
-    }
-  }
-
-  private static List<Path> listFiles(Path directory) throws IOException {
-    try (Stream<Path> paths = Files.walk(directory)) {
-      return paths.filter(Files::isRegularFile).toList();
-    }
+  private static List<Path> listFiles(Path directory) {
+    // Unlike Files.walk, this traversal tolerates the deletions of a merge.
+    return Streams.stream(MoreFiles.fileTraverser().breadthFirst(directory))
+        .filter(Files::isRegularFile)
+        .toList();
   }
 }

@@ -35,6 +35,7 @@ final class AppendPrefetcher {
   /** Java has no prefetch instruction, and the compiler would remove a load without a use. */
   long loadedSum;
 
+  private final StoreFiles files;
   private final Layout layout;
   private final HeadCache headCache;
   private Append[] appends = new Append[0];
@@ -42,7 +43,8 @@ final class AppendPrefetcher {
   private int takenCount;
   private int prefetchedCount;
 
-  AppendPrefetcher(Layout layout, HeadCache headCache) {
+  AppendPrefetcher(StoreFiles files, Layout layout, HeadCache headCache) {
+    this.files = files;
     this.layout = layout;
     this.headCache = headCache;
   }
@@ -75,6 +77,9 @@ final class AppendPrefetcher {
   private void prefetchWindow(Append[] window) {
     computeHashes(window);
     loadedSum += loadSlots(window) + loadEntries(window) + loadLastRows(window);
+    if (window.length > 1 && files.directory.isDiskBound()) {
+      prefetchStoredHeads(window);
+    }
     for (RunFile run : layout.runs.requests) {
       testFilters(window, run);
     }
@@ -123,6 +128,18 @@ final class AppendPrefetcher {
       }
     }
     return sum;
+  }
+
+  private void prefetchStoredHeads(Append[] window) {
+    LookupPrefetcher lookups = new LookupPrefetcher(files);
+    for (Append append : window) {
+      if (append.keyAddress == MemtableKeys.NONE
+          && headCache.findState(append.streamKey, append.streamHash) == null) {
+        lookups.addLookups(
+            layout.runs.state, append.streamKey, append.streamKey, append.streamHash);
+      }
+    }
+    lookups.prefetchData();
   }
 
   private static void testFilters(Append[] window, RunFile run) {

@@ -82,6 +82,10 @@ final class Block {
     return Bytes.getInt(bytes, getValueStart(index, offset + Integer.BYTES) + offset);
   }
 
+  long getFrameEnd(int index) {
+    return getFrameOffset(index) + getFrameBytes(index, 0);
+  }
+
   private int getValueStart(int index, int minLength) {
     int valueStart = getKeyEnd(getKeyStart(index));
     checkBounds(valueStart + minLength <= offsetsStart);

@@ -3,6 +3,7 @@ package io.pinlog.storage.runs;
 import com.google.common.util.concurrent.MoreExecutors;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.pinlog.storage.DiskSpace;
+import io.pinlog.storage.PageCache;
 import io.pinlog.storage.wal.DiskDirectory;
 import io.pinlog.storage.wal.LogFile;
 import java.io.IOException;
@@ -15,12 +16,22 @@ import java.nio.file.StandardOpenOption;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.atomic.AtomicInteger;
 
 /** A store's directory in the real file system. Writes wait while the disk is full. */
 public final class DiskRunDirectory implements RunDirectory {
   /** The JDK copies each heap buffer from a cached, per-thread direct buffer of the same size. */
   private static final int MAX_TRANSFER_BYTES = 128 << 10;
 
+  private static final boolean IS_LINUX = System.getProperty("os.name").equals("Linux");
+
+  // A read that takes longer than this, plus the time to copy, has probably missed the page cache.
+  private static final long SLOW_READ_NANOS = 40_000;
+
+  /** The directory counts as disk-bound until this many reads in a row have been fast. */
+  private static final int FAST_READ_COUNT = 64;
+
+  private final AtomicInteger fastReadCount = new AtomicInteger(FAST_READ_COUNT);
   private final Path path;
   private final DiskDirectory directory;
 
@@ -72,6 +83,16 @@ public final class DiskRunDirectory implements RunDirectory {
   }
 
   @Override
+  public boolean isDiskBound() {
+    return IS_LINUX && fastReadCount.get() < FAST_READ_COUNT;
+  }
+
+  @Override
+  public void prefetchBytes(String name, long offset, long length) {
+    PageCache.prefetchBytes(path.resolve(name), offset, length);
+  }
+
+  @Override
   public long getUsableBytes() {
     return path.toFile().getUsableSpace();
   }
@@ -86,7 +107,21 @@ public final class DiskRunDirectory implements RunDirectory {
     return path.toString();
   }
 
-  private record ReadOnlyFile(AsynchronousFileChannel channel) implements LogFile {
+  private void recordRead(long durationNanos, int length) {
+    if (durationNanos > SLOW_READ_NANOS + length) {
+      fastReadCount.set(0);
+    } else if (isDiskBound()) {
+      fastReadCount.incrementAndGet();
+    }
+  }
+
+  private final class ReadOnlyFile implements LogFile {
+    private final AsynchronousFileChannel channel;
+
+    ReadOnlyFile(AsynchronousFileChannel channel) {
+      this.channel = channel;
+    }
+
     @Override
     public long getSize() throws IOException {
       return channel.size();
@@ -96,6 +131,8 @@ public final class DiskRunDirectory implements RunDirectory {
     public void readBytes(ByteBuffer target, long offset) throws IOException {
       long baseOffset = offset - target.position();
       int end = target.limit();
+      int length = target.remaining();
+      long startNanos = System.nanoTime();
       try {
         for (int count = 0; count >= 0 && target.position() < end; ) {
           target.limit(Math.min(end, target.position() + MAX_TRANSFER_BYTES));
@@ -108,6 +145,7 @@ public final class DiskRunDirectory implements RunDirectory {
       } finally {
         target.limit(end);
       }
+      recordRead(System.nanoTime() - startNanos, length);
     }
 
     @Override

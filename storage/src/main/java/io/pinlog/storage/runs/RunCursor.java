@@ -80,11 +80,11 @@ final class RunCursor extends Cursor {
             Math.min(
                 sectionIndex.entryCount - 1,
                 lastKey == null ? Integer.MAX_VALUE : sectionIndex.findEntry(lastKey));
-        while (last < limit && getEndOffset(sectionIndex, last + 1) - offset <= readAheadBytes) {
+        while (last < limit && sectionIndex.getFrameEnd(last + 1) - offset <= readAheadBytes) {
           last++;
         }
       }
-      long length = getEndOffset(sectionIndex, last) - offset;
+      long length = sectionIndex.getFrameEnd(last) - offset;
       readAheadBytes = Math.min(MAX_READ_AHEAD_BYTES, READ_AHEAD_GROWTH * length);
       if (last == first) {
         return run.readDataBlock(offset, (int) length);
@@ -105,9 +105,5 @@ final class RunCursor extends Cursor {
       throw new CorruptDataException("A block of " + run + " ends before its key in the index");
     }
     return start;
-  }
-
-  private static long getEndOffset(Block sectionIndex, int entry) {
-    return sectionIndex.getFrameOffset(entry) + sectionIndex.getFrameBytes(entry, 0);
   }
 }

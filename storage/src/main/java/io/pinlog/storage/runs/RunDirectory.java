@@ -12,6 +12,16 @@ public interface RunDirectory extends LogDirectory {
   /** Creates {@code name} as a hard link to a file of {@code source}, which has the same class. */
   void linkFile(RunDirectory source, String sourceName, String name) throws IOException;
 
+  /**
+   * Returns whether recent reads have waited for the disk, so that prefetching is worth its cost.
+   */
+  default boolean isDiskBound() {
+    return false;
+  }
+
+  /** Starts reading a range of a file, which may have been deleted, into the page cache. */
+  default void prefetchBytes(String name, long offset, long length) {}
+
   /** Returns the free space of the file system. */
   long getUsableBytes();
 

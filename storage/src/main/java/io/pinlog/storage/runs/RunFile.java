@@ -55,6 +55,13 @@ final class RunFile {
       return prefixes[low] < prefix ? low + 1 : low;
     }
 
+    /** Returns whether a lookup of {@code hash} needs a frame of the section that is not cached. */
+    boolean needsRead(int section, long hash) {
+      long[] filter = filters.get(section);
+      return filter == null
+          || (indexes.get(section) == null && BloomFilters.mayContain(filter, hash));
+    }
+
     /** Like {@link #findSection}, for keys that start with a uniformly distributed hash. */
     private int findHashSection(long hash) {
       long prefix = hash ^ Long.MIN_VALUE;

@@ -112,6 +112,16 @@ abstract class RunReader implements HistoryReader {
   public final boolean scanRecordBytes(
       StreamKey stream, long fromPosition, Predicate<ByteString> visitor) {
     selectStream(stream);
+    // A later position is usually in the last few runs.
+    if (fromPosition == 0 && store.files.directory.isDiskBound()) {
+      LookupPrefetcher lookups = new LookupPrefetcher(store.files);
+      lookups.addLookups(
+          layout.runs.records,
+          streamKey,
+          RunKeys.createChunkKey(streamKey, Long.MAX_VALUE),
+          streamHash);
+      lookups.prefetchData();
+    }
     return new RecordScan(streamKey, streamHash, fromPosition)
         .scanRecords(getSnapshots(), layout.runs.records, visitor);
   }

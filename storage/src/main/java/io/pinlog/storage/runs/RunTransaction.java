@@ -47,7 +47,7 @@ final class RunTransaction extends RunReader implements HistoryTransaction {
     super(store, commit);
     this.headCache = headCache;
     memtable = layout.active;
-    prefetcher = new AppendPrefetcher(layout, headCache);
+    prefetcher = new AppendPrefetcher(store.files, layout, headCache);
     startBytes = memtable.getSizeBytes();
     slots = commit.slots();
     savedSlots = slots;

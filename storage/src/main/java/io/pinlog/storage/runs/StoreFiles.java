@@ -161,6 +161,10 @@ final class StoreFiles {
     }
   }
 
+  void prefetchBytes(RunFile run, long offset, long length) {
+    directory.prefetchBytes(getName(run.fileNumber, run.info.kind()), offset, length);
+  }
+
   /** Unlinks runs that the manifest does not list. Their readers are not affected. */
   void deleteRuns(List<RunFile> runs) throws IOException {
     deleteFiles(getNames(runs));

@@ -70,6 +70,12 @@ public final class PowerLossDirectory implements RunDirectory {
     return usableBytes;
   }
 
+  /** Makes the tests of the store reach its prefetching. */
+  @Override
+  public boolean isDiskBound() {
+    return true;
+  }
+
   @Override
   public void deleteDirectory() {}
 
