@@ -25,6 +25,16 @@ public final class PinlogException extends RuntimeException {
     this.failure = Failures.createFailure(code, message);
   }
 
+  private PinlogException(Failure failure, boolean hasStackTrace) {
+    super(failure.getMessage(), null, true, hasStackTrace);
+    this.failure = failure;
+  }
+
+  /** Has no stack trace: that of an I/O thread says nothing, and costs more than the request. */
+  public static PinlogException fromRemoteFailure(Failure failure) {
+    return new PinlogException(failure, /* hasStackTrace= */ false);
+  }
+
   /** Unwraps the exception of a future. Any other exception becomes {@code INTERNAL}. */
   public static PinlogException from(Throwable error) {
     Throwable cause = error.getCause();

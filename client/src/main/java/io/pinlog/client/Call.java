@@ -50,7 +50,7 @@ final class Call {
             ? new PinlogException(
                 ErrorCode.UNAVAILABLE,
                 "An earlier attempt may have executed. " + failure.getMessage())
-            : new PinlogException(failure));
+            : PinlogException.fromRemoteFailure(failure));
   }
 
   /** Fails with {@code OVERLOADED} only if no attempt can have executed. */

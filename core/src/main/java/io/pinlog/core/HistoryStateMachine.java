@@ -91,6 +91,11 @@ public abstract class HistoryStateMachine implements GroupStateMachine {
     if (featureLevel == 0 || batch.getFeatureLevel() > featureLevel) {
       applyFeatureLevel(current, index, batch.getFeatureLevel());
     }
+    for (Command command : entry.commands()) {
+      if (command instanceof Command.Append append) {
+        current.announceAppend(append.stream(), append.records().getFirst().requestId());
+      }
+    }
     List<Response> responses = new ArrayList<>(entry.commands().size());
     for (Command command : entry.commands()) {
       current.setSavepoint();
