@@ -84,7 +84,10 @@ public record MoveStep(Action action, long nodeId, long replacedNodeId) {
             .filter(id -> !assignedIds.contains(id))
             .min(Comparator.comparing(caughtUpIds::contains));
     if (replacedId.isEmpty() && !assignedIds.contains(localNodeId) && !followerIds.isEmpty()) {
-      return findStep(Action.TRANSFER_LEADERSHIP, followerIds, caughtUpIds::contains);
+      return findStep(
+          Action.TRANSFER_LEADERSHIP,
+          assignedIds,
+          id -> followerIds.contains(id) && caughtUpIds.contains(id));
     }
     return replacedId.isPresent() || caughtUpIds.containsAll(voterIds)
         ? Optional.of(new MoveStep(Action.PROMOTE_LEARNER, learnerId, replacedId.orElse(0L)))

@@ -4,6 +4,7 @@ import com.google.common.util.concurrent.Uninterruptibles;
 import io.pinlog.api.Protocol;
 import io.pinlog.api.v1.GroupInfo;
 import io.pinlog.api.v1.PeerHeartbeat;
+import io.pinlog.core.placement.InitialPlacement;
 import io.pinlog.core.placement.LeaderBalancer;
 import io.pinlog.core.replica.ReplicaStatus;
 import io.pinlog.server.transport.PeerTransport;
@@ -21,6 +22,9 @@ final class LeadershipManager {
   /** Lets the preferred leaders win after a power failure, which spreads the backlog evenly. */
   private static final long START_ELECTION_DELAY_MILLIS = 2_000;
 
+  /** A worker notices a first partition within 2 s, and then loads and exercises its releases. */
+  private static final long WARM_UP_MILLIS = 5_000;
+
   private static final Duration HANDOFF_TIMEOUT = Duration.ofSeconds(3);
   private static final Duration HANDOFF_POLL_INTERVAL = Duration.ofMillis(5);
 
@@ -35,6 +39,8 @@ final class LeadershipManager {
   private long backlogExpiryMillis = Long.MIN_VALUE;
   private volatile LongSupplier backlogAgeMillis = () -> 0;
   private volatile boolean backlogged;
+  private long warmUpEndMillis = Long.MIN_VALUE;
+  private volatile boolean warmingUp;
 
   LeadershipManager(Membership membership, GroupTable groups, PeerTransport transport) {
     this.membership = membership;
@@ -50,10 +56,21 @@ final class LeadershipManager {
     return backlogged;
   }
 
+  boolean isWarmingUp() {
+    return warmingUp;
+  }
+
+  /** Returns whether a planned transfer of {@code group} to the peer must wait. */
+  boolean isPeerWarmingUp(GroupInfo group, long peerId) {
+    return group.getGroupId() != Protocol.METADATA_GROUP_ID
+        && getHeartbeat(transport.getHeartbeats(), peerId).getWarmingUp();
+  }
+
   /** Runs on the event loop. */
   void balanceLeaders(long nowMillis) {
     startMillis = Math.min(startMillis, nowMillis);
     sampleCommandRate(nowMillis);
+    updateWarmUp(nowMillis);
     if (backlogAgeMillis.getAsLong() >= MIN_BACKLOG_AGE_MILLIS) {
       backlogExpiryMillis = nowMillis + BACKLOG_EXPIRY_MILLIS;
     }
@@ -69,7 +86,8 @@ final class LeadershipManager {
       boolean eligible =
           status.leaderReady()
               && status.configuration().isVoter(preferredId)
-              && isEligible(heartbeats, preferredId);
+              && isEligible(heartbeats, preferredId)
+              && !isPeerWarmingUp(group, preferredId);
       if (balancer.pollTransfer(
           group.getGroupId(),
           eligible,
@@ -122,6 +140,19 @@ final class LeadershipManager {
             (commandCount - sampledCommandCount) * 1_000 / groupMillis);
     sampleMillis = nowMillis;
     sampledCommandCount = commandCount;
+  }
+
+  /** A node of the first map has its partitions before any release exists. */
+  private void updateWarmUp(long nowMillis) {
+    if (membership.getMap().getVersion() > InitialPlacement.MAP_VERSION
+        && groups.getGroups().stream()
+            .noneMatch(
+                group ->
+                    group.getGroupId() != Protocol.METADATA_GROUP_ID
+                        && group.getStatus().configuration().isMember(membership.getNodeId()))) {
+      warmUpEndMillis = nowMillis + WARM_UP_MILLIS;
+    }
+    warmingUp = nowMillis < warmUpEndMillis;
   }
 
   private long computeRank(GroupInfo group) {

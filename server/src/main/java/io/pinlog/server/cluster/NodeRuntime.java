@@ -280,6 +280,7 @@ final class NodeRuntime implements ClusterNode, PeerListener {
   public PeerHeartbeat createHeartbeat() {
     return membership.createHeartbeat().toBuilder()
         .setDisk(disk.getDiskStatus())
+        .setWarmingUp(leadership.isWarmingUp())
         .setBacklogged(leadership.isBacklogged())
         .build();
   }
@@ -335,7 +336,7 @@ final class NodeRuntime implements ClusterNode, PeerListener {
     threads.repeatWhileActive(
         "Moving replicas",
         CONTROL_INTERVAL,
-        new ReplicaMover(membership, groups, replicas, maps, statuses)::moveReplicas);
+        new ReplicaMover(membership, groups, replicas, maps, statuses, leadership)::moveReplicas);
   }
 
   private void runTick() {

@@ -24,18 +24,21 @@ final class ReplicaMover {
   private final ReplicaManager replicas;
   private final MapService maps;
   private final StatusReporter statuses;
+  private final LeadershipManager leadership;
 
   ReplicaMover(
       Membership membership,
       GroupTable groups,
       ReplicaManager replicas,
       MapService maps,
-      StatusReporter statuses) {
+      StatusReporter statuses,
+      LeadershipManager leadership) {
     this.membership = membership;
     this.groups = groups;
     this.replicas = replicas;
     this.maps = maps;
     this.statuses = statuses;
+    this.leadership = leadership;
   }
 
   void moveReplicas() {
@@ -50,7 +53,7 @@ final class ReplicaMover {
       findHostedGroup(runtime.getGroupId())
           .ifPresent(
               group ->
-                  MoveStep.planStep(group, runtime.getStatus(), membership.getNodeId())
+                  planStep(group, runtime)
                       .ifPresent(step -> executeStep(group, runtime.getReplica(), step)));
     }
     for (int groupId : listUnassignedGroupIds()) {
@@ -63,8 +66,15 @@ final class ReplicaMover {
   }
 
   private Optional<MoveStep> planStep(GroupRuntime runtime) {
-    return findHostedGroup(runtime.getGroupId())
-        .flatMap(group -> MoveStep.planStep(group, runtime.getStatus(), membership.getNodeId()));
+    return findHostedGroup(runtime.getGroupId()).flatMap(group -> planStep(group, runtime));
+  }
+
+  private Optional<MoveStep> planStep(GroupInfo group, GroupRuntime runtime) {
+    return MoveStep.planStep(group, runtime.getStatus(), membership.getNodeId())
+        .filter(
+            step ->
+                step.action() != MoveStep.Action.TRANSFER_LEADERSHIP
+                    || !leadership.isPeerWarmingUp(group, step.nodeId()));
   }
 
   /** A step that the replica refuses is planned again by the next run. */

@@ -1,0 +1,49 @@
+# The placement controller
+
+A joining node received nothing, a dead node was replaced only by hand, and a drain reassigned all of
+a node's replicas at once. Planner figures below come from the production planner on a model of the
+map (`ModelCluster`), with three zones and three replicas.
+
+## A function of the map
+
+A controller with a queue of planned moves needs durable state, and its plan is outdated by the first
+failure. `PlacementPlanner` instead computes only the next few steps from the map and one observation.
+The moves in progress are visible in the map, so the limits hold across a failover too.
+
+Counts and load as two goals would undo each other's moves. There is one weight per partition instead,
+and load enters it as an integer that is stored in the map and changes rarely (`LoadTracker`). Each step
+lowers the sum of squared node weights, so planning ends for any fixed weights.
+
+## Move, then split
+
+Splitting first gives small moves, but three nodes would send all data, and each move creates new pairs
+of peers. Both halves of a split stay on the same nodes, so moving first keeps the copysets few, and each
+doubling has twice the senders. Its cost is that data moves more than once.
+
+| Nodes | Partitions | Moves | Data moved | Most peers | Replicas per node | Leaders per node |
+|---|---|---|---|---|---|---|
+| 3 to 24 | 64 | 21 | 0.88 (the minimum) | 4 | 8-9 | 2-3 |
+| 24 to 6 | 64 | 145 | 0.75 (the minimum) | 4 | 32-33 | 10-11 |
+| 6 to 1,000 | 2,048 | 1,858 | 2.48 | 9 | 6-7 | 2-3 |
+| 900 to 400 | 2,048 | 3,415 | 0.56 (the minimum) | 12 | 15-16 | 5-6 |
+| 400 to 401 | 1,024 | 10 | | 9 | 7-8 | 2-3 |
+| 50 to 100, one at a time | 256 | 494 | 0.79 (minimum 0.69) | 12 | 7-8 | 2-3 |
+
+## Leaders need chains
+
+A leadership can only pass to a replica of its group. Passing one at a time ended with 1 to 4 leaders
+per node at 900 nodes, because neighbors differed by just one. A breadth-first search for a chain of
+such transfers, over at most 64 nodes, gives 2 to 3.
+
+## The first map
+
+The ring gave the groups of its last, incomplete turn to neighbors: at 1,000 nodes, about 50 nodes had 9
+replicas and the rest 6, which the controller would have corrected right after `init`. That turn is now
+spread over the ring, and `init` runs the planner to its end before any replica exists.
+
+## Repair
+
+The first rule suspended repairs while over 20% of the nodes were unreachable. But a zone returns node by
+node, and below 20% its last nodes would all have been overdue at once. The delay now starts when the
+outage ends.
+
