@@ -5,6 +5,7 @@ import static io.pinlog.storage.runs.StoreFixture.assertConsistent;
 import static io.pinlog.storage.runs.StoreFixture.startTransfer;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.io.MoreFiles;
 import com.google.protobuf.ByteString;
 import io.pinlog.api.Protocol;
 import io.pinlog.api.Slots;
@@ -16,6 +17,7 @@ import io.pinlog.core.replica.StateExport;
 import io.pinlog.core.replica.StateImport;
 import io.pinlog.storage.wal.PowerLossDirectory;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
@@ -35,6 +37,19 @@ class RunStoreTest {
   private final PowerLossDirectory directory = new PowerLossDirectory();
   private final StoreFixture fixture = new StoreFixture();
   private final HistoryStore store = fixture.environment.openStore(directory);
+
+  /** The files were written by {@link StoreFixture} and must never be regenerated. */
+  @Test
+  void opensAndExtendsFormatVersion1(@TempDir Path path) throws IOException {
+    for (Path file : MoreFiles.listFiles(Path.of("src/test/resources/store-v1"))) {
+      Files.copy(file, path.resolve(file.getFileName()));
+    }
+    try (HistoryStore stored = fixture.environment.openStore(path)) {
+      assertThat(assertConsistent(stored)).isEqualTo(60);
+      fixture.applyEntries(stored, 120);
+      assertThat(assertConsistent(stored)).isEqualTo(120);
+    }
+  }
 
   @Test
   void reportsOnlyAFlushedIndexAsDurable() {
