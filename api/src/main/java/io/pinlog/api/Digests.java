@@ -55,6 +55,8 @@ public final class Digests {
 
   /** Buffers the encoding, so that a typical record is hashed in one call. */
   private static final class Encoder {
+    private static final int MAX_DIRECT_STRING_LENGTH = 64;
+
     private final MessageDigest sha256 = Hashes.createSha256();
     private final byte[] buffer = new byte[1024];
     private int length;
@@ -83,11 +85,24 @@ public final class Digests {
     }
 
     void writeString(String value) {
-      if (value.isEmpty()) {
-        writeInt(0);
-      } else {
+      if (value.length() > MAX_DIRECT_STRING_LENGTH || !tryWriteAscii(value)) {
         writeBytes(UnsafeByteOperations.unsafeWrap(value.getBytes(UTF_8)));
       }
+    }
+
+    private boolean tryWriteAscii(String value) {
+      int startOffset = reserveBytes(Integer.BYTES + value.length());
+      length = startOffset;
+      for (int index = 0; index < value.length(); index++) {
+        char character = value.charAt(index);
+        if (character >= 0x80) {
+          return false;
+        }
+        buffer[startOffset + Integer.BYTES + index] = (byte) character;
+      }
+      writeInt(value.length());
+      length += value.length();
+      return true;
     }
 
     void writeBytes(ByteString value) {

@@ -6,9 +6,13 @@ import io.pinlog.api.v1.Decision;
 import io.pinlog.api.v1.DecisionKind;
 import io.pinlog.api.v1.Payload;
 import io.pinlog.api.v1.RecordKind;
+import io.pinlog.api.v1.StreamRecord;
 import io.pinlog.api.v1.StreamRecordOrBuilder;
 import io.pinlog.api.v1.StreamStatus;
 import io.pinlog.api.v1.Task;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Set;
 
 /**
  * Derives a stream's pending tasks and status from its records. Closing a stream deletes its
@@ -19,6 +23,9 @@ public final class Tasks {
   public static final String RESERVED_REQUEST_ID_PREFIX = "pinlog:";
 
   public static final String TIMER_ID_PREFIX = "timer:";
+
+  private static final Set<DecisionKind> TASK_KINDS =
+      EnumSet.of(DecisionKind.START_TIMER, DecisionKind.SCHEDULE_EFFECT, DecisionKind.SEND_SIGNAL);
 
   /** Receives the changes to one stream's pending tasks, in the order in which they apply. */
   public interface Listener {
@@ -47,16 +54,27 @@ public final class Tasks {
     }
     for (int index = 0; index < record.getDecisionsCount(); index++) {
       Decision decision = record.getDecisions(index);
-      switch (decision.getKind()) {
-        case START_TIMER, SCHEDULE_EFFECT, SEND_SIGNAL ->
-            listener.putTask(createTask(streamId, position, index, decision));
-        case CANCEL_TIMER -> listener.deleteTask(TIMER_ID_PREFIX + decision.getName());
-        default -> {}
+      if (TASK_KINDS.contains(decision.getKind())) {
+        listener.putTask(createTask(streamId, position, index, decision));
+      } else if (decision.getKind() == DecisionKind.CANCEL_TIMER) {
+        listener.deleteTask(TIMER_ID_PREFIX + decision.getName());
       }
     }
     if (deriveStatus(StreamStatus.STREAM_OPEN, record) != StreamStatus.STREAM_OPEN) {
       listener.deleteTimers();
     }
+  }
+
+  /** Returns whether {@link #deriveChanges} puts a task for any of {@code records}. */
+  public static boolean createsTasks(List<StreamRecord> records) {
+    for (StreamRecord record : records) {
+      for (int index = 0; index < record.getDecisionsCount(); index++) {
+        if (TASK_KINDS.contains(record.getDecisions(index).getKind())) {
+          return true;
+        }
+      }
+    }
+    return false;
   }
 
   /** Returns the status after {@code record}. A closed stream never changes its status. */

@@ -18,6 +18,7 @@ import io.pinlog.worker.extension.WorkerExtension;
 import io.pinlog.worker.logic.HistoryReplayer;
 import io.pinlog.worker.logic.LogicWatchdog;
 import io.pinlog.worker.logic.ReleaseCache;
+import io.pinlog.worker.logic.ReplayThrottle;
 import io.pinlog.worker.ownership.OwnedPartition;
 import io.pinlog.worker.stream.StreamListener;
 import io.pinlog.worker.stream.StreamService;
@@ -41,7 +42,7 @@ public final class WorkerRuntime implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(WorkerRuntime.class);
   private static final int MAX_EXTENSION_REQUESTS = 1024;
   private static final long HEAP_BYTES_PER_REPLAY_PAGE = 64 << 20;
-  private static final int CORES_PER_BACKGROUND_CORE = 16;
+  private static final int CORES_PER_BACKGROUND_CORE = 8;
   private static final long MIN_RELEASE_CACHE_BYTES = 16 << 20;
 
   private final String owner;
@@ -78,12 +79,14 @@ public final class WorkerRuntime implements AutoCloseable {
     int maxPageCount = Math.clamp(config.memoryBytes() / HEAP_BYTES_PER_REPLAY_PAGE, 2, 64);
     int backgroundCoreCount =
         Math.max(2, Runtime.getRuntime().availableProcessors() / CORES_PER_BACKGROUND_CORE);
+    ReplayThrottle throttle = new ReplayThrottle(environment);
     streams =
         new StreamService(
             store,
             releases,
             watchdog,
-            new HistoryReplayer(store, releases, watchdog, maxPageCount, maxPageCount),
+            new HistoryReplayer(store, releases, watchdog, maxPageCount, maxPageCount, () -> {}),
+            throttle,
             new StreamEvents(),
             config.memoryBytes());
     workflowHandler = new WorkflowRequestHandler(partitions, streams);
@@ -96,7 +99,8 @@ public final class WorkerRuntime implements AutoCloseable {
             releases,
             watchdog,
             streams,
-            new HistoryReplayer(store, releases, watchdog, maxPageCount, backgroundCoreCount));
+            new HistoryReplayer(
+                store, releases, watchdog, maxPageCount, backgroundCoreCount, throttle::awaitTurn));
   }
 
   /** Starts a runtime without partitions. */

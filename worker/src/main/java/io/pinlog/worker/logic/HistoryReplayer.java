@@ -50,14 +50,20 @@ public final class HistoryReplayer {
   private final Semaphore firstPagePermits;
   private final Semaphore pagePermits;
   private final Semaphore corePermits;
+  private final Runnable throttle;
 
-  /** At most {@code maxCoreCount} batches or further pages execute at a time. */
+  /**
+   * At most {@code maxCoreCount} batches or further pages execute at a time, each after {@code
+   * throttle} has returned.
+   */
   public HistoryReplayer(
       StoreClient store,
       ReleaseCache releases,
       LogicWatchdog watchdog,
       int maxPageCount,
-      int maxCoreCount) {
+      int maxCoreCount,
+      Runnable throttle) {
+    this.throttle = throttle;
     this.corePermits = new Semaphore(maxCoreCount, true);
     this.store = store;
     this.releases = releases;
@@ -128,6 +134,7 @@ public final class HistoryReplayer {
   public <T> T runCalls(Function<LogicRunner, T> caller) {
     corePermits.acquireUninterruptibly();
     try {
+      throttle.run();
       return watchdog.runCalls(caller);
     } finally {
       corePermits.release();
@@ -275,7 +282,7 @@ public final class HistoryReplayer {
                 new CallKey(CallKind.REPLAY, state.getRelease()),
                 records,
                 page -> state.getInstance().replayRecords(page, definitions::get)),
-            records);
+            HydratedState.computeCost(records));
       }
       return state;
     }

@@ -7,10 +7,11 @@ import java.util.List;
 
 /**
  * A committed prefix of a history as one release computed it, and the cost of computing it again.
- * Not thread-safe. Costs are in bytes of records, plus a constant for each record.
+ * Not thread-safe. Costs are in bytes of payloads, plus a constant for each record and decision.
  */
 public final class HydratedState {
-  private static final int RECORD_COST = 256;
+  private static final int RECORD_COST = 320;
+  private static final int DECISION_COST = 32;
 
   private final ByteString release;
   private WorkflowInstance instance;
@@ -33,10 +34,12 @@ public final class HydratedState {
     return instance;
   }
 
-  /** Moves to {@code next}, the result of applying the committed {@code records}. */
-  public void advanceTo(WorkflowInstance next, List<StreamRecord> records) {
+  /**
+   * Moves to {@code next}, the result of applying committed records that cost {@code addedCost}.
+   */
+  public void advanceTo(WorkflowInstance next, long addedCost) {
     instance = next;
-    replayCost += computeCost(records);
+    replayCost += addedCost;
   }
 
   /** Notes that a snapshot of the current instance has been taken. */
@@ -69,7 +72,10 @@ public final class HydratedState {
   public static long computeCost(List<StreamRecord> records) {
     long cost = 0;
     for (StreamRecord record : records) {
-      cost += (long) record.getSerializedSize() + RECORD_COST;
+      cost += (long) record.getPayload().getData().size() + RECORD_COST;
+      for (int index = 0; index < record.getDecisionsCount(); index++) {
+        cost += (long) record.getDecisions(index).getPayload().getData().size() + DECISION_COST;
+      }
     }
     return cost;
   }

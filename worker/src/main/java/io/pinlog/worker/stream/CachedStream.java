@@ -77,8 +77,8 @@ final class CachedStream {
             .build();
   }
 
-  /** Advances the head past committed records. After an error, no state differs from the head. */
-  void advanceHead(List<StreamRecord> records, Supplier<List<HydratedState>> nextStates) {
+  /** Returns the head after {@code records}. */
+  StreamHead computeNextHead(List<StreamRecord> records) {
     StreamHead.Builder next =
         head.toBuilder()
             .clearParking()
@@ -90,9 +90,14 @@ final class CachedStream {
         next.setPin(record.getPin()).setMigrated(record.getKind() == RecordKind.MIGRATED);
       }
     }
+    return next.build();
+  }
+
+  /** Advances the head past committed records. After an error, no state differs from the head. */
+  void advanceHead(StreamHead nextHead, Supplier<List<HydratedState>> nextStates) {
     List<HydratedState> current = List.of();
     try {
-      head = next.build();
+      head = nextHead;
       current = nextStates.get();
     } finally {
       // Most steps keep the list, which has already survived its garbage collections.

@@ -41,6 +41,7 @@ final class StepExecution {
   private WorkflowInstance instance;
   private @Nullable WorkflowInstance shadowInstance;
   private long byteCount;
+  private long cost;
 
   private StepExecution(
       StreamSession session, HydratedState servingState, @Nullable HydratedState shadowState) {
@@ -205,6 +206,7 @@ final class StepExecution {
 
   /** Sends the append. It first makes every call of user code that {@link #finishCommit} needs. */
   void startCommit() {
+    cost = HydratedState.computeCost(records);
     addUpdate(servingState, instance);
     if (shadowState != null) {
       addUpdate(shadowState, requireNonNull(shadowInstance));
@@ -235,14 +237,14 @@ final class StepExecution {
   private List<HydratedState> advanceStates() {
     List<HydratedState> states = new ArrayList<>(updates.size());
     for (StateUpdate update : updates) {
-      update.state().advanceTo(update.instance(), records);
+      update.state().advanceTo(update.instance(), cost);
       states.add(update.state());
     }
     return states;
   }
 
   private void addUpdate(HydratedState state, WorkflowInstance next) {
-    long cost = HydratedState.computeCost(records);
+
     SnapshotWriter snapshots = session.services.snapshots();
     Snapshot snapshot =
         snapshots.createIfDue(

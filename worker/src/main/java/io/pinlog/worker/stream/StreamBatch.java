@@ -4,6 +4,7 @@ import io.pinlog.api.PinlogException;
 import io.pinlog.api.StreamIds;
 import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.api.v1.GetWorkflowResponse;
+import io.pinlog.worker.environment.WorkerEnvironment;
 import io.pinlog.worker.extension.OwnedApplication;
 import io.pinlog.worker.logic.CallAbandonedError;
 import io.pinlog.worker.logic.LogicRunner;
@@ -103,7 +104,14 @@ final class StreamBatch {
     if (append == null) {
       answerSteps(opened, batch);
     } else {
-      runStageAfter(append, () -> answerSteps(opened, batch));
+      WorkerEnvironment environment = partition.getEnvironment();
+      long startNanos = environment.getNanoTime();
+      runStageAfter(
+          append,
+          () -> {
+            services.throttle().recordAppend(startNanos, environment.getNanoTime());
+            answerSteps(opened, batch);
+          });
     }
   }
 

@@ -73,6 +73,15 @@ final class StreamCache {
     return streams.values().stream().filter(filter).map(stream -> stream.streamId).toList();
   }
 
+  /** Omits the streams that have been used only once, unless fewer than {@code minCount} match. */
+  List<String> listReusedStreamIds(Predicate<CachedStream> filter, int minCount) {
+    List<CachedStream> matches = streams.values().stream().filter(filter).toList();
+    return matches.stream()
+        .filter(stream -> stream.reuseCount > 0 || matches.size() < minCount)
+        .map(stream -> stream.streamId)
+        .toList();
+  }
+
   private void removeStreams(Predicate<CachedStream> filter) {
     streams.values().stream().filter(filter).forEach(this::removeStream);
   }

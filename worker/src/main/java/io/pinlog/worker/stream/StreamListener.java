@@ -6,7 +6,7 @@ import java.util.List;
 
 /** Observes the execution of streams. It must not block. */
 public interface StreamListener {
-  /** Called after {@code records} have committed. Their positions are set. */
+  /** Called after {@code records} have committed, if they create tasks. Their positions are set. */
   void onRecordsCommitted(int groupId, String streamId, List<StreamRecord> records);
 
   /** Called after a stream has been unparked, which makes its overdue tasks visible again. */

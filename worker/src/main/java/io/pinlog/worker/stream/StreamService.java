@@ -28,6 +28,7 @@ import io.pinlog.worker.logic.HistoryReplayer;
 import io.pinlog.worker.logic.HydratedState;
 import io.pinlog.worker.logic.LogicWatchdog;
 import io.pinlog.worker.logic.ReleaseCache;
+import io.pinlog.worker.logic.ReplayThrottle;
 import io.pinlog.worker.ownership.OwnedPartition;
 import java.util.ArrayList;
 import java.util.List;
@@ -45,6 +46,7 @@ import org.slf4j.LoggerFactory;
 public final class StreamService {
   private static final Logger LOG = LoggerFactory.getLogger(StreamService.class);
   private static final int WARMING_BATCH_SIZE = 64;
+  private static final int MAX_UNSELECTIVE_WARMING_COUNT = 1024;
 
   private final StreamListener listener;
   private final StreamCache cache;
@@ -56,11 +58,12 @@ public final class StreamService {
       ReleaseCache releases,
       LogicWatchdog watchdog,
       HistoryReplayer replayer,
+      ReplayThrottle throttle,
       StreamListener listener,
       long memoryBytes) {
     var services =
         new StreamServices(
-            store, releases, watchdog, replayer, new SnapshotWriter(store), listener);
+            store, releases, watchdog, replayer, throttle, new SnapshotWriter(store), listener);
     this.listener = listener;
     cache = new StreamCache(memoryBytes / 3);
     releases.setEvictionListener(cache::removeStreamsOfRelease);
@@ -189,7 +192,7 @@ public final class StreamService {
       BiPredicate<String, Pin> filter,
       HistoryReplayer replayer) {
     List<String> streamIds =
-        cache.listStreamIds(
+        cache.listReusedStreamIds(
             stream -> {
               StreamHead head = stream.getHead();
               return Slots.containsSlot(partition.getSlots(), stream.slot)
@@ -197,7 +200,8 @@ public final class StreamService {
                   && !head.hasParking()
                   && stream.findState(release) == null
                   && filter.test(StreamIds.getType(head.getStreamId()), head.getPin());
-            });
+            },
+            MAX_UNSELECTIVE_WARMING_COUNT);
     for (List<String> batch : Lists.partition(streamIds, WARMING_BATCH_SIZE)) {
       if (partition.isRevoked() || Thread.currentThread().isInterrupted()) {
         return;

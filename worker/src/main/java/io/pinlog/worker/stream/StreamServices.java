@@ -4,6 +4,7 @@ import io.pinlog.client.StoreClient;
 import io.pinlog.worker.logic.HistoryReplayer;
 import io.pinlog.worker.logic.LogicWatchdog;
 import io.pinlog.worker.logic.ReleaseCache;
+import io.pinlog.worker.logic.ReplayThrottle;
 
 /** What the operations of all streams share. */
 record StreamServices(
@@ -11,5 +12,6 @@ record StreamServices(
     ReleaseCache releases,
     LogicWatchdog watchdog,
     HistoryReplayer replayer,
+    ReplayThrottle throttle,
     SnapshotWriter snapshots,
     StreamListener listener) {}

@@ -6,6 +6,7 @@ import com.google.protobuf.ByteString;
 import io.pinlog.api.Deployments;
 import io.pinlog.api.Failures;
 import io.pinlog.api.PinlogException;
+import io.pinlog.api.Tasks;
 import io.pinlog.api.v1.AppendRequest;
 import io.pinlog.api.v1.AppendResponse;
 import io.pinlog.api.v1.Deployment;
@@ -48,8 +49,14 @@ final class StreamSession {
   private static final int MAX_ATTEMPT_COUNT = 16;
   private static final int MAX_REASON_LENGTH = 1000;
 
+  /** Whatever reads the records is computed before the append, while they are in the CPU cache. */
   private record PendingAppend(
-      List<StreamRecord> records, CompletableFuture<AppendResponse> response) {}
+      List<StreamRecord> records,
+      StreamHead nextHead,
+      boolean migrates,
+      boolean unparks,
+      boolean createsTasks,
+      CompletableFuture<AppendResponse> response) {}
 
   final String streamId;
   final String streamType;
@@ -303,7 +310,12 @@ final class StreamSession {
             .build();
     pendingAppend =
         new PendingAppend(
-            records, startWrite(() -> services.store().appendRecords(stream.slot, request)));
+            records,
+            stream.computeNextHead(records),
+            records.getLast().getKind() == RecordKind.MIGRATED,
+            getHead().hasParking(),
+            Tasks.createsTasks(records),
+            startWrite(() -> services.store().appendRecords(stream.slot, request)));
   }
 
   @Nullable CompletableFuture<AppendResponse> findPendingAppend() {
@@ -324,8 +336,7 @@ final class StreamSession {
   boolean finishAppend(Supplier<List<HydratedState>> nextStates) {
     PendingAppend append = requireNonNull(pendingAppend);
     pendingAppend = null;
-    List<StreamRecord> records = append.records();
-    StreamHead previous = getHead();
+
     AppendResponse response;
     try {
       response = awaitWrite(append.response());
@@ -340,13 +351,15 @@ final class StreamSession {
     if (response.getDuplicate()) {
       return false;
     }
-    stream.advanceHead(records, nextStates);
-    if (records.getLast().getKind() == RecordKind.MIGRATED) {
+    stream.advanceHead(append.nextHead(), nextStates);
+    if (append.migrates()) {
       stream.minimumEpoch = response.getLogIndex();
     }
     markHeadConfirmed();
-    services.listener().onRecordsCommitted(partition.getGroupId(), streamId, records);
-    if (previous.hasParking()) {
+    if (append.createsTasks()) {
+      services.listener().onRecordsCommitted(partition.getGroupId(), streamId, append.records());
+    }
+    if (append.unparks()) {
       services.listener().onStreamResumed(partition.getGroupId());
     }
     return true;

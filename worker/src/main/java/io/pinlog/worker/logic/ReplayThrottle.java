@@ -1,0 +1,93 @@
+package io.pinlog.worker.logic;
+
+import io.pinlog.worker.environment.WorkerEnvironment;
+import java.time.Duration;
+
+/**
+ * Spaces out the pages of background replay while they slow down live steps. The latency of appends
+ * reflects the CPU and the disk of the whole replica group, which the worker cannot observe
+ * otherwise. Thread-safe.
+ *
+ * <p>The interval between pages doubles after each window whose mean latency is well above the
+ * baseline, and otherwise shrinks. The baseline follows the windows with next to no background
+ * work.
+ */
+public final class ReplayThrottle {
+  static final long WINDOW_NANOS = 50_000_000;
+
+  /** A page takes about 2 ms, so jobs advance on a saturated machine too. */
+  static final long MAX_INTERVAL_NANOS = 20_000_000;
+
+  private static final long MIN_CONGESTED_INTERVAL_NANOS = 500_000;
+  private static final long INITIAL_INTERVAL_NANOS = 4_000_000;
+  private static final double MIN_TOLERANCE_NANOS = 4e6;
+  private static final double INTERVAL_DECAY = 0.8;
+  private static final double BASELINE_WEIGHT = 0.05;
+
+  private final WorkerEnvironment environment;
+  private long windowStartNanos;
+  private long latencySumNanos;
+  private int appendCount;
+  private int pageCount;
+  private double baselineNanos;
+  private long intervalNanos;
+  private long nextPageNanos;
+
+  public ReplayThrottle(WorkerEnvironment environment) {
+    this.environment = environment;
+    windowStartNanos = environment.getNanoTime();
+    nextPageNanos = windowStartNanos;
+  }
+
+  public synchronized void recordAppend(long startNanos, long nowNanos) {
+    closeWindow(nowNanos);
+    latencySumNanos += nowNanos - startNanos;
+    appendCount++;
+  }
+
+  /** Blocks until the next page may be replayed. */
+  public void awaitTurn() {
+    long delayNanos = reservePage(environment.getNanoTime());
+    try {
+      if (delayNanos > 0) {
+        environment.sleepFor(Duration.ofNanos(delayNanos));
+      }
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    }
+  }
+
+  /** Returns how long the page must wait. */
+  synchronized long reservePage(long nowNanos) {
+    closeWindow(nowNanos);
+    pageCount++;
+    long delayNanos = Math.max(0, nextPageNanos - nowNanos);
+    nextPageNanos = nowNanos + delayNanos + intervalNanos;
+    return delayNanos;
+  }
+
+  private void closeWindow(long nowNanos) {
+    if (nowNanos - windowStartNanos < WINDOW_NANOS) {
+      return;
+    }
+    intervalNanos = appendCount == 0 ? 0 : computeInterval((double) latencySumNanos / appendCount);
+    windowStartNanos = nowNanos;
+    latencySumNanos = 0;
+    appendCount = 0;
+    pageCount = 0;
+  }
+
+  private long computeInterval(double meanNanos) {
+    if (baselineNanos == 0) {
+      baselineNanos = meanNanos;
+    } else if (pageCount == 0 || intervalNanos == MAX_INTERVAL_NANOS) {
+      baselineNanos += BASELINE_WEIGHT * (meanNanos - baselineNanos);
+    }
+    if (pageCount == 0) {
+      return INITIAL_INTERVAL_NANOS;
+    }
+    return meanNanos > baselineNanos + Math.max(MIN_TOLERANCE_NANOS, baselineNanos / 2)
+        ? Math.clamp(2 * intervalNanos, MIN_CONGESTED_INTERVAL_NANOS, MAX_INTERVAL_NANOS)
+        : (long) (INTERVAL_DECAY * intervalNanos);
+  }
+}

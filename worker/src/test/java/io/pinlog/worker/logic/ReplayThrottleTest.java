@@ -1,0 +1,37 @@
+package io.pinlog.worker.logic;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.pinlog.worker.environment.SystemEnvironment;
+import org.junit.jupiter.api.Test;
+
+class ReplayThrottleTest {
+  private final ReplayThrottle throttle = new ReplayThrottle(new SystemEnvironment());
+  private long nowNanos = System.nanoTime();
+
+  @Test
+  void slowsDownWhileAppendsAreSlowerThanBeforeAndThenRecovers() {
+    runWindows(10, 40);
+    assertThat(runWindows(30, 45)).isLessThan(100_000);
+    assertThat(runWindows(10, 200)).isEqualTo(ReplayThrottle.MAX_INTERVAL_NANOS);
+    assertThat(runWindows(30, 40)).isLessThan(100_000);
+  }
+
+  @Test
+  void latencyThatThrottlingDoesNotReduceBecomesTheBaseline() {
+    runWindows(10, 5);
+    assertThat(runWindows(100, 50)).isLessThan(100_000);
+  }
+
+  /** Returns the last interval between two pages. */
+  private long runWindows(int windowCount, long appendLatencyMs) {
+    long intervalNanos = 0;
+    for (int window = 0; window < windowCount; window++) {
+      nowNanos += ReplayThrottle.WINDOW_NANOS;
+      throttle.recordAppend(nowNanos - appendLatencyMs * 1_000_000, nowNanos);
+      throttle.reservePage(nowNanos);
+      intervalNanos = throttle.reservePage(nowNanos);
+    }
+    return intervalNanos;
+  }
+}
