@@ -29,11 +29,13 @@ import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.concurrent.Callable;
 import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.HdrHistogram.Histogram;
 import org.slf4j.LoggerFactory;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -140,10 +142,12 @@ public final class StoreComparison implements Callable<Integer> {
     workload.applyCpuNanos = 0;
     long startCpuNanos = getOtherThreadsCpuNanos();
     long startNanos = System.nanoTime();
-    try (ScheduledExecutorService evictor = Executors.newSingleThreadScheduledExecutor()) {
+    Future<Histogram> syncMicros;
+    try (ScheduledExecutorService executor = Executors.newScheduledThreadPool(2)) {
+      syncMicros = executor.submit(() -> SyncProbe.measureSyncs(directory, executor::isShutdown));
       if (cold) {
         var _ =
-            evictor.scheduleAtFixedRate(
+            executor.scheduleAtFixedRate(
                 () -> listFiles(directory).forEach(PageCache::evictFile), 0, 1, TimeUnit.SECONDS);
       }
       workload.appendRecords(stores, appendCount);
@@ -158,6 +162,7 @@ public final class StoreComparison implements Callable<Integer> {
     results.put("otherCpuUs", (getOtherThreadsCpuNanos() - startCpuNanos) / 1e3 / appendCount);
     results.put("batchP99Ms", workload.batchMicros.getValueAtPercentile(99) / 1e3);
     results.put("batchMaxMs", workload.batchMicros.getMaxValue() / 1e3);
+    results.put("syncP99Ms", syncMicros.resultNow().getValueAtPercentile(99) / 1e3);
     results.put("writtenBytes", (double) readWrittenBytes() / totalCount);
     results.put(
         "storedBytes",
