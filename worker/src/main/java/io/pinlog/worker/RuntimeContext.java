@@ -143,7 +143,7 @@ final class RuntimeContext implements WorkerContext {
                 preparations,
                 stream -> HistoryReplayer.createStart(stream.streamId(), stream.release())),
             (index, page, runner) -> startPreparation(preparations.get(index), page, runner));
-    return replayer.runCalls(
+    return watchdog.runCalls(
         runner -> replays.stream().map(replay -> createSummary(replay, runner)).toList());
   }
 

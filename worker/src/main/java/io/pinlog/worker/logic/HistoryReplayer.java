@@ -131,7 +131,7 @@ public final class HistoryReplayer {
   }
 
   /** Runs {@link LogicWatchdog#runCalls} on one of this replayer's cores. */
-  public <T> T runCalls(Function<LogicRunner, T> caller) {
+  private <T> T runCalls(Function<LogicRunner, T> caller) {
     corePermits.acquireUninterruptibly();
     try {
       throttle.run();

@@ -1,6 +1,7 @@
 package io.pinlog.worker.stream;
 
 import com.google.protobuf.ByteString;
+import io.pinlog.api.v1.StreamHead;
 import io.pinlog.worker.logic.ReleaseCache;
 import java.time.Duration;
 import java.util.Collections;
@@ -9,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The streams that are kept in memory between operations, bounded by estimated heap use.
@@ -36,6 +38,11 @@ final class StreamCache {
     // Resizing a large table would stall the steps for tens of milliseconds.
     streams =
         new ConcurrentHashMap<>(Math.clamp(maxBytes / CachedStream.TYPICAL_WEIGHT, 16, 1 << 24));
+  }
+
+  @Nullable StreamHead findHead(String streamId) {
+    CachedStream stream = streams.get(streamId);
+    return stream == null ? null : stream.getHead();
   }
 
   CachedStream getOrCreateStream(String streamId) {

@@ -23,6 +23,7 @@ import io.pinlog.api.v1.VersionAssignment;
 import io.pinlog.client.Futures;
 import io.pinlog.client.StoreClient;
 import io.pinlog.engine.Inputs;
+import io.pinlog.engine.WorkflowInstance;
 import io.pinlog.worker.extension.ShadowMismatch;
 import io.pinlog.worker.logic.HistoryReplayer;
 import io.pinlog.worker.logic.HydratedState;
@@ -46,9 +47,12 @@ import org.slf4j.LoggerFactory;
 public final class StreamService {
   private static final Logger LOG = LoggerFactory.getLogger(StreamService.class);
   private static final int WARMING_BATCH_SIZE = 64;
+  private static final int MAX_QUEUED_REPLAY_COUNT = 256;
+  private static final int MAX_CATCH_UP_ROUND_COUNT = 8;
   private static final int MAX_UNSELECTIVE_WARMING_COUNT = 1024;
 
   private final StreamListener listener;
+  private final HistoryReplayer foregroundReplayer;
   private final StreamCache cache;
   private final StreamScheduler scheduler;
 
@@ -65,6 +69,7 @@ public final class StreamService {
         new StreamServices(
             store, releases, watchdog, replayer, throttle, new SnapshotWriter(store), listener);
     this.listener = listener;
+    foregroundReplayer = replayer;
     cache = new StreamCache(memoryBytes / 3);
     releases.setEvictionListener(cache::removeStreamsOfRelease);
     scheduler = new StreamScheduler(services, cache, memoryBytes / 8);
@@ -213,6 +218,7 @@ public final class StreamService {
                 Lists.transform(batch, streamId -> HistoryReplayer.createStart(streamId, release)),
                 (_, page, runner) -> replayer.startRehydration(page, release, runner))) {
           HydratedState state = replay.replayToHead();
+          approachHead(state);
           additions.add(
               submitAction(
                   partition,
@@ -246,6 +252,23 @@ public final class StreamService {
                 .join();
           }
         });
+  }
+
+  /**
+   * Replays what a hot stream has appended during its warming. A throttled replay might never catch
+   * up.
+   */
+  private void approachHead(HydratedState state) {
+    for (int round = 0; round < MAX_CATCH_UP_ROUND_COUNT; round++) {
+      WorkflowInstance instance = state.getInstance();
+      StreamHead head = cache.findHead(instance.getStreamId());
+      if (head == null
+          || !head.getPin().equals(instance.getPin())
+          || head.getNextPosition() - instance.getNextPosition() <= MAX_QUEUED_REPLAY_COUNT) {
+        return;
+      }
+      foregroundReplayer.resumeRehydration(state, head).replayToHead();
+    }
   }
 
   private static @Nullable VersionAssignment findAssignment(

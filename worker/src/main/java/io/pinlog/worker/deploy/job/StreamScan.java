@@ -30,7 +30,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class StreamScan {
   private static final int PAGE_STREAM_COUNT = 256;
-  private static final int MAX_BATCH_STREAM_COUNT = 64;
+  private static final int MAX_BATCH_STREAM_COUNT = 128;
   private static final int MAX_PENDING_PAGE_COUNT = 16;
   private static final int MAX_MESSAGE_LENGTH = 16_000;
 
