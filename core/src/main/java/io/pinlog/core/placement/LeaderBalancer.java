@@ -22,6 +22,9 @@ public final class LeaderBalancer {
   /** A backlog that lasts longer may be caused by the imbalance itself. */
   private static final long MAX_BACKLOG_DELAY_MILLIS = 10_000;
 
+  private static final long MIN_PACING_INTERVAL_MILLIS = 1_500;
+  private static final long MIN_BUSY_COMMANDS_PER_SECOND = 30;
+
   private record Backoff(long transferMillis, long delayMillis) {}
 
   private final Map<Integer, Long> eligibleSinceMillis = new HashMap<>();
@@ -31,12 +34,17 @@ public final class LeaderBalancer {
   /**
    * Returns an additional delay that makes busy groups return one at a time, because a node with
    * cold code and caches cannot absorb its whole load at once. Each group adds one millisecond for
-   * each of its commands per second.
+   * each of its commands per second, and at least the time in which one core compiles the code of a
+   * leader.
    *
    * @param groupRank the group's position, from 1, among those with the same preferred leader
    */
   public static long computePacingMillis(long groupRank, long groupCommandsPerSecond) {
-    return groupRank * Math.min(groupCommandsPerSecond, MAX_PACING_INTERVAL_MILLIS);
+    return groupCommandsPerSecond < MIN_BUSY_COMMANDS_PER_SECOND
+        ? 0
+        : groupRank
+            * Math.clamp(
+                groupCommandsPerSecond, MIN_PACING_INTERVAL_MILLIS, MAX_PACING_INTERVAL_MILLIS);
   }
 
   /**

@@ -28,6 +28,7 @@ final class LeaderBalancerTest {
   @Test
   void busyGroupsReturnInOrderOfRank() {
     assertThat(getPacedTransferTime(3, 0)).isEqualTo(500);
+    assertThat(getPacedTransferTime(2, 100)).isEqualTo(3_000);
     assertThat(getPacedTransferTime(1, 2_000)).isEqualTo(2_000);
     assertThat(getPacedTransferTime(2, 2_000)).isEqualTo(4_000);
     assertThat(getPacedTransferTime(2, 1_000_000)).isEqualTo(10_000);

@@ -156,7 +156,7 @@ public final class NodeServer implements AutoCloseable {
                     security,
                     config.dataDirectory(),
                     client,
-                    () -> node.getClusterMap().getVersion() > 0,
+                    () -> node.getClusterMap().getNodesCount(),
                     metrics.createBudget("authorization")));
     Dispatcher dispatcher =
         new Dispatcher(

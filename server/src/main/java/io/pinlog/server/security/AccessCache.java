@@ -12,13 +12,13 @@ import io.pinlog.storage.wal.ChecksummedFile;
 import io.pinlog.storage.wal.DiskDirectory;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -31,13 +31,17 @@ import org.slf4j.LoggerFactory;
 final class AccessCache implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(AccessCache.class);
   private static final int FORMAT_VERSION = 1;
-  private static final Duration POLL_INTERVAL = Duration.ofSeconds(1);
+  private static final long MIN_POLL_INTERVAL_MS = 1_000;
+
+  /** Limits the metadata group's load to 100 polls a second, at any cluster size. */
+  private static final long POLL_INTERVAL_MS_PER_NODE = 10;
 
   private final Map<String, String> values = new ConcurrentHashMap<>();
   private final Set<String> revokedNames = ConcurrentHashMap.newKeySet();
   private final String revocationPrefix;
   private final ChecksummedFile file;
   private final MetadataClient metadata;
+  private final IntSupplier nodeCount;
   private final List<String> keyPrefixes;
   private final Thread poller =
       Thread.ofVirtual().name("access-cache").unstarted(this::pollEntries);
@@ -45,8 +49,10 @@ final class AccessCache implements AutoCloseable {
   private long polledRevision = -1;
   private int savedCount = -1;
 
-  AccessCache(Path dataDirectory, MetadataClient metadata, String revocationPrefix)
+  AccessCache(
+      Path dataDirectory, MetadataClient metadata, String revocationPrefix, IntSupplier nodeCount)
       throws IOException {
+    this.nodeCount = nodeCount;
     this.metadata = metadata;
     this.revocationPrefix = revocationPrefix;
     keyPrefixes =
@@ -106,7 +112,8 @@ final class AccessCache implements AutoCloseable {
         } catch (RuntimeException e) {
           LOG.warn("Cannot save the token revocations: {}", e.toString());
         }
-        Thread.sleep(POLL_INTERVAL);
+        Thread.sleep(
+            Math.max(MIN_POLL_INTERVAL_MS, POLL_INTERVAL_MS_PER_NODE * nodeCount.getAsInt()));
       }
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();

@@ -21,7 +21,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.BooleanSupplier;
+import java.util.function.IntSupplier;
 import javax.net.ssl.SSLSession;
 import org.jspecify.annotations.Nullable;
 
@@ -34,29 +34,29 @@ public final class TokenAccessControl implements AccessControl, AutoCloseable {
   private final String revocationPrefix;
   private final AccessCache cache;
   private final TokenService tokens;
-  private final BooleanSupplier initialized;
+  private final IntSupplier nodeCount;
   private final MemoryBudget lookupBudget;
 
   /**
    * Starts polling the metadata group.
    *
-   * @param initialized returns whether the node is in a cluster
+   * @param nodeCount returns the size of the node's cluster, or 0 if it is in none
    * @param lookupBudget bounds the requests that wait for a metadata entry
    */
   public TokenAccessControl(
       NodeSecurity security,
       Path dataDirectory,
       PinlogClient client,
-      BooleanSupplier initialized,
+      IntSupplier nodeCount,
       MemoryBudget lookupBudget)
       throws IOException {
-    this.initialized = initialized;
+    this.nodeCount = nodeCount;
     this.lookupBudget = lookupBudget;
     key = security.getTokenKey();
     revocationPrefix = key.getRevocationPrefix();
     MetadataClient metadata = new MetadataClient(client.withTimeout(METADATA_TIMEOUT));
     tokens = new TokenService(key, metadata);
-    cache = new AccessCache(dataDirectory, metadata, revocationPrefix);
+    cache = new AccessCache(dataDirectory, metadata, revocationPrefix, nodeCount);
   }
 
   @Override
@@ -112,7 +112,7 @@ public final class TokenAccessControl implements AccessControl, AutoCloseable {
   private List<String> listMissingKeys(Identity caller, Permission permission) {
     List<String> keys = new ArrayList<>(0);
     // Before initialization there is no metadata group, and so no revocation.
-    if (!cache.isLoaded() && initialized.getAsBoolean()) {
+    if (!cache.isLoaded() && nodeCount.getAsInt() > 0) {
       keys.add(revocationPrefix + caller.getName());
     }
     if (caller.getApplicationsCount() > 0) {

@@ -201,14 +201,24 @@ final class RowProjectionRunner extends ProjectionRunner {
     return Optional.empty();
   }
 
-  /** Rows of two versions cannot be merged, so every partition must first have the new version. */
+  /**
+   * Rows of two versions cannot be merged, so every partition must first have the new version. Only
+   * the first partition polls them all. Each other one follows its parent in a binomial tree of the
+   * slots: once any partition has switched, reads need the new version anyway.
+   */
   private boolean canSwitchBuilds() {
     int version = checkpoint.getPending().getVersion();
-    return version == checkpoint.getLive().getVersion()
-        || pollPartitions(
-            Slots.ALL,
-            partition ->
-                partition.getVersion() == version || partition.getReadyVersion() == version);
+    int firstSlot = ownership.slots().getStart();
+    if (version == checkpoint.getLive().getVersion()) {
+      return true;
+    } else if (firstSlot == 0) {
+      return pollPartitions(
+          Slots.ALL,
+          partition -> partition.getVersion() == version || partition.getReadyVersion() == version);
+    }
+    int parentSlot = firstSlot - Integer.lowestOneBit(firstSlot);
+    return pollPartitions(
+        Slots.createRange(parentSlot, parentSlot + 1), parent -> parent.getVersion() == version);
   }
 
   /** Waits for a second poll, so that a read that saw a half still behind gets the old rows. */
