@@ -40,6 +40,10 @@ node has run only a follower's code. In a profile of that second, the compiler t
 samples of both processes, against 2% five seconds later, and class loading had 5%. All of a node's groups
 returned in the same 10 ms, because the pacing of 1 ms per command per second was below the fixed 500 ms delay.
 
+Those runs left 9 s between zones. The audit's rolling upgrade stops the next node as soon as the last one is
+ready, and on overloaded cores a write waited 4.7 s: the stopping node gave its groups to the cold one at once,
+around the pacing. A stopping node now first waits until the paced returns in its groups have ended.
+
 Not tried: running synthetic steps through both processes before the node becomes eligible.
 
 ## Load from several machines

@@ -80,8 +80,8 @@ public interface ClusterNode extends AutoCloseable {
   Set<ByteString> getReferencedReleases();
 
   /**
-   * Starts a graceful shutdown: reports the node as not ready, and waits a few seconds at most for
-   * peers to take over its leaderships. Call it while the port is still open.
+   * Starts a graceful shutdown: reports the node as not ready, and waits 13 s at most for peers to
+   * take over its leaderships. Call it while the port is still open.
    */
   void handOffLeadership();
 

@@ -11,6 +11,7 @@ import io.pinlog.server.transport.PeerTransport;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 
 /** Moves each group's leadership to its preferred leader, and away from a node that stops. */
@@ -25,6 +26,7 @@ final class LeadershipManager {
   /** A worker notices a first partition within 2 s, and then loads and exercises its releases. */
   private static final long WARM_UP_MILLIS = 5_000;
 
+  private static final Duration RETURN_TIMEOUT = Duration.ofSeconds(10);
   private static final Duration HANDOFF_TIMEOUT = Duration.ofSeconds(3);
   private static final Duration HANDOFF_POLL_INTERVAL = Duration.ofMillis(5);
 
@@ -112,12 +114,35 @@ final class LeadershipManager {
 
   /** Blocks until every led group that has a possible successor has another leader. */
   void handOffLeadership() {
+    // In a rolling restart, a peer that has only just become ready would get all these groups at
+    // once.
+    waitWhile(
+        () -> membership.getHostedGroups().stream().anyMatch(this::isReturningToPeer),
+        RETURN_TIMEOUT);
     List<GroupRuntime> ledGroups =
         groups.getGroups().stream().filter(GroupRuntime::isLeader).toList();
     membership.markStopping();
-    long deadlineNanos = System.nanoTime() + HANDOFF_TIMEOUT.toNanos();
-    while (ledGroups.stream().anyMatch(group -> isHandoffPending(group.getStatus()))
-        && System.nanoTime() - deadlineNanos < 0) {
+    waitWhile(
+        () -> ledGroups.stream().anyMatch(group -> isHandoffPending(group.getStatus())),
+        HANDOFF_TIMEOUT);
+  }
+
+  private boolean isReturningToPeer(GroupInfo group) {
+    GroupRuntime runtime = groups.findGroup(group.getGroupId());
+    if (runtime == null) {
+      return false;
+    }
+    ReplicaStatus status = runtime.getStatus();
+    long preferredId = group.getReplicaNodeIds(0);
+    return status.leaderId() != 0
+        && status.leaderId() != preferredId
+        && status.configuration().isVoter(preferredId)
+        && isEligible(transport.getHeartbeats(), preferredId);
+  }
+
+  private static void waitWhile(BooleanSupplier condition, Duration timeout) {
+    long deadlineNanos = System.nanoTime() + timeout.toNanos();
+    while (condition.getAsBoolean() && System.nanoTime() - deadlineNanos < 0) {
       Uninterruptibles.sleepUninterruptibly(HANDOFF_POLL_INTERVAL);
     }
   }
