@@ -241,6 +241,29 @@ class ReplicationTest {
     assertThat(scenario.cluster.coverage.getCounts()).containsEntry("Kind.IMPORT_COMPLETED", 1L);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void moveRateLimitsATransferUnlessAVoterIsMissing(boolean voterMissing) {
+    for (int i = 0; i < 400; i++) {
+      scenario.commitWrite(A);
+    }
+    if (voterMissing) {
+      scenario.crashNode(C);
+    }
+    scenario.runFor(1_000);
+    scenario.getProcess(A).host.setMoveRate(2_000);
+
+    scenario.getProcess(Scenario.D).openReplica(0, Checkpoint.EMPTY);
+    scenario.getReplica(A).addLearner(Scenario.D);
+    scenario.runFor(3_000);
+
+    assertThat(scenario.getStatus(A).caughtUpMembers().contains(Scenario.D))
+        .isEqualTo(voterMissing);
+    scenario.getProcess(A).host.setMoveRate(1 << 20);
+    scenario.waitUntil(() -> scenario.getStatus(A).caughtUpMembers().contains(Scenario.D));
+    assertThat(scenario.cluster.coverage.getCounts()).containsEntry("Kind.EXPORT_STARTED", 1L);
+  }
+
   @Test
   void onlyVoterRefusesToOpenWithoutItsState() {
     Scenario single = new Scenario(1);

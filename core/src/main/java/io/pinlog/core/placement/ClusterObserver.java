@@ -12,7 +12,9 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.stream.Collectors;
 
 /**
@@ -29,7 +31,15 @@ public final class ClusterObserver {
   /** A partition refuses to split during some imports. */
   private static final long SPLIT_RETRY_MILLIS = 30_000;
 
+  /** Separates the operations on one group, so that their delays do not add up for a request. */
+  private static final long GROUP_COOLDOWN_MILLIS = 3_000;
+
   private final LoadTracker load;
+
+  /** By time of observation, the map versions of the last cooldown period. */
+  private final NavigableMap<Long, Long> mapVersions = new TreeMap<>();
+
+  private long settledVersion;
   private final Map<SplitTarget, Long> splitRequestMillis = new HashMap<>();
   private Map<Long, Long> unreachableSinceMillis = Map.of();
   private Map<Long, Long> acceptingSinceMillis = Map.of();
@@ -80,10 +90,7 @@ public final class ClusterObserver {
         reachableIds,
         selectNodes(accepting, nowMillis - AVAILABLE_DELAY_MILLIS),
         repairDelayMillis == 0 ? Set.of() : selectNodes(unreachable, nowMillis - repairDelayMillis),
-        groups.stream()
-            .filter(GroupReport::getHealthy)
-            .map(GroupReport::getGroupId)
-            .collect(Collectors.toSet()),
+        selectHealthyGroups(map, groups, nowMillis),
         load.addSample(map, groups, nowMillis),
         Set.copyOf(splitRequestMillis.keySet()),
         nowMillis - membershipChangeMillis >= STABLE_DELAY_MILLIS);
@@ -99,6 +106,22 @@ public final class ClusterObserver {
       }
     }
     return updated;
+  }
+
+  private Set<Integer> selectHealthyGroups(
+      ClusterMap map, List<GroupReport> reports, long nowMillis) {
+    mapVersions.put(nowMillis, map.getVersion());
+    while (mapVersions.firstKey() <= nowMillis - GROUP_COOLDOWN_MILLIS) {
+      settledVersion = mapVersions.pollFirstEntry().getValue();
+    }
+    Set<Integer> groupIds = new HashSet<>();
+    reports.stream()
+        .filter(GroupReport::getHealthy)
+        .forEach(report -> groupIds.add(report.getGroupId()));
+    map.getGroupsList().stream()
+        .filter(group -> group.getChangedVersion() > settledVersion)
+        .forEach(group -> groupIds.remove(group.getGroupId()));
+    return groupIds;
   }
 
   private static Set<Long> selectNodes(Map<Long, Long> sinceMillis, long latestMillis) {

@@ -47,7 +47,9 @@ final class LeaderAssignment {
     while (!queue.isEmpty() && incomingGroups.size() < MAX_SEARCHED_NODES) {
       Group group = queue.remove();
       for (Node node : group.replicas) {
-        if (!node.target || incomingGroups.putIfAbsent(node, group) != null) {
+        if (!node.target
+            || node.operationCount > 0
+            || incomingGroups.putIfAbsent(node, group) != null) {
           continue;
         }
         if (source.leaderWeight - node.leaderWeight > first.weight) {

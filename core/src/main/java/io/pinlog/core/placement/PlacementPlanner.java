@@ -196,6 +196,7 @@ public final class PlacementPlanner {
       if (Slots.countSlots(group.info.getSlots()) > Slots.COUNT / partitionCount
           && isSettled(group)
           && hasCapacity(group)
+          && group.replicas.stream().allMatch(node -> node.operationCount == 0)
           && PartitionSplits.canSplit(map, group.info)
           && !observation.deferredSplits().contains(Splits.createTarget(group.info))) {
         addOperation(group);

@@ -49,6 +49,10 @@ final class StateSender {
     group.runOnExecutor(() -> export = group.stateMachine.exportState());
   }
 
+  long getPeerId() {
+    return peerId;
+  }
+
   long getIndex() {
     return offer.checkpoint().index();
   }

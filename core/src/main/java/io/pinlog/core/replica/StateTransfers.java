@@ -127,6 +127,8 @@ final class StateTransfers {
       if (condition.test(sender)) {
         iterator.remove();
         sender.closeExport();
+        // The peer sent this request before it finished the import.
+        group.stateRequests.remove(sender.getPeerId());
         host.exportCount--;
         retainedIndex = sender.getIndex();
         retainUntilMillis =
