@@ -171,7 +171,7 @@ final class ModelCluster {
     }
   }
 
-  private void completeOperation(GroupInfo group) {
+  void completeOperation(GroupInfo group) {
     moveCount += group.getRetiringNodeIdsCount();
     movedSlotCount += (long) group.getRetiringNodeIdsCount() * Slots.countSlots(group.getSlots());
     listCompletions(group).forEach(update -> applyUpdate(update.toBuilder()));

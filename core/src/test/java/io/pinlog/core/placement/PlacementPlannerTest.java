@@ -8,9 +8,12 @@ import io.pinlog.api.Slots;
 import io.pinlog.api.v1.ClusterMapUpdate;
 import io.pinlog.api.v1.DrainNode;
 import io.pinlog.api.v1.GroupAssignment;
+import io.pinlog.api.v1.NodeInfo;
 import io.pinlog.api.v1.PlacementSettings;
+import io.pinlog.api.v1.RemoveNode;
 import java.util.IntSummaryStatistics;
 import java.util.List;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -59,6 +62,35 @@ final class PlacementPlannerTest {
       cluster.growTo(zoneSize * zoneCount);
       cluster.shrinkTo(zoneSize * zoneCount);
       assertBalanced(cluster);
+    }
+  }
+
+  @Test
+  void plannerConvergesAfterRandomChangesDuringMovesAndSplits() {
+    for (long seed = 1; seed <= 200; seed++) {
+      SplittableRandom random = new SplittableRandom(seed);
+      int zoneCount = random.nextInt(1, 5);
+      ModelCluster cluster = new ModelCluster(random.nextInt(3, 9), zoneCount, 3, seed);
+      for (int step = 0; step < 100; step++) {
+        applyRandomChange(cluster, ModelCluster.createNode(100L + step, zoneCount), random);
+        PlacementPlanner.planUpdates(cluster.map, cluster.createObservation())
+            .forEach(update -> cluster.applyUpdate(update.toBuilder()));
+        cluster.map.getGroupsList().stream()
+            .filter(_ -> random.nextInt(3) == 0)
+            .forEach(cluster::completeOperation);
+      }
+      DrainNode.Builder cancellation = DrainNode.newBuilder().setCancel(true);
+      cluster.map.getNodesList().forEach(node -> cancellation.addNodeIds(node.getNodeId()));
+      cluster.applyUpdate(ClusterMapUpdate.newBuilder().setDrainNode(cancellation));
+      cluster.map.getGroupsList().forEach(cluster::completeOperation);
+      cluster.unreachableIds.clear();
+      cluster.failedIds.clear();
+
+      cluster.runUntilSettled();
+
+      assertThat(cluster.map.getGroupsList())
+          .as("seed %d", seed)
+          .allMatch(group -> Set.copyOf(group.getReplicaNodeIdsList()).size() == 3);
     }
   }
 
@@ -182,6 +214,28 @@ final class PlacementPlannerTest {
                 new ModelCluster(3, 1, 3, 1)
                     .applyUpdate(ClusterMapUpdate.newBuilder().setChangeSettings(settings)))
         .hasMessageContaining(expectedMessage);
+  }
+
+  private static void applyRandomChange(
+      ModelCluster cluster, NodeInfo newNode, SplittableRandom random) {
+    NodeInfo node = cluster.map.getNodes(random.nextInt(cluster.map.getNodesCount()));
+    ClusterMapUpdate.Builder update = ClusterMapUpdate.newBuilder();
+    switch (random.nextInt(cluster.map.getNodesCount() > 3 ? 7 : 6)) {
+      case 0 -> update.setJoinNode(newNode);
+      case 1 -> update.setJoinNode(newNode.toBuilder().setAddress(node.getAddress()));
+      case 2 ->
+          update.setDrainNode(
+              DrainNode.newBuilder().addNodeIds(node.getNodeId()).setCancel(node.getDraining()));
+      case 3 -> cluster.unreachableIds.add(node.getNodeId());
+      case 4 -> cluster.failedIds.addAll(cluster.unreachableIds);
+      case 5 -> {
+        cluster.unreachableIds.clear();
+        cluster.failedIds.clear();
+      }
+      default ->
+          update.setRemoveNode(RemoveNode.newBuilder().setNodeId(node.getNodeId()).setLost(true));
+    }
+    cluster.applyUpdate(update);
   }
 
   private static void assertBalanced(ModelCluster cluster) {

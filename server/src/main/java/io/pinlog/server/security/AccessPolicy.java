@@ -199,7 +199,7 @@ final class AccessPolicy {
       case INITIALIZE_CLUSTER, FINALIZE_UPGRADE, DECLARE_LOST, SCRUB -> forCluster(ROLE_ADMIN);
       case UPDATE_MAP ->
           switch (request.getUpdateMap().getChangeCase()) {
-            case DRAIN_NODE, REMOVE_NODE -> forCluster(ROLE_ADMIN);
+            case DRAIN_NODE, REMOVE_NODE, CHANGE_SETTINGS -> forCluster(ROLE_ADMIN);
             default -> NODE_ONLY;
           };
       default -> NODE_ONLY;
