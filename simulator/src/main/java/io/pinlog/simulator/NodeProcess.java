@@ -4,6 +4,7 @@ import io.pinlog.api.ClusterMaps;
 import io.pinlog.api.v1.Response;
 import io.pinlog.core.history.HistoryStore;
 import io.pinlog.core.placement.PartitionSplits;
+import io.pinlog.core.replica.FrameCodec;
 import io.pinlog.core.replica.HostEnvironment;
 import io.pinlog.core.replica.Replica;
 import io.pinlog.core.replica.ReplicaHost;
@@ -206,8 +207,9 @@ final class NodeProcess implements Transport, SplitHandler {
   }
 
   @Override
-  public boolean sendFrame(long peerId, byte[] frame) {
-    cluster.network.sendFrame(new Network.Link(node.nodeId, peerId), frame);
+  public boolean sendFrame(long peerId, List<FrameCodec.GroupMessage> messages) {
+    cluster.network.sendFrame(
+        new Network.Link(node.nodeId, peerId), FrameCodec.encodeFrame(messages));
     return true;
   }
 

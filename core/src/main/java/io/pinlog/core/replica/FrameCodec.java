@@ -46,18 +46,27 @@ public final class FrameCodec {
   private FrameCodec() {}
 
   public static byte[] encodeFrame(List<GroupMessage> messages) {
+    ByteBuffer output = ByteBuffer.allocate(computeFrameSize(messages));
+    writeFrame(messages, output);
+    return output.array();
+  }
+
+  public static int computeFrameSize(List<GroupMessage> messages) {
     int sizeBytes = 1;
     for (GroupMessage message : messages) {
       sizeBytes += computeSize(message.message());
     }
-    ByteBuffer output = ByteBuffer.allocate(sizeBytes).put(FORMAT_VERSION);
+    return sizeBytes;
+  }
+
+  public static void writeFrame(List<GroupMessage> messages, ByteBuffer output) {
+    output.put(FORMAT_VERSION);
     for (GroupMessage groupMessage : messages) {
       Message message = groupMessage.message();
       output.putInt(groupMessage.groupId()).putLong(message.term()).putLong(message.nonce());
       output.put((byte) HEALTH_CODES.indexOf(message.health())).putLong(message.round());
       writeBody(message.body(), output);
     }
-    return output.array();
   }
 
   /** Copies all data out of {@code frame}. Throws {@link IllegalArgumentException} if malformed. */

@@ -40,6 +40,6 @@ final class Outbox {
 
   /** A dropped frame needs no handling: the next heartbeat detects the gap. */
   private void sendFrame(long peerId, PendingFrame frame) {
-    transport.sendFrame(peerId, FrameCodec.encodeFrame(frame.messages));
+    transport.sendFrame(peerId, frame.messages);
   }
 }

@@ -286,9 +286,8 @@ final class NodeRuntime implements ClusterNode, PeerListener {
   }
 
   @Override
-  public CompletableFuture<?> onReplicationFrame(long peerId, byte[] frame) {
-    return CompletableFuture.runAsync(
-        () -> host.receiveFrame(peerId, ByteBuffer.wrap(frame)), threads::runOnLoop);
+  public void onReplicationFrame(long peerId, ByteBuffer frame) {
+    host.receiveFrame(peerId, frame);
   }
 
   @Override

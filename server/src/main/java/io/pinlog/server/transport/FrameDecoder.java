@@ -5,6 +5,7 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.handler.codec.ByteToMessageDecoder;
 import io.netty.handler.codec.CorruptedFrameException;
 import io.pinlog.core.replica.Transport;
+import java.nio.ByteBuffer;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -12,6 +13,9 @@ import org.jspecify.annotations.Nullable;
 final class FrameDecoder extends ByteToMessageDecoder {
   private static final int MAX_HANDSHAKE_BYTES = 4096;
 
+  private static final int MAX_REUSED_BYTES = 2 << 20;
+
+  private @Nullable ByteBuffer reusedBuffer;
   private boolean prefaceExpected;
   private int maxPayloadBytes = MAX_HANDSHAKE_BYTES;
   private boolean failed;
@@ -21,6 +25,11 @@ final class FrameDecoder extends ByteToMessageDecoder {
 
   FrameDecoder(boolean prefaceExpected) {
     this.prefaceExpected = prefaceExpected;
+  }
+
+  /** From now on, a payload is valid only until the next handler returns. */
+  void enableBufferReuse() {
+    reusedBuffer = ByteBuffer.allocate(0);
   }
 
   @Override
@@ -42,15 +51,25 @@ final class FrameDecoder extends ByteToMessageDecoder {
       }
       expectedChecksum = input.readInt();
       receivedBytes = 0;
-      readPayload(new Frame(input.readByte(), new byte[length]), input, output);
+      readPayload(new Frame(input.readByte(), allocatePayload(length)), input, output);
     }
   }
 
+  private ByteBuffer allocatePayload(int length) {
+    if (reusedBuffer == null || length > MAX_REUSED_BYTES) {
+      return ByteBuffer.allocate(length);
+    }
+    if (reusedBuffer.capacity() < length) {
+      reusedBuffer = ByteBuffer.allocate(length);
+    }
+    return reusedBuffer.slice(0, length);
+  }
+
   private void readPayload(Frame frame, ByteBuf input, List<Object> output) {
-    int count = Math.min(input.readableBytes(), frame.payload().length - receivedBytes);
-    input.readBytes(frame.payload(), receivedBytes, count);
+    int count = Math.min(input.readableBytes(), frame.payload().limit() - receivedBytes);
+    input.readBytes(frame.payload().array(), receivedBytes, count);
     receivedBytes += count;
-    partialFrame = receivedBytes < frame.payload().length ? frame : null;
+    partialFrame = receivedBytes < frame.payload().limit() ? frame : null;
     if (partialFrame == null) {
       if (frame.computeChecksum() != expectedChecksum) {
         throw recordFailure("Checksum mismatch in a frame of " + receivedBytes + " bytes");

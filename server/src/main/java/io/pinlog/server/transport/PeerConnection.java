@@ -2,8 +2,10 @@ package io.pinlog.server.transport;
 
 import static java.util.Objects.requireNonNull;
 
+import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.RecvByteBufAllocator;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.handler.codec.CorruptedFrameException;
 import io.netty.handler.timeout.IdleStateEvent;
@@ -13,10 +15,12 @@ import io.pinlog.api.v1.Gossip;
 import io.pinlog.api.v1.PeerHandshake;
 import io.pinlog.api.v1.PeerHeartbeat;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -34,7 +38,8 @@ final class PeerConnection extends SimpleChannelInboundHandler<Frame> {
 
   private static final int WRITABLE_BYTES = 4 << 20;
   private static final int MAX_UNSENT_BYTES = 64 << 20;
-  private static final int MAX_UNCONSUMED_BYTES = 8 << 20;
+  private static final RecvByteBufAllocator READ_SIZES =
+      new AdaptiveRecvByteBufAllocator(2 << 10, 16 << 10, 256 << 10).maxMessagesPerRead(8);
 
   /** Counted for each queued frame, so that empty frames are bounded too. */
   private static final int FRAME_OVERHEAD_BYTES = 128;
@@ -44,7 +49,7 @@ final class PeerConnection extends SimpleChannelInboundHandler<Frame> {
   private final PeerHandshake remote;
   private final long dialerId;
   private final AtomicLong unsentBytes = new AtomicLong();
-  private final AtomicLong unconsumedBytes = new AtomicLong();
+
   private volatile @Nullable Channel channel;
   private volatile PeerHeartbeat lastHeartbeat = PeerHeartbeat.getDefaultInstance();
   private final AtomicInteger unusedHeartbeatCount = new AtomicInteger();
@@ -79,14 +84,18 @@ final class PeerConnection extends SimpleChannelInboundHandler<Frame> {
 
   /** Returns false if the frame was dropped because the queue is full. Thread-safe. */
   boolean sendFrame(Frame frame) {
+    return sendFrame(frame.type(), frame.payload().remaining(), frame::writePayload);
+  }
+
+  boolean sendFrame(byte type, int payloadBytes, Consumer<ByteBuffer> payloadWriter) {
     if (unsentBytes.get() >= MAX_UNSENT_BYTES) {
       return false;
     }
-    int sizeBytes = frame.payload().length + FRAME_OVERHEAD_BYTES;
+    int sizeBytes = payloadBytes + FRAME_OVERHEAD_BYTES;
     unsentBytes.addAndGet(sizeBytes);
     Channel target = requireNonNull(channel);
     target
-        .writeAndFlush(frame.toBuffer(target.alloc()))
+        .writeAndFlush(Frame.encodeFrame(target.alloc(), type, payloadBytes, payloadWriter))
         .addListener(_ -> unsentBytes.addAndGet(-sizeBytes));
     return true;
   }
@@ -106,6 +115,8 @@ final class PeerConnection extends SimpleChannelInboundHandler<Frame> {
   @Override
   public void handlerAdded(ChannelHandlerContext context) {
     channel = context.channel();
+    context.channel().config().setRecvByteBufAllocator(READ_SIZES);
+    context.pipeline().get(FrameDecoder.class).enableBufferReuse();
     context
         .pipeline()
         .addFirst(new IdleStateHandler(READ_TIMEOUT_MILLIS, 0, 0, TimeUnit.MILLISECONDS));
@@ -129,7 +140,10 @@ final class PeerConnection extends SimpleChannelInboundHandler<Frame> {
   protected void channelRead0(ChannelHandlerContext context, Frame frame) throws IOException {
     switch (frame.type()) {
       case Frame.HEARTBEAT -> lastHeartbeat = PeerHeartbeat.parseFrom(frame.payload());
-      case Frame.REPLICATION -> deliverFrame(context, frame.payload());
+      case Frame.REPLICATION -> {
+        markUsed();
+        listener.onReplicationFrame(getPeerId(), frame.payload());
+      }
       case Frame.GOSSIP -> {
         markUsed();
         listener.onGossip(getPeerId(), Gossip.parseFrom(frame.payload()));
@@ -152,29 +166,6 @@ final class PeerConnection extends SimpleChannelInboundHandler<Frame> {
         ClusterMaps.formatNodeId(getPeerId()),
         cause.toString());
     context.close();
-  }
-
-  /** Reading pauses while the event loop is behind, which pushes back on the peer through TCP. */
-  private void deliverFrame(ChannelHandlerContext context, byte[] payload) {
-    markUsed();
-    int sizeBytes = payload.length + FRAME_OVERHEAD_BYTES;
-    if (unconsumedBytes.addAndGet(sizeBytes) > MAX_UNCONSUMED_BYTES) {
-      updateAutoRead(context);
-    }
-    listener
-        .onReplicationFrame(getPeerId(), payload)
-        .whenComplete(
-            (_, error) -> {
-              if (error != null) {
-                exceptionCaught(context, error);
-              } else if (unconsumedBytes.getAndAdd(-sizeBytes) > MAX_UNCONSUMED_BYTES) {
-                context.executor().execute(() -> updateAutoRead(context));
-              }
-            });
-  }
-
-  private void updateAutoRead(ChannelHandlerContext context) {
-    context.channel().config().setAutoRead(unconsumedBytes.get() <= MAX_UNCONSUMED_BYTES);
   }
 
   private void onHeartbeatTimer() {

@@ -4,6 +4,7 @@ import io.pinlog.api.v1.ControlRequest;
 import io.pinlog.api.v1.ControlResponse;
 import io.pinlog.api.v1.Gossip;
 import io.pinlog.api.v1.PeerHeartbeat;
+import java.nio.ByteBuffer;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
@@ -13,8 +14,11 @@ public interface PeerListener {
 
   PeerHeartbeat createHeartbeat();
 
-  /** Completes when the frame is consumed. A failure closes the connection. */
-  CompletableFuture<?> onReplicationFrame(long peerId, byte[] frame);
+  /**
+   * Called on the transport's loop. Must not retain {@code frame}. An exception closes the
+   * connection.
+   */
+  void onReplicationFrame(long peerId, ByteBuffer frame);
 
   default void onGossip(long peerId, Gossip gossip) {}
 

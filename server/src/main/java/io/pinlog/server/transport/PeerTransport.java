@@ -6,8 +6,11 @@ import io.netty.channel.EventLoop;
 import io.pinlog.api.v1.Gossip;
 import io.pinlog.api.v1.PeerHandshake;
 import io.pinlog.api.v1.PeerHeartbeat;
+import io.pinlog.core.replica.FrameCodec;
+import io.pinlog.core.replica.FrameCodec.GroupMessage;
 import io.pinlog.core.replica.Transport;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
@@ -62,13 +65,16 @@ public final class PeerTransport implements Transport, AutoCloseable {
   }
 
   @Override
-  public boolean sendFrame(long peerId, byte[] frame) {
+  public boolean sendFrame(long peerId, List<GroupMessage> messages) {
     PeerConnection connection = connections.get(peerId);
     if (connection == null) {
       connectPeer(peerId);
       return false;
     }
-    return connection.sendFrame(new Frame(Frame.REPLICATION, frame));
+    return connection.sendFrame(
+        Frame.REPLICATION,
+        FrameCodec.computeFrameSize(messages),
+        output -> FrameCodec.writeFrame(messages, output));
   }
 
   /** Returns false, and starts to connect, if the peer has no connection. */

@@ -18,7 +18,12 @@ import io.pinlog.api.v1.ControlResponse;
 import io.pinlog.api.v1.NodeInfo;
 import io.pinlog.api.v1.PeerHeartbeat;
 import io.pinlog.client.Credentials;
+import io.pinlog.core.replica.FrameCodec;
+import io.pinlog.core.replica.FrameCodec.GroupMessage;
+import io.pinlog.raft.Health;
+import io.pinlog.raft.Message;
 import java.net.InetSocketAddress;
+import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -63,8 +68,8 @@ final class PeerTransportTest {
       awaitCondition()
           .until(
               () -> {
-                first.transport.sendFrame(2, new byte[1]);
-                second.transport.sendFrame(1, new byte[1]);
+                first.transport.sendFrame(2, List.of());
+                second.transport.sendFrame(1, List.of());
                 return first.receivedBytes.get() > 0
                     && second.receivedBytes.get() > 0
                     && acceptedChannels.size() == 1;
@@ -108,18 +113,21 @@ final class PeerTransportTest {
   void slowReceiverPushesBackAndLosesNoAcceptedFrame() {
     Endpoint sender = new Endpoint(1, "a");
     Endpoint receiver = new Endpoint(2, "a");
-    awaitCondition().until(() -> sender.transport.sendFrame(2, new byte[0]));
-    receiver.consumption = new CompletableFuture<>();
+    awaitCondition().until(() -> sender.transport.sendFrame(2, List.of()));
+    awaitCondition().until(() -> receiver.receivedBytes.compareAndSet(1, 0));
+    setAutoRead(receiver, false);
 
-    byte[] frame = new byte[1 << 20];
+    Message.Body chunk = new Message.StateChunk(1, 1, false, new byte[1 << 20]);
+    List<GroupMessage> frame =
+        List.of(new GroupMessage(1, new Message(1, 1, Health.HEALTHY, 1, chunk)));
     long sentBytes = 0;
     while (sentBytes < 256 << 20 && sender.transport.sendFrame(2, frame)) {
-      sentBytes += frame.length;
+      sentBytes += FrameCodec.computeFrameSize(frame);
     }
 
     awaitCondition().during(Duration.ofMillis(500)).until(() -> !sender.transport.isWritable(2));
     assertThat(sentBytes).isLessThan(256 << 20);
-    receiver.consumption.complete(null);
+    setAutoRead(receiver, true);
     long expectedBytes = sentBytes;
     awaitCondition()
         .until(
@@ -135,7 +143,7 @@ final class PeerTransportTest {
       channel.writeInbound(encoded.readRetainedSlice(1));
     }
 
-    assertThat(channel.<Frame>readInbound().payload()).containsExactly(1, 2, 3);
+    assertThat(channel.<Frame>readInbound().payload().array()).containsExactly(1, 2, 3);
   }
 
   @ParameterizedTest
@@ -152,6 +160,13 @@ final class PeerTransportTest {
 
     assertThatThrownBy(() -> channel.writeInbound(corrupt)).hasMessageContaining(expectedMessage);
     assertThat(channel.writeInbound(encodeFrame())).isFalse();
+  }
+
+  private void setAutoRead(Endpoint receiver, boolean autoRead) {
+    receiver
+        .loop
+        .submit(() -> acceptedChannels.forEach(channel -> channel.config().setAutoRead(autoRead)))
+        .syncUninterruptibly();
   }
 
   private static ByteBuf encodeFrame() {
@@ -198,7 +213,6 @@ final class PeerTransportTest {
     final PeerDialer dialer;
     final PeerTransport transport;
     final AtomicLong receivedBytes = new AtomicLong();
-    volatile CompletableFuture<Void> consumption = CompletableFuture.completedFuture(null);
 
     Endpoint(long nodeId, String clusterId) {
       dialer =
@@ -236,10 +250,9 @@ final class PeerTransportTest {
     }
 
     @Override
-    public CompletableFuture<?> onReplicationFrame(long peerId, byte[] frame) {
+    public void onReplicationFrame(long peerId, ByteBuffer frame) {
       assertThat(loop.inEventLoop()).isTrue();
-      receivedBytes.addAndGet(frame.length);
-      return consumption;
+      receivedBytes.addAndGet(frame.remaining());
     }
 
     @Override
