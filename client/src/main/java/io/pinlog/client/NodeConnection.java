@@ -53,6 +53,8 @@ final class NodeConnection {
   private final EventLoop loop;
   private final Router router;
   private final MessageBatcher<Call> batcher;
+  private final LoadShedder shedder = new LoadShedder();
+  private final Failure overloadFailure;
   private final Map<Long, Call> sentCalls = new HashMap<>();
 
   /** Calls that were sent here and then routed again. A late result still completes them. */
@@ -74,6 +76,10 @@ final class NodeConnection {
     this.address = address;
     this.loop = loop;
     this.router = router;
+    this.overloadFailure =
+        Failures.createFailure(
+            ErrorCode.OVERLOADED,
+            "Node " + address + " is overloaded, so the request was not sent");
     this.lastError = describeSilence();
     this.batcher =
         new MessageBatcher<>(
@@ -140,8 +146,11 @@ final class NodeConnection {
         RequestBatch.newBuilder()
             .setFormatVersion(Protocol.FORMAT_VERSION)
             .setClusterId(router.getClusterId());
+    long nowNanos = System.nanoTime();
     for (Call call : calls) {
-      if (!call.future.isDone()) {
+      if (shedder.isRefused(call.request, nextCallId, nowNanos)) {
+        router.handleFailure(call, this, overloadFailure);
+      } else if (!call.future.isDone()) {
         sentCalls.put(++nextCallId, call);
         batch.addRequests(call.request.toBuilder().setCallId(nextCallId));
       }
@@ -156,7 +165,9 @@ final class NodeConnection {
     silentTicks = 0;
     responsive = true;
     disconnected = false;
+    long nowNanos = System.nanoTime();
     for (Response response : batch.getResponsesList()) {
+      shedder.recordResponse(response, nowNanos);
       Call call = sentCalls.remove(response.getCallId());
       if (call != null) {
         router.handleResponse(call, this, response);
