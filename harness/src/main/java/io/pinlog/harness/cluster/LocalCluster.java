@@ -275,6 +275,9 @@ public final class LocalCluster implements AutoCloseable {
     List<String> advertisedAddresses =
         addresses.stream().map(options.advertisedAddressMapper).toList();
     List<String> javaOptions = new ArrayList<>(Processes.NODE_COMPILER_OPTIONS);
+    if (!options.smallJvms) {
+      javaOptions.add(Processes.HUGE_PAGES_OPTION);
+    }
     List<String> commandPrefix = new ArrayList<>(options.commandPrefix);
     if (options.smallJvms) {
       List<String> smallOptions = SmallJvms.createNodeOptions(options.nodeCount);

@@ -25,6 +25,11 @@ public final class Processes {
           "-XX:FreqInlineSize=70",
           "-XX:InlineSmallCode=700");
 
+  /**
+   * A store's option, also in run-java.sh. It saves about 8% of CPU time (journal/append-path.md).
+   */
+  static final String HUGE_PAGES_OPTION = "-XX:+UseTransparentHugePages";
+
   private Processes() {}
 
   /** Returns the command that runs {@code pinlog} with this process's JVM and class path. */
