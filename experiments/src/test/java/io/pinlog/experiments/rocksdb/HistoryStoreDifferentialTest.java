@@ -47,7 +47,7 @@ class HistoryStoreDifferentialTest {
   private static final List<Table> TABLES = List.of(Table.QUEUE, new Table(17), new Table(63));
   private static final byte[] KEY_BYTES = {0, 1, 127, -128, -1};
   private static final List<StreamKey> STREAMS =
-      IntStream.range(0, 40)
+      IntStream.range(0, 80)
           .mapToObj(index -> new StreamKey("t" + index % 2 + "/ü" + index))
           .sorted(Comparator.comparing(StreamKey::toBytes, KEY_ORDER))
           .toList();

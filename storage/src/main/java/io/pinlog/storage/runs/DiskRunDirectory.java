@@ -15,7 +15,9 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicInteger;
 
 /** A store's directory in the real file system. Writes wait while the disk is full. */
@@ -84,7 +86,9 @@ public final class DiskRunDirectory implements RunDirectory {
 
   @Override
   public boolean isDiskBound() {
-    return IS_LINUX && fastReadCount.get() < FAST_READ_COUNT;
+    return IS_LINUX
+        && fastReadCount.get() < FAST_READ_COUNT
+        && NativeCalls.LINKED.state() == Future.State.SUCCESS;
   }
 
   @Override
@@ -110,9 +114,16 @@ public final class DiskRunDirectory implements RunDirectory {
   private void recordRead(long durationNanos, int length) {
     if (durationNanos > SLOW_READ_NANOS + length) {
       fastReadCount.set(0);
-    } else if (isDiskBound()) {
+    } else if (fastReadCount.get() < FAST_READ_COUNT) {
       fastReadCount.incrementAndGet();
     }
+  }
+
+  /** The first native call takes about 100 ms, so a thread of its own makes it on demand. */
+  private static final class NativeCalls {
+    static final Future<?> LINKED =
+        CompletableFuture.runAsync(
+            () -> PageCache.prefetchBytes(Path.of(""), 0, 0), Thread.ofPlatform().daemon()::start);
   }
 
   private final class ReadOnlyFile implements LogFile {

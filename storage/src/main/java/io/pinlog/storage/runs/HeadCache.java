@@ -62,6 +62,11 @@ final class HeadCache {
     return ByteString.copyFrom(ring, entry + KEY + key.length, ring[entry + STATE_LENGTH] & 0xff);
   }
 
+  /** Returns whether a new entry overwrites another. */
+  boolean isFull() {
+    return passStart > ring.length + 1L;
+  }
+
   long prefetchSlots(long hash) {
     int first = getFirstSlot(hash);
     return slots[first] + slots[first + SET_SLOTS - 1];

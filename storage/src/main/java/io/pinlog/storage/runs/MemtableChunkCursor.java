@@ -27,6 +27,7 @@ final class MemtableChunkCursor extends Cursor {
   private int row = NONE;
   private int copiedCount;
   private int prefetchedCount;
+  private int prefetchedKeyCount;
 
   MemtableChunkCursor(
       Memtable.Snapshot snapshot, int[] sortedKeys, RecordRange range, boolean flushing) {
@@ -49,6 +50,9 @@ final class MemtableChunkCursor extends Cursor {
     while (!isInRange(row)) {
       if (index == sortedKeys.length) {
         return false;
+      }
+      if (flushing && index >= prefetchedKeyCount) {
+        prefetchedKeyCount = keys.prefetchKeys(sortedKeys, index, null);
       }
       row = records.findRow(sortedKeys[index++], startPosition, range.lowIndex, rowLimit);
       startPosition = 0;

@@ -32,9 +32,14 @@ final class MemtableKeys {
   private static final int WORDS = 24;
 
   private static final int ADDRESS_BITS = 28;
+  private static final int PREFETCH_KEY_COUNT = 64;
+  private static final int PREFETCH_BYTES = 32;
 
   /** The keys of a table up to {@code lastKey}, as sorted arrays of decreasing lengths. */
   private record SortedKeys(int lastKey, List<int[]> segments) {}
+
+  /** See {@link AppendPrefetcher#loadedSum}. */
+  long loadedSum;
 
   final HashIndex index = new HashIndex();
 
@@ -84,6 +89,21 @@ final class MemtableKeys {
 
   long prefetchKey(int key, int length) {
     return buffer.prefetchBytes(key, WORDS + length);
+  }
+
+  /** Loads the keys from {@code startIndex} and their last values, and returns the end index. */
+  int prefetchKeys(int[] keys, int startIndex, @Nullable PagedBuffer values) {
+    int endIndex = Math.min(keys.length, startIndex + PREFETCH_KEY_COUNT);
+    long sum = 0;
+    for (int keyIndex = startIndex; keyIndex < endIndex; keyIndex++) {
+      sum += prefetchKey(keys[keyIndex], PREFETCH_BYTES);
+    }
+    for (int keyIndex = startIndex; values != null && keyIndex < endIndex; keyIndex++) {
+      int version = getLink(keys[keyIndex], LAST_VALUE);
+      sum += version == NONE ? 0 : values.prefetchBytes(version, PREFETCH_BYTES);
+    }
+    loadedSum = sum;
+    return endIndex;
   }
 
   int getLink(int key, int link) {

@@ -20,6 +20,9 @@ final class MemtableValues {
 
   private static final int CONTENT = 12;
 
+  /** A scan prefetches only after this many keys. */
+  private static final int SHORT_SCAN_KEY_COUNT = 16;
+
   private final MemtableKeys keys;
   private final PagedBuffer buffer;
 
@@ -88,16 +91,21 @@ final class MemtableValues {
     private final int[] sortedKeys;
     private final int limit;
     private int index;
+    private int prefetchIndex;
 
     ValueCursor(int[] sortedKeys, int index, int limit) {
       this.sortedKeys = sortedKeys;
       this.index = index;
       this.limit = limit;
+      prefetchIndex = index + SHORT_SCAN_KEY_COUNT;
     }
 
     @Override
     boolean advanceEntry() {
       while (index < sortedKeys.length) {
+        if (index == prefetchIndex) {
+          prefetchIndex = keys.prefetchKeys(sortedKeys, index, buffer);
+        }
         int key = sortedKeys[index++];
         int version = findVersion(key, limit);
         if (version != NONE) {

@@ -31,6 +31,9 @@ final class RunTransaction extends RunReader implements HistoryTransaction {
 
   private int changedCount;
 
+  /** The hash of the last stream that was found to have no state. */
+  private long absentStreamHash;
+
   // The savepoint.
   private int savedValueLimit;
   private int savedRowLimit;
@@ -65,7 +68,11 @@ final class RunTransaction extends RunReader implements HistoryTransaction {
   public @Nullable ByteString getStreamState(StreamKey stream) {
     selectStream(stream);
     ByteString state = headCache.findState(streamKey, streamHash);
-    return state == null ? super.getStreamState(stream) : state;
+    if (state == null) {
+      state = super.getStreamState(stream);
+      absentStreamHash = state == null ? streamHash : 0;
+    }
+    return state;
   }
 
   @Override
@@ -85,7 +92,12 @@ final class RunTransaction extends RunReader implements HistoryTransaction {
       changedHashes = Arrays.copyOf(changedHashes, 2 * changedCount);
     }
     changedHashes[changedCount++] = streamHash;
-    headCache.putState(streamKey, streamHash, state);
+    // A new stream enters a full cache with its second write, so an import evicts no busy stream.
+    if (streamHash == absentStreamHash && headCache.isFull()) {
+      headCache.removeState(streamHash);
+    } else {
+      headCache.putState(streamKey, streamHash, state);
+    }
   }
 
   @Override

@@ -27,7 +27,7 @@ public record StoreOptions(
     return new StoreOptions(
         Math.clamp(heapBytes / 4, MIN_MEMTABLE_BYTES, MAX_MEMTABLE_BYTES),
         heapBytes / 6,
-        heapBytes / 8,
+        heapBytes / 6,
         /* blockBytes= */ 2048,
         /* recordFanIn= */ 32);
   }
