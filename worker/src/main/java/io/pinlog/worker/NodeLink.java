@@ -36,6 +36,16 @@ final class NodeLink implements AutoCloseable {
   private static final long HEARTBEAT_INTERVAL_MS = 50;
   private static final long IDLE_HEARTBEAT_INTERVAL_MS = 200;
   private static final int HEARTBEATS_UNTIL_IDLE = 20;
+
+  /** Each request for more messages wakes the I/O thread. */
+  private static final int MESSAGES_PER_REQUEST = 8;
+
+  /**
+   * With this many unanswered requests, a short wait for larger batches saves both processes CPU.
+   */
+  private static final int PACING_REQUEST_COUNT = 32;
+
+  private static final long PACING_MS = 1;
   private static final long RECONNECT_DELAY_MS = 100;
 
   private final String nodeAddress;
@@ -88,11 +98,13 @@ final class NodeLink implements AutoCloseable {
     private volatile @Nullable ClientCallStreamObserver<ResponseBatch> sender;
     private volatile boolean ended;
     private final AtomicInteger heartbeatsSinceMessage = new AtomicInteger();
-    private boolean attached;
+    private final AtomicInteger unansweredCount = new AtomicInteger();
+    private long messageCount;
 
     @Override
     public void beforeStart(ClientCallStreamObserver<ResponseBatch> stream) {
       sender = stream;
+      stream.disableAutoRequestWithInitial(2 * MESSAGES_PER_REQUEST);
       stream.setOnReadyHandler(responses::scheduleFlush);
       loop.execute(this::sendHeartbeat);
     }
@@ -102,7 +114,10 @@ final class NodeLink implements AutoCloseable {
       if (ended) {
         return;
       }
-      attached = true;
+      if (++messageCount % MESSAGES_PER_REQUEST == 0) {
+        requireNonNull(sender).request(MESSAGES_PER_REQUEST);
+      }
+      unansweredCount.addAndGet(message.getRequests().getRequestsCount());
       heartbeatsSinceMessage.set(0);
       if (message.hasAssignment()) {
         message.getAssignment().getGroupsList().forEach(routeUpdater);
@@ -148,6 +163,9 @@ final class NodeLink implements AutoCloseable {
     private void sendBatch(List<Response> batch) {
       try {
         requireNonNull(sender).onNext(ResponseBatch.newBuilder().addAllResponses(batch).build());
+        if (!batch.isEmpty() && unansweredCount.addAndGet(-batch.size()) >= PACING_REQUEST_COUNT) {
+          responses.deferNextBatch(flush -> loop.schedule(flush, PACING_MS, MILLISECONDS));
+        }
       } catch (RuntimeException | OutOfMemoryError e) {
         // The node fails the outstanding calls of a detached worker, and their clients retry.
         endSession("a response could not be sent");
@@ -163,7 +181,7 @@ final class NodeLink implements AutoCloseable {
       } finally {
         ended = true;
       }
-      if (attached && !channel.isShutdown()) {
+      if (messageCount > 0 && !channel.isShutdown()) {
         LOG.warn("Detached from node {}: {}", nodeAddress, reason);
       }
     }

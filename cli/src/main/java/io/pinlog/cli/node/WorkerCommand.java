@@ -31,6 +31,13 @@ import picocli.CommandLine.Option;
 public final class WorkerCommand implements TopLevelCommand, Callable<Integer> {
   private static final String JAVA_OPTIONS_VARIABLE = "PINLOG_WORKER_JAVA_OPTIONS";
 
+  /**
+   * A state that survives one collection is in the cache, so copying it again only lengthens pauses
+   * (journal/step-speed.md).
+   */
+  private static final List<String> COLLECTOR_OPTIONS =
+      List.of("-XX:MaxGCPauseMillis=10", "-XX:MaxTenuringThreshold=1");
+
   @Option(names = "--node", required = true, paramLabel = "HOST:PORT")
   private String nodeAddress = "";
 
@@ -50,6 +57,7 @@ public final class WorkerCommand implements TopLevelCommand, Callable<Integer> {
     command.add("--sun-misc-unsafe-memory-access=allow");
     command.addAll(AotCache.createJavaOptions());
     command.addAll(Processes.NODE_COMPILER_OPTIONS);
+    command.addAll(COLLECTOR_OPTIONS);
     command.add("-XX:ActiveProcessorCount=" + Runtime.getRuntime().availableProcessors());
     Splitter.on(CharMatcher.whitespace())
         .omitEmptyStrings()
