@@ -18,6 +18,7 @@ Still open:
 
 - RocksDB takes some damage to a MANIFEST for a torn tail, opens an earlier state, and deletes the
   later table files. With peers that is an old disk. The only replica of a group loses those files.
+  The [run store](run-store.md) closed this: its manifest is one checksummed file.
 - After a failed fsync, Linux can keep the unwritten pages as clean. A node restarted without a
   reboot reads them as valid, and finds the damage only once they are evicted. It counts as one
   damaged disk.

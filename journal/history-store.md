@@ -1,5 +1,7 @@
 # The first history store
 
+The [run store](run-store.md) has replaced it.
+
 ## Problem
 
 A partition needs heads, records, request IDs, a change feed and several small tables, committed with the applied index and
