@@ -1,5 +1,6 @@
 package io.pinlog.audit;
 
+import io.pinlog.harness.cluster.SmallJvms;
 import static io.pinlog.harness.cluster.Polling.sleepFor;
 import static java.util.Objects.requireNonNull;
 
@@ -130,7 +131,7 @@ public final class AuditMain implements Callable<Integer> {
   private LocalCluster startCluster(Path directory, ProxyNetwork network) {
     return LocalCluster.start(
         new LocalClusterOptions(directory)
-            .setNodeCount(nodeCount)
+            .setNodeCount(nodeCount).setSmallJvms(SmallJvms.isRecommended(nodeCount))
             .setReplicaCount(replicaCount)
             // A short log makes lagging and wiped replicas catch up by state transfer.
             .addJavaOptions("-Dpinlog.wal.retentionBytes=" + (2 << 20))

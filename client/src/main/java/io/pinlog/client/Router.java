@@ -166,7 +166,7 @@ final class Router {
     GroupRoute route = call.route;
     boolean retried = response.hasFailure() && isRetried(response.getFailure());
     if (route != null && route.leader == null && !retried) {
-      loop.execute(() -> confirmLeader(route, node));
+      reportAcceptance(route, node);
     }
     if (response.hasFailure()) {
       handleFailure(call, node, response.getFailure());
@@ -175,8 +175,11 @@ final class Router {
     }
   }
 
-  /** Called on the event loop of {@code node}. */
-  void handleFailure(Call call, NodeConnection node, Failure failure) {
+  /** Makes {@code node} the leader of {@code route}, unless that has one. */
+void reportAcceptance(GroupRoute route, NodeConnection node) { loop.execute(() -> confirmLeader(route, node)); }
+
+/** Called on the event loop of {@code node}. */
+void handleFailure(Call call, NodeConnection node, Failure failure) {
     GroupRoute route = call.route;
     if (route != null && isRetried(failure)) {
       runOnLoop(call, () -> retryCall(call, route, node, failure));

@@ -29,12 +29,13 @@ import org.slf4j.LoggerFactory;
 /**
  * Replays a sample of streams before the worker attaches. Other nodes lead meanwhile, so release
  * downloads, class loading and compilation delay no request. If its node leads a partition anyway,
- * no other worker is available, and this one attaches at once.
+ * no other worker is available, and this one replays only the first page of its sample.
  */
 final class WorkerWarmup {
   private static final Logger LOG = LoggerFactory.getLogger(WorkerWarmup.class);
   static final Duration TIMEOUT = Duration.ofSeconds(10);
-  private static final Duration POLL_INTERVAL = Duration.ofMillis(50);
+  private static final Duration LEADING_TIMEOUT = Duration.ofSeconds(1);
+private static final Duration POLL_INTERVAL = Duration.ofMillis(50);
   private static final int SAMPLE_STREAM_COUNT = 1024;
   private static final int CONCURRENT_STREAM_COUNT = 64;
 
@@ -43,7 +44,9 @@ final class WorkerWarmup {
   private final WorkerContext context;
   private final CompletableFuture<Boolean> end = new CompletableFuture<>();
 
-  private WorkerWarmup(RequestExecutor executor, WorkerContext context) {
+  private volatile boolean leading;
+
+private WorkerWarmup(RequestExecutor executor, WorkerContext context) {
     this.cluster = new ClusterClient(executor);
     this.store = new StoreClient(executor);
     this.context = context;
@@ -97,9 +100,12 @@ final class WorkerWarmup {
         startTask(() -> replaySample(partitions.getFirst().getGroupId()));
       }
       boolean hostsNothing = status.getMapVersion() == 0 || (status.getReady() && !replaying);
-      if (hostsNothing || partitions.stream().anyMatch(ReplicaReport::getServing)) {
-        return;
-      }
+      if (hostsNothing) { return; }
+if (partitions.stream().anyMatch(ReplicaReport::getServing)) {
+leading = true;
+end.completeOnTimeout(true, LEADING_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS).join();
+return;
+}
       Uninterruptibles.sleepUninterruptibly(POLL_INTERVAL.toMillis(), TimeUnit.MILLISECONDS);
     }
   }
@@ -118,7 +124,7 @@ final class WorkerWarmup {
       try (ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor()) {
         page.getHeadsList().forEach(head -> threads.execute(() -> replayStream(head, deployments)));
       }
-      if (page.getCursor().isEmpty()) {
+      if (leading || page.getCursor().isEmpty()) {
         return;
       }
       filter.setCursor(page.getCursor());

@@ -1,5 +1,6 @@
 package io.pinlog.benchmarks.faults;
 
+import io.pinlog.harness.cluster.SmallJvms;
 import static io.pinlog.client.Futures.await;
 import static io.pinlog.harness.cluster.Polling.sleepFor;
 
@@ -94,7 +95,8 @@ public final class FaultsScenario extends Scenario {
 
   @Override
   protected void configureCluster(LocalClusterOptions options) {
-    if (faultCount > 0 && kinds.stream().anyMatch(FaultKind::needsProxies)) {
+    options.setSmallJvms(SmallJvms.isRecommended(getNodeCount()));
+if (faultCount > 0 && kinds.stream().anyMatch(FaultKind::needsProxies)) {
       options.setAdvertisedAddressMapper(network::addProxy);
     }
   }

@@ -71,7 +71,7 @@ public final class StartCommand implements Callable<Integer> {
             .setNodeCount(nodeCount)
             .setPartitionCount(partitionCount)
             .setBasePort(basePort)
-            .setSmallJvms(SmallJvms.isOversubscribed(nodeCount));
+            .setSmallJvms(SmallJvms.isRecommended(nodeCount));
     configureSecurity(options);
     LocalCluster.start(options).detach();
     ClusterFile clusterFile = ClusterFile.readFrom(directory);

@@ -17,9 +17,9 @@ public final class LeaderBalancer {
   /** The delay is reset after this long without a transfer. */
   private static final long RESET_MILLIS = 60_000;
 
-  private static final long MAX_PACING_INTERVAL_MILLIS = 5_000;
+  private static final long MAX_PACING_INTERVAL_MILLIS = 2_000;
 
-  /** A backlog that lasts longer may be caused by the imbalance itself. */
+  /** In a saturated cluster every node has a backlog, and leaders must still be balanced. */
   private static final long MAX_BACKLOG_DELAY_MILLIS = 10_000;
 
   private static final long MIN_PACING_INTERVAL_MILLIS = 1_500;
@@ -52,8 +52,7 @@ public final class LeaderBalancer {
    *
    * @param eligible whether this node leads the group while its preferred leader is eligible
    * @param caughtUp whether the preferred leader could take over without delaying commands
-   * @param backlogged whether either node has a backlog, whose requests a transfer would delay a
-   *     second time
+   * @param backlogged whether requests are already queued for the preferred leader's worker
    * @param pacingMillis see {@link #computePacingMillis}
    */
   public boolean pollTransfer(

@@ -31,7 +31,7 @@ final class LeaderBalancerTest {
     assertThat(getPacedTransferTime(2, 100)).isEqualTo(3_000);
     assertThat(getPacedTransferTime(1, 2_000)).isEqualTo(2_000);
     assertThat(getPacedTransferTime(2, 2_000)).isEqualTo(4_000);
-    assertThat(getPacedTransferTime(2, 1_000_000)).isEqualTo(10_000);
+    assertThat(getPacedTransferTime(2, 1_000_000)).isEqualTo(4_000);
   }
 
   @Test

@@ -94,7 +94,7 @@ final class LeadershipManager {
           group.getGroupId(),
           eligible,
           status.caughtUpMembers().contains(preferredId),
-          backlogged || getHeartbeat(heartbeats, preferredId).getBacklogged(),
+          getHeartbeat(heartbeats, preferredId).getBacklogged(),
           eligible
               ? LeaderBalancer.computePacingMillis(computeRank(group), groupCommandsPerSecond)
               : 0,
