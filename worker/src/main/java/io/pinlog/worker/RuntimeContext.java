@@ -68,7 +68,10 @@ final class RuntimeContext implements WorkerContext {
   }
 
   @Override
-  public WorkerEnvironment getEnvironment() {
+  public boolean hasFailoverBacklog() { return partitions.listPartitions().stream().anyMatch(streams::hasFailoverBacklog); }
+
+@Override
+public WorkerEnvironment getEnvironment() {
     return environment;
   }
 

@@ -1,5 +1,10 @@
 package io.pinlog.cli.local;
 
+import java.net.http.HttpResponse.BodyHandlers;
+import java.net.http.HttpRequest.BodyPublishers;
+import java.net.http.HttpRequest;
+import java.net.http.HttpClient;
+import java.net.URI;
 import static io.pinlog.client.Futures.await;
 import static java.util.Objects.requireNonNull;
 
@@ -37,7 +42,8 @@ import picocli.CommandLine.Command;
         "Create the JVM cache that shortens restarts and failovers. Run it after installing Pinlog or a JDK.")
 public final class OptimizeCommand implements TopLevelCommand, Callable<Integer> {
   private static final int STREAM_COUNT = 1_000;
-  private static final int STEPS_PER_SECOND = 500;
+  private static final int HTTP_SIGNAL_COUNT = 3;
+private static final int STEPS_PER_SECOND = 500;
 
   /**
    * A method that was trained without C2 first runs as C1 code without profiling, and reaches C2
@@ -76,7 +82,22 @@ public final class OptimizeCommand implements TopLevelCommand, Callable<Integer>
     return 0;
   }
 
-  /** Processes that have mapped a cache keep their copy. */
+  private static void sendHttpRequests(String address) {
+String workflowUrl = "http://" + address + "/v1/workflows/counter/http";
+try (HttpClient http = HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).proxy(HttpClient.Builder.NO_PROXY).build()) {
+for (int index = 0; index < HTTP_SIGNAL_COUNT; index++) {
+String signal = "{\"requestId\":\"%d\",\"type\":\"Add\",\"schemaVersion\":1,\"data\":{\"amount\":1}}".formatted(index);
+for (HttpRequest.Builder request : List.of(
+HttpRequest.newBuilder(URI.create(workflowUrl + "/signals")).POST(BodyPublishers.ofString(signal)),
+HttpRequest.newBuilder(URI.create(workflowUrl)),
+HttpRequest.newBuilder(URI.create(workflowUrl.replace("workflows", "streams"))))) {
+await(http.sendAsync(request.build(), BodyHandlers.discarding()));
+}
+}
+}
+}
+
+/** Processes that have mapped a cache keep their copy. */
   private static void deleteCaches(Path directory) throws IOException {
     try (DirectoryStream<Path> files = Files.newDirectoryStream(directory, "pinlog-*.aot")) {
       for (Path file : files) {
@@ -99,14 +120,16 @@ public final class OptimizeCommand implements TopLevelCommand, Callable<Integer>
                 new CounterWorkload(client, "training", STREAM_COUNT, 0), 0, new Violations())) {
       DeployClient deploys = new DeployClient(client);
       await(deploys.deployRelease(Examples.getReleaseJar("counter-v1")));
-      load.preloadStreams(_ -> 2);
+      await(deploys.deployRelease(Examples.getReleaseJar("freight-v1")));
+load.preloadStreams(_ -> 2);
       LocalNode recordedNode = cluster.getNode(0);
       recordedNode.kill();
       recordedNode.start(recordingOptions);
       load.startOpenLoop(STEPS_PER_SECOND);
       cluster.waitUntilHealthy();
       await(deploys.deployTakeover(Examples.getReleaseJar("counter-v2")));
-      cluster.getNode(1).kill();
+      sendHttpRequests(recordedNode.getAddress());
+cluster.getNode(1).kill();
       load.preloadStreams(_ -> 20);
       load.auditHistories(new StoreHistoryReader(client));
       recordedNode.stop();

@@ -28,6 +28,8 @@ public static boolean isRecommended(int nodeCount) { return CORE_COUNT < 2 * nod
     options.add("-XX:ActiveProcessorCount=" + Math.max(2, CORE_COUNT / nodeCount));
     // With fewer, cold code stays in the interpreter while it waits for compilation.
 options.add("-XX:CICompilerCount=4");
+// Inlining less makes each compilation cheaper.
+options.addAll(List.of("-XX:C1MaxInlineSize=10", "-XX:C1MaxInlineLevel=3"));
 // Class loading would otherwise trigger several collections during startup.
     options.add("-XX:MetaspaceSize=128m");
     if (isOversubscribed(nodeCount)) {

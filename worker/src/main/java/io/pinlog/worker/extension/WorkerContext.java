@@ -26,6 +26,9 @@ public interface WorkerContext {
 
   WorkerEnvironment getEnvironment();
 
+/** Returns whether background work should yield to the requests that waited for a failover. */
+boolean hasFailoverBacklog();
+
   Assignment getAssignment();
 
   /** Returns what this worker last acquired in the partitions that are assigned to it. */

@@ -94,7 +94,10 @@ public final class StreamService {
     return step.result();
   }
 
-  public CompletableFuture<GetWorkflowResponse> getWorkflow(
+  /** Returns whether background work should yield to the requests that waited for a failover. */
+public boolean hasFailoverBacklog(OwnedPartition partition) { return scheduler.hasFailoverBacklog(partition); }
+
+public CompletableFuture<GetWorkflowResponse> getWorkflow(
       OwnedPartition partition, String streamId) {
     var query = new Operation.Query(new CompletableFuture<>());
     scheduler.submitOperation(partition, streamId, query, 0);
