@@ -1,6 +1,5 @@
 package io.pinlog.audit;
 
-import io.pinlog.harness.cluster.SmallJvms;
 import static io.pinlog.harness.cluster.Polling.sleepFor;
 import static java.util.Objects.requireNonNull;
 
@@ -11,6 +10,7 @@ import io.pinlog.audit.record.AuditRecord;
 import io.pinlog.audit.record.Promise;
 import io.pinlog.harness.cluster.LocalCluster;
 import io.pinlog.harness.cluster.LocalClusterOptions;
+import io.pinlog.harness.cluster.SmallJvms;
 import io.pinlog.harness.cluster.TemporaryDirectory;
 import io.pinlog.harness.faults.FaultInjector;
 import io.pinlog.harness.faults.FaultKind;
@@ -131,7 +131,8 @@ public final class AuditMain implements Callable<Integer> {
   private LocalCluster startCluster(Path directory, ProxyNetwork network) {
     return LocalCluster.start(
         new LocalClusterOptions(directory)
-            .setNodeCount(nodeCount).setSmallJvms(SmallJvms.isRecommended(nodeCount))
+            .setNodeCount(nodeCount)
+            .setSmallJvms(SmallJvms.isRecommended(nodeCount))
             .setReplicaCount(replicaCount)
             // A short log makes lagging and wiped replicas catch up by state transfer.
             .addJavaOptions("-Dpinlog.wal.retentionBytes=" + (2 << 20))

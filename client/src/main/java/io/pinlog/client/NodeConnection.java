@@ -38,7 +38,7 @@ final class NodeConnection {
   private static final int TICK_MS = 50;
   private static final int PING_TICKS = 2;
   private static final int ACCEPTANCE_TICKS = 2;
-private static final int UNRESPONSIVE_TICKS = 10;
+  private static final int UNRESPONSIVE_TICKS = 10;
   private static final int RECONNECT_TICKS = 200;
   private static final int EXPIRY_TICKS = 4;
 
@@ -62,9 +62,9 @@ private static final int UNRESPONSIVE_TICKS = 10;
   private final Map<Long, Call> reroutedCalls = new HashMap<>();
 
   /** The tick at which each call of a group without a known leader was sent, by call ID. */
-private final Map<Long, Long> probeTicks = new HashMap<>();
+  private final Map<Long, Long> probeTicks = new HashMap<>();
 
-private volatile boolean responsive = true;
+  private volatile boolean responsive = true;
   private volatile boolean disconnected;
   private volatile String lastError;
   private @Nullable Stream stream;
@@ -156,7 +156,9 @@ private volatile boolean responsive = true;
         router.handleFailure(call, this, overloadFailure);
       } else if (!call.future.isDone()) {
         sentCalls.put(++nextCallId, call);
-if (call.route != null && call.route.leader == null) { probeTicks.put(nextCallId, tickCount); }
+        if (call.route != null && call.route.leader == null) {
+          probeTicks.put(nextCallId, tickCount);
+        }
         batch.addRequests(call.request.toBuilder().setCallId(nextCallId));
       }
     }
@@ -182,20 +184,30 @@ if (call.route != null && call.route.leader == null) { probeTicks.put(nextCallId
       if (rerouted != null && !response.hasFailure()) {
         rerouted.future.complete(response);
       } else if (rerouted != null && !Failures.isRetryable(response.getFailure().getCode())) {
-        rerouted.future.completeExceptionally(new PinlogException(response.getFailure())); } }
-if (!probeTicks.isEmpty()) { probeTicks.entrySet().removeIf(probe -> resolveProbe(probe.getKey(), probe.getValue())); }
-}
+        rerouted.future.completeExceptionally(new PinlogException(response.getFailure()));
+      }
+    }
+    if (!probeTicks.isEmpty()) {
+      probeTicks.entrySet().removeIf(probe -> resolveProbe(probe.getKey(), probe.getValue()));
+    }
+  }
 
-/**
- * Any node but the leader refuses a call at once. One that answers later requests first has therefore accepted it, and the backlog need not wait for its result. Returns whether the probe has ended.
- */
-private boolean resolveProbe(long callId, long sentTick) {
-Call call = sentCalls.get(callId);
-if (call == null) { return true; }
-if (tickCount - sentTick < ACCEPTANCE_TICKS) { return false; }
-router.reportAcceptance(requireNonNull(call.route), this);
-return true;
-}
+  /**
+   * Any node but the leader refuses a call at once. One that answers later requests first has
+   * therefore accepted it, and the backlog need not wait for its result. Returns whether the probe
+   * has ended.
+   */
+  private boolean resolveProbe(long callId, long sentTick) {
+    Call call = sentCalls.get(callId);
+    if (call == null) {
+      return true;
+    }
+    if (tickCount - sentTick < ACCEPTANCE_TICKS) {
+      return false;
+    }
+    router.reportAcceptance(requireNonNull(call.route), this);
+    return true;
+  }
 
   private void scheduleIdleCheck(Stream opened) {
     long initialCallId = nextCallId;
@@ -280,7 +292,7 @@ return true;
     List<Call> calls = new ArrayList<>(sentCalls.values());
     calls.addAll(batcher.removeItems(call -> true));
     sentCalls.clear();
-probeTicks.clear();
+    probeTicks.clear();
     reroutedCalls.clear();
     disconnected = true;
     failAttempts(calls, failure);

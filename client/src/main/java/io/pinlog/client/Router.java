@@ -176,10 +176,12 @@ final class Router {
   }
 
   /** Makes {@code node} the leader of {@code route}, unless that has one. */
-void reportAcceptance(GroupRoute route, NodeConnection node) { loop.execute(() -> confirmLeader(route, node)); }
+  void reportAcceptance(GroupRoute route, NodeConnection node) {
+    loop.execute(() -> confirmLeader(route, node));
+  }
 
-/** Called on the event loop of {@code node}. */
-void handleFailure(Call call, NodeConnection node, Failure failure) {
+  /** Called on the event loop of {@code node}. */
+  void handleFailure(Call call, NodeConnection node, Failure failure) {
     GroupRoute route = call.route;
     if (route != null && isRetried(failure)) {
       runOnLoop(call, () -> retryCall(call, route, node, failure));

@@ -134,20 +134,20 @@ class PinlogClientTest {
 
   @Test
   void sendsBacklogOnceALeaderHasAcceptedAProbe() {
-leaderBySlot = slot -> NO_LEADER;
-List<CompletableFuture<Response>> responses = sendRequests(5_000);
-await().pollDelay(Duration.ofSeconds(1)).until(() -> nodes.get(1).requestCount.get() > 10);
-ScriptedNode leader = nodes.get(1);
-CompletableFuture<Boolean> workerStart = new CompletableFuture<>();
-leader.handler = request -> workerStart.thenApply(started -> createSuccess(leader, request));
-// Probes alone would need 50 s or more.
-await().atMost(Duration.ofSeconds(25)).until(() -> leader.requestCount.get() >= 5_000);
-workerStart.complete(true);
-assertAnsweredBy(1, responses);
-}
+    leaderBySlot = slot -> NO_LEADER;
+    List<CompletableFuture<Response>> responses = sendRequests(5_000);
+    await().pollDelay(Duration.ofSeconds(1)).until(() -> nodes.get(1).requestCount.get() > 10);
+    ScriptedNode leader = nodes.get(1);
+    CompletableFuture<Boolean> workerStart = new CompletableFuture<>();
+    leader.handler = request -> workerStart.thenApply(started -> createSuccess(leader, request));
+    // Probes alone would need 50 s or more.
+    await().atMost(Duration.ofSeconds(25)).until(() -> leader.requestCount.get() >= 5_000);
+    workerStart.complete(true);
+    assertAnsweredBy(1, responses);
+  }
 
-@Test
-void electionCausesNoRetryStorm() {
+  @Test
+  void electionCausesNoRetryStorm() {
     int count = 10_000;
     leaderBySlot = slot -> NO_LEADER;
     List<CompletableFuture<Response>> responses = sendRequests(count);

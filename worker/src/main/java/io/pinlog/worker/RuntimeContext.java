@@ -68,10 +68,12 @@ final class RuntimeContext implements WorkerContext {
   }
 
   @Override
-  public boolean hasFailoverBacklog() { return partitions.listPartitions().stream().anyMatch(streams::hasFailoverBacklog); }
+  public boolean hasFailoverBacklog() {
+    return partitions.listPartitions().stream().anyMatch(streams::hasFailoverBacklog);
+  }
 
-@Override
-public WorkerEnvironment getEnvironment() {
+  @Override
+  public WorkerEnvironment getEnvironment() {
     return environment;
   }
 

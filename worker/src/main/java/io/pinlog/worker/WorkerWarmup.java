@@ -35,7 +35,7 @@ final class WorkerWarmup {
   private static final Logger LOG = LoggerFactory.getLogger(WorkerWarmup.class);
   static final Duration TIMEOUT = Duration.ofSeconds(10);
   private static final Duration LEADING_TIMEOUT = Duration.ofSeconds(1);
-private static final Duration POLL_INTERVAL = Duration.ofMillis(50);
+  private static final Duration POLL_INTERVAL = Duration.ofMillis(50);
   private static final int SAMPLE_STREAM_COUNT = 1024;
   private static final int CONCURRENT_STREAM_COUNT = 64;
 
@@ -46,7 +46,7 @@ private static final Duration POLL_INTERVAL = Duration.ofMillis(50);
 
   private volatile boolean leading;
 
-private WorkerWarmup(RequestExecutor executor, WorkerContext context) {
+  private WorkerWarmup(RequestExecutor executor, WorkerContext context) {
     this.cluster = new ClusterClient(executor);
     this.store = new StoreClient(executor);
     this.context = context;
@@ -100,12 +100,14 @@ private WorkerWarmup(RequestExecutor executor, WorkerContext context) {
         startTask(() -> replaySample(partitions.getFirst().getGroupId()));
       }
       boolean hostsNothing = status.getMapVersion() == 0 || (status.getReady() && !replaying);
-      if (hostsNothing) { return; }
-if (partitions.stream().anyMatch(ReplicaReport::getServing)) {
-leading = true;
-end.completeOnTimeout(true, LEADING_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS).join();
-return;
-}
+      if (hostsNothing) {
+        return;
+      }
+      if (partitions.stream().anyMatch(ReplicaReport::getServing)) {
+        leading = true;
+        end.completeOnTimeout(true, LEADING_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS).join();
+        return;
+      }
       Uninterruptibles.sleepUninterruptibly(POLL_INTERVAL.toMillis(), TimeUnit.MILLISECONDS);
     }
   }

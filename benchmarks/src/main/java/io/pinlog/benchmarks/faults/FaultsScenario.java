@@ -1,6 +1,5 @@
 package io.pinlog.benchmarks.faults;
 
-import io.pinlog.harness.cluster.SmallJvms;
 import static io.pinlog.client.Futures.await;
 import static io.pinlog.harness.cluster.Polling.sleepFor;
 
@@ -14,6 +13,7 @@ import io.pinlog.client.PinlogClient;
 import io.pinlog.harness.cluster.Examples;
 import io.pinlog.harness.cluster.LocalCluster;
 import io.pinlog.harness.cluster.LocalClusterOptions;
+import io.pinlog.harness.cluster.SmallJvms;
 import io.pinlog.harness.faults.FaultInjector;
 import io.pinlog.harness.faults.FaultKind;
 import io.pinlog.harness.faults.FaultRecord;
@@ -96,7 +96,7 @@ public final class FaultsScenario extends Scenario {
   @Override
   protected void configureCluster(LocalClusterOptions options) {
     options.setSmallJvms(SmallJvms.isRecommended(getNodeCount()));
-if (faultCount > 0 && kinds.stream().anyMatch(FaultKind::needsProxies)) {
+    if (faultCount > 0 && kinds.stream().anyMatch(FaultKind::needsProxies)) {
       options.setAdvertisedAddressMapper(network::addProxy);
     }
   }

@@ -1,10 +1,5 @@
 package io.pinlog.cli.local;
 
-import java.net.http.HttpResponse.BodyHandlers;
-import java.net.http.HttpRequest.BodyPublishers;
-import java.net.http.HttpRequest;
-import java.net.http.HttpClient;
-import java.net.URI;
 import static io.pinlog.client.Futures.await;
 import static java.util.Objects.requireNonNull;
 
@@ -24,6 +19,11 @@ import io.pinlog.harness.load.LoadGenerator;
 import io.pinlog.harness.load.StoreHistoryReader;
 import io.pinlog.harness.load.Violations;
 import java.io.IOException;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpRequest.BodyPublishers;
+import java.net.http.HttpResponse.BodyHandlers;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -43,7 +43,7 @@ import picocli.CommandLine.Command;
 public final class OptimizeCommand implements TopLevelCommand, Callable<Integer> {
   private static final int STREAM_COUNT = 1_000;
   private static final int HTTP_SIGNAL_COUNT = 3;
-private static final int STEPS_PER_SECOND = 500;
+  private static final int STEPS_PER_SECOND = 500;
 
   /**
    * A method that was trained without C2 first runs as C1 code without profiling, and reaches C2
@@ -83,21 +83,29 @@ private static final int STEPS_PER_SECOND = 500;
   }
 
   private static void sendHttpRequests(String address) {
-String workflowUrl = "http://" + address + "/v1/workflows/counter/http";
-try (HttpClient http = HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).proxy(HttpClient.Builder.NO_PROXY).build()) {
-for (int index = 0; index < HTTP_SIGNAL_COUNT; index++) {
-String signal = "{\"requestId\":\"%d\",\"type\":\"Add\",\"schemaVersion\":1,\"data\":{\"amount\":1}}".formatted(index);
-for (HttpRequest.Builder request : List.of(
-HttpRequest.newBuilder(URI.create(workflowUrl + "/signals")).POST(BodyPublishers.ofString(signal)),
-HttpRequest.newBuilder(URI.create(workflowUrl)),
-HttpRequest.newBuilder(URI.create(workflowUrl.replace("workflows", "streams"))))) {
-await(http.sendAsync(request.build(), BodyHandlers.discarding()));
-}
-}
-}
-}
+    String workflowUrl = "http://" + address + "/v1/workflows/counter/http";
+    try (HttpClient http =
+        HttpClient.newBuilder()
+            .version(HttpClient.Version.HTTP_1_1)
+            .proxy(HttpClient.Builder.NO_PROXY)
+            .build()) {
+      for (int index = 0; index < HTTP_SIGNAL_COUNT; index++) {
+        String signal =
+            "{\"requestId\":\"%d\",\"type\":\"Add\",\"schemaVersion\":1,\"data\":{\"amount\":1}}"
+                .formatted(index);
+        for (HttpRequest.Builder request :
+            List.of(
+                HttpRequest.newBuilder(URI.create(workflowUrl + "/signals"))
+                    .POST(BodyPublishers.ofString(signal)),
+                HttpRequest.newBuilder(URI.create(workflowUrl)),
+                HttpRequest.newBuilder(URI.create(workflowUrl.replace("workflows", "streams"))))) {
+          await(http.sendAsync(request.build(), BodyHandlers.discarding()));
+        }
+      }
+    }
+  }
 
-/** Processes that have mapped a cache keep their copy. */
+  /** Processes that have mapped a cache keep their copy. */
   private static void deleteCaches(Path directory) throws IOException {
     try (DirectoryStream<Path> files = Files.newDirectoryStream(directory, "pinlog-*.aot")) {
       for (Path file : files) {
@@ -121,7 +129,7 @@ await(http.sendAsync(request.build(), BodyHandlers.discarding()));
       DeployClient deploys = new DeployClient(client);
       await(deploys.deployRelease(Examples.getReleaseJar("counter-v1")));
       await(deploys.deployRelease(Examples.getReleaseJar("freight-v1")));
-load.preloadStreams(_ -> 2);
+      load.preloadStreams(_ -> 2);
       LocalNode recordedNode = cluster.getNode(0);
       recordedNode.kill();
       recordedNode.start(recordingOptions);
@@ -129,7 +137,7 @@ load.preloadStreams(_ -> 2);
       cluster.waitUntilHealthy();
       await(deploys.deployTakeover(Examples.getReleaseJar("counter-v2")));
       sendHttpRequests(recordedNode.getAddress());
-cluster.getNode(1).kill();
+      cluster.getNode(1).kill();
       load.preloadStreams(_ -> 20);
       load.auditHistories(new StoreHistoryReader(client));
       recordedNode.stop();

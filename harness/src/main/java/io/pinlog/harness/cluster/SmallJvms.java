@@ -20,17 +20,19 @@ public final class SmallJvms {
   }
 
   /** Returns whether {@code nodeCount} local nodes have less than one core for each process. */
-public static boolean isRecommended(int nodeCount) { return CORE_COUNT < 2 * nodeCount; }
+  public static boolean isRecommended(int nodeCount) {
+    return CORE_COUNT < 2 * nodeCount;
+  }
 
-/** Returns the options of each store and worker among {@code nodeCount} local nodes. */
+  /** Returns the options of each store and worker among {@code nodeCount} local nodes. */
   static List<String> createNodeOptions(int nodeCount) {
     List<String> options = new ArrayList<>(COMMAND_OPTIONS);
     options.add("-XX:ActiveProcessorCount=" + Math.max(2, CORE_COUNT / nodeCount));
     // With fewer, cold code stays in the interpreter while it waits for compilation.
-options.add("-XX:CICompilerCount=4");
-// Inlining less makes each compilation cheaper.
-options.addAll(List.of("-XX:C1MaxInlineSize=10", "-XX:C1MaxInlineLevel=3"));
-// Class loading would otherwise trigger several collections during startup.
+    options.add("-XX:CICompilerCount=4");
+    // Inlining less makes each compilation cheaper.
+    options.addAll(List.of("-XX:C1MaxInlineSize=10", "-XX:C1MaxInlineLevel=3"));
+    // Class loading would otherwise trigger several collections during startup.
     options.add("-XX:MetaspaceSize=128m");
     if (isOversubscribed(nodeCount)) {
       options.add("-XX:+UseSerialGC");

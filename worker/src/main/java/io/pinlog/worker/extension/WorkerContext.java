@@ -26,8 +26,8 @@ public interface WorkerContext {
 
   WorkerEnvironment getEnvironment();
 
-/** Returns whether background work should yield to the requests that waited for a failover. */
-boolean hasFailoverBacklog();
+  /** Returns whether background work should yield to the requests that waited for a failover. */
+  boolean hasFailoverBacklog();
 
   Assignment getAssignment();
 

@@ -32,8 +32,8 @@ final class StreamScheduler {
   private static final Duration PERMIT_TIMEOUT = Duration.ofSeconds(3);
 
   private static final long MAX_BACKLOG_PRIORITY_NANOS = Duration.ofSeconds(3).toNanos();
-private static final int MIN_BACKLOG_STREAM_COUNT = 4;
-private static final long NOT_RECOVERING = Long.MAX_VALUE;
+  private static final int MIN_BACKLOG_STREAM_COUNT = 4;
+  private static final long NOT_RECOVERING = Long.MAX_VALUE;
 
   // A stream has an entry exactly while it has a batch that is running or waiting to start.
   private final ConcurrentHashMap<String, StreamQueue> queues = new ConcurrentHashMap<>(4096);
@@ -74,11 +74,13 @@ private static final long NOT_RECOVERING = Long.MAX_VALUE;
   }
 
   /** Returns whether many streams have requests queued just after the assignment of a partition. */
-boolean hasFailoverBacklog(OwnedPartition partition) {
-return partition.getEnvironment().getNanoTime() - partition.getAssignedNanos() < MAX_BACKLOG_PRIORITY_NANOS && queues.size() >= MIN_BACKLOG_STREAM_COUNT;
-}
+  boolean hasFailoverBacklog(OwnedPartition partition) {
+    return partition.getEnvironment().getNanoTime() - partition.getAssignedNanos()
+            < MAX_BACKLOG_PRIORITY_NANOS
+        && queues.size() >= MIN_BACKLOG_STREAM_COUNT;
+  }
 
-/** Returns {@link #NOT_RECOVERING} unless any partition has been assigned recently. */
+  /** Returns {@link #NOT_RECOVERING} unless any partition has been assigned recently. */
   private long computeArrivalNanos(OwnedPartition partition) {
     long nowNanos = partition.getEnvironment().getNanoTime();
     long partitionAgeNanos = nowNanos - partition.getAssignedNanos();

@@ -95,9 +95,11 @@ public final class StreamService {
   }
 
   /** Returns whether background work should yield to the requests that waited for a failover. */
-public boolean hasFailoverBacklog(OwnedPartition partition) { return scheduler.hasFailoverBacklog(partition); }
+  public boolean hasFailoverBacklog(OwnedPartition partition) {
+    return scheduler.hasFailoverBacklog(partition);
+  }
 
-public CompletableFuture<GetWorkflowResponse> getWorkflow(
+  public CompletableFuture<GetWorkflowResponse> getWorkflow(
       OwnedPartition partition, String streamId) {
     var query = new Operation.Query(new CompletableFuture<>());
     scheduler.submitOperation(partition, streamId, query, 0);
