@@ -56,7 +56,8 @@ A merge drops the other half of a split by the slots in the manifest, not by the
 | Cold catch-up on one thread (million events/s) | 0.06, 0.06, 0.03 | 0.56, 0.64, 0.26 |
 
 At this size neither store has merged records yet, which favors RocksDB: it wrote about 2,000 bytes per append once it compacted.
-The run store wins on CPU and catch-up, and ties on cold histories and the slowest batch. RocksDB moved to `experiments`.
+The run store wins on CPU and catch-up, and ties on cold histories and the slowest batch. After that comparison, linking the first
+native call moved off the applying thread, and the slowest batch was 11–21 ms in four runs. RocksDB moved to `experiments`.
 
 ## Each change by itself
 
@@ -70,6 +71,9 @@ The run store wins on CPU and catch-up, and ties on cold histories and the slowe
 | Prefetching a flush's keys and heads (the flush without system calls) | 0.70 | 0.62 | 1 |
 | `posix_fadvise` for the missing heads of a batch (`--cold`, wall time) | 29.7 | 14.5 | 1 |
 | The same for the runs of a history (ms) | 45 | 15 | 1 |
+| Syncing a run every 4 MiB (p99 of a concurrent 16 KiB fsync, ms) | 17–43 | 4.6–6.1, once 20 | 4 |
+
+Syncing every 1 MiB gave 2.2–5.8 ms for about 0.2 µs more, and was not adopted.
 
 ## Wrong guesses
 

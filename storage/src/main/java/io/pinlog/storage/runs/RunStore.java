@@ -158,6 +158,12 @@ final class RunStore implements HistoryStore {
     }
   }
 
+  /** Drops the transaction, which references its log entries, and applies backpressure. */
+  void onCommit(long writtenBytes) {
+    transaction = null;
+    files.environment.regulateWrites(this, writtenBytes);
+  }
+
   /** Makes {@code manifest}, whose runs are all new, the state. */
   void replaceState(Manifest manifest) {
     abortTransaction();

@@ -174,8 +174,7 @@ final class RunTransaction extends RunReader implements HistoryTransaction {
             slots,
             base.applyWrites(writes, tables)));
     releaseLayout();
-    queueWrites.clear();
-    store.files.environment.regulateWrites(store, writtenBytes);
+    store.onCommit(writtenBytes);
   }
 
   void abortIfOpen() {

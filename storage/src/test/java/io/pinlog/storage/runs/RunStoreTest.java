@@ -10,15 +10,18 @@ import com.google.protobuf.ByteString;
 import io.pinlog.api.Protocol;
 import io.pinlog.api.Slots;
 import io.pinlog.api.v1.StreamRecord;
+import io.pinlog.api.v1.SubscriptionCursor;
 import io.pinlog.core.history.HistoryStore;
 import io.pinlog.core.history.HistoryTransaction;
 import io.pinlog.core.history.HistoryView;
+import io.pinlog.core.history.StreamKey;
 import io.pinlog.core.replica.StateExport;
 import io.pinlog.core.replica.StateImport;
 import io.pinlog.storage.wal.PowerLossDirectory;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
@@ -28,6 +31,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -173,6 +177,50 @@ class RunStoreTest {
       try (HistoryView view = target.openView()) {
         assertThat(record.equals(view.findRecord(StoreFixture.getStream(1), "request-1"))).isTrue();
       }
+    }
+  }
+
+  @Test
+  void readsAHotStreamFromEveryPositionOfOneMemtable() {
+    HistoryStore large =
+        new StoreFixture(StoreOptions.createForHeap(1L << 30))
+            .environment.openStore(new PowerLossDirectory());
+    StreamKey stream = new StreamKey("order/hot");
+    int recordCount = 5000;
+    for (int position = 0; position < recordCount; position++) {
+      HistoryTransaction transaction = large.beginTransaction();
+      transaction.appendRecord(
+          stream, position, 1, position + 1, ByteString.EMPTY, ByteString.EMPTY);
+      transaction.rollbackToSavepoint();
+      transaction.appendRecord(
+          stream, position, 2, position + 1, ByteString.EMPTY, ByteString.EMPTY);
+      transaction.commit(position + 1, ByteString.EMPTY);
+    }
+    List<StreamRecord> expected =
+        LongStream.range(0, recordCount)
+            .mapToObj(
+                position ->
+                    StreamRecord.newBuilder()
+                        .setPosition(position)
+                        .setEpoch(2)
+                        .setLogIndex(position + 1)
+                        .build())
+            .toList();
+    try (HistoryView view = large.openView()) {
+      expected.forEach(
+          record -> assertThat(view.getRecord(stream, record.getPosition())).isEqualTo(record));
+      // A replica that has flushed these records would have started such a wide window.
+      byte[] resumeKey =
+          RunKeys.createChunkKey(RunKeys.createKey(RunKeys.STREAM_TABLE, stream.toBytes()), 100);
+      SubscriptionCursor cursor =
+          SubscriptionCursor.newBuilder()
+              .setSlots(Slots.ALL)
+              .setHighIndex(4000)
+              .setLastKey(ByteString.copyFrom(resumeKey))
+              .build();
+      List<StreamRecord> found = new ArrayList<>();
+      view.scanChanges(cursor, recordCount, _ -> true, change -> found.add(change.getRecord()));
+      assertThat(found).isEqualTo(expected.subList(100, recordCount));
     }
   }
 
