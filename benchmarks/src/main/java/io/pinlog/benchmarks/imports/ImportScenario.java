@@ -41,6 +41,8 @@ public final class ImportScenario extends Scenario {
   private static final long CAUGHT_UP_LAG_MS = 1_000;
   private static final Map<String, String> POSTGRES_SETTINGS =
       Map.of(
+          "max_connections",
+          "200",
           "shared_buffers",
           "4GB",
           "max_wal_size",

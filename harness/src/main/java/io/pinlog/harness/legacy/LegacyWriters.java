@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  * one thread, so its transactions have a known order. They keep trying after the fence closes.
  */
 final class LegacyWriters {
-  static final int THREAD_COUNT = 16;
+  static final int THREAD_COUNT = 48;
 
   private final LegacyBackend backend;
   private final ClaimModel model;
