@@ -36,7 +36,48 @@ needs each partition's load.
 
 ## Forming a cluster
 
-Initializing 3 nodes and joining 997 took 280 simulated seconds of moves and splits. Instead nodes announce
+Initializing 3 nodes and joining 997 took several simulated minutes of moves and splits. Instead nodes announce
 themselves to their seeds, and `init --nodes N` includes them in the first map. The seeds' answers stretch
 the polling interval, so that all waiting nodes together poll 100 times a second.
 
+## Idle CPU
+
+`scripts/bench control-plane`, with one application deployed and without the optimizing compiler. The
+guess was that Raft heartbeats would dominate. They did not: an idle node woke 787 times a second, at
+about 200 µs each, mostly for its worker.
+
+| Source | Before | Change | After |
+|---|---|---|---|
+| Due tasks | A linearizable query per partition every 100 ms | The store returns the next due time | One every 5 s |
+| Worker link | A heartbeat every 50 ms | | Every 200 ms |
+| Logic watchdog | 98 wakeups a second, 1.2% | Sleeps until the next call | 0 |
+| Control threads | 37 wakeups, 0.7% | Every 2 s while the node is idle | 5, 0.1% |
+| Raft loop and peer I/O | 224 wakeups, 5.1% | Ticks every 100 ms while idle; no read barriers; one thread | 60, 1.8% |
+
+The changes were measured together; the percentages are those of each thread.
+
+| Nodes | Worker | Idle for | Mean CPU | Busiest node |
+|---|---|---|---|---|
+| 9, before | Process | 17 s | 17.3% | 19.0% |
+| 9 | Process | 15 s | 4.6% | 4.9% |
+| 9 | Process | 90 s | 3.8% | 4.2% |
+| 102 | In the store | 15 s | 3.7% | 4.9% |
+
+The cost is flat, but above the goal of 3%. About half of the rest is Raft heartbeats. Halving their rate
+while idle would save an estimated 0.6%, and was not tried, because it narrows the margin before an
+election.
+
+The polling had hidden a bug. The watchdog adds a carrier thread for each looping call, but the scheduler
+seems to start one only when a task arrives in an empty queue, which the scans had always provided.
+`ParkingTest` began to fail; the watchdog now submits from a new thread until the carrier exists.
+
+## 102 processes on 9 cores
+
+One run. The cluster formed in 45 s, including the start of the JVMs. `cluster status` took 159 ms, and a
+map change was confirmed on every node after 637 ms. A node had 33 sockets at the median, against 29 with
+9 nodes.
+
+Killing a zone for twice the repair delay lost nothing and moved nothing, and the zone was healthy 20 s
+after its restart. But the slowest step took 6.3 s, against 0.1 to 0.2 s with 9 nodes. Leaders had begun to
+change before the first kill, and idling alone took 3.8 of the 9 cores, so a shortage of CPU is the
+probable cause. That is not confirmed.

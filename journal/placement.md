@@ -47,3 +47,18 @@ The first rule suspended repairs while over 20% of the nodes were unreachable. B
 node, and below 20% its last nodes would all have been overdue at once. The delay now starts when the
 outage ends.
 
+## 3 to 24 to 6 nodes under load
+
+`scripts/bench resize`: 1,000 steps/s on 20,000 streams, with all 48 JVMs and the load generator on 9
+cores. Each row is one run, and the builds also differ by other changes. No run had a violation.
+
+| Build | Growing: p99, maximum | Shrinking: p99, maximum |
+|---|---|---|
+| First | 1,799 ms, 3,500 ms | 255 ms, 1,315 ms |
+| A new node warms up before it leads | 765 ms, 2,597 ms | 217 ms, 1,513 ms |
+| Also 3 s between operations on a group, and one split per node | 636 ms, 1,626 ms | 110 ms, 849 ms |
+
+A new node's worker attaches with nothing to warm up on, and could lead within a second of its first
+replica. In the second run, each partition split three times and changed its leader within a few
+seconds. Its logs also showed that some moves copied the state twice: a learner's earlier request for a
+state was still queued when its import ended.
