@@ -74,8 +74,8 @@ public final class ImportScenario extends Scenario {
   @Option(names = "--cases", split = ",", description = "Any of ${COMPLETION-CANDIDATES}.")
   private List<Case> cases = List.of(Case.values());
 
-  @Option(names = "--no-debezium", description = "Omit the comparison with Debezium.")
-  private boolean omitsDebezium;
+  @Option(names = "--no-comparisons", description = "Omit Debezium and the fence trigger's cost.")
+  private boolean omitsComparisons;
 
   @Mixin private Profiler profiler = new Profiler();
 
@@ -119,7 +119,7 @@ public final class ImportScenario extends Scenario {
       throws IOException, InterruptedException, SQLException {
     String importName = "bulk" + run.keyPrefix();
     legacy.setImportName(importName);
-    DebeziumBaseline debezium = new DebeziumBaseline(run, server, !omitsDebezium);
+    DebeziumBaseline debezium = new DebeziumBaseline(run, server, !omitsComparisons);
     debezium.measureSnapshot(rowCount);
     try (ImporterProcess importer =
         startImporter(run, legacy, load, "copy: {maxRowsPerSecond: 0}")) {
@@ -156,7 +156,9 @@ public final class ImportScenario extends Scenario {
       ProcessMemory.reportMemory(run, importer.getHandle());
     }
     long importedCount = auditImport(run, legacy);
-    TriggerCost.measureCost(run, server, legacy, importName);
+    if (!omitsComparisons) {
+      TriggerCost.measureCost(run, server, legacy, importName);
+    }
     new ImportAdministrator(run.client(), importName).abandonImport();
     load.startOpenLoop(stepRate);
     legacy.startWriters(changeRate);
