@@ -1,5 +1,6 @@
 package io.pinlog.worker.stream;
 
+import io.pinlog.client.Futures;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
 import com.google.protobuf.ByteString;
@@ -39,7 +40,9 @@ final class StepBatch {
   private static final int MAX_RECORD_COUNT = 4096;
   private static final int MAX_BYTES = 1 << 20;
 
-  private record Acceptance(Step step, SignalResponse response) {}
+  private static final int MIN_EARLY_LOOKUP_COUNT = 8;
+
+private record Acceptance(Step step, SignalResponse response) {}
 
   private record Refusal(Step step, Failure failure) {}
 
@@ -51,6 +54,9 @@ final class StepBatch {
   private final Supplier<List<Step>> queuedSignals;
   private int maxStepCount = MAX_RECORD_COUNT;
 
+// The backlog of a failover probably holds a stored request, which would get the append refused.
+private @Nullable CompletableFuture<FindRequestsResponse> earlyLookup;
+
   // The steps that have been executed, but not yet answered.
   private @Nullable Round round;
 
@@ -59,6 +65,9 @@ final class StepBatch {
     this.queuedSignals = queuedSignals;
     this.session = session;
     this.pending = steps;
+if (steps.size() >= MIN_EARLY_LOOKUP_COUNT && session.isCachedInAnotherTerm()) {
+earlyLookup = session.startLookup(listRequestIds(steps.subList(0, Math.min(steps.size(), Protocol.MAX_LOOKUP_COUNT))));
+}
   }
 
   static SignalResponse createResponse(long position, long epoch, Pin pin, ByteString digest) {
@@ -79,7 +88,12 @@ final class StepBatch {
         .build();
   }
 
-  /** Answers every step. It blocks, unless {@link #canFinishWithoutBlocking}. */
+  /** Returns a future that completes with {@code prefetch} and with any lookup that runs beside it. */
+CompletableFuture<?> combineWithLookup(CompletableFuture<?> prefetch) {
+return earlyLookup == null ? prefetch : CompletableFuture.allOf(prefetch, earlyLookup);
+}
+
+/** Answers every step. It blocks, unless {@link #canFinishWithoutBlocking}. */
   void finishSteps() {
     while (!pending.isEmpty()) {
       advanceRound();
@@ -152,7 +166,12 @@ final class StepBatch {
       return;
     }
     List<StreamRecord> tail = session.findRehydratedTail();
-    if (tail != null) {
+    CompletableFuture<FindRequestsResponse> lookup = earlyLookup;
+earlyLookup = null;
+if (lookup != null) {
+answerFoundSteps(pending, Futures.await(lookup));
+pending.removeIf(step -> step.result().isDone());
+} else if (tail != null) {
       // These are newer than the head, but an append or a lookup confirms each of their results.
       pending.addAll(queuedSignals.get());
       answerDuplicatesInTail(tail);
@@ -258,17 +277,20 @@ final class StepBatch {
   }
 
   private FindRequestsResponse answerStoredSteps(List<Step> steps) {
-    FindRequestsResponse found =
-        session.findRequests(steps.stream().map(Step::requestId).distinct().toList());
+    FindRequestsResponse found = session.findRequests(listRequestIds(steps));
+answerFoundSteps(steps, found);
+return found;
+}
+
+private static List<String> listRequestIds(List<Step> steps) { return steps.stream().map(Step::requestId).distinct().toList(); }
+
+private static void answerFoundSteps(List<Step> steps, FindRequestsResponse found) {
     Map<String, StoredRequest> storedById =
         Maps.uniqueIndex(found.getRequestsList(), StoredRequest::getRequestId);
     for (Step step : steps) {
       StoredRequest stored = storedById.get(step.requestId());
       if (stored != null) {
-        step.result().complete(createOriginalResponse(stored));
-      }
-    }
-    return found;
+        step.result().complete(createOriginalResponse(stored)); } }
   }
 
   /** Signals whose responses a failover lost are among the newest records, so need no lookup. */

@@ -279,15 +279,14 @@ final class StreamSession {
     return rehydratedTail;
   }
 
-  FindRequestsResponse findRequests(List<String> requestIds) {
-    return Futures.await(
-        services
+  FindRequestsResponse findRequests(List<String> requestIds) { return Futures.await(startLookup(requestIds)); }
+
+CompletableFuture<FindRequestsResponse> startLookup(List<String> requestIds) { return services
             .store()
             .findRequests(
                 FindRequestsRequest.newBuilder()
                     .setStreamId(streamId)
-                    .addAllRequestIds(requestIds)
-                    .build()));
+                    .addAllRequestIds(requestIds).build());
   }
 
   /**
@@ -401,7 +400,7 @@ final class StreamSession {
   }
 
   /** Another owner has probably appended since, so trying the cached state wastes round trips. */
-  private boolean isCachedInAnotherTerm() {
+  boolean isCachedInAnotherTerm() {
     return stream.confirmedTerm != partition.getTerm();
   }
 
