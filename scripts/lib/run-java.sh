@@ -20,8 +20,7 @@ run_java() {
   # Most commands end before the optimizing compiler pays off.
   case "$1 ${2:-} ${3:-}" in
     *" node "*) # See Processes.NODE_COMPILER_OPTIONS and HUGE_PAGES_OPTION.
-      java_options=(-XX:PerMethodTrapLimit=0 -XX:PerBytecodeTrapLimit=0 -XX:FreqInlineSize=70
-        -XX:InlineSmallCode=700 -XX:+UseTransparentHugePages "${java_options[@]}")
+      java_options=(-XX:FreqInlineSize=70 -XX:InlineSmallCode=700 -XX:+UseTransparentHugePages "${java_options[@]}")
       ;;
     *" import start" | *" import verify" | *" stream export" | *" backup "*) ;;
     io.pinlog.cli.Main*) java_options=(-XX:TieredStopAtLevel=1 "${java_options[@]}") ;;

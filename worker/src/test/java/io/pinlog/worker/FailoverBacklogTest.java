@@ -12,6 +12,7 @@ import io.pinlog.client.Futures;
 import io.pinlog.worker.deploy.BackgroundLoop;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** How a new owner answers the signals that accumulated during a failover. */
@@ -44,6 +45,32 @@ class FailoverBacklogTest extends WorkerTestBase {
     assertThat(worker.rehydrationCount).hasValue(1);
     assertThat(worker.appendCount).hasValue(1);
     assertThat(worker.getBalance(STREAM)).isEqualTo(15);
+  }
+
+  @Test
+  void largeBacklogWithARetryFromBeforeTheSnapshotNeedsOneAppend() {
+    SignalResponse original = Futures.await(worker.startDeposit(STREAM, "first", 1));
+    for (int index = 0; index < 300; index++) {
+      worker.sendDeposit(STREAM, 1);
+    }
+    CompletableFuture<Void> handoffReleased = new CompletableFuture<>();
+    worker.interceptNext(
+        request -> request.getStoreCommand().hasHandoff(),
+        request -> handoffReleased.thenCompose(_ -> partition.execute(request)));
+    partition.electLeader(worker);
+    worker.appendCount.set(0);
+
+    var retry = worker.startDeposit(STREAM, "first", 100);
+    var deposits =
+        IntStream.range(0, 10)
+            .mapToObj(index -> worker.startDeposit(STREAM, "new-" + index, 1))
+            .toList();
+    handoffReleased.complete(null);
+
+    assertThat(Futures.await(retry)).isEqualTo(original);
+    deposits.forEach(Futures::await);
+    assertThat(worker.appendCount).hasValue(1);
+    assertThat(worker.getBalance(STREAM)).isEqualTo(311);
   }
 
   @Test

@@ -15,15 +15,11 @@ import java.util.stream.Collectors;
 public final class Processes {
   /**
    * The JIT options of stores and workers, also in scripts/lib/run-java.sh. A failover takes
-   * branches that have never run. By default each would discard a large compiled method, just when
-   * the node has the most work (journal/failover.md).
+   * branches that have never run. Each discards its compiled method, so less inlining means less to
+   * compile again (journal/failover.md).
    */
   public static final List<String> NODE_COMPILER_OPTIONS =
-      List.of(
-          "-XX:PerMethodTrapLimit=0",
-          "-XX:PerBytecodeTrapLimit=0",
-          "-XX:FreqInlineSize=70",
-          "-XX:InlineSmallCode=700");
+      List.of("-XX:FreqInlineSize=70", "-XX:InlineSmallCode=700");
 
   /**
    * A store's option, also in run-java.sh. It saves about 8% of CPU time (journal/append-path.md).

@@ -1,6 +1,5 @@
 package io.pinlog.worker.stream;
 
-import io.pinlog.client.Futures;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
 import com.google.protobuf.ByteString;
@@ -15,6 +14,7 @@ import io.pinlog.api.v1.SignalResponse;
 import io.pinlog.api.v1.StoredRequest;
 import io.pinlog.api.v1.StreamRecord;
 import io.pinlog.api.v1.Task;
+import io.pinlog.client.Futures;
 import io.pinlog.engine.StepResult;
 import io.pinlog.engine.WorkflowInstance;
 import io.pinlog.worker.stream.Operation.Step;
@@ -42,7 +42,7 @@ final class StepBatch {
 
   private static final int MIN_EARLY_LOOKUP_COUNT = 8;
 
-private record Acceptance(Step step, SignalResponse response) {}
+  private record Acceptance(Step step, SignalResponse response) {}
 
   private record Refusal(Step step, Failure failure) {}
 
@@ -54,8 +54,8 @@ private record Acceptance(Step step, SignalResponse response) {}
   private final Supplier<List<Step>> queuedSignals;
   private int maxStepCount = MAX_RECORD_COUNT;
 
-// The backlog of a failover probably holds a stored request, which would get the append refused.
-private @Nullable CompletableFuture<FindRequestsResponse> earlyLookup;
+  // The backlog of a failover probably holds a stored request, which would get the append refused.
+  private @Nullable CompletableFuture<FindRequestsResponse> earlyLookup;
 
   // The steps that have been executed, but not yet answered.
   private @Nullable Round round;
@@ -65,9 +65,11 @@ private @Nullable CompletableFuture<FindRequestsResponse> earlyLookup;
     this.queuedSignals = queuedSignals;
     this.session = session;
     this.pending = steps;
-if (steps.size() >= MIN_EARLY_LOOKUP_COUNT && session.isCachedInAnotherTerm()) {
-earlyLookup = session.startLookup(listRequestIds(steps.subList(0, Math.min(steps.size(), Protocol.MAX_LOOKUP_COUNT))));
-}
+    if (steps.size() >= MIN_EARLY_LOOKUP_COUNT && session.isCachedInAnotherTerm()) {
+      earlyLookup =
+          session.startLookup(
+              listRequestIds(steps.subList(0, Math.min(steps.size(), Protocol.MAX_LOOKUP_COUNT))));
+    }
   }
 
   static SignalResponse createResponse(long position, long epoch, Pin pin, ByteString digest) {
@@ -88,12 +90,14 @@ earlyLookup = session.startLookup(listRequestIds(steps.subList(0, Math.min(steps
         .build();
   }
 
-  /** Returns a future that completes with {@code prefetch} and with any lookup that runs beside it. */
-CompletableFuture<?> combineWithLookup(CompletableFuture<?> prefetch) {
-return earlyLookup == null ? prefetch : CompletableFuture.allOf(prefetch, earlyLookup);
-}
+  /**
+   * Returns a future that completes with {@code prefetch} and with any lookup that runs beside it.
+   */
+  CompletableFuture<?> combineWithLookup(CompletableFuture<?> prefetch) {
+    return earlyLookup == null ? prefetch : CompletableFuture.allOf(prefetch, earlyLookup);
+  }
 
-/** Answers every step. It blocks, unless {@link #canFinishWithoutBlocking}. */
+  /** Answers every step. It blocks, unless {@link #canFinishWithoutBlocking}. */
   void finishSteps() {
     while (!pending.isEmpty()) {
       advanceRound();
@@ -167,11 +171,11 @@ return earlyLookup == null ? prefetch : CompletableFuture.allOf(prefetch, earlyL
     }
     List<StreamRecord> tail = session.findRehydratedTail();
     CompletableFuture<FindRequestsResponse> lookup = earlyLookup;
-earlyLookup = null;
-if (lookup != null) {
-answerFoundSteps(pending, Futures.await(lookup));
-pending.removeIf(step -> step.result().isDone());
-} else if (tail != null) {
+    earlyLookup = null;
+    if (lookup != null) {
+      answerFoundSteps(pending, Futures.await(lookup));
+      pending.removeIf(step -> step.result().isDone());
+    } else if (tail != null) {
       // These are newer than the head, but an append or a lookup confirms each of their results.
       pending.addAll(queuedSignals.get());
       answerDuplicatesInTail(tail);
@@ -278,19 +282,23 @@ pending.removeIf(step -> step.result().isDone());
 
   private FindRequestsResponse answerStoredSteps(List<Step> steps) {
     FindRequestsResponse found = session.findRequests(listRequestIds(steps));
-answerFoundSteps(steps, found);
-return found;
-}
+    answerFoundSteps(steps, found);
+    return found;
+  }
 
-private static List<String> listRequestIds(List<Step> steps) { return steps.stream().map(Step::requestId).distinct().toList(); }
+  private static List<String> listRequestIds(List<Step> steps) {
+    return steps.stream().map(Step::requestId).distinct().toList();
+  }
 
-private static void answerFoundSteps(List<Step> steps, FindRequestsResponse found) {
+  private static void answerFoundSteps(List<Step> steps, FindRequestsResponse found) {
     Map<String, StoredRequest> storedById =
         Maps.uniqueIndex(found.getRequestsList(), StoredRequest::getRequestId);
     for (Step step : steps) {
       StoredRequest stored = storedById.get(step.requestId());
       if (stored != null) {
-        step.result().complete(createOriginalResponse(stored)); } }
+        step.result().complete(createOriginalResponse(stored));
+      }
+    }
   }
 
   /** Signals whose responses a failover lost are among the newest records, so need no lookup. */

@@ -90,7 +90,9 @@ final class StreamBatch {
       executeSteps(opened, created);
     } else {
       Runnable execution = () -> runStage(() -> executeSteps(opened, created));
-      runStageAfter(created.combineWithLookup(prefetch), () -> services.watchdog().getStepExecutor().executeFirst(execution));
+      runStageAfter(
+          created.combineWithLookup(prefetch),
+          () -> services.watchdog().getStepExecutor().executeFirst(execution));
     }
   }
 

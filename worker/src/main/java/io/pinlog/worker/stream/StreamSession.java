@@ -279,14 +279,18 @@ final class StreamSession {
     return rehydratedTail;
   }
 
-  FindRequestsResponse findRequests(List<String> requestIds) { return Futures.await(startLookup(requestIds)); }
+  FindRequestsResponse findRequests(List<String> requestIds) {
+    return Futures.await(startLookup(requestIds));
+  }
 
-CompletableFuture<FindRequestsResponse> startLookup(List<String> requestIds) { return services
-            .store()
-            .findRequests(
-                FindRequestsRequest.newBuilder()
-                    .setStreamId(streamId)
-                    .addAllRequestIds(requestIds).build());
+  CompletableFuture<FindRequestsResponse> startLookup(List<String> requestIds) {
+    return services
+        .store()
+        .findRequests(
+            FindRequestsRequest.newBuilder()
+                .setStreamId(streamId)
+                .addAllRequestIds(requestIds)
+                .build());
   }
 
   /**
