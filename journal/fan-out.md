@@ -27,6 +27,13 @@ a relay would then serve 64 copies of a JAR.
 For a projection, the first partition polls all, and each other one follows one parent. Revocation polls are
 limited to 100 a second in total, so a revocation takes 10 s on 1,000 nodes.
 
+## Result
+
+63 node processes with in-process workers and 256 partitions, on 14 shared and busy cores, in one run: a first
+deploy took 4.8 s and a takeover 4.5 s, including the start of the command, and every node had both JARs.
+Afterwards the median node had 46 sockets and the busiest 114. This size is too small to show that the count
+stops growing, and the earlier code was not measured.
+
 ## Limits
 
 - If every replica of a part's first group is down, the whole part waits. No rollout could finish then anyway.

@@ -43,6 +43,19 @@ returned in the same 10 ms, because the pacing of 1 ms per command per second wa
 Those runs left 9 s between zones. The audit's rolling upgrade stops the next node as soon as the last one is
 ready, and on overloaded cores a write waited 4.7 s: the stopping node gave its groups to the cold one at once,
 around the pacing. A stopping node now first waits until the paced returns in its groups have ended.
+The same seed then passed with 1.1 s, but on nine cores of its own, so that does not isolate the change.
+
+One run of `scripts/bench upgrade --heap 1g` with both changes: three nodes and the load on nine cores, 3,000
+steps/s. The next build has no ahead-of-time cache there. It found no violation, and 7,210 stale appends
+were refused, of which 7,056 were probes.
+
+| Phase | p99 ms | Worst ms |
+|---|---|---|
+| `baseline` | 17 | 37 |
+| `upgrade` | 51 | 403 |
+| `rollback` | 67 | 222 |
+| `upgradeWithFaults` | 724 | 1,551 |
+| `finalized` | 12 | 23 |
 
 Not tried: running synthetic steps through both processes before the node becomes eligible.
 
