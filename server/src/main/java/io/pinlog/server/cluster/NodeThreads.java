@@ -6,6 +6,7 @@ import io.netty.util.concurrent.DefaultThreadFactory;
 import io.pinlog.api.PinlogException;
 import io.pinlog.client.Futures;
 import io.pinlog.server.transport.EventLoops;
+import io.pinlog.server.transport.ShortSliceThreadFactory;
 import java.time.Duration;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
@@ -16,6 +17,7 @@ import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.SynchronousQueue;
+import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -28,6 +30,7 @@ final class NodeThreads implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(NodeThreads.class);
   private static final int PROCESSOR_COUNT = Runtime.getRuntime().availableProcessors();
   private static final int APPLY_THREAD_COUNT = Math.clamp(PROCESSOR_COUNT, 2, 8);
+  private static final long APPLY_SLICE_NANOS = 1_000_000;
   private static final int MAX_CONTROL_THREADS = 64;
   private static final Duration IDLE_BACKGROUND_INTERVAL = Duration.ofSeconds(2);
   private static final Duration REJECTION_DELAY = Duration.ofMillis(10);
@@ -41,18 +44,30 @@ final class NodeThreads implements AutoCloseable {
 
   /** Grows on demand, so that a sync never queues behind reads or segment preparation. */
   private final ExecutorService logExecutor =
-      createPool("pinlog-wal", 0, Integer.MAX_VALUE, new SynchronousQueue<>());
+      createPool(
+          new ShortSliceThreadFactory("pinlog-wal"),
+          0,
+          Integer.MAX_VALUE,
+          new SynchronousQueue<>());
 
   /** A SynchronousQueue wakes the thread that ran last, whose caches are still warm. */
   private final ExecutorService applyPool =
-      createPool("pinlog-apply", 0, Integer.MAX_VALUE, new SynchronousQueue<>());
+      createPool(
+          new ShortSliceThreadFactory("pinlog-apply", APPLY_SLICE_NANOS),
+          0,
+          Integer.MAX_VALUE,
+          new SynchronousQueue<>());
 
   private final CoalescingExecutor applyExecutor =
       new CoalescingExecutor(applyPool, APPLY_THREAD_COUNT, System::nanoTime);
   private final ExecutorService readExecutor =
       createFixedPool("pinlog-read", Math.clamp(PROCESSOR_COUNT, 4, 16));
   private final ExecutorService controlExecutor =
-      createPool("pinlog-control", 0, MAX_CONTROL_THREADS, new SynchronousQueue<>());
+      createPool(
+          new DefaultThreadFactory("pinlog-control", true),
+          0,
+          MAX_CONTROL_THREADS,
+          new SynchronousQueue<>());
 
   private final ProposalPacer proposalPacer = new ProposalPacer(this::runOnLoop, eventLoop);
 
@@ -220,14 +235,17 @@ final class NodeThreads implements AutoCloseable {
   }
 
   private static ExecutorService createFixedPool(String name, int threadCount) {
-    return createPool(name, threadCount, threadCount, new LinkedBlockingQueue<>());
+    return createPool(
+        new DefaultThreadFactory(name, true),
+        threadCount,
+        threadCount,
+        new LinkedBlockingQueue<>());
   }
 
   private static ExecutorService createPool(
-      String name, int coreCount, int maxCount, BlockingQueue<Runnable> queue) {
+      ThreadFactory factory, int coreCount, int maxCount, BlockingQueue<Runnable> queue) {
     ThreadPoolExecutor pool =
-        new ThreadPoolExecutor(
-            coreCount, maxCount, 1, TimeUnit.MINUTES, queue, new DefaultThreadFactory(name, true));
+        new ThreadPoolExecutor(coreCount, maxCount, 1, TimeUnit.MINUTES, queue, factory);
     pool.allowCoreThreadTimeOut(true);
     return pool;
   }

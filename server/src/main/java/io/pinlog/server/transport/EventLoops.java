@@ -11,7 +11,6 @@ import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
-import io.netty.util.concurrent.DefaultThreadFactory;
 
 /** Gives all event loops of a node one Netty transport, so that channels can move between them. */
 public final class EventLoops {
@@ -20,7 +19,7 @@ public final class EventLoops {
   public static EventLoopGroup createGroup(String threadName, int threadCount) {
     return new MultiThreadIoEventLoopGroup(
         threadCount,
-        new DefaultThreadFactory(threadName, true),
+        new ShortSliceThreadFactory(threadName),
         Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory());
   }
 

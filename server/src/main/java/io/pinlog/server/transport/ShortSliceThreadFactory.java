@@ -1,0 +1,83 @@
+package io.pinlog.server.transport;
+
+import static java.lang.foreign.ValueLayout.ADDRESS;
+import static java.lang.foreign.ValueLayout.JAVA_INT;
+import static java.lang.foreign.ValueLayout.JAVA_LONG;
+
+import io.netty.util.concurrent.DefaultThreadFactory;
+import java.lang.foreign.Arena;
+import java.lang.foreign.FunctionDescriptor;
+import java.lang.foreign.Linker;
+import java.lang.foreign.MemorySegment;
+import java.lang.invoke.MethodHandle;
+import java.util.Map;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Creates daemon threads that ask Linux (6.12 or later) for a short time slice. Such a thread
+ * preempts background work when it wakes, but gets no more CPU time. Elsewhere nothing changes.
+ */
+public final class ShortSliceThreadFactory extends DefaultThreadFactory {
+  private static final Logger LOGGER = LoggerFactory.getLogger(ShortSliceThreadFactory.class);
+
+  /** The number of sched_setattr(2) by platform. That of sched_getattr(2) is the next one. */
+  private static final Map<String, Long> SETATTR_NUMBERS =
+      Map.of("Linux amd64", 314L, "Linux aarch64", 274L);
+
+  // struct sched_attr
+  private static final long ATTRIBUTE_BYTES = 48;
+  private static final long POLICY_OFFSET = 4;
+  private static final long FLAGS_OFFSET = 8;
+  private static final long RUNTIME_OFFSET = 24;
+  private static final int SCHED_OTHER = 0;
+  private static final long SCHED_FLAG_RESET_ON_FORK = 1;
+
+  private final long sliceNanos;
+
+  public ShortSliceThreadFactory(String name) {
+    this(name, 300_000);
+  }
+
+  public ShortSliceThreadFactory(String name, long sliceNanos) {
+    super(name, /* daemon= */ true);
+    this.sliceNanos = sliceNanos;
+  }
+
+  @Override
+  public Thread newThread(Runnable task) {
+    return super.newThread(
+        () -> {
+          requestSlice();
+          task.run();
+        });
+  }
+
+  @SuppressWarnings("restricted") // The launchers enable native access.
+  private void requestSlice() {
+    Long setNumber =
+        SETATTR_NUMBERS.get(System.getProperty("os.name") + " " + System.getProperty("os.arch"));
+    if (setNumber == null) {
+      return;
+    }
+    try (Arena arena = Arena.ofConfined()) {
+      Linker linker = Linker.nativeLinker();
+      MethodHandle syscall =
+          linker.downcallHandle(
+              linker.defaultLookup().findOrThrow("syscall"),
+              FunctionDescriptor.of(JAVA_LONG, JAVA_LONG, JAVA_LONG, ADDRESS, JAVA_LONG, JAVA_LONG),
+              Linker.Option.firstVariadicArg(1));
+      MemorySegment attributes = arena.allocate(ATTRIBUTE_BYTES, Long.BYTES);
+      long result = (long) syscall.invokeExact(setNumber + 1, 0L, attributes, ATTRIBUTE_BYTES, 0L);
+      if (result == 0 && attributes.get(JAVA_INT, POLICY_OFFSET) == SCHED_OTHER) {
+        // Threads that this one starts must not inherit the slice.
+        attributes.set(JAVA_LONG, FLAGS_OFFSET, SCHED_FLAG_RESET_ON_FORK);
+        attributes.set(JAVA_LONG, RUNTIME_OFFSET, sliceNanos);
+        result = (long) syscall.invokeExact(setNumber.longValue(), 0L, attributes, 0L, 0L);
+      }
+      LOGGER.debug("Requesting a time slice of {} ns returned {}", sliceNanos, result);
+    } catch (Throwable e) {
+      LOGGER.debug("Cannot request a time slice", e);
+    }
+  }
+}
