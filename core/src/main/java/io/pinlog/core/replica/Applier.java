@@ -4,8 +4,10 @@ import io.pinlog.core.replica.RequestQueue.Proposal;
 import io.pinlog.raft.Checkpoint;
 import io.pinlog.raft.Entry;
 import io.pinlog.raft.EntryType;
+import io.pinlog.raft.Health;
 import io.pinlog.raft.RaftLog;
 import io.pinlog.raft.RaftNode;
+import io.pinlog.raft.Role;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -17,6 +19,8 @@ final class Applier<R> {
   private record Step<R>(
       Entry entry, @Nullable Checkpoint checkpoint, @Nullable Proposal<R> proposal) {}
 
+  private static final int SMALL_BATCH_DIVISOR = 16;
+
   private final Group group;
   private final RaftNode node;
   private final StateMachine<R> stateMachine;
@@ -25,6 +29,9 @@ final class Applier<R> {
   private boolean applying;
   private boolean compacting;
   private long batchStartMillis;
+
+  /** The time at which the next batch was deferred, or 0. */
+  private long deferralMillis;
 
   Applier(Group group, StateMachine<R> stateMachine, RequestQueue<R> requests) {
     this.group = group;
@@ -45,6 +52,10 @@ final class Applier<R> {
       return;
     }
     if (firstIndex >= log.getFirstCachedIndex()) {
+      if (deferBatch()) {
+        return;
+      }
+
       dispatchBatch(
           log.getCachedEntries(
               firstIndex, log.getCommitIndex(), group.host.options.raft().maxBatchBytes()));
@@ -90,6 +101,19 @@ final class Applier<R> {
       node.compactLog(durableIndex);
       group.publishEvent(ReplicaEvent.Kind.LOG_COMPACTED, "up to index " + durableIndex);
     }
+  }
+
+  /** No request waits for a follower, so its small batches share the wakeup of the next tick. */
+  private boolean deferBatch() {
+    long nowMillis = group.host.timeMillis;
+    boolean deferred =
+        node.getRole() == Role.FOLLOWER
+            && node.getHealth() == Health.HEALTHY
+            && group.log.getCachedBytes()
+                < group.host.options.raft().maxBatchBytes() / SMALL_BATCH_DIVISOR
+            && (deferralMillis == 0 || deferralMillis == nowMillis);
+    deferralMillis = deferred ? nowMillis : 0;
+    return deferred;
   }
 
   private boolean isStateUsable() {
