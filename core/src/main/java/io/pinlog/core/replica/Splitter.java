@@ -43,6 +43,7 @@ final class Splitter {
   /** Whether this replica is the parent or the child of a preparation. */
   private boolean preparing;
 
+  private long preparationStartMillis;
   private long exportAllowedMillis;
 
   Splitter(Group group) {
@@ -136,6 +137,7 @@ final class Splitter {
 
   private void startPreparation(int childId, Checkpoint origin) {
     preparing = true;
+    preparationStartMillis = group.host.timeMillis;
     Leader leader = node.getLeader();
     if (leader != null) {
       // The heartbeat carries the commit index, so the followers open the child now.
@@ -216,7 +218,10 @@ final class Splitter {
     child.node.onStateImported(origin);
     child.splitter.exportAllowedMillis = group.host.timeMillis + CHILD_EXPORT_DELAY_MILLIS;
     child.publishEvent(
-        Kind.CHILD_CREATED, "at index " + origin.index() + " of group " + group.groupId);
+        Kind.CHILD_CREATED,
+        "at index %d of group %d, in %d ms"
+            .formatted(
+                origin.index(), group.groupId, group.host.timeMillis - preparationStartMillis));
     if (node.getLeader() != null) {
       child.node.startElection();
     }
