@@ -10,6 +10,7 @@ import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.api.v1.Pin;
 import io.pinlog.client.Futures;
 import io.pinlog.engine.Release;
+import io.pinlog.worker.deploy.job.Waits;
 import io.pinlog.worker.environment.WorkerEnvironment;
 import io.pinlog.worker.extension.OwnedApplication;
 import io.pinlog.worker.extension.ReplaySummary;
@@ -68,8 +69,14 @@ final class RuntimeContext implements WorkerContext {
   }
 
   @Override
-  public boolean hasFailoverBacklog() {
-    return partitions.listPartitions().stream().anyMatch(streams::hasFailoverBacklog);
+  public void yieldToFailoverBacklog() {
+    try {
+      for (OwnedPartition partition : partitions.listPartitions()) {
+        streams.yieldToFailoverBacklog(partition);
+      }
+    } catch (InterruptedException e) {
+      throw Waits.translateInterrupt(e);
+    }
   }
 
   @Override

@@ -74,6 +74,31 @@ class FailoverBacklogTest extends WorkerTestBase {
   }
 
   @Test
+  void timerYieldsToTheBacklogOfANewPartitionForALimitedTime() {
+    worker.sendDeposit(STREAM, 0);
+    long assignmentMs = System.currentTimeMillis();
+    restartWorker();
+    CompletableFuture<Void> backlogReleased = new CompletableFuture<>();
+    worker.network =
+        request ->
+            request.getStoreCommand().getAppend().getStreamId().startsWith(STREAM + "-")
+                ? backlogReleased.thenCompose(_ -> partition.execute(request))
+                : partition.execute(request);
+    var backlog =
+        IntStream.range(0, 8)
+            .mapToObj(index -> worker.startDeposit(STREAM + "-" + index, "first", 1))
+            .toList();
+
+    worker.sendSignal(STREAM, "StartTimer", "{'name':'due','delayMs':0,'amount':1}");
+    waitUntil(() -> partition.getHead(STREAM).getNextPosition() == 3);
+
+    assertThat(partition.readRecords(STREAM).getLast().getTimeMs())
+        .isGreaterThan(assignmentMs + 4_900);
+    backlogReleased.complete(null);
+    backlog.forEach(Futures::await);
+  }
+
+  @Test
   void retryFromBeforeAMigrationGetsItsOriginalLogicVersion() {
     SignalResponse original = Futures.await(worker.startDeposit(STREAM, "first", 1));
     partition.deployVersions(assignVersion(1, ORIGINAL), assignVersion(2, SECOND_VERSION));

@@ -28,8 +28,8 @@ public final class SmallJvms {
   static List<String> createNodeOptions(int nodeCount) {
     List<String> options = new ArrayList<>(COMMAND_OPTIONS);
     options.add("-XX:ActiveProcessorCount=" + Math.max(2, CORE_COUNT / nodeCount));
-    // With fewer, cold code stays in the interpreter while it waits for compilation.
-    options.add("-XX:CICompilerCount=4");
+    // After a restart, more compiler threads delay every thread wakeup of a request.
+    options.add("-XX:CICompilerCount=1");
     // Inlining less makes each compilation cheaper.
     options.addAll(List.of("-XX:C1MaxInlineSize=10", "-XX:C1MaxInlineLevel=3"));
     // Class loading would otherwise trigger several collections during startup.

@@ -26,8 +26,8 @@ public interface WorkerContext {
 
   WorkerEnvironment getEnvironment();
 
-  /** Returns whether background work should yield to the requests that waited for a failover. */
-  boolean hasFailoverBacklog();
+  /** Blocks background work, for a few seconds at most, while a new partition has a backlog. */
+  void yieldToFailoverBacklog();
 
   Assignment getAssignment();
 

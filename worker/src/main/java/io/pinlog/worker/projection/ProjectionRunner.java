@@ -34,7 +34,7 @@ abstract class ProjectionRunner implements AutoCloseable {
   static final int MAX_PAGE_RECORD_COUNT = 1024;
   static final Duration MAX_POLL_INTERVAL = Duration.ofSeconds(1);
   static final Duration STATUS_TIMEOUT = Duration.ofSeconds(2);
-  private static final Duration BACKLOG_POLL_INTERVAL = Duration.ofMillis(250);
+
   private static final Duration MIN_POLL_INTERVAL = Duration.ofMillis(20);
 
   final WorkerContext context;
@@ -81,10 +81,7 @@ abstract class ProjectionRunner implements AutoCloseable {
   }
 
   private Duration runIteration() {
-    if (context.hasFailoverBacklog()) {
-      loadBuilds();
-      return BACKLOG_POLL_INTERVAL;
-    }
+    context.yieldToFailoverBacklog();
     pollInterval = Collections.min(List.of(pollInterval.multipliedBy(2), MAX_POLL_INTERVAL));
     hasBacklog = false;
     advanceBuilds();

@@ -31,7 +31,7 @@ final class StreamScheduler {
       Math.max(1024, 256 * Runtime.getRuntime().availableProcessors());
   private static final Duration PERMIT_TIMEOUT = Duration.ofSeconds(3);
 
-  private static final long MAX_BACKLOG_PRIORITY_NANOS = Duration.ofSeconds(3).toNanos();
+  private static final long MAX_BACKLOG_PRIORITY_NANOS = Duration.ofSeconds(5).toNanos();
   private static final int MIN_BACKLOG_STREAM_COUNT = 4;
   private static final long NOT_RECOVERING = Long.MAX_VALUE;
 

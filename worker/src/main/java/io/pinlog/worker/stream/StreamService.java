@@ -31,6 +31,7 @@ import io.pinlog.worker.logic.LogicWatchdog;
 import io.pinlog.worker.logic.ReleaseCache;
 import io.pinlog.worker.logic.ReplayThrottle;
 import io.pinlog.worker.ownership.OwnedPartition;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -50,6 +51,8 @@ public final class StreamService {
   private static final int MAX_QUEUED_REPLAY_COUNT = 256;
   private static final int MAX_CATCH_UP_ROUND_COUNT = 8;
   private static final int MAX_UNSELECTIVE_WARMING_COUNT = 1024;
+
+  private static final Duration BACKLOG_POLL_INTERVAL = Duration.ofMillis(250);
 
   private final StreamListener listener;
   private final HistoryReplayer foregroundReplayer;
@@ -94,9 +97,11 @@ public final class StreamService {
     return step.result();
   }
 
-  /** Returns whether background work should yield to the requests that waited for a failover. */
-  public boolean hasFailoverBacklog(OwnedPartition partition) {
-    return scheduler.hasFailoverBacklog(partition);
+  /** Blocks background work, for a few seconds at most, while a new partition has a backlog. */
+  public void yieldToFailoverBacklog(OwnedPartition partition) throws InterruptedException {
+    while (scheduler.hasFailoverBacklog(partition)) {
+      partition.getEnvironment().sleepFor(BACKLOG_POLL_INTERVAL);
+    }
   }
 
   public CompletableFuture<GetWorkflowResponse> getWorkflow(

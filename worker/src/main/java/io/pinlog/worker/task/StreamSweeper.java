@@ -61,6 +61,7 @@ public final class StreamSweeper {
   private void runSweeps() throws InterruptedException {
     while (!partition.isRevoked()) {
       sweepRequests.acquire();
+      streams.yieldToFailoverBacklog(partition);
       sweepRequests.drainPermits();
       try {
         resumeParkedStreams();

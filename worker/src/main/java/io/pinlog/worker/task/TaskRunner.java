@@ -25,7 +25,7 @@ final class TaskRunner {
 
   private static final long MIN_SIGNAL_BACKOFF_MS = 100;
   private static final long MAX_SIGNAL_BACKOFF_MS = 30_000;
-  private static final Duration BACKLOG_POLL_INTERVAL = Duration.ofMillis(250);
+
   private static final Duration RECORD_RETRY_DELAY = Duration.ofMillis(100);
 
   private final OwnedPartition partition;
@@ -46,9 +46,7 @@ final class TaskRunner {
 
   /** Runs {@code attempt}, which counts from 1, and appends the outcome if it is final. */
   TaskOutcome runAttempt(Task task, int attempt) throws InterruptedException {
-    while (streams.hasFailoverBacklog(partition)) {
-      partition.getEnvironment().sleepFor(BACKLOG_POLL_INTERVAL);
-    }
+    streams.yieldToFailoverBacklog(partition);
     TaskOutcome outcome =
         switch (task.getDecision().getKind()) {
           case START_TIMER ->

@@ -121,6 +121,7 @@ public final class PartitionJobs {
 
   private void runJob(JobKey key, RunningJob job, JobRequest request) {
     try {
+      context.yieldToFailoverBacklog();
       StreamScan scan =
           new StreamScan(
               context.getEnvironment(),

@@ -50,7 +50,7 @@ public final class Waits {
         });
   }
 
-  static PinlogException translateInterrupt(InterruptedException cause) {
+  public static PinlogException translateInterrupt(InterruptedException cause) {
     Thread.currentThread().interrupt();
     return new PinlogException(ErrorCode.UNAVAILABLE, "The operation was interrupted", cause);
   }
