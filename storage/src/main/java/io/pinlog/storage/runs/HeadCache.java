@@ -8,23 +8,28 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The writer's cache of stream states, without an object per entry: a ring of entries, and a
- * set-associative index into it. A state is updated in place, and the oldest entries are
- * overwritten. The ring grows on demand to the store's share of the node's budget.
+ * set-associative index into it. A state is updated in place, and the oldest entries without a
+ * recent update are overwritten. The ring grows on demand to the store's share of the node's
+ * budget.
  */
 final class HeadCache {
   private static final int MIN_RING_BYTES = 1 << 10;
 
   /** Bounds the pause of an extension, which hashes every entry again. */
-  private static final int MAX_RING_BYTES = 32 << 20;
+  private static final int MAX_RING_BYTES = 64 << 20;
 
   private static final int RING_BYTES_PER_SLOT = 20;
   private static final int SET_SLOTS = 8;
 
-  // An entry is three lengths of one byte, the key and the state.
+  /** Bounds the work of one insertion. */
+  private static final int MAX_RETAINED_COUNT = 32;
+
+  // An entry is three lengths and a flag of one byte each, the key and the state.
   private static final int KEY_LENGTH = 0;
   private static final int STATE_LENGTH = 1;
   private static final int STATE_CAPACITY = 2;
-  private static final int KEY = 3;
+  private static final int UPDATED = 3;
+  private static final int KEY = 4;
   private static final int MAX_LENGTH = 250;
 
   /** Lets the position in a state grow without a new entry. */
@@ -47,6 +52,10 @@ final class HeadCache {
 
   /** The value of {@code writtenBytes} at the start of the current pass over the ring. */
   private long passStart = 1;
+
+  // The part of the ring with entries of the previous pass that have not been examined.
+  private int unexaminedStart;
+  private int unexaminedEnd;
 
   HeadCache(LongSupplier budgetBytes, LongSupplier hashSeed) {
     this.hashSeed = hashSeed;
@@ -91,7 +100,9 @@ final class HeadCache {
       slots[slot] = 0;
       entry = -1;
     }
-    if (entry < 0) {
+    if (entry >= 0) {
+      ring[entry + UPDATED] = 1;
+    } else {
       if (key.length > MAX_LENGTH || state.size() > MAX_LENGTH) {
         return;
       }
@@ -151,16 +162,63 @@ final class HeadCache {
 
   private int addEntry(byte[] key, long hash, int stateCapacity) {
     int entryBytes = KEY + key.length + stateCapacity;
-    while (writtenBytes - passStart + entryBytes > ring.length) {
-      extendOrWrap();
-    }
+    reclaimBytes(entryBytes);
     int entry = (int) (writtenBytes - passStart);
+    ring[entry + UPDATED] = 0;
     addSlot(hash, entry);
     writtenBytes += entryBytes;
     ring[entry + KEY_LENGTH] = (byte) key.length;
     ring[entry + STATE_CAPACITY] = (byte) stateCapacity;
     System.arraycopy(key, 0, ring, entry + KEY, key.length);
     return entry;
+  }
+
+  /** An entry that was updated since the last pass is retained for another. */
+  private void reclaimBytes(int entryBytes) {
+    int retainedCount = 0;
+    while (writtenBytes - passStart + entryBytes
+        > (unexaminedStart < unexaminedEnd ? unexaminedStart : ring.length)) {
+      if (unexaminedStart == unexaminedEnd) {
+        extendOrWrap();
+        continue;
+      }
+      int entry = unexaminedStart;
+      unexaminedStart += getEntryBytes(ring, entry);
+      if (ring[entry + UPDATED] != 0 && retainedCount++ < MAX_RETAINED_COUNT) {
+        ring[entry + UPDATED] = 0;
+        retainEntry(entry);
+      }
+    }
+  }
+
+  /** Does nothing if the entry has been removed or replaced. */
+  private void retainEntry(int entry) {
+    long hash = hashEntry(ring, entry);
+    long slotValue = (hash << OFFSET_BITS) | (passStart - ring.length + entry);
+    int first = getFirstSlot(hash);
+    for (int slot = first; slot < first + SET_SLOTS; slot++) {
+      if (slots[slot] == slotValue) {
+        slots[slot] = 0;
+        appendCopy(ring, entry, hash);
+      }
+    }
+  }
+
+  private void appendCopy(byte[] source, int entry, long hash) {
+    int entryBytes = getEntryBytes(source, entry);
+    int target = (int) (writtenBytes - passStart);
+    System.arraycopy(source, entry, ring, target, entryBytes);
+    addSlot(hash, target);
+    writtenBytes += entryBytes;
+  }
+
+  private long hashEntry(byte[] source, int entry) {
+    return RunKeys.hashKey(
+        source, entry + KEY, source[entry + KEY_LENGTH] & 0xff, hashSeed.getAsLong());
+  }
+
+  private static int getEntryBytes(byte[] source, int entry) {
+    return KEY + (source[entry + KEY_LENGTH] & 0xff) + (source[entry + STATE_CAPACITY] & 0xff);
   }
 
   private void addSlot(long hash, int entry) {
@@ -179,12 +237,14 @@ final class HeadCache {
     } else if (writtenBytes > OFFSET_MASK / 2) {
       resizeRing(ringBytes);
     } else {
+      unexaminedStart = 0;
+      unexaminedEnd = (int) (writtenBytes - passStart);
       passStart += ring.length;
       writtenBytes = passStart;
     }
   }
 
-  /** The entries keep their offsets, and are hashed again in that order. */
+  /** Copies the entries in the order of their offsets, so that the reads are sequential. */
   private void extendRing(int ringBytes) {
     BitSet entries = new BitSet(ring.length);
     for (long slotValue : slots) {
@@ -194,20 +254,14 @@ final class HeadCache {
     }
     byte[] previous = ring;
     resizeRing(ringBytes);
-    System.arraycopy(previous, 0, ring, 0, previous.length);
-    writtenBytes += previous.length;
-    long seed = hashSeed.getAsLong();
-    entries.stream()
-        .forEach(
-            entry ->
-                addSlot(
-                    RunKeys.hashKey(ring, entry + KEY, ring[entry + KEY_LENGTH] & 0xff, seed),
-                    entry));
+    entries.stream().forEach(entry -> appendCopy(previous, entry, hashEntry(previous, entry)));
   }
 
   private void resizeRing(int ringBytes) {
     ring = new byte[ringBytes];
     slots = new long[Math.max(1, ringBytes / RING_BYTES_PER_SLOT / SET_SLOTS) * SET_SLOTS];
+    unexaminedStart = 0;
+    unexaminedEnd = 0;
     passStart = ringBytes + 1L;
     writtenBytes = passStart;
   }

@@ -59,6 +59,20 @@ class HeadCacheTest {
         .isLessThan(500);
   }
 
+  @Test
+  void retainsUpdatedEntriesWhileOthersPassThrough() {
+    budgetBytes.set(64 << 10);
+    int missCount = 0;
+    for (int stream = 100; stream < 50_000; stream++) {
+      int busyStream = stream % 100;
+      missCount += cache.findState(createKey(busyStream), hashKey(busyStream)) == null ? 1 : 0;
+      cache.putState(createKey(busyStream), hashKey(busyStream), Keys.encodeLong(stream));
+      cache.putState(createKey(stream), hashKey(stream), Keys.encodeLong(stream));
+    }
+    // Without retention, each of the 28 passes over the ring would cost 100 misses.
+    assertThat(missCount).isLessThan(1000);
+  }
+
   private static byte[] createKey(int stream) {
     return RunKeys.createKey(RunKeys.STREAM_TABLE, new StreamKey("shipment/" + stream).toBytes());
   }
