@@ -1,0 +1,58 @@
+# The speed of an import
+
+## Problem
+
+The baseline copied 241,000 rows/s (goal 600,000) and drained 58,000 changes/s (goal 100,000). Other
+workflows had a p99 of 88 ms at the default rate limit (goal 25 ms). A later run on a loaded machine gave
+88,000 and 27,000, which looked like a regression.
+
+## Roofline
+
+A claim is 5 rows and one record of about 800 B. A source transaction has 1.75 changes.
+
+| Stage | Cost | Bound |
+|---|---|---|
+| `COPY` on 4 connections | | 1.8M rows/s, from the prototype |
+| Importer, copy threads | 2.3 µs per row | 1.7M rows/s on 4 threads |
+| Stores | 160 B per row, written twice on each of 3 replicas | 1.5M rows/s on one 1.5 GB/s disk |
+| WAL sender, one process | 3.4 µs of decoding and 11 µs in the kernel per change | **70,000 changes/s** |
+| Importer, feed thread | 5.5 µs per change | 180,000 changes/s |
+
+The prototype's 112,000 changes/s had 5 changes per transaction. Each begin and commit is a message too,
+so for this workload the source itself was below the goal. The copy is bound by the nodes' CPU.
+
+## The WAL sender
+
+It calls `send` for each message, and an eager reader makes each one a packet and a wake-up. A raw reader
+drained 300,000 changes in 150,000 transactions, on a loaded machine:
+
+| Reader | Thousand changes/s, each run | Sender's kernel µs per change |
+|---|---|---|
+| Eager | 65, 71 | 11–12 |
+| Pause of 0.5 ms | 79, 87, 95, 104, 168 | |
+| **Pause of 1 ms** | 81, 112, 142, 153, 156, 166, 182 | 2.4–2.9 in the fast runs |
+| Pause of 2 ms | 74, 97, 98, 158, 162 | |
+| Pause of 4 ms | 70, 72 | 10 |
+| Pause of 2 ms, fixed 1 MiB receive buffer | 142, 144, 164 | 2.7–3.3 |
+
+The fixed buffer was the steadiest, so it went in first. **It was a mistake.** While the importer was
+paused for 46 s, small packets overflowed the buffer, which the kernel could not grow. It dropped 21 of
+them, and after the importer resumed the feed stood still for over 15 s, apparently in TCP's
+retransmission backoff. `FeedSocketFactory` now only paces the reads.
+
+## Other changes
+
+| Change | Evidence | Own gain |
+|---|---|---|
+| The run store instead of RocksDB | RocksDB's writes, reads and flushes were over a third of a store's CPU | A store's CPU per copied row fell from 8.7 to 5.6 µs, with the log changes of the same hour |
+| A projection that does not override `applyRowChange` skips imported rows | Parsing them was 45% of a worker's CPU | A worker's CPU per row fell from 2.6 to 1.1 µs |
+| The fence trigger assigns instead of using `PERFORM`, so it starts one executor instead of three | | In a loop of updates, the trigger's cost fell from 25, 14 and 33 µs to 22, 10 and 23 µs |
+| Feed batches have a phase per bucket, slices open in four steps, and the copy's burst is 10 ms instead of 50 | All 256 buckets sent at the same moment | Not measured separately |
+
+The CPU figures are from profiles of 3M rows with everything on 9 cores, compilation included. There the
+copy ran at 146,000 rows/s before the first two changes, so the figure of 88,000 came from the machine's
+load and not from a regression. After them, the import's state machine is 29% of a store's CPU: version
+counters 7%, head lookups 4.5% and digests 4%.
+
+The benchmark itself had a fault: 16 synchronous legacy writers committed only 5,000 to 12,000 of the
+15,000 changes/s. It now has 48.
