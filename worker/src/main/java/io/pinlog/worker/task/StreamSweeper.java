@@ -1,5 +1,6 @@
 package io.pinlog.worker.task;
 
+import com.google.common.collect.Lists;
 import io.pinlog.api.PinlogException;
 import io.pinlog.api.RequestExecutor;
 import io.pinlog.api.v1.Empty;
@@ -19,6 +20,7 @@ import io.pinlog.worker.ownership.OwnedPartition;
 import io.pinlog.worker.stream.StreamService;
 import java.time.Duration;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
 import java.util.concurrent.Semaphore;
 import org.slf4j.Logger;
@@ -31,6 +33,10 @@ import org.slf4j.LoggerFactory;
 public final class StreamSweeper {
   private static final Logger LOG = LoggerFactory.getLogger(StreamSweeper.class);
   private static final int PAGE_SIZE = 64;
+
+  /** Each resumption replays a history on the threads that also run live steps. */
+  private static final int CONCURRENT_STREAM_COUNT = 8;
+
   private static final Duration DELAY_PER_STREAM = Duration.ofMillis(2);
   private static final Duration RETRY_DELAY = Duration.ofSeconds(1);
 
@@ -115,13 +121,15 @@ public final class StreamSweeper {
         page.getHeadsList()
             .forEach(head -> streams.repeatMismatchReport(head, application.deployment()));
       }
-      var results =
-          page.getHeadsList().stream()
-              .filter(this::canResume)
-              .map(head -> streams.resumeStream(partition, head.getStreamId()))
-              .toList();
-      results.forEach(Futures::await);
-      partition.getEnvironment().sleepFor(DELAY_PER_STREAM.multipliedBy(results.size() + 1L));
+      List<StreamHead> heads = page.getHeadsList().stream().filter(this::canResume).toList();
+      for (List<StreamHead> group : Lists.partition(heads, CONCURRENT_STREAM_COUNT)) {
+        group.stream()
+            .map(head -> streams.resumeStream(partition, head.getStreamId()))
+            .toList()
+            .forEach(Futures::await);
+        partition.getEnvironment().sleepFor(DELAY_PER_STREAM.multipliedBy(group.size()));
+      }
+      partition.getEnvironment().sleepFor(DELAY_PER_STREAM);
       request.setCursor(page.getCursor());
     } while (!request.getCursor().isEmpty());
   }
