@@ -56,6 +56,8 @@ public final class RequestValidator {
       }
     } else if (request.hasStoreQuery()) {
       validateQuery(request.getStoreQuery());
+    } else if (request.hasFanOut()) {
+      FanOuts.validateFanOut(request.getFanOut());
     }
   }
 

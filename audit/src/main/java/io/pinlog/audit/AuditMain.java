@@ -10,7 +10,6 @@ import io.pinlog.audit.record.AuditRecord;
 import io.pinlog.audit.record.Promise;
 import io.pinlog.harness.cluster.LocalCluster;
 import io.pinlog.harness.cluster.LocalClusterOptions;
-import io.pinlog.harness.cluster.SmallJvms;
 import io.pinlog.harness.cluster.TemporaryDirectory;
 import io.pinlog.harness.faults.FaultInjector;
 import io.pinlog.harness.faults.FaultKind;
@@ -69,6 +68,11 @@ public final class AuditMain implements Callable<Integer> {
 
   @Option(names = "--kinds", split = ",", description = "The fault kinds.")
   private List<FaultKind> kinds = List.of(FaultKind.values());
+
+  @Option(
+      names = "--small-jvms",
+      description = "Runs the nodes without C2, unlike `pinlog node`. For nodes that share few cores.")
+  private boolean smallJvms;
 
   @Option(names = "--data-dir", description = "The parent of the run's temporary directory.")
   private Path parentDirectory = Path.of(System.getProperty("java.io.tmpdir"));
@@ -132,7 +136,7 @@ public final class AuditMain implements Callable<Integer> {
     return LocalCluster.start(
         new LocalClusterOptions(directory)
             .setNodeCount(nodeCount)
-            .setSmallJvms(SmallJvms.isRecommended(nodeCount))
+            .setSmallJvms(smallJvms)
             .setReplicaCount(replicaCount)
             // A short log makes lagging and wiped replicas catch up by state transfer.
             .addJavaOptions("-Dpinlog.wal.retentionBytes=" + (2 << 20))

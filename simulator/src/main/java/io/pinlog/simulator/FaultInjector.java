@@ -227,7 +227,7 @@ final class FaultInjector {
             durationMillis,
             () -> {
               if (local.stateMachine().corrupt) {
-                local.replica().reportCorruption(new CorruptDataException("found by a query"));
+                local.replica().reportCorruption(new CorruptDataException(ObservedStateMachine.INJECTED_CORRUPTION));
               }
             });
       }

@@ -24,7 +24,7 @@ enum Invariant {
   LINEARIZABLE_READ,
   /** A metadata write succeeds exactly if its expected revision is current. */
   COMPARE_AND_SET,
-  /** Replicas at the same index export identical bytes. */
+  /** Replicas at the same index have the same state hash. */
   REPLICA_EQUALITY,
   /** Every replica applies a command at the highest feature level in the log up to its entry. */
   FEATURE_LEVEL,

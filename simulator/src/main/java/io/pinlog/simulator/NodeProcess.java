@@ -90,6 +90,7 @@ final class NodeProcess implements Transport, SplitHandler {
     host.setLostNodes(cluster.lostNodeIds);
     host.setSplitHandler(this);
     host.addEventListener(splitChecker::checkEvent);
+    host.addEventListener(stores::checkEvent);
     Stream.concat(
             host.getRecoveredGroupIds().stream(),
             node.disk.stores().keySet().stream().filter(this::isInMap))

@@ -2,6 +2,7 @@ package io.pinlog.simulator;
 
 import static java.util.Objects.requireNonNull;
 
+import io.pinlog.core.replica.ReplicaEvent;
 import com.google.protobuf.ByteString;
 import io.pinlog.core.history.HistoryStore;
 import io.pinlog.core.history.HistoryView;
@@ -69,6 +70,15 @@ public final class NodeStores {
           () -> "the undamaged store " + groupId + " of node " + node.nodeId + " is corrupt");
     }
     return store;
+  }
+
+  /** A replica repairs whatever it takes for corruption, which would hide a bug of the store. */
+  void checkEvent(ReplicaEvent event) {
+    Invariant.NO_UNEXPECTED_FAILURE.checkCondition(
+        event.kind() != ReplicaEvent.Kind.STATE_CORRUPT
+            || node.storeBitFlipped
+            || event.detail().contains(ObservedStateMachine.INJECTED_CORRUPTION),
+        () -> "the undamaged node " + node.nodeId + " reports " + event);
   }
 
   void closeDeletedStore(int groupId) {

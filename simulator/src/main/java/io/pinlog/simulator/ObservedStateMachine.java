@@ -20,6 +20,8 @@ import org.jspecify.annotations.Nullable;
  * random times, and splits exported chunks so that small states exercise the transfer window.
  */
 final class ObservedStateMachine implements StateMachine<List<Response>> {
+  static final String INJECTED_CORRUPTION = "injected checksum mismatch";
+
   private static final int FRAGMENT_BYTES = 2 << 10;
 
   /** While set, applying and exporting fail. An import clears it. */
@@ -181,7 +183,7 @@ final class ObservedStateMachine implements StateMachine<List<Response>> {
 
   private void checkIntact() {
     if (corrupt) {
-      throw new CorruptDataException("injected checksum mismatch");
+      throw new CorruptDataException(INJECTED_CORRUPTION);
     }
   }
 }

@@ -1,5 +1,6 @@
 package io.pinlog.simulator;
 
+import io.pinlog.api.v1.FindRecordRequest;
 import com.google.protobuf.ByteString;
 import io.pinlog.api.Digests;
 import io.pinlog.api.Hashes;
@@ -130,7 +131,19 @@ final class PartitionWorkload implements Workload {
           () ->
               "stream %s: expected %s, found %s"
                   .formatted(streamId, model.getRecords(streamId), records));
+      records.forEach(record -> checkRequestId(replica, streamId, record));
     }
+  }
+
+  /** The hash of a state omits the index of request IDs. */
+  private static void checkRequestId(
+      Function<Request, Response> replica, String streamId, StreamRecord record) {
+    FindRecordRequest.Builder lookup =
+        FindRecordRequest.newBuilder().setStreamId(streamId).setRequestId(record.getRequestId());
+    Response response = replica.apply(createQuery(StoreQuery.newBuilder().setFindRecord(lookup)));
+    Invariant.DEDUPLICATION.checkCondition(
+        response.getStore().getFindRecord().getRecord().equals(record),
+        () -> "stream %s: expected %s, found %s".formatted(streamId, record, response));
   }
 
   private String createId() {

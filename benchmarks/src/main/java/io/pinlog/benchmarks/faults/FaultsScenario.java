@@ -13,7 +13,6 @@ import io.pinlog.client.PinlogClient;
 import io.pinlog.harness.cluster.Examples;
 import io.pinlog.harness.cluster.LocalCluster;
 import io.pinlog.harness.cluster.LocalClusterOptions;
-import io.pinlog.harness.cluster.SmallJvms;
 import io.pinlog.harness.faults.FaultInjector;
 import io.pinlog.harness.faults.FaultKind;
 import io.pinlog.harness.faults.FaultRecord;
@@ -75,6 +74,11 @@ public final class FaultsScenario extends Scenario {
   @Option(names = "--seconds", description = "With --address: how long to wait for others' faults.")
   private int externalFaultSeconds = 120;
 
+  @Option(
+      names = "--small-jvms",
+      description = "Runs the nodes without C2, unlike `pinlog node`. For nodes that share few cores.")
+  private boolean smallJvms;
+
   @Option(names = "--no-deploys", description = "Omits the takeovers and rollbacks.")
   private boolean omitsDeploys;
 
@@ -95,7 +99,7 @@ public final class FaultsScenario extends Scenario {
 
   @Override
   protected void configureCluster(LocalClusterOptions options) {
-    options.setSmallJvms(SmallJvms.isRecommended(getNodeCount()));
+    options.setSmallJvms(smallJvms);
     if (faultCount > 0 && kinds.stream().anyMatch(FaultKind::needsProxies)) {
       options.setAdvertisedAddressMapper(network::addProxy);
     }

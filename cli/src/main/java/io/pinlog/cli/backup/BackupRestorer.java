@@ -2,6 +2,8 @@ package io.pinlog.cli.backup;
 
 import static io.pinlog.client.Futures.await;
 
+import io.pinlog.api.v1.SlotRange;
+import io.pinlog.api.v1.ImportFence;
 import io.pinlog.api.PinlogException;
 import io.pinlog.api.Protocol;
 import io.pinlog.api.Slots;
@@ -58,6 +60,11 @@ final class BackupRestorer {
     directory.verifyFiles(manifest);
     // The verification can take long.
     List<PartitionBackup> partitions = checkTarget();
+    for (PartitionBackup partition : partitions) {
+      directory.readCommands(
+          partition.getCatalogFile(),
+          command -> checkImportBuckets(command.getActivate().getCatalog(), partition.getSlots()));
+    }
     // In sequence, so that of two concurrent restores, one fails before it has changed anything.
     for (PartitionBackup partition : partitions) {
       executeCommand(
@@ -133,6 +140,20 @@ final class BackupRestorer {
         ErrorCode.CONFLICT,
         "Expected a cluster with at least %d partitions, found %d; create one with `--partitions %d` in `pinlog cluster init` or `pinlog cluster start`"
             .formatted(requiredCount, partitionCount, requiredCount));
+  }
+
+  /** An unfinished import could never release a bucket that spans two partitions. */
+  static void checkImportBuckets(StoredCatalog catalog, SlotRange partitionSlots) {
+    for (ImportFence fence : catalog.getImportFencesList()) {
+      int bucketCount = Slots.COUNT / Slots.countSlots(fence.getSlots());
+      int partitionCount = Slots.COUNT / Slots.countSlots(partitionSlots);
+      if (fence.getImporting() && bucketCount < partitionCount) {
+        throw new PinlogException(
+            ErrorCode.CONFLICT,
+            "Expected a cluster with at most %d partitions, the bucket count of the unfinished import of %s, found %d"
+                .formatted(bucketCount, fence.getStreamIdPrefix(), partitionCount));
+      }
+    }
   }
 
   private void restoreMetadata() throws IOException {

@@ -15,8 +15,10 @@ import io.pinlog.core.placement.UpgradePlanner;
 import io.pinlog.server.transport.ControlClient;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
-import java.util.NavigableMap;
+import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Stream;
@@ -24,9 +26,9 @@ import java.util.stream.Stream;
 /**
  * Creates a cluster of this node, its seed nodes, and the nodes that wait at any of them.
  *
- * <p>Among this node and its seeds, the lowest ID keeps the first map that it is offered, and only
- * that map goes to the others. Concurrent and repeated attempts therefore agree. After a crash at
- * any later point, the remaining nodes fetch the map from their seeds.
+ * <p>The seed with the lowest ID keeps the first map that it is offered, and only that map goes to
+ * the others. Concurrent and repeated attempts therefore agree. After a crash at any later point,
+ * the remaining nodes fetch the map from their seeds.
  */
 final class ClusterInitializer {
   private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(5);
@@ -74,7 +76,7 @@ final class ClusterInitializer {
         return;
       }
     }
-    NavigableMap<Long, NodeInfo> nodes = new TreeMap<>();
+    Map<Long, NodeInfo> nodes = new TreeMap<>();
     nodes.put(membership.getNodeId(), membership.getLocalNode());
     for (NodeStatus seed : seeds) {
       if (!seed.getReachable()) {
@@ -84,7 +86,7 @@ final class ClusterInitializer {
       }
       nodes.put(seed.getNode().getNodeId(), seed.getNode());
     }
-    NodeInfo arbiter = nodes.sequencedValues().getFirst();
+    NodeInfo arbiter = selectArbiter(seeds);
     List<NodeInfo> candidates = listWaitingNodes(nodes.keySet());
     // The first check spares the waiting nodes a request in each attempt.
     checkNodeCount(parameters, nodes.size() + candidates.size());
@@ -107,6 +109,18 @@ final class ClusterInitializer {
         control.sendRequest(
             arbiter, ControlRequest.newBuilder().setInstallMap(proposal), REQUEST_TIMEOUT));
     maps.fetchMap(arbiter);
+  }
+
+  /** This node is a candidate only if it is a seed, because other nodes must choose the same. */
+  private NodeInfo selectArbiter(List<NodeStatus> seeds) {
+    List<NodeInfo> candidates = new ArrayList<>(seeds.stream().map(NodeStatus::getNode).toList());
+    List<Long> seedIds = candidates.stream().map(NodeInfo::getNodeId).toList();
+    if (seeds.isEmpty()
+        || membership.isListedAsSeed()
+        || waitingNodes.listNodes().stream().map(NodeInfo::getNodeId).anyMatch(seedIds::contains)) {
+      candidates.add(membership.getLocalNode());
+    }
+    return Collections.min(candidates, Comparator.comparingLong(NodeInfo::getNodeId));
   }
 
   private List<NodeInfo> listWaitingNodes(Set<Long> seedIds) {

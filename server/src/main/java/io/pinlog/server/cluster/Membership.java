@@ -82,6 +82,7 @@ final class Membership {
   private final Consumer<Throwable> fatalErrorHandler;
   private final NodeInfo localNode;
   private final List<NodeInfo> seedNodes;
+  private final boolean listedAsSeed;
   private long saveNanos = System.nanoTime();
   private volatile View view;
   private volatile boolean workerEligible = true;
@@ -103,6 +104,7 @@ final class Membership {
             .setAddress(config.address())
             .setZone(config.zone())
             .build();
+    this.listedAsSeed = config.seedAddresses().contains(config.address());
     this.seedNodes =
         config.seedAddresses().stream()
             .distinct()
@@ -171,6 +173,11 @@ final class Membership {
   /** Returns whether the node was declared lost or removed. */
   boolean isExcluded(long nodeId) {
     return view.excludedIds().contains(nodeId);
+  }
+
+  /** Returns whether the node's own {@code --join} list has its address. */
+  boolean isListedAsSeed() {
+    return listedAsSeed;
   }
 
   boolean isDraining() {

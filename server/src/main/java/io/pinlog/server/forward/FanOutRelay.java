@@ -20,9 +20,6 @@ import java.util.concurrent.CompletableFuture;
 
 /** Executes one part of another process's fan-out. Thread-safe and non-blocking. */
 public final class FanOutRelay {
-  /** One for each possible partition, and one for the metadata group. */
-  private static final int MAX_VARIANT_COUNT = Slots.COUNT + 1;
-
   private static final long MAX_TIMEOUT_MS = 300_000;
 
   private final PinlogClient client;
@@ -37,13 +34,6 @@ public final class FanOutRelay {
 
   /** The future never fails: an error is a failure response. */
   public CompletableFuture<Response> handleRequest(FanOutRequest request) {
-    if (request.getVariantsCount() > MAX_VARIANT_COUNT) {
-      return CompletableFuture.completedFuture(
-          Failures.createResponse(
-              ErrorCode.LIMIT_EXCEEDED,
-              "Expected a fan-out of at most %d variants, found %d"
-                  .formatted(MAX_VARIANT_COUNT, request.getVariantsCount())));
-    }
     return adoptRelease(request)
         .thenCompose(this::executeVariants)
         .thenApply(

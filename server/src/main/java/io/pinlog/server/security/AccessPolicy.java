@@ -72,18 +72,12 @@ final class AccessPolicy {
    * none may depend on the identity of the caller.
    */
   private static Permission getPermission(FanOutRequest fanOut) {
-    List<Permission> permissions =
-        FanOuts.listRequests(fanOut).stream()
-            .map(
-                request ->
-                    request.hasProjection()
-                            || request.getDeploy().hasJob()
-                            || request.getStoreQuery().hasGetPartitionState()
-                        ? getPermission(request)
-                        : NODE_ONLY)
-            .distinct()
-            .toList();
-    return permissions.size() == 1 ? permissions.getFirst() : NODE_ONLY;
+    Request template = fanOut.getTemplate();
+    boolean relayable =
+        template.hasProjection()
+            || template.getDeploy().hasJob()
+            || template.getStoreQuery().hasGetPartitionState();
+    return relayable && FanOuts.hasValidVariants(fanOut) ? getPermission(template) : NODE_ONLY;
   }
 
   private static Permission getPermission(StoreCommand command) {
@@ -200,6 +194,8 @@ final class AccessPolicy {
       case UPDATE_MAP ->
           switch (request.getUpdateMap().getChangeCase()) {
             case DRAIN_NODE, REMOVE_NODE, CHANGE_SETTINGS -> forCluster(ROLE_ADMIN);
+            case SPLIT ->
+                request.getUpdateMap().getSplit().hasRequest() ? forCluster(ROLE_ADMIN) : NODE_ONLY;
             default -> NODE_ONLY;
           };
       default -> NODE_ONLY;

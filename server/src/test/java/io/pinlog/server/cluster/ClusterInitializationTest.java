@@ -13,7 +13,10 @@ import io.pinlog.storage.wal.DiskDirectory;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -66,6 +69,27 @@ final class ClusterInitializationTest {
     assertThatThrownBy(
             () -> Futures.await(cluster.nodes.getLast().createClient().initializeCluster(5, 0)))
         .hasMessageContaining("already initialized: expected replication factor 5, found 3");
+  }
+
+  @Test
+  void concurrentInitializationsThroughNodesThatAreNotSeedsCreateOneCluster() throws IOException {
+    cluster.createNodes(4);
+    cluster.startNodes();
+    TestNode seed =
+        Collections.max(cluster.nodes, Comparator.comparingLong(node -> node.node.getNodeId()));
+    cluster.nodes.forEach(TestNode::stop);
+    cluster.nodes.forEach(node -> node.seedAddresses = List.of(seed.address));
+    cluster.startNodes();
+
+    List<CompletableFuture<ClusterMap>> maps =
+        cluster.nodes.stream()
+            .filter(node -> !node.equals(seed))
+            .map(node -> node.createClient().initializeCluster())
+            .toList();
+
+    assertThat(Futures.await(Futures.collectResults(maps)))
+        .extracting(ClusterMap::getClusterId)
+        .containsOnly(seed.node.getClusterMap().getClusterId());
   }
 
   @Test

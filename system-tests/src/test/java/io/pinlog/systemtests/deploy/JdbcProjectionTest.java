@@ -141,6 +141,10 @@ class JdbcProjectionTest {
     assertThat(ledger.readTotal()).isEqualTo(expectedTotal);
     assertThat(ledger.queryColumn("SELECT group_id FROM halves.pinlog_watermarks"))
         .contains(String.valueOf(await(split)));
+    assertThat(
+            ledger.queryColumn(
+                "SELECT sum(upper(slots) - lower(slots)) FROM halves.pinlog_watermarks"))
+        .containsExactly(String.valueOf(Slots.COUNT));
 
     await(projections.startRebuild(application.name));
     waitUntilSettled();

@@ -57,7 +57,7 @@ class EnvelopeAuthorizationTest {
       ADMIN CLUSTER backup_query restore_command
       ADMIN CLUSTER token.create import_command cluster.initialize_cluster cluster.declare_lost
       ADMIN CLUSTER cluster.update_map.drain_node cluster.update_map.remove_node cluster.scrub
-      ADMIN CLUSTER cluster.update_map.change_settings
+      ADMIN CLUSTER cluster.update_map.change_settings cluster.update_map.split.request
       """;
 
   private static final SecuredCluster CLUSTER = SecuredCluster.createSingleNode();

@@ -329,7 +329,7 @@ final class JdbcCatalog {
         """
         CREATE SCHEMA %1$s;
         CREATE VIEW %1$s.pinlog_watermarks AS
-        SELECT group_id, watermark, watermark_time,
+        SELECT group_id, slots, watermark, watermark_time,
           (extract(epoch FROM clock_timestamp() - watermark_time) * 1000)::bigint AS lag_ms
         FROM pinlog_projections.checkpoints WHERE build_id = %2$d
         """

@@ -1,0 +1,29 @@
+package io.pinlog.cli.backup;
+
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.pinlog.api.Slots;
+import io.pinlog.api.v1.ImportFence;
+import io.pinlog.api.v1.StoredCatalog;
+import org.junit.jupiter.api.Test;
+
+class BackupRestorerTest {
+  @Test
+  void refusesToDivideABucketOnlyWhileItIsImporting() {
+    checkBucket(/* importing= */ true, 64);
+    checkBucket(/* importing= */ false, 32);
+    assertThatThrownBy(() -> checkBucket(/* importing= */ true, 32))
+        .hasMessageContainingAll("at most 256 partitions", "claim/legacy:", "found 512");
+  }
+
+  private static void checkBucket(boolean importing, int partitionSlotCount) {
+    ImportFence.Builder fence =
+        ImportFence.newBuilder()
+            .setStreamIdPrefix("claim/legacy:")
+            .setSlots(Slots.createRange(0, 64))
+            .setImporting(importing);
+    BackupRestorer.checkImportBuckets(
+        StoredCatalog.newBuilder().addImportFences(fence).build(),
+        Slots.createRange(0, partitionSlotCount));
+  }
+}
