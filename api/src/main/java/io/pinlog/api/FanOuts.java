@@ -48,7 +48,8 @@ public final class FanOuts {
     }
     if (!hasValidVariants(fanOut)) {
       throw checker.createException(
-          "variants that add only a target, a job's checkpoint or replica_node_ids", "other fields");
+          "variants that add only a target, a job's checkpoint or replica_node_ids",
+          "other fields");
     }
   }
 

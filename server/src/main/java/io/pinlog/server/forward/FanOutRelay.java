@@ -1,10 +1,7 @@
 package io.pinlog.server.forward;
 
-import io.pinlog.api.Failures;
 import io.pinlog.api.PinlogException;
-import io.pinlog.api.Slots;
 import io.pinlog.api.v1.BlobRequest;
-import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.api.v1.FanOutRequest;
 import io.pinlog.api.v1.PartitionState;
 import io.pinlog.api.v1.Response;
