@@ -2,8 +2,6 @@ package io.pinlog.cli.backup;
 
 import static io.pinlog.client.Futures.await;
 
-import io.pinlog.api.v1.SlotRange;
-import io.pinlog.api.v1.ImportFence;
 import io.pinlog.api.PinlogException;
 import io.pinlog.api.Protocol;
 import io.pinlog.api.Slots;
@@ -13,6 +11,7 @@ import io.pinlog.api.v1.BackupResponse;
 import io.pinlog.api.v1.Empty;
 import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.api.v1.GroupInfo;
+import io.pinlog.api.v1.ImportFence;
 import io.pinlog.api.v1.ImportPhase;
 import io.pinlog.api.v1.ImportProgress;
 import io.pinlog.api.v1.MetadataCommand;
@@ -20,6 +19,7 @@ import io.pinlog.api.v1.MetadataEntry;
 import io.pinlog.api.v1.PartitionBackup;
 import io.pinlog.api.v1.Request;
 import io.pinlog.api.v1.RestoreCommand;
+import io.pinlog.api.v1.SlotRange;
 import io.pinlog.api.v1.StoredCatalog;
 import io.pinlog.client.ClusterClient;
 import io.pinlog.client.Futures;
