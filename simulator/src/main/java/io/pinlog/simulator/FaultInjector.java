@@ -227,7 +227,10 @@ final class FaultInjector {
             durationMillis,
             () -> {
               if (local.stateMachine().corrupt) {
-                local.replica().reportCorruption(new CorruptDataException(ObservedStateMachine.INJECTED_CORRUPTION));
+                local
+                    .replica()
+                    .reportCorruption(
+                        new CorruptDataException(ObservedStateMachine.INJECTED_CORRUPTION));
               }
             });
       }

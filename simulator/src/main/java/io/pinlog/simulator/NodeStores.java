@@ -2,11 +2,11 @@ package io.pinlog.simulator;
 
 import static java.util.Objects.requireNonNull;
 
-import io.pinlog.core.replica.ReplicaEvent;
 import com.google.protobuf.ByteString;
 import io.pinlog.core.history.HistoryStore;
 import io.pinlog.core.history.HistoryView;
 import io.pinlog.core.replica.CorruptDataException;
+import io.pinlog.core.replica.ReplicaEvent;
 import io.pinlog.storage.runs.BackgroundExecutor;
 import io.pinlog.storage.runs.RunDirectory;
 import io.pinlog.storage.runs.RunEnvironment;

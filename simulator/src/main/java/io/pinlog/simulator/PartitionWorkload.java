@@ -1,6 +1,5 @@
 package io.pinlog.simulator;
 
-import io.pinlog.api.v1.FindRecordRequest;
 import com.google.protobuf.ByteString;
 import io.pinlog.api.Digests;
 import io.pinlog.api.Hashes;
@@ -10,6 +9,7 @@ import io.pinlog.api.v1.Decision;
 import io.pinlog.api.v1.DecisionKind;
 import io.pinlog.api.v1.Deployment;
 import io.pinlog.api.v1.ErrorCode;
+import io.pinlog.api.v1.FindRecordRequest;
 import io.pinlog.api.v1.HandoffRequest;
 import io.pinlog.api.v1.InstallDeploymentRequest;
 import io.pinlog.api.v1.LoadStreamRequest;
