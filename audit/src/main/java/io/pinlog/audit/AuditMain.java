@@ -71,7 +71,8 @@ public final class AuditMain implements Callable<Integer> {
 
   @Option(
       names = "--small-jvms",
-      description = "Runs the nodes without C2, unlike `pinlog node`. For nodes that share few cores.")
+      description =
+          "Runs the nodes without C2, unlike `pinlog node`. For nodes that share few cores.")
   private boolean smallJvms;
 
   @Option(names = "--data-dir", description = "The parent of the run's temporary directory.")

@@ -76,7 +76,8 @@ public final class FaultsScenario extends Scenario {
 
   @Option(
       names = "--small-jvms",
-      description = "Runs the nodes without C2, unlike `pinlog node`. For nodes that share few cores.")
+      description =
+          "Runs the nodes without C2, unlike `pinlog node`. For nodes that share few cores.")
   private boolean smallJvms;
 
   @Option(names = "--no-deploys", description = "Omits the takeovers and rollbacks.")
