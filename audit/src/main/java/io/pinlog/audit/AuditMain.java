@@ -134,6 +134,7 @@ public final class AuditMain implements Callable<Integer> {
   }
 
   private LocalCluster startCluster(Path directory, ProxyNetwork network) {
+    System.out.println("Node JVMs: " + (smallJvms ? "without C2" : "default"));
     return LocalCluster.start(
         new LocalClusterOptions(directory)
             .setNodeCount(nodeCount)

@@ -111,6 +111,7 @@ public final class FaultsScenario extends Scenario {
     try (network;
         PinlogClient client =
             PinlogClient.newBuilder(run.addresses()).setRequestTimeout(REQUEST_TIMEOUT).build()) {
+      run.putResult("smallJvms", smallJvms);
       await(new DeployClient(client).deployRelease(Examples.getReleaseJar("counter-v1")));
       long initialStaleCount = ClusterAudit.countStaleAppends(client);
       TimedWorkload workload =

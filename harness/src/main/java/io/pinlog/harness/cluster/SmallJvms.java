@@ -29,7 +29,7 @@ public final class SmallJvms {
     List<String> options = new ArrayList<>(COMMAND_OPTIONS);
     options.add("-XX:ActiveProcessorCount=" + Math.max(2, CORE_COUNT / nodeCount));
     // After a restart, more compiler threads delay every thread wakeup of a request.
-    options.add("-XX:CICompilerCount=1");
+    options.add("-XX:CICompilerCount=2");
     // Inlining less makes each compilation cheaper.
     options.addAll(List.of("-XX:C1MaxInlineSize=10", "-XX:C1MaxInlineLevel=3"));
     // Class loading would otherwise trigger several collections during startup.

@@ -19,11 +19,8 @@ import org.slf4j.LoggerFactory;
  * are a cache, so one that fails or exceeds the memory budget is skipped.
  */
 final class SnapshotWriter {
-  /** For a cached stream. A failover replays the tails of all active streams at once. */
-  static final long MIN_COST_AFTER_STEP = 16 << 10;
-
-  /** For a stream that has just been rehydrated, and probably will be again. */
-  static final long MIN_COST_AFTER_REHYDRATION = 8 << 10;
+  /** A failover replays the tails of all active streams at once (journal/failover.md). */
+  private static final long MIN_COST = 6 << 10;
 
   private static final Logger LOG = LoggerFactory.getLogger(SnapshotWriter.class);
   private static final long MAX_IN_FLIGHT_BYTES = 16 << 20;
@@ -42,13 +39,10 @@ final class SnapshotWriter {
    * linear in the history.
    */
   @Nullable Snapshot createIfDue(
-      HydratedState state,
-      WorkflowInstance instance,
-      long addedCost,
-      long minCost,
-      LogicRunner runner) {
+      HydratedState state, WorkflowInstance instance, long addedCost, LogicRunner runner) {
+
     long cost = state.getReplayCost() + addedCost;
-    if (cost < Math.max(minCost, state.getSnapshotBytes())
+    if (cost < Math.max(MIN_COST, state.getSnapshotBytes())
         || inFlightBytes.get() > MAX_IN_FLIGHT_BYTES
         || !instance.hasDefinition()) {
       return null;

@@ -246,9 +246,7 @@ final class StepExecution {
   private void addUpdate(HydratedState state, WorkflowInstance next) {
 
     SnapshotWriter snapshots = session.services.snapshots();
-    Snapshot snapshot =
-        snapshots.createIfDue(
-            state, next, cost, SnapshotWriter.MIN_COST_AFTER_STEP, session.runner);
+    Snapshot snapshot = snapshots.createIfDue(state, next, cost, session.runner);
     updates.add(new StateUpdate(state, next, snapshot));
   }
 

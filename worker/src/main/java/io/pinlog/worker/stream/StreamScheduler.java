@@ -29,6 +29,10 @@ final class StreamScheduler {
   // On 4 cores, 384 reduced the throughput.
   private static final int MAX_RECOVERY_BATCH_COUNT =
       Math.max(1024, 256 * Runtime.getRuntime().availableProcessors());
+
+  /** The queue of a hot stream would overflow while it waited for a permit. */
+  private static final int MIN_UNLIMITED_QUEUE_LENGTH = 32;
+
   private static final Duration PERMIT_TIMEOUT = Duration.ofSeconds(3);
 
   private static final long MAX_BACKLOG_PRIORITY_NANOS = Duration.ofSeconds(5).toNanos();
@@ -160,7 +164,7 @@ final class StreamScheduler {
         return;
       }
       try {
-        if (arrivalNanos == NOT_RECOVERING) {
+        if (arrivalNanos == NOT_RECOVERING || getLength() >= MIN_UNLIMITED_QUEUE_LENGTH) {
           executor.execute(this);
         } else {
           limiter.acquirePermit(
@@ -219,13 +223,14 @@ final class StreamScheduler {
         hasPermit = false;
         limiter.releasePermit();
       }
-      if (queues.computeIfPresent(streamId, (_, queue) -> queue.isEmpty() ? null : queue) != null) {
+      if (queues.computeIfPresent(streamId, (_, queue) -> queue.getLength() == 0 ? null : queue)
+          != null) {
         scheduleBatch();
       }
     }
 
-    private synchronized boolean isEmpty() {
-      return operations.isEmpty();
+    private synchronized int getLength() {
+      return operations.size();
     }
 
     private synchronized void takeBatch() {

@@ -258,11 +258,7 @@ final class StreamSession {
       }
       state = services.replayer().startRehydration(page, release, runner).replayToHead();
       stream.addState(state);
-      Snapshot snapshot =
-          services
-              .snapshots()
-              .createIfDue(
-                  state, state.getInstance(), 0, SnapshotWriter.MIN_COST_AFTER_REHYDRATION, runner);
+      Snapshot snapshot = services.snapshots().createIfDue(state, state.getInstance(), 0, runner);
       if (snapshot != null) {
         services.snapshots().writeSnapshot(state, snapshot);
       }
