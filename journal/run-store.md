@@ -82,8 +82,8 @@ Syncing every 1 MiB gave 2.2–5.8 ms for about 0.2 µs more, and was not adopte
 - **A growing head cache may drop its entries.** The resulting reads were a fifth of the store's time.
 - **Prefetching records in the flush by following the links** gained nothing, because the links were the serial misses.
 - **Huge pages** for the heap and the memtables looked like 12% in one run. Side by side they gave 1.87–2.18 against 2.00–2.16. Dropped.
-- **First-in, first-out is enough for heads.** Creating 2.7M streams evicted the busy ones, and throughput without a page cache fell to 38%.
-  A new stream now enters a full cache with its second write.
+- **First-in, first-out is enough for heads.** Creating 2.7M streams evicted the busy ones, and each miss then evicted another.
+  The section on capacity has the figures.
 
 ## In a node
 
@@ -96,6 +96,24 @@ Syncing every 1 MiB gave 2.2–5.8 ms for about 0.2 µs more, and was not adopte
 
 These runs end before the first merge of records, which needs 32 flushes of one partition. Sustained load adds one read and one write of
 every record.
+
+In some trials at a steady 175,000 appends/s, the store's threads took 8–10 µs instead of 3.5, all of it system time, and p99 rose from about
+20 ms to 32–45 ms. The allocation of page cache for buffered writes is the suspect, but was not profiled. Direct I/O would avoid it, and
+send every read of a recent record to the disk. It was not tried.
+
+## Capacity
+
+`scripts/bench capacity --runs 1 --streams 3000000 --heap 640m --seconds 8 --disk-gb 16` empties the page cache every second, and compares
+with a tenth of the streams. The head cache holds about half of the streams. One run each; the first shared its cores with other work.
+
+| Head cache | Throughput ratio | CPU of three nodes per append | Restart | Cold 4 MB history | Catch-up |
+|---|---|---|---|---|---|
+| First-in, first-out | 0.38 | 30 to 84 µs | 7.2 s | 65 ms | 853,000/s |
+| A full cache admits a new stream at its second write; a sixth of the heap instead of an eighth | 0.50 | 30 to 58 µs | 4.7 s | 75 ms | 879,000/s |
+| Also a second chance for updated entries | 0.54 | 31 to 52 µs | 6.4 s | 74 ms | 871,000/s |
+| Goal, with 10M streams | 0.70 | | 10 s | 50 ms | 1,000,000/s |
+
+Only the restart meets its goal. In the last run, reading missing heads was 23% of a node's CPU and garbage collection 10%.
 
 ## Tests
 
