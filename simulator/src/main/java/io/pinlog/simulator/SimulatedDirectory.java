@@ -175,6 +175,12 @@ public final class SimulatedDirectory implements RunDirectory {
       return content.length;
     }
 
+    /** As with O_DIRECT, the log rewrites the block that holds its last synced records. */
+    @Override
+    public int getBlockBytes() {
+      return 2 * SECTOR_BYTES;
+    }
+
     @Override
     public void readBytes(ByteBuffer target, long offset) {
       if (offset < content.length) {

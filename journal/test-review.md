@@ -1,0 +1,41 @@
+# Review of the changed fault tests
+
+A model that wrote none of the changes read every modified or deleted test, checker and fault injector between
+`a3cf2d5` and the commit of this entry. The question for each: can it now pass a system that it failed before?
+
+## Weaker, and restored
+
+| Change | What it hid | Now |
+|---|---|---|
+| The audit and `bench faults` chose C1 below two cores per node | The audit had failed P6 in exactly that setting, and `pinlog node` never uses those options | Opt-in with `--small-jvms` |
+| A simulated query that threw `CorruptDataException` started a repair | Any store bug that surfaces as a gap or a missing record | Corruption on a node without an injected fault is a violation, also during apply and export |
+| Replica equality compared state hashes instead of exports | The hash omits the index of request IDs | The plain simulation looks up every stored request ID on every replica |
+| The log writes whole blocks, but simulated files had blocks of one byte | The simulator never rewrote a block with synced records | Blocks of two sectors |
+
+The stricter simulator found no product bug.
+
+## Accepted
+
+| Change | Reason |
+|---|---|
+| `FaultInjector.isRepaired`: a wiped node counts until every group has all its voters | Only the new operator shrinks groups. With the old rule, 22 of 1,056 seeds failed, all on liveness and none on safety. In the three that were traced, half of a shrunken group was wiped, which no promise covers |
+| `NodeProcess.isInMap`: a child's directory alone does not open a replica | The server also finds replicas only in its log and its map. Other groups are unaffected |
+| `OLD_DISK` needs a backup | The injector crashed without one |
+| `stopPlannedMoves`; `STORE_BIT_FLIP` lets the operator declare the node lost | Both apply only to new faults. The simulator therefore does not check that `MoveStep` alone finishes a move |
+| Three new faults, and `SPLIT` added to 30% of the runs | Each old fault is drawn less often, so a run of a given size reaches it less. No limit changed |
+| `RestartRuleTest` replaces B in one joint change | It reaches the same configuration, and keeps its assertions |
+| The store's differential test compares changes per stream | Subscriptions promise only that order. It checks the watermark after every page, across replicas and a split, and `experiments` is in the default build |
+| The process faults moved to one class per family | Durations and steps are the same |
+| `HistoryAudit` by subscription; `bench faults` fails above 2 s | Every earlier check remains, and a stored write that was refused is a new violation |
+| The fault tests run `pinlog optimize` first | Installation does the same. Their restart times do not apply to a node without that cache |
+| `PeerTransportTest` pauses reads itself | The receiver no longer has a queue. The sender's bound is still asserted |
+
+## Product bugs found by reading the same changes
+
+| Bug | Test |
+|---|---|
+| Concurrent `init` through nodes that are not seeds created two clusters | `ClusterInitializationTest` |
+| A secured cluster refused `cluster split` to every token | `EnvelopeAuthorizationTest` |
+| Nested fan-outs, and variants that extend a repeated field, expanded without bound | `FanOutsTest` |
+| A restore into more partitions could divide an importing bucket | `BackupRestorerTest` |
+| SQL watermarks did not name their slots, so a reader could apply a parent's to its child's records | `JdbcProjectionTest` |
