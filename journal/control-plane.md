@@ -81,3 +81,12 @@ Killing a zone for twice the repair delay lost nothing and moved nothing, and th
 after its restart. But the slowest step took 6.3 s, against 0.1 to 0.2 s with 9 nodes. Leaders had begun to
 change before the first kill, and idling alone took 3.8 of the 9 cores, so a shortage of CPU is the
 probable cause. That is not confirmed.
+
+## 300 steps/s per node
+
+`scripts/bench steps --rate 900` on 3 nodes with `-XX:ActiveProcessorCount=1`, profiled once after 30 s on
+a busy machine: 2.8 ms of server CPU per step. The store has 71% of the samples: Raft loop 30%, compiler
+24%, gRPC I/O 19%, log 18%, apply 8%. In the worker, gRPC I/O has 47%, the compiler 28% and the steps 21%.
+No function exceeds 5%, and system calls are about a quarter. Nothing was changed for it. The candidates
+are a link to the worker without gRPC, one event loop for I/O and Raft, and a minimum interval between
+fsyncs.

@@ -57,8 +57,16 @@ cores. Each row is one run, and the builds also differ by other changes. No run 
 | First | 1,799 ms, 3,500 ms | 255 ms, 1,315 ms |
 | A new node warms up before it leads | 765 ms, 2,597 ms | 217 ms, 1,513 ms |
 | Also 3 s between operations on a group, and one split per node | 636 ms, 1,626 ms | 110 ms, 849 ms |
+| The same, again | 1,096 ms, 2,419 ms | 173 ms, 695 ms |
+| The same, at 300 steps/s | 869 ms, 2,082 ms | 140 ms, 601 ms |
 
 A new node's worker attaches with nothing to warm up on, and could lead within a second of its first
 replica. In the second run, each partition split three times and changed its leader within a few
 seconds. Its logs also showed that some moves copied the state twice: a learner's earlier request for a
 state was still queued when its import ended.
+
+Growth therefore still exceeds 2 s on this machine. The guess was saturation by the load, but a third of
+the load changed little. The slowest handoffs follow splits: a child took up to 1.5 s from its creation
+to its first owner, on JVMs that had never run that code. In the slowest case, the parent's leadership
+moved during the split, and the child waited for an election timeout. Transfers now wait for a split to
+end; that change has not been measured.

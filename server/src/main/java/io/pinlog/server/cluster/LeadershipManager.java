@@ -6,6 +6,7 @@ import io.pinlog.api.v1.GroupInfo;
 import io.pinlog.api.v1.PeerHeartbeat;
 import io.pinlog.core.placement.InitialPlacement;
 import io.pinlog.core.placement.LeaderBalancer;
+import io.pinlog.core.placement.PartitionSplits;
 import io.pinlog.core.replica.ReplicaStatus;
 import io.pinlog.server.transport.PeerTransport;
 import java.time.Duration;
@@ -85,8 +86,11 @@ final class LeadershipManager {
       }
       ReplicaStatus status = runtime.getStatus();
       long preferredId = group.getReplicaNodeIds(0);
+      // A transfer during a split would leave the child without a leader until its election
+      // timeout.
       boolean eligible =
           status.leaderReady()
+              && !PartitionSplits.isSplitting(group)
               && status.configuration().isVoter(preferredId)
               && isEligible(heartbeats, preferredId)
               && !isPeerWarmingUp(group, preferredId);
