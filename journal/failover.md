@@ -141,3 +141,74 @@ One of three demo runs on 2 cores counted no stale append, and failed for lack o
 was that 500 ms between resuming the worker and its store was too short. That was wrong: with up to 5 s, one of ten
 runs still counted none, and four counted only 3-8. Probably the worker can learn the new epoch from a read before
 it executes any queued signal, which is correct behavior. The demo now says so and pauses the owner again.
+
+## After a power failure
+
+Unless stated otherwise, a run has five nodes and the clients on one 8-core AMD EPYC virtual machine. Three such machines
+differed in speed. The store and the worker were rewritten during this work, so only figures within one row or table
+are comparable. "Outage" is the longest wait, including the fault's 3.5 s. "Drain" is its part after `healthy`.
+
+The guess was one algorithmic fault. Per-thread CPU samples, profiles and a trace of one hot stream showed several small ones,
+and one large cause: **cold JVMs saturate the machine**. Compilers used 40-45% of all CPU time, the profile of the rest was flat, and each
+round trip from a worker to its store took 150-350 ms.
+
+| Problem | Change | Gain |
+|---|---|---|
+| Class loading and linking | `pinlog optimize`, an ahead-of-time cache | Restart to the next fault 16 s to 11-13 s; no shorter drain |
+| With the cache's profiles, C2 compiles every hot method at once | Train without C2, so methods first run as unprofiled C1 code | Drain 6.1, 6.0 and 2.4 s to 3.7, 3.0 and 2.9 s |
+| The first worker to attach got most groups, which then moved back with their backlogs | A leader that was elected without a worker waits 1 s. Leaders do not return to a backlogged node | Moves during the drain stopped; none measurable in time |
+| One node won 9 of 16 elections | Preferred leaders campaign first | 3 or 4 groups each; not timed alone |
+| Probes used over a core during the outage | After 2 s, one per 50 ms | Not measured alone |
+| A leader that only sends was replaced after two timeouts | It steps down after 700 ms, and asks a follower to campaign | New leader after 0.8 s, from 1.65 s |
+| The client sent its backlog only after a probe's result | It sends once the probe is not refused | None measurable |
+| A leading worker attached without its releases | It loads them and replays 64 streams first | Drain about 0.25 s shorter, but outage about 0.4 s longer. **This moves time before `healthy`; it is no real gain** |
+| Timers, effects and projections competed with the backlog | They yield for 3 s | Audit drain 2.3-3.2 s to 1.5-2.6 s (C1 only) |
+| One retry among 110 queued signals cost a refused append, a lookup and a second execution | The lookup runs beside the load | That detour took 0.45-0.75 s in the trace. Audit drain 2.2 s to 1.7 s (C1 only) |
+| A takeover resumed on cold workers (4.4 s) | Jobs and sweeps yield too, for 5 s | Not measured alone |
+
+### Compiler options
+
+Outage in seconds after one `POWER_OFF` at 1,000 steps/s, on each of the three machines:
+
+| Cache | Options | Outage |
+|---|---|---|
+| Trained with C2 | Default | 14.1, 21.6, 15.3 |
+| | C2 threads on one core | 13.8, 16.6, 11.8 |
+| | C2 threads at nice 15 | 16.3, 16.2, 13.6 |
+| | One C2 thread | 15.5, 15.9, 14.5 |
+| | C1 only | 9.1, 11.9, 10.1 |
+| Trained without C2, later builds | `Tier2ProfileDelayFactor=2000` | 12.0, 11.0, 12.0 |
+| | The same with 12 compiler threads | 10.8, 10.2, 10.1 |
+| | The same with most other threads at nice 7 | 10.7, 10.5, 10.0 |
+| | The same with blocking C1 compilation | 11.6, 10.9, 9.8 |
+| | C1 only | 7.9, 8.5, 8.0 |
+
+Only turning C2 off helps much, so `cluster start` does that below two cores per node. The fault runs briefly did so too. A review
+found that this changed the test, so it is now their `--small-jvms` option. In that mode one compiler thread suited the audit
+(1.7 s, against 2.5 s with two), and two suited `bench faults` (1.6 s, against 2.1 s with one). Those are single runs of nine faults,
+in which a pause or a partition follows a power failure. Two were chosen.
+
+The trap limits of the first section are gone. They also disabled intrinsics: in single runs, three 2-core nodes peaked at
+96,000 steps/s with them and 109,000 without, and a pause at about 66,000/s was no worse without.
+
+## At 70% of peak load, again
+
+**The target is still missed.** `scripts/bench failover` gives each node two cores of its own. The new leader is ready after
+0.65 s, but two nodes then serve only 45-65% of the three nodes' peak, so the backlog grows. The worst latency kept rising even after the
+rate had recovered. Probably refused requests lose to new ones at each retry; that was not traced.
+
+| Machines | Snapshot interval | Peak | Load | Worst latency 2 s after a pause | Worst overall |
+|---|---|---|---|---|---|
+| One, 9 cores | 16 KiB | 109,000/s | 60% | 1.6 s | 2.3 s; 2.1 s after a kill (stopped early) |
+| One, 9 cores | 16 KiB | 115,000/s | 70% | 1.6 s, and 2.6 s a second later | Over 8.5 s |
+| One, 9 cores | 4 KiB | 100,000/s | 70% | 1.5 s, and 1.7 s | 11 s |
+| One, 9 cores; hot streams bypass `BatchLimiter` | 6 KiB | 96,000/s | 70% | 1.6 s, and 1.9 s | 10 s; 35 s after a kill that followed at once |
+| Four | 16 KiB | 45,000/s | 70% | 1.4 s, and 2.2 s | 14 s with a kill |
+| Four | 6 KiB (chosen) | 44,000/s | 70% | 1.1 s, and 1.4 s | 3.2 s; 44 s after a kill |
+
+Shorter tails help the first seconds, and cost 2-16% of the peak. The bypass gained nothing, and is reverted. A limit of 8,192 batches
+instead of 1,024 gained nothing either. Not tried: admission by a request's age, and states on a standby worker.
+
+**Ten minutes without faults had 8 term changes**, on the four machines at 30,900 steps/s. All belong to one event in minute 7: writes stalled for
+about 4 s, one node's three groups moved away, and they returned. The backlog took a minute to clear, with a worst latency of 55 s. The cause is unknown.
+That node had the most CPU steal (5%), and nodes do not log why they give up leadership. The run's 24,183,002 writes passed the audit.

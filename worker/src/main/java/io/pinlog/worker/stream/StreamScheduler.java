@@ -30,9 +30,6 @@ final class StreamScheduler {
   private static final int MAX_RECOVERY_BATCH_COUNT =
       Math.max(1024, 256 * Runtime.getRuntime().availableProcessors());
 
-  /** The queue of a hot stream would overflow while it waited for a permit. */
-  private static final int MIN_UNLIMITED_QUEUE_LENGTH = 32;
-
   private static final Duration PERMIT_TIMEOUT = Duration.ofSeconds(3);
 
   private static final long MAX_BACKLOG_PRIORITY_NANOS = Duration.ofSeconds(5).toNanos();
@@ -164,7 +161,7 @@ final class StreamScheduler {
         return;
       }
       try {
-        if (arrivalNanos == NOT_RECOVERING || getLength() >= MIN_UNLIMITED_QUEUE_LENGTH) {
+        if (arrivalNanos == NOT_RECOVERING) {
           executor.execute(this);
         } else {
           limiter.acquirePermit(
@@ -223,14 +220,13 @@ final class StreamScheduler {
         hasPermit = false;
         limiter.releasePermit();
       }
-      if (queues.computeIfPresent(streamId, (_, queue) -> queue.getLength() == 0 ? null : queue)
-          != null) {
+      if (queues.computeIfPresent(streamId, (_, queue) -> queue.isEmpty() ? null : queue) != null) {
         scheduleBatch();
       }
     }
 
-    private synchronized int getLength() {
-      return operations.size();
+    private synchronized boolean isEmpty() {
+      return operations.isEmpty();
     }
 
     private synchronized void takeBatch() {
