@@ -54,6 +54,14 @@ CPU time is in µs per append.
 | Appends are announced, so that the store prefetches | Runs | Apply threads 19.4 → 11.9, but with 400,000 streams instead of 1M from here on |
 | Transparent huge pages | Runs | 27.3 → 24.6 and 38.0 → 31.8 in two pairs of runs; 5% or less in a third |
 | Frames are encoded in place, and read into one buffer | Runs | Raft thread 2.4 → 2.2, which is within the noise |
+| Short time slices (`ShortSliceThreadFactory`) | Runs | At 175,000/s, in three pairs: p50 11.6 → 9.3, 7.2 → 6.4 and 12.7 → 11.1 ms; p99 45 → 55, 21 → 19 and 46 → 32 ms |
+| Followers apply small batches once per tick | Runs | Apply threads 33 → 23 at 20,000/s. See below for latency |
+| End | Runs | 200,000 to 262,000/s, at 21 to 28 µs. At 175,000/s, p99 was 19 to 58 ms |
+
+With followers deferring, three of four clusters had a low-load p50 of 2.3 to 2.8 ms, and one 1.35 ms,
+against 1.5 to 1.7 ms without. Every thread, the client's too, was slower in those runs, and an
+acknowledgement does not wait for a follower's state machine, so the shared machine is the likely
+cause. That has not been confirmed on a quiet one.
 
 Only the leader validates an append and hashes its stream ID. Every replica still checks the request
 ID, epoch, position and release, in `StreamCommands`, whichever way the entry was decoded.
@@ -96,6 +104,20 @@ Refusals were still slow. A saturated node's I/O thread gets only its share of t
 waited for seconds in the client, unread. The client now refuses writes itself while its node answers
 `OVERLOADED` and is far behind (`LoadShedder`). That raised goodput in `scripts/bench overload` from
 76% to 93% of the peak in one pair of runs; two earlier runs without it had 85% and 102%.
+
+Fast refusals are not shown. The generator, on 3 cores, got answers to only 1.5 times the peak rate,
+and its backlog counts as latency: refusal p50 was 1.1 s and recovery took 8 s. With the nodes on 2
+cores it reached 2.5 times, refusal p50 was 0.7 s and recovery took 1.8 s; that run's peak was
+disturbed (p99 3 s).
+
+## What is missing
+
+- **The peak rate** is 60 to 80% of the goal. The profile is flat, and an append still allocates 12 to
+  15 KB. The next step would be to copy each request's bytes from the socket into the entry, instead
+  of parsing and serializing it.
+- **One append at a time takes about 1.5 ms**, from 2.2, against a goal of 0.6 ms (twice a round trip
+  of 0.1 ms and a sync of 0.2 ms). The remaining wakeups could go only by spinning, or by syncing and
+  applying on the Raft thread, where a slow disk would stop heartbeats.
 
 ## What did not help
 

@@ -7,7 +7,8 @@ one log and one `fdatasync` per batch.
 ## Preparing segments
 
 Measured before the log was written, with a loop of `pwrite` and `fdatasync` (one writer, ext4 on a
-virtio disk, median of three). The finished log has not been timed by itself.
+virtio disk, median of three). [append-path.md](append-path.md) times the finished log, and adds
+`O_DIRECT` and further spares.
 
 | File | 4 KiB syncs/s | 1 MiB syncs/s |
 |---|---|---|
