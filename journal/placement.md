@@ -59,6 +59,7 @@ cores. Each row is one run, and the builds also differ by other changes. No run 
 | Also 3 s between operations on a group, and one split per node | 636 ms, 1,626 ms | 110 ms, 849 ms |
 | The same, again | 1,096 ms, 2,419 ms | 173 ms, 695 ms |
 | The same, at 300 steps/s | 869 ms, 2,082 ms | 140 ms, 601 ms |
+| Also no transfer during a split | 1,285 ms, 3,815 ms | 265 ms, 737 ms |
 
 A new node's worker attaches with nothing to warm up on, and could lead within a second of its first
 replica. In the second run, each partition split three times and changed its leader within a few
@@ -69,4 +70,4 @@ Growth therefore still exceeds 2 s on this machine. The guess was saturation by 
 the load changed little. The slowest handoffs follow splits: a child took up to 1.5 s from its creation
 to its first owner, on JVMs that had never run that code. In the slowest case, the parent's leadership
 moved during the split, and the child waited for an election timeout. Transfers now wait for a split to
-end; that change has not been measured.
+end, but the next run was slower still, so the main cause has not been found.
