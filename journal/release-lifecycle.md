@@ -62,3 +62,8 @@ One run each, before any tuning: 3 nodes on 32 virtual cores that other jobs kep
 The releases of `versions` have four classes and no library. The second run, with `--plot`:
 
 ![Step latency through a takeover and its rollback](takeover-latency.svg)
+
+## After the worker's rewrite
+
+One run of `scripts/bench versions --deploys 8`, on 14 cores shared with builds and tests (load average 50-67), had no violation: 1,040 live versions, worker RSS 601 MiB,
+slowest deploy 0.64 s, p99 119 ms and a maximum of 264 ms. Its latency says little about an idle machine. Deploying the first 1,040 releases took 3.5 minutes.

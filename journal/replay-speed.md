@@ -18,3 +18,27 @@ parsing 14%. Nothing has been optimized yet. Untried candidates: reading integer
 12%), matching field names by expected order, and one hasher per page instead of one per record (3%).
 
 1,040 class loaders of `freight-v1.jar`, each after one step, held 215 MiB of heap and 159 MiB outside it.
+
+## Tuning
+
+| Change | Effect by itself, on a loaded machine |
+|---|---|
+| `JsonReader` instead of a Jackson parser per event, with predicted field order; one hasher per thread | Engine medians from 292,000 to 432,000 events/s (`counter`), and from 211,000 to 422,000 (21 fields) |
+| `ReadHistories`: stored bytes, up to 128 streams per request and thread | Not timed alone; `scripts/bench replay` came with it and gave 80,000 |
+| The run store instead of RocksDB, and smaller changes | 80,000 to 105,000 with 100 streams |
+
+`JsonReaderTest` compares the reader with Jackson on 40,000 mutated texts.
+
+## Result: the goal is missed
+
+`scripts/bench replay` (400 histories of 3.9 MB, page cache evicted) on 9 pinned cores of the loaded machine gave 144,535 events per core
+second as the median of five rounds, and 138,051 in the worst. The stores used 27% of the CPU time. With `--streams 500000 --events 2` it gave
+50,025: 40 µs per stream, half of it in the store.
+
+The largest known cost is the nodes' JIT options: `-XX:PerMethodTrapLimit=0` also disables intrinsics, and the engine is
+20-45% slower with those options. They stay, because failover needs them ([step-speed.md](step-speed.md)). In the worker's profile the digest
+takes 19%, logic and JSON 20%, protobuf parsing 13% and the network 13%. Replaying from the serialized record, without message
+objects, was not tried.
+
+**Extrapolation.** 2M streams of 3.9 MB on 400 nodes are 38M events and about 25 GB of stored records per node. At the measured rate that is 263 s
+of one whole core and 95 MB/s of disk reads. At the throttle's minimum of 50 pages/s it is about 22 minutes.

@@ -14,8 +14,38 @@ A takeover replays up to 2M streams, which takes longer than a client, a coordin
 
 **The previous takeover is finalized in the same generation as the next one.** Finalizing first is simpler, but a refused deploy would then end the shadow, and turn the next rollback from one handoff into a full takeover. Preparation runs before that verification, because it is the more likely one to fail.
 
-**Preparation is metered by scheduler delay.** A fixed rate is wrong on either 1 core or 32. Steps and replays share the virtual thread scheduler, so the time that a replay task waits to start is also what steps wait. Concurrency halves when its mean exceeds 2 ms, and otherwise grows by one per 10 ms, up to 64. This sees the worker's CPU, not the store's disk. Its effect on step latency has not been measured in isolation. `DeployOptions.skip_preparation` and `skip_shadow` exist to measure those two phases; those figures are also outstanding.
+**Preparation is metered by scheduler delay.** A fixed rate is wrong on either 1 core or 32. Steps and replays share the virtual thread scheduler, so the time that a replay task waits to start is also what steps wait. Concurrency halves when its mean exceeds 2 ms, and otherwise grows by one per 10 ms, up to 64. This sees the worker's CPU, not the store's disk. It now only bounds concurrency; see below. `DeployOptions.skip_preparation` and `skip_shadow` exist to measure those two phases; those figures are also outstanding.
 
 ## What the simulation found
 
 `RolloutSimulationTest` interleaves requests and job outcomes for 200 seeds of 200 steps. Seed 20 failed on its first run: `rollback --to --park` can take over and suspend one version at once, and the commit looked for shadows only among served versions. The takeover was then never finalized or reverted automatically. None of the 11 scripted scenarios covered it.
+
+## Tuning at scale
+
+Quarter-size runs have 500,000 streams and 30,000 steps/s on 9 cores of a loaded machine. Each ran once, and the rest of the system changed between them.
+
+| Build | Takeover | p99 during it | Maximum | p99 before it |
+|---|---|---|---|---|
+| Batched replay, metered by scheduler delay; default G1 | 45 s | 705 ms | 848 ms | 87 ms |
+| `ReplayThrottle`; only reused streams are warmed; ZGC | 42 s | 109 ms | 229 ms | 36 ms |
+| Larger batches; hot streams catch up outside their queue; tuned G1 | 18 s | 103 ms | 179 ms | 30 ms |
+| A baseline that rises more slowly and also falls during a job (reverted) | 25 s | 147 ms | 347 ms | 27 ms |
+
+**Two batches in flight were too few.** Each waited 30-50 ms for its read barrier, so 100,000 streams took 14 s. There are now up to 16, and a separate limit on their cores.
+
+**Scheduler delay was the wrong signal.** It does not show the stores' load, and warming was not metered at all. `ReplayThrottle` uses the latency of live appends.
+
+### Full size
+
+`scripts/bench deploy --seconds 4` at `c6c40c8`, on an otherwise idle 32-core virtual machine: 2M streams at 120,000 steps/s. Runs alternated, and each was stopped after 180 s.
+That was too short: only one finished its audit (12.3M writes, no violation). In the first run with each collector the host was contended, and the takeover had not finished after about 105 s.
+
+| Worker | p99 | Maximum | p99 before | Takeover | Rollback | Disk |
+|---|---|---|---|---|---|---|
+| G1 (chosen) | 97 ms | 341 ms | 35 ms | 52 s | 0.18 s | 32 GB |
+| G1, audited | 159 ms | 403 ms | 40 ms | 44 s | 0.15 s | 30 GB |
+| Generational Shenandoah, huge pages | 418 ms | 1,239 ms | 175 ms | 92 s | 0.15 s | 42 GB |
+| The same | 257 ms | 660 ms | 110 ms | 69 s | 0.14 s | 37 GB |
+
+P6 and the rollback goal hold. The goals of 25 and 250 ms are missed, and p99 misses even before the takeover. In the quarter-size plot, latency is raised throughout preparation, not only at the handoff.
+One run also had a 329 ms stall after the rollback, whose cause is unknown.

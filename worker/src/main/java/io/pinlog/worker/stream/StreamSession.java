@@ -267,10 +267,7 @@ final class StreamSession {
     return state;
   }
 
-  /**
-   * Returns a suffix of the history, which may be empty, or null if the running operation has not
-   * rehydrated the stream.
-   */
+  /** Returns a suffix of the history, possibly empty; null unless this operation rehydrated. */
   @Nullable List<StreamRecord> findRehydratedTail() {
     return rehydratedTail;
   }
