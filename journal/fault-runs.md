@@ -115,3 +115,23 @@ Seeds 35483 and 84433 passed, but 21 of the first 2,767 seeds failed `LIVENESS` 
 because the old quorum can be gone for good. It is not adopted. The failures were not traced.
 
 Both faults were then fixed by [joint configurations](joint-configurations.md).
+
+## After the work on cold starts
+
+[Failover under load](failover.md#after-a-power-failure) has the changes. Each run had an 8-core machine. None lost a write or gave a wrong answer.
+
+| Command | Seed | Longest wait with a quorum, or failure |
+|---|---|---|
+| `bench faults` | 1673064773 | 1,802 ms |
+| `bench faults`, 8 `KILL_DURING_REPAIR` | 677534148 | 670 ms, and no deadlock |
+| `audit` | 1958834876 | **7,500 ms** after `POWER_OFF`; also 5,611 (`MOVE_REPLICAS`), 4,463 (`KILL_DURING_SPLIT`) and 2,027 ms, not traced |
+| `audit`, 4 faults with 2 `POWER_OFF`, twice | 5 | **7,440 and 5,715 ms** |
+| `bench faults --small-jvms` | 1060401666 | 1,652 ms |
+| `audit` with small JVMs and one compiler thread | 942020221, 1398868148 | 1,229 and 1,311 ms |
+| `audit --small-jvms` | 2106853936 | **One group stayed unavailable**, so the checks did not run |
+| `bench failover` | 896297712 | **11,092 ms** after a pause, **14,631 ms** after a kill |
+| `bench failover --load-percent 50` | 1582735329 | **4,297 and 2,783 ms** |
+
+In seed 2106853936, `RESTORE_WITH_LAGGING_PEER` left the restored node with no data for group 12, while another of its three voters restarted.
+Probably the old copy predated the node's replica. The restart rule then requires `cluster remove --lost`, which the status asked for and
+the injector never runs. This is open.
