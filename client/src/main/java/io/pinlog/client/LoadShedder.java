@@ -3,32 +3,66 @@ package io.pinlog.client;
 import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.api.v1.Request;
 import io.pinlog.api.v1.Response;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 
 /**
- * Decides when a connection refuses writes itself. An overloaded node answers some requests at
- * once, which shows how far it has read. Sending far beyond that point would only delay the
- * refusals, and take CPU time from the requests that the node accepts.
+ * Decides when a connection refuses writes itself, before they enter any queue. An overloaded node
+ * answers some requests at once, which shows how far it has read. Queueing far beyond that point
+ * would only delay the refusals, and take CPU time from the requests that the node accepts.
+ *
+ * <p>The limit of unread calls grows with the time since the node's last refusal, because lifting
+ * it at once would fill the queues again. The {@code record} methods belong to the connection's
+ * event loop; the others are thread-safe.
  */
 final class LoadShedder {
-  static final int MAX_UNREAD_CALLS = 2048;
-  static final long OVERLOAD_EXPIRY_NANOS = 50_000_000;
+  static final int MIN_UNREAD_LIMIT = 2048;
+  static final long NANOS_PER_ADDED_CALL = 100_000;
+  static final long OVERLOAD_EXPIRY_NANOS = 10_000_000_000L;
 
-  private long highestAnsweredCallId;
-  private boolean overloaded;
-  private long overloadNanos;
+  private final AtomicInteger unsentCount = new AtomicInteger();
+  private volatile long lastSentCallId;
+  private volatile long highestAnsweredCallId;
+  private volatile boolean overloaded;
+  private volatile long overloadNanos;
 
-  void recordResponse(Response response, long nowNanos) {
-    highestAnsweredCallId = Math.max(highestAnsweredCallId, response.getCallId());
-    if (response.getFailure().getCode() == ErrorCode.OVERLOADED) {
-      overloaded = true;
+  boolean isRefused(Request request, long nowNanos) {
+    if (!overloaded) {
+      return false;
+    }
+
+    long elapsedNanos = nowNanos - overloadNanos;
+    return elapsedNanos < OVERLOAD_EXPIRY_NANOS
+        && unsentCount.get() + lastSentCallId - highestAnsweredCallId
+            >= MIN_UNREAD_LIMIT + elapsedNanos / NANOS_PER_ADDED_CALL
+        && (request.getStoreCommand().hasAppend() || request.getWorkflow().hasSignal());
+  }
+
+  void addUnsentCalls(int delta) {
+    unsentCount.addAndGet(delta);
+  }
+
+  void recordSentCalls(long lastCallId) {
+    lastSentCallId = lastCallId;
+  }
+
+  void recordResponses(List<Response> responses, long nowNanos) {
+    long highestCallId = highestAnsweredCallId;
+    boolean refused = false;
+    for (Response response : responses) {
+      highestCallId = Math.max(highestCallId, response.getCallId());
+      refused |= response.getFailure().getCode() == ErrorCode.OVERLOADED;
+    }
+
+    highestAnsweredCallId = highestCallId;
+    if (refused) {
       overloadNanos = nowNanos;
+      overloaded = true;
     }
   }
 
-  boolean isRefused(Request request, long lastSentCallId, long nowNanos) {
-    return overloaded
-        && nowNanos - overloadNanos < OVERLOAD_EXPIRY_NANOS
-        && lastSentCallId - highestAnsweredCallId >= MAX_UNREAD_CALLS
-        && (request.getStoreCommand().hasAppend() || request.getWorkflow().hasSignal());
+  /** The calls sent so far may never be answered, so they no longer count as unread. */
+  void recordConnectionFailure() {
+    highestAnsweredCallId = lastSentCallId;
   }
 }

@@ -25,6 +25,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -53,6 +54,7 @@ final class NodeConnection {
   private final String address;
   private final EventLoop loop;
   private final Router router;
+  private final long idleTimeoutMs;
   private final MessageBatcher<Call> batcher;
   private final LoadShedder shedder = new LoadShedder();
   private final Failure overloadFailure;
@@ -76,10 +78,15 @@ final class NodeConnection {
   private boolean closed;
 
   NodeConnection(String address, EventLoop loop, Router router) {
+    this(address, loop, router, IDLE_TIMEOUT_MS);
+  }
+
+  NodeConnection(String address, EventLoop loop, Router router, long idleTimeoutMs) {
     Addresses.parseAddress(address);
     this.address = address;
     this.loop = loop;
     this.router = router;
+    this.idleTimeoutMs = idleTimeoutMs;
     this.overloadFailure =
         Failures.createFailure(
             ErrorCode.OVERLOADED,
@@ -105,7 +112,12 @@ final class NodeConnection {
   }
 
   void sendCall(Call call) {
-    batcher.addItem(call);
+    if (shedder.isRefused(call.request, System.nanoTime())) {
+      router.handleFailure(call, this, overloadFailure);
+    } else {
+      shedder.addUnsentCalls(1);
+      batcher.addItem(call);
+    }
   }
 
   /** Checks, at most once per tick, whether an unresponsive node has come back. */
@@ -150,11 +162,8 @@ final class NodeConnection {
         RequestBatch.newBuilder()
             .setFormatVersion(Protocol.FORMAT_VERSION)
             .setClusterId(router.getClusterId());
-    long nowNanos = System.nanoTime();
     for (Call call : calls) {
-      if (shedder.isRefused(call.request, nextCallId, nowNanos)) {
-        router.handleFailure(call, this, overloadFailure);
-      } else if (!call.future.isDone()) {
+      if (!call.future.isDone()) {
         sentCalls.put(++nextCallId, call);
         if (call.route != null && call.route.leader == null) {
           probeTicks.put(nextCallId, tickCount);
@@ -162,6 +171,8 @@ final class NodeConnection {
         batch.addRequests(call.request.toBuilder().setCallId(nextCallId));
       }
     }
+    shedder.addUnsentCalls(-calls.size());
+    shedder.recordSentCalls(nextCallId);
     requireNonNull(stream).getSender().onNext(batch.build());
     if (sentCalls.size() >= PACING_CALL_COUNT) {
       batcher.deferNextBatch(flush -> loop.schedule(flush, PACING_MS, MILLISECONDS));
@@ -172,9 +183,8 @@ final class NodeConnection {
     silentTicks = 0;
     responsive = true;
     disconnected = false;
-    long nowNanos = System.nanoTime();
+    shedder.recordResponses(batch.getResponsesList(), System.nanoTime());
     for (Response response : batch.getResponsesList()) {
-      shedder.recordResponse(response, nowNanos);
       Call call = sentCalls.remove(response.getCallId());
       if (call != null) {
         router.handleResponse(call, this, response);
@@ -225,7 +235,7 @@ final class NodeConnection {
                 scheduleIdleCheck(opened);
               }
             },
-            IDLE_TIMEOUT_MS,
+            idleTimeoutMs,
             MILLISECONDS);
   }
 
@@ -260,7 +270,7 @@ final class NodeConnection {
   }
 
   private void rerouteCalls() {
-    List<Call> calls = batcher.removeItems(call -> call.route != null);
+    List<Call> calls = removeUnsentCalls(call -> call.route != null);
     sentCalls.forEach(
         (callId, call) -> {
           if (call.route != null) {
@@ -275,7 +285,7 @@ final class NodeConnection {
 
   private void expireCalls() {
     long nowNanos = System.nanoTime();
-    List<Call> calls = batcher.removeItems(call -> call.isExpired(nowNanos));
+    List<Call> calls = removeUnsentCalls(call -> call.isExpired(nowNanos));
     sentCalls.values().removeIf(call -> call.isExpired(nowNanos) && calls.add(call));
     reroutedCalls.values().removeIf(call -> call.future.isDone());
     for (Call call : calls) {
@@ -290,7 +300,7 @@ final class NodeConnection {
       stream = null;
     }
     List<Call> calls = new ArrayList<>(sentCalls.values());
-    calls.addAll(batcher.removeItems(call -> true));
+    calls.addAll(removeUnsentCalls(call -> true));
     sentCalls.clear();
     probeTicks.clear();
     reroutedCalls.clear();
@@ -298,7 +308,14 @@ final class NodeConnection {
     failAttempts(calls, failure);
   }
 
+  private List<Call> removeUnsentCalls(Predicate<Call> filter) {
+    List<Call> calls = batcher.removeItems(filter);
+    shedder.addUnsentCalls(-calls.size());
+    return calls;
+  }
+
   private void failAttempts(List<Call> calls, Failure failure) {
+    shedder.recordConnectionFailure();
     lastError = failure.getMessage();
     // A node that refuses the credentials has answered, so later calls must not wait for it.
     responsive = failure.getCode() == ErrorCode.UNAUTHENTICATED;

@@ -180,7 +180,7 @@ final class Router {
     loop.execute(() -> confirmLeader(route, node));
   }
 
-  /** Called on the event loop of {@code node}. */
+  /** Thread-safe. */
   void handleFailure(Call call, NodeConnection node, Failure failure) {
     GroupRoute route = call.route;
     if (route != null && isRetried(failure)) {

@@ -1,6 +1,6 @@
 package io.pinlog.client;
 
-import static io.pinlog.client.LoadShedder.MAX_UNREAD_CALLS;
+import static io.pinlog.client.LoadShedder.MIN_UNREAD_LIMIT;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.pinlog.api.Failures;
@@ -10,6 +10,7 @@ import io.pinlog.api.v1.HandoffRequest;
 import io.pinlog.api.v1.Request;
 import io.pinlog.api.v1.Response;
 import io.pinlog.api.v1.StoreCommand;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 final class LoadShedderTest {
@@ -23,18 +24,42 @@ final class LoadShedderTest {
               StoreCommand.newBuilder().setHandoff(HandoffRequest.getDefaultInstance()))
           .build();
 
+  private static final List<Response> REFUSALS =
+      List.of(Failures.createResponse(ErrorCode.OVERLOADED, "Full"));
+
+  private final LoadShedder shedder = new LoadShedder();
+
   @Test
   void refusesOnlyWritesThatAnOverloadedNodeIsFarFromReading() {
-    LoadShedder shedder = new LoadShedder();
-    assertThat(shedder.isRefused(APPEND, MAX_UNREAD_CALLS, 0)).isFalse();
+    shedder.recordSentCalls(MIN_UNREAD_LIMIT - 10);
+    shedder.addUnsentCalls(10);
+    assertThat(shedder.isRefused(APPEND, 0)).isFalse();
 
-    shedder.recordResponse(Failures.createResponse(ErrorCode.OVERLOADED, "Full"), 0);
-    assertThat(shedder.isRefused(APPEND, MAX_UNREAD_CALLS, 0)).isTrue();
-    assertThat(shedder.isRefused(HANDOFF, MAX_UNREAD_CALLS, 0)).isFalse();
-    assertThat(shedder.isRefused(APPEND, MAX_UNREAD_CALLS, LoadShedder.OVERLOAD_EXPIRY_NANOS))
-        .isFalse();
+    shedder.recordResponses(REFUSALS, 0);
+    assertThat(shedder.isRefused(APPEND, 0)).isTrue();
+    assertThat(shedder.isRefused(HANDOFF, 0)).isFalse();
 
-    shedder.recordResponse(Response.newBuilder().setCallId(1).build(), 0);
-    assertThat(shedder.isRefused(APPEND, MAX_UNREAD_CALLS, 0)).isFalse();
+    shedder.recordResponses(List.of(Response.newBuilder().setCallId(1).build()), 0);
+    assertThat(shedder.isRefused(APPEND, 0)).isFalse();
+  }
+
+  @Test
+  void limitGrowsAfterTheLastRefusalAndThenExpires() {
+    shedder.recordResponses(REFUSALS, 0);
+    shedder.recordSentCalls(MIN_UNREAD_LIMIT + 5);
+    assertThat(shedder.isRefused(APPEND, 5 * LoadShedder.NANOS_PER_ADDED_CALL)).isTrue();
+    assertThat(shedder.isRefused(APPEND, 6 * LoadShedder.NANOS_PER_ADDED_CALL)).isFalse();
+
+    shedder.recordSentCalls(1_000_000);
+    assertThat(shedder.isRefused(APPEND, LoadShedder.OVERLOAD_EXPIRY_NANOS - 1)).isTrue();
+    assertThat(shedder.isRefused(APPEND, LoadShedder.OVERLOAD_EXPIRY_NANOS)).isFalse();
+  }
+
+  @Test
+  void callsOfAFailedConnectionAreNotUnread() {
+    shedder.recordResponses(REFUSALS, 0);
+    shedder.recordSentCalls(MIN_UNREAD_LIMIT);
+    shedder.recordConnectionFailure();
+    assertThat(shedder.isRefused(APPEND, 0)).isFalse();
   }
 }

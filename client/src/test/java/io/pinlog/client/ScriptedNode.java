@@ -23,6 +23,8 @@ import java.util.function.Function;
 final class ScriptedNode extends ExchangeServiceGrpc.ExchangeServiceImplBase {
   final AtomicInteger requestCount = new AtomicInteger();
   final AtomicInteger batchCount = new AtomicInteger();
+  final AtomicInteger openedStreamCount = new AtomicInteger();
+  final AtomicInteger cancelledStreamCount = new AtomicInteger();
   final String address;
   volatile ClusterMap map = ClusterMap.getDefaultInstance();
   volatile Function<Request, CompletableFuture<Response>> handler;
@@ -56,7 +58,9 @@ final class ScriptedNode extends ExchangeServiceGrpc.ExchangeServiceImplBase {
 
   @Override
   public StreamObserver<RequestBatch> exchange(StreamObserver<ResponseBatch> stream) {
-    ((ServerCallStreamObserver<ResponseBatch>) stream).setOnCancelHandler(() -> {});
+    openedStreamCount.incrementAndGet();
+    ((ServerCallStreamObserver<ResponseBatch>) stream)
+        .setOnCancelHandler(cancelledStreamCount::incrementAndGet);
     return new StreamObserver<>() {
       @Override
       public void onNext(RequestBatch batch) {

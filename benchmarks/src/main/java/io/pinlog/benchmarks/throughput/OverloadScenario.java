@@ -20,6 +20,7 @@ import picocli.CommandLine.Option;
 public final class OverloadScenario extends PinnedScenario {
   private static final double DISK_SHARE = 0.25;
   private static final double NORMAL_LOAD_FRACTION = 0.3;
+  private static final int SENDER_COUNT = 3;
   private static final Duration SAMPLE_INTERVAL = Duration.ofMillis(250);
   private static final Duration RECOVERY_TIMEOUT = Duration.ofSeconds(30);
 
@@ -62,6 +63,7 @@ public final class OverloadScenario extends PinnedScenario {
       executor.disableRetries();
       // The nodes must bound the writes in flight, not the generator.
       target.load().setMaxInFlightCount(Math.ceilDiv(streamCount, 2));
+      target.load().setSenderCount(SENDER_COUNT);
       LoadGenerator.Measurement allRefusals = target.load().startRefusalMeasurement();
       profileTrial(target, () -> applyOverload(run, target, peakRate));
       target.load().setOpenLoopRate((double) normalRate);
@@ -78,6 +80,7 @@ public final class OverloadScenario extends PinnedScenario {
   private LatencySummary applyOverload(ScenarioRun run, Target target, long peakRate) {
     LoadGenerator.Measurement acceptances = target.load().startMeasurement();
     LoadGenerator.Measurement refusals = target.load().startRefusalMeasurement();
+    int initialSentCount = target.load().getSentCount();
     target.load().startOpenLoop(overloadFactor * peakRate);
     long deadlineNanos = System.nanoTime() + getTrialDuration().toNanos();
     long maxRssBytes = 0;
@@ -85,9 +88,11 @@ public final class OverloadScenario extends PinnedScenario {
       Polling.sleepFor(SAMPLE_INTERVAL);
       maxRssBytes = Math.max(maxRssBytes, measureNodeRss(target));
     }
+    int sentCount = target.load().getSentCount() - initialSentCount;
     LatencySummary accepted = acceptances.finish();
     LatencySummary refused = refusals.finish();
     LOG.info("Accepted {}; refused {}", accepted, refused);
+    run.putResult("offeredRateRatio", sentCount / accepted.seconds() / peakRate);
     run.putResult(
         "answeredRateRatio",
         (double) (accepted.getRatePerSecond() + refused.getRatePerSecond()) / peakRate);

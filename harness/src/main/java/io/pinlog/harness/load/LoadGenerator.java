@@ -10,6 +10,7 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.Consumer;
 import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
 import org.HdrHistogram.Histogram;
@@ -38,6 +39,7 @@ public final class LoadGenerator implements AutoCloseable {
   private final List<Measurement> measurements = new CopyOnWriteArrayList<>();
   private final List<Measurement> refusalMeasurements = new CopyOnWriteArrayList<>();
   private volatile int maxInFlightCount = 60_000;
+  private int senderCount = 1;
   private volatile double openLoopRate;
   private volatile boolean stopping;
   private @Nullable CompletableFuture<?> run;
@@ -82,6 +84,16 @@ public final class LoadGenerator implements AutoCloseable {
     this.maxInFlightCount = maxInFlightCount;
   }
 
+  /** Divides later open loops between this many threads. */
+  public void setSenderCount(int senderCount) {
+    this.senderCount = senderCount;
+  }
+
+  /** Returns the number of writes that have been passed to the workload. */
+  public int getSentCount() {
+    return requestLog.getRequestCount();
+  }
+
   /** Writes {@code recordCounts(streamIndex)} records to each stream, interleaved, and waits. */
   public void preloadStreams(IntUnaryOperator recordCounts) {
     preloadStreams(0, workload.getStreamCount(), recordCounts);
@@ -120,9 +132,11 @@ public final class LoadGenerator implements AutoCloseable {
   /** Delays writes by up to {@code linger} to batch them. The delay counts as their latency. */
   public void startOpenLoop(double ratePerSecond, Duration linger) {
     openLoopRate = ratePerSecond;
+    int threadCount = senderCount;
     startRun(
-        () -> {
-          int permitCount = maxInFlightCount;
+        threadCount,
+        threadRandom -> {
+          int permitCount = Math.ceilDiv(maxInFlightCount, threadCount);
           Semaphore permits = new Semaphore(permitCount);
           long startNanos = System.nanoTime();
           double currentRate = ratePerSecond;
@@ -132,12 +146,12 @@ public final class LoadGenerator implements AutoCloseable {
               startNanos = System.nanoTime();
               sentCount = 0;
             }
-            long intendedNanos = startNanos + (long) (sentCount * 1e9 / currentRate);
+            long intendedNanos = startNanos + (long) (sentCount * 1e9 * threadCount / currentRate);
             while (intendedNanos - System.nanoTime() > 0) {
               LockSupport.parkNanos(intendedNanos + linger.toNanos() - System.nanoTime());
             }
             permits.acquireUninterruptibly();
-            sendWrite(reserveStream(), intendedNanos, permits);
+            sendWrite(reserveStream(threadRandom), intendedNanos, permits);
           }
           permits.acquireUninterruptibly(permitCount);
         });
@@ -153,14 +167,15 @@ public final class LoadGenerator implements AutoCloseable {
    */
   public void startClosedLoop(int inFlightCount) {
     startRun(
-        () -> {
+        1,
+        threadRandom -> {
           Semaphore permits = new Semaphore(inFlightCount);
           int batchSize = Math.ceilDiv(inFlightCount, PERMIT_BATCH_COUNT);
           while (!stopping) {
             permits.acquireUninterruptibly(batchSize);
             long intendedNanos = System.nanoTime();
             for (int index = 0; index < batchSize; index++) {
-              sendWrite(reserveStream(), intendedNanos, permits);
+              sendWrite(reserveStream(threadRandom), intendedNanos, permits);
             }
           }
           permits.acquireUninterruptibly(inFlightCount);
@@ -209,21 +224,28 @@ public final class LoadGenerator implements AutoCloseable {
     stopLoad();
   }
 
-  private void startRun(Runnable loop) {
+  private void startRun(int threadCount, Consumer<SplittableRandom> loop) {
     stopLoad();
     stopping = false;
-    run =
-        CompletableFuture.runAsync(
-            loop, Thread.ofPlatform().name("load-generator").daemon()::start);
+    CompletableFuture<?>[] senders = new CompletableFuture<?>[threadCount];
+    for (int index = 0; index < threadCount; index++) {
+      SplittableRandom threadRandom = index == threadCount - 1 ? random : random.split();
+      senders[index] =
+          CompletableFuture.runAsync(
+              () -> loop.accept(threadRandom),
+              Thread.ofPlatform().name("load-generator").daemon()::start);
+    }
+
+    run = CompletableFuture.allOf(senders);
   }
 
-  private int reserveStream() {
+  private int reserveStream(SplittableRandom threadRandom) {
     ZipfSampler activeSampler = sampler;
     for (long drawCount = 0; ; drawCount++) {
       int streamIndex =
           drawCount < MAX_SKEWED_DRAW_COUNT
-              ? activeSampler.drawIndex(random)
-              : random.nextInt(activeSampler.getCount());
+              ? activeSampler.drawIndex(threadRandom)
+              : threadRandom.nextInt(activeSampler.getCount());
       if (workload.tryReserveStream(streamIndex)) {
         return streamIndex;
       }

@@ -5,7 +5,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The clients' record of every request, by request number, in primitive arrays of about 30 bytes
- * per request. One thread at a time adds requests; outcomes are read only after all have completed.
+ * per request. Outcomes are read only after all have completed.
  */
 final class RequestLog {
   private static final int CHUNK_BITS = 16;
@@ -24,7 +24,7 @@ final class RequestLog {
       new AtomicReferenceArray<>(1 << (Integer.SIZE - 1 - CHUNK_BITS));
   private int requestCount;
 
-  int addRequest(int streamIndex) {
+  synchronized int addRequest(int streamIndex) {
     int requestNumber = requestCount;
     requestCount = Math.incrementExact(requestCount);
     if (requestNumber % CHUNK_SIZE == 0) {
@@ -51,7 +51,7 @@ final class RequestLog {
     return getChunk(requestNumber).refused[requestNumber % CHUNK_SIZE];
   }
 
-  int getRequestCount() {
+  synchronized int getRequestCount() {
     return requestCount;
   }
 

@@ -1,0 +1,107 @@
+package io.pinlog.client;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.nio.NioIoHandler;
+import io.pinlog.api.Failures;
+import io.pinlog.api.PinlogException;
+import io.pinlog.api.v1.AppendRequest;
+import io.pinlog.api.v1.ErrorCode;
+import io.pinlog.api.v1.Request;
+import io.pinlog.api.v1.Response;
+import io.pinlog.api.v1.StoreCommand;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+@Timeout(120)
+final class NodeConnectionTest {
+  private static final long IDLE_TIMEOUT_MS = 100;
+  private static final Request APPEND =
+      Request.newBuilder()
+          .setStoreCommand(StoreCommand.newBuilder().setAppend(AppendRequest.getDefaultInstance()))
+          .build();
+
+  private final EventLoopGroup loops =
+      new MultiThreadIoEventLoopGroup(1, NioIoHandler.newFactory());
+  private ScriptedNode node;
+  private NodeConnection connection;
+
+  @BeforeEach
+  void startNode() throws IOException {
+    node = new ScriptedNode();
+    node.handler = request -> completedFuture(Response.getDefaultInstance());
+    Router router =
+        new Router(List.of(node.address), loops, Duration.ofMinutes(1), Credentials.NONE);
+    connection = new NodeConnection(node.address, loops.next(), router, IDLE_TIMEOUT_MS);
+  }
+
+  @AfterEach
+  void stopNode() throws InterruptedException {
+    connection.closeConnection().join();
+    node.stopNode();
+    loops.shutdownGracefully(0, 1, SECONDS).await();
+  }
+
+  @Test
+  void idleConnectionClosesAndReopensForTheNextCall() {
+    for (int streamCount = 1; streamCount <= 3; streamCount++) {
+      assertThat(sendAppend().join().hasFailure()).isFalse();
+      assertThat(node.openedStreamCount).hasValue(streamCount);
+      await().until(() -> node.cancelledStreamCount.get() == node.openedStreamCount.get());
+      assertThat(connection.isResponsive()).isTrue();
+      assertThat(connection.isDisconnected()).isFalse();
+    }
+  }
+
+  @Test
+  void pendingCallKeepsTheConnectionOpen() {
+    node.handler =
+        request ->
+            new CompletableFuture<Response>()
+                .completeOnTimeout(
+                    Response.getDefaultInstance(), 5 * IDLE_TIMEOUT_MS, MILLISECONDS);
+    assertThat(sendAppend().join().hasFailure()).isFalse();
+    assertThat(node.openedStreamCount).hasValue(1);
+  }
+
+  @Test
+  void writeBehindAnOverloadedNodesBacklogIsRefusedWithoutQueueing() throws Exception {
+    CompletableFuture<Response> refusal = new CompletableFuture<>();
+    node.handler = request -> refusal;
+    // The callback occupies the event loop, so nothing is sent or answered meanwhile.
+    CompletableFuture<Throwable> lastError =
+        sendAppend()
+            .handle(
+                (response, error) ->
+                    Stream.generate(this::sendAppend)
+                        .limit(200_000)
+                        .filter(CompletableFuture::isDone)
+                        .findFirst()
+                        .orElseThrow()
+                        .handle((result, failure) -> failure)
+                        .join());
+    refusal.complete(Failures.createResponse(ErrorCode.OVERLOADED, "Full"));
+
+    assertThat(lastError.get()).hasMessageContaining("was not sent");
+    assertThat(PinlogException.from(lastError.get()).getCode()).isEqualTo(ErrorCode.OVERLOADED);
+  }
+
+  private CompletableFuture<Response> sendAppend() {
+    Call call = new Call(APPEND, Duration.ofMinutes(1));
+    connection.sendCall(call);
+    return call.future;
+  }
+}
