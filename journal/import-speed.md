@@ -56,3 +56,58 @@ counters 7%, head lookups 4.5% and digests 4%.
 
 The benchmark itself had a fault: 16 synchronous legacy writers committed only 5,000 to 12,000 of the
 15,000 changes/s. It now has 48.
+
+## Unthrottled, on 9 cores
+
+One run each of `--cases UNTHROTTLED --change-rate 1000 --rate 500`, with PostgreSQL, the importer, three
+nodes and the generators on 9 cores of a loaded machine. No audit found a violation.
+
+| | Before, 3M rows | After, 10M rows |
+|---|---|---|
+| Copy, rows/s | 146,197 | 285,175 (390,000 in its fastest 6 s) |
+| CPU per row: nodes, importer, source | 40.6, 7.6, 3.7 µs | 18.7, 4.6, 2.7 µs |
+| Feed, changes/s | 44,560 | 89,455 |
+| CPU per change: nodes, importer, source | 114, 15, 17 µs | 56, 13, 12 µs |
+
+The longer run spreads compilation over more rows, and the first ran under the profiler, so part of the
+gain is not the code's.
+
+| Peak RSS and live heap, MiB | Importer | Store | Worker |
+|---|---|---|---|
+| 1M rows | 968, 13 | 1,304, 70 | 383, 30 |
+| 10M rows | 1,019, 13 | 1,653, 393 | 825, 31 |
+
+## Unthrottled, on 32 cores: both goals missed
+
+Three runs of `--rows 6000000 --backlog 500000 --cases UNTHROTTLED --no-comparisons` on an otherwise idle
+VM, beside 15,000 changes/s and 10,000 steps/s. No audit found a violation.
+
+| | Runs | Goal |
+|---|---|---|
+| Copy, rows/s | 400,621; 357,246; 409,429 | 600,000 |
+| Feed, changes/s | 52,868; 52,000; 57,419 | 100,000 |
+
+The copy reaches about 500,000 rows/s after 4 s of compilation. Each connection opens, reads and sends its
+chunk in turn, so overlapping those is the next thing to try.
+
+The feed ran at a constant 49,000/s with the nodes responsive, which is slower than on 9 cores and no better
+than the baseline. The likely cause, not confirmed, is that pacing failed to make the kernel coalesce, as in
+the raw reader's slow runs, because the receive buffer had grown during the importer's pause.
+
+## Other workflows' latency: still a miss
+
+Two runs of `--cases LIMITED --rows 2500000` on 32 cores gave a p99 of 110 and 143 ms. The host was
+oversubscribed (the virtual CPUs waited for 22% and 44% of their running time), and the p99 before the
+import was already 12 and 34 ms. The better run shows where the tail is:
+
+| Phase | p99 per 2 s |
+|---|---|
+| The first 4 s of the copy, while the JVMs compile the import path | 113–128 ms |
+| The rest of the copy | 29–48 ms |
+| The feed alone | 17–28 ms |
+| The cutover | 71–123 ms |
+
+A profile of the cutover has no hot spot: compilation is a fifth of the nodes' CPU, and the first
+rehydrations an eighth of the workers'. The sweep after it now replays 8 streams at a time instead of 64;
+that gain is not measured. Try next: an activation makes all requests of its partition wait for an
+ownership round in the worker, although it changes no range's epoch; and the copy could start slowly.

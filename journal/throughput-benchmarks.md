@@ -46,5 +46,8 @@ One run each, on 6 cores of a machine whose other 23 cores were saturated, so co
   filled in 8 KiB writes: Pinlog's own log showed that large writes leave 256 KiB folios in the page
   cache, and that each small commit then dirties a whole one.
 
+On an otherwise idle VM, three runs of 6 s gave 91,186, 154,076 and 172,797 appends/s at 54, 35 and 30 µs,
+so the median matches the earlier program. The slow run was the first on a new VM.
+
 Three choices favour PostgreSQL: it does not store or deduplicate request IDs, its `events` table is
 never vacuumed, and it has no page checksums.

@@ -17,8 +17,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>The WAL sender is one process that makes a system call for each message. With an eager reader,
  * it spends three quarters of its time sending each message as its own packet. While data waits
- * unread, TCP delays its acknowledgements and the sender's kernel coalesces the messages, which
- * doubles the feed's rate (journal/import-speed.md).
+ * unread, TCP delays its acknowledgements and the sender's kernel coalesces the messages, which can
+ * double the feed's rate (journal/import-speed.md).
  */
 public final class FeedSocketFactory extends SocketFactory {
   private static final int BUFFER_BYTES = 1 << 20;
