@@ -11,8 +11,11 @@ A model that wrote none of the changes read every modified or deleted test, chec
 | A simulated query that threw `CorruptDataException` started a repair | Any store bug that surfaces as a gap or a missing record | Corruption on a node without an injected fault is a violation, also during apply and export |
 | Replica equality compared state hashes instead of exports | The hash omits the index of request IDs | The plain simulation looks up every stored request ID on every replica |
 | The log writes whole blocks, but simulated files had blocks of one byte | The simulator never rewrote a block with synced records | Blocks of two sectors |
+| One mutant quoted code that had changed | `simulate-mutants` stopped there, before the last three | Updated |
 
-The stricter simulator found no product bug.
+The stricter simulator passed 3,000 plain, 300 workflow and 150 import seeds. Within 3,000 seeds it detects 26 of the
+27 replication mutants and all 14 workflow mutants. The other one, "one vote per term", ran for only 1,000 seeds and
+[needs about 3,000](raft-core.md). The import mutants were not run.
 
 ## Accepted
 
@@ -25,6 +28,7 @@ The stricter simulator found no product bug.
 | Three new faults, and `SPLIT` added to 30% of the runs | Each old fault is drawn less often, so a run of a given size reaches it less. No limit changed |
 | `RestartRuleTest` replaces B in one joint change | It reaches the same configuration, and keeps its assertions |
 | The store's differential test compares changes per stream | Subscriptions promise only that order. It checks the watermark after every page, across replicas and a split, and `experiments` is in the default build |
+| `AppendTest` and `PartitionModel` expect `NOT_LEADER` for an append outside the partition | That was always the answer to a foreign target slot, and the fixtures now set one, as clients do. It makes the client route to the child. Without a target the answer is `WRONG_PARTITION`, which is also asserted |
 | The process faults moved to one class per family | Durations and steps are the same |
 | `HistoryAudit` by subscription; `bench faults` fails above 2 s | Every earlier check remains, and a stored write that was refused is a new violation |
 | The fault tests run `pinlog optimize` first | Installation does the same. Their restart times do not apply to a node without that cache |
