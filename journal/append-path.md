@@ -58,6 +58,14 @@ CPU time is in µs per append.
 | Followers apply small batches once per tick | Runs | Apply threads 33 → 23 at 20,000/s. See below for latency |
 | End | Runs | 200,000 to 262,000/s, at 21 to 28 µs. At 175,000/s, p99 was 19 to 58 ms |
 
+A later change removed allocations from the apply threads: one `CodedInputStream` per entry instead of
+four per append, a sequential prefetch of the entry, no header builder for a plain event, the stream's
+state parsed straight into its builder, and responses built only when they are read. In alternating,
+audited runs of `scripts/bench append --peak-only --streams 400000 --seconds 8`, CPU time fell from 22.8
+and 24.6 to 20.6 and 22.8, while the rate went from 251,000 and 234,000/s to 249,000/s twice. Both runs
+also had huge pages for memtables; one without them gave 20.2 and 285,000/s. The parts were not timed
+separately: the profile gives each 1 to 3%, which is below the noise.
+
 With followers deferring, three of four clusters had a low-load p50 of 2.3 to 2.8 ms, and one 1.35 ms,
 against 1.5 to 1.7 ms without. Every thread, the client's too, was slower in those runs, and an
 acknowledgement does not wait for a follower's state machine, so the shared machine is the likely
@@ -105,16 +113,23 @@ waited for seconds in the client, unread. The client now refuses writes itself w
 `OVERLOADED` and is far behind (`LoadShedder`). That raised goodput in `scripts/bench overload` from
 76% to 93% of the peak in one pair of runs; two earlier runs without it had 85% and 102%.
 
-Fast refusals are not shown. The generator, on 3 cores, got answers to only 1.5 times the peak rate,
-and its backlog counts as latency: refusal p50 was 1.1 s and recovery took 8 s. With the nodes on 2
-cores it reached 2.5 times, refusal p50 was 0.7 s and recovery took 1.8 s; that run's peak was
-disturbed (p99 3 s).
+That check ran when a batch was sent, so a refusal still waited in the send queue while the 8 MiB flow
+control window was full. It also ended 50 ms after the node's last refusal, which let the queue fill again.
+Now it runs on the caller's thread, counts unsent calls, and raises its limit gradually. The generator's
+one thread could not offer three times the peak, so the scenario has three. Both changed together.
+
+| | Offered or answered | Goodput | Refusal p50, p99 (ms) | Recovery |
+|---|---|---|---|---|
+| Before | 1.5 times | 93% | 1,100 | 8 s |
+| Before, nodes on 2 cores | 2.5 times | | 700 | 1.8 s |
+| After | 3.0 times | 112% | 0.5, 359 | 2.3 s |
 
 ## What is missing
 
-- **The peak rate** is 60 to 80% of the goal. The profile is flat, and an append still allocates 12 to
-  15 KB. The next step would be to copy each request's bytes from the socket into the entry, instead
-  of parsing and serializing it.
+- **The peak rate** is 80 to 90% of the goal. The store is 46% of the profile, mostly cache misses, and
+  the JIT compiler was still 9% in these short runs. Serializing requests again on the leader is only 2%.
+  It stays, because it makes the entry canonical: with a client's own bytes, a repeated field could
+  make the replicas read another append than the one that the leader validated.
 - **One append at a time takes about 1.5 ms**, from 2.2, against a goal of 0.6 ms (twice a round trip
   of 0.1 ms and a sync of 0.2 ms). The remaining wakeups could go only by spinning, or by syncing and
   applying on the Raft thread, where a slow disk would stop heartbeats.
@@ -123,6 +138,7 @@ disturbed (p99 3 s).
 
 - Given a heap buffer, the JDK allocated a new aligned buffer for most `O_DIRECT` writes, and the page
   faults took 4% of the node's CPU time.
+- Memtable pages from 16 MiB slabs with `MADV_HUGEPAGE` cost 20.6 and 22.8 µs, against 20.2 without.
 - Round timeouts of 5 and 10 ms were no different from 2 ms at 180,000/s.
 - The first guess was that a future, a timer and a lock for each request mattered. Together they are
   under 3% of the profile, and gRPC's framing is about 2%, so gRPC stayed.

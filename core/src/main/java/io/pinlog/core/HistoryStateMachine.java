@@ -19,10 +19,13 @@ import io.pinlog.core.replica.StateExport;
 import io.pinlog.core.replica.StateImport;
 import io.pinlog.core.replica.StateMachine;
 import java.io.UncheckedIOException;
+import java.util.AbstractList;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.RandomAccess;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,6 +37,24 @@ public abstract class HistoryStateMachine implements GroupStateMachine {
   private static final long MAX_TRANSACTION_BYTES = 4 << 20;
 
   private record Marker(long markerId, CompletableFuture<HistoryView> view) {}
+
+  private static final class LazyResponses extends AbstractList<Response> implements RandomAccess {
+    private final List<Supplier<Response>> suppliers;
+
+    LazyResponses(List<Supplier<Response>> suppliers) {
+      this.suppliers = suppliers;
+    }
+
+    @Override
+    public Response get(int index) {
+      return suppliers.get(index).get();
+    }
+
+    @Override
+    public int size() {
+      return suppliers.size();
+    }
+  }
 
   private final HistoryStore store;
   private volatile @Nullable Marker expectedMarker;
@@ -66,9 +87,10 @@ public abstract class HistoryStateMachine implements GroupStateMachine {
 
   /**
    * Applies one command of the entry at {@code index}. An exception undoes the command's writes and
-   * becomes its response. A returned failure keeps the writes.
+   * becomes its response. A returned failure keeps the writes. The response is built only if it is
+   * read, which no follower does, so the supplier must use only immutable values.
    */
-  protected abstract Response applyDecodedCommand(
+  protected abstract Supplier<Response> applyDecodedCommand(
       HistoryTransaction transaction, long index, Command command);
 
   /** Answers a query on any thread. An exception becomes the response. */
@@ -96,7 +118,7 @@ public abstract class HistoryStateMachine implements GroupStateMachine {
         current.announceAppend(append.stream(), append.records().getFirst().requestId());
       }
     }
-    List<Response> responses = new ArrayList<>(entry.commands().size());
+    List<Supplier<Response>> responses = new ArrayList<>(entry.commands().size());
     for (Command command : entry.commands()) {
       current.setSavepoint();
       try {
@@ -107,7 +129,7 @@ public abstract class HistoryStateMachine implements GroupStateMachine {
         throw e;
       } catch (RuntimeException e) {
         current.rollbackToSavepoint();
-        responses.add(PinlogException.from(e).toResponse());
+        responses.add(PinlogException.from(e)::toResponse);
       }
     }
     appliedIndex = index;
@@ -117,7 +139,7 @@ public abstract class HistoryStateMachine implements GroupStateMachine {
     if (batch.getMarkerId() != 0) {
       applyMarker(batch.getMarkerId());
     }
-    return responses;
+    return new LazyResponses(responses);
   }
 
   @Override

@@ -32,31 +32,21 @@ public record EncodedRecord(StreamRecordOrBuilder header, ByteString requestId, 
 
   static EncodedRecord readRecord(FieldReader reader) throws IOException {
     CodedInputStream input = reader.input;
-    StreamRecord.Builder header = StreamRecord.newBuilder();
+    StreamRecord.Builder header = null;
     ByteString requestId = ByteString.EMPTY;
     ByteString body = ByteString.EMPTY;
-    int keptOffset = 0;
+    int keptOffset = reader.getOffset();
     while (!input.isAtEnd()) {
       int fieldOffset = reader.getOffset();
       int tag = input.readTag();
       switch (tag) {
         case StreamRecord.REQUEST_ID_FIELD_NUMBER << TYPE_BITS | DELIMITED ->
             requestId = input.readBytes();
-        case StreamRecord.KIND_FIELD_NUMBER << TYPE_BITS | VARINT ->
-            header.setKindValue(input.readEnum());
-        case StreamRecord.RELEASE_FIELD_NUMBER << TYPE_BITS | DELIMITED ->
-            header.setRelease(input.readBytes());
-        case StreamRecord.DIGEST_FIELD_NUMBER << TYPE_BITS | DELIMITED ->
-            header.setDigest(input.readBytes());
-        case StreamRecord.TASK_ID_FIELD_NUMBER << TYPE_BITS | DELIMITED ->
-            header.setTaskId(input.readString());
-        case StreamRecord.PIN_FIELD_NUMBER << TYPE_BITS | DELIMITED ->
-            header.setPin(
-                input.readMessage(Pin.parser(), ExtensionRegistryLite.getEmptyRegistry()));
-        case StreamRecord.DECISIONS_FIELD_NUMBER << TYPE_BITS | DELIMITED ->
-            header.addDecisions(
-                input.readMessage(Decision.parser(), ExtensionRegistryLite.getEmptyRegistry()));
-        default -> input.skipField(tag);
+        case StreamRecord.PAYLOAD_FIELD_NUMBER << TYPE_BITS | DELIMITED -> input.skipField(tag);
+        default -> {
+          header = header == null ? StreamRecord.newBuilder() : header;
+          readHeaderField(input, tag, header);
+        }
       }
       if (isAssignedField(tag)) {
         body = body.concat(reader.getSlice(keptOffset, fieldOffset));
@@ -64,7 +54,29 @@ public record EncodedRecord(StreamRecordOrBuilder header, ByteString requestId, 
       }
     }
     return new EncodedRecord(
-        header, requestId, body.concat(reader.getSlice(keptOffset, reader.getOffset())));
+        header == null ? StreamRecord.getDefaultInstance() : header,
+        requestId,
+        body.concat(reader.getSlice(keptOffset, reader.getOffset())));
+  }
+
+  private static void readHeaderField(CodedInputStream input, int tag, StreamRecord.Builder header)
+      throws IOException {
+    switch (tag) {
+      case StreamRecord.KIND_FIELD_NUMBER << TYPE_BITS | VARINT ->
+          header.setKindValue(input.readEnum());
+      case StreamRecord.RELEASE_FIELD_NUMBER << TYPE_BITS | DELIMITED ->
+          header.setRelease(input.readBytes());
+      case StreamRecord.DIGEST_FIELD_NUMBER << TYPE_BITS | DELIMITED ->
+          header.setDigest(input.readBytes());
+      case StreamRecord.TASK_ID_FIELD_NUMBER << TYPE_BITS | DELIMITED ->
+          header.setTaskId(input.readString());
+      case StreamRecord.PIN_FIELD_NUMBER << TYPE_BITS | DELIMITED ->
+          header.setPin(input.readMessage(Pin.parser(), ExtensionRegistryLite.getEmptyRegistry()));
+      case StreamRecord.DECISIONS_FIELD_NUMBER << TYPE_BITS | DELIMITED ->
+          header.addDecisions(
+              input.readMessage(Decision.parser(), ExtensionRegistryLite.getEmptyRegistry()));
+      default -> input.skipField(tag);
+    }
   }
 
   private static boolean isAssignedField(int tag) {

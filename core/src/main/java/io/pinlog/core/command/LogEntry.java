@@ -4,6 +4,7 @@ import static io.pinlog.core.command.FieldReader.DELIMITED;
 import static io.pinlog.core.command.FieldReader.TYPE_BITS;
 import static io.pinlog.core.command.FieldReader.VARINT;
 
+import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedInputStream;
 import io.pinlog.api.Protocol;
 import io.pinlog.api.v1.AppendRequest;
@@ -49,13 +50,19 @@ public record LogEntry(RequestBatchOrBuilder header, List<Command> commands) {
   private static LogEntry readEntry(FieldReader batch) throws IOException {
     RequestBatch.Builder header = RequestBatch.newBuilder();
     List<Command> commands = new ArrayList<>();
+    batch.prefetchBytes();
     while (!batch.input.isAtEnd()) {
       int fieldOffset = batch.getOffset();
       int tag = batch.input.readTag();
       if (tag == (RequestBatch.REQUESTS_FIELD_NUMBER << TYPE_BITS | DELIMITED)) {
-        FieldReader request = batch.readMessage();
-        Command append = header.getValidated() ? findAppend(request) : null;
-        commands.add(append != null ? append : parseRequest(request));
+        int outerLimit = batch.enterMessage();
+        int requestOffset = batch.getOffset();
+        Command append = header.getValidated() ? findAppend(batch) : null;
+        batch.exitMessage(outerLimit);
+        commands.add(
+            append != null
+                ? append
+                : parseRequest(batch.getSlice(requestOffset, batch.getOffset())));
       } else {
         batch.input.skipField(tag);
         header.mergeFrom(batch.getSlice(fieldOffset, batch.getOffset()));
@@ -64,36 +71,47 @@ public record LogEntry(RequestBatchOrBuilder header, List<Command> commands) {
     return new LogEntry(header, commands);
   }
 
-  private static Command parseRequest(FieldReader request) throws IOException {
-    CodedInputStream input = request.getMessage().newCodedInput();
+  private static Command parseRequest(ByteString request) throws IOException {
+    CodedInputStream input = request.newCodedInput();
     input.enableAliasing(true);
     return new Command.Parsed(Request.parseFrom(input));
   }
 
-  /** Returns null unless {@code request} has a slot, an append, and at most a call ID besides. */
+  /**
+   * Returns null unless {@code request} has a slot, then an append, and at most a call ID besides.
+   */
   private static @Nullable Command findAppend(FieldReader request) throws IOException {
     int slot = -1;
-    FieldReader command = null;
+    Command append = null;
     while (!request.input.isAtEnd()) {
       switch (request.input.readTag()) {
         case Request.CALL_ID_FIELD_NUMBER << TYPE_BITS | VARINT -> request.input.readInt64();
         case Request.SLOT_FIELD_NUMBER << TYPE_BITS | VARINT -> slot = request.input.readInt32();
         case Request.STORE_COMMAND_FIELD_NUMBER << TYPE_BITS | DELIMITED ->
-            command = request.readMessage();
+            append = findAppendInCommand(slot, request);
         default -> {
           return null;
         }
       }
     }
-    return slot >= 0
-            && command != null
-            && command.input.readTag()
-                == (StoreCommand.APPEND_FIELD_NUMBER << TYPE_BITS | DELIMITED)
-        ? readAppend(slot, command.readMessage())
-        : null;
+    return append;
+  }
+
+  private static @Nullable Command findAppendInCommand(int slot, FieldReader command)
+      throws IOException {
+    int outerLimit = command.enterMessage();
+    Command append =
+        slot >= 0
+                && command.input.readTag()
+                    == (StoreCommand.APPEND_FIELD_NUMBER << TYPE_BITS | DELIMITED)
+            ? readAppend(slot, command)
+            : null;
+    command.exitMessage(outerLimit);
+    return append;
   }
 
   private static Command readAppend(int slot, FieldReader append) throws IOException {
+    int outerLimit = append.enterMessage();
     CodedInputStream input = append.input;
     byte[] streamId = {};
     long epoch = 0;
@@ -106,11 +124,15 @@ public record LogEntry(RequestBatchOrBuilder header, List<Command> commands) {
         case AppendRequest.EPOCH_FIELD_NUMBER << TYPE_BITS | VARINT -> epoch = input.readInt64();
         case AppendRequest.EXPECTED_POSITION_FIELD_NUMBER << TYPE_BITS | VARINT ->
             expectedPosition = input.readInt64();
-        case AppendRequest.RECORDS_FIELD_NUMBER << TYPE_BITS | DELIMITED ->
-            records.add(EncodedRecord.readRecord(append.readMessage()));
+        case AppendRequest.RECORDS_FIELD_NUMBER << TYPE_BITS | DELIMITED -> {
+          int appendLimit = append.enterMessage();
+          records.add(EncodedRecord.readRecord(append));
+          append.exitMessage(appendLimit);
+        }
         default -> input.skipField(tag);
       }
     }
+    append.exitMessage(outerLimit);
     return new Command.Append(new StreamKey(slot, streamId), epoch, expectedPosition, records);
   }
 }

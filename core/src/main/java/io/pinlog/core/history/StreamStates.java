@@ -17,6 +17,16 @@ public final class StreamStates {
         : StoredMessages.parseMessage(StreamState.parser(), bytes);
   }
 
+  /** Like {@link #parseState}, without the cost of copying a message into its builder. */
+  public static StreamState.Builder parseMutableState(@Nullable ByteString bytes) {
+    StreamState.Builder state = StreamState.newBuilder();
+    if (bytes != null) {
+      StoredMessages.mergeMessage(state, bytes);
+    }
+
+    return state;
+  }
+
   public static ByteString encodeState(StoredStream stream) {
     StreamHead head = stream.getHead();
     StreamState.Builder state =

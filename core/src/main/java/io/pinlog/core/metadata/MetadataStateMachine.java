@@ -24,6 +24,7 @@ import java.util.HashSet;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 
 /**
  * A key-value store with multi-key compare-and-set. Each new, valid command takes the next
@@ -55,12 +56,17 @@ public final class MetadataStateMachine extends HistoryStateMachine {
   }
 
   @Override
-  protected Response applyDecodedCommand(
+  protected Supplier<Response> applyDecodedCommand(
       HistoryTransaction transaction, long index, Command decoded) {
     if (!(decoded instanceof Command.Parsed(Request request))) {
       throw new PinlogException(
           ErrorCode.INVALID_ARGUMENT, "Expected a metadata command, found an append");
     }
+    Response response = applyRequest(transaction, request);
+    return () -> response;
+  }
+
+  private Response applyRequest(HistoryTransaction transaction, Request request) {
     MetadataCommand command = getCommand(request);
     validateCommand(command);
     ByteString requestId = command.getRequestIdBytes();

@@ -35,6 +35,7 @@ import io.pinlog.raft.Checkpoint;
 import java.util.HashSet;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Validates and routes the commands and queries of one partition. */
@@ -126,7 +127,7 @@ public final class PartitionStateMachine extends HistoryStateMachine {
   }
 
   @Override
-  protected Response applyDecodedCommand(
+  protected Supplier<Response> applyDecodedCommand(
       HistoryTransaction transaction, long index, Command command) {
     if (index != entryIndex) {
       entryIndex = index;
@@ -136,10 +137,13 @@ public final class PartitionStateMachine extends HistoryStateMachine {
     CommandContext context =
         new CommandContext(
             transaction, catalog.toLogIndex(index), appliedSlots, raisedStreamTypes, catalog);
-    Response response =
+    Supplier<Response> response =
         switch (command) {
           case Command.Append append -> applyAppend(context, append);
-          case Command.Parsed parsed -> applyRequest(context, parsed.request());
+          case Command.Parsed parsed -> {
+            Response result = applyRequest(context, parsed.request());
+            yield () -> result;
+          }
         };
     appliedCatalog = context.getCatalog();
     return response;
@@ -187,7 +191,7 @@ public final class PartitionStateMachine extends HistoryStateMachine {
     return Catalog.loadCatalog(reader, Catalog.EMPTY);
   }
 
-  private static Response applyAppend(CommandContext context, Command.Append append) {
+  private static Supplier<Response> applyAppend(CommandContext context, Command.Append append) {
     checkTargetSlot(context.slots, append.stream().getSlot());
     Restore.checkNotRestoring(context.getCatalog());
     return new StreamCommands(context, append.stream()).appendRecords(append);
@@ -219,7 +223,7 @@ public final class PartitionStateMachine extends HistoryStateMachine {
     switch (command.getOperationCase()) {
       case APPEND -> {
         StreamKey stream = resolveStream(slots, request, command.getAppend().getStreamId());
-        return applyAppend(context, Command.Append.fromRequest(stream, command.getAppend()));
+        return applyAppend(context, Command.Append.fromRequest(stream, command.getAppend())).get();
       }
       case HANDOFF -> {
         HandoffRequest scope = command.getHandoff();

@@ -6,7 +6,7 @@ import io.pinlog.api.Slots;
 import io.pinlog.api.Splits;
 import io.pinlog.api.StreamIds;
 import io.pinlog.api.v1.SlotRange;
-import io.pinlog.api.v1.StreamState;
+import io.pinlog.api.v1.StreamStateOrBuilder;
 import io.pinlog.api.v1.StreamStatus;
 import io.pinlog.api.v1.VersionCount;
 import io.pinlog.core.history.HistoryReader;
@@ -19,6 +19,7 @@ import io.pinlog.core.history.Table;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The partition's replicated counters. Streams are counted per block of slots, so a split need not
@@ -28,6 +29,16 @@ final class Statistics {
   private static final int COARSE_SLOT_COUNT = 256;
 
   private static final ByteString HANDOFFS_KEY = ByteString.copyFromUtf8("handoffs");
+
+  /** The part of a stream's state that determines the counters in which it appears. */
+  record Category(int logicVersion, boolean open, boolean parked) {
+    static Category fromState(StreamStateOrBuilder state) {
+      return new Category(
+          state.getPinOrBuilder().getLogicVersion(),
+          state.getStatus() == StreamStatus.STREAM_OPEN,
+          state.hasParking());
+    }
+  }
 
   private Statistics() {}
 
@@ -75,14 +86,13 @@ final class Statistics {
     return List.copyOf(counts.values());
   }
 
+  /** {@code before} is null for a stream that had no records. */
   static void countStateChange(
-      CommandContext context, StreamKey stream, StreamState before, StreamState after) {
-    boolean migrated = before.getPin().getLogicVersion() != after.getPin().getLogicVersion();
-    if (before.getNextPosition() == 0) {
+      CommandContext context, StreamKey stream, @Nullable Category before, Category after) {
+    if (before == null) {
       addStreams(context, stream, after, 1, 0);
-    } else if (migrated
-        || before.getStatus() != after.getStatus()
-        || before.hasParking() != after.hasParking()) {
+    } else if (!before.equals(after)) {
+      boolean migrated = before.logicVersion() != after.logicVersion();
       addStreams(context, stream, before, -1, migrated ? 1 : 0);
       addStreams(context, stream, after, 1, 0);
     }
@@ -93,15 +103,14 @@ final class Statistics {
   }
 
   private static void addStreams(
-      CommandContext context, StreamKey stream, StreamState state, int delta, int migratedCount) {
-    boolean open = state.getStatus() == StreamStatus.STREAM_OPEN;
+      CommandContext context, StreamKey stream, Category category, int delta, int migratedCount) {
     VersionCount change =
         VersionCount.newBuilder()
             .setStreamType(StreamIds.getType(stream.getStreamId()))
-            .setLogicVersion(state.getPin().getLogicVersion())
-            .setOpenCount(open ? delta : 0)
-            .setClosedCount(open ? 0 : delta)
-            .setParkedCount(state.hasParking() ? delta : 0)
+            .setLogicVersion(category.logicVersion())
+            .setOpenCount(category.open() ? delta : 0)
+            .setClosedCount(category.open() ? 0 : delta)
+            .setParkedCount(category.parked() ? delta : 0)
             .setMigratedCount(migratedCount)
             .build();
     int slot = stream.getSlot();

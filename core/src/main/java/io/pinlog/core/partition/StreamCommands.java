@@ -8,6 +8,7 @@ import io.pinlog.api.PinlogException;
 import io.pinlog.api.Tasks;
 import io.pinlog.api.v1.AppendResponse;
 import io.pinlog.api.v1.ErrorCode;
+import io.pinlog.api.v1.Failure;
 import io.pinlog.api.v1.Pin;
 import io.pinlog.api.v1.RecordKind;
 import io.pinlog.api.v1.Response;
@@ -20,6 +21,7 @@ import io.pinlog.api.v1.VersionAssignment;
 import io.pinlog.core.command.Command;
 import io.pinlog.core.command.EncodedRecord;
 import io.pinlog.core.history.StreamKey;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Checks and applies the commands that need a stream's current epoch and position. */
@@ -38,11 +40,11 @@ final class StreamCommands {
     this.access = writer.getWriteAccess();
   }
 
-  Response appendRecords(Command.Append request) {
+  Supplier<Response> appendRecords(Command.Append request) {
     EncodedRecord first = request.records().getFirst();
     StreamRecord original = findStoredRecord(first);
     if (original != null) {
-      return createResponse(
+      return new AppendResult(
           original.getPosition(),
           original.getEpoch(),
           original.getLogIndex(),
@@ -51,9 +53,8 @@ final class StreamCommands {
     access.checkCutOver(stream);
     if (!access.isCurrentEpoch(request.epoch())) {
       Statistics.countStaleAppend(context);
-      return Response.newBuilder()
-          .setFailure(access.createStaleEpochFailure(stream, request.epoch()))
-          .build();
+      Failure failure = access.createStaleEpochFailure(stream, request.epoch());
+      return () -> Response.newBuilder().setFailure(failure).build();
     }
     checkPosition(request.expectedPosition());
     if (writer.getHead().hasParking()) {
@@ -85,7 +86,7 @@ final class StreamCommands {
     }
     writer.saveStream();
     PartitionImportContext.markAppended(context, access.fences());
-    return createResponse(
+    return new AppendResult(
         request.expectedPosition(), firstEpoch, context.logIndex, /* duplicate= */ false);
   }
 
@@ -191,14 +192,17 @@ final class StreamCommands {
     }
   }
 
-  private static Response createResponse(
-      long position, long epoch, long logIndex, boolean duplicate) {
-    AppendResponse.Builder append =
-        AppendResponse.newBuilder()
-            .setPosition(position)
-            .setEpoch(epoch)
-            .setLogIndex(logIndex)
-            .setDuplicate(duplicate);
-    return Response.newBuilder().setStore(StoreResponse.newBuilder().setAppend(append)).build();
+  private record AppendResult(long position, long epoch, long logIndex, boolean duplicate)
+      implements Supplier<Response> {
+    @Override
+    public Response get() {
+      AppendResponse.Builder append =
+          AppendResponse.newBuilder()
+              .setPosition(position)
+              .setEpoch(epoch)
+              .setLogIndex(logIndex)
+              .setDuplicate(duplicate);
+      return Response.newBuilder().setStore(StoreResponse.newBuilder().setAppend(append)).build();
+    }
   }
 }

@@ -31,16 +31,17 @@ import org.jspecify.annotations.Nullable;
 final class StreamWriter {
   private final CommandContext context;
   private final StreamKey stream;
-  private final StreamState original;
+  private final Statistics.@Nullable Category originalCategory;
   private final StreamState.Builder state;
   private final PendingTasks tasks;
 
   StreamWriter(CommandContext context, StreamKey stream) {
     this.context = context;
     this.stream = stream;
-    this.original = StreamStates.parseState(context.transaction.getStreamState(stream));
-    this.state = original.toBuilder();
-    this.tasks = new PendingTasks(context.transaction, stream, original.getTaskCount());
+    this.state = StreamStates.parseMutableState(context.transaction.getStreamState(stream));
+    this.originalCategory =
+        state.getNextPosition() == 0 ? null : Statistics.Category.fromState(state);
+    this.tasks = new PendingTasks(context.transaction, stream, state.getTaskCount());
   }
 
   /** Returns the pin under which the record at {@code position} was written. */
@@ -150,7 +151,8 @@ final class StreamWriter {
   /** Stores the head. Must be the last call. */
   void saveStream() {
     StreamState updated = state.setTaskCount(tasks.getTaskCount()).build();
-    Statistics.countStateChange(context, stream, original, updated);
+    Statistics.countStateChange(
+        context, stream, originalCategory, Statistics.Category.fromState(updated));
     context.transaction.putStreamState(stream, updated.toByteString());
   }
 
