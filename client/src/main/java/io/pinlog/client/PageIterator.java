@@ -33,10 +33,12 @@ final class PageIterator<P, T> implements Iterator<T> {
 
   static <P, T> Stream<T> streamItems(
       CompletableFuture<P> firstPage, PageReader<P> reader, Function<P, List<T>> getItems) {
+    return streamInOrder(new PageIterator<>(firstPage, reader, getItems));
+  }
+
+  static <T> Stream<T> streamInOrder(Iterator<T> iterator) {
     return StreamSupport.stream(
-        Spliterators.spliteratorUnknownSize(
-            new PageIterator<>(firstPage, reader, getItems), Spliterator.ORDERED),
-        /* parallel= */ false);
+        Spliterators.spliteratorUnknownSize(iterator, Spliterator.ORDERED), /* parallel= */ false);
   }
 
   @Override

@@ -243,10 +243,7 @@ public final class StoreClient {
 
   /** Returns the records from {@code fromPosition} to the end of the stream. */
   public Stream<StreamRecord> scanRecords(String streamId, long fromPosition) {
-    return PageIterator.streamItems(
-        readStream(streamId, fromPosition),
-        page -> page.hasNext() ? readStream(streamId, page.getNext()) : null,
-        ReadStreamResponse::getRecordsList);
+    return PageIterator.streamInOrder(new RecordIterator(this::readStream, streamId, fromPosition));
   }
 
   /** Returns the matching heads of every partition, in slot order. Each page is read atomically. */

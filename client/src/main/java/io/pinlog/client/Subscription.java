@@ -3,6 +3,7 @@ package io.pinlog.client;
 import io.pinlog.api.PinlogException;
 import io.pinlog.api.Protocol;
 import io.pinlog.api.RequestExecutor;
+import io.pinlog.api.SerializedRecords;
 import io.pinlog.api.Slots;
 import io.pinlog.api.Splits;
 import io.pinlog.api.StreamIds;
@@ -191,6 +192,7 @@ public final class Subscription {
               ReadChangesRequest.newBuilder()
                   .setCursor(partition.cursor)
                   .setUpcast(upcast)
+                  .setSerialized(true)
                   .setMaxRecordCount(singleRoundRecordCount)
                   .addAllStreamTypes(streamTypes)
                   .build());
@@ -207,7 +209,7 @@ public final class Subscription {
             Math.max(MIN_IDLE_DELAY.toNanos(), 2 * partition.idleDelayNanos));
     partition.caughtUp = false;
     try {
-      ReadChangesResponse response = Futures.await(page.response());
+      ReadChangesResponse response = SerializedRecords.parseChanges(Futures.await(page.response()));
       partition.cursor = response.getCursor();
       partition.caughtUp = response.getCaughtUp();
       partition.finished = singleRoundRecordCount > 0 && response.getChangesCount() > 0;

@@ -11,8 +11,10 @@ import java.lang.invoke.MethodHandle;
 import java.nio.file.Files;
 import java.nio.file.Path;
 
-/** Advice to the page cache of Linux. */
-public final class PageCache {
+/**
+ * Advice about one file to the page cache of Linux. No call may overlap or follow {@link #close}.
+ */
+public final class PageCache implements AutoCloseable {
   /** O_RDONLY and O_CLOEXEC. */
   private static final int OPEN_FLAGS = 0x80000;
 
@@ -27,28 +29,49 @@ public final class PageCache {
           "posix_fadvise",
           FunctionDescriptor.of(JAVA_INT, JAVA_INT, JAVA_LONG, JAVA_LONG, JAVA_INT));
 
-  private PageCache() {}
+  private final Path file;
+
+  /** -1 if the file could not be opened. */
+  private final int descriptor;
+
+  /** Opens {@code file}. Advice about a missing file has no effect. */
+  public PageCache(Path file) {
+    this.file = file;
+    try (Arena arena = Arena.ofConfined()) {
+      descriptor = (int) OPEN.invokeExact(arena.allocateFrom(file.toString()), OPEN_FLAGS);
+    } catch (Throwable e) {
+      throw new IllegalStateException("Cannot call open on " + file, e);
+    }
+  }
 
   /** Starts reading a range, without waiting for it. An error is left to the read. */
-  public static void prefetchBytes(Path file, long offset, long length) {
-    giveAdvice(file, offset, length, POSIX_FADV_WILLNEED);
+  public void prefetchBytes(long offset, long length) {
+    giveAdvice(offset, length, POSIX_FADV_WILLNEED);
   }
 
   /** Drops the file's pages, except dirty and mapped ones. A missing file is no error. */
   public static void evictFile(Path file) {
-    int errorNumber = giveAdvice(file, 0, 0, POSIX_FADV_DONTNEED);
-    if (errorNumber != 0 && Files.exists(file)) {
-      throw new IllegalStateException(
-          "posix_fadvise on " + file + " returned error " + errorNumber);
+    try (PageCache pages = new PageCache(file)) {
+      int errorNumber = pages.giveAdvice(0, 0, POSIX_FADV_DONTNEED);
+      if (errorNumber != 0 && Files.exists(file)) {
+        throw new IllegalStateException(
+            "posix_fadvise on " + file + " returned error " + errorNumber);
+      }
     }
   }
 
-  private static int giveAdvice(Path file, long offset, long length, int advice) {
-    try (Arena arena = Arena.ofConfined()) {
-      int descriptor = (int) OPEN.invokeExact(arena.allocateFrom(file.toString()), OPEN_FLAGS);
-      int errorNumber = (int) FADVISE.invokeExact(descriptor, offset, length, advice);
+  @Override
+  public void close() {
+    try {
       CLOSE.invokeExact(descriptor);
-      return errorNumber;
+    } catch (Throwable e) {
+      throw new IllegalStateException("Cannot call close on " + file, e);
+    }
+  }
+
+  private int giveAdvice(long offset, long length, int advice) {
+    try {
+      return (int) FADVISE.invokeExact(descriptor, offset, length, advice);
     } catch (Throwable e) {
       throw new IllegalStateException("Cannot call posix_fadvise on " + file, e);
     }

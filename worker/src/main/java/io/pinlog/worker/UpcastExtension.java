@@ -104,9 +104,17 @@ final class UpcastExtension implements WorkerExtension {
     StoreQuery.Builder query = request.getUpcastQuery().toBuilder();
     switch (query.getOperationCase()) {
       case READ_STREAM ->
-          query.getReadStreamBuilder().clearUpcast().setMaxRecordCount(maxRecordCount);
+          query
+              .getReadStreamBuilder()
+              .clearUpcast()
+              .clearSerialized()
+              .setMaxRecordCount(maxRecordCount);
       case READ_CHANGES ->
-          query.getReadChangesBuilder().clearUpcast().setMaxRecordCount(maxRecordCount);
+          query
+              .getReadChangesBuilder()
+              .clearUpcast()
+              .clearSerialized()
+              .setMaxRecordCount(maxRecordCount);
       default ->
           throw new PinlogException(
               ErrorCode.INVALID_ARGUMENT,

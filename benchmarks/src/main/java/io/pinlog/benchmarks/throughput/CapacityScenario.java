@@ -80,8 +80,15 @@ public final class CapacityScenario extends PinnedScenario {
       measureRestart(run, node);
       cluster.waitUntilHealthy();
       Backlog.drainBacklog(run.listStoreProcesses());
-      measureColdReads(run, cluster);
-      measureSubscription(run, cluster, target);
+      double[] readMs =
+          profileTrial("history-", run.listStoreProcesses(), () -> measureColdReads(run, cluster));
+      run.putResult("coldReadP50Ms", readMs[COLD_READ_COUNT / 2]);
+      run.putResult("coldReadMaxMs", readMs[COLD_READ_COUNT - 1]);
+      run.putResult(
+          "subscriptionEventsPerSecond",
+          profileTrial(
+              "catch-up-", run.listStoreProcesses(), () -> measureCatchUpRate(cluster, target)));
+      LOG.info("{}", run.results());
       return target.auditRecords()
           + longStreams.load().auditHistories(new StoreHistoryReader(run.client()));
     }
@@ -112,26 +119,27 @@ public final class CapacityScenario extends PinnedScenario {
     run.putResult("restartSeconds", (System.nanoTime() - startNanos) / 1e9);
   }
 
-  private static void measureColdReads(ScenarioRun run, LocalCluster cluster) {
+  /** Returns the durations in milliseconds, in ascending order. */
+  private static double[] measureColdReads(ScenarioRun run, LocalCluster cluster) {
     // Reading other streams compiles the read path, so that only the data is cold.
-    for (int index = 0; index < WARM_UP_READ_COUNT; index++) {
-      readLongStream(run, COLD_READ_COUNT + index % COLD_READ_COUNT);
-    }
+    double[] cachedReadMs = new double[WARM_UP_READ_COUNT];
+    Arrays.setAll(
+        cachedReadMs, index -> measureReadMs(run, COLD_READ_COUNT + index % COLD_READ_COUNT));
+    Arrays.sort(cachedReadMs);
+    run.putResult("cachedReadP50Ms", cachedReadMs[WARM_UP_READ_COUNT / 2]);
     double[] readMs = new double[COLD_READ_COUNT];
     for (int index = 0; index < COLD_READ_COUNT; index++) {
       DataFiles.evictPages(cluster.getDirectory());
-      long startNanos = System.nanoTime();
-      readLongStream(run, index);
-      readMs[index] = (System.nanoTime() - startNanos) / 1e6;
+      readMs[index] = measureReadMs(run, index);
     }
     Arrays.sort(readMs);
-    run.putResult("coldReadP50Ms", readMs[COLD_READ_COUNT / 2]);
-    run.putResult("coldReadMaxMs", readMs[COLD_READ_COUNT - 1]);
+    return readMs;
   }
 
-  private static void readLongStream(ScenarioRun run, int streamIndex) {
+  private static double measureReadMs(ScenarioRun run, int streamIndex) {
     String streamId = "counter/" + run.keyPrefix() + "-" + streamIndex;
     long expectedCount = (long) SLICE_COUNT * RECORDS_PER_SLICE;
+    long startNanos = System.nanoTime();
     long recordCount = new StoreClient(run.client()).scanRecords(streamId, 0).count();
     if (recordCount != expectedCount) {
       run.violations()
@@ -140,17 +148,15 @@ public final class CapacityScenario extends PinnedScenario {
               "Stream %s: expected %d records, found %d"
                   .formatted(streamId, expectedCount, recordCount));
     }
+    return (System.nanoTime() - startNanos) / 1e6;
   }
 
   /** Only counts the records. The audit repeats the scan and checks them. */
-  private static void measureSubscription(ScenarioRun run, LocalCluster cluster, Target target) {
+  private static long measureCatchUpRate(LocalCluster cluster, Target target) {
     DataFiles.evictPages(cluster.getDirectory());
     LongAdder eventCount = new LongAdder();
     long startNanos = System.nanoTime();
     target.scanner().scanChanges(page -> eventCount.add(page.size()));
-    run.putResult(
-        "subscriptionEventsPerSecond",
-        Math.round(eventCount.sum() * 1e9 / (System.nanoTime() - startNanos)));
-    LOG.info("{}", run.results());
+    return Math.round(eventCount.sum() * 1e9 / (System.nanoTime() - startNanos));
   }
 }

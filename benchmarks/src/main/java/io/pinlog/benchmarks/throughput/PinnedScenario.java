@@ -143,7 +143,14 @@ abstract class PinnedScenario extends Scenario {
 
   /** Runs {@code trial} under {@code --profiler}. The servers of {@code target} must be JVMs. */
   final <T> T profileTrial(Target target, Supplier<T> trial) {
-    Map<String, ProcessHandle> processes = Profiler.nameProcesses(target.servers());
+    return profileTrial("", target.servers(), trial);
+  }
+
+  /** The name of each profile starts with {@code namePrefix}. */
+  final <T> T profileTrial(String namePrefix, List<ProcessHandle> stores, Supplier<T> trial) {
+    Map<String, ProcessHandle> processes = new LinkedHashMap<>();
+    Profiler.nameProcesses(stores)
+        .forEach((name, process) -> processes.put(namePrefix + name, process));
     profiler.startProfiles(processes);
     T result = trial.get();
     profiler.stopProfiles(processes);

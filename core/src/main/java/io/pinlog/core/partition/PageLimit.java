@@ -27,8 +27,12 @@ final class PageLimit {
 
   /** Counts {@code item} and returns whether it fits. The page ends at the first that does not. */
   boolean tryAdd(MessageLite item) {
+    return tryAddBytes(item.getSerializedSize());
+  }
+
+  boolean tryAddBytes(int itemBytes) {
     itemCount++;
-    sizeBytes += item.getSerializedSize();
+    sizeBytes += itemBytes;
     return itemCount == 1 || (itemCount <= maxItemCount && sizeBytes <= MAX_PAGE_BYTES);
   }
 }

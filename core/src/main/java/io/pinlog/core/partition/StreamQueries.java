@@ -24,6 +24,7 @@ import io.pinlog.api.v1.StreamHead;
 import io.pinlog.api.v1.StreamRecord;
 import io.pinlog.api.v1.VersionAssignment;
 import io.pinlog.core.history.HistoryView;
+import io.pinlog.core.history.StoredMessages;
 import io.pinlog.core.history.StreamKey;
 import io.pinlog.core.replica.CorruptDataException;
 import java.util.ArrayList;
@@ -76,9 +77,13 @@ final class StreamQueries {
     if (head.getNextPosition() == 0) {
       throw createRefusal(ErrorCode.NOT_FOUND, "Stream %s does not exist", stream);
     }
-    List<StreamRecord> records = readPage(request.getFromPosition(), request.getMaxRecordCount());
-    ReadStreamResponse.Builder response =
-        ReadStreamResponse.newBuilder().setHead(head).addAllRecords(records);
+    List<ByteString> records = readPage(request.getFromPosition(), request.getMaxRecordCount());
+    ReadStreamResponse.Builder response = ReadStreamResponse.newBuilder().setHead(head);
+    if (request.getSerialized()) {
+      response.addAllSerializedRecords(records);
+    } else {
+      response.addAllRecords(parseRecords(records));
+    }
     long next = request.getFromPosition() + records.size();
     if (next < head.getNextPosition()) {
       response.setNext(next);
@@ -113,7 +118,8 @@ final class StreamQueries {
     if (snapshot != null) {
       response.setSnapshot(snapshot);
     }
-    response.addAllRecords(readPage(snapshot == null ? 0 : snapshot.getPosition() + 1, 0));
+    response.addAllRecords(
+        parseRecords(readPage(snapshot == null ? 0 : snapshot.getPosition() + 1, 0)));
     if (request.getIncludeShadow()
         && !assignment.getShadowRelease().isEmpty()
         && response.build().getSerializedSize() <= MAX_HISTORY_BYTES) {
@@ -192,18 +198,29 @@ final class StreamQueries {
   }
 
   /** Verifies that the page has no gap, so that a lost record is never a short history. */
-  private List<StreamRecord> readPage(long fromPosition, int maxRecordCount) {
+  private List<ByteString> readPage(long fromPosition, int maxRecordCount) {
     PageLimit limit = new PageLimit(maxRecordCount);
-    List<StreamRecord> records = new ArrayList<>();
+    List<ByteString> records = new ArrayList<>();
     if (fromPosition >= head.getNextPosition()) {
       return records;
     }
     boolean complete =
-        view.scanRecords(
-            stream, fromPosition, record -> limit.tryAdd(record) && records.add(record));
-    long endPosition = complete ? head.getNextPosition() : records.getLast().getPosition() + 1;
+        view.scanRecordBytes(
+            stream,
+            fromPosition,
+            record -> limit.tryAddBytes(record.size()) && records.add(record));
+    long endPosition =
+        complete ? head.getNextPosition() : parseRecord(records.getLast()).getPosition() + 1;
     checkRecordCount(fromPosition, endPosition, records.size());
     return records;
+  }
+
+  private static List<StreamRecord> parseRecords(List<ByteString> records) {
+    return records.stream().map(StreamQueries::parseRecord).toList();
+  }
+
+  private static StreamRecord parseRecord(ByteString record) {
+    return StoredMessages.parseMessage(StreamRecord.parser(), record);
   }
 
   private void checkRecordCount(long fromPosition, long endPosition, int recordCount) {

@@ -8,6 +8,7 @@ import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.api.v1.LogIndexGap;
 import io.pinlog.api.v1.ReadChangesRequest;
 import io.pinlog.api.v1.ReadChangesResponse;
+import io.pinlog.api.v1.SerializedChange;
 import io.pinlog.api.v1.SlotRange;
 import io.pinlog.api.v1.StreamChange;
 import io.pinlog.api.v1.SubscriptionCursor;
@@ -15,6 +16,7 @@ import io.pinlog.core.history.HistoryView;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Predicate;
 
 /** Serves subscription pages. The partition keeps no state for a subscriber. */
 final class Subscriptions {
@@ -39,16 +41,30 @@ final class Subscriptions {
     Set<String> streamTypes = Set.copyOf(request.getStreamTypesList());
     PageLimit limit = new PageLimit(request.getMaxRecordCount());
     List<StreamChange> changes = new ArrayList<>();
+    List<SerializedChange> serializedChanges = new ArrayList<>();
+    long maxLogIndex =
+        request.hasMaxLogIndex() ? Math.min(lastLogIndex, request.getMaxLogIndex()) : lastLogIndex;
+    Predicate<String> streamFilter =
+        streamId -> streamTypes.isEmpty() || streamTypes.contains(StreamIds.getType(streamId));
     SubscriptionCursor next =
-        view.scanChanges(
-            cursor,
-            request.hasMaxLogIndex()
-                ? Math.min(lastLogIndex, request.getMaxLogIndex())
-                : lastLogIndex,
-            streamId -> streamTypes.isEmpty() || streamTypes.contains(StreamIds.getType(streamId)),
-            change -> limit.tryAdd(change) && changes.add(change));
+        request.getSerialized()
+            ? view.scanChangeBytes(
+                cursor,
+                maxLogIndex,
+                streamFilter,
+                (streamId, record) -> {
+                  SerializedChange change =
+                      SerializedChange.newBuilder().setStreamId(streamId).setRecord(record).build();
+                  return limit.tryAdd(change) && serializedChanges.add(change);
+                })
+            : view.scanChanges(
+                cursor,
+                maxLogIndex,
+                streamFilter,
+                change -> limit.tryAdd(change) && changes.add(change));
     return ReadChangesResponse.newBuilder()
         .addAllChanges(changes)
+        .addAllSerializedChanges(serializedChanges)
         .setCursor(next)
         .setCaughtUp(next.getLowIndex() == lastLogIndex)
         .build();

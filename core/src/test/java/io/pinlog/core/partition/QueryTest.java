@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import io.pinlog.api.Hashes;
+import io.pinlog.api.SerializedRecords;
 import io.pinlog.api.Slots;
 import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.api.v1.FindRequestsRequest;
@@ -66,6 +67,15 @@ class QueryTest extends PartitionFixture {
           page.getRecordsList().stream()
               .map(StreamRecord::getRequestId)
               .collect(Collectors.joining()));
+      ReadStreamResponse serialized =
+          getResult(
+                  executeQuery(
+                      StoreQuery.newBuilder().setReadStream(read.clone().setSerialized(true))))
+              .getReadStream();
+      assertThat(serialized.getRecordsList()).isEmpty();
+      assertThat(SerializedRecords.parseRecords("log/1", serialized))
+          .isEqualTo(page.getRecordsList());
+      assertThat(serialized.getNext()).isEqualTo(page.getNext());
       read.setFromPosition(page.getNext());
     } while (page.hasNext());
     assertThat(pages).containsExactly("a", "b", "cd", "e");
@@ -206,6 +216,13 @@ class QueryTest extends PartitionFixture {
         .containsExactly("a", "b");
     assertThat(first.getCursor().getLowIndex()).isEqualTo(index - 1);
     assertThat(first.getCaughtUp()).isFalse();
+    ReadChangesResponse serialized =
+        getResult(
+                executeQuery(
+                    StoreQuery.newBuilder().setReadChanges(read.clone().setSerialized(true))))
+            .getReadChanges();
+    assertThat(serialized.getChangesList()).isEmpty();
+    assertThat(SerializedRecords.parseChanges(serialized)).isEqualTo(first);
 
     applySuccessfully(createAppend("log/1", epoch, 2, createEvent("d")));
     ReadChangesResponse second =

@@ -2,7 +2,9 @@ package io.pinlog.server.forward;
 
 import io.pinlog.api.PinlogException;
 import io.pinlog.api.RequestExecutor;
+import io.pinlog.api.SerializedRecords;
 import io.pinlog.api.v1.ErrorCode;
+import io.pinlog.api.v1.ReadChangesResponse;
 import io.pinlog.api.v1.Response;
 import io.pinlog.api.v1.StreamChange;
 import io.pinlog.api.v1.SubscribeRequest;
@@ -100,10 +102,17 @@ public final class SubscriptionReader implements AutoCloseable {
   }
 
   private Response chargeResponse(Response response) {
-    long byteCount = computeSize(response.getStore().getReadChanges().getChangesList());
+    if (!response.getStore().hasReadChanges()) {
+      return response;
+    }
+    // The charge must equal the refund, which is computed from the parsed changes.
+    ReadChangesResponse page = SerializedRecords.parseChanges(response.getStore().getReadChanges());
+    long byteCount = computeSize(page.getChangesList());
     budget.checkResponseFits(byteCount);
     adjustCharge(byteCount);
-    return response;
+    return response.toBuilder()
+        .setStore(response.getStore().toBuilder().setReadChanges(page))
+        .build();
   }
 
   private synchronized void adjustCharge(long byteCount) {

@@ -2,7 +2,9 @@ package io.pinlog.storage.runs;
 
 import com.google.protobuf.ByteString;
 import io.pinlog.core.history.StreamKey;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -11,6 +13,9 @@ import org.jspecify.annotations.Nullable;
  */
 final class AppendPrefetcher {
   private static final int WINDOW_SIZE = 32;
+
+  /** Each window waits for the disk once, which costs more than overflowing the L1 cache. */
+  private static final int DISK_BOUND_WINDOW_SIZE = 512;
 
   /** An announced append, and what was computed for it. */
   static final class Append {
@@ -68,7 +73,8 @@ final class AppendPrefetcher {
       return null;
     }
     if (takenCount == prefetchedCount) {
-      prefetchedCount = Math.min(appendCount, takenCount + WINDOW_SIZE);
+      int windowSize = files.directory.isDiskBound() ? DISK_BOUND_WINDOW_SIZE : WINDOW_SIZE;
+      prefetchedCount = Math.min(appendCount, takenCount + windowSize);
       prefetchWindow(Arrays.copyOfRange(appends, takenCount, prefetchedCount));
     }
     return appends[takenCount++];
@@ -131,15 +137,14 @@ final class AppendPrefetcher {
   }
 
   private void prefetchStoredHeads(Append[] window) {
-    LookupPrefetcher lookups = new LookupPrefetcher(files);
+    List<Append> misses = new ArrayList<>();
     for (Append append : window) {
       if (append.keyAddress == MemtableKeys.NONE
           && headCache.findState(append.streamKey, append.streamHash) == null) {
-        lookups.addLookups(
-            layout.runs.state, append.streamKey, append.streamKey, append.streamHash);
+        misses.add(append);
       }
     }
-    lookups.prefetchData();
+    LookupPrefetcher.prefetchStates(layout.runs.state, misses);
   }
 
   private static void testFilters(Append[] window, RunFile run) {

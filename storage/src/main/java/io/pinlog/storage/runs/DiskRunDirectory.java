@@ -19,6 +19,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicInteger;
+import org.jspecify.annotations.Nullable;
 
 /** A store's directory in the real file system. Writes wait while the disk is full. */
 public final class DiskRunDirectory implements RunDirectory {
@@ -53,10 +54,16 @@ public final class DiskRunDirectory implements RunDirectory {
     return directory.openFile(name);
   }
 
+  @Override
+  public LogFile openUncachedFile(String name) throws IOException {
+    return directory.openUncachedFile(name);
+  }
+
   /** An asynchronous channel on a direct executor reads on the calling thread, uninterruptibly. */
   @Override
   public LogFile openReadOnlyFile(String name) throws IOException {
     return new ReadOnlyFile(
+        name,
         AsynchronousFileChannel.open(
             path.resolve(name),
             Set.of(StandardOpenOption.READ),
@@ -92,11 +99,6 @@ public final class DiskRunDirectory implements RunDirectory {
   }
 
   @Override
-  public void prefetchBytes(String name, long offset, long length) {
-    PageCache.prefetchBytes(path.resolve(name), offset, length);
-  }
-
-  @Override
   public long getUsableBytes() {
     return path.toFile().getUsableSpace();
   }
@@ -123,13 +125,23 @@ public final class DiskRunDirectory implements RunDirectory {
   private static final class NativeCalls {
     static final Future<?> LINKED =
         CompletableFuture.runAsync(
-            () -> PageCache.prefetchBytes(Path.of(""), 0, 0), Thread.ofPlatform().daemon()::start);
+            () -> {
+              try (PageCache pages = new PageCache(Path.of(""))) {
+                pages.prefetchBytes(0, 0);
+              }
+            },
+            Thread.ofPlatform().daemon()::start);
   }
 
   private final class ReadOnlyFile implements LogFile {
     private final AsynchronousFileChannel channel;
+    private final String name;
 
-    ReadOnlyFile(AsynchronousFileChannel channel) {
+    /** Opened by the first prefetch, because the JDK does not expose the channel's descriptor. */
+    private @Nullable PageCache pages;
+
+    ReadOnlyFile(String name, AsynchronousFileChannel channel) {
+      this.name = name;
       this.channel = channel;
     }
 
@@ -160,6 +172,16 @@ public final class DiskRunDirectory implements RunDirectory {
     }
 
     @Override
+    public synchronized void prefetchBytes(long offset, long length) {
+      if (pages == null && channel.isOpen()) {
+        pages = new PageCache(path.resolve(name));
+      }
+      if (pages != null) {
+        pages.prefetchBytes(offset, length);
+      }
+    }
+
+    @Override
     public void writeBytes(ByteBuffer source, long offset) {
       throw new NonWritableChannelException();
     }
@@ -170,7 +192,11 @@ public final class DiskRunDirectory implements RunDirectory {
     }
 
     @Override
-    public void close() throws IOException {
+    public synchronized void close() throws IOException {
+      if (pages != null) {
+        pages.close();
+        pages = null;
+      }
       channel.close();
     }
   }

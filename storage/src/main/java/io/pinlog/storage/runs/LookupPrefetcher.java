@@ -1,66 +1,71 @@
 package io.pinlog.storage.runs;
 
-import java.util.ArrayList;
 import java.util.List;
 
 /**
  * Starts the disk reads of several lookups together. They then wait for the disk twice in all,
- * instead of up to three times each.
+ * instead of up to three times each: for the indexes and filters, and for the data.
  */
 final class LookupPrefetcher {
-  private static final int MAX_DATA_BYTES = 256 << 10;
+  /** Bounds the waste if the reader of a history stops early. */
+  private static final int MAX_HISTORY_BYTES = 8 << 20;
 
-  private static final class Lookup {
-    final RunFile run;
-    final byte[] firstKey;
-    final byte[] lastKey;
-    final long hash;
+  private LookupPrefetcher() {}
 
-    Lookup(RunFile run, byte[] firstKey, byte[] lastKey, long hash) {
-      this.run = run;
-      this.firstKey = firstKey;
-      this.lastKey = lastKey;
-      this.hash = hash;
+  /** Prefetches the stream state of each append, from the newest of {@code runs} that has it. */
+  static void prefetchStates(RunFile[] runs, List<AppendPrefetcher.Append> appends) {
+    for (AppendPrefetcher.Append append : appends) {
+      for (RunFile run : runs) {
+        prefetchSection(run, append.streamKey, append.streamHash);
+      }
     }
-  }
-
-  private final StoreFiles files;
-  private final List<Lookup> lookups = new ArrayList<>();
-
-  LookupPrefetcher(StoreFiles files) {
-    this.files = files;
-  }
-
-  /** Starts reading the indexes and filters for a range of keys that share {@code hash}. */
-  void addLookups(RunFile[] runs, byte[] firstKey, byte[] lastKey, long hash) {
-    for (RunFile run : runs) {
-      RunFile.Summary summary = run.getSummary();
-      int section = summary.findSection(firstKey);
-      if (section < summary.block.entryCount) {
-        lookups.add(new Lookup(run, firstKey, lastKey, hash));
-        if (summary.needsRead(section, hash)) {
-          files.prefetchBytes(
-              run,
-              summary.block.getFrameOffset(section),
-              (long) summary.block.getFrameBytes(section, 0)
-                  + summary.block.getFrameBytes(section, 1));
+    for (AppendPrefetcher.Append append : appends) {
+      for (int index = runs.length - 1; index >= 0; index--) {
+        if (runs[index].mayContain(append.streamKey, append.streamHash)) {
+          prefetchBlocks(runs[index], append.streamKey, append.streamKey, Long.MAX_VALUE);
+          break;
         }
       }
     }
   }
 
-  /** Waits for the indexes and filters, and starts reading the data. */
-  void prefetchData() {
-    for (Lookup lookup : lookups) {
-      if (lookup.run.mayContain(lookup.firstKey, lookup.hash)) {
-        RunFile.Summary summary = lookup.run.getSummary();
-        Block index = lookup.run.getIndex(summary, summary.findSection(lookup.firstKey));
-        long offset =
-            index.getFrameOffset(Math.min(index.findEntry(lookup.firstKey), index.entryCount - 1));
-        long endOffset =
-            index.getFrameEnd(Math.min(index.findEntry(lookup.lastKey), index.entryCount - 1));
-        files.prefetchBytes(lookup.run, offset, Math.min(MAX_DATA_BYTES, endOffset - offset));
+  /** Prefetches the first records of a stream. {@code runs} are ordered from oldest to newest. */
+  static void prefetchHistory(RunFile[] runs, byte[] streamKey, long hash) {
+    byte[] lastKey = RunKeys.createChunkKey(streamKey, Long.MAX_VALUE);
+    for (RunFile run : runs) {
+      prefetchSection(run, streamKey, hash);
+    }
+    long remainingBytes = MAX_HISTORY_BYTES;
+    for (RunFile run : runs) {
+      if (remainingBytes > 0 && run.mayContain(streamKey, hash)) {
+        remainingBytes -= prefetchBlocks(run, streamKey, lastKey, remainingBytes);
       }
     }
+  }
+
+  private static void prefetchSection(RunFile run, byte[] key, long hash) {
+    RunFile.Summary summary = run.getSummary();
+    int section = summary.findSection(key);
+    if (section < summary.block.entryCount && summary.needsRead(section, hash)) {
+      run.prefetchBytes(
+          summary.block.getFrameOffset(section),
+          (long) summary.block.getFrameBytes(section, 0) + summary.block.getFrameBytes(section, 1));
+    }
+  }
+
+  /** Returns the prefetched size. {@code run} must have a key at or above {@code firstKey}. */
+  private static long prefetchBlocks(RunFile run, byte[] firstKey, byte[] lastKey, long maxBytes) {
+    RunFile.Summary summary = run.getSummary();
+    Block firstIndex = run.getIndex(summary, summary.findSection(firstKey));
+    Block lastIndex =
+        run.getIndex(summary, Math.min(summary.findSection(lastKey), summary.block.entryCount - 1));
+    long offset = firstIndex.getFrameOffset(findBlock(firstIndex, firstKey));
+    long length = Math.min(maxBytes, lastIndex.getFrameEnd(findBlock(lastIndex, lastKey)) - offset);
+    run.prefetchBytes(offset, length);
+    return length;
+  }
+
+  private static int findBlock(Block index, byte[] key) {
+    return Math.min(index.findEntry(key), index.entryCount - 1);
   }
 }

@@ -11,6 +11,8 @@ import java.util.function.Predicate;
  * that position, so a read of the tail never touches the older runs.
  */
 final class RecordScan {
+  private final RunReader reader;
+  private final boolean prefetching;
   private final byte[] streamKey;
   private final long streamHash;
   private final long fromPosition;
@@ -18,15 +20,21 @@ final class RecordScan {
   /** The sources with records to read, from newest to oldest, each at its first such chunk. */
   private final List<Cursor> sources = new ArrayList<>();
 
-  RecordScan(byte[] streamKey, long streamHash, long fromPosition) {
-    this.streamKey = streamKey;
-    this.streamHash = streamHash;
+  /**
+   * Prepares to read the stream that {@code reader} has selected.
+   *
+   * @param prefetching whether to prefetch the history once a read has waited for the disk
+   */
+  RecordScan(RunReader reader, long fromPosition, boolean prefetching) {
+    this.reader = reader;
+    this.prefetching = prefetching;
+    streamKey = reader.streamKey;
+    streamHash = reader.streamHash;
     this.fromPosition = Math.max(0, fromPosition);
   }
 
-  boolean scanRecords(
-      List<Memtable.Snapshot> memtables, RunFile[] runs, Predicate<ByteString> visitor) {
-    findSources(memtables, runs);
+  boolean scanRecords(Predicate<ByteString> visitor) {
+    findSources(reader.getSnapshots(), reader.layout.runs.records);
     long nextPosition = fromPosition;
     for (Cursor chunks : sources.reversed()) {
       do {
@@ -56,7 +64,12 @@ final class RecordScan {
     }
     byte[] startKey = range.createChunkKey();
     byte[] lastKey = RunKeys.createChunkKey(streamKey, Long.MAX_VALUE);
+    boolean prefetched = false;
     for (int index = runs.length - 1; index >= 0; index--) {
+      if (prefetching && !prefetched && reader.store.files.directory.isDiskBound()) {
+        LookupPrefetcher.prefetchHistory(runs, streamKey, streamHash);
+        prefetched = true;
+      }
       if (runs[index].mayContain(startKey, streamHash)
           && addSource(new RunCursor(runs[index], startKey, lastKey))) {
         return;

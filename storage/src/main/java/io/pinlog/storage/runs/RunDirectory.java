@@ -19,9 +19,6 @@ public interface RunDirectory extends LogDirectory {
     return false;
   }
 
-  /** Starts reading a range of a file, which may have been deleted, into the page cache. */
-  default void prefetchBytes(String name, long offset, long length) {}
-
   /** Returns the free space of the file system. */
   long getUsableBytes();
 

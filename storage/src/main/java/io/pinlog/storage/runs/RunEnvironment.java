@@ -11,6 +11,8 @@ import java.util.Deque;
 import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.Optional;
+import java.util.Queue;
+import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
@@ -36,6 +38,9 @@ public final class RunEnvironment {
   final AtomicLong flushedBytes = new AtomicLong();
   final AtomicLong mergedBytes = new AtomicLong();
   final List<RunStore> stores = new CopyOnWriteArrayList<>();
+
+  /** The large buffers of {@link RunOutput}, for the flushes and one merge of records. */
+  final Queue<byte[]> spareOutputBuffers = new ArrayBlockingQueue<>(MAX_FLUSH_TASK_COUNT + 1);
 
   private final BackgroundExecutor executor;
   private final RandomGenerator random;

@@ -189,6 +189,10 @@ final class RunFile {
     return ByteBuffer.wrap(bytes, 0, end);
   }
 
+  void prefetchBytes(long offset, long length) {
+    file.prefetchBytes(offset, length);
+  }
+
   /** Reads unverified bytes. An unreadable sector is corruption, which a peer can repair. */
   byte[] readBytes(long offset, long length) {
     if (offset < 0

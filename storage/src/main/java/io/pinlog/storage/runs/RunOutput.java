@@ -4,26 +4,38 @@ import io.pinlog.storage.wal.LogFile;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 
-/** A run file that is being written. No manifest lists it yet, so a restart deletes it. */
+/**
+ * A run file that is being written. No manifest lists it yet, so a restart deletes it.
+ *
+ * <p>A large run of records bypasses the page cache. Appends never read it, and allocating its
+ * pages can cost more than the rest of the flush (journal/run-store.md).
+ */
 final class RunOutput {
   private static final int BUFFER_BYTES = 256 << 10;
 
-  /** Bounds the dirty pages behind which an fsync of the write-ahead log can queue. */
-  private static final int SYNC_INTERVAL_BYTES = 4 << 20;
+  /** Whole disk blocks that, with the array's header, fit in the smallest region of a G1 heap. */
+  private static final int UNCACHED_BUFFER_BYTES = (1 << 20) - 4096;
+
+  /** Bounds the unsynced data behind which an fsync of the write-ahead log can queue. */
+  private static final int SYNC_INTERVAL_BYTES = 4 * UNCACHED_BUFFER_BYTES;
 
   private final StoreFiles files;
   private final long fileNumber;
   private final String name;
-  private final LogFile file;
+  private final RunKind kind;
+  private LogFile file;
+  private boolean uncached;
   private byte[] buffer = Bytes.EMPTY;
   private int bufferedBytes;
   private long writtenBytes;
+  private long syncedBytes;
 
-  RunOutput(StoreFiles files, long fileNumber, String name, LogFile file) {
+  RunOutput(StoreFiles files, long fileNumber, String name, RunKind kind) throws IOException {
     this.files = files;
     this.fileNumber = fileNumber;
     this.name = name;
-    this.file = file;
+    this.kind = kind;
+    file = files.directory.openFile(name);
   }
 
   long getSizeBytes() {
@@ -31,16 +43,21 @@ final class RunOutput {
   }
 
   void appendBytes(byte[] bytes, int offset, int length) throws IOException {
+    if (!uncached && kind == RunKind.RECORDS && bufferedBytes + length >= BUFFER_BYTES) {
+      bypassPageCache();
+    }
+    int capacity = uncached ? UNCACHED_BUFFER_BYTES : BUFFER_BYTES;
     for (int copied = 0; copied < length; ) {
-      int count = Math.min(length - copied, BUFFER_BYTES - bufferedBytes);
+      int count = Math.min(length - copied, capacity - bufferedBytes);
       buffer = Bytes.ensureLength(buffer, bufferedBytes + count);
       System.arraycopy(bytes, offset + copied, buffer, bufferedBytes, count);
       bufferedBytes += count;
       copied += count;
-      if (bufferedBytes == BUFFER_BYTES) {
+      if (bufferedBytes == capacity) {
         writeBuffer();
-        if (writtenBytes % SYNC_INTERVAL_BYTES == 0) {
+        if (writtenBytes - syncedBytes >= SYNC_INTERVAL_BYTES) {
           file.syncData();
+          syncedBytes = writtenBytes;
         }
       }
     }
@@ -48,20 +65,44 @@ final class RunOutput {
 
   /** Makes the content durable, and opens it for reading. */
   RunFile finishFile(RunInfo info) throws IOException {
+    if (uncached) {
+      // The tail is not a whole block. A sync covers the file's writes through any descriptor.
+      file.close();
+      file = files.directory.openFile(name);
+    }
     writeBuffer();
     file.syncData();
-    file.close();
+    closeFile();
     return files.openRun(fileNumber, info);
   }
 
   void discardFile() throws IOException {
-    file.close();
+    closeFile();
     files.directory.deleteFile(name);
+  }
+
+  private void bypassPageCache() throws IOException {
+    file.close();
+    file = files.directory.openUncachedFile(name);
+    byte[] spare = files.environment.spareOutputBuffers.poll();
+    byte[] larger = spare == null ? new byte[UNCACHED_BUFFER_BYTES] : spare;
+    System.arraycopy(buffer, 0, larger, 0, bufferedBytes);
+    buffer = larger;
+    uncached = true;
   }
 
   private void writeBuffer() throws IOException {
     file.writeBytes(ByteBuffer.wrap(buffer, 0, bufferedBytes), writtenBytes);
     writtenBytes += bufferedBytes;
     bufferedBytes = 0;
+  }
+
+  private void closeFile() throws IOException {
+    if (uncached) {
+      uncached = false;
+      files.environment.spareOutputBuffers.offer(buffer);
+      buffer = Bytes.EMPTY;
+    }
+    file.close();
   }
 }

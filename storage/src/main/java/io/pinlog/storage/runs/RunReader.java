@@ -113,17 +113,8 @@ abstract class RunReader implements HistoryReader {
       StreamKey stream, long fromPosition, Predicate<ByteString> visitor) {
     selectStream(stream);
     // A later position is usually in the last few runs.
-    if (fromPosition == 0 && store.files.directory.isDiskBound()) {
-      LookupPrefetcher lookups = new LookupPrefetcher(store.files);
-      lookups.addLookups(
-          layout.runs.records,
-          streamKey,
-          RunKeys.createChunkKey(streamKey, Long.MAX_VALUE),
-          streamHash);
-      lookups.prefetchData();
-    }
-    return new RecordScan(streamKey, streamHash, fromPosition)
-        .scanRecords(getSnapshots(), layout.runs.records, visitor);
+    return new RecordScan(this, fromPosition, /* prefetching= */ fromPosition == 0)
+        .scanRecords(visitor);
   }
 
   @Override
@@ -300,7 +291,9 @@ abstract class RunReader implements HistoryReader {
 
   private @Nullable ByteString findRecordBytes(StreamKey stream, long position) {
     List<ByteString> found = new ArrayList<>(1);
-    scanRecordBytes(stream, position, record -> !found.add(record));
+    selectStream(stream);
+    new RecordScan(this, position, /* prefetching= */ false)
+        .scanRecords(record -> !found.add(record));
     return found.isEmpty() ? null : found.getFirst();
   }
 

@@ -125,8 +125,7 @@ final class StoreFiles {
 
   RunOutput createRun(RunKind kind) throws IOException {
     long fileNumber = lastFileNumber.incrementAndGet();
-    String name = getName(fileNumber, kind);
-    return new RunOutput(this, fileNumber, name, directory.openFile(name));
+    return new RunOutput(this, fileNumber, getName(fileNumber, kind), kind);
   }
 
   RunFile linkRun(StoreFiles source, RunFile run) throws IOException {
@@ -159,10 +158,6 @@ final class StoreFiles {
       run.references.release();
       throw e;
     }
-  }
-
-  void prefetchBytes(RunFile run, long offset, long length) {
-    directory.prefetchBytes(getName(run.fileNumber, run.info.kind()), offset, length);
   }
 
   /** Unlinks runs that the manifest does not list. Their readers are not affected. */

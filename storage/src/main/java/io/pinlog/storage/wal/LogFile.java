@@ -11,6 +11,9 @@ public interface LogFile extends Closeable {
   /** Fills {@code target} from {@code offset}, stopping early only at the end of the file. */
   void readBytes(ByteBuffer target, long offset) throws IOException;
 
+  /** Starts reading a range into the page cache, without waiting for it. */
+  default void prefetchBytes(long offset, long length) {}
+
   /** Returns the number of which the offset and the length of every write must be multiples. */
   default int getBlockBytes() {
     return 1;

@@ -55,6 +55,23 @@ class RunStoreTest {
     }
   }
 
+  /** The tail of such a run is not a whole block, so it is written through another descriptor. */
+  @Test
+  void reopensARunThatWasWrittenWithDirectIo(@TempDir Path path) {
+    StoreFixture large = new StoreFixture(StoreOptions.createForHeap(1L << 30));
+    try (HistoryStore written = large.environment.openStore(path)) {
+      large.applyEntries(written, 10_000);
+      written.requestFlush();
+      large.runTasks();
+    }
+    assertThat(large.environment.flushedBytes.get()).isGreaterThan(2 << 20);
+    try (HistoryStore reopened = large.environment.openStore(path)) {
+      StoreFixture.verifyFiles(reopened);
+      assertThat(assertConsistent(reopened)).isEqualTo(10_000);
+    }
+    assertThat(large.fatalErrors).isEmpty();
+  }
+
   @Test
   void reportsOnlyAFlushedIndexAsDurable() {
     fixture.applyEntries(store, 2);
