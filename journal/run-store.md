@@ -97,9 +97,31 @@ Syncing every 1 MiB gave 2.2–5.8 ms for about 0.2 µs more, and was not adopte
 These runs end before the first merge of records, which needs 32 flushes of one partition. Sustained load adds one read and one write of
 every record.
 
+## Direct I/O for records
+
 In some trials at a steady 175,000 appends/s, the store's threads took 8–10 µs instead of 3.5, all of it system time, and p99 rose from about
-20 ms to 32–45 ms. The allocation of page cache for buffered writes is the suspect, but was not profiled. Direct I/O would avoid it, and
-send every read of a recent record to the disk. It was not tried.
+20 ms to 32–45 ms. None of three later profiles caught that jump, so a write loop tested the suspect, the allocation of page cache.
+
+The virtual machine returns free 2 MiB blocks to its host, and their next use is slow. Smaller free blocks stay fast, and the machine had about 60 GB
+of them by then. Writes of 2 MiB need the large blocks. CPU µs per 615 bytes, with a sync every 4 MiB, two runs each:
+
+| Write size | Buffered | Buffered, evicted after each sync | `O_DIRECT` |
+|---|---|---|---|
+| 256 KiB | 0.25–0.30 | 0.29–0.34 | 0.23–0.26 |
+| 2 MiB | 2.2–2.6, but 0.3 for half of one run | 0.29–0.34 | 0.08–0.10 |
+
+Three replicas times 2.1 µs is the size of the jump. That is evidence for the cause, not a profile of it. Runs of records now use `O_DIRECT`.
+
+| Records, at 175,000 appends/s | Kernel time of the store's threads, as a share of the node | p99 of each trial (ms) |
+|---|---|---|
+| First pair: buffered | 3.0% | 32, 59, 214 (the last shared its cores) |
+| First pair: direct, 256 KiB | 4.8% | 43, 69, 45 |
+| Second pair: buffered | 4.3% | 130, 328 |
+| Second pair: direct, 1 MiB (chosen) | 3.3% | 147, 48 |
+
+Small direct writes lost, because each one sleeps and wakes its thread. The p99 figures show nothing: the disk was shared, and two runs that were
+both buffered by mistake gave 35 and 49 ms. The price of direct I/O is that the first read of a flushed record is cold: 2–8 ms more for a 4 MB history.
+Its effect on workers that reload many recently written streams was not measured.
 
 ## Capacity
 
@@ -113,7 +135,34 @@ with a tenth of the streams. The head cache holds about half of the streams. One
 | Also a second chance for updated entries | 0.54 | 31 to 52 µs | 6.4 s | 74 ms | 871,000/s |
 | Goal, with 10M streams | 0.70 | | 10 s | 50 ms | 1,000,000/s |
 
-Only the restart meets its goal. In the last run, reading missing heads was 23% of a node's CPU and garbage collection 10%.
+The same command later, again one run each. The first two ran under the profiler.
+
+| Version | Appends/s | Ratio | Restart | Cold history | Cached history | Catch-up |
+|---|---|---|---|---|---|---|
+| Before the changes below | 202,000 to 129,000 | 0.64 | 4.4 s | 82 ms | 55 ms | 812,000/s |
+| With them, and direct writes of 256 KiB | 189,000 to 126,000 | 0.67 | 5.9 s | 23 ms | 20 ms | 956,000/s |
+| Final | 168,000 to 118,000 | 0.70 | 5.5 s | 32 ms | 24 ms | 921,000/s |
+
+The ratio rose because the reference fell with the machine's load, so it is no evidence of a gain. The disk was the wrong guess for histories: a cached one took
+two thirds of the time, in eight consecutive requests whose records the node parsed and serialized again.
+
+| Change by itself | Without | With | Runs |
+|---|---|---|---|
+| `serialized` responses (cold history, ms) | 36, 40 | 29, 30 | 2, alternating on one warm cluster |
+| Eight concurrent pages (cold history, ms) | 36, 40 | 25, 25 | The same |
+| Both, with four pages instead of eight (cold history, ms) | 15, 17 | 16, 19 | The same |
+| `serialized` responses (repeated cold catch-up, million events/s) | 1.26, 1.20 | 1.54, 1.78 | The same |
+| Keeping a descriptor for `posix_fadvise` (`open`, as a share of the node's CPU) | 3.5% | About 0 | 1 |
+| That, prefetching only the newest run with a head, and windows of 512 appends (reading missing heads, share of the CPU) | 23% | 16% | 1 |
+
+Four pages were chosen, because they fit a small node's budget for one connection. Prefetching 8 MiB of a history instead of 256 KiB per run was not measured by itself.
+
+What remains:
+
+- **Catch-up.** Copying out of newly allocated page cache is 28% of the nodes' CPU, at only 0.6 GB/s, which suggests the same slow first use of memory.
+  The JIT compiler is 17%, because the scenario measures the first subscription of the processes. Direct reads would lose read-ahead, and were not tried.
+- **Throughput.** Reading missing heads is 16% of the CPU, mostly in the kernel. Garbage collection is 11%: about 300 MB of the 640 MB heap stay in use, so
+  humongous allocations start two marking cycles a second.
 
 ## Tests
 
