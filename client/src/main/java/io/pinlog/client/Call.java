@@ -11,6 +11,9 @@ import org.jspecify.annotations.Nullable;
 
 /** One request across all its attempts. One thread at a time owns the mutable fields. */
 final class Call {
+  /** Younger calls report no age, so that they keep the order in which they were sent. */
+  private static final long MIN_REPORTED_AGE_MS = 50;
+
   final Request request;
   final CompletableFuture<Response> future = new CompletableFuture<>();
   final long startNanos = System.nanoTime();
@@ -30,6 +33,15 @@ final class Call {
   Call(Request request, Duration timeout) {
     this.request = request;
     this.timeoutNanos = timeout.toNanos();
+  }
+
+  Request createAttempt(long callId, long nowNanos) {
+    Request.Builder attempt = request.toBuilder().setCallId(callId);
+    long ageMs = (nowNanos - startNanos) / 1_000_000;
+    if (ageMs >= MIN_REPORTED_AGE_MS && request.hasWorkflow()) {
+      attempt.setAgeMs((int) Math.min(ageMs, Integer.MAX_VALUE));
+    }
+    return attempt.build();
   }
 
   void recordFailure(Failure failure) {

@@ -162,13 +162,14 @@ final class NodeConnection {
         RequestBatch.newBuilder()
             .setFormatVersion(Protocol.FORMAT_VERSION)
             .setClusterId(router.getClusterId());
+    long nowNanos = System.nanoTime();
     for (Call call : calls) {
       if (!call.future.isDone()) {
         sentCalls.put(++nextCallId, call);
         if (call.route != null && call.route.leader == null) {
           probeTicks.put(nextCallId, tickCount);
         }
-        batch.addRequests(call.request.toBuilder().setCallId(nextCallId));
+        batch.addRequests(call.createAttempt(nextCallId, nowNanos));
       }
     }
     shedder.addUnsentCalls(-calls.size());

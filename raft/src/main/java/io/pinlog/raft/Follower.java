@@ -57,7 +57,7 @@ final class Follower implements RoleState {
   public void onTick() {
     if (leaderId != 0) {
       if (context.getTimeMillis() - leaderContactMillis >= context.options.minElectionMillis()) {
-        onLeaderDown();
+        onLeaderDown("sent nothing for " + context.options.minElectionMillis() + " ms");
       }
     } else if (context.getTimeMillis() >= electionDeadlineMillis) {
       maybeCampaign(/* preVote= */ true);
@@ -65,15 +65,17 @@ final class Follower implements RoleState {
   }
 
   /** Schedules a campaign. Voters take turns, so that they do not split the vote. */
-  void onLeaderDown() {
+  void onLeaderDown(String evidence) {
+    context.environment.reportLeadershipEvent("leader %016x %s".formatted(leaderId, evidence));
     long downId = leaderId;
     leaderId = 0;
     List<Long> voters = log.getConfiguration().withoutMember(downId).voters();
     if (voters.contains(context.nodeId)) {
+      int successorIndex = voters.indexOf(context.environment.getPreferredSuccessorId());
+      int rotation =
+          successorIndex >= 0 ? -successorIndex : context.environment.getElectionRotation();
       long rank =
-          Math.floorMod(
-                  voters.indexOf(context.nodeId) + context.environment.getElectionRotation(),
-                  voters.size())
+          Math.floorMod(voters.indexOf(context.nodeId) + rotation, voters.size())
               + (context.isLeadershipAvoided() ? voters.size() : 0L);
       int heartbeatMillis = context.options.heartbeatMillis();
       scheduleElection(heartbeatMillis / 5 + rank * heartbeatMillis);

@@ -156,7 +156,9 @@ public final class Leader implements Requester {
     return transferTargetId;
   }
 
-  public void startTransfer(long voterId) {
+  public void startTransfer(long voterId, String reason) {
+    context.environment.reportLeadershipEvent(
+        "transferring to node %016x, because %s".formatted(voterId, reason));
     transferTargetId = voterId;
     transferDeadlineMillis = context.getTimeMillis() + options.minElectionMillis();
     timeoutNowDue = true;
@@ -178,6 +180,9 @@ public final class Leader implements Requester {
             quorumContactMillis,
             computeQuorumValue(log.getConfiguration(), now, follower -> follower.responseMillis));
     if (now - quorumContactMillis > options.minElectionMillis() + options.heartbeatMillis()) {
+      context.environment.reportLeadershipEvent(
+          "stepping down, because no quorum responded for %d ms"
+              .formatted(now - quorumContactMillis));
       stepDown();
       return;
     }
@@ -192,14 +197,15 @@ public final class Leader implements Requester {
       transferTargetId = 0;
     }
     // The interval between attempts lets commands through if transfers keep failing.
-    if ((context.requiredStateIndex > 0
-            || isReplaced(context.nodeId)
-            || context.environment.isLeadershipTransferDue())
-        && now >= transferDeadlineMillis + options.maxElectionMillis()) {
+    String reason = findTransferReason();
+    if (reason != null && now >= transferDeadlineMillis + options.maxElectionMillis()) {
+      long preferredId = context.environment.getPreferredSuccessorId();
       followers.stream()
           .filter(this::isSuccessor)
-          .max(Comparator.comparingLong(follower -> follower.matchIndex))
-          .ifPresent(follower -> startTransfer(follower.peerId));
+          .max(
+              Comparator.comparing((Progress follower) -> follower.peerId == preferredId)
+                  .thenComparingLong(follower -> follower.matchIndex))
+          .ifPresent(follower -> startTransfer(follower.peerId, reason));
     }
   }
 
@@ -327,6 +333,15 @@ public final class Leader implements Requester {
         .max(Comparator.comparingLong(follower -> follower.matchIndex))
         .ifPresent(follower -> context.sendMessage(follower.peerId, round, new TimeoutNow()));
     context.becomeFollower();
+  }
+
+  private @Nullable String findTransferReason() {
+    if (context.requiredStateIndex > 0) {
+      return "this replica's state is unusable";
+    }
+    return isReplaced(context.nodeId)
+        ? "this replica is being replaced"
+        : context.environment.findTransferReason();
   }
 
   private boolean isReplaced(long voterId) {

@@ -105,6 +105,7 @@ final class RaftContext {
   void becomeLeader() {
     Leader leader = new Leader(this);
     roleState = leader;
+    environment.reportLeadershipEvent("elected in term " + getTerm());
     leader.startTerm();
   }
 

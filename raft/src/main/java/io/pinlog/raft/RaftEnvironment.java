@@ -2,6 +2,7 @@ package io.pinlog.raft;
 
 import java.util.List;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 
 /** The inputs and effects of a {@link RaftNode}. No method may block or call back into the node. */
 public interface RaftEnvironment {
@@ -11,6 +12,9 @@ public interface RaftEnvironment {
   /** Selects the first candidate, so that the groups of a failed leader spread over its peers. */
   int getElectionRotation();
 
+  /** Returns the voter that should replace a failed leader, or 0. It overrides the rotation. */
+  long getPreferredSuccessorId();
+
   RandomGenerator getRandom();
 
   boolean isDeclaredLost(long nodeId);
@@ -18,8 +22,8 @@ public interface RaftEnvironment {
   /** Returns whether this replica campaigns late, and is no successor for a slow leader. */
   boolean isLeadershipAvoided();
 
-  /** Returns whether this replica, if it leads, should transfer leadership. */
-  boolean isLeadershipTransferDue();
+  /** Returns why this replica, if it leads, should transfer leadership, or null. */
+  @Nullable String findTransferReason();
 
   /** Returns whether entries may be sent to the peer now. */
   boolean isWritable(long peerId);
@@ -42,4 +46,7 @@ public interface RaftEnvironment {
 
   /** Asks to transfer the applied state to the peer. Repeats for as long as the peer needs it. */
   void requestStateTransfer(long peerId);
+
+  /** Reports why leadership is changing, for the operator. */
+  void reportLeadershipEvent(String description);
 }

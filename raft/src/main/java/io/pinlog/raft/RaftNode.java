@@ -134,7 +134,7 @@ public final class RaftNode {
   /** Campaigns early if {@code peerId} leads. */
   public void onPeerDown(long peerId) {
     if (context.getRoleState() instanceof Follower follower && follower.getLeaderId() == peerId) {
-      follower.onLeaderDown();
+      follower.onLeaderDown("closed its connection");
     }
   }
 
@@ -147,6 +147,10 @@ public final class RaftNode {
     if (message.health() != Health.EMPTY && context.getRoleState() instanceof Candidate) {
       contactMillis.put(senderId, context.getTimeMillis());
       contactMillis.keySet().retainAll(log.getConfiguration().voters());
+    }
+    if (message.term() > getTerm() && getRole() == Role.LEADER) {
+      context.environment.reportLeadershipEvent(
+          "stepping down, because node %016x is in term %d".formatted(senderId, message.term()));
     }
     adoptTerm(message.term());
     if (message.term() < getTerm()) {

@@ -21,6 +21,7 @@ import io.pinlog.raft.Message;
 import io.pinlog.raft.RaftOptions;
 import io.pinlog.raft.Role;
 import io.pinlog.simulator.Network.Action;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
@@ -285,6 +286,30 @@ class ReplicationTest {
     List.of(B, C).forEach(nodeId -> scenario.getProcess(nodeId).host.reportPeerDown(A));
     scenario.waitUntil(() -> scenario.getStatus(B).leaderReady());
     assertThat(scenario.getTimeMillis() - startMillis).isLessThan(150);
+  }
+
+  @Test
+  void preferredSuccessorReplacesAPausedOrIneligibleLeader() {
+    for (long successorId : List.of(B, C)) {
+      for (boolean paused : List.of(true, false)) {
+        Scenario current = new Scenario(3);
+        List<String> events = new ArrayList<>();
+        for (long nodeId : List.of(A, B, C)) {
+          current.getReplica(nodeId).setPreferredSuccessor(successorId);
+          current.getProcess(nodeId).host.addEventListener(event -> events.add(event.detail()));
+        }
+        if (paused) {
+          current.pauseNode(A, 60_000);
+        } else {
+          current.getProcess(A).host.setLeadershipAvoided(true);
+        }
+        current.waitUntil(() -> current.getStatus(B).isLeader() || current.getStatus(C).isLeader());
+
+        assertThat(current.getStatus(successorId).isLeader()).isTrue();
+        assertThat(events)
+            .anyMatch(event -> event.contains(paused ? "sent nothing" : "not eligible"));
+      }
+    }
   }
 
   @Test

@@ -26,7 +26,8 @@ import java.util.Map;
  * Creates the first map of a cluster.
  *
  * <p>Nodes form a ring in which zones alternate, and a group's replicas are neighbors on it. With
- * zones of equal size, a node therefore has {@code 2 * (replicas - 1)} peers at any cluster size.
+ * zones of equal size, a node therefore has {@code 2 * (replicas - 1)} peers at any cluster size. A
+ * node's groups alternate between its two sides, so that all those peers share its failure.
  */
 public final class InitialPlacement {
   public static final long MAP_VERSION = 1;
@@ -68,6 +69,7 @@ public final class InitialPlacement {
                   selectReplicas(
                       ring,
                       computeStartIndex(groupId, partitionCount + 1, ring.size()),
+                      groupId / ring.size() % 2 == 0 ? 1 : -1,
                       Math.min(replicationFactor, ring.size())));
       if (groupId != Protocol.METADATA_GROUP_ID) {
         group.setSlots(Slots.createRange((groupId - 1) * slotCount, groupId * slotCount));
@@ -130,11 +132,12 @@ public final class InitialPlacement {
   }
 
   /** Walks the ring, and uses a zone again only after a full turn. */
-  private static List<Long> selectReplicas(List<NodeInfo> ring, int startIndex, int replicaCount) {
+  private static List<Long> selectReplicas(
+      List<NodeInfo> ring, int startIndex, int direction, int replicaCount) {
     List<Long> nodeIds = new ArrayList<>();
     List<String> zones = new ArrayList<>();
     for (int step = 0; nodeIds.size() < replicaCount; step++) {
-      NodeInfo node = ring.get((startIndex + step) % ring.size());
+      NodeInfo node = ring.get(Math.floorMod(startIndex + direction * step, ring.size()));
       if (!nodeIds.contains(node.getNodeId())
           && Collections.frequency(zones, node.getZone()) <= step / ring.size()) {
         nodeIds.add(node.getNodeId());

@@ -29,6 +29,7 @@ public final class LeaderBalancer {
 
   private final Map<Integer, Long> eligibleSinceMillis = new HashMap<>();
   private final Map<Integer, Long> caughtUpSinceMillis = new HashMap<>();
+  private final Map<Integer, Long> backloggedSinceMillis = new HashMap<>();
   private final Map<Integer, Backoff> backoffs = new HashMap<>();
 
   /**
@@ -63,12 +64,13 @@ public final class LeaderBalancer {
       long pacingMillis,
       long nowMillis) {
     if (!eligible) {
-      eligibleSinceMillis.remove(groupId);
-      caughtUpSinceMillis.remove(groupId);
+      resetObservations(groupId);
       return false;
     }
     long eligibleMillis = nowMillis - eligibleSinceMillis.computeIfAbsent(groupId, _ -> nowMillis);
-    if (backlogged && eligibleMillis < MAX_BACKLOG_DELAY_MILLIS) {
+    if (backlogged
+        && nowMillis - backloggedSinceMillis.computeIfAbsent(groupId, _ -> nowMillis)
+            < MAX_BACKLOG_DELAY_MILLIS) {
       caughtUpSinceMillis.remove(groupId);
       return false;
     }
@@ -85,9 +87,14 @@ public final class LeaderBalancer {
     if (eligibleMillis < delayMillis || !due) {
       return false;
     }
-    eligibleSinceMillis.remove(groupId);
-    caughtUpSinceMillis.remove(groupId);
+    resetObservations(groupId);
     backoffs.put(groupId, new Backoff(nowMillis, Math.min(2 * delayMillis, MAX_DELAY_MILLIS)));
     return true;
+  }
+
+  private void resetObservations(int groupId) {
+    eligibleSinceMillis.remove(groupId);
+    caughtUpSinceMillis.remove(groupId);
+    backloggedSinceMillis.remove(groupId);
   }
 }

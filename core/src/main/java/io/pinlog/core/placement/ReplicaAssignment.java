@@ -5,6 +5,7 @@ import io.pinlog.api.v1.ClusterMap;
 import io.pinlog.api.v1.GroupInfo;
 import io.pinlog.core.placement.PlacementModel.Group;
 import io.pinlog.core.placement.PlacementModel.Node;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -60,10 +61,20 @@ final class ReplicaAssignment {
     return updated;
   }
 
-  /** A group without any replica has none to copy from. */
+  /**
+   * A draining node is the last choice, because the group could otherwise lose all its replicas. A
+   * group without any replica has none to copy from.
+   */
   private static void addMissingReplicas(PlacementModel model, Group group) {
     while (!group.replicas.isEmpty() && group.replicas.size() < model.replicationFactor) {
-      Optional<Node> target = new TargetSelector(model, group, null).selectTarget(_ -> true);
+      Optional<Node> target =
+          new TargetSelector(model, group, null)
+              .selectTarget(_ -> true)
+              .or(
+                  () ->
+                      model.nodes.values().stream()
+                          .filter(node -> !group.replicas.contains(node))
+                          .min(Comparator.comparingLong(node -> node.replicaWeight)));
       if (target.isEmpty()) {
         return;
       }

@@ -16,6 +16,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 
 /** Connects one {@link RaftNode} to the shared log, the outbox and the group's serial executor. */
 final class Group implements RaftEnvironment {
@@ -40,6 +41,8 @@ final class Group implements RaftEnvironment {
 
   /** How long the state machine has been applying its current batch. */
   long applyMillis;
+
+  volatile long preferredSuccessorId;
 
   private final WriteAheadLog writeAheadLog;
   private final Executor executor;
@@ -209,17 +212,35 @@ final class Group implements RaftEnvironment {
   /** Uses half of the leader's thresholds, so a stall of all replicas causes no transfer. */
   @Override
   public boolean isLeadershipAvoided() {
-    return isLeadershipTransferDue()
+    return findTransferReason() != null
         || host.timeMillis < host.slowDiskAvoidanceUntilMillis
         || 2 * applyMillis > STALL_FACTOR * host.options.slowDiskMillis();
   }
 
   @Override
-  public boolean isLeadershipTransferDue() {
-    return host.leadershipAvoided
-        || importing
-        || host.timeMillis < host.slowDiskTransferUntilMillis
-        || applyMillis > STALL_FACTOR * host.options.slowDiskMillis();
+  public @Nullable String findTransferReason() {
+    if (host.leadershipAvoided) {
+      return "this node is not eligible to lead";
+    }
+    if (importing) {
+      return "this replica is importing a state";
+    }
+    if (host.timeMillis < host.slowDiskTransferUntilMillis) {
+      return "an fsync of the log has stalled";
+    }
+    return applyMillis > STALL_FACTOR * host.options.slowDiskMillis()
+        ? "applying entries has stalled"
+        : null;
+  }
+
+  @Override
+  public long getPreferredSuccessorId() {
+    return preferredSuccessorId;
+  }
+
+  @Override
+  public void reportLeadershipEvent(String description) {
+    publishEvent(Kind.LEADERSHIP, description);
   }
 
   @Override

@@ -76,7 +76,7 @@ final class GroupAdministration {
         throw group.createException(
             Reason.NOT_READY, "node " + nodeId + " is not healthy and caught up");
       }
-      leader.startTransfer(nodeId);
+      leader.startTransfer(nodeId, "placement prefers it");
     }
     pendingTransfer =
         new PendingTransfer(

@@ -65,6 +65,11 @@ final class HostedReplica<R> implements Replica<R> {
   }
 
   @Override
+  public void setPreferredSuccessor(long nodeId) {
+    group.preferredSuccessorId = nodeId;
+  }
+
+  @Override
   public void postponeElection() {
     group.runOnLoop(node::postponeElection);
   }

@@ -40,6 +40,9 @@ public interface Replica<R> {
   /** Restarts the election timeout, so that another voter can campaign first. */
   void postponeElection();
 
+  /** Sets the voter that campaigns first when the leader fails. All voters should agree on it. */
+  void setPreferredSuccessor(long nodeId);
+
   /** Completes once the voter {@code nodeId} leads. */
   CompletableFuture<ReplicaStatus> transferLeadership(long nodeId);
 

@@ -4,6 +4,8 @@ package io.pinlog.core.replica;
 public record ReplicaEvent(int groupId, Kind kind, String detail) {
   /** What happened. */
   public enum Kind {
+    /** The replica gains or gives up leadership, or considers its leader failed. */
+    LEADERSHIP,
     LOG_COMPACTED,
     /** At open, the state machine was ahead of the log. */
     LOG_BEHIND_STATE,

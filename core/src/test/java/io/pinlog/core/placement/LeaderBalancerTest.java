@@ -40,6 +40,14 @@ final class LeaderBalancerTest {
     assertThat(getTransferTimeWithBacklog(60_000)).isEqualTo(11_000);
   }
 
+  @Test
+  void backlogAfterALongCatchUpStillPostponesTheTransfer() {
+    LeaderBalancer balancer = new LeaderBalancer();
+    assertThat(balancer.pollTransfer(1, true, false, false, 0, 0)).isFalse();
+    assertThat(balancer.pollTransfer(1, true, true, true, 0, 30_000)).isFalse();
+    assertThat(balancer.pollTransfer(1, true, true, false, 0, 30_100)).isTrue();
+  }
+
   private static long getTransferTimeWithBacklog(long backlogEndMillis) {
     LeaderBalancer balancer = new LeaderBalancer();
     return LongStream.range(0, 60_000)

@@ -2,10 +2,12 @@ package io.pinlog.server.cluster;
 
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.pinlog.api.Protocol;
+import io.pinlog.api.v1.ClusterMap;
 import io.pinlog.api.v1.GroupInfo;
 import io.pinlog.api.v1.PeerHeartbeat;
 import io.pinlog.core.placement.InitialPlacement;
 import io.pinlog.core.placement.LeaderBalancer;
+import io.pinlog.core.placement.LeaderSuccessors;
 import io.pinlog.core.placement.PartitionSplits;
 import io.pinlog.core.replica.ReplicaStatus;
 import io.pinlog.server.transport.PeerTransport;
@@ -36,6 +38,8 @@ final class LeadershipManager {
   private final PeerTransport transport;
   private final LeaderBalancer balancer = new LeaderBalancer();
   private long startMillis = Long.MAX_VALUE;
+  private long plannedMapVersion;
+  private Map<Integer, Long> successorIds = Map.of();
   private long sampleMillis;
   private long sampledCommandCount;
   private long groupCommandsPerSecond;
@@ -74,6 +78,7 @@ final class LeadershipManager {
     startMillis = Math.min(startMillis, nowMillis);
     sampleCommandRate(nowMillis);
     updateWarmUp(nowMillis);
+    updateSuccessors();
     if (backlogAgeMillis.getAsLong() >= MIN_BACKLOG_AGE_MILLIS) {
       backlogExpiryMillis = nowMillis + BACKLOG_EXPIRY_MILLIS;
     }
@@ -84,6 +89,7 @@ final class LeadershipManager {
       if (runtime == null) {
         continue;
       }
+      runtime.getReplica().setPreferredSuccessor(successorIds.getOrDefault(group.getGroupId(), 0L));
       ReplicaStatus status = runtime.getStatus();
       long preferredId = group.getReplicaNodeIds(0);
       // A transfer during a split would leave the child without a leader until its election
@@ -182,6 +188,14 @@ final class LeadershipManager {
       warmUpEndMillis = nowMillis + WARM_UP_MILLIS;
     }
     warmingUp = nowMillis < warmUpEndMillis;
+  }
+
+  private void updateSuccessors() {
+    ClusterMap map = membership.getMap();
+    if (map.getVersion() != plannedMapVersion) {
+      plannedMapVersion = map.getVersion();
+      successorIds = LeaderSuccessors.planSuccessors(map);
+    }
   }
 
   private long computeRank(GroupInfo group) {

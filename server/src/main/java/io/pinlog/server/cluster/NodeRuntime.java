@@ -399,7 +399,8 @@ final class NodeRuntime implements ClusterNode, PeerListener {
     Level level =
         switch (event.kind()) {
           case LOG_COMPACTED -> Level.DEBUG;
-          case EXPORT_STARTED, IMPORT_COMPLETED, CHILD_CREATED, SPLIT_APPLIED -> Level.INFO;
+          case LEADERSHIP, EXPORT_STARTED, IMPORT_COMPLETED, CHILD_CREATED, SPLIT_APPLIED ->
+              Level.INFO;
           default -> Level.WARN;
         };
     LOGGER.atLevel(level).log("Group {}: {}: {}", event.groupId(), event.kind(), event.detail());

@@ -29,7 +29,8 @@ import io.pinlog.client.WorkerSecret;
 import java.security.MessageDigest;
 import java.util.ArrayList;
 import java.util.Collection;
-import java.util.HashMap;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
@@ -70,7 +71,9 @@ public final class WorkerLink {
   private static final Response WORKER_UNAVAILABLE =
       Failures.createResponse(ErrorCode.UNAVAILABLE, "The leader's worker is not responding");
 
-  private record WorkerCall(Request request, Consumer<Response> callback, long startNanos) {}
+  /** Enough calls to saturate the node. More would only lengthen the worker's round trips. */
+  private static final int RECOVERY_PERMIT_COUNT =
+      2048 * Math.max(2, Runtime.getRuntime().availableProcessors());
 
   private final String secret = UUID.randomUUID().toString();
   private final Consumer<Boolean> availabilityListener;
@@ -132,9 +135,13 @@ public final class WorkerLink {
   }
 
   public void updateAssignment(List<LedGroup> groups) {
+    boolean gainsGroup = groups.stream().anyMatch(group -> !isAssigned(group.getGroupId()));
     assignment = Assignment.newBuilder().addAllGroups(groups).build();
     Session current = session;
     if (current != null) {
+      if (gainsGroup) {
+        current.queue.startRecovery(System.nanoTime());
+      }
       current.loop.execute(current::sendAssignment);
       current.loop.schedule(current::failRevokedCalls, REVOCATION_GRACE_MS, MILLISECONDS);
     }
@@ -146,7 +153,7 @@ public final class WorkerLink {
     Session current = session;
     WorkerCall call = new WorkerCall(request, callback, System.nanoTime());
     if (current != null && available) {
-      current.batcher.addItem(call);
+      current.queue.addCall(call);
     } else if (isTargetAssigned(request)) {
       holdCall(call);
     } else {
@@ -158,12 +165,13 @@ public final class WorkerLink {
     return ServerInterceptors.intercept(new AttachService(), new SecretCheck());
   }
 
+  /** {@code calls} must be in the order in which they arrived or were sent. */
   private static long computeOldestAgeNanos(Collection<WorkerCall> calls) {
     long nowNanos = System.nanoTime();
     return calls.stream()
-        .filter(call -> call.request().hasWorkflow())
-        .mapToLong(call -> nowNanos - call.startNanos())
-        .max()
+        .filter(call -> call.request.hasWorkflow())
+        .mapToLong(call -> nowNanos - call.arrivalNanos)
+        .findFirst()
         .orElse(0);
   }
 
@@ -201,14 +209,14 @@ public final class WorkerLink {
       heldCalls.removeIf(
           call ->
               (current != null
-                      || nowNanos - call.startNanos() > MAX_HOLD_NANOS
-                      || !isTargetAssigned(call.request()))
+                      || nowNanos - call.arrivalNanos > MAX_HOLD_NANOS
+                      || !isTargetAssigned(call.request))
                   && released.add(call));
     }
     released.forEach(
         current != null
-            ? current.batcher::addItem
-            : call -> call.callback().accept(WORKER_UNAVAILABLE));
+            ? current.queue::addCall
+            : call -> call.callback.accept(WORKER_UNAVAILABLE));
   }
 
   private boolean isTargetAssigned(Request request) {
@@ -272,9 +280,10 @@ public final class WorkerLink {
   /** One Attach stream. Its state belongs to the connection's event loop. */
   private final class Session implements StreamObserver<ResponseBatch> {
     final ScheduledExecutorService loop = currentLoop.get();
-    final MessageBatcher<WorkerCall> batcher;
+    final RecoveryQueue queue;
+    private final MessageBatcher<WorkerCall> batcher;
     private final ServerCallStreamObserver<StoreMessage> stream;
-    private final Map<Long, WorkerCall> sentCalls = new HashMap<>();
+    private final Map<Long, WorkerCall> sentCalls = new LinkedHashMap<>();
     volatile long oldestCallAgeNanos;
 
     private @Nullable Assignment sentAssignment;
@@ -287,9 +296,11 @@ public final class WorkerLink {
       batcher =
           new MessageBatcher<>(
               loop,
-              call -> call.request().getSerializedSize(),
+              call -> call.request.getSerializedSize(),
               () -> closed || stream.isReady(),
               this::sendBatch);
+      queue = new RecoveryQueue(RECOVERY_PERMIT_COUNT, batcher::addItem);
+      queue.startRecovery(System.nanoTime());
       stream.setOnReadyHandler(batcher::scheduleFlush);
       stream.setOnCancelHandler(this::closeSession);
       scheduleTick();
@@ -308,7 +319,7 @@ public final class WorkerLink {
           RequestBatch.newBuilder().setFormatVersion(Protocol.FORMAT_VERSION);
       for (WorkerCall call : calls) {
         sentCalls.put(++nextCallId, call);
-        batch.addRequests(call.request().toBuilder().setCallId(nextCallId));
+        batch.addRequests(call.request.toBuilder().setCallId(nextCallId));
       }
       if (closed) {
         failCalls();
@@ -324,12 +335,15 @@ public final class WorkerLink {
       if (!available && !closed) {
         setAvailable(this, true);
       }
+      List<WorkerCall> answered = new ArrayList<>(batch.getResponsesCount());
       for (Response response : batch.getResponsesList()) {
         WorkerCall call = sentCalls.remove(response.getCallId());
         if (call != null) {
-          call.callback().accept(response);
+          answered.add(call);
+          call.callback.accept(response);
         }
       }
+      queue.finishCalls(answered, System.nanoTime());
     }
 
     @Override
@@ -356,6 +370,7 @@ public final class WorkerLink {
         return;
       }
       oldestCallAgeNanos = computeOldestAgeNanos(sentCalls.values());
+      queue.checkTimeouts(System.nanoTime());
       silentTicks += silentTicks == 0 ? 1 : tickCount;
       scheduleTick();
       if (silentTicks >= MAX_SILENT_TICKS) {
@@ -371,7 +386,7 @@ public final class WorkerLink {
 
     /** The worker of an isolated node cannot reach the new leader, but its clients may. */
     void failRevokedCalls() {
-      failMatchingCalls(call -> !isTargetAssigned(call.request()), GROUP_REVOKED);
+      failMatchingCalls(call -> !isTargetAssigned(call.request), GROUP_REVOKED);
     }
 
     private void failCalls() {
@@ -381,9 +396,13 @@ public final class WorkerLink {
     }
 
     private void failMatchingCalls(Predicate<WorkerCall> filter, Response failure) {
-      List<WorkerCall> calls = batcher.removeItems(filter);
+      List<WorkerCall> calls = queue.removeCalls(filter);
+      calls.addAll(batcher.removeItems(filter));
       sentCalls.values().removeIf(call -> filter.test(call) && calls.add(call));
-      calls.forEach(call -> call.callback().accept(failure));
+      queue.finishCalls(calls, System.nanoTime());
+      // Clients retry in the order of these responses.
+      calls.sort(Comparator.comparingLong(call -> call.originNanos));
+      calls.forEach(call -> call.callback.accept(failure));
     }
   }
 }
