@@ -30,6 +30,9 @@ final class Call {
   private @Nullable Failure lastFailure;
   private boolean outcomeUnknown;
 
+  // Attempts that were sent and given up, and may still execute. Guarded by this object's lock.
+  private int abandonedAttemptCount;
+
   Call(Request request, Duration timeout) {
     this.request = request;
     this.timeoutNanos = timeout.toNanos();
@@ -49,20 +52,33 @@ final class Call {
     outcomeUnknown |= failure.getCode() == ErrorCode.UNAVAILABLE;
   }
 
+  synchronized void addAbandonedAttempts(int delta) {
+    abandonedAttemptCount += delta;
+  }
+
   boolean isExpired(long nowNanos) {
     return nowNanos - startNanos >= timeoutNanos;
   }
 
-  /**
-   * {@code DISK_FULL} is decided before deduplication, so it says nothing about earlier attempts.
-   */
+  /** Fails with {@code UNAVAILABLE} unless {@code failure} holds for every attempt. */
   void failWithRefusal(Failure failure) {
     future.completeExceptionally(
-        outcomeUnknown && failure.getCode() == ErrorCode.DISK_FULL
+        isInconclusive(failure)
             ? new PinlogException(
                 ErrorCode.UNAVAILABLE,
-                "An earlier attempt may have executed. " + failure.getMessage())
+                "An earlier attempt may have executed, or may still execute. The last one got %s: %s"
+                    .formatted(failure.getCode(), failure.getMessage()))
             : PinlogException.fromRemoteFailure(failure));
+  }
+
+  /**
+   * {@code DISK_FULL} is decided before deduplication, so it says nothing about earlier attempts. A
+   * workflow stores no refusal, so it can accept a delayed attempt in a later state.
+   */
+  private synchronized boolean isInconclusive(Failure refusal) {
+    return (outcomeUnknown && refusal.getCode() == ErrorCode.DISK_FULL)
+        || (abandonedAttemptCount > 0
+            && (request.getWorkflow().hasSignal() || request.getWorkflow().hasCancel()));
   }
 
   /** Fails with {@code OVERLOADED} only if no attempt can have executed. */

@@ -11,7 +11,6 @@ import io.grpc.stub.ClientResponseObserver;
 import io.netty.channel.EventLoop;
 import io.netty.channel.socket.nio.NioSocketChannel;
 import io.pinlog.api.Failures;
-import io.pinlog.api.PinlogException;
 import io.pinlog.api.Protocol;
 import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.api.v1.ExchangeServiceGrpc;
@@ -60,7 +59,7 @@ final class NodeConnection {
   private final Failure overloadFailure;
   private final Map<Long, Call> sentCalls = new HashMap<>();
 
-  /** Calls that were sent here and then routed again. A late result still completes them. */
+  /** Calls that were sent here and then routed again. A late success still completes them. */
   private final Map<Long, Call> reroutedCalls = new HashMap<>();
 
   /** The tick at which each call of a group without a known leader was sent, by call ID. */
@@ -194,8 +193,9 @@ final class NodeConnection {
       Call rerouted = reroutedCalls.remove(response.getCallId());
       if (rerouted != null && !response.hasFailure()) {
         rerouted.future.complete(response);
-      } else if (rerouted != null && !Failures.isRetryable(response.getFailure().getCode())) {
-        rerouted.future.completeExceptionally(new PinlogException(response.getFailure()));
+      } else if (rerouted != null && response.getFailure().getCode() != ErrorCode.UNAVAILABLE) {
+        // The newer attempt decides, because it can still succeed.
+        rerouted.addAbandonedAttempts(-1);
       }
     }
     if (!probeTicks.isEmpty()) {
@@ -275,6 +275,7 @@ final class NodeConnection {
     sentCalls.forEach(
         (callId, call) -> {
           if (call.route != null) {
+            call.addAbandonedAttempts(1);
             reroutedCalls.put(callId, call);
             calls.add(call);
           }
@@ -301,6 +302,9 @@ final class NodeConnection {
       stream = null;
     }
     List<Call> calls = new ArrayList<>(sentCalls.values());
+    if (failure.getCode() == ErrorCode.UNAVAILABLE) {
+      calls.forEach(call -> call.addAbandonedAttempts(1));
+    }
     calls.addAll(removeUnsentCalls(call -> true));
     sentCalls.clear();
     probeTicks.clear();

@@ -19,6 +19,8 @@ import io.pinlog.api.v1.GroupInfo;
 import io.pinlog.api.v1.NodeInfo;
 import io.pinlog.api.v1.Request;
 import io.pinlog.api.v1.Response;
+import io.pinlog.api.v1.SignalRequest;
+import io.pinlog.api.v1.WorkflowRequest;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -35,6 +37,13 @@ import org.junit.jupiter.api.Timeout;
 @Timeout(120)
 class PinlogClientTest {
   private static final int NO_LEADER = -1;
+  private static final Request SIGNAL =
+      Request.newBuilder()
+          .setSlot(0)
+          .setWorkflow(WorkflowRequest.newBuilder().setSignal(SignalRequest.getDefaultInstance()))
+          .build();
+  private static final Response REJECTION =
+      Failures.createResponse(ErrorCode.REJECTED, "overdraft");
 
   private final List<ScriptedNode> nodes = new ArrayList<>();
   private volatile IntUnaryOperator leaderBySlot = slot -> 0;
@@ -98,6 +107,32 @@ class PinlogClientTest {
     nodes.get(0).resumeNode();
     leaderBySlot = slot -> 0;
     assertAnsweredBy(0, sendRequests(100));
+  }
+
+  @Test
+  void lateRejectionDoesNotFailACallWhoseRetrySucceeds() {
+    CompletableFuture<Response> retryResponse = new CompletableFuture<>();
+    CompletableFuture<Response> response = sendSignalToPausedLeader(retryResponse);
+    deliverLateResponses();
+    retryResponse.complete(createSuccess(nodes.get(1), SIGNAL));
+    assertAnsweredBy(1, List.of(response));
+  }
+
+  @Test
+  void rejectionIsReportedOnceEveryAttemptHasBeenRefused() {
+    CompletableFuture<Response> retryResponse = new CompletableFuture<>();
+    CompletableFuture<Response> response = sendSignalToPausedLeader(retryResponse);
+    deliverLateResponses();
+    retryResponse.complete(REJECTION);
+    assertFailure(response, ErrorCode.REJECTED, "overdraft");
+  }
+
+  @Test
+  void rejectionIsInconclusiveWhileAnEarlierAttemptCanExecute() {
+    assertFailure(
+        sendSignalToPausedLeader(completedFuture(REJECTION)),
+        ErrorCode.UNAVAILABLE,
+        "REJECTED: overdraft");
   }
 
   @Test
@@ -262,6 +297,33 @@ class PinlogClientTest {
         PinlogClient.newBuilder(stopped).setConnectTimeout(Duration.ofSeconds(1)).build()) {
       assertFailure(other.execute(createRequest(0)), ErrorCode.UNAVAILABLE, stopped);
     }
+  }
+
+  /** Node 0 will reject the signal. Returns once another node has received the retry. */
+  private CompletableFuture<Response> sendSignalToPausedLeader(
+      CompletableFuture<Response> retryResponse) {
+    CompletableFuture<Boolean> retryReceived = new CompletableFuture<>();
+    for (ScriptedNode node : nodes.subList(1, nodes.size())) {
+      node.handler =
+          request -> {
+            retryReceived.complete(true);
+            return retryResponse;
+          };
+    }
+    nodes.get(0).handler =
+        request ->
+            completedFuture(
+                request.hasWorkflow() ? REJECTION : createSuccess(nodes.get(0), request));
+    nodes.get(0).pauseNode();
+    CompletableFuture<Response> response = client.execute(SIGNAL);
+    retryReceived.join();
+    return response;
+  }
+
+  private void deliverLateResponses() {
+    nodes.get(0).resumeNode();
+    Futures.await(
+        client.executeOnNode(nodes.get(0).address, createRequest(0), Duration.ofMinutes(1)));
   }
 
   private void failRequests(IntUnaryOperator codeByAttempt) {

@@ -414,11 +414,21 @@ public final class Leader implements Requester {
     }
   }
 
-  /** A leader without state accepts a recovering successor, since it may be unable to commit. */
+  /**
+   * A leader without state serves nothing, and only another leader can repair it. It accepts a
+   * recovering successor, and one that avoids leadership if no other is available.
+   */
   private boolean isSuccessor(Progress follower) {
+    return canLead(follower)
+        && (!isLeadershipAvoided(follower)
+            || (context.requiredStateIndex > 0
+                && !follower.stateRequired
+                && followers.stream().filter(this::canLead).allMatch(this::isLeadershipAvoided)));
+  }
+
+  private boolean canLead(Progress follower) {
     return log.getConfiguration().isVoter(follower.peerId)
         && !isReplaced(follower.peerId)
-        && !isLeadershipAvoided(follower)
         && (context.requiredStateIndex > 0
             ? isResponsive(follower) && !follower.probing
             : isCaughtUp(follower.peerId));

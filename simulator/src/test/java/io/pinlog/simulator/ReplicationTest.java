@@ -156,6 +156,21 @@ class ReplicationTest {
   }
 
   @Test
+  void corruptLeaderIsRepairedWhileAllNodesAvoidLeadership() {
+    for (long nodeId : List.of(A, B, C)) {
+      scenario.getProcess(nodeId).host.setLeadershipAvoided(nodeId != A);
+    }
+    scenario.runFor(500);
+    assertThat(scenario.getStatus(A).isLeader()).isTrue();
+    scenario
+        .getReplica(A)
+        .reportCorruption(new CorruptDataException(ObservedStateMachine.INJECTED_CORRUPTION));
+    scenario.waitUntil(() -> scenario.getStatus(A).recovering());
+    scenario.waitUntil(() -> !scenario.getStatus(A).recovering());
+    assertThat(scenario.getStatus(A).leaderId()).isIn(B, C);
+  }
+
+  @Test
   void leaderThatReceivesNothingIsReplacedAfterOneTimeout() {
     scenario.deliverOnly((link, _) -> link.receiverId() != A);
     scenario.runFor(900);

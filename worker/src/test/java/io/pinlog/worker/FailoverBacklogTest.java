@@ -6,12 +6,15 @@ import static io.pinlog.worker.TestPartition.assignVersion;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.pinlog.api.RequestExecutor;
+import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.api.v1.Response;
 import io.pinlog.api.v1.SignalResponse;
 import io.pinlog.client.Futures;
 import io.pinlog.worker.deploy.BackgroundLoop;
+import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -61,16 +64,64 @@ class FailoverBacklogTest extends WorkerTestBase {
     worker.appendCount.set(0);
 
     var retry = worker.startDeposit(STREAM, "first", 100);
-    var deposits =
-        IntStream.range(0, 10)
-            .mapToObj(index -> worker.startDeposit(STREAM, "new-" + index, 1))
-            .toList();
+    var deposits = startTenDeposits();
     handoffReleased.complete(null);
 
     assertThat(Futures.await(retry)).isEqualTo(original);
     deposits.forEach(Futures::await);
     assertThat(worker.appendCount).hasValue(1);
     assertThat(worker.getBalance(STREAM)).isEqualTo(311);
+  }
+
+  @Test
+  void backlogAfterARetryNeedsOneLookupAndOneAppend() {
+    SignalResponse original = Futures.await(worker.startDeposit(STREAM, "first", 1));
+    AtomicInteger lookupCount = new AtomicInteger();
+    Runnable releaseRetry = holdLookupOfRetry(lookupCount);
+    worker.appendCount.set(0);
+
+    var retry = startOverdraft("first");
+    var rejection = startOverdraft("rejected");
+    var deposits = startTenDeposits();
+    var repeatedDeposit = worker.startDeposit(STREAM, "new-0", 100);
+    var query = worker.client.getWorkflow(STREAM);
+    releaseRetry.run();
+
+    assertThat(Futures.await(retry)).isEqualTo(original);
+    assertFailure(rejection, ErrorCode.REJECTED);
+    assertThat(Futures.await(repeatedDeposit)).isEqualTo(Futures.await(deposits.getFirst()));
+    assertThat(TestWorker.parseBalance(Futures.await(query))).isEqualTo(11);
+    assertThat(worker.appendCount).hasValue(1);
+    assertThat(lookupCount).hasValue(1);
+  }
+
+  @Test
+  void rejectedRequestThatItsBatchLaterStoresGetsTheStoredResponse() {
+    Futures.await(worker.startDeposit(STREAM, "first", 1));
+    Runnable releaseRetry = holdLookupOfRetry(new AtomicInteger());
+
+    var overdraft = startOverdraft("new-9");
+    var deposits = startTenDeposits();
+    releaseRetry.run();
+
+    assertThat(Futures.await(overdraft)).isEqualTo(Futures.await(deposits.getLast()));
+  }
+
+  @Test
+  void signalQueuedInAnEarlierTermDoesNotExecuteInALaterOne() {
+    Runnable releaseAppend =
+        worker.holdAppend(
+            () -> {
+              var _ = worker.startDeposit(STREAM, "first", 0);
+            });
+    var queued = worker.startDeposit(STREAM, "queued", 1);
+    partition.electLeader(worker);
+    var later = worker.startDeposit(STREAM, "later", 2);
+    releaseAppend.run();
+
+    assertFailure(queued, ErrorCode.NOT_LEADER);
+    Futures.await(later);
+    assertThat(worker.getBalance(STREAM)).isEqualTo(2);
   }
 
   @Test
@@ -145,5 +196,34 @@ class FailoverBacklogTest extends WorkerTestBase {
     assertThat(worker.sendDeposit(STREAM, 4).getPosition()).isEqualTo(2);
     assertThat(worker.appendCount).hasValue(1);
     assertThat(worker.getBalance(STREAM)).isEqualTo(7);
+  }
+
+  private List<CompletableFuture<SignalResponse>> startTenDeposits() {
+    return IntStream.range(0, 10)
+        .mapToObj(index -> worker.startDeposit(STREAM, "new-" + index, 1))
+        .toList();
+  }
+
+  private CompletableFuture<SignalResponse> startOverdraft(String requestId) {
+    return worker.startSignal(STREAM, requestId, "Withdraw", "{'amount':1000}");
+  }
+
+  /** Repeats request "first", and holds its lookup until the result is run. */
+  private Runnable holdLookupOfRetry(AtomicInteger laterLookupCount) {
+    CompletableFuture<Void> lookupStarted = new CompletableFuture<>();
+    CompletableFuture<Void> lookupReleased = new CompletableFuture<>();
+    worker.network =
+        request -> {
+          if (!request.getStoreQuery().hasFindRequests()) {
+            return partition.execute(request);
+          }
+          if (!lookupStarted.complete(null)) {
+            laterLookupCount.incrementAndGet();
+          }
+          return lookupReleased.thenCompose(_ -> partition.execute(request));
+        };
+    var _ = worker.startDeposit(STREAM, "first", 1);
+    Futures.await(lookupStarted);
+    return () -> lookupReleased.complete(null);
   }
 }

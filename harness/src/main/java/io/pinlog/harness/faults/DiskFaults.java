@@ -34,6 +34,10 @@ public final class DiskFaults {
     return Files.exists(getCopyDirectory(node));
   }
 
+  static boolean hasGroup(LocalNode node, int groupId) {
+    return Files.exists(node.getDataDirectory().resolve("groups", Integer.toString(groupId)));
+  }
+
   /** Copies the data directory of a stopped or paused node. */
   public static void saveCopy(LocalNode node) throws IOException {
     replaceDirectory(node.getDataDirectory(), getCopyDirectory(node));

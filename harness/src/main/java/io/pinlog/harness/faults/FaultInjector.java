@@ -106,8 +106,11 @@ public final class FaultInjector implements AutoCloseable {
             .strip();
     LOG.info("Ended {}", description);
     try {
+      LostNodeProcedure.replaceNodeIfAwaited(context, injection.missingGroupIds());
       Placement.awaitHealthy(cluster, client, RECOVERY_TIMEOUT);
       LOG.info("The cluster is healthy");
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
     } finally {
       faults.add(
           new FaultRecord(

@@ -21,7 +21,7 @@ import java.util.stream.Stream;
 
 /** Where a healthy cluster's replicas and leaders are, by node index. */
 record Placement(Group metadataGroup, List<Group> partitions) {
-  record Group(SlotRange slots, int leader, List<Integer> replicas) {
+  record Group(int id, SlotRange slots, int leader, List<Integer> replicas) {
     int getMajorityCount() {
       return replicas.size() / 2 + 1;
     }
@@ -66,6 +66,10 @@ record Placement(Group metadataGroup, List<Group> partitions) {
         "The cluster is not healthy after %d s: %s".formatted(timeout.toSeconds(), problem));
   }
 
+  List<Group> listGroups() {
+    return Stream.concat(Stream.of(metadataGroup), partitions.stream()).toList();
+  }
+
   List<SlotRange> listSlotsWithoutQuorum(Collection<Integer> failedNodes) {
     return partitions.stream()
         .filter(group -> !group.hasQuorumWithout(failedNodes))
@@ -94,6 +98,7 @@ record Placement(Group metadataGroup, List<Group> partitions) {
             .map(
                 group ->
                     new Group(
+                        group.getGroupId(),
                         group.getSlots(),
                         nodeIds.indexOf(group.getLeaderNodeId()),
                         group.getReplicaNodeIdsList().stream().map(nodeIds::indexOf).toList()))

@@ -49,14 +49,22 @@ final class RestartFaults {
     ensureOldCopy(restoredNode);
     laggingNodes.forEach(node -> NetworkFaults.isolateFromPeers(context, node));
     sleepFor(Duration.ofMillis(MIN_FAULT_MS));
-    ProcessFaults.killNodes(
-        context.cluster(),
-        target.replicas().stream().filter(node -> !laggingNodes.contains(node)).toList());
+    List<Integer> killedNodes =
+        target.replicas().stream().filter(node -> !laggingNodes.contains(node)).toList();
+    ProcessFaults.killNodes(context.cluster(), killedNodes);
     DiskFaults.restoreCopy(restoredNode);
+    List<Integer> missingGroupIds =
+        context.placement().listGroups().stream()
+            .filter(group -> group.replicas().contains(target.leader()))
+            .filter(group -> !group.hasQuorumWithout(killedNodes))
+            .map(Placement.Group::id)
+            .filter(groupId -> !DiskFaults.hasGroup(restoredNode, groupId))
+            .toList();
     context.network().resetConnections();
     context.network().healPartitions();
     ProcessFaults.startNode(restoredNode);
-    return new Injection(target.replicas(), "restored " + context.formatNode(target.leader()));
+    return new Injection(
+        target.replicas(), "restored " + context.formatNode(target.leader()), missingGroupIds);
   }
 
   static Injection powerOff(FaultContext context) throws IOException {

@@ -18,6 +18,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -133,7 +134,16 @@ public final class CutoverProbe implements AutoCloseable {
 
   private boolean trySignal(int claimId) {
     try {
-      Futures.await(workflows.sendSignal(streamPrefix + claimId, "probe", NOTE));
+      String streamId = streamPrefix + claimId;
+      // A refusal that follows an unanswered attempt is reported as UNAVAILABLE.
+      Futures.await(
+          workflows
+              .sendSignal(streamId, "probe", NOTE)
+              .exceptionallyCompose(
+                  error ->
+                      PinlogException.from(error).getCode() == ErrorCode.UNAVAILABLE
+                          ? workflows.sendSignal(streamId, "probe", NOTE)
+                          : CompletableFuture.failedFuture(error)));
       return true;
     } catch (PinlogException e) {
       if (e.getCode() != ErrorCode.NOT_CUT_OVER) {

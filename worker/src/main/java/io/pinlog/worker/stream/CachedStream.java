@@ -42,6 +42,9 @@ final class CachedStream {
   /** The head must be read again before it is used. */
   boolean invalidated = true;
 
+  /** The last batch of steps held a repeated request ID, so the next one probably does too. */
+  boolean expectsRetries;
+
   /** The deployment generation during which states of releases being prepared are kept. */
   long warmGeneration;
 

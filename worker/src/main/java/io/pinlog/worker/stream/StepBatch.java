@@ -20,10 +20,8 @@ import io.pinlog.engine.WorkflowInstance;
 import io.pinlog.worker.stream.Operation.Step;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.function.Supplier;
@@ -34,7 +32,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Request IDs are not cached. A step is executed as if it were new, and the store refuses the
  * append if it is not. A refusal is answered only after a lookup, which finds the original response
- * of a retry and confirms that the refusal was computed from the current state.
+ * of a retry. That lookup, or a later append, confirms that the refusal was computed from the
+ * current state.
  */
 final class StepBatch {
   private static final int MAX_RECORD_COUNT = 4096;
@@ -44,18 +43,28 @@ final class StepBatch {
 
   private record Acceptance(Step step, SignalResponse response) {}
 
-  private record Refusal(Step step, Failure failure) {}
+  private record Refusal(Step step, Failure failure) {
+    void failStep() {
+      step.result().completeExceptionally(new PinlogException(failure));
+    }
+  }
 
   private record Round(
       StepExecution execution, List<Acceptance> acceptances, List<Refusal> refusals) {}
+
+  private record Lookup(
+      List<String> requestIds, CompletableFuture<FindRequestsResponse> response) {}
 
   private final StreamSession session;
   private final List<Step> pending;
   private final Supplier<List<Step>> queuedSignals;
   private int maxStepCount = MAX_RECORD_COUNT;
 
-  // The backlog of a failover probably holds a stored request, which would get the append refused.
-  private @Nullable CompletableFuture<FindRequestsResponse> earlyLookup;
+  // A backlog probably holds a stored request, which would get the append refused.
+  private @Nullable Lookup earlyLookup;
+
+  // For each request ID that was not found, the stream's next position at that lookup.
+  private @Nullable Map<String, Long> lookupPositionsById;
 
   // The steps that have been executed, but not yet answered.
   private @Nullable Round round;
@@ -65,11 +74,12 @@ final class StepBatch {
     this.queuedSignals = queuedSignals;
     this.session = session;
     this.pending = steps;
-    if (steps.size() >= MIN_EARLY_LOOKUP_COUNT && session.isCachedInAnotherTerm()) {
+    if (steps.size() >= MIN_EARLY_LOOKUP_COUNT
+        && (session.isCachedInAnotherTerm() || session.stream.expectsRetries)) {
       earlyLookup =
-          session.startLookup(
-              listRequestIds(steps.subList(0, Math.min(steps.size(), Protocol.MAX_LOOKUP_COUNT))));
+          startLookup(steps.subList(0, Math.min(steps.size(), Protocol.MAX_LOOKUP_COUNT)));
     }
+    session.stream.expectsRetries = false;
   }
 
   static SignalResponse createResponse(long position, long epoch, Pin pin, ByteString digest) {
@@ -91,10 +101,16 @@ final class StepBatch {
   }
 
   /**
-   * Returns a future that completes with {@code prefetch} and with any lookup that runs beside it.
+   * Returns a future that completes with {@code prefetch} and with any early lookup; null if there
+   * is neither.
    */
-  CompletableFuture<?> combineWithLookup(CompletableFuture<?> prefetch) {
-    return earlyLookup == null ? prefetch : CompletableFuture.allOf(prefetch, earlyLookup);
+  @Nullable CompletableFuture<?> combineWithLookup(@Nullable CompletableFuture<?> prefetch) {
+    if (earlyLookup == null) {
+      return prefetch;
+    }
+    return prefetch == null
+        ? earlyLookup.response()
+        : CompletableFuture.allOf(prefetch, earlyLookup.response());
   }
 
   /** Answers every step. It blocks, unless {@link #canFinishWithoutBlocking}. */
@@ -131,9 +147,8 @@ final class StepBatch {
     try {
       if (executed == null) {
         executePendingSteps();
-      } else if (executed.acceptances().isEmpty()
-          || commitSteps(executed.execution(), executed.acceptances())) {
-        answerRefusals(executed.refusals());
+      } else {
+        answerRound(executed);
       }
     } catch (ParkingRequiredException e) {
       // A retry of a stored signal must not park the stream.
@@ -144,6 +159,38 @@ final class StepBatch {
       pending.removeIf(step -> step.result().isDone());
     }
     return !pending.isEmpty();
+  }
+
+  private void answerRound(Round executed) {
+    long appendPosition = session.getHead().getNextPosition();
+    if (executed.acceptances().isEmpty()) {
+      answerRefusals(executed.refusals());
+    } else if (commitSteps(executed.execution(), executed.acceptances())) {
+      answerRefusals(answerConfirmedRefusals(executed, appendPosition));
+    }
+  }
+
+  /**
+   * The committed append has confirmed the epoch and the state. A refusal is therefore final if its
+   * request ID is neither in that append nor before it. Returns the other refusals.
+   */
+  private List<Refusal> answerConfirmedRefusals(Round committed, long appendPosition) {
+    Map<String, Long> positionsById = lookupPositionsById;
+    if (positionsById == null) {
+      return committed.refusals();
+    }
+    committed
+        .acceptances()
+        .forEach(acceptance -> positionsById.remove(acceptance.step().requestId()));
+    List<Refusal> unconfirmed = new ArrayList<>();
+    for (Refusal refusal : committed.refusals()) {
+      if (positionsById.getOrDefault(refusal.step().requestId(), -1L) == appendPosition) {
+        refusal.failStep();
+      } else {
+        unconfirmed.add(refusal);
+      }
+    }
+    return unconfirmed;
   }
 
   private void executePendingSteps() {
@@ -170,10 +217,10 @@ final class StepBatch {
       return;
     }
     List<StreamRecord> tail = session.findRehydratedTail();
-    CompletableFuture<FindRequestsResponse> lookup = earlyLookup;
+    Lookup lookup = earlyLookup;
     earlyLookup = null;
     if (lookup != null) {
-      answerFoundSteps(pending, Futures.await(lookup));
+      answerFoundSteps(pending, lookup);
       pending.removeIf(step -> step.result().isDone());
     } else if (tail != null) {
       // These are newer than the head, but an append or a lookup confirms each of their results.
@@ -183,12 +230,15 @@ final class StepBatch {
     execution.completeImport();
     List<Acceptance> acceptances = new ArrayList<>(pending.size());
     List<Refusal> refusals = new ArrayList<>();
-    Set<String> acceptedIds = new HashSet<>();
+    Map<String, SignalResponse> responsesById = new HashMap<>();
     for (Step step : pending) {
       if (acceptances.size() == maxStepCount || execution.getByteCount() >= MAX_BYTES) {
         break;
       }
-      if (acceptedIds.contains(step.requestId())) {
+      SignalResponse original = responsesById.get(step.requestId());
+      if (original != null) {
+        session.stream.expectsRetries = true;
+        acceptances.add(new Acceptance(step, original));
         continue;
       }
       Task task = step.task();
@@ -202,17 +252,16 @@ final class StepBatch {
       try {
         switch (executeStep(execution, step)) {
           case StepResult.Accepted(StreamRecord record, WorkflowInstance instance) -> {
+            SignalResponse response =
+                createResponse(
+                    instance.getNextPosition() - 1,
+                    session.getEpoch(),
+                    instance.getPin(),
+                    record.getDigest());
             if (pending.size() > 1) {
-              acceptedIds.add(step.requestId());
+              responsesById.put(step.requestId(), response);
             }
-            acceptances.add(
-                new Acceptance(
-                    step,
-                    createResponse(
-                        instance.getNextPosition() - 1,
-                        session.getEpoch(),
-                        instance.getPin(),
-                        record.getDigest())));
+            acceptances.add(new Acceptance(step, response));
           }
           case StepResult.Refused(Failure failure) -> refusals.add(new Refusal(step, failure));
         }
@@ -281,24 +330,34 @@ final class StepBatch {
   }
 
   private FindRequestsResponse answerStoredSteps(List<Step> steps) {
-    FindRequestsResponse found = session.findRequests(listRequestIds(steps));
-    answerFoundSteps(steps, found);
-    return found;
+    return answerFoundSteps(steps, startLookup(steps));
   }
 
-  private static List<String> listRequestIds(List<Step> steps) {
-    return steps.stream().map(Step::requestId).distinct().toList();
+  private Lookup startLookup(List<Step> steps) {
+    List<String> requestIds = steps.stream().map(Step::requestId).distinct().toList();
+    return new Lookup(requestIds, session.startLookup(requestIds));
   }
 
-  private static void answerFoundSteps(List<Step> steps, FindRequestsResponse found) {
+  private FindRequestsResponse answerFoundSteps(List<Step> steps, Lookup lookup) {
+    FindRequestsResponse found = Futures.await(lookup.response());
     Map<String, StoredRequest> storedById =
         Maps.uniqueIndex(found.getRequestsList(), StoredRequest::getRequestId);
     for (Step step : steps) {
       StoredRequest stored = storedById.get(step.requestId());
       if (stored != null) {
+        session.stream.expectsRetries = true;
         step.result().complete(createOriginalResponse(stored));
       }
     }
+    if (lookupPositionsById == null) {
+      lookupPositionsById = new HashMap<>();
+    }
+    for (String requestId : lookup.requestIds()) {
+      if (!storedById.containsKey(requestId)) {
+        lookupPositionsById.put(requestId, found.getNextPosition());
+      }
+    }
+    return found;
   }
 
   /** Signals whose responses a failover lost are among the newest records, so need no lookup. */
@@ -345,7 +404,7 @@ final class StepBatch {
       for (Refusal refusal : chunk) {
         if (!refusal.step().result().isDone()) {
           session.checkHead(found.getOwnership(), found.getNextPosition());
-          refusal.step().result().completeExceptionally(new PinlogException(refusal.failure()));
+          refusal.failStep();
         }
       }
     }

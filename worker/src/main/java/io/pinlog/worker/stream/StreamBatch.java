@@ -85,14 +85,12 @@ final class StreamBatch {
     StreamSession opened = openSession(streamType, application);
     StepBatch created = new StepBatch(opened, pending, source::takeQueuedSignals);
     steps = created;
-    CompletableFuture<?> prefetch = opened.startPrefetch();
-    if (prefetch == null) {
+    CompletableFuture<?> reads = created.combineWithLookup(opened.startPrefetch());
+    if (reads == null) {
       executeSteps(opened, created);
     } else {
       Runnable execution = () -> runStage(() -> executeSteps(opened, created));
-      runStageAfter(
-          created.combineWithLookup(prefetch),
-          () -> services.watchdog().getStepExecutor().executeFirst(execution));
+      runStageAfter(reads, () -> services.watchdog().getStepExecutor().executeFirst(execution));
     }
   }
 
@@ -141,13 +139,7 @@ final class StreamBatch {
     String streamType = StreamIds.getType(streamId);
     StreamSession opened =
         session != null ? session : openSession(streamType, partition.awaitApplication(streamType));
-    for (Operation.Action<?> action : listPending(Operation.Action.class)) {
-      try {
-        action.runBody(opened);
-      } catch (PinlogException e) {
-        action.result().completeExceptionally(e);
-      }
-    }
+    // Steps run first, because their append confirms the head for the other operations.
     try {
       (steps != null
               ? steps
@@ -155,6 +147,13 @@ final class StreamBatch {
           .finishSteps();
     } catch (PinlogException e) {
       failOperations(streamId, listPending(Operation.Step.class), e);
+    }
+    for (Operation.Action<?> action : listPending(Operation.Action.class)) {
+      try {
+        action.runBody(opened);
+      } catch (PinlogException e) {
+        action.result().completeExceptionally(e);
+      }
     }
     List<Operation.Query> queries = listPending(Operation.Query.class);
     try {

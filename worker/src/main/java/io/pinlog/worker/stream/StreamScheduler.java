@@ -102,11 +102,14 @@ final class StreamScheduler {
     private long byteCount;
     private volatile OwnedPartition partition;
     private volatile long arrivalNanos;
+    // This many of the first operations were queued for a partition that has been revoked.
+    private int revokedCount;
 
     // The current batch.
     private List<Operation> batchOperations = List.of();
     private OwnedPartition batchPartition;
     private long batchByteCount;
+    private int batchRevokedCount;
     private boolean hasPermit;
 
     StreamQueue(String streamId, OwnedPartition partition) {
@@ -134,6 +137,7 @@ final class StreamScheduler {
       byteCount += operationBytes;
       if (!current.equals(partition) && !current.isRevoked()) {
         partition = current;
+        revokedCount = operations.size() - 1;
       }
       admittedBytes.addAndGet(operationBytes);
       return this;
@@ -184,6 +188,7 @@ final class StreamScheduler {
       try {
         takeBatch();
         batchPartition.checkNotRevoked();
+        failRevokedOperations();
         batch = new StreamBatch(services, cache, batchPartition, streamId, batchOperations, this);
       } catch (PinlogException | OutOfMemoryError e) {
         failBatch(e);
@@ -234,8 +239,25 @@ final class StreamScheduler {
       batchOperations = operations;
       batchPartition = partition;
       batchByteCount = byteCount;
+      batchRevokedCount = revokedCount;
+      revokedCount = 0;
       operations = next;
       byteCount = 0;
+    }
+
+    /** Their clients have retried them, and another owner may have rejected such a retry. */
+    private void failRevokedOperations() {
+      if (batchRevokedCount > 0) {
+        List<Operation> revoked = batchOperations.subList(0, batchRevokedCount);
+        StreamBatch.failOperations(
+            streamId,
+            revoked,
+            new PinlogException(
+                ErrorCode.NOT_LEADER,
+                "Stream %s: its partition was reassigned while the request was queued"
+                    .formatted(streamId)));
+        revoked.clear();
+      }
     }
 
     private void failBatch(Throwable error) {
