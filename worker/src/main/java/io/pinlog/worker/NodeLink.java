@@ -33,9 +33,9 @@ import org.slf4j.LoggerFactory;
  */
 final class NodeLink implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(NodeLink.class);
-  private static final long HEARTBEAT_INTERVAL_MS = 50;
+  private static final long HEARTBEAT_INTERVAL_MS = 100;
   private static final long IDLE_HEARTBEAT_INTERVAL_MS = 200;
-  private static final int HEARTBEATS_UNTIL_IDLE = 20;
+  private static final int HEARTBEATS_UNTIL_IDLE = 10;
 
   /** Each request for more messages wakes the I/O thread. */
   private static final int MESSAGES_PER_REQUEST = 8;
@@ -100,6 +100,8 @@ final class NodeLink implements AutoCloseable {
     private final AtomicInteger heartbeatsSinceMessage = new AtomicInteger();
     private final AtomicInteger unansweredCount = new AtomicInteger();
     private long messageCount;
+    // Any batch since the last heartbeat timer replaces the next heartbeat.
+    private boolean hasResponded;
 
     @Override
     public void beforeStart(ClientCallStreamObserver<ResponseBatch> stream) {
@@ -155,12 +157,15 @@ final class NodeLink implements AutoCloseable {
           this::sendHeartbeat,
           isIdle ? IDLE_HEARTBEAT_INTERVAL_MS : HEARTBEAT_INTERVAL_MS,
           MILLISECONDS);
-      if (isReady()) {
+      if (isReady() && !hasResponded) {
         sendBatch(List.of());
       }
+
+      hasResponded = false;
     }
 
     private void sendBatch(List<Response> batch) {
+      hasResponded = true;
       try {
         requireNonNull(sender).onNext(ResponseBatch.newBuilder().addAllResponses(batch).build());
         if (!batch.isEmpty() && unansweredCount.addAndGet(-batch.size()) >= PACING_REQUEST_COUNT) {

@@ -1,5 +1,6 @@
 package io.pinlog.core.placement;
 
+import io.pinlog.api.Slots;
 import io.pinlog.core.placement.PlacementModel.Group;
 import io.pinlog.core.placement.PlacementModel.Node;
 import java.util.ArrayDeque;
@@ -18,6 +19,9 @@ import java.util.function.Predicate;
 final class LeaderAssignment {
   private static final int MAX_SEARCHED_NODES = 64;
 
+  /** A plan starts no further chain once it changes the leaders of this many slots. */
+  private static final int MAX_CHANGED_SLOT_COUNT = Slots.COUNT / 64;
+
   private LeaderAssignment() {}
 
   static void balanceLeaders(PlacementModel model, Predicate<Group> changeable) {
@@ -27,13 +31,16 @@ final class LeaderAssignment {
             .mapToLong(node -> node.leaderWeight)
             .min()
             .orElse(0);
+    int changedSlotCount = 0;
     for (Group group : model.groups) {
-      if (changeable.test(group)) {
+      if (changedSlotCount < MAX_CHANGED_SLOT_COUNT && changeable.test(group)) {
         Node leader = group.replicas.getFirst();
         // Moves change the leaders too, so a node is balanced once its moves have ended.
         if (leader.operationCount == 0 && leader.leaderWeight - minWeight > group.weight) {
-          findChain(group, changeable)
-              .forEach((link, newLeader) -> model.selectLeader(link, newLeader::equals));
+          for (Map.Entry<Group, Node> link : findChain(group, changeable).entrySet()) {
+            model.selectLeader(link.getKey(), link.getValue()::equals);
+            changedSlotCount += Slots.countSlots(link.getKey().info.getSlots());
+          }
         }
       }
     }

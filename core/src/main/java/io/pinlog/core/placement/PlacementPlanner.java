@@ -13,6 +13,7 @@ import io.pinlog.core.placement.PlacementModel.Node;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
@@ -34,6 +35,9 @@ public final class PlacementPlanner {
   /** If more nodes are unreachable, an outage is more probable than lost disks. */
   private static final int MAX_UNREACHABLE_PERCENT = 20;
 
+  /** Bounds the share of the streams whose writes wait for a split, beyond the first partition. */
+  private static final int MAX_SPLITTING_SLOT_COUNT = Slots.COUNT / 16;
+
   private final ClusterMap map;
   private final ClusterObservation observation;
   private final PlacementModel model;
@@ -42,6 +46,7 @@ public final class PlacementPlanner {
   private final Set<Group> busyGroups = new HashSet<>();
 
   private int operationCount;
+  private int splittingSlotCount;
   private boolean moveInProgress;
 
   private PlacementPlanner(ClusterMap map, ClusterObservation observation) {
@@ -88,10 +93,14 @@ public final class PlacementPlanner {
         balanceReplicas(/* newPeersAllowed= */ false);
         balanceReplicas(/* newPeersAllowed= */ true);
       }
-      LeaderAssignment.balanceLeaders(model, group -> group.isPartition() && isSettled(group));
+      Set<Group> oversizedGroups = selectOversizedGroups();
+      // A new leader gets the halves one at a time instead, which its cold worker can absorb.
+      LeaderAssignment.balanceLeaders(
+          model,
+          group -> group.isPartition() && isSettled(group) && !oversizedGroups.contains(group));
       // Both halves of a partition stay on its nodes, so moving first keeps the copysets few.
       if (!moveInProgress) {
-        updates.addAll(planSplits());
+        updates.addAll(planSplits(oversizedGroups));
       }
     }
     updates.addAll(0, listAssignments());
@@ -105,6 +114,7 @@ public final class PlacementPlanner {
       busyGroups.add(group);
       if (group.replicas.stream().allMatch(this::isReachable)) {
         moveInProgress |= moving;
+        splittingSlotCount += moving ? 0 : Slots.countSlots(group.info.getSlots());
         addOperation(group);
       }
     }
@@ -183,22 +193,34 @@ public final class PlacementPlanner {
     }
   }
 
-  /** Partitions never merge, so only the available nodes count. */
-  private List<ClusterMapUpdate> planSplits() {
+  /** Returns the groups to split. Partitions never merge, so only the available nodes count. */
+  private Set<Group> selectOversizedGroups() {
     int partitionCount = map.getSettings().getPartitionCount();
     if (partitionCount == 0) {
       partitionCount =
           InitialPlacement.computeDefaultPartitionCount(
               (int) model.nodes.values().stream().filter(node -> node.target).count());
     }
-    List<ClusterMapUpdate> requests = new ArrayList<>();
+    Set<Group> oversizedGroups = new LinkedHashSet<>();
     for (Group group : model.groups) {
       if (Slots.countSlots(group.info.getSlots()) > Slots.COUNT / partitionCount
-          && isSettled(group)
-          && hasCapacity(group)
-          && group.replicas.stream().allMatch(node -> node.operationCount == 0)
           && PartitionSplits.canSplit(map, group.info)
           && !observation.deferredSplits().contains(Splits.createTarget(group.info))) {
+        oversizedGroups.add(group);
+      }
+    }
+
+    return oversizedGroups;
+  }
+
+  private List<ClusterMapUpdate> planSplits(Set<Group> oversizedGroups) {
+    List<ClusterMapUpdate> requests = new ArrayList<>();
+    for (Group group : oversizedGroups) {
+      if (splittingSlotCount < MAX_SPLITTING_SLOT_COUNT
+          && isSettled(group)
+          && hasCapacity(group)
+          && group.replicas.stream().allMatch(node -> node.operationCount == 0)) {
+        splittingSlotCount += Slots.countSlots(group.info.getSlots());
         addOperation(group);
         requests.add(PartitionSplits.createRequest(group.info));
       }

@@ -45,6 +45,24 @@ final class PlacementPlannerTest {
   }
 
   @Test
+  void largePartitionsSplitOneAtATime() {
+    ModelCluster cluster = new ModelCluster(6, 3, 3, 1);
+    cluster.applyUpdate(
+        ClusterMapUpdate.newBuilder()
+            .setChangeSettings(PlacementSettings.newBuilder().setPartitionCount(64)));
+
+    List<ClusterMapUpdate> updates =
+        PlacementPlanner.planUpdates(cluster.map, cluster.createObservation());
+    assertThat(updates).singleElement().matches(ClusterMapUpdate::hasSplit);
+    cluster.applyUpdate(updates.getFirst().toBuilder());
+    assertThat(PlacementPlanner.planUpdates(cluster.map, cluster.createObservation())).isEmpty();
+
+    cluster.runUntilSettled();
+    assertThat(cluster.map.getGroupsCount()).isEqualTo(65);
+    assertBalanced(cluster);
+  }
+
+  @Test
   void clusterShrinksBackToThreeNodes() {
     ModelCluster cluster = new ModelCluster(3, 3, 3, 1);
     cluster.growTo(96);

@@ -23,6 +23,7 @@ final class GossipService {
   private final Membership membership;
   private final GroupTable groups;
   private final DiskSupervisor disk;
+  private final LeadershipManager leadership;
   private final LongSupplier clockMillis;
   private final ControlTree tree;
   private final BlockingQueue<ClusterMapDelta> deltas =
@@ -34,11 +35,13 @@ final class GossipService {
       Membership membership,
       GroupTable groups,
       DiskSupervisor disk,
+      LeadershipManager leadership,
       PeerTransport transport,
       LongSupplier clockMillis) {
     this.membership = membership;
     this.groups = groups;
     this.disk = disk;
+    this.leadership = leadership;
     this.clockMillis = clockMillis;
     this.tree = new ControlTree(membership.getNodeId(), transport::sendGossip);
   }
@@ -109,7 +112,8 @@ final class GossipService {
             .addLedGroupsBuilder()
             .setGroupId(group.getGroupId())
             .setCommandsPerSecond(newCount * 1_000 / Math.max(1, nowMillis - reportMillis))
-            .setHealthy(isHealthy(group, runtime.getStatus()));
+            .setHealthy(
+                isHealthy(group, runtime.getStatus()) && !leadership.isReturningToPeer(group));
       }
     }
     reportedCommandCounts = commandCounts;

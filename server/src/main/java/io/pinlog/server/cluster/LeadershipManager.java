@@ -137,7 +137,8 @@ final class LeadershipManager {
         HANDOFF_TIMEOUT);
   }
 
-  private boolean isReturningToPeer(GroupInfo group) {
+  /** Returns whether the leadership of {@code group} is about to move to its preferred leader. */
+  boolean isReturningToPeer(GroupInfo group) {
     GroupRuntime runtime = groups.findGroup(group.getGroupId());
     if (runtime == null) {
       return false;

@@ -142,11 +142,13 @@ final class NodeRuntime implements ClusterNode, PeerListener {
     ScrubService scrubs = closer.register(disk.getScrubService());
     scrubs.addTarget(new LogScrubTarget(log.getScrubber()));
     scrubs.addTarget((_, report) -> report.addAllRepairs(directory.repairNodeFiles()));
-    gossip = new GossipService(membership, groups, disk, transport, NodeRuntime::getClockMillis);
+    leadership = new LeadershipManager(membership, groups, transport);
+    gossip =
+        new GossipService(
+            membership, groups, disk, leadership, transport, NodeRuntime::getClockMillis);
     statuses = new StatusReporter(membership, groups, control, disk);
     controlPlane =
         new ControlPlane(membership, control, maps, statuses, scrubs, threads.getControlExecutor());
-    leadership = new LeadershipManager(membership, groups, transport);
     closer.register(threads::stopControlThreads);
     startTasks(replicas, maps, committer);
   }
@@ -314,6 +316,11 @@ final class NodeRuntime implements ClusterNode, PeerListener {
         this::runTick);
     disk.startTasks();
     replicas.openRecoveredReplicas();
+    // The peers have backed off, and a follower or learner sends nothing until its leader does.
+    membership.getHostedGroups().stream()
+        .flatMap(group -> ClusterMaps.listHostIds(group).stream())
+        .filter(nodeId -> nodeId != membership.getNodeId())
+        .forEach(transport::connectPeer);
     threads.repeatOnLoop(
         CONTROL_INTERVAL, IDLE_CONTROL_INTERVAL, () -> leadership.balanceLeaders(getClockMillis()));
     threads.repeatWhileActive("Opening replicas", CONTROL_INTERVAL, replicas::openHostedReplicas);

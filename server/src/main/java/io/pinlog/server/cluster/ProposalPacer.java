@@ -14,13 +14,14 @@ import java.util.concurrent.TimeUnit;
  * an idle node proposes at once, and a slow network still has several rounds in flight.
  */
 final class ProposalPacer {
-  private static final long ROUND_TIMEOUT_MICROS = 2_000;
+  private static final long ROUND_TIMEOUT_NANOS = 2_000_000;
 
   private final Executor loop;
   private final EventExecutor timer;
   private final List<CompletableFuture<?>> roundEntries = new ArrayList<>();
   private List<Runnable> proposers = new ArrayList<>();
-  private boolean roundActive;
+  private CompletableFuture<?> round = CompletableFuture.allOf();
+  private long roundDeadlineNanos;
 
   /** {@code loop} and {@code timer} must use the same thread. */
   ProposalPacer(Executor loop, EventExecutor timer) {
@@ -32,12 +33,12 @@ final class ProposalPacer {
   void scheduleProposer(Runnable proposer) {
     synchronized (this) {
       proposers.add(proposer);
-      if (roundActive) {
+      if (proposers.size() > 1) {
         return;
       }
-      roundActive = true;
     }
-    loop.execute(this::startRound);
+
+    loop.execute(this::scheduleRound);
   }
 
   /** Adds an entry to the round. Only a running proposer may call this. */
@@ -45,18 +46,18 @@ final class ProposalPacer {
     roundEntries.add(result);
   }
 
-  private void startRound() {
-    List<Runnable> taken = takeProposers();
-    if (taken.isEmpty()) {
+  /** Only a round that has a successor needs a timer, and wakes the loop when it ends. */
+  private void scheduleRound() {
+    CompletableFuture<?> previous = round;
+    long remainingNanos = roundDeadlineNanos - timer.ticker().nanoTime();
+    if (previous.isDone() || remainingNanos <= 0) {
+      startRound();
       return;
     }
-    taken.forEach(Runnable::run);
-    CompletableFuture<?> round =
-        CompletableFuture.allOf(roundEntries.toArray(CompletableFuture<?>[]::new));
-    roundEntries.clear();
+
     Future<?> timeout =
-        timer.schedule(() -> round.complete(null), ROUND_TIMEOUT_MICROS, TimeUnit.MICROSECONDS);
-    round.whenComplete(
+        timer.schedule(() -> previous.complete(null), remainingNanos, TimeUnit.NANOSECONDS);
+    previous.whenComplete(
         (_, _) ->
             loop.execute(
                 () -> {
@@ -65,10 +66,16 @@ final class ProposalPacer {
                 }));
   }
 
+  private void startRound() {
+    takeProposers().forEach(Runnable::run);
+    round = CompletableFuture.allOf(roundEntries.toArray(CompletableFuture<?>[]::new));
+    roundEntries.clear();
+    roundDeadlineNanos = timer.ticker().nanoTime() + ROUND_TIMEOUT_NANOS;
+  }
+
   private synchronized List<Runnable> takeProposers() {
     List<Runnable> taken = proposers;
     proposers = new ArrayList<>();
-    roundActive = !taken.isEmpty();
     return taken;
   }
 }

@@ -27,8 +27,13 @@ import org.slf4j.LoggerFactory;
  */
 public final class PeerTransport implements Transport, AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(PeerTransport.class);
-  private static final int MIN_REDIAL_MILLIS = 100;
-  private static final int MAX_REDIAL_MILLIS = 300;
+  private static final int INITIAL_REDIAL_MILLIS = 250;
+  private static final int REDIAL_INCREMENT_MILLIS = 25;
+
+  /** Only a dial detects the end of a network partition, so writes may wait for this long. */
+  private static final int MAX_REDIAL_MILLIS = 1_000;
+
+  private record DialFailures(long count, String lastError) {}
 
   private final PeerDialer dialer;
   private final LocalIdentity identity;
@@ -39,8 +44,8 @@ public final class PeerTransport implements Transport, AutoCloseable {
   /** The peers with a dial in progress, or in the delay that follows one. */
   private final Set<Long> dialingPeerIds = ConcurrentHashMap.newKeySet();
 
-  /** The last error for each unreachable peer, so that an error is logged once. */
-  private final Map<Long, String> dialErrors = new ConcurrentHashMap<>();
+  /** The consecutive failures of each unreachable peer. A repeated error is logged once. */
+  private final Map<Long, DialFailures> dialFailures = new ConcurrentHashMap<>();
 
   private volatile boolean closed;
 
@@ -128,7 +133,7 @@ public final class PeerTransport implements Transport, AutoCloseable {
       return;
     }
     connections.put(connection.getPeerId(), connection);
-    dialErrors.remove(connection.getPeerId());
+    dialFailures.remove(connection.getPeerId());
     if (older != null) {
       older.closeConnection();
     }
@@ -144,30 +149,50 @@ public final class PeerTransport implements Transport, AutoCloseable {
     return new ChannelMover(loop, new PeerConnection(this, listener, remote, dialerId));
   }
 
-  private void connectPeer(long peerId) {
-    if (closed || !dialingPeerIds.add(peerId)) {
+  /** Dials the peer, unless it is connected or its redial delay is running. */
+  public void connectPeer(long peerId) {
+    if (closed || connections.containsKey(peerId) || !dialingPeerIds.add(peerId)) {
       return;
     }
     Optional<String> address = listener.findAddress(peerId);
     if (address.isEmpty()) {
-      scheduleRedial(peerId);
+      scheduleRedial(peerId, INITIAL_REDIAL_MILLIS);
       return;
     }
+
+    long startNanos = System.nanoTime();
     dialer
         .openConnection(
             address.get(), peerId, false, remote -> createHandler(remote, identity.nodeId()))
         .whenComplete(
             (_, error) -> {
-              if (error != null
-                  && !error.toString().equals(dialErrors.put(peerId, error.toString()))) {
-                LOGGER.info("Cannot connect to node {}: {}", address.get(), error.getMessage());
-              }
-              scheduleRedial(peerId);
+              long failureCount =
+                  error == null ? 0 : recordDialFailure(peerId, address.get(), error);
+              long dialMillis = TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos);
+              scheduleRedial(peerId, computeRedialMillis(failureCount, dialMillis));
             });
   }
 
-  private void scheduleRedial(long peerId) {
-    int delayMillis = ThreadLocalRandom.current().nextInt(MIN_REDIAL_MILLIS, MAX_REDIAL_MILLIS);
+  /** Returns the longest delay before the next dial. A slow dial counts as part of the backoff. */
+  static int computeRedialMillis(long failureCount, long dialMillis) {
+    long backoffMillis =
+        Math.min(MAX_REDIAL_MILLIS, INITIAL_REDIAL_MILLIS + failureCount * REDIAL_INCREMENT_MILLIS);
+    return (int) Math.max(INITIAL_REDIAL_MILLIS, backoffMillis - dialMillis);
+  }
+
+  /** Returns the count of consecutive failures. */
+  private long recordDialFailure(long peerId, String address, Throwable error) {
+    DialFailures previous = dialFailures.getOrDefault(peerId, new DialFailures(0, ""));
+    if (!error.toString().equals(previous.lastError())) {
+      LOGGER.info("Cannot connect to node {}: {}", address, error.getMessage());
+    }
+
+    dialFailures.put(peerId, new DialFailures(previous.count() + 1, error.toString()));
+    return previous.count() + 1;
+  }
+
+  private void scheduleRedial(long peerId, int maxDelayMillis) {
+    int delayMillis = ThreadLocalRandom.current().nextInt(maxDelayMillis * 2 / 3, maxDelayMillis);
     CompletableFuture.delayedExecutor(delayMillis, TimeUnit.MILLISECONDS, Runnable::run)
         .execute(() -> dialingPeerIds.remove(peerId));
   }

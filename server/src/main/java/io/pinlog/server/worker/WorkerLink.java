@@ -284,6 +284,11 @@ public final class WorkerLink {
     private final MessageBatcher<WorkerCall> batcher;
     private final ServerCallStreamObserver<StoreMessage> stream;
     private final Map<Long, WorkerCall> sentCalls = new LinkedHashMap<>();
+    private final CallPacer pacer =
+        new CallPacer(
+            Runtime.getRuntime().availableProcessors(),
+            new RunDelaySampler()::sampleDelayNanos,
+            System.nanoTime());
     volatile long oldestCallAgeNanos;
 
     private @Nullable Assignment sentAssignment;
@@ -326,6 +331,11 @@ public final class WorkerLink {
       } else {
         sendAssignment();
         stream.onNext(StoreMessage.newBuilder().setRequests(batch).build());
+        long intervalMs =
+            pacer.recordBatch(calls.size(), sentCalls.size(), System.nanoTime()) / 1_000_000;
+        if (intervalMs > 0) {
+          batcher.deferNextBatch(flush -> loop.schedule(flush, intervalMs, MILLISECONDS));
+        }
       }
     }
 

@@ -100,6 +100,27 @@ final class PeerTransportTest {
     assertThat(receiver.transport.getHeartbeats()).isEmpty();
   }
 
+  @ParameterizedTest
+  @CsvSource({"0, 0, 250", "10, 0, 500", "1000000, 0, 1000", "1000000, 1500, 250"})
+  void redialDelayGrowsUnlessTheDialTimedOut(
+      long failureCount, long dialMillis, int expectedMillis) {
+    assertThat(PeerTransport.computeRedialMillis(failureCount, dialMillis))
+        .isEqualTo(expectedMillis);
+  }
+
+  @Test
+  void startedPeerConnectsWithoutBeingDialed() {
+    Endpoint leader = new Endpoint(1, "a");
+    Endpoint follower = new Endpoint(2, "a");
+    addresses.remove(2L);
+    assertThat(leader.transport.sendFrame(2, List.of())).isFalse();
+
+    follower.transport.connectPeer(1);
+
+    awaitCondition().until(() -> leader.transport.sendFrame(2, List.of()));
+    awaitCondition().until(() -> follower.receivedBytes.get() > 0);
+  }
+
   @Test
   void unknownProtocolVersionIsRefused() {
     LocalIdentity identity = new LocalIdentity(1, 1, () -> "a", _ -> false, () -> 1);
