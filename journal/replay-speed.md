@@ -35,10 +35,18 @@ parsing 14%. Nothing has been optimized yet. Untried candidates: reading integer
 second as the median of five rounds, and 138,051 in the worst. The stores used 27% of the CPU time. With `--streams 500000 --events 2` it gave
 50,025: 40 µs per stream, half of it in the store.
 
-The largest known cost is the nodes' JIT options: `-XX:PerMethodTrapLimit=0` also disables intrinsics, and the engine is
-20-45% slower with those options. They stay, because failover needs them ([step-speed.md](step-speed.md)). In the worker's profile the digest
+The nodes' `-XX:PerMethodTrapLimit=0` looked like the largest cost, because the engine alone was 20-45% slower with their JIT options.
+That guess was wrong: without the trap limits, 150 histories gave 146,293. Only the two inlining limits remain, and their cost was within the noise. In the worker's profile the digest
 takes 19%, logic and JSON 20%, protobuf parsing 13% and the network 13%. Replaying from the serialized record, without message
 objects, was not tried.
+
+Copying, parsing and replaying a record takes 2.5-2.8 µs on the loaded machine (1.7 µs in the best rounds), and the goal allows 3.3 µs for the whole path.
+Two attempts to allocate less were timed alternately with the original in one JVM, three times. Both were reverted, because the whole path would gain 3% at most.
+
+| Change | Allocation per event | Its own gain in the engine |
+|---|---|---|
+| `JsonReader` reads the payload's array without a copy | 3,823 to 3,327 B | -1 to 3% |
+| A handwritten record parser with reused builders | 3,327 to 2,960 B | 4 to 8% |
 
 **Extrapolation.** 2M streams of 3.9 MB on 400 nodes are 38M events and about 25 GB of stored records per node. At the measured rate that is 263 s
 of one whole core and 95 MB/s of disk reads. At the throttle's minimum of 50 pages/s it is about 22 minutes.

@@ -49,3 +49,29 @@ That was too short: only one finished its audit (12.3M writes, no violation). In
 
 P6 and the rollback goal hold. The goals of 25 and 250 ms are missed, and p99 misses even before the takeover. In the quarter-size plot, latency is raised throughout preparation, not only at the handoff.
 One run also had a 329 ms stall after the rollback, whose cause is unknown.
+
+## Where the tail comes from
+
+A quarter-size run hides the full size's problems: its caches hold every stream, and each thread has a quarter of the load. It also
+exaggerates JIT compilation, which took 3 s of CPU time in each process, more than the replay. `scripts/bench deploy --nodes 1 --streams 666000 --rate 40000`
+gives one worker its full-size load, without replication. Every row below is one run on 9 cores of a loaded machine, with a profiler attached.
+The one-node runs were not audited. Latency is that of the takeover.
+
+| Setup | Build | Takeover | p99 | Maximum | p99 before it |
+|---|---|---|---|---|---|
+| Quarter | Start | 18 s | 288 ms | 484 ms | 29 ms |
+| Quarter | Separate scans; no snapshots of short histories | 17 s | 176 ms | 279 ms | 39 ms |
+| One node | Also both changes of the throttle | 57 s | 98 ms | 241 ms | 29 ms |
+| One node | Also a minimum young generation, huge pages and two clients | 46 s | 44 ms | 141 ms | 25 ms |
+
+The changes within a row were not timed one by one, and an earlier run like the first row had a p99 of 103 ms. So the evidence for each change is a profile or a log:
+
+- **Scans shared batches with steps' reads.** A group's queries ran on one thread and were answered together, so a cold step could wait for 128 histories. Scans now have their own batches and threads.
+- **Preparation stored a snapshot of every stream**, although most had one record. It now uses the threshold of live steps. One store's apply time fell from 6.3 to 4.9 s. Without a snapshot, a cold step under a shadow would read its records twice, so the store reuses them.
+- **The throttle reacted late.** Its interval decayed to 0, and doubling from 0.5 ms had no effect for several windows. It now halves the measured rate.
+- **The throttle's baseline could only rise during a job.** The compilation spike of the first two seconds raised it, and the throttle then tolerated that latency. It now rises five times more slowly, and falls at any time. An earlier attempt lacked the previous change.
+- **G1's mixed collections came in bursts.** They exceed the 10 ms target, so G1 shrank the young generation to 5%: eight pauses of 13 ms, 55 ms apart. With a minimum of 30%, pauses fell from 4.2% to 2.8% of the time.
+- **The worker's I/O thread averaged 54% of a core**, so it drained a backlog slowly. A worker now has one client per 16 cores. Two used 34% and 29%.
+
+The goal of 25 ms is still missed. A worker is paused for more than 1% of the time, 10 ms at once, so p99 includes a whole pause. The 329 ms stall after a rollback
+did not recur in these runs. The nearest event was a 124 ms pause of a store's collector, with mostly system time; page faults are a guess.

@@ -8,6 +8,7 @@ import io.pinlog.api.Slots;
 import io.pinlog.api.v1.Assignment;
 import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.api.v1.Pin;
+import io.pinlog.api.v1.Snapshot;
 import io.pinlog.client.Futures;
 import io.pinlog.engine.Release;
 import io.pinlog.worker.deploy.job.Waits;
@@ -169,10 +170,11 @@ final class RuntimeContext implements WorkerContext {
     HydratedState state = replay.replayToHead();
     long recordCount = state.getTailRecordCount();
     CallKey key = new CallKey(CallKind.SNAPSHOT, state.getRelease());
-    return new ReplaySummary(
-        replay.getHead(),
-        recordCount,
-        recordCount == 0 ? null : runner.runLogic(key, state.getInstance()::createSnapshot));
+    // Creating a snapshot checks that the state survives a round trip, so it is never skipped.
+    Snapshot snapshot =
+        recordCount == 0 ? null : runner.runLogic(key, state.getInstance()::createSnapshot);
+    boolean isDue = state.getReplayCost() >= HydratedState.MIN_SNAPSHOT_COST;
+    return new ReplaySummary(replay.getHead(), recordCount, isDue ? snapshot : null);
   }
 
   @Override

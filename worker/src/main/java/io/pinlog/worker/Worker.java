@@ -7,32 +7,41 @@ import io.pinlog.client.ReleaseClient;
 import io.pinlog.worker.deploy.BackgroundLoop;
 import io.pinlog.worker.environment.SystemEnvironment;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 
 /** A worker that is connected to its node over the network. */
 public final class Worker implements AutoCloseable {
   private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(30);
   private static final Duration LOCAL_REQUEST_TIMEOUT = Duration.ofSeconds(5);
 
+  /** At 40,000 steps/s, one I/O thread is busy more than half of the time (journal/takeover.md). */
+  private static final int CORES_PER_CLIENT = 16;
+
+  private static final int MAX_CLIENT_COUNT = 4;
+
+  private final List<PinlogClient> clients;
   private final PinlogClient client;
   private final WorkerRuntime runtime;
   private final NodeLink link;
   private final BackgroundLoop preloader;
 
   private Worker(WorkerConfig config, Credentials credentials) {
-    client =
-        PinlogClient.newBuilder(config.nodeAddress())
-            .setRequestTimeout(REQUEST_TIMEOUT)
-            // The thread that receives an append's response also sends the signal's.
-            .setIoThreadCount(1)
-            .setCredentials(credentials)
-            .build();
+    int clientCount =
+        Math.clamp(
+            Runtime.getRuntime().availableProcessors() / CORES_PER_CLIENT, 1, MAX_CLIENT_COUNT);
+    clients = Stream.generate(() -> createClient(config, credentials)).limit(clientCount).toList();
+    client = clients.getFirst();
     RequestExecutor localExecutor =
         request -> client.executeOnNode(config.nodeAddress(), request, LOCAL_REQUEST_TIMEOUT);
     runtime =
         WorkerRuntime.start(
             config,
-            new ClusterAccess(client, localExecutor, new ReleaseClient(client)::downloadRelease),
+            new ClusterAccess(
+                new StripedExecutor(clients),
+                localExecutor,
+                new ReleaseClient(client)::downloadRelease),
             new SystemEnvironment(),
             WorkerExtensions.FACTORIES);
     preloader =
@@ -43,7 +52,18 @@ public final class Worker implements AutoCloseable {
             credentials,
             client.getEventLoop(),
             runtime,
-            group -> client.suggestLeader(group.getGroupId(), config.nodeAddress()));
+            group ->
+                clients.forEach(
+                    each -> each.suggestLeader(group.getGroupId(), config.nodeAddress())));
+  }
+
+  private static PinlogClient createClient(WorkerConfig config, Credentials credentials) {
+    return PinlogClient.newBuilder(config.nodeAddress())
+        .setRequestTimeout(REQUEST_TIMEOUT)
+        // With one client, the thread that receives an append's response also sends the signal's.
+        .setIoThreadCount(1)
+        .setCredentials(credentials)
+        .build();
   }
 
   /**
@@ -79,6 +99,6 @@ public final class Worker implements AutoCloseable {
     preloader.close();
     link.close();
     runtime.close();
-    client.close();
+    clients.forEach(PinlogClient::close);
   }
 }

@@ -105,6 +105,16 @@ class ShadowTest extends WorkerTestBase {
   }
 
   @Test
+  void preparationReturnsASnapshotOnlyIfOneIsDue() {
+    worker.sendDeposit(STREAM, 1);
+    assertThat(worker.runtime.getContext().prepareStream(STREAM, 1, FIXED).snapshot()).isNull();
+    for (int index = 0; index < 20; index++) {
+      worker.sendDeposit(STREAM, 1);
+    }
+    assertThat(worker.runtime.getContext().prepareStream(STREAM, 1, FIXED).snapshot()).isNotNull();
+  }
+
+  @Test
   void warmedStreamNeedsNoRehydrationInATakeoverOrItsRollback() {
     worker.sendDeposit(STREAM, 1);
     // The query runs after the first batch has put the stream in the cache.

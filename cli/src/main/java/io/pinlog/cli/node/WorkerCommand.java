@@ -33,10 +33,15 @@ public final class WorkerCommand implements TopLevelCommand, Callable<Integer> {
 
   /**
    * A state that survives one collection is in the cache, so copying it again only lengthens pauses
-   * (journal/step-speed.md).
+   * (journal/step-speed.md). A minimum young generation keeps mixed collections from following each
+   * other within 50 ms (journal/takeover.md).
    */
   private static final List<String> COLLECTOR_OPTIONS =
-      List.of("-XX:MaxGCPauseMillis=10", "-XX:MaxTenuringThreshold=1");
+      List.of(
+          "-XX:MaxGCPauseMillis=10",
+          "-XX:MaxTenuringThreshold=1",
+          "-XX:+UnlockExperimentalVMOptions",
+          "-XX:G1NewSizePercent=30");
 
   @Option(names = "--node", required = true, paramLabel = "HOST:PORT")
   private String nodeAddress = "";
@@ -58,6 +63,7 @@ public final class WorkerCommand implements TopLevelCommand, Callable<Integer> {
     command.addAll(AotCache.createJavaOptions());
     command.addAll(Processes.NODE_COMPILER_OPTIONS);
     command.addAll(COLLECTOR_OPTIONS);
+    command.add(Processes.HUGE_PAGES_OPTION);
     command.add("-XX:ActiveProcessorCount=" + Runtime.getRuntime().availableProcessors());
     Splitter.on(CharMatcher.whitespace())
         .omitEmptyStrings()

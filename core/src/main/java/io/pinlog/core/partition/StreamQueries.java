@@ -62,8 +62,10 @@ final class StreamQueries {
         break;
       }
       Refusals.checkStream(slots, stream);
+      StreamQueries queries = new StreamQueries(view, stream);
       HistoryPage page =
-          new StreamQueries(view, stream).readHistory(start.getRelease(), start.getFromPosition());
+          queries.readHistory(
+              queries.findSnapshot(start.getRelease()), start.getFromPosition(), List.of());
       remainingBytes -= page.getSerializedSize();
       if (!isFirst && remainingBytes < 0) {
         break;
@@ -123,7 +125,8 @@ final class StreamQueries {
     if (request.getIncludeShadow()
         && !assignment.getShadowRelease().isEmpty()
         && response.build().getSerializedSize() <= MAX_HISTORY_BYTES) {
-      HistoryPage page = readHistory(assignment.getShadowRelease(), 0);
+      HistoryPage page =
+          readHistory(findSnapshot(assignment.getShadowRelease()), 0, response.getRecordsList());
       if (page.getSerializedSize() <= MAX_HISTORY_BYTES) {
         response.setShadowPage(page);
       }
@@ -171,14 +174,26 @@ final class StreamQueries {
     return release.isEmpty() ? null : Snapshots.findSnapshot(view, stream, release);
   }
 
-  /** Replay checks each record's position, so only the end of the history is verified here. */
-  private HistoryPage readHistory(ByteString release, long defaultPosition) {
+  /**
+   * Replay checks each record's position, so only the end of the history is verified here.
+   *
+   * @param knownRecords consecutive records that have been read already
+   */
+  private HistoryPage readHistory(
+      @Nullable Snapshot snapshot, long defaultPosition, List<StreamRecord> knownRecords) {
     HistoryPage.Builder page = HistoryPage.newBuilder().setHead(head);
-    Snapshot snapshot = findSnapshot(release);
     if (snapshot != null) {
       page.setSnapshot(snapshot);
     }
     long fromPosition = snapshot == null ? defaultPosition : snapshot.getPosition() + 1;
+    if (!knownRecords.isEmpty()
+        && knownRecords.getFirst().getPosition() <= fromPosition
+        && knownRecords.getLast().getPosition() == head.getNextPosition() - 1) {
+      knownRecords.stream()
+          .filter(record -> record.getPosition() >= fromPosition)
+          .forEach(record -> page.addRecords(record.toByteString()));
+      return page.build();
+    }
     AtomicLong byteCount = new AtomicLong();
     if (fromPosition < head.getNextPosition()
         && view.scanRecordBytes(

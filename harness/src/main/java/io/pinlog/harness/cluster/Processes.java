@@ -22,9 +22,10 @@ public final class Processes {
       List.of("-XX:FreqInlineSize=70", "-XX:InlineSmallCode=700");
 
   /**
-   * A store's option, also in run-java.sh. It saves about 8% of CPU time (journal/append-path.md).
+   * An option of stores and workers, also in run-java.sh. It saves about 8% of a store's CPU time
+   * (journal/append-path.md).
    */
-  static final String HUGE_PAGES_OPTION = "-XX:+UseTransparentHugePages";
+  public static final String HUGE_PAGES_OPTION = "-XX:+UseTransparentHugePages";
 
   private Processes() {}
 

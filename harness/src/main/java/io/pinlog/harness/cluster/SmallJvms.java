@@ -34,6 +34,7 @@ public final class SmallJvms {
     options.addAll(List.of("-XX:C1MaxInlineSize=10", "-XX:C1MaxInlineLevel=3"));
     // Class loading would otherwise trigger several collections during startup.
     options.add("-XX:MetaspaceSize=128m");
+    options.add("-XX:-UseTransparentHugePages");
     if (isOversubscribed(nodeCount)) {
       options.add("-XX:+UseSerialGC");
     }

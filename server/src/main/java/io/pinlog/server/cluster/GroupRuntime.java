@@ -46,6 +46,7 @@ final class GroupRuntime implements LocalGroup {
   private final GroupStateMachine stateMachine;
   private final Membership membership;
   private final Executor readExecutor;
+  private final Executor scanExecutor;
   private final Runnable changeListener;
   private final ProposalPacer pacer;
   private final CommandBatcher batcher;
@@ -67,6 +68,7 @@ final class GroupRuntime implements LocalGroup {
     this.stateMachine = stateMachine;
     this.membership = membership;
     this.readExecutor = threads.getReadExecutor();
+    this.scanExecutor = threads.getScanExecutor();
     this.changeListener = changeListener;
     this.pacer = threads.getProposalPacer();
     this.batcher =
@@ -169,7 +171,8 @@ final class GroupRuntime implements LocalGroup {
     return replica
         .awaitReadBarrier()
         .thenApplyAsync(
-            _ -> answerQueries(queries, decorator.apply(this::answerQuery)), readExecutor)
+            _ -> answerQueries(queries, decorator.apply(this::answerQuery)),
+            queries.stream().anyMatch(LocalGroup::isScan) ? scanExecutor : readExecutor)
         .handle(
             (responses, error) -> {
               pendingQueryCount.addAndGet(-queries.size());

@@ -14,6 +14,17 @@ import java.util.function.UnaryOperator;
  * an error is a failure response. Their callbacks must not block.
  */
 public interface LocalGroup {
+  /**
+   * Returns whether {@code query} reads many streams. A batch is answered as a whole, so a step's
+   * read must not share a batch or a thread with such a query (journal/takeover.md).
+   */
+  static boolean isScan(Request query) {
+    return switch (query.getStoreQuery().getOperationCase()) {
+      case READ_HISTORIES, LIST_STREAMS, READ_CHANGES, LIST_UNUSED_SNAPSHOTS -> true;
+      default -> query.hasBackupQuery();
+    };
+  }
+
   int getGroupId();
 
   boolean isLeader();

@@ -30,6 +30,7 @@ final class NodeThreads implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(NodeThreads.class);
   private static final int PROCESSOR_COUNT = Runtime.getRuntime().availableProcessors();
   private static final int APPLY_THREAD_COUNT = Math.clamp(PROCESSOR_COUNT, 2, 8);
+  private static final int READ_THREAD_COUNT = Math.clamp(PROCESSOR_COUNT, 4, 16);
   private static final long APPLY_SLICE_NANOS = 1_000_000;
   private static final int MAX_CONTROL_THREADS = 64;
   private static final Duration IDLE_BACKGROUND_INTERVAL = Duration.ofSeconds(2);
@@ -61,7 +62,9 @@ final class NodeThreads implements AutoCloseable {
   private final CoalescingExecutor applyExecutor =
       new CoalescingExecutor(applyPool, APPLY_THREAD_COUNT, System::nanoTime);
   private final ExecutorService readExecutor =
-      createFixedPool("pinlog-read", Math.clamp(PROCESSOR_COUNT, 4, 16));
+      createReadPool(new ShortSliceThreadFactory("pinlog-read"));
+  private final ExecutorService scanExecutor =
+      createReadPool(new DefaultThreadFactory("pinlog-scan", true));
   private final ExecutorService controlExecutor =
       createPool(
           new DefaultThreadFactory("pinlog-control", true),
@@ -93,6 +96,11 @@ final class NodeThreads implements AutoCloseable {
 
   Executor getReadExecutor() {
     return readExecutor;
+  }
+
+  /** Runs the queries of {@link LocalGroup#isScan}. */
+  Executor getScanExecutor() {
+    return scanExecutor;
   }
 
   /** Runs blocking membership operations, and rejects a task when all its threads are busy. */
@@ -183,6 +191,7 @@ final class NodeThreads implements AutoCloseable {
   /** Awaits the running queries, and rejects later ones. */
   void stopReadThreads() {
     stopPool(readExecutor);
+    stopPool(scanExecutor);
   }
 
   @Override
@@ -234,12 +243,8 @@ final class NodeThreads implements AutoCloseable {
     }
   }
 
-  private static ExecutorService createFixedPool(String name, int threadCount) {
-    return createPool(
-        new DefaultThreadFactory(name, true),
-        threadCount,
-        threadCount,
-        new LinkedBlockingQueue<>());
+  private static ExecutorService createReadPool(ThreadFactory factory) {
+    return createPool(factory, READ_THREAD_COUNT, READ_THREAD_COUNT, new LinkedBlockingQueue<>());
   }
 
   private static ExecutorService createPool(

@@ -108,6 +108,7 @@ public final class Dispatcher {
   private void dispatchRequests(int formatVersion, List<Request> requests, BatchDispatch dispatch) {
     Map<LocalGroup, List<Request>> commands = new HashMap<>();
     Map<LocalGroup, List<Request>> queries = new HashMap<>();
+    Map<LocalGroup, List<Request>> scans = new HashMap<>();
     List<Request> refused = new ArrayList<>();
     for (Request request : requests) {
       if (appendAdmission.isRefused(request)) {
@@ -121,7 +122,7 @@ public final class Dispatcher {
           case STORE_COMMAND, IMPORT_COMMAND, METADATA_COMMAND, RESTORE_COMMAND ->
               dispatch.addToGroup(request, commands);
           case STORE_QUERY, IMPORT_QUERY, METADATA_QUERY, BACKUP_QUERY ->
-              dispatch.addToGroup(request, queries);
+              dispatch.addToGroup(request, LocalGroup.isScan(request) ? scans : queries);
           case WORKFLOW, DEPLOY, PROJECTION, UPCAST_QUERY -> dispatch.forwardToWorker(request);
           case CLUSTER, BLOB, TOKEN, FAN_OUT -> dispatch.executeOnNode(request);
           case OPERATION_NOT_SET ->
@@ -134,6 +135,7 @@ public final class Dispatcher {
     }
     commands.forEach(dispatch::executeCommands);
     queries.forEach(dispatch::executeQueries);
+    scans.forEach(dispatch::executeQueries);
     if (!refused.isEmpty()) {
       dispatch.sendResponses(refused, Collections.nCopies(refused.size(), APPENDS_OVERLOADED));
     }

@@ -158,7 +158,7 @@ class ReleaseLifecycleTest {
   @Test
   void pruningKeepsTheSnapshotsOfServingAndShadowReleases() {
     SampleApplication application = new SampleApplication(CLUSTER, "pruned").deployOriginal();
-    application.incrementStreams(20);
+    application.createHistoriesWithSnapshots(20);
     await(deploys.deployTakeover(application.buildRelease(REFACTORED)));
     ByteString previous = application.readState().getDeployment().getCurrentRelease();
     await(deploys.deployTakeover(application.buildRelease("Math.addExact(total, amount)")));

@@ -59,6 +59,7 @@ final class SampleApplication {
       }
       """;
 
+  static final int SNAPSHOT_RECORD_COUNT = 20;
   static final String ORIGINAL = "total + amount";
   static final String REFACTORED = "amount + total";
 
@@ -166,6 +167,13 @@ final class SampleApplication {
         .mapToObj(index -> sendAdd(String.valueOf(index), 1))
         .toList()
         .forEach(Futures::await);
+  }
+
+  /** Makes the histories just long enough for a snapshot to be due. */
+  void createHistoriesWithSnapshots(int streamCount) {
+    for (int index = 0; index < SNAPSHOT_RECORD_COUNT; index++) {
+      incrementStreams(streamCount);
+    }
   }
 
   boolean isParked(String key) {

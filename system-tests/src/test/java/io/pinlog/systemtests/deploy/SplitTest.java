@@ -148,7 +148,7 @@ class SplitTest {
   @Test
   void takeoverContinuesInBothHalves() throws IOException {
     SampleApplication application = new SampleApplication(cluster, "takeover").deployOriginal();
-    application.incrementStreams(STREAM_COUNT);
+    application.createHistoriesWithSnapshots(STREAM_COUNT);
     Path release = application.buildRelease("total + amount + Host.awaitFlag()");
     try (CliProcess takeover =
         cluster.startCommand(Map.of(), "deploy", release.toString(), "--takeover")) {
@@ -164,7 +164,10 @@ class SplitTest {
     StoreClient store = new StoreClient(cluster.getClient());
     ByteString releaseId = Hashes.computeSha256(Files.readAllBytes(release));
     for (int key = 0; key < STREAM_COUNT; key++) {
-      assertThat(await(store.readStream("takeover/" + key, 1)).getRecords(0).getRelease())
+      assertThat(
+              await(store.readStream("takeover/" + key, SampleApplication.SNAPSHOT_RECORD_COUNT))
+                  .getRecords(0)
+                  .getRelease())
           .isEqualTo(releaseId);
       assertThat(
               await(

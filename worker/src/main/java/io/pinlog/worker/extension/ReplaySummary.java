@@ -10,6 +10,6 @@ import org.jspecify.annotations.Nullable;
  * @param head the head up to which the stream was replayed
  * @param recordCount the number of records that were read and verified
  * @param snapshot the state at {@code head}; null unless it was requested, the last segment was
- *     replayed and the stored snapshot is older
+ *     replayed and the tail after the stored snapshot is long enough for a new one
  */
 public record ReplaySummary(StreamHead head, long recordCount, @Nullable Snapshot snapshot) {}

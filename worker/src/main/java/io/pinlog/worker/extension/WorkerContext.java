@@ -63,8 +63,8 @@ public interface WorkerContext {
 
   /**
    * Like {@link #verifyStream}, but starts at the release's own snapshot, skips the segments under
-   * earlier pins, and returns a new snapshot for the caller to store. A stream that has migrated
-   * away from {@code logicVersion} is not replayed.
+   * earlier pins, and returns a new snapshot, if one is due, for the caller to store. A stream that
+   * has migrated away from {@code logicVersion} is not replayed.
    */
   default ReplaySummary prepareStream(String streamId, int logicVersion, ByteString release) {
     return prepareStreams(List.of(new Preparation(streamId, logicVersion, release))).getFirst();

@@ -10,6 +10,12 @@ import java.util.List;
  * Not thread-safe. Costs are in bytes of payloads, plus a constant for each record and decision.
  */
 public final class HydratedState {
+  /**
+   * A cheaper tail is replayed instead of being replaced by a snapshot. A failover replays the
+   * tails of all active streams at once (journal/failover.md).
+   */
+  public static final long MIN_SNAPSHOT_COST = 6 << 10;
+
   private static final int RECORD_COST = 320;
   private static final int DECISION_COST = 32;
 

@@ -9,8 +9,8 @@ import java.time.Duration;
  * otherwise. Thread-safe.
  *
  * <p>The interval between pages doubles after each window whose mean latency is well above the
- * baseline, and otherwise shrinks. The baseline follows the windows with next to no background
- * work.
+ * baseline, and otherwise shrinks. The baseline falls at any time, but rises only with next to no
+ * background work.
  */
 public final class ReplayThrottle {
   static final long WINDOW_NANOS = 50_000_000;
@@ -18,11 +18,15 @@ public final class ReplayThrottle {
   /** A page takes about 2 ms, so jobs advance on a saturated machine too. */
   static final long MAX_INTERVAL_NANOS = 20_000_000;
 
-  private static final long MIN_CONGESTED_INTERVAL_NANOS = 500_000;
   private static final long INITIAL_INTERVAL_NANOS = 4_000_000;
   private static final double MIN_TOLERANCE_NANOS = 4e6;
-  private static final double INTERVAL_DECAY = 0.8;
+  private static final double INTERVAL_DECAY = 0.85;
   private static final double BASELINE_WEIGHT = 0.05;
+
+  /** Small, so that the JIT compilation at the start of a job does not become the baseline. */
+  private static final double CONGESTED_BASELINE_WEIGHT = 0.01;
+
+  private static final long IDLE_NANOS = 1_000_000_000;
 
   private final WorkerEnvironment environment;
   private long windowStartNanos;
@@ -36,7 +40,7 @@ public final class ReplayThrottle {
   public ReplayThrottle(WorkerEnvironment environment) {
     this.environment = environment;
     windowStartNanos = environment.getNanoTime();
-    nextPageNanos = windowStartNanos;
+    nextPageNanos = windowStartNanos - IDLE_NANOS;
   }
 
   public synchronized void recordAppend(long startNanos, long nowNanos) {
@@ -80,14 +84,18 @@ public final class ReplayThrottle {
   private long computeInterval(double meanNanos) {
     if (baselineNanos == 0) {
       baselineNanos = meanNanos;
-    } else if (pageCount == 0 || intervalNanos == MAX_INTERVAL_NANOS) {
+    } else if (meanNanos < baselineNanos || windowStartNanos - nextPageNanos > IDLE_NANOS) {
       baselineNanos += BASELINE_WEIGHT * (meanNanos - baselineNanos);
+    } else if (pageCount == 0 || intervalNanos == MAX_INTERVAL_NANOS) {
+      baselineNanos += CONGESTED_BASELINE_WEIGHT * (meanNanos - baselineNanos);
     }
     if (pageCount == 0) {
       return INITIAL_INTERVAL_NANOS;
     }
+    // When something else limits the rate, doubling the configured interval would have no effect.
+    long effectiveIntervalNanos = Math.max(intervalNanos, WINDOW_NANOS / pageCount);
     return meanNanos > baselineNanos + Math.max(MIN_TOLERANCE_NANOS, baselineNanos / 2)
-        ? Math.clamp(2 * intervalNanos, MIN_CONGESTED_INTERVAL_NANOS, MAX_INTERVAL_NANOS)
+        ? Math.min(2 * effectiveIntervalNanos, MAX_INTERVAL_NANOS)
         : (long) (INTERVAL_DECAY * intervalNanos);
   }
 }

@@ -19,9 +19,6 @@ import org.slf4j.LoggerFactory;
  * are a cache, so one that fails or exceeds the memory budget is skipped.
  */
 final class SnapshotWriter {
-  /** A failover replays the tails of all active streams at once (journal/failover.md). */
-  private static final long MIN_COST = 6 << 10;
-
   private static final Logger LOG = LoggerFactory.getLogger(SnapshotWriter.class);
   private static final long MAX_IN_FLIGHT_BYTES = 16 << 20;
 
@@ -42,7 +39,7 @@ final class SnapshotWriter {
       HydratedState state, WorkflowInstance instance, long addedCost, LogicRunner runner) {
 
     long cost = state.getReplayCost() + addedCost;
-    if (cost < Math.max(MIN_COST, state.getSnapshotBytes())
+    if (cost < Math.max(HydratedState.MIN_SNAPSHOT_COST, state.getSnapshotBytes())
         || inFlightBytes.get() > MAX_IN_FLIGHT_BYTES
         || !instance.hasDefinition()) {
       return null;

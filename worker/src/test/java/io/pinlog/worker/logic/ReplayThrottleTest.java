@@ -14,13 +14,32 @@ class ReplayThrottleTest {
     runWindows(10, 40);
     assertThat(runWindows(30, 45)).isLessThan(100_000);
     assertThat(runWindows(10, 200)).isEqualTo(ReplayThrottle.MAX_INTERVAL_NANOS);
-    assertThat(runWindows(30, 40)).isLessThan(100_000);
+    assertThat(runWindows(40, 40)).isLessThan(100_000);
   }
 
   @Test
   void latencyThatThrottlingDoesNotReduceBecomesTheBaseline() {
     runWindows(10, 5);
-    assertThat(runWindows(100, 50)).isLessThan(100_000);
+    assertThat(runWindows(200, 50)).isLessThan(100_000);
+  }
+
+  @Test
+  void firstCongestedWindowHalvesTheMeasuredRate() {
+    runWindows(10, 5);
+    for (int pageCount = 2; pageCount < 25; pageCount++) {
+      throttle.reservePage(nowNanos);
+    }
+    throttle.recordAppend(nowNanos - 100_000_000, nowNanos);
+
+    assertThat(runWindows(1, 5)).isEqualTo(2 * ReplayThrottle.WINDOW_NANOS / 25);
+  }
+
+  @Test
+  void latencySpikeDoesNotBecomeTheBaseline() {
+    runWindows(10, 5);
+    runWindows(40, 200);
+    runWindows(100, 5);
+    assertThat(runWindows(10, 20)).isEqualTo(ReplayThrottle.MAX_INTERVAL_NANOS);
   }
 
   /** Returns the last interval between two pages. */
