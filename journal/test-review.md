@@ -43,3 +43,10 @@ The stricter simulator passed 3,000 plain, 300 workflow and 150 import seeds. Wi
 | Nested fan-outs, and variants that extend a repeated field, expanded without bound | `FanOutsTest` |
 | A restore into more partitions could divide an importing bucket | `BackupRestorerTest` |
 | SQL watermarks did not name their slots, so a reader could apply a parent's to its child's records | `JdbcProjectionTest` |
+
+## The injector declares a restored node lost
+
+A model that had not written `ed7cada` reviewed it, and accepted it. A node restored to before it joined a group must not
+vote there, so no correct system could pass the old test. `LostNodeProcedure` acts only if the copy has no directory for
+the group, the other voters are no healthy majority, and the status names that node alone. Limits and seeds are unchanged.
+`CutoverProbe` repeats one signal with the same request ID after `UNAVAILABLE`, and the repetition counts toward its time.
