@@ -142,8 +142,9 @@ The same command later, again one run each. The first two ran under the profiler
 | Before the changes below | 202,000 to 129,000 | 0.64 | 4.4 s | 82 ms | 55 ms | 812,000/s |
 | With them, and direct writes of 256 KiB | 189,000 to 126,000 | 0.67 | 5.9 s | 23 ms | 20 ms | 956,000/s |
 | Final | 168,000 to 118,000 | 0.70 | 5.5 s | 32 ms | 24 ms | 921,000/s |
+| Final, again | 187,000 to 149,000 | 0.80 | 4.7 s | 25 ms | 21 ms | 1,142,000/s |
 
-The ratio rose because the reference fell with the machine's load, so it is no evidence of a gain. The disk was the wrong guess for histories: a cached one took
+The ratio and the catch-up vary between equal runs by about as much as they rose. The disk was the wrong guess for histories: a cached one took
 two thirds of the time, in eight consecutive requests whose records the node parsed and serialized again.
 
 | Change by itself | Without | With | Runs |
