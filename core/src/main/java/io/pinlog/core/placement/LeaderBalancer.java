@@ -20,10 +20,10 @@ public final class LeaderBalancer {
   private static final long MAX_PACING_INTERVAL_MILLIS = 2_000;
 
   /** In a saturated cluster every node has a backlog, and leaders must still be balanced. */
-  private static final long MAX_BACKLOG_DELAY_MILLIS = 10_000;
+  private static final long MAX_BACKLOG_DELAY_MILLIS = 20_000;
 
   private static final long MIN_PACING_INTERVAL_MILLIS = 1_500;
-  private static final long MIN_BUSY_COMMANDS_PER_SECOND = 30;
+  private static final long MIN_BUSY_COMMANDS_PER_SECOND = 5;
 
   private record Backoff(long transferMillis, long delayMillis) {}
 
@@ -53,7 +53,7 @@ public final class LeaderBalancer {
    *
    * @param eligible whether this node leads the group while its preferred leader is eligible
    * @param caughtUp whether the preferred leader could take over without delaying commands
-   * @param backlogged whether requests are already queued for the preferred leader's worker
+   * @param backlogged whether the preferred leader has queued requests or unapplied entries
    * @param pacingMillis see {@link #computePacingMillis}
    */
   public boolean pollTransfer(
@@ -69,6 +69,7 @@ public final class LeaderBalancer {
     }
     long eligibleMillis = nowMillis - eligibleSinceMillis.computeIfAbsent(groupId, _ -> nowMillis);
     if (backlogged
+        && caughtUp
         && nowMillis - backloggedSinceMillis.computeIfAbsent(groupId, _ -> nowMillis)
             < MAX_BACKLOG_DELAY_MILLIS) {
       caughtUpSinceMillis.remove(groupId);

@@ -37,7 +37,7 @@ final class LeaderBalancerTest {
   @Test
   void backlogPostponesThePacingForALimitedTime() {
     assertThat(getTransferTimeWithBacklog(3_000)).isEqualTo(4_000);
-    assertThat(getTransferTimeWithBacklog(60_000)).isEqualTo(11_000);
+    assertThat(getTransferTimeWithBacklog(60_000)).isEqualTo(21_000);
   }
 
   @Test

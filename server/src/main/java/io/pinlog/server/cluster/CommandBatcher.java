@@ -52,6 +52,7 @@ final class CommandBatcher {
   private final Response overloadedResponse;
   private final Deque<Chunk> queue = new ArrayDeque<>();
   private long acceptedCommandCount;
+  private long acceptedBytes;
   private long queuedBytes;
   private int inFlightEntries;
   private long inFlightBytes;
@@ -108,6 +109,10 @@ final class CommandBatcher {
     return acceptedCommandCount;
   }
 
+  synchronized long getAcceptedBytes() {
+    return acceptedBytes;
+  }
+
   /** Such a handoff starts an entry, because it is refused after a migration in the same entry. */
   private static boolean isRangeHandoff(Request command) {
     return command.getStoreCommand().hasHandoff()
@@ -121,6 +126,7 @@ final class CommandBatcher {
     }
     queue.add(chunk);
     acceptedCommandCount += chunk.commandCount();
+    acceptedBytes += chunk.bytes().length;
     queuedBytes += chunk.getWeight();
     scheduleDrain();
     return chunk.result();

@@ -100,6 +100,10 @@ final class GroupRuntime implements LocalGroup {
     return batcher.getAcceptedCommandCount();
   }
 
+  long getAcceptedBytes() {
+    return batcher.getAcceptedBytes();
+  }
+
   ReplicaStatus getStatus() {
     return replica.getStatus();
   }

@@ -19,7 +19,6 @@ import java.util.function.LongSupplier;
 
 /** Moves each group's leadership to its preferred leader, and away from a node that stops. */
 final class LeadershipManager {
-  private static final long RATE_SAMPLE_MILLIS = 1_000;
   private static final long MIN_BACKLOG_AGE_MILLIS = 300;
   private static final long BACKLOG_EXPIRY_MILLIS = 1_000;
 
@@ -36,13 +35,11 @@ final class LeadershipManager {
   private final Membership membership;
   private final GroupTable groups;
   private final PeerTransport transport;
+  private final GroupLoadSampler load;
   private final LeaderBalancer balancer = new LeaderBalancer();
   private long startMillis = Long.MAX_VALUE;
   private long plannedMapVersion;
   private Map<Integer, Long> successorIds = Map.of();
-  private long sampleMillis;
-  private long sampledCommandCount;
-  private long groupCommandsPerSecond;
   private long backlogExpiryMillis = Long.MIN_VALUE;
   private volatile LongSupplier backlogAgeMillis = () -> 0;
   private volatile boolean backlogged;
@@ -53,6 +50,7 @@ final class LeadershipManager {
     this.membership = membership;
     this.groups = groups;
     this.transport = transport;
+    this.load = new GroupLoadSampler(groups, membership.getNodeId());
   }
 
   void setBacklogAgeSupplier(LongSupplier ageMillis) {
@@ -76,13 +74,14 @@ final class LeadershipManager {
   /** Runs on the event loop. */
   void balanceLeaders(long nowMillis) {
     startMillis = Math.min(startMillis, nowMillis);
-    sampleCommandRate(nowMillis);
+    load.sampleGroups(nowMillis);
     updateWarmUp(nowMillis);
     updateSuccessors();
     if (backlogAgeMillis.getAsLong() >= MIN_BACKLOG_AGE_MILLIS) {
       backlogExpiryMillis = nowMillis + BACKLOG_EXPIRY_MILLIS;
     }
-    backlogged = nowMillis < backlogExpiryMillis;
+    // A node that is catching up in any group has no CPU time to lead another.
+    backlogged = load.isApplyLagging() || nowMillis < backlogExpiryMillis;
     Map<Long, PeerHeartbeat> heartbeats = transport.getHeartbeats();
     for (GroupInfo group : membership.getHostedGroups()) {
       GroupRuntime runtime = groups.findGroup(group.getGroupId());
@@ -106,7 +105,8 @@ final class LeadershipManager {
           status.caughtUpMembers().contains(preferredId),
           getHeartbeat(heartbeats, preferredId).getBacklogged(),
           eligible
-              ? LeaderBalancer.computePacingMillis(computeRank(group), groupCommandsPerSecond)
+              ? LeaderBalancer.computePacingMillis(
+                  computeRank(group), load.getGroupCommandsPerSecond())
               : 0,
           nowMillis)) {
         runtime.getReplica().transferLeadership(preferredId);
@@ -158,26 +158,6 @@ final class LeadershipManager {
     }
   }
 
-  /**
-   * Estimates the mean rate of the led groups. It decays slowly, so that a stall does not hide it.
-   */
-  private void sampleCommandRate(long nowMillis) {
-    if (sampleMillis != 0 && nowMillis - sampleMillis < RATE_SAMPLE_MILLIS) {
-      return;
-    }
-    long commandCount =
-        groups.getGroups().stream().mapToLong(GroupRuntime::getAcceptedCommandCount).sum();
-    long groupMillis =
-        Math.max(1, groups.getLedGroups().size())
-            * Math.max(RATE_SAMPLE_MILLIS, nowMillis - sampleMillis);
-    groupCommandsPerSecond =
-        Math.max(
-            groupCommandsPerSecond * 3 / 4,
-            (commandCount - sampledCommandCount) * 1_000 / groupMillis);
-    sampleMillis = nowMillis;
-    sampledCommandCount = commandCount;
-  }
-
   /** A node of the first map has its partitions before any release exists. */
   private void updateWarmUp(long nowMillis) {
     if (membership.getMap().getVersion() > InitialPlacement.MAP_VERSION
@@ -199,14 +179,18 @@ final class LeadershipManager {
     }
   }
 
+  /** A hot group returns after the others, whose load has by then warmed the node's code. */
   private long computeRank(GroupInfo group) {
-    return membership.getMap().getGroupsList().stream()
-        .filter(
-            other ->
-                other.getGroupId() != Protocol.METADATA_GROUP_ID
-                    && other.getGroupId() <= group.getGroupId()
-                    && other.getReplicaNodeIds(0) == group.getReplicaNodeIds(0))
-        .count();
+    List<GroupInfo> partitions =
+        membership.getMap().getGroupsList().stream()
+            .filter(
+                other ->
+                    other.getGroupId() != Protocol.METADATA_GROUP_ID
+                        && other.getReplicaNodeIds(0) == group.getReplicaNodeIds(0))
+            .toList();
+    long rank =
+        partitions.stream().filter(other -> other.getGroupId() <= group.getGroupId()).count();
+    return load.isHot(group.getGroupId()) ? rank + partitions.size() : rank;
   }
 
   private boolean isHandoffPending(ReplicaStatus status) {

@@ -257,15 +257,21 @@ public final class Dispatcher {
       return true;
     }
 
+    /** The callback does not retain {@code request}. */
     private Consumer<Response> createCallback(Request request, MemoryBudget budget) {
+      long costBytes = computeCost(request);
+      long callId = request.getCallId();
+      Request.OperationCase operation = request.getOperationCase();
       return response -> {
-        budget.releaseBytes(computeCost(request));
+        budget.releaseBytes(costBytes);
+        Response result = response;
         try {
           sink.getBudget().checkResponseFits(response.getSerializedSize());
-          sendResponse(request, response);
         } catch (PinlogException e) {
-          sendResponse(request, e.toResponse());
+          result = e.toResponse();
         }
+        sink.sendResponses(
+            List.of(prepareResponse(callId, operation, result, System.nanoTime() - startNanos)));
       };
     }
 
@@ -292,6 +298,11 @@ public final class Dispatcher {
     }
 
     private Response prepareResponse(Request request, Response result, long elapsedNanos) {
+      return prepareResponse(request.getCallId(), request.getOperationCase(), result, elapsedNanos);
+    }
+
+    private Response prepareResponse(
+        long callId, Request.OperationCase operation, Response result, long elapsedNanos) {
       Response response =
           result.getSerializedSize() <= MessageBatcher.MAX_ITEM_BYTES
               ? result
@@ -299,10 +310,8 @@ public final class Dispatcher {
                   ErrorCode.LIMIT_EXCEEDED,
                   "Expected a response of at most %d bytes, found %d"
                       .formatted(MessageBatcher.MAX_ITEM_BYTES, result.getSerializedSize()));
-      metrics.recordResponse(request.getOperationCase(), response, elapsedNanos);
-      return ResponseFilter.filterResponse(caller, response).toBuilder()
-          .setCallId(request.getCallId())
-          .build();
+      metrics.recordResponse(operation, response, elapsedNanos);
+      return ResponseFilter.filterResponse(caller, response).toBuilder().setCallId(callId).build();
     }
   }
 }

@@ -31,6 +31,9 @@ final class RecoveryQueue {
    */
   private static final int SLOT_SHARE_DIVISOR = 4;
 
+  /** An older call always needs a permit, or a hot stream would fall behind in the worker. */
+  private static final long BACKLOG_AGE_NANOS = Duration.ofMillis(200).toNanos();
+
   private record Waiter(long originNanos, long sequence, WorkerCall call)
       implements Comparable<Waiter> {
     @Override
@@ -62,8 +65,11 @@ final class RecoveryQueue {
   }
 
   void addCall(WorkerCall call) {
-    if (recovering && call.request.hasWorkflow()) {
+    if (recovering && call.isWorkflow) {
       synchronized (this) {
+        if (permitStartNanos.size() >= permitCount) {
+          call.moveOffHeap();
+        }
         waiters.add(new Waiter(call.originNanos, nextSequence++, call));
         admitWaiters(call.arrivalNanos);
       }
@@ -103,8 +109,10 @@ final class RecoveryQueue {
   private void admitWaiters(long nowNanos) {
     while (!waiters.isEmpty() && permitStartNanos.size() < permitCount) {
       WorkerCall call = waiters.remove().call();
-      int slot = call.request.getSlot();
-      if (recovering && permitSlots.count(slot) < permitCount / SLOT_SHARE_DIVISOR) {
+      int slot = call.slot;
+      if (recovering
+          && (nowNanos - call.originNanos >= BACKLOG_AGE_NANOS
+              || permitSlots.count(slot) < permitCount / SLOT_SHARE_DIVISOR)) {
         permitStartNanos.put(call, nowNanos);
         permitSlots.add(slot);
       }
@@ -114,7 +122,7 @@ final class RecoveryQueue {
 
   private void releasePermit(WorkerCall call) {
     if (permitStartNanos.remove(call) != null) {
-      permitSlots.remove(call.request.getSlot());
+      permitSlots.remove(call.slot);
     }
   }
 }

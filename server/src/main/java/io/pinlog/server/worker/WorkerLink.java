@@ -154,7 +154,7 @@ public final class WorkerLink {
     WorkerCall call = new WorkerCall(request, callback, System.nanoTime());
     if (current != null && available) {
       current.queue.addCall(call);
-    } else if (isTargetAssigned(request)) {
+    } else if (isTargetAssigned(call)) {
       holdCall(call);
     } else {
       callback.accept(WORKER_UNAVAILABLE);
@@ -169,7 +169,7 @@ public final class WorkerLink {
   private static long computeOldestAgeNanos(Collection<WorkerCall> calls) {
     long nowNanos = System.nanoTime();
     return calls.stream()
-        .filter(call -> call.request.hasWorkflow())
+        .filter(call -> call.isWorkflow)
         .mapToLong(call -> nowNanos - call.arrivalNanos)
         .findFirst()
         .orElse(0);
@@ -210,21 +210,19 @@ public final class WorkerLink {
           call ->
               (current != null
                       || nowNanos - call.arrivalNanos > MAX_HOLD_NANOS
-                      || !isTargetAssigned(call.request))
+                      || !isTargetAssigned(call))
                   && released.add(call));
     }
     released.forEach(
-        current != null
-            ? current.queue::addCall
-            : call -> call.callback.accept(WORKER_UNAVAILABLE));
+        current != null ? current.queue::addCall : call -> call.sendResponse(WORKER_UNAVAILABLE));
   }
 
-  private boolean isTargetAssigned(Request request) {
-    if (!request.hasSlot()) {
-      return isAssigned(request.getGroupId());
+  private boolean isTargetAssigned(WorkerCall call) {
+    if (!call.hasSlot) {
+      return isAssigned(call.groupId);
     }
     for (LedGroup group : assignment.getGroupsList()) {
-      if (Slots.containsSlot(group.getSlots(), request.getSlot())) {
+      if (Slots.containsSlot(group.getSlots(), call.slot)) {
         return true;
       }
     }
@@ -300,10 +298,7 @@ public final class WorkerLink {
       this.stream = stream;
       batcher =
           new MessageBatcher<>(
-              loop,
-              call -> call.request.getSerializedSize(),
-              () -> closed || stream.isReady(),
-              this::sendBatch);
+              loop, call -> call.byteCount, () -> closed || stream.isReady(), this::sendBatch);
       queue = new RecoveryQueue(RECOVERY_PERMIT_COUNT, batcher::addItem);
       queue.startRecovery(System.nanoTime());
       stream.setOnReadyHandler(batcher::scheduleFlush);
@@ -324,7 +319,7 @@ public final class WorkerLink {
           RequestBatch.newBuilder().setFormatVersion(Protocol.FORMAT_VERSION);
       for (WorkerCall call : calls) {
         sentCalls.put(++nextCallId, call);
-        batch.addRequests(call.request.toBuilder().setCallId(nextCallId));
+        batch.addRequests(call.takeRequest().toBuilder().setCallId(nextCallId));
       }
       if (closed) {
         failCalls();
@@ -350,7 +345,7 @@ public final class WorkerLink {
         WorkerCall call = sentCalls.remove(response.getCallId());
         if (call != null) {
           answered.add(call);
-          call.callback.accept(response);
+          call.sendResponse(response);
         }
       }
       queue.finishCalls(answered, System.nanoTime());
@@ -396,7 +391,7 @@ public final class WorkerLink {
 
     /** The worker of an isolated node cannot reach the new leader, but its clients may. */
     void failRevokedCalls() {
-      failMatchingCalls(call -> !isTargetAssigned(call.request), GROUP_REVOKED);
+      failMatchingCalls(call -> !isTargetAssigned(call), GROUP_REVOKED);
     }
 
     private void failCalls() {
@@ -412,7 +407,7 @@ public final class WorkerLink {
       queue.finishCalls(calls, System.nanoTime());
       // Clients retry in the order of these responses.
       calls.sort(Comparator.comparingLong(call -> call.originNanos));
-      calls.forEach(call -> call.callback.accept(failure));
+      calls.forEach(call -> call.sendResponse(failure));
     }
   }
 }

@@ -38,10 +38,22 @@ final class RecoveryQueueTest {
   }
 
   @Test
+  void waitingCallKeepsItsRequest() {
+    exhaustPermits();
+    assertThat(addCall(7, 300).takeRequest()).isEqualTo(createRequest(7, 300));
+  }
+
+  @Test
   void blockedSlotDoesNotDelayOthers() {
-    IntStream.range(0, 100).forEach(_ -> addCall(1, 1_000));
+    IntStream.range(0, 100).forEach(_ -> addCall(1, 0));
     WorkerCall other = addCall(2, 0);
     assertThat(sentCalls).hasSize(101).endsWith(other);
+  }
+
+  @Test
+  void backlogOfOneSlotStaysWithinThePermits() {
+    IntStream.range(0, 100).forEach(_ -> addCall(1, 1_000));
+    assertThat(sentCalls).hasSize(PERMIT_COUNT);
   }
 
   @Test
@@ -88,14 +100,16 @@ final class RecoveryQueueTest {
     return IntStream.range(0, slotCount).mapToObj(slot -> addCall(slot, 0)).toList();
   }
 
+  private static Request createRequest(int slot, int ageMs) {
+    return Request.newBuilder()
+        .setSlot(slot)
+        .setAgeMs(ageMs)
+        .setWorkflow(WorkflowRequest.getDefaultInstance())
+        .build();
+  }
+
   private WorkerCall addCall(int slot, int ageMs) {
-    Request request =
-        Request.newBuilder()
-            .setSlot(slot)
-            .setAgeMs(ageMs)
-            .setWorkflow(WorkflowRequest.getDefaultInstance())
-            .build();
-    WorkerCall call = new WorkerCall(request, _ -> {}, 0);
+    WorkerCall call = new WorkerCall(createRequest(slot, ageMs), _ -> {}, 0);
     queue.addCall(call);
     return call;
   }

@@ -25,9 +25,26 @@ final class StreamCache {
   private static final int MAX_SPARED_COUNT = 64;
   private static final long EXPIRY_INTERVAL_NANOS = Duration.ofMinutes(1).toNanos();
 
+  /**
+   * A busy worker evicts one small stream per this many batches. Without cache misses, the JIT
+   * compiler would omit rehydration from both processes' code, and compile it during a failover
+   * (journal/failover.md).
+   */
+  private static final int MIN_SAMPLE_INTERVAL = 128;
+
+  /** Compiled code stays, so the interval grows by one batch per this many samples. */
+  private static final int SAMPLES_PER_INTERVAL_STEP = 32;
+
+  static final int FIRST_SAMPLE_BATCH_COUNT = 20_000;
+  private static final int MAX_SAMPLE_WEIGHT = 16 << 10;
+
   private final Map<String, CachedStream> streams;
   private final long maxWeight;
   private volatile long nextExpiryNanos = Long.MIN_VALUE;
+
+  // Not synchronized: a lost update only moves a sample.
+  private long batchesUntilSample = FIRST_SAMPLE_BATCH_COUNT;
+  private long sampleCount;
 
   // Guarded by this, like every change of streams and of a cachedWeight.
   private long totalWeight;
@@ -59,7 +76,9 @@ final class StreamCache {
     stream.lastUseNanos = nowNanos;
     int weight = stream.estimateWeight();
     int cachedWeight = stream.cachedWeight;
-    if (stream.getHead().getNextPosition() == 0 || weight > maxWeight) {
+    if (stream.getHead().getNextPosition() == 0
+        || weight > maxWeight
+        || isSampled(stream, weight)) {
       removeStream(stream);
     } else if (Math.abs(weight - cachedWeight) > cachedWeight / 4) {
       putStream(stream, weight);
@@ -87,6 +106,15 @@ final class StreamCache {
         .filter(stream -> stream.reuseCount > 0 || matches.size() < minCount)
         .map(stream -> stream.streamId)
         .toList();
+  }
+
+  /** The states of a deploy in progress are never sampled. */
+  private boolean isSampled(CachedStream stream, int weight) {
+    if (--batchesUntilSample > 0 || weight > MAX_SAMPLE_WEIGHT || stream.getStates().size() != 1) {
+      return false;
+    }
+    batchesUntilSample = MIN_SAMPLE_INTERVAL + sampleCount++ / SAMPLES_PER_INTERVAL_STEP;
+    return true;
   }
 
   private void removeStreams(Predicate<CachedStream> filter) {
