@@ -21,7 +21,6 @@ import io.pinlog.engine.json.JsonException;
 import io.pinlog.engine.json.PayloadCodec;
 import io.pinlog.sdk.ImportLogic;
 import io.pinlog.sdk.Logic;
-import io.pinlog.sdk.RowChange;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.IdentityHashMap;
@@ -280,9 +279,10 @@ final class Execution implements Tasks.Listener {
               + " does not implement ImportLogic");
     }
     if (record.getKind() == RecordKind.IMPORTED) {
-      for (RowChange change : RowChanges.parsePayload(record.getPayload())) {
-        setState(workflow, logic.applyRowChange(acquireState(workflow, logic), change));
-      }
+      RowChanges.applyPayload(
+          record.getPayload(),
+          change ->
+              setState(workflow, logic.applyRowChange(acquireState(workflow, logic), change)));
       return List.of();
     }
     StepContext context = new StepContext(workflow, streamId, position, record.getTimeMs());

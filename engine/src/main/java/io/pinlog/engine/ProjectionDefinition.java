@@ -198,7 +198,7 @@ public final class ProjectionDefinition {
           payloads.add(Inputs.getDeliveredPayload(record));
       case IMPORTED -> {
         if (receivesRowChanges) {
-          RowChanges.parsePayload(record.getPayload()).forEach(applyRowChange);
+          RowChanges.applyPayload(record.getPayload(), applyRowChange);
         }
       }
       case SIGNAL_SENT, IMPORT_COMPLETED, MIGRATED, CANCELLED -> {}

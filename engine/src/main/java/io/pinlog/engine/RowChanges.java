@@ -10,6 +10,7 @@ import io.pinlog.sdk.RowChange;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 
 /** Converts between row changes and the payloads of {@code IMPORTED} records. */
 final class RowChanges {
@@ -18,8 +19,28 @@ final class RowChanges {
 
   private RowChanges() {}
 
+  /**
+   * Passes each change to {@code logic}, and adds the table to the message of its failure. The
+   * message omits the row, whose other columns may be confidential.
+   */
+  static void applyPayload(Payload payload, Consumer<RowChange> logic) {
+    for (RowChange change : parsePayload(payload)) {
+      try {
+        logic.accept(change);
+      } catch (PinlogException e) {
+        throw e;
+      } catch (RuntimeException e) {
+        throw new PinlogException(
+            ErrorCode.LOGIC_FAILED,
+            "cannot apply the %s of a row in table %s: %s"
+                .formatted(change.operation(), change.table(), UserCode.describeError(e)),
+            e);
+      }
+    }
+  }
+
   /** A baseline gives one insert per row and a retraction one delete, with tables in name order. */
-  static List<RowChange> parsePayload(Payload payload) {
+  private static List<RowChange> parsePayload(Payload payload) {
     if (payload.getSchemaVersion() != Imports.PAYLOAD_SCHEMA_VERSION
         || !PAYLOAD_TYPES.contains(payload.getType())) {
       throw new PinlogException(

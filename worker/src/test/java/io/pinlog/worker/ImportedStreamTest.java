@@ -26,6 +26,8 @@ import java.util.Set;
 import java.util.UUID;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ImportedStreamTest extends WorkerTestBase {
   private static final String FIRST = "account/legacy:1";
@@ -105,9 +107,31 @@ class ImportedStreamTest extends WorkerTestBase {
     assertThat(worker.sendDeposit(FIRST, 1).getPosition()).isEqualTo(3);
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"'n/a'", "'50'", "null"})
+  void rowWithoutANumberInANumberColumnParksOnlyItsStream(String balance) {
+    appendChange("1", balance);
+    activateBucket();
+    sendCommand(ImportCommand.newBuilder().setComplete(Empty.getDefaultInstance()));
+
+    waitUntil(() -> partition.getHead(FIRST).hasParking());
+    assertThat(
+            assertFailure(worker.startDeposit(FIRST, "r", 1), ErrorCode.STREAM_PARKED).getMessage())
+        .contains(
+            FIRST + " at position 1", "table accounts", "Expected a number, found " + balance);
+    assertThat(partition.readRecords(FIRST)).hasSize(2);
+    worker.sendDeposit(SECOND, 1);
+    assertThat(worker.getBalance(SECOND)).isEqualTo(1051);
+  }
+
   private void appendChange(String key) {
+    appendChange(key, "50");
+  }
+
+  private void appendChange(String key, String balance) {
     String change =
-        "{'table':'accounts','operation':'INSERT','before':null,'after':{'balance':50}}";
+        "{'table':'accounts','operation':'INSERT','before':null,'after':{'balance':%s}}"
+            .formatted(balance);
     appendFeedRecord(
         FeedRecord.newBuilder()
             .setKey(key)

@@ -71,6 +71,9 @@ public final class ImportScenario extends Scenario {
   @Option(names = "--rate", description = "Steps per second of the other workflows.")
   private int stepRate = 10_000;
 
+  @Option(names = "--copy-connections", description = "copy.connections of the unthrottled case.")
+  private int copyConnectionCount = 8;
+
   @Option(names = "--cases", split = ",", description = "Any of ${COMPLETION-CANDIDATES}.")
   private List<Case> cases = List.of(Case.values());
 
@@ -122,7 +125,11 @@ public final class ImportScenario extends Scenario {
     DebeziumBaseline debezium = new DebeziumBaseline(run, server, !omitsComparisons);
     debezium.measureSnapshot(rowCount);
     try (ImporterProcess importer =
-        startImporter(run, legacy, load, "copy: {maxRowsPerSecond: 0}")) {
+        startImporter(
+            run,
+            legacy,
+            load,
+            "copy: {maxRowsPerSecond: 0, connections: " + copyConnectionCount + "}")) {
       long copyStartNanos = System.nanoTime();
       PhaseCost copyCost = new PhaseCost(run, "copy", profiler, server, importer.getHandle());
       LoadGenerator.Measurement measurement = load.startMeasurement();

@@ -13,16 +13,21 @@ import javax.net.SocketFactory;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Creates the replication connection's socket, which is read at most once per millisecond.
+ * Creates the replication connection's socket, which pauses between reads.
  *
  * <p>The WAL sender is one process that makes a system call for each message. With an eager reader,
  * it spends three quarters of its time sending each message as its own packet. While data waits
  * unread, TCP delays its acknowledgements and the sender's kernel coalesces the messages, which can
  * double the feed's rate (journal/import-speed.md).
+ *
+ * <p>Each pause is proportional to the previous read. Above 8 MB/s the pauses therefore grow to 20
+ * ms, and below it they shrink to 1 ms, so that they do not prolong a cutover's fences.
  */
 public final class FeedSocketFactory extends SocketFactory {
-  private static final int BUFFER_BYTES = 1 << 20;
-  private static final long READ_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
+  private static final int BUFFER_BYTES = 4 << 20;
+  private static final long MIN_PAUSE_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
+  private static final long MAX_PAUSE_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
+  private static final long PAUSE_NANOS_PER_BYTE = 125;
 
   /** The driver calls only this method, and connects the socket itself. */
   @Override
@@ -80,7 +85,15 @@ public final class FeedSocketFactory extends SocketFactory {
     public int read(byte[] buffer, int offset, int length) throws IOException {
       LockSupport.parkNanos(nextReadNanos - System.nanoTime());
       int byteCount = in.read(buffer, offset, length);
-      nextReadNanos = System.nanoTime() + READ_INTERVAL_NANOS;
+      // A read opens the receive window, which releases what the sender has queued.
+      while (byteCount > 0 && byteCount < length && in.available() > 0) {
+        byteCount += in.read(buffer, offset + byteCount, length - byteCount);
+      }
+      long pauseNanos =
+          byteCount == length
+              ? 0
+              : Math.clamp(byteCount * PAUSE_NANOS_PER_BYTE, MIN_PAUSE_NANOS, MAX_PAUSE_NANOS);
+      nextReadNanos = System.nanoTime() + pauseNanos;
       return byteCount;
     }
   }
