@@ -87,6 +87,32 @@ probable cause. That is not confirmed.
 `scripts/bench steps --rate 900` on 3 nodes with `-XX:ActiveProcessorCount=1`, profiled once after 30 s on
 a busy machine: 2.8 ms of server CPU per step. The store has 71% of the samples: Raft loop 30%, compiler
 24%, gRPC I/O 19%, log 18%, apply 8%. In the worker, gRPC I/O has 47%, the compiler 28% and the steps 21%.
-No function exceeds 5%, and system calls are about a quarter. Nothing was changed for it. The candidates
-are a link to the worker without gRPC, one event loop for I/O and Raft, and a minimum interval between
-fsyncs.
+No function exceeds 5%, and system calls are about a quarter. A link to the worker without gRPC and
+one event loop for I/O and Raft were not tried.
+
+## Batching when CPU is short
+
+A minimum interval between fsyncs would batch only the log. `CallPacer` delays signals before the worker
+instead, so that every later stage gets a batch. The two builds of each comparison ran once, at the same time.
+
+| Case | Build | CPU | p50 | p99 |
+|---|---|---|---|---|
+| 3 nodes with a core each, 900 steps/s; the last two trials of 8 s | Before | 83% | 9.4, 7.4 ms | 36, 38 ms |
+| | 8 ms between batches | 74% | 12.0, 10.5 ms | 37, 31 ms |
+| 3 nodes on one shared core, 127 steps/s; the last two trials of 12 s | Before | 85% | 26, 26 ms | 210, 123 ms |
+| | An interval that follows the run-queue delay | 73% | 45, 36 ms | 163, 116 ms |
+
+The first case's JVMs were under a minute old, so they were probably still compiling. Its p99 misses the goal of 25 ms.
+
+The signal for saturation is the time that the link's thread waits for a core. Step latency would also
+rise with slow logic or distant replicas, where a delay saves nothing that is scarce. The constants were not tuned.
+
+Two smaller changes are in the last row too: the worker omits a heartbeat after a response, and a proposal
+round without a successor needs no timer. On cores that were not saturated, that build used 1.04 cores
+instead of 1.06, which is no measurable gain.
+
+## Redials
+
+A peer that refused connections was dialed five times a second for ever. An exponential backoff would
+delay recovery from a network partition, after which no node restarts. The delay therefore rises linearly to only
+1 s, and a dial that timed out adds no backoff. The saving was not measured.

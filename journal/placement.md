@@ -66,8 +66,35 @@ replica. In the second run, each partition split three times and changed its lea
 seconds. Its logs also showed that some moves copied the state twice: a learner's earlier request for a
 state was still queued when its import ended.
 
-Growth therefore still exceeds 2 s on this machine. The guess was saturation by the load, but a third of
+Growth therefore still exceeded 2 s on this machine. The guess was saturation by the load, but a third of
 the load changed little. The slowest handoffs follow splits: a child took up to 1.5 s from its creation
 to its first owner, on JVMs that had never run that code. In the slowest case, the parent's leadership
 moved during the split, and the child waited for an election timeout. Transfers now wait for a split to
-end, but the next run was slower still, so the main cause has not been found.
+end, but the next run was slower still.
+
+### Tracing the slowest writes
+
+A temporary patch printed every attempt of each write over 200 ms, beside the CPU time of each thread.
+Client backoff and outdated maps were the first suspects, but no attempt in the slowest writes followed a
+refusal by more than 0.25 s. There were two other causes.
+
+- **The cores were saturated.** At 42 steps/s per node nothing is batched, and a node needs 0.35 cores,
+  measured on 3 nodes. By extrapolation, 24 nodes need 8.4 of the 9 cores before anything moves. Compilers
+  took up to 1.2 cores during growth, and the store's flushes and merges up to 0.5. A woken thread waited
+  1-4 ms for a core, and a handoff takes at least four round trips of many wakeups each.
+- **Handoffs followed each other.** The slowest write waited for a split, then for the child's transfer
+  to its preferred leader 1 s later, and then 2.3 s at that node.
+
+| Build | Growing: time, p99, maximum | Shrinking: p99, maximum |
+|---|---|---|
+| Before | 72 s, 1,637 ms, 4,139 ms | 273 ms, 946 ms |
+| A paced planner | 105 s, 882 ms, 2,460 ms | Not run |
+| Also [batching when CPU is short](control-plane.md#batching-when-cpu-is-short) | 101 s, 504 ms, 1,300 ms | 217 ms, 663 ms |
+
+Each row is one run. The paced planner is four rules, which were not timed separately: 1/16 of the slots
+split at a time; a plan changes the leaders of 1/64; leaders are balanced after the last split; and a group
+with a pending transfer is not changed. The limits are shares of the slots, so they do not slow a larger cluster more.
+
+The goal of 250 ms is still missed. The slowest writes now wait for one split, about half of the time until
+the child has a leader. Not tried: keeping the parent's ownership across a split, delaying the merges after it, and
+warming up a worker's signal path. A new node's warm-up still ends by a timer, not by its worker's report.

@@ -14,7 +14,7 @@ import java.util.stream.Collectors;
  * @param availableNodeIds the reachable nodes that may receive replicas and leaderships
  * @param failedNodeIds the nodes that have been unreachable for the repair delay
  * @param healthyGroupIds the groups whose assigned replicas are all voters that have caught up, and
- *     that have not just changed
+ *     that have not just changed and are not about to change their leader
  * @param extraWeights by group ID, the extra weights that must change
  * @param deferredSplits the recently requested splits, which a partition may have refused
  * @param membershipStable whether no node has recently joined or started draining
