@@ -36,7 +36,7 @@ second as the median of five rounds, and 138,051 in the worst. The stores used 2
 50,025: 40 µs per stream, half of it in the store.
 
 The nodes' `-XX:PerMethodTrapLimit=0` looked like the largest cost, because the engine alone was 20-45% slower with their JIT options.
-That guess was wrong: without the trap limits, 150 histories gave 146,293. Only the two inlining limits remain, and their cost was within the noise. In the worker's profile the digest
+That guess was wrong: without the trap limits, 150 histories gave 146,293. Only the two inlining limits remain, and their cost was within the noise. Huge pages in the worker did not help either: 138,996 in one run. In the worker's profile the digest
 takes 19%, logic and JSON 20%, protobuf parsing 13% and the network 13%. Replaying from the serialized record, without message
 objects, was not tried.
 

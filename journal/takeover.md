@@ -63,6 +63,10 @@ The one-node runs were not audited. Latency is that of the takeover.
 | Quarter | Separate scans; no snapshots of short histories | 17 s | 176 ms | 279 ms | 39 ms |
 | One node | Also both changes of the throttle | 57 s | 98 ms | 241 ms | 29 ms |
 | One node | Also a minimum young generation, huge pages and two clients | 46 s | 44 ms | 141 ms | 25 ms |
+| Quarter | All changes, with one client | 18 s | 200 ms | 369 ms | 54 ms |
+
+At quarter size, p50 fell from 28 to 12 ms, but the tail did not clearly improve. In the last run it came from the first 3 s of the takeover, probably because six JVMs
+compile on 9 cores. No later step took more than 85 ms.
 
 The changes within a row were not timed one by one, and an earlier run like the first row had a p99 of 103 ms. So the evidence for each change is a profile or a log:
 
