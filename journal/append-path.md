@@ -69,7 +69,9 @@ separately: the profile gives each 1 to 3%, which is below the noise.
 With followers deferring, three of four clusters had a low-load p50 of 2.3 to 2.8 ms, and one 1.35 ms,
 against 1.5 to 1.7 ms without. Every thread, the client's too, was slower in those runs, and an
 acknowledgement does not wait for a follower's state machine, so the shared machine is the likely
-cause. That has not been confirmed on a quiet one.
+cause. Alternating runs of `scripts/bench latency` agree: one append at a time took 1.65 and 2.37 ms with
+deferral and 1.81 and 1.70 ms without, and the slow run also had a slow disk. Relative to each run's own
+round trip plus sync, that is 5.0 and 5.6 times with deferral, and 5.9 and 7.2 without.
 
 Only the leader validates an append and hashes its stream ID. Every replica still checks the request
 ID, epoch, position and release, in `StreamCommands`, whichever way the entry was decoded.
@@ -122,7 +124,16 @@ one thread could not offer three times the peak, so the scenario has three. Both
 |---|---|---|---|---|
 | Before | 1.5 times | 93% | 1,100 | 8 s |
 | Before, nodes on 2 cores | 2.5 times | | 700 | 1.8 s |
-| After | 3.0 times | 112% | 0.5, 359 | 2.3 s |
+| Limit growing by 10,000 calls/s | 3.0 times | 112% | 0.5, 359 | 2.3 s |
+| The same again | 3.0 times | 115% | 25, 1,031 | 4.3 s |
+
+Accepted appends had a p99 of 1.9 and 2.4 s. A node that reads slowly without refusing lets the limit
+outgrow its own queue within two seconds, so the limit now grows by 2,000 calls/s. With only 4 shared
+cores, the generator offered 1.5 to 2 times the peak with either rate, and its backlog took seconds.
+
+`overload --steps` misses the goal. In one run on shared cores, the generator offered 2.1 times the
+peak, refusal p50 was 0.6 s and recovery took 9 s. `worker_requests` admits several seconds of signals.
+A lower limit would also refuse the backlog of a failover, and was not tried.
 
 ## What is missing
 
@@ -139,6 +150,8 @@ one thread could not offer three times the peak, so the scenario has three. Both
 - Given a heap buffer, the JDK allocated a new aligned buffer for most `O_DIRECT` writes, and the page
   faults took 4% of the node's CPU time.
 - Memtable pages from 16 MiB slabs with `MADV_HUGEPAGE` cost 20.6 and 22.8 µs, against 20.2 without.
+- Polling in the I/O and Raft threads for 1.5 ms after each event, in one run: 1.61 ms for one append at
+  a time against 1.65, for 30% more CPU time. Wakeups of those threads are not the main cost.
 - Round timeouts of 5 and 10 ms were no different from 2 ms at 180,000/s.
 - The first guess was that a future, a timer and a lock for each request mattered. Together they are
   under 3% of the profile, and gRPC's framing is about 2%, so gRPC stayed.

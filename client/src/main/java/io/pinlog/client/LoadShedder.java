@@ -17,8 +17,8 @@ import java.util.concurrent.atomic.AtomicInteger;
  */
 final class LoadShedder {
   static final int MIN_UNREAD_LIMIT = 2048;
-  static final long NANOS_PER_ADDED_CALL = 100_000;
-  static final long OVERLOAD_EXPIRY_NANOS = 10_000_000_000L;
+  static final long NANOS_PER_ADDED_CALL = 500_000;
+  static final long OVERLOAD_EXPIRY_NANOS = 30_000_000_000L;
 
   private final AtomicInteger unsentCount = new AtomicInteger();
   private volatile long lastSentCallId;
@@ -35,7 +35,7 @@ final class LoadShedder {
     return elapsedNanos < OVERLOAD_EXPIRY_NANOS
         && unsentCount.get() + lastSentCallId - highestAnsweredCallId
             >= MIN_UNREAD_LIMIT + elapsedNanos / NANOS_PER_ADDED_CALL
-        && (request.getStoreCommand().hasAppend() || request.getWorkflow().hasSignal());
+        && isWrite(request);
   }
 
   void addUnsentCalls(int delta) {
@@ -46,16 +46,18 @@ final class LoadShedder {
     lastSentCallId = lastCallId;
   }
 
-  void recordResponses(List<Response> responses, long nowNanos) {
+  void recordResponses(List<Response> responses) {
     long highestCallId = highestAnsweredCallId;
-    boolean refused = false;
     for (Response response : responses) {
       highestCallId = Math.max(highestCallId, response.getCallId());
-      refused |= response.getFailure().getCode() == ErrorCode.OVERLOADED;
     }
 
     highestAnsweredCallId = highestCallId;
-    if (refused) {
+  }
+
+  /** Other requests have their own limits, whose refusals say nothing about writes. */
+  void recordResult(Request request, Response response, long nowNanos) {
+    if (response.getFailure().getCode() == ErrorCode.OVERLOADED && isWrite(request)) {
       overloadNanos = nowNanos;
       overloaded = true;
     }
@@ -64,5 +66,9 @@ final class LoadShedder {
   /** The calls sent so far may never be answered, so they no longer count as unread. */
   void recordConnectionFailure() {
     highestAnsweredCallId = lastSentCallId;
+  }
+
+  private static boolean isWrite(Request request) {
+    return request.getStoreCommand().hasAppend() || request.getWorkflow().hasSignal();
   }
 }

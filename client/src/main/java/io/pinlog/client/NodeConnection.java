@@ -183,10 +183,12 @@ final class NodeConnection {
     silentTicks = 0;
     responsive = true;
     disconnected = false;
-    shedder.recordResponses(batch.getResponsesList(), System.nanoTime());
+    long nowNanos = System.nanoTime();
+    shedder.recordResponses(batch.getResponsesList());
     for (Response response : batch.getResponsesList()) {
       Call call = sentCalls.remove(response.getCallId());
       if (call != null) {
+        shedder.recordResult(call.request, response, nowNanos);
         router.handleResponse(call, this, response);
         continue;
       }

@@ -24,8 +24,7 @@ final class LoadShedderTest {
               StoreCommand.newBuilder().setHandoff(HandoffRequest.getDefaultInstance()))
           .build();
 
-  private static final List<Response> REFUSALS =
-      List.of(Failures.createResponse(ErrorCode.OVERLOADED, "Full"));
+  private static final Response REFUSAL = Failures.createResponse(ErrorCode.OVERLOADED, "Full");
 
   private final LoadShedder shedder = new LoadShedder();
 
@@ -33,19 +32,20 @@ final class LoadShedderTest {
   void refusesOnlyWritesThatAnOverloadedNodeIsFarFromReading() {
     shedder.recordSentCalls(MIN_UNREAD_LIMIT - 10);
     shedder.addUnsentCalls(10);
+    shedder.recordResult(HANDOFF, REFUSAL, 0);
     assertThat(shedder.isRefused(APPEND, 0)).isFalse();
 
-    shedder.recordResponses(REFUSALS, 0);
+    shedder.recordResult(APPEND, REFUSAL, 0);
     assertThat(shedder.isRefused(APPEND, 0)).isTrue();
     assertThat(shedder.isRefused(HANDOFF, 0)).isFalse();
 
-    shedder.recordResponses(List.of(Response.newBuilder().setCallId(1).build()), 0);
+    shedder.recordResponses(List.of(Response.newBuilder().setCallId(1).build()));
     assertThat(shedder.isRefused(APPEND, 0)).isFalse();
   }
 
   @Test
   void limitGrowsAfterTheLastRefusalAndThenExpires() {
-    shedder.recordResponses(REFUSALS, 0);
+    shedder.recordResult(APPEND, REFUSAL, 0);
     shedder.recordSentCalls(MIN_UNREAD_LIMIT + 5);
     assertThat(shedder.isRefused(APPEND, 5 * LoadShedder.NANOS_PER_ADDED_CALL)).isTrue();
     assertThat(shedder.isRefused(APPEND, 6 * LoadShedder.NANOS_PER_ADDED_CALL)).isFalse();
@@ -57,7 +57,7 @@ final class LoadShedderTest {
 
   @Test
   void callsOfAFailedConnectionAreNotUnread() {
-    shedder.recordResponses(REFUSALS, 0);
+    shedder.recordResult(APPEND, REFUSAL, 0);
     shedder.recordSentCalls(MIN_UNREAD_LIMIT);
     shedder.recordConnectionFailure();
     assertThat(shedder.isRefused(APPEND, 0)).isFalse();
