@@ -126,8 +126,10 @@ one thread could not offer three times the peak, so the scenario has three. Both
 | Before, nodes on 2 cores | 2.5 times | | 700 | 1.8 s |
 | Limit growing by 10,000 calls/s | 3.0 times | 112% | 0.5, 359 | 2.3 s |
 | The same again | 3.0 times | 115% | 25, 1,031 | 4.3 s |
+| Limit growing by 2,000 calls/s (kept) | 3.0 times | 115% | 0.1, 184 | 1.0 s |
+| The same again | 3.0 times | 98% | 0.1, 86 | 0.8 s |
 
-Accepted appends had a p99 of 1.9 and 2.4 s. A node that reads slowly without refusing lets the limit
+At the higher rate, accepted appends had a p99 of 1.9 and 2.4 s. A node that reads slowly without refusing lets the limit
 outgrow its own queue within two seconds, so the limit now grows by 2,000 calls/s. With only 4 shared
 cores, the generator offered 1.5 to 2 times the peak with either rate, and its backlog took seconds.
 
