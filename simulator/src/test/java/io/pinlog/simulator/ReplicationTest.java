@@ -156,6 +156,21 @@ class ReplicationTest {
   }
 
   @Test
+  void nodeThatAvoidsSuccessionKeepsItsLeadershipButGetsNoOther() {
+    for (long nodeId : List.of(A, B, C)) {
+      scenario.getProcess(nodeId).host.setSuccessionAvoided(nodeId == A);
+    }
+    scenario.assertNever(() -> !scenario.getStatus(A).isLeader(), 2_000);
+    scenario.getProcess(B).host.setSuccessionAvoided(true);
+    scenario.getProcess(C).host.setSuccessionAvoided(true);
+    scenario.runFor(300);
+    scenario.getProcess(A).host.setLeadershipAvoided(true);
+    scenario.assertNever(() -> !scenario.getStatus(A).isLeader(), 2_000);
+    scenario.getProcess(C).host.setSuccessionAvoided(false);
+    scenario.waitUntil(() -> scenario.getStatus(C).leaderReady());
+  }
+
+  @Test
   void corruptLeaderIsRepairedWhileAllNodesAvoidLeadership() {
     for (long nodeId : List.of(A, B, C)) {
       scenario.getProcess(nodeId).host.setLeadershipAvoided(nodeId != A);

@@ -5,8 +5,10 @@ import static io.pinlog.harness.cluster.Polling.sleepFor;
 
 import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.api.v1.Payload;
+import io.pinlog.api.v1.SignalRequest;
 import io.pinlog.audit.record.AuditRecord;
 import io.pinlog.audit.record.Check;
+import io.pinlog.audit.record.Operation;
 import io.pinlog.audit.record.Probe;
 import io.pinlog.client.StoreClient;
 import java.time.Duration;
@@ -76,7 +78,14 @@ final class ParkingScript {
 
   private void probeSignals(Check check, List<String> streamIds, Payload payload, Object expected) {
     for (String streamId : streamIds) {
-      record.addProbe(check, streamId, expected, client.sendSignal(streamId, payload).getOutcome());
+      SignalRequest signal = client.createSignal(streamId, payload);
+      // A refusal that follows an unanswered attempt is reported as UNAVAILABLE. A probe that
+      // expects success must never be refused, so it is not repeated.
+      Operation<?, ?> call =
+          RecordingClient.retryUntil(
+              () -> client.sendSignal(client.getRoutedConnection(), signal),
+              attempt -> expected.equals(Probe.OK) || !attempt.hasCode(ErrorCode.UNAVAILABLE));
+      record.addProbe(check, streamId, expected, call.getOutcome());
     }
   }
 

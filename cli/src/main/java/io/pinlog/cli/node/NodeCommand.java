@@ -158,11 +158,14 @@ public final class NodeCommand implements TopLevelCommand, Callable<Integer> {
               localAddress, link.getSecret(), Duration.ofMillis(stepTimeoutMs)),
           credentials);
     }
-    return new WorkerSupervisor(
-        WorkerCommand.createCommand(localAddress, workerHeap, stepTimeoutMs, securityDirectory),
-        link.getSecret(),
-        link::isAvailable,
-        WorkerSupervisor.DEFAULT_SILENCE_TIMEOUT);
+    WorkerSupervisor supervisor =
+        new WorkerSupervisor(
+            WorkerCommand.createCommand(localAddress, workerHeap, stepTimeoutMs, securityDirectory),
+            link.getSecret(),
+            link::isAvailable,
+            WorkerSupervisor.DEFAULT_SILENCE_TIMEOUT);
+    link.setCpuTimeSupplier(supervisor::readCpuNanos);
+    return supervisor;
   }
 
   /** Skips the shutdown hook, because after a failed fsync nothing more may be written. */

@@ -213,6 +213,7 @@ final class Group implements RaftEnvironment {
   @Override
   public boolean isLeadershipAvoided() {
     return findTransferReason() != null
+        || host.successionAvoided
         || host.timeMillis < host.slowDiskAvoidanceUntilMillis
         || 2 * applyMillis > STALL_FACTOR * host.options.slowDiskMillis();
   }

@@ -30,6 +30,7 @@ final class HostContext {
   long timeMillis = 1;
 
   boolean leadershipAvoided;
+  boolean successionAvoided;
   long slowDiskAvoidanceUntilMillis;
   long slowDiskTransferUntilMillis;
   int exportCount;

@@ -184,6 +184,11 @@ public final class ReplicaHost {
     context.leadershipAvoided = avoided;
   }
 
+  /** While set, the node keeps its leaderships, but campaigns late and is no leader's successor. */
+  public void setSuccessionAvoided(boolean avoided) {
+    context.successionAvoided = avoided;
+  }
+
   /** Limits the state transfers to the learners of groups that have all their voters. */
   public void setMoveRate(long bytesPerSecond) {
     context.moveRateLimiter.setRate(bytesPerSecond);

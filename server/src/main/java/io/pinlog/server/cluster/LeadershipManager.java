@@ -21,6 +21,7 @@ import java.util.function.LongSupplier;
 final class LeadershipManager {
   private static final long MIN_BACKLOG_AGE_MILLIS = 300;
   private static final long BACKLOG_EXPIRY_MILLIS = 1_000;
+  private static final long COLD_START_MILLIS = 30_000;
 
   /** Lets the preferred leaders win after a power failure, which spreads the backlog evenly. */
   private static final long START_ELECTION_DELAY_MILLIS = 2_000;
@@ -59,6 +60,15 @@ final class LeadershipManager {
 
   boolean isBacklogged() {
     return backlogged;
+  }
+
+  /**
+   * Returns whether the node has just started and is already behind. After a power failure, the
+   * first worker to attach would otherwise get the groups of all slower nodes.
+   */
+  boolean hasColdBacklog(long nowMillis) {
+    return nowMillis - startMillis < COLD_START_MILLIS
+        && backlogAgeMillis.getAsLong() >= MIN_BACKLOG_AGE_MILLIS;
   }
 
   boolean isWarmingUp() {

@@ -322,7 +322,12 @@ final class NodeRuntime implements ClusterNode, PeerListener {
         .filter(nodeId -> nodeId != membership.getNodeId())
         .forEach(transport::connectPeer);
     threads.repeatOnLoop(
-        CONTROL_INTERVAL, IDLE_CONTROL_INTERVAL, () -> leadership.balanceLeaders(getClockMillis()));
+        CONTROL_INTERVAL,
+        IDLE_CONTROL_INTERVAL,
+        () -> {
+          leadership.balanceLeaders(getClockMillis());
+          host.setSuccessionAvoided(leadership.hasColdBacklog(getClockMillis()));
+        });
     threads.repeatWhileActive("Opening replicas", CONTROL_INTERVAL, replicas::openHostedReplicas);
     threads.repeatWhileActive(
         "Updating the cluster map",

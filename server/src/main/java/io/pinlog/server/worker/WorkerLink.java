@@ -39,6 +39,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -82,6 +83,7 @@ public final class WorkerLink {
   private volatile Assignment assignment = Assignment.getDefaultInstance();
   private volatile @Nullable Session session;
   private volatile boolean available;
+  private volatile LongSupplier workerCpuNanos = () -> 0;
   private final List<WorkerCall> heldCalls = new ArrayList<>();
   private boolean holdTimerRunning;
 
@@ -101,6 +103,11 @@ public final class WorkerLink {
   /** Returns the credential without which no worker can attach. */
   public String getSecret() {
     return secret;
+  }
+
+  /** Supplies the CPU time that the worker process has used. */
+  public void setCpuTimeSupplier(LongSupplier cpuNanos) {
+    workerCpuNanos = cpuNanos;
   }
 
   /** Returns whether a worker is attached and sends heartbeats. */
@@ -287,6 +294,8 @@ public final class WorkerLink {
             Runtime.getRuntime().availableProcessors(),
             new RunDelaySampler()::sampleDelayNanos,
             System.nanoTime());
+    private final ColdWorkerProbe probe =
+        new ColdWorkerProbe(() -> workerCpuNanos.getAsLong(), System.nanoTime());
     volatile long oldestCallAgeNanos;
 
     private @Nullable Assignment sentAssignment;
@@ -378,7 +387,8 @@ public final class WorkerLink {
       queue.checkTimeouts(System.nanoTime());
       silentTicks += silentTicks == 0 ? 1 : tickCount;
       scheduleTick();
-      if (silentTicks >= MAX_SILENT_TICKS) {
+      boolean running = probe.pollProgress(silentTicks, System.nanoTime());
+      if (silentTicks >= MAX_SILENT_TICKS && !running) {
         failCalls();
       }
     }

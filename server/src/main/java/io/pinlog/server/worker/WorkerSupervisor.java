@@ -9,6 +9,7 @@ import java.lang.ProcessBuilder.Redirect;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -32,6 +33,7 @@ public final class WorkerSupervisor implements AutoCloseable {
   private final BooleanSupplier availability;
   private final long silenceTimeoutMs;
   private final Thread thread;
+  private volatile @Nullable Process latestProcess;
 
   /** Starts {@code command}, with {@code secret} in its environment. */
   public WorkerSupervisor(
@@ -44,6 +46,12 @@ public final class WorkerSupervisor implements AutoCloseable {
     this.availability = availability;
     this.silenceTimeoutMs = silenceTimeout.toMillis();
     thread = Thread.ofPlatform().name("worker-supervisor").daemon().start(this::superviseWorkers);
+  }
+
+  /** Returns the CPU time of the current worker process, or 0 if it is unknown. */
+  public long readCpuNanos() {
+    Process process = latestProcess;
+    return process == null ? 0 : process.info().totalCpuDuration().orElse(Duration.ZERO).toNanos();
   }
 
   /** Stops the worker and waits for it to exit. */
@@ -74,6 +82,7 @@ public final class WorkerSupervisor implements AutoCloseable {
       LOG.error("Cannot start the worker process", e);
       return false;
     }
+    latestProcess = process;
     LOG.info("Started worker process {}", process.pid());
     try {
       boolean attached = false;
