@@ -90,11 +90,12 @@ refusal by more than 0.25 s. There were two other causes.
 | Before | 72 s, 1,637 ms, 4,139 ms | 273 ms, 946 ms |
 | A paced planner | 105 s, 882 ms, 2,460 ms | Not run |
 | Also [batching when CPU is short](control-plane.md#batching-when-cpu-is-short) | 101 s, 504 ms, 1,300 ms | 217 ms, 663 ms |
+| The same with other changes, at `c56e078` | 97 s, 601 ms, 1,678 ms | 189 ms, 645 ms |
 
 Each row is one run. The paced planner is four rules, which were not timed separately: 1/16 of the slots
 split at a time; a plan changes the leaders of 1/64; leaders are balanced after the last split; and a group
 with a pending transfer is not changed. The limits are shares of the slots, so they do not slow a larger cluster more.
 
-The goal of 250 ms is still missed. The slowest writes now wait for one split, about half of the time until
-the child has a leader. Not tried: keeping the parent's ownership across a split, delaying the merges after it, and
+The goal of 250 ms is still missed. The slowest writes now wait for one split, or for one transfer to a
+new node. Not tried: keeping the parent's ownership across a split, delaying the merges after it, and
 warming up a worker's signal path. A new node's warm-up still ends by a timer, not by its worker's report.
