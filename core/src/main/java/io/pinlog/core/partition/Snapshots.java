@@ -37,14 +37,13 @@ final class Snapshots {
     if (position >= head.getNextPosition()) {
       return;
     }
+    boolean isAtHead = position == head.getNextPosition() - 1;
     ByteString digest =
-        position == head.getNextPosition() - 1
-            ? head.getDigest()
-            : transaction.getRecord(stream, position).getDigest();
+        isAtHead ? head.getDigest() : transaction.getRecord(stream, position).getDigest();
     if (!digest.equals(snapshot.getDigest())) {
       return;
     }
-    Snapshot existing = findSnapshot(transaction, stream, snapshot.getRelease());
+    Snapshot existing = isAtHead ? null : findSnapshot(transaction, stream, snapshot.getRelease());
     if (existing == null || existing.getPosition() <= position) {
       transaction.putValue(
           Tables.SNAPSHOTS, createKey(stream, snapshot.getRelease()), snapshot.toByteString());

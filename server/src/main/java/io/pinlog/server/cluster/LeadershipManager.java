@@ -21,6 +21,11 @@ import java.util.function.LongSupplier;
 final class LeadershipManager {
   private static final long MIN_BACKLOG_AGE_MILLIS = 300;
   private static final long BACKLOG_EXPIRY_MILLIS = 1_000;
+  private static final long OVERLOAD_MILLIS = 1_000;
+
+  /** At a lower rate per group, cold code causes a backlog, which a transfer would only prolong. */
+  private static final long MIN_OVERLOAD_COMMANDS_PER_SECOND = 1_000;
+
   private static final long COLD_START_MILLIS = 30_000;
 
   /** Lets the preferred leaders win after a power failure, which spreads the backlog evenly. */
@@ -43,7 +48,8 @@ final class LeadershipManager {
   private Map<Integer, Long> successorIds = Map.of();
   private long backlogExpiryMillis = Long.MIN_VALUE;
   private volatile LongSupplier backlogAgeMillis = () -> 0;
-  private volatile boolean backlogged;
+  private long workerBacklogMillis;
+  private volatile long backlogMillis;
   private long warmUpEndMillis = Long.MIN_VALUE;
   private volatile boolean warmingUp;
 
@@ -58,8 +64,8 @@ final class LeadershipManager {
     backlogAgeMillis = ageMillis;
   }
 
-  boolean isBacklogged() {
-    return backlogged;
+  long getBacklogMillis() {
+    return backlogMillis;
   }
 
   /**
@@ -87,11 +93,7 @@ final class LeadershipManager {
     load.sampleGroups(nowMillis);
     updateWarmUp(nowMillis);
     updateSuccessors();
-    if (backlogAgeMillis.getAsLong() >= MIN_BACKLOG_AGE_MILLIS) {
-      backlogExpiryMillis = nowMillis + BACKLOG_EXPIRY_MILLIS;
-    }
-    // A node that is catching up in any group has no CPU time to lead another.
-    backlogged = load.isApplyLagging() || nowMillis < backlogExpiryMillis;
+    updateBacklog(nowMillis);
     Map<Long, PeerHeartbeat> heartbeats = transport.getHeartbeats();
     for (GroupInfo group : membership.getHostedGroups()) {
       GroupRuntime runtime = groups.findGroup(group.getGroupId());
@@ -113,7 +115,8 @@ final class LeadershipManager {
           group.getGroupId(),
           eligible,
           status.caughtUpMembers().contains(preferredId),
-          getHeartbeat(heartbeats, preferredId).getBacklogged(),
+          getHeartbeat(heartbeats, preferredId).getBacklogMs()
+              > (isOverloaded() ? backlogMillis / 2 : 0),
           eligible
               ? LeaderBalancer.computePacingMillis(
                   computeRank(group), load.getGroupCommandsPerSecond())
@@ -181,6 +184,24 @@ final class LeadershipManager {
     warmingUp = nowMillis < warmUpEndMillis;
   }
 
+  /** A node that is catching up in any group has no CPU time to lead another. */
+  private void updateBacklog(long nowMillis) {
+    long ageMillis = backlogAgeMillis.getAsLong();
+    if (ageMillis >= MIN_BACKLOG_AGE_MILLIS) {
+      workerBacklogMillis = ageMillis;
+      backlogExpiryMillis = nowMillis + BACKLOG_EXPIRY_MILLIS;
+    } else if (nowMillis >= backlogExpiryMillis) {
+      workerBacklogMillis = 0;
+    }
+    backlogMillis = Math.max(workerBacklogMillis, load.isApplyLagging() ? OVERLOAD_MILLIS : 0);
+  }
+
+  /** An overloaded node needs its peer's capacity even while that peer has a smaller backlog. */
+  private boolean isOverloaded() {
+    return workerBacklogMillis >= OVERLOAD_MILLIS
+        && load.getGroupCommandsPerSecond() >= MIN_OVERLOAD_COMMANDS_PER_SECOND;
+  }
+
   private void updateSuccessors() {
     ClusterMap map = membership.getMap();
     if (map.getVersion() != plannedMapVersion) {
@@ -189,7 +210,10 @@ final class LeadershipManager {
     }
   }
 
-  /** A hot group returns after the others, whose load has by then warmed the node's code. */
+  /**
+   * A hot group returns after the others, whose load has by then warmed the node's code. If this
+   * node cannot keep up, the first group returns at once.
+   */
   private long computeRank(GroupInfo group) {
     List<GroupInfo> partitions =
         membership.getMap().getGroupsList().stream()
@@ -200,6 +224,9 @@ final class LeadershipManager {
             .toList();
     long rank =
         partitions.stream().filter(other -> other.getGroupId() <= group.getGroupId()).count();
+    if (isOverloaded()) {
+      return Math.max(0, rank - 1);
+    }
     return load.isHot(group.getGroupId()) ? rank + partitions.size() : rank;
   }
 

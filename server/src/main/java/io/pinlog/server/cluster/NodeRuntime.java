@@ -283,7 +283,7 @@ final class NodeRuntime implements ClusterNode, PeerListener {
     return membership.createHeartbeat().toBuilder()
         .setDisk(disk.getDiskStatus())
         .setWarmingUp(leadership.isWarmingUp())
-        .setBacklogged(leadership.isBacklogged())
+        .setBacklogMs(leadership.getBacklogMillis())
         .build();
   }
 

@@ -122,7 +122,8 @@ final class RunImport implements StateImport {
       bytes = partialFrame.toByteArray();
       start = 0;
     }
-    RunOutput target = output == null ? store.files.createRun(info.kind()) : output;
+    RunOutput target =
+        output == null ? store.files.createRun(info.kind(), /* flushed= */ false) : output;
     output = target;
     while (Frames.getFrameBytes(bytes, start) <= bytes.length - start) {
       int frameBytes =

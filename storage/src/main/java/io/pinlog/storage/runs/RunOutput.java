@@ -7,8 +7,9 @@ import java.nio.ByteBuffer;
 /**
  * A run file that is being written. No manifest lists it yet, so a restart deletes it.
  *
- * <p>A large run of records bypasses the page cache. Appends never read it, and allocating its
- * pages can cost more than the rest of the flush (journal/run-store.md).
+ * <p>A large run of merged or imported records bypasses the page cache, because allocating pages
+ * can cost more than the write (journal/run-store.md). Flushed records stay in it, because a
+ * failover reads the newest records of all active streams at once (journal/failover.md).
  */
 final class RunOutput {
   private static final int BUFFER_BYTES = 256 << 10;
@@ -22,7 +23,7 @@ final class RunOutput {
   private final StoreFiles files;
   private final long fileNumber;
   private final String name;
-  private final RunKind kind;
+  private final boolean cold;
   private LogFile file;
   private boolean uncached;
   private byte[] buffer = Bytes.EMPTY;
@@ -30,11 +31,11 @@ final class RunOutput {
   private long writtenBytes;
   private long syncedBytes;
 
-  RunOutput(StoreFiles files, long fileNumber, String name, RunKind kind) throws IOException {
+  RunOutput(StoreFiles files, long fileNumber, String name, boolean cold) throws IOException {
     this.files = files;
     this.fileNumber = fileNumber;
     this.name = name;
-    this.kind = kind;
+    this.cold = cold;
     file = files.directory.openFile(name);
   }
 
@@ -43,7 +44,7 @@ final class RunOutput {
   }
 
   void appendBytes(byte[] bytes, int offset, int length) throws IOException {
-    if (!uncached && kind == RunKind.RECORDS && bufferedBytes + length >= BUFFER_BYTES) {
+    if (!uncached && cold && bufferedBytes + length >= BUFFER_BYTES) {
       bypassPageCache();
     }
     int capacity = uncached ? UNCACHED_BUFFER_BYTES : BUFFER_BYTES;

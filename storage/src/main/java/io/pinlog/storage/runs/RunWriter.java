@@ -14,6 +14,7 @@ final class RunWriter {
   private final RunKind kind;
   private final long hashSeed;
   private final int salt;
+  private final boolean merged;
   private final boolean compressing;
   private final int dataBlockBytes;
   private final int indexBlockBytes;
@@ -45,6 +46,7 @@ final class RunWriter {
     this.kind = kind;
     this.hashSeed = hashSeed;
     salt = (int) files.environment.drawRandomLong();
+    this.merged = merged;
     compressing = merged && kind == RunKind.RECORDS;
     int blockBytes = files.environment.options.blockBytes();
     dataBlockBytes = kind == RunKind.STATE ? blockBytes : blockBytes * (compressing ? 4 : 2);
@@ -184,7 +186,7 @@ final class RunWriter {
   private RunOutput getOutput() throws IOException {
     RunOutput current = output;
     if (current == null) {
-      current = files.createRun(kind);
+      current = files.createRun(kind, /* flushed= */ !merged);
       output = current;
       byte[] header = new byte[RunFile.HEADER_FRAME_BYTES];
       Bytes.putInt(header, Frames.HEADER_BYTES, RunFile.FORMAT_VERSION);
