@@ -193,6 +193,8 @@ The trap limits of the first section are gone. They also disabled intrinsics: in
 
 ## At 70% of peak load, again
 
+[failover-backlog.md](failover-backlog.md) continues this section.
+
 **The target is still missed.** `scripts/bench failover` gives each node two cores of its own. The new leader is ready after
 0.65 s, but two nodes then serve only 45-65% of the three nodes' peak, so the backlog grows. The worst latency kept rising even after the
 rate had recovered. Probably refused requests lose to new ones at each retry; that was not traced.
