@@ -133,5 +133,61 @@ Both faults were then fixed by [joint configurations](joint-configurations.md).
 | `bench failover --load-percent 50` | 1582735329 | **4,297 and 2,783 ms** |
 
 In seed 2106853936, `RESTORE_WITH_LAGGING_PEER` left the restored node with no data for group 12, while another of its three voters restarted.
-Probably the old copy predated the node's replica. The restart rule then requires `cluster remove --lost`, which the status asked for and
-the injector never runs. This is open.
+The logs confirm that the copy was taken 16 s before a move gave the node that replica. The restart rule then requires `cluster remove --lost`,
+which the status asked for. Recovering without it would be an automatic declaration of loss, and the restarted peer might have an old disk too.
+So the injector now follows the procedure, but only if the copy lacks that group and the group waits for this node alone.
+
+## Runs after the rewrite of the store and the worker
+
+Each run had five nodes and the clients on one 8-core AMD EPYC virtual machine. With the default JVM options, these machines
+were saturated even between faults. The runs found three bugs, which `ed7cada` fixes.
+
+**A signal was reported as refused, and was then stored.** The client had rerouted it from a node that was silent for 500 ms.
+Apparently the first attempt's late `NOT_FOUND` completed the call, and the retry succeeded 1.2 s later, after other signals had started the workflow.
+The first guess was a change to `StepBatch` in the same build; the record's log index showed a separate append.
+
+| Option | Verdict |
+|---|---|
+| Ignore late refusals | Needed, but a delayed first attempt can still follow a refused retry |
+| Store refusals | Rejected: a refusal would cost an append, and use up the request ID |
+| Requests echo a count of the node's elections, so that it can refuse old attempts | Not built: a protocol change, and one more round trip in each failover |
+| Report `UNAVAILABLE` while any attempt is unanswered | Chosen. Callers must repeat such a signal, and two test clients that expect refusals now do |
+
+The worker had a related hole: a stream's queue carried its requests over to a later term. They now fail with `NOT_LEADER`.
+
+**A leader with a corrupt state never gave up leadership** while all its followers avoided it, so it was never repaired.
+Seed 135 of `scripts/simulate --workflows` found this after a change of timing.
+
+**Ports were reserved inside the ephemeral range**, which is 16384-32767 on these machines. That probably explains the two
+earlier runs whose port was in use.
+
+| Build | Command | Seed | Longest wait with a quorum, and other violations |
+|---|---|---|---|
+| e8aac30 | `audit` | 1186147584 | 7,321 ms after `POWER_OFF` |
+| e8aac30 | `bench faults` | 165125032 | 10,101 ms after `POWER_OFF` |
+| e8aac30 | `bench faults` | 195952857 | Did not start: the copied build looked outdated |
+| e8aac30 | `audit`, 8 moves and kills during splits | 1824783112 | 2,795 ms, as three groups returned to a restarted node |
+| e8aac30 | `audit --small-jvms`, 25 faults of splits, moves and disks | 1994736822 | 5,364 ms (1) |
+| e8aac30 with fewer lookups | `audit`, 9 faults with 3 `POWER_OFF` | 1260798513 | 6,372 ms. **P4 and P10: the stored refusal** |
+| The same, profiled | `audit`, 4 `KILL_NODE` | 20024643 | 3,153 ms |
+| ed7cada | `audit --small-jvms`, 30 pauses, partitions, splits and power-offs | 195393115 | 1,398 ms; passed |
+| ed7cada | `audit --small-jvms`, 30 moves, splits and restores | 1757492401 | 1,240 ms; passed, with three nodes declared lost |
+| ed7cada, thread priorities varied | `bench faults`, 12 `POWER_OFF` | 797793094 | 10,111 ms. 1,431 writes failed (2) |
+| The same | `audit`, 12 `POWER_OFF` | 269411309 | 4,879 ms. P5: two probes got the new `UNAVAILABLE`, and did not yet repeat |
+| 79565fa without the probes' repetition | `bench faults`, 8 `POWER_OFF` | 510910258 | 6,168 ms |
+| The same | `audit`, 8 `POWER_OFF` | 1035631698 | 5,639 ms. P2, P3, P5, tasks and operations (3) |
+| The same | `bench faults` | 92482453 | 4,268 ms after `POWER_OFF_WITH_CORRUPTION` |
+| The same | `bench faults` | 1285560835 | 7,565 ms (1) |
+| The same | `bench faults`, 12 `KILL_DURING_MOVE` | 755021544 | 663 ms; passed |
+| The same | `audit` | 226952179 | 5,971 ms after `POWER_OFF` |
+| The same | `audit` | 1104802064 | 4,335 ms. P5: the same probes |
+| The same | `audit --small-jvms` | 1868446563 | 1,853 ms; passed |
+| The same | `audit --small-jvms`, 14 kills during moves and splits | 1811946974 | 1,036 ms. P5: the same probes |
+| e8aac30, three machines | `audit --address`, power loss of one node, then of all twice | 5864618 | 92,845 calls; all but P6 hold. 9,546 ms including the outage |
+| The same cluster and time | `bench faults --address --rate 3000` | 191016752 | 403,694 writes, none lost or wrong. 9,219 ms including the outage |
+
+1. A replica read a block that an earlier fault had corrupted, while another replica was down. The partition had no
+   quorum until that node returned, which the injector cannot know. A scrub at each start would shorten this window; it is not built.
+2. The cluster was healthy for only 1-3 s at a time during 170 s. The five failures that were logged are timeouts of 150 s.
+3. Two deploys reached their timeout of 120 s in the same way. The audit's scripts then continue as if they had succeeded, so they expect
+   parked streams to resume, and a release to be replaced, although neither was due.

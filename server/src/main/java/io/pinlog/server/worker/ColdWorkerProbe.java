@@ -6,7 +6,7 @@ import java.util.function.LongSupplier;
 /**
  * Distinguishes a new worker that is short of CPU time from one that is paused. After a power
  * failure all workers are cold, so failing over a slow one only repeats its work on another
- * (journal/failover.md). Not thread-safe.
+ * (journal/cold-starts.md). Not thread-safe.
  */
 final class ColdWorkerProbe {
   static final long COLD_NANOS = Duration.ofSeconds(20).toNanos();
