@@ -8,8 +8,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 
-/** Times the syncs of the files in the directories that it wraps. Thread-safe. */
+/**
+ * Times the syncs of the files in the directories that it wraps. A direct write waits for the disk
+ * too, so a sync's duration includes the longest write that it covers. Thread-safe.
+ */
 public final class SyncTimer {
   private final Map<Thread, Long> startNanosByThread = new ConcurrentHashMap<>();
   private volatile long lastDurationNanos;
@@ -18,7 +22,7 @@ public final class SyncTimer {
     return new TimedDirectory(directory, this);
   }
 
-  /** Returns the duration of the last sync, or of a running one if that is already longer. */
+  /** Returns the duration of the last sync, or of a running operation if that is longer. */
   long getLatencyMillis() {
     long nowNanos = System.nanoTime();
     long latencyNanos = lastDurationNanos;
@@ -28,15 +32,20 @@ public final class SyncTimer {
     return TimeUnit.NANOSECONDS.toMillis(latencyNanos);
   }
 
-  private void timeSync(LogFile file) throws IOException {
+  /** Returns the duration in nanoseconds. */
+  private long timeOperation(FileOperation operation) throws IOException {
     long startNanos = System.nanoTime();
     startNanosByThread.put(Thread.currentThread(), startNanos);
     try {
-      file.syncData();
-      lastDurationNanos = System.nanoTime() - startNanos;
+      operation.run();
+      return System.nanoTime() - startNanos;
     } finally {
       startNanosByThread.remove(Thread.currentThread());
     }
+  }
+
+  private interface FileOperation {
+    void run() throws IOException;
   }
 
   private record TimedDirectory(LogDirectory directory, SyncTimer timer) implements LogDirectory {
@@ -47,12 +56,12 @@ public final class SyncTimer {
 
     @Override
     public LogFile openFile(String name) throws IOException {
-      return new TimedFile(directory.openFile(name), timer);
+      return new TimedFile(directory.openFile(name), timer, new AtomicLong());
     }
 
     @Override
     public LogFile openUncachedFile(String name) throws IOException {
-      return new TimedFile(directory.openUncachedFile(name), timer);
+      return new TimedFile(directory.openUncachedFile(name), timer, new AtomicLong());
     }
 
     @Override
@@ -76,7 +85,8 @@ public final class SyncTimer {
     }
   }
 
-  private record TimedFile(LogFile file, SyncTimer timer) implements LogFile {
+  private record TimedFile(LogFile file, SyncTimer timer, AtomicLong maxWriteNanos)
+      implements LogFile {
     @Override
     public long getSize() throws IOException {
       return file.getSize();
@@ -94,12 +104,13 @@ public final class SyncTimer {
 
     @Override
     public void writeBytes(ByteBuffer source, long offset) throws IOException {
-      file.writeBytes(source, offset);
+      maxWriteNanos.accumulateAndGet(
+          timer.timeOperation(() -> file.writeBytes(source, offset)), Math::max);
     }
 
     @Override
     public void syncData() throws IOException {
-      timer.timeSync(file);
+      timer.lastDurationNanos = maxWriteNanos.getAndSet(0) + timer.timeOperation(file::syncData);
     }
 
     @Override
