@@ -48,6 +48,7 @@ import org.slf4j.LoggerFactory;
 public final class StreamService {
   private static final Logger LOG = LoggerFactory.getLogger(StreamService.class);
   private static final int WARMING_BATCH_SIZE = 64;
+  private static final int WARMING_PASS_COUNT = 3;
   private static final int MAX_QUEUED_REPLAY_COUNT = 256;
   private static final int MAX_CATCH_UP_ROUND_COUNT = 8;
   private static final int MAX_UNSELECTIVE_WARMING_COUNT = 1024;
@@ -206,6 +207,20 @@ public final class StreamService {
       ByteString release,
       BiPredicate<String, Pin> filter,
       HistoryReplayer replayer) {
+    // A pass misses a stream that is briefly evicted or whose batch fails. A missed hot stream
+    // would
+    // replay everything since its preparation after the handoff, so long histories get more passes.
+    for (int pass = 0; pass < WARMING_PASS_COUNT; pass++) {
+      runWarmingPass(partition, release, filter, replayer, pass == 0 ? 0 : MAX_QUEUED_REPLAY_COUNT);
+    }
+  }
+
+  private void runWarmingPass(
+      OwnedPartition partition,
+      ByteString release,
+      BiPredicate<String, Pin> filter,
+      HistoryReplayer replayer,
+      long minRecordCount) {
     List<String> streamIds =
         cache.listReusedStreamIds(
             stream -> {
@@ -213,6 +228,7 @@ public final class StreamService {
               return Slots.containsSlot(partition.getSlots(), stream.slot)
                   && head.getStatus() == StreamStatus.STREAM_OPEN
                   && !head.hasParking()
+                  && head.getNextPosition() >= minRecordCount
                   && stream.findState(release) == null
                   && filter.test(StreamIds.getType(head.getStreamId()), head.getPin());
             },
@@ -237,7 +253,7 @@ public final class StreamService {
         }
         additions.forEach(Futures::await);
       } catch (PinlogException e) {
-        LOG.debug("Streams {} will be rehydrated on demand", batch, e);
+        LOG.info("Cannot warm {} streams before a handoff: {}", batch.size(), e.getMessage());
       }
     }
   }
