@@ -1,6 +1,5 @@
 package io.pinlog.harness.faults;
 
-
 import java.util.List;
 
 /** Partitions the network. */
