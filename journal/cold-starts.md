@@ -1,7 +1,7 @@
 # Cold starts on a saturated machine
 
 With the default JVM options and five nodes on 8 cores, writes waited 7-10 s after a power failure had ended, and 2-3 s after a
-single restart. **They still wait about 6 s after a power failure.** [Failover under load](failover.md#after-a-power-failure) has the
+single restart. **They still wait up to 10 s after a power failure.** [Failover under load](failover.md#after-a-power-failure) has the
 earlier work, and [the runs](fault-runs.md#runs-after-the-rewrite-of-the-store-and-the-worker) have the seeds. Figures are single runs
 on AMD EPYC virtual machines, and other changes landed between them.
 

@@ -191,3 +191,42 @@ earlier runs whose port was in use.
 2. The cluster was healthy for only 1-3 s at a time during 170 s. The five failures that were logged are timeouts of 150 s.
 3. Two deploys reached their timeout of 120 s in the same way. The audit's scripts then continue as if they had succeeded, so they expect
    parked streams to resume, and a release to be replaced, although neither was due.
+
+## Twenty runs at 4273f7f
+
+`scripts/bench faults` ran once on each of twenty 8-core AMD EPYC virtual machines, with default options. **Six runs passed, thirteen
+missed only the 2 s of P6, and one ended before its checks.** The nineteen complete runs had 380 faults and 8,875,540 acknowledged writes,
+of which none was lost, duplicated or wrong.
+
+| Seed | Acknowledged writes | `maxFailoverMs` | That wait began after |
+|---|---|---|---|
+| 24450894 | 378,178 | 882 | `PAUSE_WORKER` |
+| 279399736 | 419,226 | 1,148 | `ROLLING_UPGRADE` |
+| 451803236 | 369,893 | 1,249 | `KILL_NODE` |
+| 652991723 | 480,319 | 1,483 | `ROLLING_UPGRADE` |
+| 1854530213 | 428,311 | 1,574 | `POWER_OFF_WITH_CORRUPTION` |
+| 1998655937 | 363,183 | 1,806 | `POWER_OFF` |
+| 190064434 | 380,491 | 2,236 | `POWER_OFF_WITH_CORRUPTION` |
+| 1013769780 | 408,467 | 2,255 | `POWER_OFF` |
+| 954724858 | 475,544 | 2,406 | `POWER_OFF_WITH_CORRUPTION` |
+| 1256974682 | 422,658 | 2,602 | `POWER_OFF` |
+| 21436153 | 583,913 | 3,813 | `POWER_OFF_WITH_CORRUPTION` |
+| 2130721587 | 433,317 | 4,433 | `POWER_OFF_WITH_CORRUPTION` |
+| 310662637 | 451,287 | 5,210 | `POWER_OFF` |
+| 937661099 | 547,617 | 6,611 | `POWER_OFF_WITH_CORRUPTION` |
+| 890778052 | 478,280 | 6,972 | `POWER_OFF` |
+| 1904721135 | 522,162 | 7,674 | `POWER_OFF` |
+| 2118603131 | 539,912 | 8,690 | `POWER_OFF_WITH_CORRUPTION` |
+| 913858632 | 580,564 | 9,660 | `POWER_OFF` |
+| 748370016 | 612,218 | 9,855 | `POWER_OFF` |
+| 427903094 | Not checked | 6,399 | `KILL_DURING_SPLIT`, with a corrupt block as in note 1 |
+
+Seed 427903094 ended because `CutoverProbe` got the new `UNAVAILABLE` twice in a row, and repeated its signal only once.
+
+Three more such machines were one node each, and the clients had a fourth. One node lost power under load, and later all three did within a second.
+Waits include the outage, so these two runs cannot pass P6.
+
+| Command | Seed | Result |
+|---|---|---|
+| `bench faults --address --rate 3000 --no-import` | 175038784 | 403,591 writes, none lost or wrong; 10,904 ms |
+| `audit --address`, at the same time | 2039074549 | 96,053 calls; all but P6 hold; 11,090 ms |
