@@ -49,4 +49,4 @@ The stricter simulator passed 3,000 plain, 300 workflow and 150 import seeds. Wi
 A model that had not written `ed7cada` reviewed it, and accepted it. A node restored to before it joined a group must not
 vote there, so no correct system could pass the old test. `LostNodeProcedure` acts only if the copy has no directory for
 the group, the other voters are no healthy majority, and the status names that node alone. Limits and seeds are unchanged.
-`CutoverProbe` repeats one signal with the same request ID after `UNAVAILABLE`, and the repetition counts toward its time.
+`CutoverProbe` repeats a signal with the same request ID only while `UNAVAILABLE` names `NOT_CUT_OVER`, and the repetitions count toward its time.

@@ -18,7 +18,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.BlockingQueue;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -133,23 +132,20 @@ public final class CutoverProbe implements AutoCloseable {
   }
 
   private boolean trySignal(int claimId) {
-    try {
-      String streamId = streamPrefix + claimId;
-      // A refusal that follows an unanswered attempt is reported as UNAVAILABLE.
-      Futures.await(
-          workflows
-              .sendSignal(streamId, "probe", NOTE)
-              .exceptionallyCompose(
-                  error ->
-                      PinlogException.from(error).getCode() == ErrorCode.UNAVAILABLE
-                          ? workflows.sendSignal(streamId, "probe", NOTE)
-                          : CompletableFuture.failedFuture(error)));
-      return true;
-    } catch (PinlogException e) {
-      if (e.getCode() != ErrorCode.NOT_CUT_OVER) {
-        throw e;
+    while (true) {
+      try {
+        Futures.await(workflows.sendSignal(streamPrefix + claimId, "probe", NOTE));
+        return true;
+      } catch (PinlogException e) {
+        if (e.getCode() == ErrorCode.NOT_CUT_OVER) {
+          return false;
+        }
+        // After an unanswered attempt, the client reports the refusal as UNAVAILABLE, and names it.
+        if (e.getCode() != ErrorCode.UNAVAILABLE
+            || !e.getFailure().getMessage().contains(ErrorCode.NOT_CUT_OVER.name())) {
+          throw e;
+        }
       }
-      return false;
     }
   }
 

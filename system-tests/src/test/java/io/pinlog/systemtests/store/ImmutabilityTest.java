@@ -75,6 +75,11 @@ class ImmutabilityTest {
     addAmount(COUNTER, 1);
     addAmount(COUNTER, 2);
     addAmount("counter/other", 1000);
+    // Preparation writes no snapshot of a short history.
+    for (int index = 0; index < 20; index++) {
+      addAmount(COUNTER, "zero-" + index, 0);
+      addAmount("counter/other", "zero-" + index, 0);
+    }
     List<StreamRecord> before = store.scanRecords(COUNTER, 0).toList();
     Futures.await(deploys.deployTakeover(Examples.getReleaseJar("counter-v2")));
     Futures.await(deploys.finalizeTakeover("counter"));
@@ -105,13 +110,17 @@ class ImmutabilityTest {
   }
 
   private SignalResponse addAmount(String streamId, int amount) {
+    return addAmount(streamId, "add-" + amount, amount);
+  }
+
+  private SignalResponse addAmount(String streamId, String requestId, int amount) {
     Payload payload =
         Payload.newBuilder()
             .setType("Add")
             .setSchemaVersion(1)
             .setData(ByteString.copyFromUtf8("{\"amount\":" + amount + "}"))
             .build();
-    return Futures.await(workflows.sendSignal(streamId, "add-" + amount, payload));
+    return Futures.await(workflows.sendSignal(streamId, requestId, payload));
   }
 
   private Snapshot loadSnapshot(String streamId, ByteString release) {
