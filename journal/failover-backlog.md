@@ -17,7 +17,7 @@ slowest call and refusals of each second.
 | Finding the oldest call scanned the whole backlog ten times a second | An ordered map | 5% of the store's samples |
 | Collections that copied the backlog took 80-140 ms, so G1 doubled the store's heap. These machines back memory lazily, and the first touch halved the node's rate for 2 s | Waiting requests move off the heap | Pauses of 20-85 ms; the heap grows by 0-45%. The direct buffers' first touch costs 5% of the samples. No gain in latency was shown |
 | All streams were cached, so rehydration had never run. Compilers used 18% of a node for 7 s | A busy worker evicts a few streams | In the first second, compilers used 0.3 cores instead of 0.45-0.5 in one run, but 0.5-0.6 in two others. Not shown in latency |
-| A hot stream bypassed the queue, and fell 6.8 s behind in a cold worker, at one 1 MiB append per round trip | No bypass for a call older than 200 ms | The stream's refusals ended |
+| A hot stream bypassed the queue, and fell 6.8 s behind in a cold worker, at one 1 MiB append per round trip | No bypass for a call older than 200 ms | No such refusal in the one later trace that was read |
 | Flushes had begun to use direct I/O. Reading tails took up to 0.45 cores | Flushes are buffered again | At 60,000/s: 2.0 s instead of 2.7 s in the first 3 s; 3.5 s instead of 5.2 s overall |
 | The 10 s limit on waiting for a backlogged leader ran during its catch-up, and groups were paced separately. A cold node got two groups within 0.5 s | The limit starts after the catch-up, and a node is backlogged until it has applied every group | After a kill, on a 32-core machine: 3.7 s to 1.7 s |
 | A cold node cannot serve the hottest partition even alone | That group returns last | Not timed alone |
@@ -36,8 +36,33 @@ slowest call and refusals of each second.
 
 Not tried: the state of a small workflow in its stream's head, states on a standby worker, and executing steps without effect to warm a restarted worker.
 
+## Result: the limit is still missed
+
+Build `3386dce`. Each run was audited, with 5-11 million writes and no violation except lateness. A three-node run has one fault, because both
+would fill the disk; its three figures are from three machines. The six nodes are separate 2-core machines with a tunnelled network, and had three faults of 3 s in one run.
+
+| Nodes | Peak steps/s | Load | Pause (s) | Kill and restart (s) |
+|---|---|---|---|---|
+| 3, before; two runs with both faults, not audited | 46,000-57,000 | 70% | 10.1, 11.2 | 5.8, 12.4 |
+| 3 | 73,000-84,000 | 70% | 3.1, 4.2, 4.9 | 2.1, 3.1, **22.0** |
+| 3 | 71,000-86,000 | 50% | 1.3, 1.7, 2.02 | 1.8, 2.01, 3.8 |
+| 6 | 80,000 | 70% | 3.8, 1.8 | 1.7 |
+
+In the 22 s run, the survivors served only 43,000 of 53,000 steps/s until their queues overflowed.
+
+## Ten minutes without faults: no election
+
+| Three machines | Build | Steps/s (70% of peak) | p99 | Worst latency | Leadership changes |
+|---|---|---|---|---|---|
+| 2 cores | `3386dce` | 35,442 | 179 ms | 616 ms | 0. Its 24,100,635 writes passed the audit |
+| 2 cores | `3386dce` | 32,674 | 252 ms | 854 ms | 0 in the nodes' logs |
+| 4 cores | Before `RecoveryQueue` | 40,800 | 72 ms | 417 ms | 0 in the logs, but full disks refused writes for part of the last minute. Not audited |
+
+The earlier stall in minute 7 did not recur, so **its cause is unknown, and nothing here is known to fix it**. Nodes now log the reason for each leadership change.
+
 ## What remains
 
+- A restarted node needs 2-4 s for its first partition, even at 50%, because compilers take a third of its two cores.
 - Two nodes serve about 65-72% of three nodes' peak, and less while they rehydrate and compile. They cannot remove the first 1.5-2 s of backlog.
 - Returning a group adds about 1 s, because its old requests then wait for a second rehydration.
 - Above about 120,000 queued signals per node (a sixteenth of a 3 GiB heap), the node refuses. Refused requests back off while new ones do not,
