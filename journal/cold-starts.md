@@ -20,6 +20,11 @@ and linking outside the ahead-of-time cache, but those took under a tenth. The s
 
 After the last of several power failures in a row, the longest wait went from 10.1 to 6.2 s. The first run had 12 of them and the second had 8.
 
+## What it costs
+
+A worker that dies during such a backlog keeps its partitions until a peer has caught up. In audit 1725811189, three of them moved after 1 s,
+one after 4 s, and the others waited 4.5 s for the new worker. A node whose worker has exited should probably accept a backlogged successor. This is open.
+
 ## Not adopted
 
 A delay of 3 s instead of 1 s before a leader without a worker yields would also spread the groups. But a worker that never starts

@@ -223,7 +223,16 @@ of which none was lost, duplicated or wrong.
 
 Seed 427903094 ended because `CutoverProbe` got the new `UNAVAILABLE` twice in a row, and repeated its signal only once.
 
-Three more such machines were one node each, and the clients had a fourth. One node lost power under load, and later all three did within a second.
+Four audits of 25 faults each failed P6, and every other promise held.
+
+| Command | Seed | Longest wait with a quorum |
+|---|---|---|
+| `audit` | 1725811189 | 4,542 ms: `KILL_WORKER` just after a power-off ([cause](cold-starts.md#what-it-costs)) |
+| `audit` | 264368632 | 7,677 ms: the same order of faults; not traced |
+| `audit --small-jvms` | 1904158929 | 2,144 ms under `PAUSE_WORKER`; not traced |
+| `audit --small-jvms` | 1558191288 | 2,030 ms under `PARTITION_PEERS`; not traced |
+
+Three of the machines then were one node each, and the clients had a fourth. One node lost power under load, and later all three did within a second.
 Waits include the outage, so these two runs cannot pass P6.
 
 | Command | Seed | Result |
