@@ -68,3 +68,22 @@ rate of 70,000. **Judge the goals by those earlier figures.**
 
 With the generator on 6 cores instead of 26, one pair of runs gave 309,868 appends/s against 278,779, which
 is within the spread above.
+
+## PostgreSQL in short runs
+
+Six runs on another such VM confirm that the default run understates PostgreSQL:
+
+```
+scripts/bench append --only POSTGRES --runs 1 --warm-up-seconds 3 --seconds 5 --rate 70000,50000,30000
+```
+
+| Load | Each run |
+|---|---|
+| The warm-up's closed loop, thousand appends/s | 130, 187, 158, 174, 174, 125 |
+| p99 at 70,000/s, ms | 20, 91, 50, 45, 77, 118 |
+| p99 at 50,000/s, ms | 49, 7, 6, 5, 7, 68 |
+| p99 at 30,000/s, ms | 7, 7, 4, 5, 3, 40 |
+
+So a new server has a peak of about 166,000 and an SLO rate between 50,000 and 70,000, at 4 to 6 kB per
+append. Against those, the peak of appends is 1.8 times PostgreSQL's, their SLO rate 0.9 to 1.3 times,
+and that of steps 0.8 to 1.1 times. None of the three goals is shown to be met.
