@@ -50,3 +50,6 @@ A model that had not written `ed7cada` reviewed it, and accepted it. A node rest
 vote there, so no correct system could pass the old test. `LostNodeProcedure` acts only if the copy has no directory for
 the group, the other voters are no healthy majority, and the status names that node alone. Limits and seeds are unchanged.
 `CutoverProbe` repeats a signal with the same request ID only while `UNAVAILABLE` names `NOT_CUT_OVER`, and the repetitions count toward its time.
+
+The same model accepted the repetition in the audit's `ParkingScript` (`79565fa`): only probes that expect a refusal repeat, with the
+same request ID, so a wrongly stored attempt still shows as a success.
