@@ -80,9 +80,9 @@ The changes within a row were not timed one by one, and an earlier run like the 
 The goal of 25 ms is still missed. A worker is paused for more than 1% of the time, 10 ms at once, so p99 includes a whole pause. The 329 ms stall after a rollback
 did not recur in these runs. The nearest event was a 124 ms pause of a store's collector, with mostly system time; page faults are a guess.
 
-## Full size, with two long stalls
+## Full size, with long stalls
 
-`scripts/bench deploy --seconds 5` on the 32-core machine. No audit logged a violation; the last command was stopped after its audit, before its summary. Builds or a demo ran beside parts of these runs.
+`scripts/bench deploy --seconds 5` on the 32-core machine. The first three audits found no violation. The last two commands were stopped before they reported theirs. Builds or a demo ran beside parts of these runs.
 
 | Build | Takeover | p99 | Maximum | Disk |
 |---|---|---|---|---|
@@ -90,11 +90,13 @@ did not recur in these runs. The nearest event was a 124 ms pause of a store's c
 | The same without direct I/O for runs | 74 s | 76 ms | **7,373 ms** | 38 GB |
 | 4273f7f, with buffered flushes and temporary logging | 37 s | 38 ms | 124 ms | 28 GB |
 | 9c2678c, with three warming passes | 43 s | 80 ms | 231 ms | 30 GB |
+| The same code, on the idle machine | 105 s | 435 ms | **8,954 ms** | 48 GB |
 
-**The first two runs broke P6, and the cause is not confirmed.** The first guess was cold reads after direct flushes, but the second run read nothing
+**Three runs broke P6, and the cause is not confirmed.** The first guess was cold reads after direct flushes, but the second run read nothing
 from disk. Its rate fell by 8,000 steps/s at the last handoff, which is the rate of the hottest stream, and 7 s is about the time to replay that stream's
 records since its preparation. So warming probably missed it. One pass skips a stream that is evicted at that moment, and the rest of a batch after any error.
 
 The third run logged both failed batches and long rehydrations, but had neither. Long histories now get two more passes, and a failed batch is logged.
-No test reproduces the stall, and both good runs had short takeovers, so they do not show that it is gone. A slow takeover is the case to repeat.
+**That did not fix it:** the fifth run stalled in the same way. All three takeovers above 70 s stalled, and both below 45 s did not, so the cause is probably
+systematic, and not a rare eviction. No test reproduces it. Next: repeat the third run's logging with a slow takeover.
 `--variants` has not been run at this size.
