@@ -4,7 +4,7 @@
   <modelVersion>4.0.0</modelVersion>
   <groupId>io.pinlog</groupId>
   <artifactId>pinlog-parent</artifactId>
-  <version>0.1.0</version>
+  <version>0.2.0</version>
   <packaging>pom</packaging>
   <description>A replicated event store for long-running workflows.</description>
 
@@ -41,6 +41,8 @@
     <!-- FutureReturnValueIgnored flags every terminal whenComplete callback. -->
     <errorprone.options>-Xplugin:ErrorProne -XepExcludedPaths:.*/generated-sources/.* -Xep:FutureReturnValueIgnored:OFF</errorprone.options>
     <nullaway.options>-Xep:NullAway:ERROR -XepOpt:NullAway:OnlyNullMarked=true -XepOpt:NullAway:JSpecifyMode=true -Xep:RequireExplicitNullMarking:ERROR</nullaway.options>
+    <lint.source.option>${errorprone.options} ${nullaway.options}</lint.source.option>
+    <lint.test.option>${errorprone.options} -Xep:NullAway:OFF -Xep:RequireExplicitNullMarking:OFF</lint.test.option>
   </properties>
 
   <dependencyManagement>
@@ -120,7 +122,7 @@
             <id>default-compile</id>
             <configuration>
               <compilerArgs combine.children="append">
-                <arg>${errorprone.options} ${nullaway.options}</arg>
+                <arg>${lint.source.option}</arg>
               </compilerArgs>
             </configuration>
           </execution>
@@ -128,7 +130,7 @@
             <id>default-testCompile</id>
             <configuration>
               <compilerArgs combine.children="append">
-                <arg>${errorprone.options} -Xep:NullAway:OFF -Xep:RequireExplicitNullMarking:OFF</arg>
+                <arg>${lint.test.option}</arg>
               </compilerArgs>
             </configuration>
           </execution>
@@ -160,4 +162,15 @@
       </plugin>
     </plugins>
   </build>
+
+  <profiles>
+    <!-- Compiles without the linters' checks, for a short edit and test cycle. -->
+    <profile>
+      <id>quick</id>
+      <properties>
+        <lint.source.option>-proc:none</lint.source.option>
+        <lint.test.option>-proc:none</lint.test.option>
+      </properties>
+    </profile>
+  </profiles>
 </project>

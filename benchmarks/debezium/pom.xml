@@ -4,7 +4,7 @@
   <modelVersion>4.0.0</modelVersion>
   <groupId>io.pinlog</groupId>
   <artifactId>pinlog-debezium-baseline</artifactId>
-  <version>0.1.0</version>
+  <version>0.2.0</version>
   <packaging>pom</packaging>
   <description>The class path of DebeziumReader.java. It is not part of the build; scripts/bench import resolves it.</description>
   <properties>

@@ -13,11 +13,14 @@ public final class FeatureLevels {
   /** The level of every map, log entry and replica that names none. */
   public static final int FIRST_LEVEL = 1;
 
+  /** The level of every format and state machine change since release 0.1.0. */
+  public static final int SECOND_LEVEL = 2;
+
   public static final BuildInfo CURRENT_BUILD =
       BuildInfo.newBuilder()
           .setVersion(readVersion())
-          .setMinFeatureLevel(1)
-          .setMaxFeatureLevel(1)
+          .setMinFeatureLevel(FIRST_LEVEL)
+          .setMaxFeatureLevel(SECOND_LEVEL)
           .build();
 
   private FeatureLevels() {}

@@ -53,6 +53,7 @@ public final class ReplicatedStore {
               local ->
                   LedGroup.newBuilder()
                       .setGroupId(groupId)
+                      .setFeatureLevel(local.featureLevel().getAsInt())
                       .setTerm(local.replica().getStatus().term())
                       .setSlots(local.stateMachine().getDelegate().getSlots())
                       .setConfigurationIndex(

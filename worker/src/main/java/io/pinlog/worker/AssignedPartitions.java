@@ -32,7 +32,7 @@ final class AssignedPartitions {
                 .filter(candidate -> candidate.partition().isSameLeadership(group))
                 .findAny()
                 .orElseGet(() -> entryFactory.apply(group));
-        entry.partition().setConfigurationIndex(group.getConfigurationIndex());
+        entry.partition().updateGroup(group);
         current.add(entry);
       }
     }

@@ -1,6 +1,7 @@
 package io.pinlog.worker;
 
 import com.google.protobuf.ByteString;
+import io.pinlog.api.FeatureLevels;
 import io.pinlog.api.PinlogException;
 import io.pinlog.api.Protocol;
 import io.pinlog.api.RequestExecutor;
@@ -36,6 +37,7 @@ final class TestPartition implements RequestExecutor, AutoCloseable {
   private final PartitionStateMachine stateMachine =
       new PartitionStateMachine(new InMemoryHistoryStore(), Slots.ALL);
   private final List<TestWorker> workers = new CopyOnWriteArrayList<>();
+  volatile int featureLevel = FeatureLevels.SECOND_LEVEL;
   private volatile TestWorker leader;
   private long logIndex;
   private long term;
@@ -89,6 +91,7 @@ final class TestPartition implements RequestExecutor, AutoCloseable {
               .setGroupId(GROUP_ID)
               .setSlots(Slots.ALL)
               .setTerm(term)
+              .setFeatureLevel(featureLevel)
               .setConfigurationIndex(stateMachine.getConfigurationIndex());
       leader.runtime.applyAssignment(Assignment.newBuilder().addGroups(group).build());
     }
@@ -147,6 +150,7 @@ final class TestPartition implements RequestExecutor, AutoCloseable {
     RequestBatch batch =
         RequestBatch.newBuilder()
             .setFormatVersion(Protocol.FORMAT_VERSION)
+            .setFeatureLevel(featureLevel)
             .addRequests(request)
             .build();
     Response response = stateMachine.applyCommand(++logIndex, batch.toByteArray()).getFirst();

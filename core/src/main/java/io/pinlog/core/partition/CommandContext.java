@@ -21,6 +21,11 @@ final class CommandContext {
   final long logIndex;
   final SlotRange slots;
 
+  /**
+   * Below a level, its commands and fields must have the results that they have on older builds.
+   */
+  final int featureLevel;
+
   /** The stream types in which this log entry has raised the epoch of a stream or a bucket. */
   final Set<String> raisedStreamTypes;
 
@@ -30,11 +35,13 @@ final class CommandContext {
       HistoryTransaction transaction,
       long logIndex,
       SlotRange slots,
+      int featureLevel,
       Set<String> raisedStreamTypes,
       Catalog catalog) {
     this.transaction = transaction;
     this.logIndex = logIndex;
     this.slots = slots;
+    this.featureLevel = featureLevel;
     this.raisedStreamTypes = raisedStreamTypes;
     this.catalog = catalog;
   }

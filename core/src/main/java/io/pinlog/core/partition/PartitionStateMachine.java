@@ -21,6 +21,7 @@ import io.pinlog.api.v1.StoreQuery;
 import io.pinlog.api.v1.StoreResponse;
 import io.pinlog.api.v1.StoredCatalog;
 import io.pinlog.core.HistoryStateMachine;
+import io.pinlog.core.StoredFeatureLevel;
 import io.pinlog.core.command.Command;
 import io.pinlog.core.history.HistoryReader;
 import io.pinlog.core.history.HistoryStore;
@@ -136,7 +137,12 @@ public final class PartitionStateMachine extends HistoryStateMachine {
     Catalog catalog = appliedCatalog == null ? loadCachedState(transaction) : appliedCatalog;
     CommandContext context =
         new CommandContext(
-            transaction, catalog.toLogIndex(index), appliedSlots, raisedStreamTypes, catalog);
+            transaction,
+            catalog.toLogIndex(index),
+            appliedSlots,
+            getFeatureLevel(),
+            raisedStreamTypes,
+            catalog);
     Supplier<Response> response =
         switch (command) {
           case Command.Append append -> applyAppend(context, append);
@@ -327,6 +333,7 @@ public final class PartitionStateMachine extends HistoryStateMachine {
         .addAllApplications(catalog.getApplicationsList())
         .addAllStreamTypes(catalog.getStreamTypesList())
         .addAllVersionCounts(Statistics.listVersionCounts(view, readSlots(view)))
+        .setFeatureLevel(StoredFeatureLevel.readLevel(view))
         .setStaleAppendCount(Statistics.getStaleAppendCount(view, readSlots(view)))
         .build();
   }

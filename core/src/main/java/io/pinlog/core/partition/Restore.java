@@ -105,6 +105,7 @@ final class Restore {
                 context.transaction,
                 record.getLogIndex(),
                 context.slots,
+                context.featureLevel,
                 context.raisedStreamTypes,
                 context.getCatalog()),
             change.getStreamId());

@@ -121,6 +121,7 @@ final class GroupRuntime implements LocalGroup {
                 .setGroupId(groupId)
                 .setSlots(getSlots())
                 .setTerm(status.term())
+                .setFeatureLevel(FeatureLevels.getActiveLevel(membership.getMap()))
                 .setConfigurationIndex(stateMachine.getConfigurationIndex())
                 .build())
         : Optional.empty();

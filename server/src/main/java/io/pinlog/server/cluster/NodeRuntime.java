@@ -371,6 +371,7 @@ final class NodeRuntime implements ClusterNode, PeerListener {
     host.setLeadershipAvoided(!membership.isLeadershipEligible());
     host.setMoveRate(
         (long) ClusterMaps.resolveSettings(membership.getMap()).getMoveMibPerSecond() << 20);
+    groups.publishLedGroups();
     gossip.sendMap();
     transport.announceChange();
   }

@@ -66,6 +66,7 @@ public final class OwnedPartition {
   // Requests wait for this round, because it is expected to change an epoch.
   private volatile long requiredRound = 1;
   private long configurationIndex;
+  private volatile int featureLevel;
 
   public OwnedPartition(
       LedGroup group,
@@ -97,6 +98,11 @@ public final class OwnedPartition {
 
   public int getGroupId() {
     return group.getGroupId();
+  }
+
+  /** Returns the lowest feature level at which a command that is sent now is applied. */
+  public int getFeatureLevel() {
+    return featureLevel;
   }
 
   public SlotRange getSlots() {
@@ -156,9 +162,10 @@ public final class OwnedPartition {
     }
   }
 
-  public synchronized void setConfigurationIndex(long index) {
-    if (index != configurationIndex) {
-      configurationIndex = index;
+  public synchronized void updateGroup(LedGroup current) {
+    featureLevel = current.getFeatureLevel();
+    if (current.getConfigurationIndex() != configurationIndex) {
+      configurationIndex = current.getConfigurationIndex();
       requiredRound = requestRound();
     }
   }
