@@ -76,6 +76,7 @@ public final class Deployments {
   public static Set<ByteString> getReferencedReleases(Deployment deployment) {
     Set<ByteString> releases = new LinkedHashSet<>();
     releases.add(deployment.getCurrentRelease());
+    deployment.getSuppliersList().forEach(supplier -> releases.add(supplier.getRelease()));
     for (StreamTypeDeployment type : deployment.getStreamTypesList()) {
       for (VersionAssignment assignment : listAssignments(type)) {
         releases.add(assignment.getRelease());

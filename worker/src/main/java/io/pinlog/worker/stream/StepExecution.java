@@ -6,19 +6,18 @@ import com.google.protobuf.ByteString;
 import io.pinlog.api.PinlogException;
 import io.pinlog.api.v1.Failure;
 import io.pinlog.api.v1.Pin;
-import io.pinlog.api.v1.RecordKind;
 import io.pinlog.api.v1.Snapshot;
 import io.pinlog.api.v1.StreamHead;
 import io.pinlog.api.v1.StreamRecord;
 import io.pinlog.api.v1.StreamStatus;
 import io.pinlog.api.v1.VersionAssignment;
 import io.pinlog.engine.Inputs;
-import io.pinlog.engine.Release;
 import io.pinlog.engine.StepResult;
 import io.pinlog.engine.WorkflowDefinition;
 import io.pinlog.engine.WorkflowInstance;
 import io.pinlog.worker.logic.HistoryReplayer;
 import io.pinlog.worker.logic.HydratedState;
+import io.pinlog.worker.logic.InputConversion;
 import io.pinlog.worker.logic.LogicRunner.CallKey;
 import io.pinlog.worker.logic.LogicRunner.CallKind;
 import java.util.ArrayList;
@@ -171,7 +170,14 @@ final class StepExecution {
   StepResult executeInput(StreamRecord original) {
     StreamRecord input;
     try {
-      input = downcastInput(original);
+      input =
+          InputConversion.convertInput(
+              original,
+              instance,
+              shadowInstance,
+              session.getDeployment(),
+              session.services.releases(),
+              session.runner);
     } catch (PinlogException e) {
       if (e.isRetryable()) {
         throw e;
@@ -275,22 +281,5 @@ final class StepExecution {
               .formatted(session.streamId, current.getNextPosition(), e.getMessage());
       return new StepResult.Refused(e.getFailure().toBuilder().setMessage(message).build());
     }
-  }
-
-  private StreamRecord downcastInput(StreamRecord input) {
-    if (!instance.hasDefinition()) {
-      return input;
-    }
-    WorkflowDefinition definition = instance.getDefinition();
-    boolean isFromProducer =
-        input.getKind() == RecordKind.SIGNAL || input.getKind() == RecordKind.EFFECT_FINISHED;
-    if (!isFromProducer || !input.hasPayload() || definition.canReadPayload(input.getPayload())) {
-      return input;
-    }
-    Release current =
-        session.services.releases().getRelease(session.getDeployment().getCurrentRelease());
-    return session.runner.runLogic(
-        new CallKey(CallKind.DOWNCAST, current.getId(), input.getRequestId()),
-        () -> current.downcastInput(input, definition));
   }
 }

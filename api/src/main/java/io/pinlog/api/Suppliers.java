@@ -1,0 +1,114 @@
+package io.pinlog.api;
+
+import com.google.protobuf.ByteString;
+import io.pinlog.api.v1.Deployment;
+import io.pinlog.api.v1.StreamTypeDeployment;
+import io.pinlog.api.v1.Supplier;
+import io.pinlog.api.v1.SupplierKind;
+import io.pinlog.api.v1.VersionAssignment;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Predicate;
+
+/**
+ * Finds the releases that supply a generation's converters, effect handlers and projectors. Each
+ * list is in order of preference and may name releases that lack the code: callers use the first
+ * release that has it.
+ */
+public final class Suppliers {
+  private Suppliers() {}
+
+  /** Returns the releases whose upcasters and downcasters may convert from one event schema. */
+  public static List<ByteString> listConverterReleases(
+      Deployment deployment, String streamType, String eventName, int schemaVersion) {
+    Set<ByteString> releases = new LinkedHashSet<>();
+    releases.add(deployment.getCurrentRelease());
+    addSuppliers(
+        deployment,
+        supplier ->
+            supplier.getKind() == SupplierKind.SUPPLIER_CONVERTER
+                && supplier.getSchemaVersion() == schemaVersion
+                && supplier.getName().equals(eventName)
+                && supplier.getStreamType().equals(streamType),
+        releases);
+    addImplicitSuppliers(deployment, streamType, releases);
+    return listNonEmpty(releases);
+  }
+
+  /** Returns the releases that may run an effect for the streams of {@code assignment}. */
+  public static List<ByteString> listHandlerReleases(
+      Deployment deployment, String streamType, VersionAssignment assignment, String effectName) {
+    Set<ByteString> releases = new LinkedHashSet<>();
+    StreamTypeDeployment type = Deployments.findStreamType(deployment, streamType);
+    if (type != null
+        && type.getRampPercent() > 0
+        && type.getRampVersion() == assignment.getLogicVersion()) {
+      releases.add(assignment.getRelease());
+    }
+    releases.add(deployment.getCurrentRelease());
+    addSuppliers(deployment, matchName(SupplierKind.SUPPLIER_HANDLER, effectName), releases);
+    releases.add(assignment.getRelease());
+    releases.add(assignment.getShadowRelease());
+    return listNonEmpty(releases);
+  }
+
+  /** Returns the release that implements an entry of {@code deployment.projections}. */
+  public static ByteString getProjectorRelease(Deployment deployment, String projectionName) {
+    return deployment.getSuppliersList().stream()
+        .filter(matchName(SupplierKind.SUPPLIER_PROJECTOR, projectionName))
+        .map(Supplier::getRelease)
+        .findFirst()
+        .orElse(deployment.getCurrentRelease());
+  }
+
+  /**
+   * Returns {@link #getProjectorRelease}, then the releases for records that it cannot read. Only a
+   * projector with the same manifest may apply them.
+   */
+  public static List<ByteString> listProjectorReleases(
+      Deployment deployment, String streamType, String projectionName) {
+    Set<ByteString> releases = new LinkedHashSet<>();
+    releases.add(getProjectorRelease(deployment, projectionName));
+    addSuppliers(
+        deployment, matchName(SupplierKind.SUPPLIER_FALLBACK_PROJECTOR, projectionName), releases);
+    addImplicitSuppliers(deployment, streamType, releases);
+    return listNonEmpty(releases);
+  }
+
+  private static Predicate<Supplier> matchName(SupplierKind kind, String name) {
+    return supplier -> supplier.getKind() == kind && supplier.getName().equals(name);
+  }
+
+  private static void addSuppliers(
+      Deployment deployment, Predicate<Supplier> filter, Set<ByteString> releases) {
+    for (Supplier supplier : deployment.getSuppliersList()) {
+      if (filter.test(supplier)) {
+        releases.add(supplier.getRelease());
+      }
+    }
+  }
+
+  /**
+   * A generation of feature level 1 names no suppliers. The releases of its ramping and withdrawn
+   * versions have the schemas that its current release lacks.
+   */
+  private static void addImplicitSuppliers(
+      Deployment deployment, String streamType, Set<ByteString> releases) {
+    StreamTypeDeployment type = Deployments.findStreamType(deployment, streamType);
+    if (type == null || deployment.getSuppliersCount() > 0) {
+      return;
+    }
+    List<VersionAssignment> assignments = Deployments.listAssignments(type);
+    for (int index = assignments.size() - 1; index >= 0; index--) {
+      if (assignments.get(index).getLogicVersion() >= type.getStartVersion()) {
+        releases.add(assignments.get(index).getRelease());
+      }
+    }
+  }
+
+  private static List<ByteString> listNonEmpty(Set<ByteString> releases) {
+    releases.remove(ByteString.EMPTY);
+    return List.copyOf(releases);
+  }
+}
