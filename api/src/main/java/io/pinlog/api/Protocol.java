@@ -30,6 +30,7 @@ public final class Protocol {
   public static final String IMPORT_KEY_PREFIX = "import/";
   public static final String IMPORT_PROGRESS_KEY_PREFIX = IMPORT_KEY_PREFIX + "progress/";
   public static final String IMPORT_DEFINITION_KEY_PREFIX = IMPORT_KEY_PREFIX + "definition/";
+  public static final String IMPORT_VERIFICATION_KEY_PREFIX = IMPORT_KEY_PREFIX + "verification/";
 
   public static final int MAX_EVENT_BYTES = 4 << 20;
 

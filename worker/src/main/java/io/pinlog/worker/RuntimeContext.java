@@ -9,6 +9,7 @@ import io.pinlog.api.v1.Assignment;
 import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.api.v1.Pin;
 import io.pinlog.api.v1.Snapshot;
+import io.pinlog.api.v1.StreamHead;
 import io.pinlog.client.Futures;
 import io.pinlog.engine.Release;
 import io.pinlog.worker.deploy.job.Waits;
@@ -128,6 +129,30 @@ final class RuntimeContext implements WorkerContext {
   @Override
   public <T> T runLogic(Supplier<T> logic) {
     return watchdog.runLogicOnce(logic);
+  }
+
+  @Override
+  public <T> List<T> inspectStreams(
+      List<String> streamIds,
+      int logicVersion,
+      ByteString release,
+      BiFunction<StreamHead, HydratedState, T> inspection) {
+    List<Replay> replays =
+        replayer.replayStreams(
+            Lists.transform(streamIds, streamId -> HistoryReplayer.createStart(streamId, release)),
+            (_, page, runner) ->
+                page.head().getPin().getLogicVersion() == logicVersion
+                    ? replayer.startRehydration(page, release, runner)
+                    : replayer.skipStream(page.head()));
+    CallKey key = new CallKey(CallKind.QUERY, release);
+    return watchdog.runCalls(
+        runner ->
+            replays.stream()
+                .map(
+                    replay ->
+                        runner.runLogic(
+                            key, () -> inspection.apply(replay.getHead(), replay.replayToHead())))
+                .toList());
   }
 
   @Override

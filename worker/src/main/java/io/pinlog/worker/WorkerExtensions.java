@@ -3,6 +3,7 @@ package io.pinlog.worker;
 import io.pinlog.worker.deploy.DeployExtension;
 import io.pinlog.worker.extension.WorkerContext;
 import io.pinlog.worker.extension.WorkerExtension;
+import io.pinlog.worker.imports.MappingCheckExtension;
 import io.pinlog.worker.projection.ProjectionExtension;
 import java.util.List;
 import java.util.function.Function;
@@ -10,7 +11,11 @@ import java.util.function.Function;
 /** Lists the extensions that every worker runs. */
 final class WorkerExtensions {
   static final List<Function<WorkerContext, WorkerExtension>> FACTORIES =
-      List.of(DeployExtension::new, ProjectionExtension::new, UpcastExtension::new);
+      List.of(
+          DeployExtension::new,
+          ProjectionExtension::new,
+          UpcastExtension::new,
+          MappingCheckExtension::new);
 
   private WorkerExtensions() {}
 }

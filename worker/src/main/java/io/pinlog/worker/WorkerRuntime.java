@@ -15,6 +15,7 @@ import io.pinlog.worker.extension.OwnedApplication;
 import io.pinlog.worker.extension.ShadowMismatch;
 import io.pinlog.worker.extension.WorkerContext;
 import io.pinlog.worker.extension.WorkerExtension;
+import io.pinlog.worker.imports.ImportedStreamQuery;
 import io.pinlog.worker.logic.HistoryReplayer;
 import io.pinlog.worker.logic.LogicWatchdog;
 import io.pinlog.worker.logic.ReleaseCache;
@@ -89,7 +90,6 @@ public final class WorkerRuntime implements AutoCloseable {
             throttle,
             new StreamEvents(),
             config.memoryBytes());
-    workflowHandler = new WorkflowRequestHandler(partitions, streams);
     context =
         new RuntimeContext(
             environment,
@@ -101,6 +101,8 @@ public final class WorkerRuntime implements AutoCloseable {
             streams,
             new HistoryReplayer(
                 store, releases, watchdog, maxPageCount, backgroundCoreCount, throttle::awaitTurn));
+    workflowHandler =
+        new WorkflowRequestHandler(partitions, streams, new ImportedStreamQuery(context));
   }
 
   /** Starts a runtime without partitions. */

@@ -10,6 +10,7 @@ import io.pinlog.api.v1.Response;
 import io.pinlog.api.v1.SignalResponse;
 import io.pinlog.api.v1.WorkflowRequest;
 import io.pinlog.api.v1.WorkflowResponse;
+import io.pinlog.worker.imports.ImportedStreamQuery;
 import io.pinlog.worker.ownership.OwnedPartition;
 import io.pinlog.worker.stream.StreamService;
 import java.util.concurrent.CompletableFuture;
@@ -19,10 +20,13 @@ final class WorkflowRequestHandler {
 
   private final AssignedPartitions partitions;
   private final StreamService streams;
+  private final ImportedStreamQuery importedStreams;
 
-  WorkflowRequestHandler(AssignedPartitions partitions, StreamService streams) {
+  WorkflowRequestHandler(
+      AssignedPartitions partitions, StreamService streams, ImportedStreamQuery importedStreams) {
     this.partitions = partitions;
     this.streams = streams;
+    this.importedStreams = importedStreams;
   }
 
   /** Throws {@link PinlogException} if the request is invalid or its partition is not assigned. */
@@ -47,7 +51,9 @@ final class WorkflowRequestHandler {
               .cancelWorkflow(partition, workflow.getCancel())
               .thenApply(WorkflowRequestHandler::wrapSignal);
       case GET ->
-          streams.getWorkflow(partition, streamId).thenApply(WorkflowRequestHandler::wrapWorkflow);
+          importedStreams
+              .recoverQuery(streamId, streams.getWorkflow(partition, streamId))
+              .thenApply(WorkflowRequestHandler::wrapWorkflow);
       case UNPARK ->
           streams
               .unparkWorkflow(partition, streamId)

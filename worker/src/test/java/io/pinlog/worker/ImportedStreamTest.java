@@ -10,10 +10,13 @@ import com.google.protobuf.ByteString;
 import io.pinlog.api.Digests;
 import io.pinlog.api.v1.AcquireBucketRequest;
 import io.pinlog.api.v1.AppendFeedRequest;
+import io.pinlog.api.v1.CheckMappingRequest;
+import io.pinlog.api.v1.CheckMappingResponse;
 import io.pinlog.api.v1.Empty;
 import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.api.v1.FeedRecord;
 import io.pinlog.api.v1.FenceMarker;
+import io.pinlog.api.v1.GetWorkflowResponse;
 import io.pinlog.api.v1.ImportCommand;
 import io.pinlog.api.v1.ImportNamespace;
 import io.pinlog.api.v1.Pin;
@@ -22,6 +25,7 @@ import io.pinlog.api.v1.Request;
 import io.pinlog.api.v1.SourcePosition;
 import io.pinlog.api.v1.StreamRecord;
 import io.pinlog.client.Futures;
+import io.pinlog.worker.imports.MappingCheckExtension;
 import java.util.Set;
 import java.util.UUID;
 import org.junit.jupiter.api.BeforeEach;
@@ -77,6 +81,42 @@ class ImportedStreamTest extends WorkerTestBase {
   }
 
   @Test
+  void queryBeforeTheCutoverFollowsTheImportAndWritesNothing() {
+    assertThat(worker.getBalance(FIRST)).isEqualTo(50);
+    appendChange("1", "70");
+    GetWorkflowResponse workflow = Futures.await(worker.client.getWorkflow(FIRST));
+    assertThat(TestWorker.parseBalance(workflow)).isEqualTo(70);
+    assertThat(workflow.getImporting()).isTrue();
+    assertThat(workflow.getHead().getNextPosition()).isEqualTo(2);
+    assertFailure(worker.client.getWorkflow("account/legacy:new"), ErrorCode.NOT_FOUND);
+
+    appendChange("2", "'n/a'");
+    assertThat(
+            assertFailure(worker.client.getWorkflow(SECOND), ErrorCode.LOGIC_FAILED).getMessage())
+        .contains(SECOND + " at position 1", "table accounts");
+    assertThat(partition.getHead(SECOND).hasParking()).isFalse();
+
+    activateBucket();
+    assertThat(Futures.await(worker.client.getWorkflow(FIRST)).getImporting()).isFalse();
+  }
+
+  @Test
+  void mappingCheckReportsTheReleaseAndTheStreamThatWouldPark() {
+    CheckMappingResponse first = checkMapping(1);
+    assertThat(first.hasFailure()).isFalse();
+    assertThat(partition.readRecords(FIRST)).hasSize(1);
+
+    partition.deployVersions(assignVersion(1, FIXED), assignVersion(2, SECOND_VERSION));
+    waitUntil(() -> checkMapping(1).getGeneration() > first.getGeneration());
+    assertThat(checkMapping(2).getReleaseChecksumsOrThrow(1))
+        .isNotEqualTo(first.getReleaseChecksumsOrThrow(1));
+
+    appendChange("2", "'n/a'");
+    assertThat(checkMapping(2).getFailure().getMessage()).contains(SECOND + " at position 1");
+    assertThat(partition.getHead(SECOND).hasParking()).isFalse();
+  }
+
+  @Test
   void sweepCompletesEachRemainingStreamOnce() {
     activateBucket();
     worker.sendDeposit(FIRST, 1);
@@ -122,6 +162,20 @@ class ImportedStreamTest extends WorkerTestBase {
     assertThat(partition.readRecords(FIRST)).hasSize(2);
     worker.sendDeposit(SECOND, 1);
     assertThat(worker.getBalance(SECOND)).isEqualTo(1051);
+  }
+
+  private CheckMappingResponse checkMapping(int logicVersion) {
+    // A step waits until the worker has acquired the partition.
+    worker.sendDeposit(STREAM, 1);
+    var check =
+        CheckMappingRequest.newBuilder()
+            .setStreamType("account")
+            .addLogicVersions(logicVersion)
+            .addStreamIds(FIRST)
+            .addStreamIds(SECOND);
+    return new MappingCheckExtension(worker.runtime.getContext())
+        .handleRequest(Request.newBuilder().setSlot(0).setCheckMapping(check).build())
+        .getCheckMapping();
   }
 
   private void appendChange(String key) {

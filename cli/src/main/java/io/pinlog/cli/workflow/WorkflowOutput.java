@@ -38,6 +38,9 @@ final class WorkflowOutput {
     StreamHead head = workflow.getHead();
     TextTable table = new TextTable("Workflow:", head.getStreamId());
     table.addRow("Status:", ApiJson.formatStatus(head));
+    if (workflow.getImporting()) {
+      table.addRow("Import:", "not cut over; the state may lag behind the legacy source");
+    }
     if (head.hasParking()) {
       table.addRow("Reason:", head.getParking().getReason());
     }

@@ -45,6 +45,9 @@ public final class ApiJson {
 
   public static ObjectNode formatWorkflow(GetWorkflowResponse response) {
     ObjectNode json = formatHead(response.getHead());
+    if (response.getImporting()) {
+      json.put("importing", true);
+    }
     return response.getState().isEmpty()
         ? json.putNull("state")
         : putData(json, "state", response.getState());

@@ -53,7 +53,7 @@ final class AccessPolicy {
           };
       case METADATA_COMMAND -> getPermission(request.getMetadataCommand());
       case METADATA_QUERY -> getPermission(request.getMetadataQuery());
-      case IMPORT_COMMAND, BACKUP_QUERY, RESTORE_COMMAND -> forCluster(ROLE_ADMIN);
+      case IMPORT_COMMAND, CHECK_MAPPING, BACKUP_QUERY, RESTORE_COMMAND -> forCluster(ROLE_ADMIN);
       case IMPORT_QUERY -> forCluster(ROLE_READ);
       case WORKFLOW -> getPermission(request.getWorkflow());
       case DEPLOY -> getPermission(request.getDeploy());

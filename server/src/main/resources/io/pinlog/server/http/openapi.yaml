@@ -443,6 +443,7 @@ components:
       required: [state]
       properties:
         state: {description: Any JSON value.}
+        importing: {type: boolean, description: Present while an import owns the stream.}
     WorkflowPage:
       type: object
       required: [workflows, cursor]

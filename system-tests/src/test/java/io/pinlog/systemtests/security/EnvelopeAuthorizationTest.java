@@ -54,7 +54,7 @@ class EnvelopeAuthorizationTest {
       DEPLOY ANY blob.replicate
       ADMIN CLUSTER cluster.finalize_upgrade
       ADMIN ANY token.list token.revoke
-      ADMIN CLUSTER backup_query restore_command
+      ADMIN CLUSTER backup_query restore_command check_mapping
       ADMIN CLUSTER token.create import_command cluster.initialize_cluster cluster.declare_lost
       ADMIN CLUSTER cluster.update_map.drain_node cluster.update_map.remove_node cluster.scrub
       ADMIN CLUSTER cluster.update_map.change_settings cluster.update_map.split.request

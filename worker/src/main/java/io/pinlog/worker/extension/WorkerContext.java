@@ -4,8 +4,10 @@ import com.google.protobuf.ByteString;
 import io.pinlog.api.RequestExecutor;
 import io.pinlog.api.v1.Assignment;
 import io.pinlog.api.v1.Pin;
+import io.pinlog.api.v1.StreamHead;
 import io.pinlog.engine.Release;
 import io.pinlog.worker.environment.WorkerEnvironment;
+import io.pinlog.worker.logic.HydratedState;
 import java.util.List;
 import java.util.Set;
 import java.util.function.BiFunction;
@@ -69,6 +71,17 @@ public interface WorkerContext {
   default ReplaySummary prepareStream(String streamId, int logicVersion, ByteString release) {
     return prepareStreams(List.of(new Preparation(streamId, logicVersion, release))).getFirst();
   }
+
+  /**
+   * Rehydrates streams of one partition read-only, and passes each head and state to {@code
+   * inspection}, which runs as user code. A stream that is not on {@code logicVersion} has an empty
+   * state.
+   */
+  <T> List<T> inspectStreams(
+      List<String> streamIds,
+      int logicVersion,
+      ByteString release,
+      BiFunction<StreamHead, HydratedState, T> inspection);
 
   /** The arguments of {@link #prepareStream}. */
   record Preparation(String streamId, int logicVersion, ByteString release) {}

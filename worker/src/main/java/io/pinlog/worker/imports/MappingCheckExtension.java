@@ -1,0 +1,195 @@
+package io.pinlog.worker.imports;
+
+import com.google.protobuf.ByteString;
+import io.pinlog.api.Deployments;
+import io.pinlog.api.Hashes;
+import io.pinlog.api.PinlogException;
+import io.pinlog.api.RequestValidator;
+import io.pinlog.api.Slots;
+import io.pinlog.api.v1.CheckMappingRequest;
+import io.pinlog.api.v1.CheckMappingResponse;
+import io.pinlog.api.v1.Deployment;
+import io.pinlog.api.v1.ErrorCode;
+import io.pinlog.api.v1.Request;
+import io.pinlog.api.v1.Response;
+import io.pinlog.api.v1.Snapshot;
+import io.pinlog.api.v1.StreamHead;
+import io.pinlog.api.v1.VersionAssignment;
+import io.pinlog.client.Futures;
+import io.pinlog.client.StoreClient;
+import io.pinlog.engine.Inputs;
+import io.pinlog.engine.StepResult;
+import io.pinlog.engine.WorkflowInstance;
+import io.pinlog.worker.deploy.job.StreamScan;
+import io.pinlog.worker.extension.OwnedApplication;
+import io.pinlog.worker.extension.WorkerContext;
+import io.pinlog.worker.extension.WorkerExtension;
+import io.pinlog.worker.logic.HistoryReplayer;
+import io.pinlog.worker.logic.HydratedState;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Tells an importer whether streams would park after their cutover. It folds each history and
+ * executes the {@code IMPORT_COMPLETED} step under the serving and the shadow release, and appends
+ * nothing.
+ */
+public final class MappingCheckExtension implements WorkerExtension {
+  /** A longer tail gets a snapshot, which bounds the next check: that may run inside a fence. */
+  private static final int MAX_TAIL_RECORD_COUNT = 256;
+
+  private static final int MAX_TAIL_COST = 256 << 10;
+
+  private record FoldResult(StreamHead head, @Nullable Snapshot snapshot) {}
+
+  private final WorkerContext context;
+  private final StoreClient store;
+
+  public MappingCheckExtension(WorkerContext context) {
+    this.context = context;
+    this.store = new StoreClient(context.getExecutor());
+  }
+
+  @Override
+  public Request.OperationCase getOperationCase() {
+    return Request.OperationCase.CHECK_MAPPING;
+  }
+
+  @Override
+  public Response handleRequest(Request request) {
+    CheckMappingRequest check = request.getCheckMapping();
+    if (check.getLogicVersionsCount() == 0) {
+      throw new PinlogException(
+          ErrorCode.INVALID_ARGUMENT, "Expected logic_versions in check_mapping, found none");
+    }
+    Deployment deployment = getDeployment(context, request.getSlot(), check.getStreamType());
+    CheckMappingResponse.Builder response =
+        CheckMappingResponse.newBuilder().setGeneration(deployment.getGeneration());
+    TypeCheck typeCheck = new TypeCheck(deployment, check.getStreamType(), response);
+    check.getLogicVersionsList().forEach(typeCheck::reportAssignment);
+    try {
+      typeCheck.checkStreams(check.getStreamIdsList(), check.getLogicVersions(0));
+    } catch (PinlogException e) {
+      if (!HistoryReplayer.isReplayFailure(e)) {
+        throw e;
+      }
+      response.setFailure(
+          e.getFailure().toBuilder()
+              .setMessage(StreamScan.truncateMessage(e.getFailure().getMessage())));
+    }
+    return Response.newBuilder().setCheckMapping(response).build();
+  }
+
+  @Override
+  public void close() {}
+
+  static Deployment getDeployment(WorkerContext context, int slot, String streamType) {
+    return context.getOwnedApplications().stream()
+        .filter(application -> Slots.containsSlot(application.slots(), slot))
+        .map(OwnedApplication::deployment)
+        .filter(deployment -> Deployments.findStreamType(deployment, streamType) != null)
+        .findAny()
+        .orElseThrow(
+            () ->
+                new PinlogException(
+                    ErrorCode.UNAVAILABLE,
+                    "The worker has not acquired stream type %s in slot %d yet"
+                        .formatted(streamType, slot)));
+  }
+
+  /** One request's check under one deployment. */
+  private final class TypeCheck {
+    private final Deployment deployment;
+    private final String streamType;
+    private final CheckMappingResponse.Builder response;
+
+    TypeCheck(Deployment deployment, String streamType, CheckMappingResponse.Builder response) {
+      this.deployment = deployment;
+      this.streamType = streamType;
+      this.response = response;
+    }
+
+    /** A version that is not served has an empty release. */
+    VersionAssignment reportAssignment(int logicVersion) {
+      VersionAssignment assignment =
+          Objects.requireNonNullElse(
+              Deployments.findAssignment(deployment, streamType, logicVersion),
+              VersionAssignment.getDefaultInstance());
+      response.putReleaseChecksums(logicVersion, Hashes.computeCrc32c(assignment.getRelease()));
+      return assignment;
+    }
+
+    /** A stream that is not pinned to {@code logicVersion} is read again under its own version. */
+    void checkStreams(List<String> streamIds, int logicVersion) {
+      if (streamIds.isEmpty()) {
+        return;
+      }
+      VersionAssignment assignment = reportAssignment(logicVersion);
+      if (assignment.getRelease().isEmpty()) {
+        throw ImportedStreamQuery.createUnservedError(streamIds.getFirst(), logicVersion);
+      }
+      List<FoldResult> results = foldStreams(streamIds, logicVersion, assignment.getRelease());
+      if (!assignment.getShadowRelease().isEmpty()) {
+        foldUnderShadow(streamIds, assignment);
+      }
+      results.stream()
+          .map(FoldResult::head)
+          .filter(head -> head.getPin().getLogicVersion() != logicVersion)
+          .collect(
+              Collectors.groupingBy(
+                  head -> head.getPin().getLogicVersion(),
+                  Collectors.mapping(StreamHead::getStreamId, Collectors.toList())))
+          .forEach((version, otherStreamIds) -> checkStreams(otherStreamIds, version));
+    }
+
+    private void foldUnderShadow(List<String> streamIds, VersionAssignment assignment) {
+      try {
+        foldStreams(streamIds, assignment.getLogicVersion(), assignment.getShadowRelease());
+      } catch (PinlogException e) {
+        throw !HistoryReplayer.isReplayFailure(e)
+            ? e
+            : new PinlogException(
+                e.getCode(),
+                "The previous release, which is the shadow until the takeover is finalized, fails: "
+                    + e.getFailure().getMessage(),
+                e);
+      }
+    }
+  }
+
+  private List<FoldResult> foldStreams(
+      List<String> streamIds, int logicVersion, ByteString release) {
+    List<FoldResult> results =
+        context.inspectStreams(streamIds, logicVersion, release, this::completeImport);
+    for (FoldResult result : results) {
+      Snapshot snapshot = result.snapshot();
+      if (snapshot != null && snapshot.getSerializedSize() <= RequestValidator.MAX_SNAPSHOT_BYTES) {
+        Futures.await(store.putSnapshots(List.of(snapshot)));
+      }
+    }
+    return results;
+  }
+
+  private FoldResult completeImport(StreamHead head, HydratedState state) {
+    WorkflowInstance instance = state.getInstance();
+    if (instance.needsImportCompleted()
+        && instance.executeInput(Inputs.createImportCompleted(context.getEnvironment().getTimeMs()))
+            instanceof StepResult.Refused refused) {
+      throw new PinlogException(ErrorCode.LOGIC_FAILED, refused.failure().getMessage());
+    }
+    boolean needsSnapshot =
+        state.getTailRecordCount() > MAX_TAIL_RECORD_COUNT || state.getReplayCost() > MAX_TAIL_COST;
+    return new FoldResult(head, needsSnapshot ? tryCreateSnapshot(instance) : null);
+  }
+
+  /** A state without a snapshot is slower to rehydrate, but does not park its stream. */
+  private static @Nullable Snapshot tryCreateSnapshot(WorkflowInstance instance) {
+    try {
+      return instance.createSnapshot();
+    } catch (PinlogException e) {
+      return null;
+    }
+  }
+}
