@@ -168,8 +168,8 @@
     <profile>
       <id>quick</id>
       <properties>
-        <lint.source.option>-proc:none</lint.source.option>
-        <lint.test.option>-proc:none</lint.test.option>
+        <lint.source.option>-Xlint:-processing</lint.source.option>
+        <lint.test.option>-Xlint:-processing</lint.test.option>
       </properties>
     </profile>
   </profiles>
