@@ -10,6 +10,7 @@ import io.pinlog.api.v1.Snapshot;
 import io.pinlog.api.v1.StreamRecord;
 import io.pinlog.api.v1.StreamStatus;
 import io.pinlog.api.v1.Task;
+import io.pinlog.engine.json.JsonException;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -141,7 +142,21 @@ public final class WorkflowInstance {
     return Snapshots.createSnapshot(progress, getDefinition(), state);
   }
 
-  /** Returns the approximate JSON size of the state if a live step computed it, or 0. */
+  /** Returns this instance with its {@link #getMeasuredStateBytes}, if the state can be encoded. */
+  public WorkflowInstance measureState() {
+    if (definition == null || state == null || measuredStateBytes > 0) {
+      return this;
+    }
+    try {
+      return new WorkflowInstance(
+          progress, definition, state, definition.getStateCodec().measureJson(state));
+    } catch (JsonException e) {
+      // The next step or snapshot reports it.
+      return this;
+    }
+  }
+
+  /** Returns the state's approximate JSON size after a live step or {@link #measureState}, or 0. */
   public long getMeasuredStateBytes() {
     return measuredStateBytes;
   }

@@ -7,10 +7,13 @@ import static io.pinlog.worker.TestPartition.assignVersion;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
 import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.client.Futures;
 import io.pinlog.worker.extension.ShadowMismatch;
+import java.time.Duration;
+import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -131,6 +134,30 @@ class ShadowTest extends WorkerTestBase {
     assertThat(partition.loadStream(STREAM, ORIGINAL).getSnapshot().getPosition())
         .as("the shadow's own snapshot")
         .isGreaterThan(100);
+  }
+
+  @Test
+  void warmingKeepsAStreamWhoseHistoryOutweighsTheCache() {
+    int recordCount = 40_000;
+    worker.runtime.close();
+    worker = partition.startWorker(Duration.ofSeconds(30), 24 << 20);
+    for (List<Integer> batch :
+        Lists.partition(IntStream.range(0, recordCount).boxed().toList(), 200)) {
+      batch.stream()
+          .map(index -> worker.startDeposit(STREAM, "deposit-" + index, 1))
+          .toList()
+          .forEach(Futures::await);
+    }
+
+    worker.runtime.getContext().warmStreams(TestPartition.GROUP_ID, FIXED, (_, _) -> true);
+
+    assertThat(partition.loadStream(STREAM, FIXED).getSnapshot().getPosition())
+        .as("the snapshot that bounds the replay after an eviction")
+        .isEqualTo(recordCount - 1);
+    worker.rehydrationCount.set(0);
+    deployTakeover(FIXED);
+    assertThat(worker.sendDeposit(STREAM, 1).getPosition()).isEqualTo(recordCount);
+    assertThat(worker.rehydrationCount).hasValue(0);
   }
 
   private void deployTakeover(ByteString release) {

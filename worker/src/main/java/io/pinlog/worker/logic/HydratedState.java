@@ -24,11 +24,13 @@ public final class HydratedState {
   private long snapshotNextPosition;
   private long snapshotBytes;
   private long replayCost;
+  private long stateBytes;
 
   /** Starts from a snapshot of {@code snapshotBytes}, or from an empty history. */
   public HydratedState(ByteString release, WorkflowInstance instance, long snapshotBytes) {
     this.release = release;
     this.instance = instance;
+    stateBytes = snapshotBytes;
     recordSnapshot(snapshotBytes);
   }
 
@@ -46,6 +48,9 @@ public final class HydratedState {
   public void advanceTo(WorkflowInstance next, long addedCost) {
     instance = next;
     replayCost += addedCost;
+    if (next.getMeasuredStateBytes() > 0) {
+      stateBytes = next.getMeasuredStateBytes();
+    }
   }
 
   /** Notes that a snapshot of the current instance has been taken. */
@@ -59,10 +64,9 @@ public final class HydratedState {
     return snapshotBytes;
   }
 
-  /** Returns the approximate JSON size of the state, or a generous guess after a replay. */
-  public long estimateStateBytes() {
-    long measuredBytes = instance.getMeasuredStateBytes();
-    return measuredBytes > 0 ? measuredBytes : snapshotBytes + replayCost / 4;
+  /** Returns the approximate JSON size of the state when it was last measured or restored. */
+  public long getStateBytes() {
+    return stateBytes;
   }
 
   /** Returns the cost of the records after the last snapshot. */

@@ -142,7 +142,7 @@ final class CachedStream {
   int estimateWeight() {
     long weight = BASE_WEIGHT + 2L * streamId.length();
     for (HydratedState state : states) {
-      weight += STATE_BASE_WEIGHT + HEAP_BYTES_PER_JSON_BYTE * state.estimateStateBytes();
+      weight += STATE_BASE_WEIGHT + HEAP_BYTES_PER_JSON_BYTE * state.getStateBytes();
     }
     return Math.clamp(weight, 1, Integer.MAX_VALUE);
   }

@@ -264,7 +264,7 @@ final class StepExecution {
           session.runner.runLogicPerItem(
               new CallKey(CallKind.REPLAY, state.getRelease()),
               records,
-              page -> state.getInstance().replayRecords(page, _ -> null)));
+              page -> state.getInstance().replayRecords(page, _ -> null).measureState()));
     } catch (PinlogException e) {
       session.stream.removeState(state.getRelease());
     }

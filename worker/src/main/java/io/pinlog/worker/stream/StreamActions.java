@@ -145,7 +145,7 @@ final class StreamActions {
     if (!instance.getDigest().equals(head.getDigest())) {
       return false;
     }
-    session.stream.addState(state);
+    session.cacheState(state);
     return true;
   }
 

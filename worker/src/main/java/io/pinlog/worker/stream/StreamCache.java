@@ -1,5 +1,7 @@
 package io.pinlog.worker.stream;
 
+import com.google.common.collect.EvictingQueue;
+import com.google.common.collect.Queues;
 import com.google.protobuf.ByteString;
 import io.pinlog.api.v1.StreamHead;
 import io.pinlog.worker.logic.ReleaseCache;
@@ -8,8 +10,10 @@ import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -37,9 +41,15 @@ final class StreamCache {
 
   static final int FIRST_SAMPLE_BATCH_COUNT = 20_000;
   private static final int MAX_SAMPLE_WEIGHT = 16 << 10;
+  private static final int RECENT_SAMPLE_COUNT = 256;
 
   private final Map<String, CachedStream> streams;
   private final long maxWeight;
+
+  /** The heads of the latest samples. Warming must find a hot stream that is being reloaded. */
+  private final Queue<CachedStream> recentSamples =
+      Queues.synchronizedQueue(EvictingQueue.create(RECENT_SAMPLE_COUNT));
+
   private volatile long nextExpiryNanos = Long.MIN_VALUE;
 
   // Not synchronized: a lost update only moves a sample.
@@ -102,9 +112,11 @@ final class StreamCache {
   /** Omits the streams that have been used only once, unless fewer than {@code minCount} match. */
   List<String> listReusedStreamIds(Predicate<CachedStream> filter, int minCount) {
     List<CachedStream> matches = streams.values().stream().filter(filter).toList();
-    return matches.stream()
-        .filter(stream -> stream.reuseCount > 0 || matches.size() < minCount)
+    return Stream.concat(
+            matches.stream().filter(stream -> stream.reuseCount > 0 || matches.size() < minCount),
+            List.copyOf(recentSamples).stream().filter(filter))
         .map(stream -> stream.streamId)
+        .distinct()
         .toList();
   }
 
@@ -114,6 +126,9 @@ final class StreamCache {
       return false;
     }
     batchesUntilSample = MIN_SAMPLE_INTERVAL + sampleCount++ / SAMPLES_PER_INTERVAL_STEP;
+    CachedStream sample = new CachedStream(stream.streamId);
+    sample.replaceHead(stream.getHead());
+    recentSamples.add(sample);
     return true;
   }
 

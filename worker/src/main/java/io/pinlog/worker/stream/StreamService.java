@@ -48,7 +48,6 @@ import org.slf4j.LoggerFactory;
 public final class StreamService {
   private static final Logger LOG = LoggerFactory.getLogger(StreamService.class);
   private static final int WARMING_BATCH_SIZE = 64;
-  private static final int WARMING_PASS_COUNT = 3;
   private static final int MAX_QUEUED_REPLAY_COUNT = 256;
   private static final int MAX_CATCH_UP_ROUND_COUNT = 8;
   private static final int MAX_UNSELECTIVE_WARMING_COUNT = 1024;
@@ -207,20 +206,6 @@ public final class StreamService {
       ByteString release,
       BiPredicate<String, Pin> filter,
       HistoryReplayer replayer) {
-    // A pass misses a stream that is briefly evicted or whose batch fails. A missed hot stream
-    // would
-    // replay everything since its preparation after the handoff, so long histories get more passes.
-    for (int pass = 0; pass < WARMING_PASS_COUNT; pass++) {
-      runWarmingPass(partition, release, filter, replayer, pass == 0 ? 0 : MAX_QUEUED_REPLAY_COUNT);
-    }
-  }
-
-  private void runWarmingPass(
-      OwnedPartition partition,
-      ByteString release,
-      BiPredicate<String, Pin> filter,
-      HistoryReplayer replayer,
-      long minRecordCount) {
     List<String> streamIds =
         cache.listReusedStreamIds(
             stream -> {
@@ -228,33 +213,42 @@ public final class StreamService {
               return Slots.containsSlot(partition.getSlots(), stream.slot)
                   && head.getStatus() == StreamStatus.STREAM_OPEN
                   && !head.hasParking()
-                  && head.getNextPosition() >= minRecordCount
                   && stream.findState(release) == null
                   && filter.test(StreamIds.getType(head.getStreamId()), head.getPin());
             },
             MAX_UNSELECTIVE_WARMING_COUNT);
     for (List<String> batch : Lists.partition(streamIds, WARMING_BATCH_SIZE)) {
-      if (partition.isRevoked() || Thread.currentThread().isInterrupted()) {
-        return;
+      if (!tryWarmStreams(partition, release, batch, replayer)) {
+        // One stream's failure must not leave the others to be replayed after the handoff.
+        batch.forEach(streamId -> tryWarmStreams(partition, release, List.of(streamId), replayer));
       }
-      try {
-        List<CompletableFuture<Boolean>> additions = new ArrayList<>();
-        for (HistoryReplayer.Replay replay :
-            replayer.replayStreams(
-                Lists.transform(batch, streamId -> HistoryReplayer.createStart(streamId, release)),
-                (_, page, runner) -> replayer.startRehydration(page, release, runner))) {
-          HydratedState state = replay.replayToHead();
-          approachHead(state);
-          additions.add(
-              submitAction(
-                  partition,
-                  replay.getHead().getStreamId(),
-                  session -> StreamActions.addWarmState(session, state)));
-        }
-        additions.forEach(Futures::await);
-      } catch (PinlogException e) {
-        LOG.info("Cannot warm {} streams before a handoff: {}", batch.size(), e.getMessage());
+    }
+  }
+
+  private boolean tryWarmStreams(
+      OwnedPartition partition, ByteString release, List<String> batch, HistoryReplayer replayer) {
+    if (partition.isRevoked() || Thread.currentThread().isInterrupted()) {
+      return false;
+    }
+    try {
+      List<CompletableFuture<Boolean>> additions = new ArrayList<>();
+      for (HistoryReplayer.Replay replay :
+          replayer.replayStreams(
+              Lists.transform(batch, streamId -> HistoryReplayer.createStart(streamId, release)),
+              (_, page, runner) -> replayer.startRehydration(page, release, runner))) {
+        HydratedState state = replay.replayToHead();
+        approachHead(state);
+        additions.add(
+            submitAction(
+                partition,
+                replay.getHead().getStreamId(),
+                session -> StreamActions.addWarmState(session, state)));
       }
+      additions.forEach(Futures::await);
+      return true;
+    } catch (PinlogException e) {
+      LOG.debug("Cannot warm {} streams before a handoff: {}", batch.size(), e.getMessage());
+      return false;
     }
   }
 

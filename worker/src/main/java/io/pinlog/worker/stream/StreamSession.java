@@ -257,14 +257,23 @@ final class StreamSession {
         throw createOutdatedException();
       }
       state = services.replayer().startRehydration(page, release, runner).replayToHead();
-      stream.addState(state);
-      Snapshot snapshot = services.snapshots().createIfDue(state, state.getInstance(), 0, runner);
-      if (snapshot != null) {
-        services.snapshots().writeSnapshot(state, snapshot);
-      }
+      cacheState(state);
       rehydratedTail = page.reachesHead() ? page.records() : List.of();
     }
     return state;
+  }
+
+  /** Caches a state that was replayed to the head, and writes its snapshot if one is due. */
+  void cacheState(HydratedState state) {
+    if (state.getTailRecordCount() > 0) {
+      var key = new LogicRunner.CallKey(LogicRunner.CallKind.REPLAY, state.getRelease());
+      state.advanceTo(runner.runLogic(key, state.getInstance()::measureState), 0);
+    }
+    stream.addState(state);
+    Snapshot snapshot = services.snapshots().createIfDue(state, state.getInstance(), 0, runner);
+    if (snapshot != null) {
+      services.snapshots().writeSnapshot(state, snapshot);
+    }
   }
 
   /** Returns a suffix of the history, possibly empty; null unless this operation rehydrated. */
