@@ -100,6 +100,11 @@ public final class ReplicatedStore {
     return cluster.nodes.size();
   }
 
+  /** Includes the metadata group, and each child from the moment of its split. */
+  public List<Integer> listGroupIds() {
+    return cluster.groups.stream().map(group -> group.groupId).toList();
+  }
+
   public Optional<StoreProcess> findProcess(long nodeId) {
     Node node = cluster.getNode(nodeId);
     return Optional.ofNullable(node.process).map(process -> new StoreProcess(node, process));

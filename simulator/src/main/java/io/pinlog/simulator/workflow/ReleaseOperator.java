@@ -24,13 +24,16 @@ import java.util.List;
 final class ReleaseOperator {
 
   private final WorkflowCluster cluster;
+  private final WalletModel model;
   private final Scheduler scheduler;
   private final RequestExecutor executor;
   private final String name;
   private int requestCount;
 
-  ReleaseOperator(WorkflowCluster cluster, RequestExecutor executor, String name) {
+  ReleaseOperator(
+      WorkflowCluster cluster, WalletModel model, RequestExecutor executor, String name) {
     this.cluster = cluster;
+    this.model = model;
     this.scheduler = cluster.scheduler;
     this.executor = executor;
     this.name = name;
@@ -38,7 +41,7 @@ final class ReleaseOperator {
 
   /** Starts operations during the faults, and ends when the last one has finished. */
   void runOperations() {
-    while (cluster.application.getGeneration() == 0) {
+    while (model.application.getGeneration() == 0) {
       runRollout(createRequest().setDeploy(createOptions(ReleaseVariant.ORIGINAL)).build());
     }
     // An early end leaves time in which no further rollout can conceal a stuck one.
@@ -49,7 +52,7 @@ final class ReleaseOperator {
       cluster.sleepFor(scheduler.random.nextLong(maxThinkMillis));
       boolean canMigrate =
           Deployments.findAssignment(
-                  cluster.application.getState().getDeployment(), ReleaseVariant.APPLICATION, 2)
+                  model.application.getState().getDeployment(), ReleaseVariant.APPLICATION, 2)
               != null;
       if (canMigrate && scheduler.drawBoolean(0.15)) {
         migrateStreams();
@@ -70,7 +73,7 @@ final class ReleaseOperator {
                   .setToGeneration(
                       scheduler.drawBoolean(0.7)
                           ? 0
-                          : 1 + scheduler.random.nextLong(cluster.application.getGeneration())));
+                          : 1 + scheduler.random.nextLong(model.application.getGeneration())));
       case 5 -> request.setDeploy(createOptions(ReleaseVariant.LATE_DIVERGENT));
       default ->
           request.setDeploy(createOptions(scheduler.drawElement(List.of(ReleaseVariant.values()))));
@@ -103,8 +106,7 @@ final class ReleaseOperator {
         Rollout rollout = Futures.await(executor.execute(poll)).getDeploy().getRollout();
         boolean completed = rollout.getPhase() == RolloutPhase.ROLLOUT_COMPLETED;
         if (completed && !request.getDryRun()) {
-          cluster.partitions.forEach(
-              partition -> partition.checkInstalled(rollout.getGeneration()));
+          model.partitions.forEach(partition -> partition.checkInstalled(rollout.getGeneration()));
         }
         if (completed || rollout.hasFailure()) {
           return;

@@ -5,26 +5,27 @@ import static java.util.Objects.requireNonNull;
 import com.google.protobuf.ByteString;
 import io.pinlog.engine.Release;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 
 /**
- * The loaded {@link ReleaseVariant}s. Consecutive runs on one thread share them, because loading
- * takes longer than a run. Concurrent runs do not, because they would contend for their locks.
+ * Loaded releases. Consecutive runs on one thread share them, because loading takes longer than a
+ * run. Concurrent runs must not, because they would contend for their locks.
  */
 final class SampleReleases {
-  private static final ThreadLocal<SampleReleases> INSTANCES =
-      ThreadLocal.withInitial(SampleReleases::new);
-
+  private final Map<ByteString, ByteString> jars = new HashMap<>();
   private final Map<ByteString, Release> releases = new HashMap<>();
 
-  private SampleReleases() {
-    for (ReleaseVariant variant : ReleaseVariant.values()) {
-      releases.put(variant.releaseId, Release.load(variant.jar.toByteArray()));
+  SampleReleases(List<ByteString> releaseJars) {
+    for (ByteString jar : releaseJars) {
+      Release release = Release.load(jar.toByteArray());
+      jars.put(release.getId(), jar);
+      releases.put(release.getId(), release);
     }
   }
 
-  static SampleReleases getForCurrentThread() {
-    return INSTANCES.get();
+  byte[] getJar(ByteString releaseId) {
+    return requireNonNull(jars.get(releaseId)).toByteArray();
   }
 
   Release getRelease(ByteString releaseId) {

@@ -35,13 +35,15 @@ final class WalletUser {
           ErrorCode.CONFLICT);
 
   private final WorkflowCluster cluster;
+  private final WalletModel model;
   private final Scheduler scheduler;
   private final WorkflowClient client;
   private final String name;
   private final List<SignalRequest> sentSignals = new ArrayList<>();
 
-  WalletUser(WorkflowCluster cluster, RequestExecutor executor, String name) {
+  WalletUser(WorkflowCluster cluster, WalletModel model, RequestExecutor executor, String name) {
     this.cluster = cluster;
+    this.model = model;
     this.scheduler = cluster.scheduler;
     this.client = new WorkflowClient(executor);
     this.name = name;
@@ -50,10 +52,9 @@ final class WalletUser {
   /** Sends random requests during the faults. Then ends once a new workflow accepts a signal. */
   void sendRequests() {
     int maxThinkMillis = scheduler.drawElement(List.of(100, 400, 1_000));
-    while (cluster.isInFaultPhase()
-        || cluster.application.getState().getInstalledGeneration() == 0) {
+    while (cluster.isInFaultPhase() || model.application.getState().getInstalledGeneration() == 0) {
       cluster.sleepFor(1L + scheduler.random.nextInt(maxThinkMillis));
-      if (cluster.application.getState().getInstalledGeneration() > 0) {
+      if (model.application.getState().getInstalledGeneration() > 0) {
         sendRandomRequest();
       }
     }
@@ -67,7 +68,7 @@ final class WalletUser {
   void sendQueries() {
     while (cluster.isInFaultPhase()) {
       cluster.sleepFor(scheduler.drawDuration(100));
-      sendQuery(cluster.application.getStream(drawStreamId()), client::getWorkflow);
+      sendQuery(model.application.getStream(drawStreamId()), client::getWorkflow);
     }
   }
 
@@ -83,7 +84,7 @@ final class WalletUser {
   }
 
   private void sendRandomRequest() {
-    StreamModel stream = cluster.application.getStream(drawStreamId());
+    StreamModel stream = model.application.getStream(drawStreamId());
     int initialCount = stream.records.size();
     int percentile = scheduler.random.nextInt(100);
     if (scheduler.drawBoolean(BURST_PROBABILITY)) {
@@ -104,7 +105,7 @@ final class WalletUser {
   private void sendBurst(String streamId) {
     boolean createsStreams = scheduler.drawBoolean(0.04);
     Map<SignalRequest, CompletableFuture<SignalResponse>> responses = new LinkedHashMap<>();
-    int initialCount = createsStreams ? 0 : cluster.application.getStream(streamId).records.size();
+    int initialCount = createsStreams ? 0 : model.application.getStream(streamId).records.size();
     for (int index = 0; index < (createsStreams ? 600 : 12); index++) {
       SignalRequest signal =
           createsStreams
@@ -118,14 +119,14 @@ final class WalletUser {
   private boolean sendSignal(SignalRequest signal) {
     return checkSignal(
         signal,
-        cluster.application.getStream(signal.getStreamId()).records.size(),
+        model.application.getStream(signal.getStreamId()).records.size(),
         client.sendSignal(signal));
   }
 
   /** Returns whether the signal was acknowledged. */
   private boolean checkSignal(
       SignalRequest signal, int initialCount, CompletableFuture<SignalResponse> result) {
-    StreamModel stream = cluster.application.getStream(signal.getStreamId());
+    StreamModel stream = model.application.getStream(signal.getStreamId());
     try {
       Optional<SignalResponse> acknowledgement = awaitResponse(stream, initialCount, result);
       acknowledgement.ifPresent(
@@ -201,7 +202,7 @@ final class WalletUser {
   }
 
   private boolean isDeployingLateDivergence() {
-    ApplicationState state = cluster.application.getState();
+    ApplicationState state = model.application.getState();
     return Stream.of(state.getDeployment(), state.getPlannedDeployment())
         .flatMap(deployment -> deployment.getStreamTypesList().stream())
         .flatMap(type -> type.getVersionsList().stream())

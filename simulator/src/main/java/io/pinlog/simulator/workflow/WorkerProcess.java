@@ -1,7 +1,6 @@
 package io.pinlog.simulator.workflow;
 
 import com.google.protobuf.ByteString;
-import io.pinlog.api.Protocol;
 import io.pinlog.api.v1.Assignment;
 import io.pinlog.api.v1.Request;
 import io.pinlog.api.v1.Response;
@@ -10,9 +9,7 @@ import io.pinlog.simulator.Scheduler;
 import io.pinlog.worker.ClusterAccess;
 import io.pinlog.worker.WorkerConfig;
 import io.pinlog.worker.WorkerRuntime;
-import io.pinlog.worker.deploy.DeployExtension;
 import java.time.Duration;
-import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 
@@ -51,8 +48,8 @@ final class WorkerProcess {
             new WorkerConfig("node" + nodeId, "", Duration.ofSeconds(5), 64 << 20),
             new ClusterAccess(this::executeRequest, router::executeLocally, this::downloadRelease),
             new SimulatedEnvironment(
-                scheduler, threads, () -> cluster.readWallClock(node), cluster.releases),
-            List.of(DeployExtension::new));
+                scheduler, threads, () -> cluster.readWallClock(node), cluster.model.getReleases()),
+            cluster.model.getExtensionFactories());
     node.setLeadershipAvoided(false);
     scheduler.scheduleTask(0, this::pollNode);
   }
@@ -114,9 +111,8 @@ final class WorkerProcess {
   private void sendAssignment() {
     Assignment.Builder next = Assignment.newBuilder();
     if (scheduler.getTimeMillis() >= detachedUntilMillis) {
-      node.findLedGroup(Protocol.METADATA_GROUP_ID).ifPresent(next::addGroups);
-      for (OwnershipModel partition : cluster.partitions) {
-        node.findLedGroup(partition.groupId).ifPresent(next::addGroups);
+      for (int groupId : cluster.store.listGroupIds()) {
+        node.findLedGroup(groupId).ifPresent(next::addGroups);
       }
     }
     if (!next.build().equals(assignment)) {
@@ -133,9 +129,8 @@ final class WorkerProcess {
 
   private CompletableFuture<Response> executeRequest(Request request) {
     if (request.getStoreCommand().hasAppend()) {
-      cluster
-          .getPartition(request.getSlot())
-          .recordSender(request.getStoreCommand().getAppend(), runtime.getContext().getOwner());
+      cluster.model.recordSender(
+          request.getStoreCommand().getAppend(), runtime.getContext().getOwner());
     } else if (request.hasMetadataCommand()
         || request.getStoreCommand().hasSetParking()
         || request.getStoreCommand().hasInstallDeployment()) {
@@ -146,7 +141,7 @@ final class WorkerProcess {
 
   private CompletableFuture<byte[]> downloadRelease(ByteString releaseId) {
     return CompletableFuture.supplyAsync(
-        () -> ReleaseVariant.getById(releaseId).jar.toByteArray(),
+        () -> cluster.model.getReleases().getJar(releaseId),
         task ->
             scheduler.scheduleTask(
                 scheduler.drawDuration(MAX_DOWNLOAD_MILLIS), () -> threads.startThread(task)));

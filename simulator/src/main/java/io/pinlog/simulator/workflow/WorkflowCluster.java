@@ -4,13 +4,13 @@ import io.pinlog.api.Failures;
 import io.pinlog.api.Protocol;
 import io.pinlog.api.Slots;
 import io.pinlog.api.v1.ErrorCode;
-import io.pinlog.api.v1.HistoryPage;
 import io.pinlog.api.v1.Request;
 import io.pinlog.api.v1.Response;
 import io.pinlog.simulator.Coverage;
 import io.pinlog.simulator.ReplicatedStore;
 import io.pinlog.simulator.ReplicatedStore.StoreProcess;
 import io.pinlog.simulator.Scheduler;
+import io.pinlog.simulator.Violation;
 import io.pinlog.simulator.Workload;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -18,9 +18,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.stream.LongStream;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The replicated store, a worker on each running node, and the faults of those workers. */
@@ -28,6 +29,7 @@ final class WorkflowCluster {
   private static final long FAULT_PHASE_MILLIS = 25_000;
   private static final long MAX_FAULT_MILLIS = 4_000;
   private static final long REQUEST_TIMEOUT_MILLIS = 30_000;
+  private static final long RECOVERY_TIMEOUT_MILLIS = 60_000;
   private static final long INITIAL_WALL_CLOCK_MILLIS = 1_800_000_000_000L;
   private static final Response NOT_LEADER =
       Response.newBuilder()
@@ -36,14 +38,12 @@ final class WorkflowCluster {
           .build();
 
   final Scheduler scheduler;
-  final Coverage coverage = new Coverage(List.of(WorkflowPath.values()));
-  final SampleReleases releases = SampleReleases.getForCurrentThread();
-  final ApplicationModel application;
-  final List<OwnershipModel> partitions = new ArrayList<>();
+  final Coverage coverage;
+  final ClusterModel model;
   final ReplicatedStore store;
 
   /** Every worker process of the run, including those that have crashed. */
-  final List<WorkerProcess> startedWorkers = new ArrayList<>();
+  private final List<WorkerProcess> startedWorkers = new ArrayList<>();
 
   private final Map<Long, WorkerProcess> workersByNodeId = new HashMap<>();
   private final double messageFaultProbability;
@@ -53,25 +53,18 @@ final class WorkflowCluster {
   private long maxClockOffsetMillis;
   private boolean stopped;
 
-  WorkflowCluster(Scheduler scheduler) {
+  WorkflowCluster(Scheduler scheduler, Coverage coverage, ClusterModel model) {
     this.scheduler = scheduler;
-    application = new ApplicationModel(scheduler, coverage, releases);
+    this.coverage = coverage;
+    this.model = model;
+    List<Workload> workloads = new ArrayList<>(List.of(model.getMetadataWorkload()));
     int slotCount = Slots.COUNT / scheduler.drawElement(List.of(1, 2, 2, 2));
     for (int start = 0; start < Slots.COUNT; start += slotCount) {
-      partitions.add(
-          new OwnershipModel(
-              partitions.size() + 1,
-              Slots.createRange(start, start + slotCount),
-              scheduler,
-              coverage,
-              application,
-              partitions::add));
+      workloads.add(
+          model.createPartitionWorkload(
+              workloads.size(), Slots.createRange(start, start + slotCount)));
     }
-    store =
-        new ReplicatedStore(
-            scheduler,
-            Stream.<Workload>concat(Stream.of(application), partitions.stream()).toList(),
-            FAULT_PHASE_MILLIS);
+    store = new ReplicatedStore(scheduler, workloads, FAULT_PHASE_MILLIS);
     messageFaultProbability = scheduler.drawElement(List.of(0.0, 0.002, 0.01, 0.04));
     targetedFaultProbability = scheduler.drawElement(List.of(0.0, 0.03, 0.15));
     faultPhaseTimeoutMillis = scheduler.drawElement(List.of(400L, 2_500L, REQUEST_TIMEOUT_MILLIS));
@@ -99,13 +92,6 @@ final class WorkflowCluster {
     return INITIAL_WALL_CLOCK_MILLIS
         + scheduler.getTimeMillis()
         + (isInFaultPhase() ? node.getClockOffsetMillis() : maxClockOffsetMillis);
-  }
-
-  OwnershipModel getPartition(int slot) {
-    return partitions.stream()
-        .filter(partition -> Slots.containsSlot(partition.getSlots(), slot))
-        .findAny()
-        .orElseThrow();
   }
 
   /** Returns a node that considers itself the leader, possibly a deposed one, or else any node. */
@@ -153,26 +139,40 @@ final class WorkflowCluster {
     }
   }
 
-  void stopWorkers() {
+  /** Runs the simulation until {@code condition} holds. A timeout violates liveness. */
+  void waitUntil(BooleanSupplier condition, Supplier<String> failureDescription) {
+    waitUntil(condition, RECOVERY_TIMEOUT_MILLIS, failureDescription);
+  }
+
+  void waitUntil(
+      BooleanSupplier condition, long timeoutMillis, Supplier<String> failureDescription) {
+    long deadlineMillis = scheduler.getTimeMillis() + timeoutMillis;
+    while (!condition.getAsBoolean()) {
+      if (scheduler.getTimeMillis() >= deadlineMillis) {
+        throw new Violation(WorkflowInvariant.LIVENESS, failureDescription.get());
+      }
+      scheduler.runFor(100);
+    }
+  }
+
+  /** Stops the workers, and checks every replica. */
+  void finishRun() {
     stopped = true;
     startedWorkers.forEach(WorkerProcess::crashProcess);
+    for (WorkerProcess worker : startedWorkers) {
+      waitUntil(
+          worker.threads::haveTerminated,
+          () -> "a closed worker has threads:" + worker.threads.describeThreads());
+    }
+    store.checkConvergence();
+    store.addFaultCounts(coverage);
   }
 
   private void checkResponse(Request request, Response response) {
     WorkflowInvariant.NO_UNEXPECTED_FAILURE.checkCondition(
         !response.hasFailure() || response.getFailure().getCode() != ErrorCode.INTERNAL,
         () -> request + " returned " + response);
-    List<HistoryPage> pages = response.getStore().getReadHistories().getPagesList();
-    for (int index = 0; index < pages.size(); index++) {
-      getPartition(request.getSlot())
-          .checkPage(
-              pages.get(index),
-              request.getStoreQuery().getReadHistories().getStarts(index).getRelease());
-    }
-    if (response.getStore().hasLoadStream()) {
-      getPartition(request.getSlot())
-          .checkLoad(request.getStoreQuery().getLoadStream(), response.getStore().getLoadStream());
-    }
+    model.checkResponse(request, response);
   }
 
   private Optional<StoreProcess> findLeader(long nodeId, int groupId) {
@@ -204,10 +204,7 @@ final class WorkflowCluster {
     }
     scheduler.scheduleTask(
         1L + scheduler.random.nextInt(maxFaultIntervalMillis), this::injectFaults);
-    int index = scheduler.random.nextInt(partitions.size() + 1);
-    injectWorkerFault(
-        drawLeaderHint(
-            index == 0 ? Protocol.METADATA_GROUP_ID : partitions.get(index - 1).groupId));
+    injectWorkerFault(drawLeaderHint(scheduler.drawElement(store.listGroupIds())));
   }
 
   private void injectWorkerFault(long nodeId) {
@@ -224,7 +221,7 @@ final class WorkflowCluster {
     scheduler.writeTrace(() -> "fault " + fault + " on node " + nodeId);
     coverage.incrementCount(fault);
     if (fault != WorkflowPath.WORKER_DETACHED
-        && application.getState().hasRollout()
+        && model.hasUnfinishedRollout()
         && findLeader(nodeId, Protocol.METADATA_GROUP_ID).isPresent()) {
       coverage.incrementCount(
           fault == WorkflowPath.WORKER_CRASHED
