@@ -105,6 +105,7 @@ final class ImportSession implements AutoCloseable {
   /** Returns when every bucket is completed. */
   void runUntilCompleted() {
     checkSource();
+    source.resumeImport(definition, initialProgress, initialStates);
     startPeriodicTask(this::checkSource, SOURCE_CHECK_INTERVAL);
     startTask(() -> source.readFeed(definition, initialProgress.getCheckpoint(), spool));
     startPeriodicTask(source::emitHeartbeat, HEARTBEAT_INTERVAL);
@@ -127,6 +128,8 @@ final class ImportSession implements AutoCloseable {
   }
 
   private void startWriters() throws InterruptedException {
+    // The checksum of the first checkpoint lets the next session detect a restored source.
+    storeProgress();
     retractor.retractRows(initialStates);
     startTask(sender::sendBatches);
     for (int index = 0; index < configuration.copy().connectionCount(); index++) {

@@ -31,6 +31,7 @@ public final class Importer {
   private final ImportConfiguration configuration;
   private final ImportDefinition definition;
   private final ImportOwnership ownership;
+  private boolean tablesRestored;
 
   /** Is {@link #acquireImport} in a given environment. */
   public Importer(
@@ -58,6 +59,7 @@ public final class Importer {
     while (true) {
       try {
         runOnce();
+        awaitRestoredTables();
         return;
       } catch (PinlogException e) {
         if (Thread.interrupted()) {
@@ -70,6 +72,21 @@ public final class Importer {
         LOGGER.warn("Resuming the import from its checkpoint: {}", e.getMessage());
         environment.sleepFor(RETRY_DELAY);
       }
+    }
+  }
+
+  /** A long query in the source delays only this step, and not the import's completion. */
+  private void awaitRestoredTables() throws InterruptedException {
+    try (ChangeSource source = environment.createSource(configuration.mapping())) {
+      while (!tablesRestored && !source.restoreTables()) {
+        LOGGER.warn(
+            "The import is complete. Waiting for the transactions that use the mapped tables to end, to restore their replica identity");
+        environment.sleepFor(RETRY_DELAY);
+      }
+    } catch (PinlogException e) {
+      LOGGER.warn(
+          "The import is complete, but its tables may still have REPLICA IDENTITY FULL; run pinlog import start again to restore them: {}",
+          e.getMessage());
     }
   }
 
@@ -97,6 +114,7 @@ public final class Importer {
     }
     try (ChangeSource source = environment.createSource(configuration.mapping())) {
       source.removeFeed();
+      tablesRestored = source.restoreTables();
     }
     buckets.deleteFingerprints();
     ownership.updateProgress(

@@ -16,7 +16,6 @@ import io.pinlog.importer.state.BucketClient;
 import io.pinlog.importer.state.ImportRegistry;
 import java.io.StringReader;
 import java.sql.Connection;
-import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.ExecutorService;
@@ -348,18 +347,5 @@ final class PostgresFeedTest extends PostgresTestBase {
           "belongs to another import",
           () -> Importer.acquireImport(otherCluster, readConfiguration()));
     }
-  }
-
-  private void setSystemSetting(String name, String value) throws SQLException {
-    executeSql("ALTER SYSTEM SET " + name + " = '" + value + "'");
-    executeSql("SELECT pg_reload_conf()");
-    await()
-        .forever()
-        .until(
-            () ->
-                queryLong(
-                        "SELECT count(*) FROM pg_settings WHERE name = '%s' AND setting = '%s'"
-                            .formatted(name, value))
-                    == 1);
   }
 }

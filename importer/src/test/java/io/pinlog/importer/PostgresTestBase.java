@@ -2,6 +2,7 @@ package io.pinlog.importer;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
 
 import io.pinlog.api.Imports;
 import io.pinlog.api.Slots;
@@ -136,6 +137,24 @@ abstract class PostgresTestBase extends ImportTestBase {
     executeSql(
         "SELECT pg_terminate_backend(active_pid, 60000) FROM pg_replication_slots WHERE active");
     executeSql("SELECT pg_drop_replication_slot('pinlog_test')");
+  }
+
+  void setSystemSetting(String name, String value) throws SQLException {
+    executeSql("ALTER SYSTEM SET " + name + " = '" + value + "'");
+    executeSql("SELECT pg_reload_conf()");
+    await()
+        .forever()
+        .until(
+            () ->
+                queryLong(
+                        "SELECT count(*) FROM pg_settings WHERE name = '%s' AND setting = '%s'"
+                            .formatted(name, value))
+                    == 1);
+  }
+
+  /** Waits until the SQL expression {@code condition} is true. */
+  void awaitCondition(String condition) {
+    await().forever().until(() -> queryLong("SELECT count(*) WHERE " + condition) == 1);
   }
 
   void removeDdlGuard() throws SQLException {

@@ -36,6 +36,8 @@ public final class ImportConfigurationTarget implements FuzzTarget {
       Files.delete(file);
     }
     assertThat(ConfigurationParser.parseMapping(ConfigurationParser.formatMapping(mapping)))
+        .usingRecursiveComparison()
+        .ignoringFields("source.allowAllTablesPublication")
         .isEqualTo(mapping);
     return true;
   }

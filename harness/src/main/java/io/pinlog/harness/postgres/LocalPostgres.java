@@ -2,6 +2,7 @@ package io.pinlog.harness.postgres;
 
 import static java.util.Objects.requireNonNullElse;
 
+import com.google.common.collect.Lists;
 import com.google.common.io.MoreFiles;
 import com.google.common.net.HostAndPort;
 import io.pinlog.harness.cluster.FreePorts;
@@ -27,7 +28,7 @@ import java.util.stream.Stream;
 
 /**
  * A PostgreSQL server on a free loopback port, with logical replication enabled and no password.
- * Its data is deleted on close, or when the JVM exits.
+ * Its data is deleted on close, or when the JVM exits. PINLOG_POSTGRES_BIN selects the programs.
  */
 public final class LocalPostgres implements AutoCloseable {
   public static final String USER = "pinlog";
@@ -177,6 +178,24 @@ public final class LocalPostgres implements AutoCloseable {
     runProgram("pg_ctl", "stop", "--pgdata=data", "--mode=immediate", "--wait");
   }
 
+  /** Copies the data directory of the stopped server, as a disk snapshot would. */
+  public void createSnapshot() throws IOException {
+    runCommand("cp", List.of("cp", "-a", "data", "snapshot"));
+  }
+
+  /** Replaces the data directory of the stopped server with the snapshot, which is consumed. */
+  public void restoreSnapshot() throws IOException {
+    MoreFiles.deleteRecursively(getDataDirectory());
+    Files.move(directory.resolve("snapshot"), getDataDirectory());
+  }
+
+  /** Makes the locale {@code name}.UTF-8 available from the server's next start. */
+  public void compileLocale(String name) throws IOException {
+    setServerOwner(Files.createDirectories(directory.resolve("locales")));
+    runCommand(
+        "localedef", List.of("localedef", "-i", name, "-f", "UTF-8", "locales/" + name + ".UTF-8"));
+  }
+
   public void startServer() throws IOException {
     try {
       runProgram("pg_ctl", "start", "--pgdata=data", "--log=server.log", "--wait");
@@ -260,15 +279,21 @@ public final class LocalPostgres implements AutoCloseable {
   }
 
   private void runProgram(String program, String... arguments) throws IOException {
+    runCommand(program, Lists.asList(binaryDirectory.resolve(program).toString(), arguments));
+  }
+
+  private void runCommand(String logName, List<String> arguments) throws IOException {
     List<String> command = new ArrayList<>(commandPrefix);
     if (RUNNING_AS_ROOT) {
       String userId = Files.getAttribute(directory, "unix:uid").toString();
       command.addAll(
           List.of("setpriv", "--reuid=" + userId, "--regid=" + userId, "--clear-groups"));
     }
-    command.add(binaryDirectory.resolve(program).toString());
-    command.addAll(List.of(arguments));
-    Path outputFile = directory.resolve(program + ".log");
+    if (Files.exists(directory.resolve("locales"))) {
+      command.addAll(List.of("env", "LOCPATH=" + directory.resolve("locales")));
+    }
+    command.addAll(arguments);
+    Path outputFile = directory.resolve(logName + ".log");
     Process process =
         new ProcessBuilder(command)
             .directory(directory.toFile())
@@ -283,6 +308,10 @@ public final class LocalPostgres implements AutoCloseable {
   }
 
   private static Optional<Path> findBinaryDirectory() {
+    String configuredDirectory = System.getenv("PINLOG_POSTGRES_BIN");
+    if (configuredDirectory != null) {
+      return Optional.of(Path.of(configuredDirectory).toAbsolutePath());
+    }
     Stream<Path> debianDirectories =
         Stream.of(requireNonNullElse(DEBIAN_DIRECTORY.toFile().list(), new String[0]))
             .filter(version -> version.matches("[0-9]{2}"))

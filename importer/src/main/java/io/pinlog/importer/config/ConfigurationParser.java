@@ -101,7 +101,9 @@ public final class ConfigurationParser {
     String type = source.getText("type");
     return switch (type.toLowerCase(Locale.ROOT)) {
       case "postgres", "postgresql" ->
-          parsePostgres(source.allowSettings("type", "url", "user", "passwordVariable"));
+          parsePostgres(
+              source.allowSettings(
+                  "type", "url", "user", "passwordVariable", "allowAllTablesPublication"));
       case "changelog" -> {
         source.allowSettings("type", "path", "fenceRequestPath", "checkBeforeImages");
         yield new ImportMapping.ChangeLog(
@@ -130,7 +132,11 @@ public final class ConfigurationParser {
           "passwordVariable",
           "expected the name of an environment variable, such as LEGACY_PASSWORD");
     }
-    return new ImportMapping.Postgres(url, source.getText("user"), passwordVariable);
+    return new ImportMapping.Postgres(
+        url,
+        source.getText("user"),
+        passwordVariable,
+        source.getBoolean("allowAllTablesPublication", false));
   }
 
   private static List<ImportMapping.Table> parseTables(Section root) {

@@ -1,5 +1,6 @@
 package io.pinlog.importer.config;
 
+import com.fasterxml.jackson.annotation.JsonIgnore;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import com.fasterxml.jackson.annotation.JsonTypeName;
 import java.util.List;
@@ -13,9 +14,16 @@ public record ImportMapping(String name, String streamPrefix, Source source, Lis
   @JsonTypeInfo(use = JsonTypeInfo.Id.NAME, property = "type")
   public sealed interface Source {}
 
-  /** {@code passwordVariable} names the environment variable that holds the password. */
+  /**
+   * {@code passwordVariable} names the environment variable that holds the password. {@code
+   * allowAllTablesPublication} only affects the preconditions, so the cluster does not store it.
+   */
   @JsonTypeName("postgres")
-  public record Postgres(String url, String user, @Nullable String passwordVariable)
+  public record Postgres(
+      String url,
+      String user,
+      @Nullable String passwordVariable,
+      @JsonIgnore boolean allowAllTablesPublication)
       implements Source {}
 
   /** Both paths are absolute. */

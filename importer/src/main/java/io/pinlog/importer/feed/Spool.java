@@ -12,12 +12,15 @@ import io.pinlog.importer.source.FeedListener;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.Comparator;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.PriorityQueue;
+import java.util.Queue;
 import java.util.Set;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -40,6 +43,8 @@ public final class Spool implements FeedListener, AutoCloseable {
   private final int blockBytes;
   private final List<BucketQueue> queues;
   private final Set<BucketQueue> uncommittedQueues = new LinkedHashSet<>();
+  private final Queue<BucketQueue> replayingQueues =
+      new PriorityQueue<>(Comparator.comparingLong(BucketQueue::getAppliedOffset));
   private long uncommittedFileBytes;
   private long committedOffset;
   private long heartbeatTimeMs;
@@ -63,6 +68,10 @@ public final class Spool implements FeedListener, AutoCloseable {
           initialState.getLastSequence() > 0
               && initialState.getLastPosition().getOffset() >= checkpoint;
     }
+
+    long getAppliedOffset() {
+      return initialState.getLastPosition().getOffset();
+    }
   }
 
   /**
@@ -82,6 +91,7 @@ public final class Spool implements FeedListener, AutoCloseable {
     this.maxFileBytes = settings.maxSpoolBytes();
     this.blockBytes = Math.max(MIN_BLOCK_BYTES, MEMORY_BYTES / buckets.size());
     this.queues = buckets.stream().map(bucket -> new BucketQueue(bucket, checkpoint)).toList();
+    queues.stream().filter(queue -> queue.replaying).forEach(replayingQueues::add);
     this.committedOffset = checkpoint;
     this.heartbeatTimeMs = heartbeatTimeMs;
   }
@@ -131,6 +141,7 @@ public final class Spool implements FeedListener, AutoCloseable {
 
   @Override
   public synchronized void onCommit(long endOffset) {
+    requireReplayedBelow(endOffset);
     uncommittedQueues.forEach(this::markContinuedRecords);
     uncommittedQueues.clear();
     uncommittedFileBytes = 0;
@@ -199,6 +210,23 @@ public final class Spool implements FeedListener, AutoCloseable {
     recordCount -= oldest.getRecordCount();
 
     return !blocks.isEmpty() && blocks.getFirst().isSealed();
+  }
+
+  /** The checkpoint must not pass an applied record that the source no longer has. */
+  private void requireReplayedBelow(long endOffset) {
+    while (!replayingQueues.isEmpty() && replayingQueues.element().getAppliedOffset() < endOffset) {
+      BucketQueue queue = replayingQueues.remove();
+      if (queue.replaying) {
+        BucketState state = queue.initialState;
+        throw new PinlogException(
+            ErrorCode.IMPORT_GAP,
+            "Import %s, bucket %d: the feed has changed: expected the applied record at position %s, found none"
+                .formatted(
+                    state.getImportName(),
+                    state.getBucket(),
+                    Imports.formatPosition(state.getLastPosition())));
+      }
+    }
   }
 
   private static void skipAppliedRecord(BucketQueue queue, FeedRecord record) {

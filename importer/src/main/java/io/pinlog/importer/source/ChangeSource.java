@@ -1,8 +1,10 @@
 package io.pinlog.importer.source;
 
+import io.pinlog.api.v1.BucketState;
 import io.pinlog.api.v1.ImportDefinition;
 import io.pinlog.api.v1.ImportProgress;
 import io.pinlog.api.v1.SourceDescription;
+import java.util.List;
 
 /**
  * A legacy system's existing rows, ordered changes and write fence.
@@ -16,6 +18,13 @@ public interface ChangeSource extends AutoCloseable {
 
   /** Makes the source retain its changes from now on. Safe to repeat after a crash. */
   SourceDescription prepareImport(SourceSetup setup);
+
+  /**
+   * Throws if the source has lost anything that {@code progress} or {@code buckets} reflect. An
+   * importer calls this after {@link #requireIntactSource} and before it stores anything.
+   */
+  default void resumeImport(
+      ImportDefinition definition, ImportProgress progress, List<BucketState> buckets) {}
 
   /**
    * Delivers every transaction at or above {@code checkpoint}, until the listener is finished or
@@ -50,6 +59,14 @@ public interface ChangeSource extends AutoCloseable {
 
   /** Stops retaining changes. The fence stays closed. Safe to repeat. */
   void removeFeed();
+
+  /**
+   * After {@link #removeFeed}, reverts the table settings that the feed needed. Returns false if a
+   * transaction in the source prevents that for now. Safe to repeat.
+   */
+  default boolean restoreTables() {
+    return true;
+  }
 
   /** Removes the fence and whatever else {@link #prepareImport} installed. Safe to repeat. */
   void removeFence();

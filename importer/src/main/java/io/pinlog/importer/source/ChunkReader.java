@@ -14,8 +14,26 @@ public interface ChunkReader extends AutoCloseable {
   /** The rows of a key range as of one snapshot. Each key's rows are grouped by table. */
   record Chunk(TransactionSnapshot snapshot, long timeMs, Map<String, List<Row>> rowsByKey) {}
 
-  /** Returns empty while a transaction with an ID at or below {@code floor} is still running. */
-  Optional<Chunk> readChunk(int chunk, long floor);
+  /**
+   * Returns empty while a transaction with an ID at or below {@code floor} is still running. No
+   * crash of the source invalidates the snapshot of a returned chunk.
+   */
+  default Optional<Chunk> readChunk(int chunk, long floor) {
+    Optional<Chunk> result = readUnflushedChunk(chunk, floor);
+    if (result.isPresent()) {
+      flushSourceLog();
+    }
+    return result;
+  }
+
+  /**
+   * The first step of {@link #readChunk}. The snapshot can contain rollbacks and asynchronous
+   * commits that a crash would lose, after which the source reuses their transaction IDs.
+   */
+  Optional<Chunk> readUnflushedChunk(int chunk, long floor);
+
+  /** Makes the last snapshot durable. Throws if the source has restarted since it was taken. */
+  void flushSourceLog();
 
   int findChunk(String key);
 

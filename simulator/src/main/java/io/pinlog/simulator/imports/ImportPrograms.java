@@ -38,7 +38,7 @@ final class ImportPrograms {
       new ImportMapping(
           IMPORT_NAME,
           ImportSimulation.STREAM_PREFIX,
-          new ImportMapping.Postgres("jdbc:postgresql:simulated", "importer", null),
+          new ImportMapping.Postgres("jdbc:postgresql:simulated", "importer", null, false),
           List.of(new ImportMapping.Table("claims", List.of("id"))));
 
   static {

@@ -123,6 +123,7 @@ public final class ImportSimulation {
                 new ImportProcess(this, programs::runWatchdog),
                 new ImportProcess(this, programs::runWriter)));
     source.runWriters();
+    source.runRollbacks();
     double faultProbability = scheduler.drawElement(List.of(0.01, 0.03, 0.08));
     waitUntil(
         "the cutover completes",
@@ -179,7 +180,7 @@ public final class ImportSimulation {
           startImporter();
         }
       }
-      default -> source.restartCount++;
+      default -> source.stallLogAndCrash();
     }
   }
 

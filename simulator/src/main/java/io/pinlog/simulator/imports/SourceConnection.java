@@ -52,7 +52,7 @@ final class SourceConnection implements ChangeSource, ChunkReader, Fence.Automat
 
   @Override
   public SourceDescription prepareImport(SourceSetup setup) {
-    return executeStatement(
+    return executeCommit(
         () -> {
           source.confirmedOffset = source.log.size();
           return SourceDescription.newBuilder()
@@ -132,7 +132,7 @@ final class SourceConnection implements ChangeSource, ChunkReader, Fence.Automat
   @Override
   public long emitHeartbeat() {
     long timeMs = process.getTimeMs();
-    return executeStatement(() -> source.appendMessage(List.of(), timeMs));
+    return executeCommit(() -> source.appendMessage(List.of(), timeMs));
   }
 
   @Override
@@ -151,7 +151,7 @@ final class SourceConnection implements ChangeSource, ChunkReader, Fence.Automat
   }
 
   @Override
-  public Optional<ChunkReader.Chunk> readChunk(int chunk, long floor) {
+  public Optional<ChunkReader.Chunk> readUnflushedChunk(int chunk, long floor) {
     return executeStatement(
         () -> {
           Map<String, List<ChunkReader.Row>> rowsByKey = new TreeMap<>();
@@ -168,6 +168,11 @@ final class SourceConnection implements ChangeSource, ChunkReader, Fence.Automat
   }
 
   @Override
+  public void flushSourceLog() {
+    executeCommit(() -> source.appendMessage(List.of(), 0));
+  }
+
+  @Override
   public int findChunk(String key) {
     return Integer.parseInt(key) % SourceModel.CHUNK_COUNT;
   }
@@ -181,12 +186,12 @@ final class SourceConnection implements ChangeSource, ChunkReader, Fence.Automat
   public boolean closeBuckets(List<BucketState> buckets) {
     simulation.scheduleTargetedFault();
     return IntStream.range(0, MAX_LOCK_ATTEMPT_COUNT)
-        .anyMatch(_ -> executeStatement(() -> source.closeFences(buckets)));
+        .anyMatch(_ -> executeCommit(() -> source.closeFences(buckets)));
   }
 
   @Override
   public void reopenBuckets(List<BucketState> buckets) {
-    executeStatement(
+    executeCommit(
         () -> {
           source.reopenFences(buckets);
           return true;
@@ -205,6 +210,17 @@ final class SourceConnection implements ChangeSource, ChunkReader, Fence.Automat
 
   @Override
   public void close() {}
+
+  /** While the log is stalled, a commit waits for the crash that closes its connection. */
+  private <T> T executeCommit(Supplier<T> statement) {
+    Optional<T> result = Optional.empty();
+    while (result.isEmpty()) {
+      result =
+          executeStatement(
+              () -> source.logStalled ? Optional.empty() : Optional.of(statement.get()));
+    }
+    return result.get();
+  }
 
   /** A statement that was sent runs even if its process is killed or paused meanwhile. */
   private <T> T executeStatement(Supplier<T> statement) {

@@ -17,7 +17,8 @@ import java.util.stream.Stream;
 
 /**
  * The behavior of PostgreSQL on which the import depends. Each claim is one row with a revision.
- * Transaction IDs are not in commit order, and a commit reaches the log before snapshots see it.
+ * Transaction IDs are not in commit order, and a commit reaches the log before snapshots see it. A
+ * rollback does not flush the log, and a crash makes the server reuse every unflushed ID.
  */
 final class SourceModel {
   static final int CLAIM_COUNT = 12;
@@ -41,6 +42,12 @@ final class SourceModel {
   long confirmedOffset;
   int slotId;
   int restartCount;
+
+  /** No commit completes before the next crash, but reads and rollbacks do. */
+  boolean logStalled;
+
+  /** Above every transaction ID in the flushed log. */
+  private long flushedTransactionIdLimit = 1;
 
   private final ImportSimulation simulation;
   private final Scheduler scheduler;
@@ -68,13 +75,24 @@ final class SourceModel {
     } else if (streamLockedClaims().noneMatch(claims::contains)) {
       long transactionId = nextTransactionId++;
       lockedClaimsByTransaction.put(transactionId, claims);
-      scheduler.scheduleTask(
+      scheduleUnlessCrashed(
           scheduler.drawDuration(600), () -> commitTransaction(transactionId, claims));
     }
   }
 
+  /** Rolls a transaction back, and schedules the next. */
+  void runRollbacks() {
+    scheduler.scheduleTask(10 + scheduler.drawDuration(100), this::runRollbacks);
+    nextTransactionId++;
+  }
+
+  void stallLogAndCrash() {
+    logStalled = true;
+    scheduleUnlessCrashed(scheduler.drawDuration(3_000), this::crashServer);
+  }
+
   long appendMessage(List<BucketState> markers, long heartbeatTimeMs) {
-    log.add(new LogEntry(nextTransactionId++, new TreeMap<>(), markers, heartbeatTimeMs));
+    appendAndFlush(new LogEntry(nextTransactionId++, new TreeMap<>(), markers, heartbeatTimeMs));
     return log.size();
   }
 
@@ -124,14 +142,45 @@ final class SourceModel {
   }
 
   private void commitTransaction(long transactionId, Set<Integer> claims) {
+    if (logStalled) {
+      return;
+    }
     SortedMap<Integer, Integer> revisions = new TreeMap<>();
     claims.forEach(claim -> revisions.put(claim, ++committedRevisions[claim]));
-    log.add(new LogEntry(transactionId, revisions, List.of(), 0));
-    scheduler.scheduleTask(
+    appendAndFlush(new LogEntry(transactionId, revisions, List.of(), 0));
+    scheduleUnlessCrashed(
         scheduler.drawDuration(600),
         () -> {
           revisions.forEach((claim, revision) -> visibleRevisions[claim] = revision);
           lockedClaimsByTransaction.remove(transactionId);
+        });
+  }
+
+  private void appendAndFlush(LogEntry entry) {
+    log.add(entry);
+    flushedTransactionIdLimit = nextTransactionId;
+  }
+
+  /** Recovery makes the logged commits visible and aborts the other transactions. */
+  private void crashServer() {
+    if (flushedTransactionIdLimit < nextTransactionId) {
+      simulation.coverage.incrementCount(ImportPath.TRANSACTION_IDS_REUSED);
+    }
+    nextTransactionId = flushedTransactionIdLimit;
+    System.arraycopy(committedRevisions, 0, visibleRevisions, 0, CLAIM_COUNT);
+    lockedClaimsByTransaction.clear();
+    logStalled = false;
+    restartCount++;
+  }
+
+  private void scheduleUnlessCrashed(long delayMillis, Runnable task) {
+    int expectedRestartCount = restartCount;
+    scheduler.scheduleTask(
+        delayMillis,
+        () -> {
+          if (restartCount == expectedRestartCount) {
+            task.run();
+          }
         });
   }
 

@@ -160,6 +160,26 @@ final class Catalog {
     }
   }
 
+  /** Returns false for an import of release 0.1.0 that no later importer has resumed. */
+  static boolean hasTrackingTables(Database.Session session, String schema) {
+    return session.queryLong("SELECT count(to_regclass(?))", schema + ".definition") > 0;
+  }
+
+  /** Finds the DDL that keeps the names and types of the columns, but changes their values. */
+  static void requireUnchangedDefinitions(Database.Session session, String schema) {
+    List<String> changed =
+        session.queryTexts(
+            "SELECT entry FROM "
+                + schema
+                + ".find_changed_definition() entry WHERE entry IS NOT NULL");
+    if (!changed.isEmpty()) {
+      throw new PinlogException(
+          ErrorCode.IMPORT_GAP,
+          changed.getFirst()
+              + " was altered or replaced, and the feed does not carry the new values. To start over, run pinlog import resync");
+    }
+  }
+
   /** Ignores the order of {@code columns}, which may differ between partitions. */
   static void requireSameColumns(SourceTable table, List<SourceColumn> columns, String location) {
     if (!Set.copyOf(columns).equals(Set.copyOf(table.getColumnsList()))) {

@@ -32,7 +32,8 @@ final class Database implements AutoCloseable {
           "IntervalStyle = 'postgres'",
           "extra_float_digits = 3",
           "bytea_output = 'hex'",
-          "lc_monetary = 'C'",
+          "quote_all_identifiers = off",
+          "jit = off",
           "standard_conforming_strings = on",
           "row_security = off",
           "statement_timeout = 0",
@@ -42,7 +43,7 @@ final class Database implements AutoCloseable {
 
   /** Connection, rollback, resource, operator intervention, timeout and object-in-use errors. */
   private static final Pattern TRANSIENT_SQL_STATE =
-      Pattern.compile("(08|40|53|57)...|55P03|55006|25P03");
+      Pattern.compile("(08|40|53|57)...|55P03|55006|25P0[34]");
 
   @FunctionalInterface
   interface RowMapper<T> {
@@ -65,8 +66,15 @@ final class Database implements AutoCloseable {
     return new Session(false, List.of(extraSettings));
   }
 
-  Session createReplicationSession() {
-    return new Session(true, List.of());
+  /** Creates a session whose commits wait for the local WAL flush, but not for a standby. */
+  Session createLocalCommitSession(List<String> extraSettings) {
+    return new Session(
+        false,
+        Stream.concat(extraSettings.stream(), Stream.of("synchronous_commit = local")).toList());
+  }
+
+  Session createReplicationSession(List<String> extraSettings) {
+    return new Session(true, extraSettings);
   }
 
   PinlogException translateError(SQLException error) {

@@ -1,30 +1,24 @@
 package io.pinlog.importer.connector.postgres;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-import static java.util.Objects.requireNonNull;
+import static io.pinlog.importer.connector.postgres.SqlTemplates.renderTemplate;
 import static java.util.stream.Collectors.joining;
 
 import io.pinlog.api.Protocol;
 import io.pinlog.api.StreamIds;
 import io.pinlog.api.v1.SourceTable;
 import io.pinlog.importer.source.StreamKeys;
-import java.io.IOException;
-import java.io.InputStream;
-import java.io.UncheckedIOException;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.StringJoiner;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 
-/** Generates the SQL that installs an import's fence and publication, as one transaction. */
+/**
+ * Generates the SQL that installs an import's objects in the source, and that restores its tables.
+ */
 final class InstallScript {
-  private static final Pattern PLACEHOLDER = Pattern.compile("\\$\\{(\\w+)}");
-
   private InstallScript() {}
 
   /**
-   * Returns the script.
+   * Returns the installation script, which is one transaction.
    *
    * @param name the name of the import's schema, publication and slot, which needs no quoting
    * @param owner the schema's comment, which identifies the import
@@ -47,6 +41,12 @@ final class InstallScript {
     values.put(
         "tables",
         preconditions.getTables().stream().map(SourceTable::getSqlName).collect(joining(", ")));
+    // From version 18, a table is not updatable unless its whole replica identity is published.
+    values.put(
+        "publication_options",
+        session.queryLong("SHOW server_version_num") >= 180000
+            ? " WITH (publish_generated_columns = stored)"
+            : "");
     StringJoiner sql =
         new StringJoiner("\n", "BEGIN;\n", "COMMIT;\n").add(renderTemplate("fence.sql", values));
     for (SourceTable table : preconditions.getTables()) {
@@ -62,10 +62,43 @@ final class InstallScript {
         sql.add(renderTemplate("relation.sql", values));
       }
     }
+    sql.add(renderIdentityTemplate("set-identity.sql", name)).add(generateTrackingSql(name));
     if (preconditions.isSuperuser()) {
+      values.put(
+          "publication_conflicts",
+          SqlTemplates.renderPublicationConflicts(
+              name, "(SELECT tgrelid FROM pg_trigger WHERE tgname = '" + name + "_fence')"));
       sql.add(renderTemplate("ddl-guard.sql", values));
     }
     return sql.toString();
+  }
+
+  /** Returns the part of the installation that an import of release 0.1.0 lacks. */
+  static String generateTrackingSql(String name) {
+    return renderTemplate(
+        "tracking.sql",
+        Map.of(
+            "name",
+            name,
+            "column_types",
+            SqlTemplates.renderColumnTypes("(SELECT tgrelid FROM mapped)")));
+  }
+
+  /** Returns a statement that restores the replica identities. It commits after each table. */
+  static String generateRestoreSql(String name) {
+    return renderIdentityTemplate("restore-identity.sql", name);
+  }
+
+  private static String renderIdentityTemplate(String resourceName, String name) {
+    return renderTemplate(
+        resourceName,
+        Map.of(
+            "name",
+            name,
+            "identity_prefix",
+            "Replica identity before the import into Pinlog: ",
+            "probe_writes",
+            renderTemplate("probe-writes.sql", Map.of())));
   }
 
   /** The SQL equivalent of {@link StreamKeys#formatKey}. */
@@ -80,17 +113,5 @@ final class InstallScript {
                         ? value
                         : "replace(replace(" + value + ", '%', '%25'), ':', '%3A')")
             .collect(joining(" || ':' || "));
-  }
-
-  private static String renderTemplate(String resourceName, Map<String, String> values) {
-    try (InputStream input =
-        requireNonNull(InstallScript.class.getResourceAsStream(resourceName))) {
-      return PLACEHOLDER
-          .matcher(new String(input.readAllBytes(), UTF_8))
-          .replaceAll(
-              match -> Matcher.quoteReplacement(requireNonNull(values.get(match.group(1)))));
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
   }
 }

@@ -30,7 +30,10 @@ final class PgoutputDecoder {
   private static final Pattern FENCE_MARKER =
       Pattern.compile("fence ([0-9]{1,5}) ([1-9][0-9]{0,17})");
 
-  /** {@code columnIndexes} maps the feed's column order to that of {@code table}. */
+  /**
+   * {@code columnIndexes} maps the feed's column order to that of {@code table}, or to -1 for a
+   * generated column.
+   */
   private record Relation(SourceTable table, List<Integer> columnIndexes, RowEncoder encoder) {}
 
   private final ImportDefinition definition;
@@ -57,6 +60,10 @@ final class PgoutputDecoder {
   static long widenTransactionId(int narrowId, long recentId) {
     int difference = narrowId - (int) recentId;
     return recentId + difference;
+  }
+
+  boolean isInTransaction() {
+    return transaction != null;
   }
 
   void decodeMessage(ByteBuffer message) throws InterruptedException {
@@ -129,7 +136,12 @@ final class PgoutputDecoder {
               .setTypeModifier(message.getInt())
               .build());
     }
-    Catalog.requireSameColumns(table, columns, "at position " + getTransaction().formatPosition());
+    Catalog.requireSameColumns(
+        table,
+        columns.stream()
+            .filter(column -> !table.getGeneratedColumnsList().contains(column.getName()))
+            .toList(),
+        "at position " + getTransaction().formatPosition());
     relations.put(
         oid,
         new Relation(
@@ -142,7 +154,7 @@ final class PgoutputDecoder {
       throws InterruptedException {
     Relation relation = getRelation(message.getInt());
     // The new tuple overwrites the old one, so an unchanged TOAST value keeps its old content.
-    byte[] @Nullable [] values = new byte[relation.columnIndexes().size()][];
+    byte[] @Nullable [] values = new byte[relation.table().getColumnsCount()][];
     RowChange.Image before =
         operation == RowChange.Operation.INSERT
             ? null
@@ -160,14 +172,17 @@ final class PgoutputDecoder {
 
   private RowChange.Image decodeTuple(
       Relation relation, char expectedKind, ByteBuffer message, byte[] @Nullable [] values) {
-    if (message.get() != expectedKind || message.getShort() != values.length) {
+    if (message.get() != expectedKind || message.getShort() != relation.columnIndexes().size()) {
       throw createGapError(
           relation.table().getName(),
           "expected a full row image; the table's REPLICA IDENTITY is no longer FULL");
     }
     for (int column : relation.columnIndexes()) {
       char kind = (char) message.get();
-      if (kind == 't') {
+      if (column < 0) {
+        int length = kind == 't' ? readLength(message) : 0;
+        message.position(message.position() + length);
+      } else if (kind == 't') {
         byte[] value = new byte[readLength(message)];
         message.get(value);
         values[column] = value;

@@ -35,16 +35,19 @@ final class PostgresChunkReader implements ChunkReader {
   private final Database.Session session;
   private final SourceDescription description;
   private final ChunkLayout layout;
+  private final HighWaterMark highWaterMark;
 
-  PostgresChunkReader(Database database, SourceDescription description) {
+  PostgresChunkReader(
+      Database database, SourceDescription description, HighWaterMark highWaterMark) {
     this.database = database;
-    this.session = database.createSession();
+    this.session = database.createLocalCommitSession(ValueFormats.listSessionSettings(description));
+    this.highWaterMark = highWaterMark;
     this.description = description;
     this.layout = new ChunkLayout(description);
   }
 
   @Override
-  public Optional<Chunk> readChunk(int chunk, long floor) {
+  public Optional<Chunk> readUnflushedChunk(int chunk, long floor) {
     // The lock precedes the snapshot, because a table rewrite in between would hide every row.
     session.executeScript(
         description.getTablesList().stream()
@@ -71,6 +74,12 @@ final class PostgresChunkReader implements ChunkReader {
     }
     session.executeScript("COMMIT");
     return aboveFloor ? Optional.of(result) : Optional.empty();
+  }
+
+  /** Only the snapshot's own connection proves that the server has not restarted in between. */
+  @Override
+  public void flushSourceLog() {
+    highWaterMark.persistHistory(session);
   }
 
   @Override

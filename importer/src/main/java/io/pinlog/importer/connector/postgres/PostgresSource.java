@@ -5,6 +5,7 @@ import static java.util.stream.Collectors.joining;
 import com.google.protobuf.ByteString;
 import io.pinlog.api.Hashes;
 import io.pinlog.api.PinlogException;
+import io.pinlog.api.v1.BucketState;
 import io.pinlog.api.v1.ChunkBoundary;
 import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.api.v1.ImportDefinition;
@@ -44,6 +45,7 @@ public final class PostgresSource implements ChangeSource {
   private final Database.Session heartbeatSession;
   private final ReplicationSlot slot;
   private final PostgresFence fence;
+  private final HighWaterMark highWaterMark;
   private volatile boolean serverIdentified;
 
   public PostgresSource(ImportMapping mapping, ImportMapping.Postgres settings) {
@@ -53,10 +55,9 @@ public final class PostgresSource implements ChangeSource {
     this.database = new Database(settings);
     this.session = database.createSession();
     this.heartbeatSession =
-        database
-            .createSession("synchronous_commit = local")
-            .withNetworkTimeout(Duration.ofSeconds(30));
+        database.createLocalCommitSession(List.of()).withNetworkTimeout(Duration.ofSeconds(30));
     this.slot = new ReplicationSlot(database, session, objectName);
+    this.highWaterMark = new HighWaterMark(objectName);
     this.fence = new PostgresFence(database, objectName);
   }
 
@@ -89,6 +90,7 @@ public final class PostgresSource implements ChangeSource {
         .setStartOffset(startLsn)
         .setInitialFloor(initialFloor)
         .setPublicationVersion(publicationVersion)
+        .setMoneyFormat(ValueFormats.readMoneyFormat(session))
         .addAllTables(
             preconditions.getTables().stream()
                 .map(table -> Catalog.readTableVersions(session, table))
@@ -99,9 +101,16 @@ public final class PostgresSource implements ChangeSource {
   }
 
   @Override
+  public void resumeImport(
+      ImportDefinition definition, ImportProgress progress, List<BucketState> buckets) {
+    installTrackingIfAbsent();
+    highWaterMark.requireHistory(session, progress, buckets);
+    ValueFormats.requireCorrectValues(session, definition.getSource());
+  }
+
+  @Override
   public void readFeed(ImportDefinition definition, long checkpoint, FeedListener listener)
       throws InterruptedException {
-
     slot.readFeed(definition, checkpoint, listener);
   }
 
@@ -110,10 +119,13 @@ public final class PostgresSource implements ChangeSource {
     slot.acknowledgeLsn(checkpoint);
   }
 
-  /** The WAL of one timeline is immutable, and the feed checks the timeline. */
+  /**
+   * The server discards the WAL below a checkpoint, so the high-water mark identifies it instead.
+   */
   @Override
   public int computeCheckpointChecksum(long checkpoint) {
-    return 0;
+    highWaterMark.persistHistory(heartbeatSession);
+    return HighWaterMark.COVERED_CHECKSUM;
   }
 
   @Override
@@ -126,6 +138,9 @@ public final class PostgresSource implements ChangeSource {
     Catalog.requireUnchangedTables(session, definition.getSource());
     if (!ImportRegistry.hasEnded(progress)) {
       Catalog.requirePublishedAndFenced(session, definition.getSource(), objectName);
+      if (Catalog.hasTrackingTables(session, objectName)) {
+        Catalog.requireUnchangedDefinitions(session, objectName);
+      }
     }
   }
 
@@ -149,7 +164,7 @@ public final class PostgresSource implements ChangeSource {
 
   @Override
   public ChunkReader openChunkReader(ImportDefinition definition) {
-    return new PostgresChunkReader(database, definition.getSource());
+    return new PostgresChunkReader(database, definition.getSource(), highWaterMark);
   }
 
   @Override
@@ -166,7 +181,21 @@ public final class PostgresSource implements ChangeSource {
   }
 
   @Override
+  public boolean restoreTables() {
+    try {
+      session.executeScript(InstallScript.generateRestoreSql(objectName));
+      return true;
+    } catch (PinlogException e) {
+      if (Database.isLockContention(e)) {
+        return false;
+      }
+      throw e;
+    }
+  }
+
+  @Override
   public void removeFence() {
+    executeLockingScript(InstallScript.generateRestoreSql(objectName));
     executeLockingScript(
         "BEGIN; SET LOCAL lock_timeout = '250ms'; DROP SCHEMA IF EXISTS "
             + objectName
@@ -176,6 +205,12 @@ public final class PostgresSource implements ChangeSource {
   @Override
   public void close() {
     database.close();
+  }
+
+  private void installTrackingIfAbsent() {
+    if (!Catalog.hasTrackingTables(session, objectName)) {
+      session.executeScript("BEGIN;\n" + InstallScript.generateTrackingSql(objectName) + "COMMIT");
+    }
   }
 
   /** Legacy queries queue behind a lock request, so the script waits briefly and is repeated. */

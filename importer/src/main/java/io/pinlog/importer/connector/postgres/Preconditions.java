@@ -35,6 +35,13 @@ final class Preconditions {
           'Expected a free WAL sender; raise max_wal_senders')
       ) checks (failed, message) WHERE failed
       """;
+  private static final String ALL_TABLES_PUBLICATION_ERRORS_SQL =
+      """
+      SELECT format('Publication %I is FOR ALL TABLES, so it would publish the new tables in schema %s, '
+        || 'which stops a subscriber that lacks them; create them there, or make its consumers ignore '
+        || 'them, and set source.allowAllTablesPublication', pubname, ?::text)
+      FROM pg_publication WHERE puballtables
+      """;
   private static final String PREPARED_TRANSACTIONS_SQL =
       """
       SELECT format('Prepared transaction %L, open since %s, blocks the import until it ends',
@@ -48,23 +55,41 @@ final class Preconditions {
         (relpersistence <> 'p', 'expected a logged table, found an unlogged or temporary one'),
         (relkind = 'r' AND EXISTS (SELECT FROM pg_inherits WHERE inhparent = c.oid),
           'expected no inheritance children'),
+        (EXISTS (SELECT FROM pg_attribute WHERE attrelid = c.oid AND attgenerated = 'v'),
+          'PostgreSQL would refuse UPDATE and DELETE under REPLICA IDENTITY FULL, because it cannot '
+            || 'publish a virtual generated column; replace the column with a STORED one'),
         (NOT pg_has_role(relowner, 'USAGE'), 'role ' || current_user || ' must own it'),
         (row_security_active(c.oid), 'row-level security hides rows from role ' || current_user)
       ) checks (failed, message) WHERE failed AND c.oid IN
       """
           + Catalog.TABLE_TREE_SQL;
 
+  /** From version 15, confdelsetcols can limit ON DELETE SET NULL to some of the key's columns. */
+  private static final String SET_NULL_CONDITION =
+      """
+      NOT attnotnull AND EXISTS (SELECT FROM pg_constraint c
+        WHERE conrelid = attrelid AND attnum = ANY (conkey) AND (confupdtype = 'n' OR confdeltype = 'n'
+          AND coalesce((to_jsonb(c) ->> 'confdelsetcols')::jsonb @> to_jsonb(attnum), true)))
+      """;
+
   private final Database.Session session;
   private final List<SourceTable> tables = new ArrayList<>();
   private final List<String> errors = new ArrayList<>();
   private final List<String> warnings = new ArrayList<>();
   private final boolean superuser;
+  private final String publicationErrorsSql;
 
   /** {@code session} must have enable_sort off, so that plans reveal missing indexes. */
   Preconditions(Database.Session session, ImportMapping mapping, String slotName) {
     this.session = session;
+    this.publicationErrorsSql =
+        SqlTemplates.renderPublicationConflicts(slotName, Catalog.TABLE_TREE_SQL);
     this.superuser = session.queryTexts("SHOW is_superuser").contains("on");
     errors.addAll(session.queryTexts(SERVER_ERRORS_SQL, slotName));
+    if (mapping.source() instanceof ImportMapping.Postgres settings
+        && !settings.allowAllTablesPublication()) {
+      errors.addAll(session.queryTexts(ALL_TABLES_PUBLICATION_ERRORS_SQL, slotName));
+    }
     warnings.addAll(session.queryTexts(PREPARED_TRANSACTIONS_SQL));
     if (!superuser) {
       warnings.add(
@@ -96,12 +121,15 @@ final class Preconditions {
     }
     List<String> tableErrors = session.queryTexts(TABLE_ERRORS_SQL, sqlName);
     errors.addAll(tableErrors);
+    errors.addAll(session.queryTexts(publicationErrorsSql, sqlName));
+    errors.addAll(ValueFormats.listErrors(session, sqlName));
     SourceTable.Builder builder =
         SourceTable.newBuilder()
             .setName(mapped.name())
             .setSqlName(sqlName)
             .addAllColumns(Catalog.listColumns(session, sqlName))
             .addAllRelationOids(Catalog.listLeafOids(session, sqlName));
+    builder.addAllGeneratedColumns(listColumnNames(builder.build(), "attgenerated <> ''"));
     mapped
         .streamKey()
         .forEach(name -> resolveKeyColumn(builder.build(), name).ifPresent(builder::addStreamKey));
@@ -125,7 +153,8 @@ final class Preconditions {
           "Table %s: expected the stream key types %s, as in the first table, found %s"
               .formatted(table.getName(), expectedTypes, ChunkLayout.getKeyTypes(table)));
     }
-    listColumnNames(table, "attgenerated <> ''")
+    table
+        .getGeneratedColumnsList()
         .forEach(
             name ->
                 warnings.add(
@@ -165,6 +194,9 @@ final class Preconditions {
                     .formatted(table.getSqlName(), Database.quoteIdentifier(column.getName())))
             > 0) {
       problem = "expected a value in every row, found NULL";
+    } else if (listColumnNames(table, SET_NULL_CONDITION).contains(column.getName())) {
+      problem =
+          "its foreign key has a SET NULL action, which would fail during the import, because a row needs a stream";
     } else {
       return Optional.of(column.getName());
     }

@@ -6,20 +6,33 @@ import io.pinlog.api.v1.ImportDefinition;
 import io.pinlog.importer.source.FeedListener;
 import java.nio.ByteBuffer;
 import java.sql.SQLException;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import org.postgresql.PGConnection;
 import org.postgresql.replication.LogSequenceNumber;
 import org.postgresql.replication.PGReplicationStream;
 
-/** The import's logical replication slot. It is never recreated, because that would hide a gap. */
+/**
+ * The import's logical replication slot. It is never recreated, because that would hide a gap.
+ *
+ * <p>A consumer that matches synchronous_standby_names counts as a synchronous standby once it
+ * reports a flush LSN (SyncRepGetCandidateStandbys in syncrep.c). Such an importer therefore
+ * reports none, and instead interrupts the feed periodically to advance the slot with SQL.
+ */
 final class ReplicationSlot {
+  private static final long MIN_ADVANCE_BYTES = 256 << 20;
+
+  /** The minimum interval between advances, as a multiple of the duration of the last one. */
+  private static final int ADVANCE_INTERVAL_FACTOR = 20;
+
   private record SlotState(long confirmedLsn, String walStatus) {}
 
   private final Database database;
   private final Database.Session session;
   private final String name;
   private volatile long acknowledgedLsn;
+  private volatile boolean reportsFlushLsn;
 
   ReplicationSlot(Database database, Database.Session session, String name) {
     this.database = database;
@@ -46,9 +59,9 @@ final class ReplicationSlot {
                     "Another process is still creating replication slot " + name));
   }
 
-  /** A promoted or restored server has a new timeline. */
+  /** Promotion and point-in-time recovery start a new timeline. */
   String readServerIdentity() {
-    try (Database.Session replication = database.createReplicationSession()) {
+    try (Database.Session replication = database.createReplicationSession(List.of())) {
       return readServerIdentity(replication);
     }
   }
@@ -73,35 +86,87 @@ final class ReplicationSlot {
 
   void readFeed(ImportDefinition definition, long checkpoint, FeedListener listener)
       throws InterruptedException {
-    try (Database.Session replication = database.createReplicationSession()) {
-      requireSameServer(definition, readServerIdentity(replication));
-      requireRetained(checkpoint);
-      terminateSender();
-      PGReplicationStream stream = startStream(replication, checkpoint);
-      // Only this check is conclusive: until now, another consumer could advance the slot.
-      requireRetained(checkpoint);
-      PgoutputDecoder decoder =
-          new PgoutputDecoder(
-              definition,
-              name,
-              session.queryLong("SELECT pg_snapshot_xmax(pg_current_snapshot())::text::bigint"),
-              listener);
-      while (!listener.isFinished()) {
-        stream.setFlushedLSN(LogSequenceNumber.valueOf(acknowledgedLsn));
-        ByteBuffer message = stream.read();
-        if (message == null) {
-          throw new PinlogException(
-              ErrorCode.UNAVAILABLE, "PostgreSQL ended the feed of replication slot " + name);
-        }
-        decoder.decodeMessage(message);
+    ReplicatedFeed feed = new ReplicatedFeed(database.createSession(), name, checkpoint, listener);
+    while (!listener.isFinished()) {
+      try (Database.Session replication =
+          database.createReplicationSession(
+              ValueFormats.listSessionSettings(definition.getSource()))) {
+        streamTransactions(replication, definition, feed);
+      } catch (SQLException e) {
+        throw database.translateError(e);
       }
-    } catch (SQLException e) {
-      throw database.translateError(e);
     }
   }
 
+  /** Reads the setting after {@code lsn} was written, so that no waiting commit is released. */
   void acknowledgeLsn(long lsn) {
+    if (reportsFlushLsn && isStandbyCandidate()) {
+      throw new PinlogException(
+          ErrorCode.UNAVAILABLE,
+          "synchronous_standby_names now matches the importer, so the feed must reconnect");
+    }
     acknowledgedLsn = lsn;
+  }
+
+  /** Returns when {@code feed} is finished, or when the slot must be released to advance it. */
+  private void streamTransactions(
+      Database.Session replication, ImportDefinition definition, ReplicatedFeed feed)
+      throws InterruptedException, SQLException {
+    long startLsn = feed.getCommittedLsn();
+    requireSameServer(definition, readServerIdentity(replication));
+    requireRetained(startLsn);
+    terminateSender();
+    reportsFlushLsn = !isStandbyCandidate();
+    long startNanos = System.nanoTime();
+    if (!reportsFlushLsn) {
+      advanceSlot();
+    }
+    long nextAdvanceNanos = startNanos + ADVANCE_INTERVAL_FACTOR * (System.nanoTime() - startNanos);
+    PGReplicationStream stream = startStream(replication, startLsn);
+    // Only this check is conclusive: until now, another consumer could advance the slot.
+    long confirmedLsn = requireRetained(startLsn);
+    PgoutputDecoder decoder =
+        new PgoutputDecoder(
+            definition,
+            name,
+            session.queryLong("SELECT pg_snapshot_xmax(pg_current_snapshot())::text::bigint"),
+            feed);
+    while (!feed.isFinished()) {
+      if (reportsFlushLsn) {
+        stream.setFlushedLSN(LogSequenceNumber.valueOf(acknowledgedLsn));
+      } else if (!decoder.isInTransaction()
+          && acknowledgedLsn - confirmedLsn >= MIN_ADVANCE_BYTES
+          && System.nanoTime() - nextAdvanceNanos > 0) {
+        return;
+      }
+      ByteBuffer message = stream.read();
+      if (message == null) {
+        throw new PinlogException(
+            ErrorCode.UNAVAILABLE, "PostgreSQL ended the feed of replication slot " + name);
+      }
+      decoder.decodeMessage(message);
+    }
+  }
+
+  /** A match inside a longer standby name only selects the slower way to advance the slot. */
+  private boolean isStandbyCandidate() {
+    String sql =
+        """
+        SELECT count(*) FROM lower(current_setting('synchronous_standby_names')) standby_names
+        WHERE strpos(standby_names, '*') > 0
+          OR strpos(standby_names, lower(current_setting('application_name'))) > 0
+        """;
+    return session.queryLong(sql) > 0;
+  }
+
+  /** Has its own session, because the server reads all the WAL that the slot passes. */
+  private void advanceSlot() {
+    try (Database.Session advance = database.createSession()) {
+      advance.queryTexts(
+          "SELECT pg_replication_slot_advance(slot_name, lsn) FROM pg_replication_slots, CAST(? AS pg_lsn) lsn WHERE slot_name = ? AND confirmed_flush_lsn < lsn",
+          LogSequenceNumber.valueOf(acknowledgedLsn).asString(),
+          name);
+    }
   }
 
   long getRetainedBytes() {
@@ -143,11 +208,14 @@ final class ReplicationSlot {
         name);
   }
 
-  /** PostgreSQL silently starts at confirmed_flush_lsn if that is above the requested LSN. */
-  private void requireRetained(long checkpoint) {
+  /**
+   * Returns confirmed_flush_lsn, at which PostgreSQL silently starts if a lower LSN is requested.
+   */
+  private long requireRetained(long checkpoint) {
     SlotState state = findState().orElseThrow(() -> createGapError("the slot does not exist"));
     if (state.walStatus().equals("lost")) {
-      throw createGapError("its wal_status is lost, because it exceeded max_slot_wal_keep_size");
+      throw createGapError(
+          "its wal_status is lost, because it exceeded max_slot_wal_keep_size or idle_replication_slot_timeout");
     }
     if (state.confirmedLsn() > checkpoint) {
       throw createGapError(
@@ -156,6 +224,7 @@ final class ReplicationSlot {
                   LogSequenceNumber.valueOf(checkpoint).asString(),
                   LogSequenceNumber.valueOf(state.confirmedLsn()).asString()));
     }
+    return state.confirmedLsn();
   }
 
   private Optional<SlotState> findState() {

@@ -1,0 +1,216 @@
+package io.pinlog.importer;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import io.pinlog.api.Imports;
+import io.pinlog.api.PinlogException;
+import io.pinlog.api.v1.ErrorCode;
+import io.pinlog.api.v1.TransactionSnapshot;
+import io.pinlog.harness.cluster.Processes;
+import io.pinlog.importer.connector.ChangeSources;
+import io.pinlog.importer.source.ChangeSource;
+import io.pinlog.importer.state.ImportRegistry;
+import java.io.IOException;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The import relies only on durable state of the source, and leaves its durability as it was. */
+final class PostgresDurabilityTest extends PostgresTestBase {
+  private static final String COMMIT_WAITS =
+      "EXISTS (SELECT FROM pg_stat_activity WHERE wait_event = 'SyncRep')";
+
+  private final ImportRegistry registry = new ImportRegistry(cluster);
+
+  @Test
+  void chunkSnapshotSurvivesACrash() throws Exception {
+    Importer.acquireImport(cluster, readConfiguration());
+    ProcessHandle walWriter =
+        ProcessHandle.of(
+                queryLong("SELECT pid FROM pg_stat_activity WHERE backend_type = 'walwriter'"))
+            .orElseThrow();
+    Processes.sendSignal(walWriter, "STOP");
+    executeSql(("BEGIN; " + formatUpdate(2, "rolled back") + " ROLLBACK;").repeat(5));
+    executeSql("SET synchronous_commit = off; " + formatUpdate(1, "asynchronous"));
+    TransactionSnapshot snapshot;
+    try (ChangeSource source = ChangeSources.createSource(readConfiguration().mapping())) {
+      snapshot =
+          source
+              .openChunkReader(registry.getDefinition("test"))
+              .readChunk(0, 0)
+              .orElseThrow()
+              .snapshot();
+    }
+    // The pending SIGQUIT ends the WAL writer before it can flush.
+    Processes.sendSignal(walWriter, "QUIT");
+    Processes.sendSignal(walWriter, "CONT");
+    server.crashServer();
+    server.startServer();
+
+    long nextTransactionId = queryLong("SELECT pg_current_xact_id()::text::bigint");
+    assertThat(Imports.containsTransaction(snapshot, nextTransactionId)).isFalse();
+    assertThat(queryLong("SELECT count(*) FROM claims WHERE note = 'asynchronous'")).isOne();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void restoredServerStopsTheImport(boolean reusesLsns) throws Exception {
+    RunningImporter importer = startStreaming();
+    createSnapshot();
+    writeWalSegments(1);
+    executeSql(formatUpdate(1, "lost"));
+    awaitCheckpoint();
+    importer.stopImporter();
+    restoreSnapshot();
+    executeSql(formatUpdate(2, "after restore"));
+    writeWalSegments(reusesLsns ? 3 : 0);
+
+    assertFails(ErrorCode.IMPORT_GAP, "restored to an earlier state", startImporter()::awaitExit);
+    assertFails(ErrorCode.IMPORT_GAP, "restored to an earlier state", startImporter()::awaitExit);
+    resynchronizeImport();
+    startStreaming();
+    assertVerified();
+  }
+
+  @Test
+  void restoreThatLosesOnlyCopiedRowsStopsTheImport() throws Exception {
+    Importer.acquireImport(cluster, readConfiguration());
+    executeSql(formatUpdate(1, "holds the checkpoint back"));
+    refuseCommands(true);
+    RunningImporter importer = startImporter();
+    awaitCondition("(SELECT lsn > 0 FROM pinlog_test.high_water_mark)");
+    createSnapshot();
+    executeSql(formatUpdate(2, "lost"));
+    refuseCommands(false);
+    administrator.awaitStatus(status -> status.copyPercent() == 100);
+    importer.stopImporter();
+    restoreSnapshot();
+    executeSql(("BEGIN; " + formatUpdate(3, "reuses an ID") + " COMMIT;").repeat(2_000));
+    cluster.commandInterceptor = _ -> {};
+
+    assertFails(ErrorCode.IMPORT_GAP, "to reach transaction ID", startImporter()::awaitExit);
+  }
+
+  @Test
+  void restoreThatLosesOnlyAChangeAboveTheCheckpointStopsTheImport() throws Exception {
+    RunningImporter importer = startStreaming();
+    cluster.commandInterceptor =
+        command -> {
+          if (command.hasAppendFeed() && command.getBucket() < 128) {
+            throw new PinlogException(ErrorCode.UNAVAILABLE, "Injected failure");
+          }
+        };
+    executeSql(formatUpdate(findClaim(bucket -> bucket < 128), "holds the checkpoint back"));
+    awaitCondition("(SELECT lsn FROM pinlog_test.high_water_mark) >= " + readWalLsn());
+    createSnapshot();
+    executeSql(formatUpdate(findClaim(bucket -> bucket >= 128), "lost"));
+    administrator.awaitStatus(status -> status.appliedChangeCount() == 1);
+    importer.stopImporter();
+    restoreSnapshot();
+    writeWalSegments(2);
+    cluster.commandInterceptor = _ -> {};
+
+    assertFails(ErrorCode.IMPORT_GAP, "the feed has changed", startImporter()::awaitExit);
+  }
+
+  @Test
+  void importWithoutTrackingTablesResumes() throws Exception {
+    startStreaming().stopImporter();
+    executeSql(
+        "DROP TABLE pinlog_test.high_water_mark, pinlog_test.definition; DROP FUNCTION pinlog_test.find_changed_definition");
+    registry.updateProgress("test", progress -> progress.clearCheckpointChecksum());
+    executeSql(formatUpdate(1, "after upgrade"));
+    startImporter();
+    administrator.cutOverImport(_ -> {});
+    assertThat(readField("1", "/after/note")).containsExactly("", "after upgrade");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void importerIsNeverASynchronousStandby(boolean setBeforeFeed) throws Exception {
+    Importer.acquireImport(cluster, readConfiguration());
+    try (ExecutorService thread = Executors.newSingleThreadExecutor()) {
+      try {
+        setSystemSetting("synchronous_standby_names", setBeforeFeed ? "*" : "");
+        startStreaming();
+        awaitCheckpoint();
+        setSystemSetting("synchronous_standby_names", "*");
+        Connection writer = openSession("CHECKPOINT; SET synchronous_commit = on");
+        Future<?> commit =
+            thread.submit(() -> writer.createStatement().execute(formatUpdate(1, "waiting")));
+        awaitCondition(COMMIT_WAITS);
+        long commitLsn = readWalLsn();
+        writeWalSegments(17);
+        awaitCondition(
+            "(SELECT confirmed_flush_lsn - '0/0' FROM pg_replication_slots) > " + commitLsn);
+        executeSql(formatUpdate(2, "after advance"));
+        awaitCheckpoint();
+        assertThat(commit).isNotDone();
+      } finally {
+        setSystemSetting("synchronous_standby_names", "");
+      }
+    }
+    assertThat(readField("1", "/after/note")).containsExactly("", "waiting");
+    assertThat(readField("2", "/after/note")).containsExactly("", "after advance");
+  }
+
+  @Test
+  void bucketIsNotLiveBeforeTheSynchronousStandbyHasItsFence() throws Exception {
+    RunningImporter importer = startStreaming();
+    try {
+      setSystemSetting("synchronous_standby_names", "absent");
+      executeSql("CHECKPOINT");
+      administrator.requestCutover(256);
+      awaitCondition(
+          "EXISTS (SELECT FROM pg_stat_activity WHERE wait_event = 'SyncRep' AND clock_timestamp() - query_start > '1.5 s')");
+      assertThat(administrator.getStatus().liveBucketCount()).isZero();
+    } finally {
+      setSystemSetting("synchronous_standby_names", "");
+    }
+    importer.awaitExit();
+  }
+
+  /** Makes the partitions refuse the feed, and also the copy if {@code refusesCopy}. */
+  private void refuseCommands(boolean refusesCopy) {
+    cluster.commandInterceptor =
+        command -> {
+          if (command.hasAppendFeed() || (refusesCopy && command.hasOpenSlice())) {
+            throw new PinlogException(ErrorCode.UNAVAILABLE, "Injected failure");
+          }
+        };
+  }
+
+  private void writeWalSegments(int segmentCount) throws SQLException {
+    executeSql(
+        "SELECT pg_logical_emit_message(false, 'other', ''::text), pg_switch_wal() FROM generate_series(1, "
+            + segmentCount
+            + ")");
+  }
+
+  private long readWalLsn() throws SQLException {
+    return queryLong("SELECT pg_current_wal_lsn() - '0/0'");
+  }
+
+  private void awaitCheckpoint() throws SQLException {
+    long lsn = readWalLsn();
+    await().forever().until(() -> registry.getProgress("test").getCheckpoint() >= lsn);
+  }
+
+  private static void createSnapshot() throws IOException {
+    server.crashServer();
+    server.createSnapshot();
+    server.startServer();
+  }
+
+  private static void restoreSnapshot() throws IOException {
+    server.crashServer();
+    server.restoreSnapshot();
+    server.startServer();
+  }
+}

@@ -1,0 +1,134 @@
+package io.pinlog.importer;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
+import io.pinlog.api.v1.ErrorCode;
+import io.pinlog.api.v1.ImportDefinition;
+import io.pinlog.importer.state.ImportRegistry;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Settings and DDL that the feed does not show never leave a wrong value in a stream. */
+final class PostgresValueTest extends PostgresTestBase {
+  private static final String TYPES_SQL =
+      """
+      CREATE TYPE status AS ENUM ('open'); CREATE TYPE grade AS ENUM ('low');
+      CREATE TYPE unrelated AS ENUM ('first'); CREATE DOMAIN grades AS grade[];
+      CREATE TYPE review AS (score int, history grades);
+      CREATE TEXT SEARCH CONFIGURATION freight (COPY = english);
+      ALTER TABLE claims ADD status status, ADD review review, ADD language regconfig, ADD fee int;
+      UPDATE claims SET status = 'open', review = '(1,{low})', language = 'freight';
+      CREATE TABLE scans (id int) PARTITION BY LIST (id);
+      CREATE TABLE scans_1 PARTITION OF scans DEFAULT;
+      """;
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      textBlock =
+          """
+          ALTER TYPE status RENAME VALUE 'open' TO 'new' | Value 'open' of enum public.status
+          ALTER TYPE grade RENAME VALUE 'low' TO 'x'; ALTER TYPE grade RENAME VALUE 'x' TO 'low' | enum public.grade
+          ALTER TYPE review DROP ATTRIBUTE score | Composite type public.review
+          ALTER TEXT SEARCH CONFIGURATION freight RENAME TO cargo | configuration public.freight
+          ALTER TABLE claims DROP amount, ADD amount int | Column amount of table public.claims
+          ALTER TABLE claims RENAME fee TO x; ALTER TABLE claims RENAME amount TO fee; ALTER TABLE claims RENAME x TO amount | Column amount
+          ALTER TABLE scans DETACH PARTITION scans_1; INSERT INTO scans_1 VALUES (1); ALTER TABLE scans ATTACH PARTITION scans_1 DEFAULT | scans_1
+          """)
+  void unguardedDdlThatChangesValuesStopsTheImport(String sql, String messagePart)
+      throws Exception {
+    executeSql(TYPES_SQL);
+    editConfiguration("tables: [", "tables: [{name: scans, streamKey: id}, ");
+    Importer.acquireImport(cluster, readConfiguration());
+    removeDdlGuard();
+    executeSql(sql);
+    startImporter();
+    assertFails(ErrorCode.IMPORT_GAP, messagePart, () -> administrator.cutOverImport(_ -> {}));
+  }
+
+  @Test
+  void enumValueMayBeAddedButNotRenamed() throws Exception {
+    executeSql(TYPES_SQL);
+    RunningImporter importer = startStreaming();
+    executeSql("CREATE ROLE type_owner; ALTER TYPE status OWNER TO type_owner");
+    executeSql("SET ROLE type_owner; ALTER TYPE status ADD VALUE 'filed' BEFORE 'open'");
+    executeSql("ALTER TYPE unrelated RENAME VALUE 'first' TO 'second'");
+    executeSql("VACUUM (FULL, FREEZE) pg_enum");
+    executeSql("UPDATE claims SET status = 'filed' WHERE id = 1");
+    String rename = "ALTER TYPE status RENAME VALUE 'filed' TO 'new'";
+    assertSqlState("PL002", () -> executeSql(rename));
+    assertSqlState("PL002", () -> executeSql("ALTER TYPE review ADD ATTRIBUTE note text"));
+    assertVerified();
+    assertThat(readField("1", "/after/status")).containsExactly("", "filed");
+    assertThat(readField("1", "/after/language")).containsExactly("", "public.freight");
+
+    removeDdlGuard();
+    executeSql(rename);
+    assertFails(ErrorCode.IMPORT_GAP, "Value 'filed'", importer::awaitExit);
+    resynchronizeImport();
+    startStreaming();
+    assertThat(readField("1", "/tables/claims/0/status")).endsWith("new");
+  }
+
+  @Test
+  void moneyKeepsTheUnitOfTheDatabase() throws Exception {
+    assumeTrue(Files.exists(Path.of("/usr/share/i18n/locales/ja_JP")), "Needs the locales package");
+    server.compileLocale("ja_JP");
+    server.crashServer();
+    server.startServer();
+    executeSql("ALTER DATABASE legacy SET lc_monetary = 'ja_JP.UTF-8'");
+    executeSql("ALTER TABLE claims ADD payout money; UPDATE claims SET payout = 125000");
+    RunningImporter importer = startStreaming();
+    executeSql("UPDATE claims SET payout = 7 WHERE id = 1");
+    assertVerified();
+    assertThat(readField("1", "/tables/claims/0/payout")).startsWith("￥125,000");
+    assertThat(readField("1", "/after/payout")).endsWith("￥7");
+
+    // Release 0.1.0 stores no format, and has copied these values with two fractional digits.
+    importer.stopImporter();
+    ImportRegistry registry = new ImportRegistry(cluster);
+    ImportDefinition definition = registry.getDefinition("test");
+    registry.replaceDefinition(
+        definition,
+        definition.toBuilder()
+            .setSource(definition.getSource().toBuilder().clearMoneyFormat())
+            .build(),
+        _ -> {});
+    assertFails(ErrorCode.IMPORT_GAP, "2 fractional digits", startImporter()::awaitExit);
+  }
+
+  @Test
+  void valuesWithoutOneTextFormAreRefused() throws Exception {
+    executeSql(
+        """
+        ALTER TABLE claims ADD payouts money[], ADD origin regclass;
+        CREATE ROLE billing; ALTER ROLE billing IN DATABASE legacy SET lc_monetary = 'POSIX';
+        """);
+    assertThat(checkImport().errors())
+        .hasSize(2)
+        .anyMatch(text -> text.contains("column origin: a regclass value"))
+        .anyMatch(text -> text.contains("column payouts: the unit of money is ambiguous"));
+    executeSql(
+        "ALTER ROLE CURRENT_USER IN DATABASE legacy SET lc_monetary = 'C'; ALTER TABLE claims ALTER origin TYPE text");
+    assertThat(checkImport().errors()).isEmpty();
+  }
+
+  @Test
+  void beforeImageHasTheDefaultOfAnAddedColumn() throws Exception {
+    executeSql("ALTER TABLE claims ADD fee int NOT NULL DEFAULT 5");
+    long version = queryLong("SHOW server_version_num");
+    if ((version >= 150000 && version < 150006) || (version >= 160000 && version < 160002)) {
+      assertFails(ErrorCode.INVALID_ARGUMENT, "VACUUM FULL", this::startImporter);
+      executeSql("VACUUM FULL claims");
+    }
+    startStreaming();
+    executeSql(formatUpdate(1, "changed"));
+    assertVerified();
+    assertThat(readField("1", "/before/fee")).containsExactly("", "5");
+  }
+}
