@@ -13,6 +13,7 @@ import io.pinlog.harness.cluster.Processes;
 import io.pinlog.server.security.NodeSecurity;
 import io.pinlog.worker.Worker;
 import io.pinlog.worker.WorkerConfig;
+import io.pinlog.worker.environment.NodeSecrets;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
@@ -87,6 +88,7 @@ public final class WorkerCommand implements TopLevelCommand, Callable<Integer> {
     // Workflow code must not be able to close or consume the pipe from the store process.
     InputStream storePipe = System.in;
     System.setIn(InputStream.nullInputStream());
+    NodeSecrets.redactStandardStreams();
     Worker worker =
         Worker.start(
             WorkerConfig.createForProcess(nodeAddress, secret, Duration.ofMillis(stepTimeoutMs)),

@@ -161,12 +161,15 @@ public final class EffectRunner {
         attempt,
         effect.getMaxAttempts(),
         effect.getName(),
-        error.toString());
+        NodeSecrets.redactText(error.toString()));
     if (attempt < effect.getMaxAttempts() && !(error instanceof NonRetryableException)) {
       return new TaskOutcome.Failed(effect.computeBackoff(attempt));
     }
     String message =
-        "%.2000s".formatted(Objects.requireNonNullElseGet(error.getMessage(), error::toString));
+        "%.2000s"
+            .formatted(
+                NodeSecrets.redactText(
+                    Objects.requireNonNullElseGet(error.getMessage(), error::toString)));
     return finishEffect(
         task,
         watchdog.runLogic(() -> Optional.ofNullable(effect.createFailureEvent(task, message))));
