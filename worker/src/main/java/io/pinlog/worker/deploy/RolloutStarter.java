@@ -11,6 +11,8 @@ import io.pinlog.api.v1.Empty;
 import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.api.v1.PatchOptions;
 import io.pinlog.api.v1.Request;
+import io.pinlog.api.v1.RetirementOptions;
+import io.pinlog.api.v1.RetirementStep;
 import io.pinlog.api.v1.Rollout;
 import io.pinlog.api.v1.RolloutRequest;
 import io.pinlog.api.v1.VersionChange;
@@ -128,9 +130,17 @@ final class RolloutStarter {
               request.getShadowMismatch(),
               repository.listGenerations(application),
               catalog::getManifest);
-      case RETIREMENT ->
-          RetirementPlanner.planRetirement(
-              state, request.getRetirement(), new StoredVersionUsage(executor, repository));
+      case RETIREMENT -> {
+        RetirementOptions options = request.getRetirement();
+        Plan plan =
+            RetirementPlanner.planRetirement(
+                state, options, new StoredVersionUsage(executor, repository));
+        if (options.getStep() != RetirementStep.RETIREMENT_CANCEL) {
+          ProjectionUsage.checkReleaseUnused(
+              executor, state.getDeployment(), catalog.getManifest(options.getRelease()));
+        }
+        yield plan;
+      }
       case FINALIZE_TAKEOVER -> DeployPlanner.planFinalization(state);
       case OPERATION_NOT_SET ->
           throw new PinlogException(
