@@ -13,7 +13,7 @@ A projection must be exact after failover, and its watermark must never pass an 
 
 ## Details
 
-- Storing the watermark appends a log entry, which the watermark must then pass, so an idle projection would write forever. The cursor advances only in memory until a page has records.
+- Storing the watermark appends a log entry, which the watermark must then pass, so an idle projection would write forever. The cursor advances only in memory until a page has records, and [reads report the stored one](projection-consistency.md).
 - The store fences by owner, and a deploy keeps the owner. The runner of the previous release could therefore commit after its successor had started. The checkpoint now carries the ownership epoch.
 - Reading rows on demand costs a round trip per key, and the wait would count against the projector's deadline. A page is instead run once over absent rows to collect keys, which are read together, and then run again.
 

@@ -27,6 +27,9 @@ public final class Protocol {
   /** Followed by a release's SHA-256 in hexadecimal. The value is its manifest. */
   public static final String RELEASE_KEY_PREFIX = "release/";
 
+  /** Followed by the ID of a cluster from whose backup this one descends. */
+  public static final String ANCESTOR_KEY_PREFIX = "ancestor/";
+
   public static final String IMPORT_KEY_PREFIX = "import/";
   public static final String IMPORT_PROGRESS_KEY_PREFIX = IMPORT_KEY_PREFIX + "progress/";
   public static final String IMPORT_DEFINITION_KEY_PREFIX = IMPORT_KEY_PREFIX + "definition/";

@@ -9,40 +9,85 @@ import java.util.List;
 final class InheritedRows {
   private InheritedRows() {}
 
-  /** Takes and returns one page per partition, in slot order. */
+  /** Returns the pages from before each split, from the widest slot range to the narrowest. */
+  static List<ProjectionResponse> listInheritedPages(ProjectionResponse page) {
+    List<ProjectionResponse> inherited = new ArrayList<>(page.getLaterInheritedList());
+    if (page.hasInherited()) {
+      inherited.add(0, page.getInherited());
+    }
+    return inherited;
+  }
+
+  static ProjectionResponse removeInheritedPages(ProjectionResponse page) {
+    return page.toBuilder().clearInherited().clearLaterInherited().clearReachedCursors().build();
+  }
+
+  /**
+   * Takes and returns one page per partition, in slot order. Inherited rows replace their parts
+   * until each part has every record that they have. Slot ranges nest, and inner ones are decided
+   * first, so that a part that has split again keeps its progress.
+   */
   static List<ProjectionResponse> selectPages(List<ProjectionResponse> pages) {
-    List<ProjectionResponse> selected = new ArrayList<>();
-    while (selected.size() < pages.size()) {
-      ProjectionResponse first = pages.get(selected.size());
-      ProjectionResponse inherited = first.getInherited();
-      List<ProjectionResponse> parts =
-          pages.subList(selected.size(), pages.size()).stream()
-              .takeWhile(page -> Slots.overlapsRange(inherited.getSlots(), page.getSlots()))
-              .toList();
-      if (parts.stream().allMatch(part -> part.getWatermark() >= inherited.getWatermark())) {
-        selected.add(first.toBuilder().clearInherited().build());
-      } else {
-        selected.add(
-            substituteStatus(first, inherited)
-                .addAllRows(inherited.getRowsList())
-                .setHasMore(inherited.getHasMore())
-                .build());
-        parts.stream()
-            .skip(1)
-            .forEach(part -> selected.add(substituteStatus(part, inherited).build()));
+    List<ProjectionResponse> selected = new ArrayList<>(pages);
+    selected.replaceAll(InheritedRows::removeInheritedPages);
+    for (int start = pages.size() - 1; start >= 0; start--) {
+      List<ProjectionResponse> candidates = listInheritedPages(pages.get(start));
+      for (int index = candidates.size() - 1; index >= 0; index--) {
+        ProjectionResponse inherited = candidates.get(index);
+        int end = start;
+        while (end < pages.size()
+            && Slots.overlapsRange(inherited.getSlots(), pages.get(end).getSlots())) {
+          end++;
+        }
+        substituteIfBehind(selected.subList(start, end), inherited);
       }
     }
     return selected;
   }
 
-  private static ProjectionResponse.Builder substituteStatus(
+  /**
+   * Returns whether a part answered before it had caught up with inherited rows, and their
+   * partition only after it had deleted them. A new read finds the part caught up.
+   */
+  static boolean hasOutdatedPage(List<ProjectionResponse> pages) {
+    List<ProjectionResponse> selected = selectPages(pages);
+    return pages.stream()
+        .flatMap(page -> page.getReachedCursorsList().stream())
+        .anyMatch(
+            reached ->
+                selected.stream()
+                    .anyMatch(
+                        part ->
+                            part.getWatermark() < reached.getLowIndex()
+                                && Slots.overlapsRange(reached.getSlots(), part.getSlots())));
+  }
+
+  private static void substituteIfBehind(
+      List<ProjectionResponse> parts, ProjectionResponse inherited) {
+    long highestIndex = Math.max(inherited.getWatermark(), inherited.getHighestIndex());
+    if (parts.stream().anyMatch(part -> part.getWatermark() < highestIndex)) {
+      parts.replaceAll(part -> substituteStatus(part, inherited));
+      parts.set(
+          0,
+          parts.get(0).toBuilder()
+              .addAllRows(inherited.getRowsList())
+              .setHasMore(inherited.getHasMore())
+              .build());
+    }
+  }
+
+  private static ProjectionResponse substituteStatus(
       ProjectionResponse part, ProjectionResponse inherited) {
     return part.toBuilder()
         .clearRows()
         .clearHasMore()
         .setRebuilding(true)
+        // Release 0.1.0 omits the version, which is then the part's.
+        .setVersion(inherited.getVersion() == 0 ? part.getVersion() : inherited.getVersion())
+        .clearReadyVersion()
         .setWatermark(inherited.getWatermark())
         .setLagMs(inherited.getLagMs())
-        .setInherited(inherited.toBuilder().clearRows().clearHasMore());
+        .setInherited(inherited.toBuilder().clearRows().clearHasMore())
+        .build();
   }
 }

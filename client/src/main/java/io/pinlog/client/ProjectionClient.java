@@ -141,7 +141,12 @@ public final class ProjectionClient {
 
   /** The rows of a partition that {@code isChild} may still be served by an ancestor. */
   private record WatermarkTarget(
-      String name, GroupInfo partition, boolean isChild, int slot, long logIndex) {}
+      String name, GroupInfo partition, boolean isChild, int slot, long logIndex) {
+    /** A watermark does not pass the records of other stream types while there is no lag. */
+    boolean isReached(ProjectionResponse status) {
+      return status.getWatermark() >= logIndex || status.getLagMs() == 0;
+    }
+  }
 
   /** Returns the status of the target's partition, as a read of all partitions would show it. */
   private CompletableFuture<ProjectionResponse> readTargetStatus(WatermarkTarget target) {
@@ -152,9 +157,11 @@ public final class ProjectionClient {
             responses -> {
               ProjectionResponse status = responses.get(0).getProjection();
               if (responses.size() == 1
-                  && (status.getWatermark() < target.logIndex()
-                      || !(target.isChild() || status.hasInherited()))) {
-                return CompletableFuture.completedFuture(status);
+                  && (!target.isReached(status)
+                      || (!target.isChild()
+                          && InheritedRows.listInheritedPages(status).isEmpty()))) {
+                return CompletableFuture.completedFuture(
+                    InheritedRows.removeInheritedPages(status));
               }
               return getStatus(target.name())
                   .thenApply(
@@ -171,7 +178,7 @@ public final class ProjectionClient {
     return readTargetStatus(target)
         .thenCompose(
             status -> {
-              if (status.getWatermark() >= target.logIndex()) {
+              if (target.isReached(status)) {
                 return combinePages(target.name(), List.of(status), 0);
               } else if (isExpired.getAsBoolean()) {
                 throw new PinlogException(
@@ -216,6 +223,18 @@ public final class ProjectionClient {
 
   private CompletableFuture<ProjectionView> readPartitions(
       ProjectionRequest request, SlotRange slots, int maxRowCount) {
+    return readPages(request, slots)
+        .thenCompose(
+            pages ->
+                InheritedRows.hasOutdatedPage(pages)
+                    ? readPages(request, slots)
+                    : CompletableFuture.completedFuture(pages))
+        .thenCompose(
+            pages -> unifyVersions(request, InheritedRows.selectPages(pages), maxRowCount));
+  }
+
+  private CompletableFuture<List<ProjectionResponse>> readPages(
+      ProjectionRequest request, SlotRange slots) {
     return new ClusterClient(executor)
         .listPartitions()
         .thenCompose(
@@ -225,13 +244,7 @@ public final class ProjectionClient {
                         .filter(partition -> Slots.overlapsRange(partition.getSlots(), slots))
                         .toList(),
                     targets -> callPartitions(targets, request)))
-        .thenCompose(
-            responses ->
-                unifyVersions(
-                    request,
-                    InheritedRows.selectPages(
-                        responses.stream().map(Response::getProjection).toList()),
-                    maxRowCount));
+        .thenApply(responses -> responses.stream().map(Response::getProjection).toList());
   }
 
   private List<CompletableFuture<Response>> callPartitions(

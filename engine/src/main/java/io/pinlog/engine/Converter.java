@@ -1,7 +1,9 @@
 package io.pinlog.engine;
 
+import com.fasterxml.jackson.databind.JavaType;
 import io.pinlog.api.PinlogException;
 import io.pinlog.api.v1.ErrorCode;
+import io.pinlog.engine.json.Codecs;
 import io.pinlog.sdk.Migration;
 import java.lang.annotation.Annotation;
 import java.lang.reflect.Method;
@@ -41,6 +43,12 @@ record Converter(Method method) {
 
   Class<?> getSourceClass() {
     return method.getParameterTypes()[0];
+  }
+
+  /** Returns the return type, or its element type if it is a list. */
+  Class<?> getResultClass(Codecs codecs) {
+    JavaType result = codecs.resolveType(method.getGenericReturnType());
+    return (result.hasRawClass(List.class) ? result.getContentType() : result).getRawClass();
   }
 
   Object convertValue(Object source) throws ReflectiveOperationException {

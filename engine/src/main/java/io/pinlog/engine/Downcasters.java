@@ -2,12 +2,9 @@ package io.pinlog.engine;
 
 import io.pinlog.api.v1.DowncasterManifest;
 import io.pinlog.api.v1.Payload;
-import io.pinlog.api.v1.RecordKind;
-import io.pinlog.api.v1.StreamRecord;
 import io.pinlog.engine.json.Codecs;
 import io.pinlog.engine.json.PayloadCodec;
 import io.pinlog.sdk.Downcaster;
-import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -15,7 +12,12 @@ import java.util.Optional;
 
 /** The downcasters of one logic version. */
 final class Downcasters {
-  private record Edge(PayloadCodec source, PayloadCodec target, Converter converter) {}
+  record Edge(PayloadCodec source, PayloadCodec target, Converter converter) {
+    Payload convertPayload(Payload payload) {
+      return UserCode.callLogic(
+          () -> target.encodePayload(converter.convertValue(source.decodePayload(payload))));
+    }
+  }
 
   private final Map<Class<?>, Edge> edgesBySource = new LinkedHashMap<>();
 
@@ -33,35 +35,11 @@ final class Downcasters {
     }
   }
 
-  /** Follows the chain from the input's payload to the first shape that {@code target} reads. */
-  Optional<Payload> downcastPayload(StreamRecord input, WorkflowDefinition target) {
-    List<Edge> chain = new ArrayList<>();
-    Edge edge =
-        edgesBySource.values().stream()
-            .filter(candidate -> candidate.source().matchesPayload(input.getPayload()))
-            .findFirst()
-            .orElse(null);
-    while (edge != null && !chain.contains(edge)) {
-      chain.add(edge);
-      if (target.getEventReader().findCodec(edge.target().name(), edge.target().version())
-          != null) {
-        if (input.getKind() == RecordKind.SIGNAL) {
-          WorkflowDefinition.checkSignalClass(chain.get(0).source().type());
-        }
-        return Optional.of(UserCode.callLogic(() -> applyChain(chain, input.getPayload())));
-      }
-      edge = edgesBySource.get(edge.target().type());
-    }
-    return Optional.empty();
-  }
-
-  private static Payload applyChain(List<Edge> chain, Payload payload)
-      throws ReflectiveOperationException {
-    Object event = chain.get(0).source().decodePayload(payload);
-    for (Edge edge : chain) {
-      event = edge.converter().convertValue(event);
-    }
-    return chain.get(chain.size() - 1).target().encodePayload(event);
+  /** Finds the downcaster from the schema of {@code payload}. */
+  Optional<Edge> findEdge(Payload payload) {
+    return edgesBySource.values().stream()
+        .filter(edge -> edge.source().matchesPayload(payload))
+        .findFirst();
   }
 
   List<Class<?>> listSourceClasses() {

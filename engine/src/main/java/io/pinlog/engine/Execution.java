@@ -6,6 +6,7 @@ import io.pinlog.api.Hashes;
 import io.pinlog.api.PinlogException;
 import io.pinlog.api.Protocol;
 import io.pinlog.api.Tasks;
+import io.pinlog.api.v1.Completion;
 import io.pinlog.api.v1.Decision;
 import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.api.v1.Payload;
@@ -50,6 +51,7 @@ final class Execution implements Tasks.Listener {
   private boolean ownsTasks;
   private boolean ownsState;
   private long stateBytes;
+  private @Nullable Completion completion;
 
   Execution(
       StreamProgress progress, @Nullable WorkflowDefinition definition, @Nullable Object state) {
@@ -97,6 +99,11 @@ final class Execution implements Tasks.Listener {
     StreamRecord.Builder record = input.toBuilder().clearDecisions();
     for (Decision decision : runLogic(input, true)) {
       record.addDecisions(decision);
+    }
+    if (completion == null) {
+      record.clearCompletion();
+    } else {
+      record.setCompletion(completion);
     }
     if (ownsState) {
       // Not checked on replay, where the step has already committed.
@@ -265,6 +272,13 @@ final class Execution implements Tasks.Listener {
     for (int index = 0; index < events.size() && !context.isCompleted(); index++) {
       setState(
           workflow, logic.applyEvent(acquireState(workflow, logic), events.get(index), context));
+      if (context.isCompleted()) {
+        completion =
+            Completion.newBuilder()
+                .setAppliedEventCount(index + 1)
+                .setDroppedEventCount(events.size() - index - 1)
+                .build();
+      }
     }
     return context.finishDecisions();
   }

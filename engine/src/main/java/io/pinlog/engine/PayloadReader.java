@@ -2,7 +2,6 @@ package io.pinlog.engine;
 
 import static java.util.Objects.requireNonNull;
 
-import com.fasterxml.jackson.databind.JavaType;
 import io.pinlog.api.PinlogException;
 import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.api.v1.EventSchema;
@@ -61,9 +60,7 @@ final class PayloadReader {
   }
 
   private boolean canReadResults(Codecs codecs, Converter upcaster) {
-    JavaType result = codecs.resolveType(upcaster.method().getGenericReturnType());
-    Class<?> element =
-        (result.hasRawClass(List.class) ? result.getContentType() : result).getRawClass();
+    Class<?> element = upcaster.getResultClass(codecs);
     return canReadClass(element)
         || readableClasses.containsAll(Codecs.listConcreteClasses(element));
   }

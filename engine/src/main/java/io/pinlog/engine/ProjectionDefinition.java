@@ -7,11 +7,10 @@ import com.google.protobuf.ByteString;
 import io.pinlog.api.PinlogException;
 import io.pinlog.api.Protocol;
 import io.pinlog.api.StreamIds;
-import io.pinlog.api.v1.Decision;
-import io.pinlog.api.v1.DecisionKind;
 import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.api.v1.Payload;
 import io.pinlog.api.v1.ProjectionManifest;
+import io.pinlog.api.v1.RecordKind;
 import io.pinlog.api.v1.StreamRecord;
 import io.pinlog.engine.json.Codec;
 import io.pinlog.engine.json.Codecs;
@@ -91,11 +90,48 @@ public final class ProjectionDefinition {
     List<PayloadCodec> targets = new ArrayList<>(codecs.listEventCodecs(eventType));
     eventNames = targets.stream().map(PayloadCodec::name).collect(Collectors.toSet());
     upcasters = new ArrayList<>(Converter.findConverters(List.of(type), Upcaster.class));
+    targets.addAll(listIgnoredEvents(workflow));
     if (workflow != null) {
-      targets.addAll(workflow.getEventCodecs());
       upcasters.addAll(workflow.getUpcasters());
     }
     reader = new PayloadReader(codecs, targets, upcasters, codecs::getEventCodec);
+  }
+
+  /**
+   * Returns the other events at which upcasting ends: those of the logic, and those that an
+   * upcaster returns beside the projector's. An event for which the projector has an upcaster is
+   * not one.
+   */
+  private List<PayloadCodec> listIgnoredEvents(@Nullable WorkflowDefinition workflow) {
+    List<PayloadCodec> events =
+        new ArrayList<>(workflow == null ? List.of() : workflow.getEventCodecs());
+    for (Converter upcaster : upcasters) {
+      List<Class<?>> results = Codecs.listConcreteClasses(upcaster.getResultClass(codecs));
+      if (results.stream().anyMatch(eventType.getRawClass()::isAssignableFrom)) {
+        results.forEach(result -> events.add(codecs.getEventCodec(result)));
+      }
+    }
+    upcasters.forEach(
+        upcaster -> events.removeIf(event -> event.type() == upcaster.getSourceClass()));
+    return events;
+  }
+
+  /** Returns whether the payload's schema is known, and needs no converter of another release. */
+  boolean canReadPayload(Payload payload) {
+    return reader.canReadPayload(payload)
+        && (reader.needsUpcasting(payload) || !isOtherVersion(reader.getCodec(payload).type()));
+  }
+
+  /** Returns whether the payload has the name of a projected event, or may be upcast to one. */
+  boolean subscribesTo(Payload payload) {
+    return eventNames.contains(payload.getType())
+        || (reader.canReadPayload(payload) && reader.needsUpcasting(payload));
+  }
+
+  /** Returns whether {@code eventClass} is a projected event in another schema version. */
+  private boolean isOtherVersion(Class<?> eventClass) {
+    return !eventType.getRawClass().isAssignableFrom(eventClass)
+        && eventNames.contains(codecs.getEventCodec(eventClass).name());
   }
 
   public ProjectionManifest getManifest() {
@@ -114,21 +150,17 @@ public final class ProjectionDefinition {
     return List.copyOf(classes);
   }
 
-  /**
-   * Applies a record's input and then its emitted events. If it throws, it has written nothing. An
-   * exception from {@code store} propagates unchanged.
-   */
-  public void applyRecord(String streamId, StreamRecord record, RowStore store) {
+  void updateRows(ProjectionStep step, RowStore store) {
     if (!manifest.getJdbcSecret().isEmpty()) {
       throw new IllegalArgumentException(
           "Projection " + manifest.getName() + " produces SQL statements, not keyed rows");
     }
     BufferedRows rows = new BufferedRows(store);
     try {
-      UserCode.callLogic(() -> projectRecord(streamId, record, rows));
+      UserCode.callLogic(() -> projectRecord(step, rows));
     } catch (PinlogException e) {
       rows.rethrowStoreFailure();
-      throw UserCode.addLocation(streamId, record.getPosition(), e);
+      throw UserCode.addLocation(step.streamId(), step.record().getPosition(), e);
     }
     rows.rethrowStoreFailure();
     rows.changes.forEach(
@@ -146,15 +178,16 @@ public final class ProjectionDefinition {
     return collectStatements("createTables", JdbcProjector::createTables);
   }
 
-  /** Returns a JDBC projector's statements for a record's input and then its emitted events. */
-  public List<SqlStatement> createStatements(String streamId, StreamRecord record) {
+  List<SqlStatement> createStatements(ProjectionStep step) {
+    String streamId = step.streamId();
+    StreamRecord record = step.record();
     RecordInfo info = describeRecord(streamId, record);
     try {
       return collectStatements(
           "Stream " + streamId + " at position " + record.getPosition(),
           (projector, sql) ->
               deliverRecord(
-                  record,
+                  step,
                   event -> projector.applyEvent(event, info, sql),
                   change -> projector.applyRowChange(change, info, sql)));
     } catch (PinlogException e) {
@@ -174,12 +207,12 @@ public final class ProjectionDefinition {
         });
   }
 
-  private BufferedRows projectRecord(String streamId, StreamRecord record, BufferedRows rows)
+  private BufferedRows projectRecord(ProjectionStep step, BufferedRows rows)
       throws ReflectiveOperationException {
     Projector<Object, Object> projector = createProjector();
-    RecordInfo info = describeRecord(streamId, record);
+    RecordInfo info = describeRecord(step.streamId(), step.record());
     deliverRecord(
-        record,
+        step,
         event -> projector.applyEvent(event, info, rows),
         change -> projector.applyRowChange(change, info, rows));
     return rows;
@@ -190,35 +223,26 @@ public final class ProjectionDefinition {
   }
 
   private void deliverRecord(
-      StreamRecord record, Consumer<Object> applyEvent, Consumer<RowChange> applyRowChange)
+      ProjectionStep step, Consumer<Object> applyEvent, Consumer<RowChange> applyRowChange)
       throws ReflectiveOperationException {
-    List<Payload> payloads = new ArrayList<>();
-    switch (record.getKind()) {
-      case SIGNAL, TIMER_FIRED, EFFECT_FINISHED, EVENT ->
-          payloads.add(Inputs.getDeliveredPayload(record));
-      case IMPORTED -> {
-        if (receivesRowChanges) {
-          RowChanges.applyPayload(record.getPayload(), applyRowChange);
-        }
-      }
-      case SIGNAL_SENT, IMPORT_COMPLETED, MIGRATED, CANCELLED -> {}
-      case UNRECOGNIZED ->
-          throw new PinlogException(
-              ErrorCode.UNKNOWN_VERSION, "unknown record kind " + record.getKindValue());
+    StreamRecord record = step.record();
+    if (record.getKind() == RecordKind.UNRECOGNIZED) {
+      throw new PinlogException(
+          ErrorCode.UNKNOWN_VERSION, "unknown record kind " + record.getKindValue());
+    } else if (record.getKind() == RecordKind.IMPORTED && receivesRowChanges) {
+      RowChanges.applyPayload(record.getPayload(), applyRowChange);
     }
-    for (Decision decision : record.getDecisionsList()) {
-      if (decision.getKind() == DecisionKind.EMIT_EVENT) {
-        payloads.add(decision.getPayload());
-      }
-    }
-    for (Payload payload : payloads) {
+    for (Payload payload : step.events()) {
       // A subscribed name with an unknown schema version fails in the reader; it is not skipped.
-      if (eventNames.contains(payload.getType())
-          || (reader.canReadPayload(payload) && reader.needsUpcasting(payload))) {
-        for (Object event : reader.readPayload(payload)) {
-          if (eventType.getRawClass().isInstance(event)) {
-            applyEvent.accept(event);
-          }
+      for (Object event : subscribesTo(payload) ? reader.readPayload(payload) : List.of()) {
+        if (eventType.getRawClass().isInstance(event)) {
+          applyEvent.accept(event);
+        } else if (isOtherVersion(event.getClass())) {
+          PayloadCodec codec = codecs.getEventCodec(event.getClass());
+          throw new PinlogException(
+              ErrorCode.UNKNOWN_VERSION,
+              "expected a converter from %s (schema version %d) to the projector's schema version, found none"
+                  .formatted(codec.name(), codec.version()));
         }
       }
     }

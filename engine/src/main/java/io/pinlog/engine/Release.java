@@ -4,7 +4,6 @@ import com.google.protobuf.ByteString;
 import io.pinlog.api.Hashes;
 import io.pinlog.api.PinlogException;
 import io.pinlog.api.v1.ErrorCode;
-import io.pinlog.api.v1.Payload;
 import io.pinlog.api.v1.Pin;
 import io.pinlog.api.v1.ReleaseManifest;
 import io.pinlog.api.v1.Snapshot;
@@ -175,6 +174,11 @@ public final class Release implements AutoCloseable {
     return workflow;
   }
 
+  /** Returns the logic versions of a stream type, from the highest to the lowest. */
+  public List<WorkflowDefinition> listWorkflows(String streamType) {
+    return List.copyOf(getVersions(streamType).values());
+  }
+
   private Map<Integer, WorkflowDefinition> getVersions(String streamType) {
     return workflows.getOrDefault(streamType, Map.of());
   }
@@ -194,19 +198,11 @@ public final class Release implements AutoCloseable {
 
   /**
    * Sets the input's delivered payload, if {@code target} cannot read the original and this
-   * release's downcasters lead to a shape that it can. Otherwise returns {@code input}.
+   * release's converters lead to a shape that it can. Otherwise returns {@code input}.
    */
   public StreamRecord downcastInput(StreamRecord input, WorkflowDefinition target) {
-    if (!input.hasPayload() || target.canReadPayload(input.getPayload())) {
-      return input;
-    }
-    for (WorkflowDefinition workflow : getVersions(target.getStreamType()).values()) {
-      Optional<Payload> delivered = workflow.getDowncasters().downcastPayload(input, target);
-      if (delivered.isPresent()) {
-        return input.toBuilder().setDeliveredPayload(delivered.get()).build();
-      }
-    }
-    return input;
+    return new EventConverter(target.getStreamType(), payload -> List.of(this))
+        .convertInput(input, target::canReadPayload);
   }
 
   /** Closes the effect handlers. Workflow instances remain usable. */

@@ -12,6 +12,7 @@ import io.pinlog.api.v1.LogicManifest;
 import io.pinlog.api.v1.Payload;
 import io.pinlog.api.v1.PendingTask;
 import io.pinlog.api.v1.Pin;
+import io.pinlog.api.v1.StreamRecord;
 import io.pinlog.engine.json.Codec;
 import io.pinlog.engine.json.Codecs;
 import io.pinlog.engine.json.PayloadCodec;
@@ -154,6 +155,20 @@ public final class WorkflowDefinition {
   public List<Payload> upcastPayload(Payload payload) {
     return UserCode.callLogic(
         () -> eventReader.readPayload(payload).stream().map(codecs::encodeEvent).toList());
+  }
+
+  /**
+   * Returns the input of a record that this definition executed: the original payload or, if the
+   * workflow completed before the last of its upcast events, those that the logic applied.
+   */
+  public List<Payload> listAppliedInputs(StreamRecord record) {
+    if (!Inputs.hasEvent(record)) {
+      return List.of();
+    }
+    return record.getCompletion().getDroppedEventCount() == 0
+        ? List.of(record.getPayload())
+        : upcastPayload(Inputs.getDeliveredPayload(record))
+            .subList(0, record.getCompletion().getAppliedEventCount());
   }
 
   /** Returns whether the payload has an old shape for which this version has an upcaster. */

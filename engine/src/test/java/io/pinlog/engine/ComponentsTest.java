@@ -131,7 +131,10 @@ class ComponentsTest {
   @Test
   void failedProjectionStepWritesNothing() {
     Consumer<Payload> projector =
-        payload -> projection.applyRecord("probe/1", Inputs.createSignal("r", payload, 0), store);
+        payload ->
+            new ProjectionStep(
+                    projection, "probe/1", Inputs.createSignal("r", payload, 0), List.of(payload))
+                .updateRows(store);
     assertThatThrownBy(() -> projector.accept(encodePing("text")))
         .hasMessageContainingAll("probe/1", "NumberFormatException");
     assertThatThrownBy(
@@ -150,7 +153,7 @@ class ComponentsTest {
         .setType(Imports.BASELINE_TYPE)
         .setSchemaVersion(Imports.PAYLOAD_SCHEMA_VERSION)
         .setData(ByteString.copyFromUtf8("{\"tables\":{\"claims\":[{}],\"notes\":[{}]}}"));
-    projection.applyRecord("probe/1", record.build(), store);
+    new ProjectionStep(projection, "probe/1", record.build(), List.of()).updateRows(store);
     assertThat(writtenKeys).containsExactly("claims", "notes");
   }
 

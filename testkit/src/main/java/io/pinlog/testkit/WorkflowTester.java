@@ -16,6 +16,7 @@ import io.pinlog.api.v1.StreamRecord;
 import io.pinlog.api.v1.StreamStatus;
 import io.pinlog.api.v1.Task;
 import io.pinlog.engine.EffectDefinition;
+import io.pinlog.engine.EventConverter;
 import io.pinlog.engine.Inputs;
 import io.pinlog.engine.ProjectionDefinition;
 import io.pinlog.engine.Release;
@@ -221,7 +222,13 @@ public final class WorkflowTester implements AutoCloseable {
     for (String streamId : new TreeSet<>(histories.keySet())) {
       if (StreamIds.getType(streamId).equals(projection.getManifest().getStreamType())) {
         MemoryRowStore store = new MemoryRowStore(new HashMap<>());
-        getHistory(streamId).forEach(record -> projection.applyRecord(streamId, record, store));
+        EventConverter converter = createConverter(streamId);
+        for (StreamRecord record : getHistory(streamId)) {
+          List<Payload> inputs = getInstance(streamId).getDefinition().listAppliedInputs(record);
+          converter
+              .createProjectionStep(streamId, record, inputs, projection, Map.of())
+              .updateRows(store);
+        }
         store.rows().forEach((key, row) -> merged.merge(key, row, projection::mergeRows));
       }
     }
@@ -298,8 +305,13 @@ public final class WorkflowTester implements AutoCloseable {
     WorkflowInstance instance =
         instances.containsKey(streamId) ? getInstance(streamId) : createInstance(streamId);
     return instance
-        .executeInput(releases.getFirst().downcastInput(input, instance.getDefinition()))
+        .executeInput(
+            createConverter(streamId).convertInput(input, instance.getDefinition()::canReadPayload))
         .requireAccepted();
+  }
+
+  private EventConverter createConverter(String streamId) {
+    return new EventConverter(StreamIds.getType(streamId), payload -> List.copyOf(releases));
   }
 
   private WorkflowInstance createInstance(String streamId) {

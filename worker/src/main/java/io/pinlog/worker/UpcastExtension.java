@@ -21,16 +21,16 @@ import io.pinlog.api.v1.UpcastEvents;
 import io.pinlog.api.v1.VersionAssignment;
 import io.pinlog.engine.Inputs;
 import io.pinlog.engine.WorkflowDefinition;
-import io.pinlog.worker.extension.OwnedApplication;
+import io.pinlog.worker.extension.RecordConverter;
 import io.pinlog.worker.extension.WorkerContext;
 import io.pinlog.worker.extension.WorkerExtension;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.Semaphore;
+import java.util.function.Function;
 
 /**
  * Answers history reads and subscriptions that ask for upcasting. It uses the logic version on
@@ -126,13 +126,13 @@ final class UpcastExtension implements WorkerExtension {
 
   /** Returns the results of the longest prefix that fits in a response. */
   private List<UpcastEvents> upcastChanges(List<StreamChange> changes) {
-    Map<String, WorkflowDefinition> definitionsByType = new HashMap<>();
+    Map<String, Function<StreamChange, List<Payload>>> upcastersByType = new HashMap<>();
     List<UpcastEvents> results = new ArrayList<>();
     long byteCount = 0;
     for (StreamChange change : changes) {
       try {
         UpcastEvents result =
-            UpcastEvents.newBuilder().addAllEvents(upcastChange(change, definitionsByType)).build();
+            UpcastEvents.newBuilder().addAllEvents(upcastChange(change, upcastersByType)).build();
         byteCount += result.getSerializedSize();
         if (byteCount > MAX_UPCAST_BYTES && results.isEmpty()) {
           throw new PinlogException(
@@ -144,39 +144,28 @@ final class UpcastExtension implements WorkerExtension {
         }
         results.add(result);
       } catch (PinlogException e) {
-        throw new PinlogException(
-            e.getCode(),
-            "Stream %s at position %d: %s"
-                .formatted(change.getStreamId(), change.getRecord().getPosition(), e.getMessage()),
-            e);
+        throw RecordConverter.addLocation(change, e);
       }
     }
     return results;
   }
 
   private List<Payload> upcastChange(
-      StreamChange change, Map<String, WorkflowDefinition> definitionsByType) {
+      StreamChange change, Map<String, Function<StreamChange, List<Payload>>> upcastersByType) {
     StreamRecord record = change.getRecord();
     if (!Inputs.hasEvent(record)) {
       return List.of();
     } else if (record.getKind() == RecordKind.EVENT) {
       return List.of(record.getPayload());
     }
-    WorkflowDefinition definition =
-        definitionsByType.computeIfAbsent(
-            StreamIds.getType(change.getStreamId()), this::getDefinition);
-    Payload payload = record.getPayload();
-    return definition.needsUpcasting(payload)
-        ? context.runLogic(() -> definition.upcastPayload(payload))
-        : List.of(payload);
+    return upcastersByType
+        .computeIfAbsent(StreamIds.getType(change.getStreamId()), this::createUpcaster)
+        .apply(change);
   }
 
-  private WorkflowDefinition getDefinition(String streamType) {
+  private Function<StreamChange, List<Payload>> createUpcaster(String streamType) {
     Deployment deployment =
-        context.getOwnedApplications().stream()
-            .map(OwnedApplication::deployment)
-            .filter(candidate -> Deployments.findStreamType(candidate, streamType) != null)
-            .max(Comparator.comparingLong(Deployment::getGeneration))
+        RecordConverter.findDeployment(context, streamType)
             .orElseThrow(
                 () ->
                     new PinlogException(
@@ -188,8 +177,11 @@ final class UpcastExtension implements WorkerExtension {
         Objects.requireNonNullElseGet(
             Deployments.findAssignment(type, type.getStartVersion()),
             () -> Deployments.listAssignments(type).getLast());
-    return context
-        .getRelease(assignment.getRelease())
-        .getWorkflow(streamType, assignment.getLogicVersion());
+    WorkflowDefinition target =
+        context
+            .getRelease(assignment.getRelease())
+            .getWorkflow(streamType, assignment.getLogicVersion());
+    RecordConverter converter = new RecordConverter(context, deployment, streamType);
+    return change -> converter.upcastInputs(change, target);
   }
 }

@@ -68,7 +68,7 @@ final class AccountReleases {
     return JARS.get(release);
   }
 
-  private static ByteString compileRelease(String source) {
+  static ByteString compileRelease(String source) {
     byte[] jar = ReleaseCompiler.compileRelease(source);
     ByteString release = Hashes.computeSha256(jar);
     JARS.put(release, jar);

@@ -161,6 +161,11 @@ final class BackupRestorer {
     directory.readCommands(
         manifest.getMetadataFile(),
         command -> entries.addAll(command.getWriteMetadata().getEntriesList()));
+    entries.add(
+        MetadataEntry.newBuilder()
+            .setKey(Protocol.ANCESTOR_KEY_PREFIX + manifest.getClusterId())
+            .setValue(manifest.getBackupIdBytes())
+            .build());
     Set<String> restoredKeys =
         reader.readMetadata().stream()
             .map(MetadataEntry::getKey)

@@ -170,7 +170,7 @@ class JdbcProjectionTest {
     deployLedger(2, "reports", "10 * ?");
     waitUntilSettled();
     assertThat(ledger.readTotal()).isEqualTo(10L * (STREAM_COUNT + 1));
-    waitForError("the views [report] read the replaced schema");
+    waitForError("the objects [view report] depend on the replaced schema");
     ledger.queryColumn("DROP VIEW public.report");
     waitUntil(
         () ->

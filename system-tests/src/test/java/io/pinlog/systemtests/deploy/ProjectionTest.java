@@ -150,6 +150,47 @@ class ProjectionTest {
   }
 
   @Test
+  void watermarksDoNotFallAfterOtherStreamTypesOrAHandoff() {
+    SampleApplication other = new SampleApplication(CLUSTER, "unprojected").deployOriginal();
+    SampleApplication application = new SampleApplication(CLUSTER, "monotonic");
+    await(deploys.deployRelease(application.buildProjectionRelease(1, "1 / amount")));
+    List<ProjectionResponse> samples = new ArrayList<>();
+    Runnable sampler =
+        () -> samples.addAll(await(projections.getStatus("monotonic")).getPartitionsList());
+    for (int amount = 5; amount >= 0; amount--) {
+      other.incrementStreams(30);
+      sampler.run();
+      await(application.sendAdd("0", amount));
+      sampler.run();
+    }
+    // The last record fails, so the new runner stays at the stored checkpoint.
+    await(deploys.deployRelease(application.buildProjectionRelease(1, "2 / amount")));
+    sampler.run();
+    samples.stream()
+        .collect(Collectors.groupingBy(ProjectionResponse::getGroupId))
+        .values()
+        .forEach(
+            series -> assertThat(series).extracting(ProjectionResponse::getWatermark).isSorted());
+  }
+
+  @Test
+  void releaseOfTheLiveRowsCannotBeRetiredDuringAChangeOfVersion() {
+    SampleApplication application = new SampleApplication(CLUSTER, "retained").deployOriginal();
+    await(deploys.deployRelease(application.buildProjectionRelease(1, "amount")));
+    var release = application.readState().getDeployment().getCurrentRelease();
+    await(application.sendAdd("0", 0));
+    assertThat(readSettledTotal(application)).isZero();
+
+    await(deploys.deployRelease(application.buildProjectionRelease(2, "1 / amount")));
+    assertThatThrownBy(() -> await(deploys.retireRelease("retained", release, false)))
+        .hasMessageContaining("projection retained has not finished building version 2");
+    await(deploys.deployRelease(application.buildProjectionRelease(2, "1 + amount")));
+    assertThat(readSettledTotal(application)).isEqualTo(1);
+    await(deploys.retireRelease("retained", release, false));
+    assertThat(application.readState().getRollbackReleasesList()).doesNotContain(release);
+  }
+
+  @Test
   void removedProjectionLosesItsRowsAndRecomputesWhenItReturns() {
     SampleApplication application = new SampleApplication(CLUSTER, "removed");
     await(deploys.deployRelease(application.buildProjectionRelease(1, "amount")));

@@ -146,6 +146,43 @@ class SplitTest {
   }
 
   @Test
+  void projectionKeepsItsRowsThroughSplitsInQuickSuccession() throws IOException {
+    SampleApplication application = new SampleApplication(cluster, "totals");
+    ProjectionClient projections =
+        new ProjectionClient(cluster.getClient().withTimeout(SampleApplication.TIMEOUT));
+    DeployClient deploys = new DeployClient(cluster.getClient());
+    await(
+        deploys.deployRelease(
+            application.buildProjectionRelease(1, "amount / (Host.isFlagSet() ? 0 : 1)")));
+    application.incrementStreams(STREAM_COUNT);
+    waitUntil(() -> await(projections.getStatus("totals")).getLagMs() == 0);
+    application.setFlag(true);
+    cluster.splitPartition(1);
+    application.incrementStreams(STREAM_COUNT);
+
+    // The second split precedes the deletion of the first one's inherited rows.
+    application.setFlag(false);
+    waitUntil(() -> await(projections.getStatus("totals")).getLagMs() == 0);
+    application.setFlag(true);
+    ClusterClient partitions = new ClusterClient(cluster.getClient());
+    await(partitions.splitPartition(await(partitions.listPartitions()).getFirst()));
+    waitUntil(() -> await(partitions.listPartitions()).size() == 3);
+    assertTotals(await(projections.listRows("totals", null, 1_000)), 2);
+
+    await(
+        deploys.deployRelease(
+            application.buildProjectionRelease(2, "3 / (Host.isFlagSet() ? 0 : 1)")));
+    cluster.splitPartition(2);
+    assertTotals(await(projections.listRows("totals", null, 1_000)), 2);
+    application.setFlag(false);
+    waitUntil(
+        () ->
+            await(projections.getStatus("totals")).getPartitionsList().stream()
+                .noneMatch(partition -> partition.getRebuilding() || partition.getLagMs() > 0));
+    assertTotals(await(projections.listRows("totals", null, 1_000)), 6);
+  }
+
+  @Test
   void takeoverContinuesInBothHalves() throws IOException {
     SampleApplication application = new SampleApplication(cluster, "takeover").deployOriginal();
     application.createHistoriesWithSnapshots(STREAM_COUNT);

@@ -1,16 +1,20 @@
 package io.pinlog.worker.logic;
 
-import com.google.protobuf.ByteString;
+import com.google.common.collect.Lists;
 import io.pinlog.api.Suppliers;
 import io.pinlog.api.v1.Deployment;
 import io.pinlog.api.v1.Payload;
 import io.pinlog.api.v1.RecordKind;
 import io.pinlog.api.v1.StreamRecord;
+import io.pinlog.engine.EventConverter;
 import io.pinlog.engine.Release;
 import io.pinlog.engine.WorkflowDefinition;
 import io.pinlog.engine.WorkflowInstance;
 import io.pinlog.worker.logic.LogicRunner.CallKey;
 import io.pinlog.worker.logic.LogicRunner.CallKind;
+import java.util.List;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Converts a signal or an effect result, on admission, to a schema that its stream reads. */
@@ -33,26 +37,35 @@ public final class InputConversion {
     if (!isFromProducer || !input.hasPayload() || !serving.hasDefinition()) {
       return input;
     }
-    Payload payload = input.getPayload();
-    WorkflowDefinition target =
-        shadow != null && !shadow.getDefinition().canReadPayload(payload)
-            ? shadow.getDefinition()
-            : serving.getDefinition();
-    if (target.canReadPayload(payload)) {
+    WorkflowDefinition target = serving.getDefinition();
+    Predicate<Payload> isReadable =
+        payload ->
+            target.canReadPayload(payload)
+                && (shadow == null || shadow.getDefinition().canReadPayload(payload));
+    if (isReadable.test(input.getPayload())) {
       return input;
     }
-    for (ByteString id :
-        Suppliers.listConverterReleases(
-            deployment, target.getStreamType(), payload.getType(), payload.getSchemaVersion())) {
-      Release supplier = releases.getRelease(id);
-      StreamRecord converted =
-          runner.runLogic(
-              new CallKey(CallKind.DOWNCAST, id, input.getRequestId()),
-              () -> supplier.downcastInput(input, target));
-      if (converted.hasDeliveredPayload()) {
-        return converted;
-      }
-    }
-    return input;
+    EventConverter.Environment environment =
+        new EventConverter.Environment() {
+          @Override
+          public List<Release> listConverterReleases(Payload payload) {
+            return Lists.transform(
+                Suppliers.listConverterReleases(
+                    deployment,
+                    target.getStreamType(),
+                    payload.getType(),
+                    payload.getSchemaVersion()),
+                releases::getRelease);
+          }
+
+          @Override
+          public <T> T runLogic(Supplier<T> logic) {
+            return runner.runLogic(
+                new CallKey(
+                    CallKind.DOWNCAST, deployment.getCurrentRelease(), input.getRequestId()),
+                logic);
+          }
+        };
+    return new EventConverter(target.getStreamType(), environment).convertInput(input, isReadable);
   }
 }

@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /**
@@ -44,7 +45,10 @@ final class JdbcCatalog {
         build_id bigint REFERENCES pinlog_projections.builds ON DELETE CASCADE, group_id int,
         slots int4range NOT NULL,
         watermark bigint NOT NULL DEFAULT 0, highest_index bigint NOT NULL DEFAULT 0,
-        watermark_time timestamptz, progress bytea NOT NULL, PRIMARY KEY (build_id, group_id))
+        watermark_time timestamptz, progress bytea NOT NULL, PRIMARY KEY (build_id, group_id));
+      CREATE TABLE IF NOT EXISTS pinlog_projections.predecessors (
+        name text REFERENCES pinlog_projections.projections ON DELETE CASCADE,
+        cluster_id text, PRIMARY KEY (name, cluster_id))
       """;
 
   /** The tables of a new build, and its initial checkpoints by group ID. */
@@ -54,6 +58,7 @@ final class JdbcCatalog {
   private final OwnedApplication ownership;
   private final ProjectionManifest manifest;
   private final String name;
+  private volatile String clusterId = "";
 
   JdbcCatalog(JdbcSession session, OwnedApplication ownership, ProjectionManifest manifest) {
     this.session = session;
@@ -66,8 +71,12 @@ final class JdbcCatalog {
     return name.toLowerCase(Locale.ROOT).replaceAll("[^a-z0-9]", "_");
   }
 
-  /** Stores this owner's epoch, after which no earlier owner of the partition can commit. */
-  void acquireOwnership(String clusterId) {
+  /**
+   * Stores this owner's epoch, after which no earlier owner of the partition can commit. If this
+   * cluster succeeds another, the tables start again from {@code plan}.
+   */
+  void acquireOwnership(ClusterLineage lineage, Supplier<BuildPlan> plan) {
+    clusterId = lineage.getClusterId();
     session.runInTransaction(() -> session.executeSql(CATALOG_DDL));
     session.runInTransaction(
         () -> {
@@ -76,27 +85,69 @@ final class JdbcCatalog {
               name,
               FORMAT_VERSION,
               clusterId);
-          String expected = describeOrigin(FORMAT_VERSION, clusterId);
-          String found =
-              session
-                  .queryRows(
-                      row -> describeOrigin(row.getInt(1), row.getString(2)),
-                      "SELECT format_version, cluster_id FROM pinlog_projections.projections WHERE name = ? FOR UPDATE",
-                      name)
-                  .getFirst();
-          if (!found.equals(expected)) {
-            throw new SQLException(
-                "expected checkpoints of %s with %s, found %s".formatted(name, expected, found));
+          String storedId = lockProjection();
+          if (!storedId.equals(clusterId)) {
+            lineage.succeedCluster(session, name, storedId, ownership.epoch());
+            replaceAllBuilds(plan.get());
           }
-          session.executeSql(
-              """
+          lineage.storeAncestors(session, name);
+          storeEpoch();
+        });
+  }
+
+  /** Starts again from {@code plan}, unless another partition has already replaced the build. */
+  void restartProjection(long liveBuildId, BuildPlan plan) {
+    session.runInTransaction(
+        () -> {
+          // The stored epochs belong to the lost history too, so they fence nothing.
+          if (lockProjection().equals(clusterId) && listBuildIds("live").contains(liveBuildId)) {
+            replaceAllBuilds(plan);
+            storeEpoch();
+          }
+        });
+  }
+
+  /** The rows may include records that a restore lost, so they do not stay live meanwhile. */
+  private void replaceAllBuilds(BuildPlan plan) throws SQLException {
+    for (long liveId : listBuildIds("live")) {
+      moveBuild(liveId, "obsolete", quoteLiveSchema(), getBuildSchema(liveId));
+    }
+    session.executeSql(
+        "UPDATE pinlog_projections.builds SET state = 'obsolete' WHERE name = ?", name);
+    session.executeSql("DELETE FROM pinlog_projections.owners WHERE name = ?", name);
+    session.executeSql(
+        "UPDATE pinlog_projections.projections SET generation = ? WHERE name = ?",
+        ownership.deployment().getGeneration(),
+        name);
+    createBuild(plan);
+  }
+
+  /** Locks the projection's row, and returns the ID of the cluster that may write. */
+  private String lockProjection() throws SQLException {
+    List<Map.Entry<Integer, String>> rows =
+        session.queryRows(
+            row -> Map.entry(row.getInt(1), row.getString(2)),
+            "SELECT format_version, cluster_id FROM pinlog_projections.projections WHERE name = ? FOR UPDATE",
+            name);
+    if (rows.isEmpty()) {
+      throw new SQLException("the checkpoints of projection " + name + " were deleted");
+    } else if (rows.getFirst().getKey() != FORMAT_VERSION) {
+      throw new SQLException(
+          "expected checkpoints of %s with format version %d, found %d"
+              .formatted(name, FORMAT_VERSION, rows.getFirst().getKey()));
+    }
+    return rows.getFirst().getValue();
+  }
+
+  private void storeEpoch() throws SQLException {
+    session.executeSql(
+        """
               INSERT INTO pinlog_projections.owners VALUES (?, ?, ?)
               ON CONFLICT (name, group_id) DO UPDATE SET epoch = greatest(owners.epoch, excluded.epoch)
               """,
-              name,
-              ownership.groupId(),
-              ownership.epoch());
-        });
+        name,
+        ownership.groupId(),
+        ownership.epoch());
   }
 
   /**
@@ -277,38 +328,13 @@ final class JdbcCatalog {
         });
   }
 
-  /** Drops an obsolete build, unless that would also drop a view in another schema. */
+  /** Drops an obsolete build. Fails while an object in another schema depends on it. */
   void dropBuild(long buildId) {
     runFenced(
         () -> {
-          String schema = getBuildSchema(buildId);
-          List<String> views =
-              session.queryRows(
-                  row -> row.getString(1),
-                  """
-              SELECT DISTINCT dependent.oid::regclass::text FROM pg_depend
-              JOIN pg_rewrite ON classid = 'pg_rewrite'::regclass AND pg_rewrite.oid = objid
-              JOIN pg_class dependent ON dependent.oid = ev_class
-              JOIN pg_class used ON refclassid = 'pg_class'::regclass AND used.oid = refobjid
-              WHERE used.relnamespace = to_regnamespace(?) AND dependent.relnamespace <> used.relnamespace
-              """,
-                  schema);
-          if (!views.isEmpty()) {
-            throw new SQLException(
-                "the views %s read the replaced schema %s; recreate or drop them"
-                    .formatted(views, schema));
+          if (JdbcSchemas.tryDropSchema(session, getBuildSchema(buildId))) {
+            session.executeSql("DELETE FROM pinlog_projections.builds WHERE build_id = ?", buildId);
           }
-          // A reader of the old tables postpones the drop, and must not delay the live build.
-          session.executeSql(
-              """
-              SET LOCAL lock_timeout = '10ms';
-              DO $$ BEGIN
-                DROP SCHEMA IF EXISTS %s CASCADE;
-                DELETE FROM pinlog_projections.builds WHERE build_id = %d;
-              EXCEPTION WHEN lock_not_available THEN NULL;
-              END $$
-              """
-                  .formatted(schema, buildId));
         });
   }
 
@@ -363,15 +389,14 @@ final class JdbcCatalog {
     session.runInTransaction(
         () -> {
           // Two statements, so that the epoch comes from a snapshot taken after the lock wait.
-          session.executeSql(
-              "SELECT FROM pinlog_projections.projections WHERE name = ? FOR UPDATE", name);
+          boolean isOwnCluster = lockProjection().equals(clusterId);
           List<Long> epochs =
               session.queryLongs(
                   "SELECT epoch FROM pinlog_projections.owners WHERE name = ? AND group_id = ?",
                   name,
                   ownership.groupId());
-          if (epochs.isEmpty()) {
-            throw new SQLException("the checkpoints of projection " + name + " were deleted");
+          if (!isOwnCluster || epochs.isEmpty()) {
+            throw new SQLException("the checkpoints of projection " + name + " were replaced");
           }
           ProjectionRunner.checkEpoch(name, ownership, epochs.getFirst());
           action.run();
@@ -400,9 +425,5 @@ final class JdbcCatalog {
 
   private static String getBuildSchema(long buildId) {
     return "pinlog_build_" + buildId;
-  }
-
-  private static String describeOrigin(int formatVersion, String clusterId) {
-    return "format version " + formatVersion + " and cluster ID " + clusterId;
   }
 }

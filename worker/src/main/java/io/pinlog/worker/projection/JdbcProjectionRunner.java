@@ -2,6 +2,7 @@ package io.pinlog.worker.projection;
 
 import static io.pinlog.client.Futures.await;
 
+import com.google.common.base.Suppliers;
 import io.pinlog.api.PinlogException;
 import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.api.v1.GroupInfo;
@@ -13,13 +14,16 @@ import io.pinlog.api.v1.ProjectionResponse;
 import io.pinlog.api.v1.StreamChange;
 import io.pinlog.client.ClusterClient;
 import io.pinlog.engine.ProjectionDefinition;
+import io.pinlog.engine.ProjectionStep;
 import io.pinlog.engine.SqlStatement;
 import io.pinlog.worker.extension.OwnedApplication;
 import io.pinlog.worker.extension.WorkerContext;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 
 /**
@@ -28,11 +32,13 @@ import java.util.stream.Collectors;
  */
 final class JdbcProjectionRunner extends ProjectionRunner {
   private final JdbcCatalog catalog;
+  private final Supplier<ClusterLineage> lineage;
+  private final IdleDetector idleDetector;
   private final ReentrantLock refreshLock = new ReentrantLock();
   private volatile ProjectionCheckpoint builds = ProjectionCheckpoint.getDefaultInstance();
 
-  /** Whether the database has a build of the deployed version. Confined to the loop. */
-  private boolean configured;
+  /** The live build when the deployed version last was known to have one. Confined to the loop. */
+  private long configuredLiveId;
 
   JdbcProjectionRunner(
       WorkerContext context,
@@ -41,6 +47,8 @@ final class JdbcProjectionRunner extends ProjectionRunner {
       JdbcSession session) {
     super(context, ownership, manifest);
     catalog = new JdbcCatalog(session, ownership, manifest);
+    lineage = Suppliers.memoize(() -> new ClusterLineage(context))::get;
+    idleDetector = new IdleDetector(context.getEnvironment());
     loop.start();
   }
 
@@ -60,37 +68,101 @@ final class JdbcProjectionRunner extends ProjectionRunner {
       loop.awaitIteration(MAX_POLL_INTERVAL);
     }
     ProjectionCheckpoint current = builds;
+    if (!current.hasLive() && loop.getLastError().isEmpty()) {
+      throw new PinlogException(
+          ErrorCode.UNAVAILABLE,
+          "Projection " + manifest.getName() + " has not read its checkpoint yet");
+    }
+    checkOwnership();
     // Without a checkpoint, no record is known to be applied, and the lag has no tighter bound.
     ProjectionBuild live =
         current.hasLive()
             ? current.getLive()
             : createBuild(ownership.slots()).clearWatermarkTimeMs().build();
-    return describeProgress(current, live)
-        .setRebuilding(current.hasPending() || !matchesManifest(live))
+    return describeProgress(current, live, live)
+        .setRebuilding(current.hasPending() || !matchesManifest(current.getLive()))
         .setSqlSchema(catalog.getLiveSchema())
         .build();
   }
 
+  /** A later owner may already have reported a higher watermark than the one that was last read. */
+  private void checkOwnership() {
+    await(store.getPartitionState(ownership.groupId())).getApplicationsList().stream()
+        .filter(stored -> stored.getApplication().equals(ownership.deployment().getApplication()))
+        .flatMap(stored -> stored.getRangesList().stream())
+        .forEach(
+            range -> checkEpoch(manifest.getName(), ownership, range.getOwnership().getEpoch()));
+  }
+
   @Override
   void loadBuilds() {
+    if (builds.getEpoch() >= ownership.epoch() && loop.getLastError().isEmpty()) {
+      refreshBuilds();
+      return;
+    }
     // The catalog tables may not exist before the first acquisition.
-    if (builds.getEpoch() < ownership.epoch() || !loop.getLastError().isEmpty()) {
-      catalog.acquireOwnership(
-          await(new ClusterClient(context.getExecutor()).getClusterMap()).getClusterId());
+    catalog.acquireOwnership(lineage.get(), this::planBuild);
+    ProjectionCheckpoint stored = catalog.readBuilds();
+    if (stored.hasLive() && hasLostRecords(stored)) {
+      catalog.restartProjection(stored.getLive().getBuildId(), planBuild());
     }
     refreshBuilds();
   }
 
+  /**
+   * Returns whether the tables may include records that this cluster lacks. A cluster that is
+   * restored on its original addresses, from a backup or from disk snapshots, keeps its ID.
+   */
+  private boolean hasLostRecords(ProjectionCheckpoint stored) {
+    List<ProjectionBuild> storedBuilds =
+        stored.hasPending()
+            ? List.of(stored.getLive(), stored.getPending())
+            : List.of(stored.getLive());
+    long appliedIndex = await(store.getPartitionState(ownership.groupId())).getAppliedIndex();
+    if (!idleDetector.isObserving(storedBuilds)
+        && storedBuilds.stream()
+            .allMatch(build -> getHighestIndex(build.getCursor()) <= appliedIndex)) {
+      return storedBuilds.stream().anyMatch(this::isAheadOfBackup);
+    } else if (idleDetector.isIdle(storedBuilds)) {
+      return true;
+    }
+    // A restored copy of this cluster may be the writer.
+    builds = ProjectionCheckpoint.getDefaultInstance();
+    throw new PinlogException(
+        ErrorCode.UNAVAILABLE,
+        "Expected a checkpoint of %s at or below log index %d. The tables are rebuilt once it has not changed for %d s"
+            .formatted(manifest.getName(), appliedIndex, IdleDetector.MIN_IDLE_TIME.toSeconds()));
+  }
+
+  private boolean isAheadOfBackup(ProjectionBuild build) {
+    // The partition has these slots now, so a narrower cursor is from a split after the backup.
+    if (!build.getCursor().getSlots().equals(ownership.slots())) {
+      return true;
+    }
+    try {
+      readChanges(build.getStreamType(), build.getCursor(), getHighestIndex(build.getCursor()), 1);
+      return false;
+    } catch (PinlogException e) {
+      if (e.getCode() != ErrorCode.INVALID_ARGUMENT) {
+        throw e;
+      }
+      return true;
+    }
+  }
+
   @Override
   Optional<ProjectionBuild> maintainBuilds() {
-    if (!configured || !builds.hasLive()) {
+    if (!builds.hasLive() || builds.getLive().getBuildId() != configuredLiveId) {
       catalog.configureBuilds("", planBuild());
-      configured = true;
       refreshBuilds();
+      configuredLiveId = builds.getLive().getBuildId();
     }
     ProjectionCheckpoint current = builds;
     if (!current.hasPending()) {
-      current.getObsoleteBuildIdsList().forEach(catalog::dropBuild);
+      // Newest first, so that a build that is kept for its dependents does not retain later ones.
+      current.getObsoleteBuildIdsList().stream()
+          .sorted(Comparator.reverseOrder())
+          .forEach(catalog::dropBuild);
       return Optional.empty();
     }
     applyPage(current.getPending(), Optional.empty());
@@ -116,15 +188,10 @@ final class JdbcProjectionRunner extends ProjectionRunner {
    */
   private void applyPage(ProjectionBuild stored, Optional<ProjectionBuild> pending) {
     ProjectionBuild.Builder next = adoptRelease(stored).toBuilder();
-    List<StreamChange> changes = readPage(next, pending, MAX_PAGE_RECORD_COUNT);
+    List<StreamChange> changes = readPage(next, pending, MAX_PAGE_RECORD_COUNT).changes();
     List<SqlStatement> statements = new ArrayList<>();
-    if (!changes.isEmpty()) {
-      ProjectionDefinition definition = getDefinition(next.build());
-      for (StreamChange change : changes) {
-        statements.addAll(
-            context.runLogic(
-                () -> definition.createStatements(change.getStreamId(), change.getRecord())));
-      }
+    for (ProjectionStep step : createSteps(next.build(), changes)) {
+      statements.addAll(context.runLogic(step::createStatements));
     }
     catalog.commitPage(stored, next.build(), statements);
     refreshBuilds();

@@ -18,6 +18,8 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Properties;
 import java.util.concurrent.locks.ReentrantLock;
+import java.util.logging.Level;
+import java.util.logging.Logger;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
@@ -29,11 +31,18 @@ import org.slf4j.LoggerFactory;
  */
 final class JdbcSession implements AutoCloseable {
   private static final String APPLICATION_NAME = "pinlog-projection";
-  private static final String LOCK_NOT_AVAILABLE = "55P03";
+  static final String LOCK_NOT_AVAILABLE = "55P03";
   private static final int PIPELINE_STATEMENT_COUNT = 32;
 
   /** How long a transaction may wait for its worker before the database ends it. */
   private static final String IDLE_TIMEOUT = "10s";
+
+  /** The driver logs malformed URLs and their parts. The field keeps the level from being reset. */
+  private static final Logger DRIVER_LOGGER = Logger.getLogger("org.postgresql");
+
+  static {
+    DRIVER_LOGGER.setLevel(Level.OFF);
+  }
 
   interface Transaction<T> {
     T call() throws SQLException;
@@ -92,7 +101,8 @@ final class JdbcSession implements AutoCloseable {
         terminateStalledSessions(e);
       }
       throw new PinlogException(
-          ErrorCode.UNAVAILABLE, "Database " + secretName + ": " + e.getMessage(), e);
+          ErrorCode.UNAVAILABLE,
+          "Database " + secretName + ": " + NodeSecrets.redactText(String.valueOf(e.getMessage())));
     } finally {
       if (!committed || closed) {
         abortConnection();
@@ -133,7 +143,9 @@ final class JdbcSession implements AutoCloseable {
     if (statements.isEmpty()) {
       return;
     }
-    executeSql("SET LOCAL search_path = " + schema + "; SAVEPOINT projector");
+    // The driver sets the session's time zone to the node's.
+    executeSql(
+        "SET LOCAL TIME ZONE 'UTC'; SET LOCAL search_path = " + schema + "; SAVEPOINT projector");
     try {
       for (List<SqlStatement> pipeline : Lists.partition(statements, PIPELINE_STATEMENT_COUNT)) {
         List<@Nullable Object> parameters = new ArrayList<>();
@@ -192,7 +204,13 @@ final class JdbcSession implements AutoCloseable {
     defaults.setProperty("socketTimeout", "60");
     // Lets a String parameter fill a jsonb or enum column.
     defaults.setProperty("stringtype", "unspecified");
-    connection = driver.connect(url, defaults);
+    try {
+      connection = driver.connect(url, defaults);
+    } catch (SQLException | RuntimeException e) {
+      // After a wrong separator the password is part of a name, which the server may truncate.
+      throw new SQLException(
+          String.valueOf(e.getMessage()).replaceAll("(?i)(password=)[^\"]*", "$1[redacted]"), e);
+    }
     executeSql(
         """
         SET application_name = '%s';

@@ -2,7 +2,10 @@ package io.pinlog.worker.projection;
 
 import static io.pinlog.client.Futures.await;
 
+import com.google.protobuf.ByteString;
 import io.pinlog.api.PinlogException;
+import io.pinlog.api.Suppliers;
+import io.pinlog.api.v1.Deployment;
 import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.api.v1.ProjectionBuild;
 import io.pinlog.api.v1.ProjectionCheckpoint;
@@ -18,12 +21,17 @@ import io.pinlog.api.v1.SubscriptionCursor;
 import io.pinlog.client.Partitions;
 import io.pinlog.client.StoreClient;
 import io.pinlog.engine.ProjectionDefinition;
+import io.pinlog.engine.ProjectionStep;
 import io.pinlog.worker.deploy.BackgroundLoop;
 import io.pinlog.worker.extension.OwnedApplication;
+import io.pinlog.worker.extension.RecordConverter;
 import io.pinlog.worker.extension.WorkerContext;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Collections;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 
 /**
@@ -36,6 +44,9 @@ abstract class ProjectionRunner implements AutoCloseable {
   static final Duration STATUS_TIMEOUT = Duration.ofSeconds(2);
 
   private static final Duration MIN_POLL_INTERVAL = Duration.ofMillis(20);
+
+  /** {@code isLast} means that the build cannot advance further at present. */
+  record Page(List<StreamChange> changes, boolean isLast) {}
 
   final WorkerContext context;
   final StoreClient store;
@@ -112,7 +123,7 @@ abstract class ProjectionRunner implements AutoCloseable {
    * Reads the records after the cursor of {@code build}, and moves that cursor past them. It does
    * not overtake a {@code pending} build that has caught up, so a switch never lowers a watermark.
    */
-  List<StreamChange> readPage(
+  Page readPage(
       ProjectionBuild.Builder build, Optional<ProjectionBuild> pending, int maxRecordCount) {
     SubscriptionCursor cursor = build.getCursor();
     long readTimeMs = context.getEnvironment().getTimeMs();
@@ -142,30 +153,82 @@ abstract class ProjectionRunner implements AutoCloseable {
     if (page.getChangesCount() > 0) {
       pollInterval = MIN_POLL_INTERVAL;
     }
-    return page.getChangesList();
+    return new Page(page.getChangesList(), page.getCaughtUp() || watermark == maxIndex);
   }
 
-  /** Describes {@code build}, which is the live or the pending build of {@code builds}. */
-  ProjectionResponse.Builder describeProgress(ProjectionCheckpoint builds, ProjectionBuild build) {
+  /**
+   * Describes {@code build}, which is the live or the pending build of {@code builds}. The
+   * watermark is the stored one, which no later answer or owner can fall below.
+   *
+   * @param scanned {@code build}, advanced over any entries that are known to have no records
+   */
+  ProjectionResponse.Builder describeProgress(
+      ProjectionCheckpoint builds, ProjectionBuild build, ProjectionBuild scanned) {
     ProjectionResponse.Builder response =
         ProjectionResponse.newBuilder()
             .setGroupId(ownership.groupId())
             .setSlots(ownership.slots())
             .setVersion(build.getVersion())
+            .setWatermark(build.getCursor().getLowIndex())
             .setRebuilding(builds.hasPending())
             .setReadyVersion(isPendingReady(builds) ? builds.getPending().getVersion() : 0)
             .setError(loop.getLastError());
-    ReadChangesResponse unapplied =
-        readChanges(build.getStreamType(), build.getCursor(), Long.MAX_VALUE, 1);
-    if (unapplied.getChangesCount() == 0 && unapplied.getCaughtUp()) {
-      return response.setWatermark(unapplied.getCursor().getLowIndex());
+    if (!hasUnappliedRecords(scanned)) {
+      return response;
     }
     if (response.getError().isEmpty()) {
       loop.wakeUp();
     }
-    return response
-        .setWatermark(build.getCursor().getLowIndex())
-        .setLagMs(Math.max(1, context.getEnvironment().getTimeMs() - build.getWatermarkTimeMs()));
+    return response.setLagMs(computeLagMs(scanned));
+  }
+
+  private boolean hasUnappliedRecords(ProjectionBuild build) {
+    ReadChangesResponse page =
+        readChanges(build.getStreamType(), build.getCursor(), Long.MAX_VALUE, 1);
+    return page.getChangesCount() > 0 || !page.getCaughtUp();
+  }
+
+  long computeLagMs(ProjectionBuild build) {
+    return Math.max(1, context.getEnvironment().getTimeMs() - build.getWatermarkTimeMs());
+  }
+
+  /** Converts each record, and selects the projector that applies it to {@code build}. */
+  List<ProjectionStep> createSteps(ProjectionBuild build, List<StreamChange> changes) {
+    if (changes.isEmpty()) {
+      return List.of();
+    }
+    String streamType = build.getStreamType();
+    // The stream type may belong to another application, or to none.
+    Deployment suppliers =
+        RecordConverter.findDeployment(context, streamType).orElse(ownership.deployment());
+    RecordConverter converter = new RecordConverter(context, suppliers, streamType);
+    ProjectionDefinition preferred = getDefinition(build);
+    Map<ByteString, ProjectionDefinition> fallbacks = findFallbackProjectors(build);
+    List<ProjectionStep> steps = new ArrayList<>(changes.size());
+    for (StreamChange change : changes) {
+      try {
+        steps.add(converter.createProjectionStep(change, preferred, fallbacks));
+      } catch (PinlogException e) {
+        throw RecordConverter.addLocation(change, e);
+      }
+    }
+    return steps;
+  }
+
+  private Map<ByteString, ProjectionDefinition> findFallbackProjectors(ProjectionBuild build) {
+    ProjectionManifest expected = getDefinition(build).getManifest();
+    Map<ByteString, ProjectionDefinition> fallbacks = new LinkedHashMap<>();
+    for (ByteString release :
+        Suppliers.listProjectorReleases(
+            ownership.deployment(), build.getStreamType(), manifest.getName())) {
+      context
+          .getRelease(release)
+          .findProjection(manifest.getName())
+          .filter(projector -> projector.getManifest().equals(expected))
+          .ifPresent(projector -> fallbacks.put(release, projector));
+    }
+    fallbacks.remove(build.getRelease());
+    return fallbacks;
   }
 
   /** Returns a build of the deployed version at log index 0, without an ID. */
@@ -173,7 +236,7 @@ abstract class ProjectionRunner implements AutoCloseable {
     return ProjectionBuild.newBuilder()
         .setVersion(manifest.getVersion())
         .setStreamType(manifest.getStreamType())
-        .setRelease(ownership.deployment().getCurrentRelease())
+        .setRelease(getProjectorRelease())
         .setCursor(SubscriptionCursor.newBuilder().setSlots(slots))
         .setWatermarkTimeMs(context.getEnvironment().getTimeMs());
   }
@@ -183,11 +246,15 @@ abstract class ProjectionRunner implements AutoCloseable {
         && build.getStreamType().equals(manifest.getStreamType());
   }
 
-  /** Moves a build of the deployed version to the current release. Any other keeps its release. */
+  /** Moves a build of the deployed version to its supplier. Any other keeps its release. */
   ProjectionBuild adoptRelease(ProjectionBuild build) {
     return matchesManifest(build)
-        ? build.toBuilder().setRelease(ownership.deployment().getCurrentRelease()).build()
+        ? build.toBuilder().setRelease(getProjectorRelease()).build()
         : build;
+  }
+
+  private ByteString getProjectorRelease() {
+    return Suppliers.getProjectorRelease(ownership.deployment(), manifest.getName());
   }
 
   ProjectionDefinition getDefinition(ProjectionBuild build) {
@@ -216,7 +283,7 @@ abstract class ProjectionRunner implements AutoCloseable {
     return pending.getCursor().getLowIndex() >= getHighestIndex(liveCursor);
   }
 
-  private ReadChangesResponse readChanges(
+  ReadChangesResponse readChanges(
       String streamType, SubscriptionCursor cursor, long maxLogIndex, int maxRecordCount) {
     return await(
         store.readChanges(

@@ -8,7 +8,6 @@ import io.pinlog.api.PinlogException;
 import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.api.v1.KeyValue;
 import io.pinlog.api.v1.ListRowsRequest;
-import io.pinlog.api.v1.ProjectionBuild;
 import io.pinlog.api.v1.ProjectionCheckpoint;
 import io.pinlog.api.v1.ProjectionRow;
 import io.pinlog.api.v1.ReadValuesRequest;
@@ -93,34 +92,6 @@ final class ProjectionTables {
     }
     return page.rows().stream()
         .collect(Collectors.toMap(ProjectionRow::getKey, row -> Optional.empty()));
-  }
-
-  /** Build IDs only increase, so that a new build never has rows. */
-  static long getNextBuildId(ProjectionCheckpoint checkpoint) {
-    return 1
-        + Math.max(
-            checkpoint.getLastDiscardedBuildId(),
-            Math.max(checkpoint.getLive().getBuildId(), checkpoint.getPending().getBuildId()));
-  }
-
-  static void discardPendingBuild(ProjectionCheckpoint.Builder next) {
-    if (next.hasPending()) {
-      long buildId = next.getPending().getBuildId();
-      next.addObsoleteBuildIds(buildId).setLastDiscardedBuildId(buildId).clearPending();
-    }
-  }
-
-  static void discardInheritedBuild(ProjectionCheckpoint.Builder next) {
-    if (next.hasInherited()) {
-      next.addObsoleteBuildIds(next.getInherited().getBuildId()).clearInherited();
-    }
-  }
-
-  static void replaceLiveBuild(ProjectionCheckpoint.Builder next, ProjectionBuild build) {
-    if (next.hasLive()) {
-      next.addObsoleteBuildIds(next.getLive().getBuildId());
-    }
-    next.setLive(build);
   }
 
   /** Returns the default instance if nothing is stored. */

@@ -5,8 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.google.protobuf.ByteString;
 import io.pinlog.api.PinlogException;
 import io.pinlog.api.v1.ErrorCode;
-import io.pinlog.api.v1.StreamChange;
-import io.pinlog.engine.ProjectionDefinition;
+import io.pinlog.engine.ProjectionStep;
 import io.pinlog.engine.RowStore;
 import io.pinlog.worker.extension.WorkerContext;
 import java.util.HashMap;
@@ -54,41 +53,39 @@ final class RowBatch {
   }
 
   private final WorkerContext context;
-  private final ProjectionDefinition projection;
   private final Map<String, Optional<ByteString>> loadedRows = new HashMap<>();
   private final Map<String, Optional<ByteString>> changedRows = new HashMap<>();
 
-  RowBatch(WorkerContext context, ProjectionDefinition projection) {
+  RowBatch(WorkerContext context) {
     this.context = context;
-    this.projection = projection;
   }
 
   /** Returns the changed rows, where an empty value is a deletion. */
-  Map<String, Optional<ByteString>> applyChanges(
-      List<StreamChange> changes, Function<Set<String>, Map<String, ByteString>> readRows) {
+  Map<String, Optional<ByteString>> applySteps(
+      List<ProjectionStep> steps, Function<Set<String>, Map<String, ByteString>> readRows) {
     // A first pass finds most keys, so that they take one round trip instead of one each.
     loadRows(
-        changes.stream()
-            .flatMap(change -> runAttempt(change).missingKeys.stream())
+        steps.stream()
+            .flatMap(step -> runAttempt(step).missingKeys.stream())
             .collect(Collectors.toSet()),
         readRows);
-    for (StreamChange change : changes) {
-      Attempt attempt = runAttempt(change);
+    for (ProjectionStep step : steps) {
+      Attempt attempt = runAttempt(step);
       while (!attempt.missingKeys.isEmpty()) {
         loadRows(attempt.missingKeys, readRows);
-        attempt = runAttempt(change);
+        attempt = runAttempt(step);
       }
       changedRows.putAll(attempt.writtenRows);
     }
     return changedRows;
   }
 
-  private Attempt runAttempt(StreamChange change) {
+  private Attempt runAttempt(ProjectionStep step) {
     Attempt attempt = new Attempt();
     try {
       return context.runLogic(
           () -> {
-            projection.applyRecord(change.getStreamId(), change.getRecord(), attempt);
+            step.updateRows(attempt);
             return attempt;
           });
     } catch (PinlogException e) {

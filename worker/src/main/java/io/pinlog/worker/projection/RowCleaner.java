@@ -54,13 +54,12 @@ final class RowCleaner implements AutoCloseable {
       ProjectionCheckpoint.Builder next =
           stored.toBuilder().setEpoch(ownership.epoch()).clearVersion();
       if (stored.getVersion() != 0) {
-        ProjectionTables.discardPendingBuild(next);
-        ProjectionTables.discardInheritedBuild(next);
-        ProjectionTables.replaceLiveBuild(
+        Checkpoints.discardPendingBuild(next);
+        Checkpoints.discardInheritedBuilds(next);
+        next.clearReachedCursors();
+        Checkpoints.replaceLiveBuild(
             next,
-            ProjectionBuild.newBuilder()
-                .setBuildId(ProjectionTables.getNextBuildId(stored))
-                .build());
+            ProjectionBuild.newBuilder().setBuildId(Checkpoints.getNextBuildId(stored)).build());
       }
       long buildId = next.getObsoleteBuildIds(0);
       Map<String, Optional<ByteString>> deletions = tables.planDeletion(next);

@@ -20,16 +20,20 @@ import io.pinlog.engine.ProjectionDefinition;
 import io.pinlog.worker.deploy.job.Waits;
 import io.pinlog.worker.extension.OwnedApplication;
 import io.pinlog.worker.extension.WorkerContext;
+import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -38,6 +42,7 @@ import org.jspecify.annotations.Nullable;
  * <p>Rows change only together with the checkpoint, by compare-and-set on it, so each record is
  * applied exactly once across retries, failovers and overlapping runners. While there are no
  * records, the cursor advances only in memory: a write would itself be a new log entry to pass.
+ * Reads use only the stored checkpoint and write nothing, so they work on full disks.
  */
 final class RowProjectionRunner extends ProjectionRunner {
   private static final int TARGET_COMMIT_BYTES = 1 << 20;
@@ -46,7 +51,7 @@ final class RowProjectionRunner extends ProjectionRunner {
   private final ReentrantLock lock = new ReentrantLock();
 
   /**
-   * The stored checkpoint; null while it is unknown. Guarded by lock, like the next three fields.
+   * The stored checkpoint; null while it is unknown. Guarded by lock, like the next five fields.
    */
   private @Nullable ProjectionCheckpoint storedCheckpoint;
 
@@ -55,7 +60,13 @@ final class RowProjectionRunner extends ProjectionRunner {
   private int replacedPollCount;
 
   /** A checkpoint that was stored, with cursors advanced over entries that had no records. */
-  private volatile ProjectionCheckpoint checkpoint = ProjectionCheckpoint.getDefaultInstance();
+  private ProjectionCheckpoint checkpoint = ProjectionCheckpoint.getDefaultInstance();
+
+  /** The builds whose last stored page was the last available one. */
+  private final Set<Long> caughtUpBuildIds = new HashSet<>();
+
+  /** Maps a stored build to its advanced copy, from which a read computes the lag. */
+  private volatile Map<ProjectionBuild, ProjectionBuild> scannedBuilds = Map.of();
 
   RowProjectionRunner(
       WorkerContext context, OwnedApplication ownership, ProjectionManifest manifest) {
@@ -69,43 +80,57 @@ final class RowProjectionRunner extends ProjectionRunner {
   ProjectionResponse handleRequest(ProjectionRequest request) {
     if (request.hasRebuild()) {
       runLocked(() -> startRebuild(request.getRebuild()));
-    } else if (!checkpoint.hasLive()) {
-      runLocked(this::loadBuilds);
     }
-    // The watermark is taken before the rows are read, so the rows can only be ahead of it.
-    ProjectionCheckpoint current = checkpoint;
-    ProjectionBuild build = selectBuild(current, request.getVersion());
+    // The watermark is read before the rows, so the rows can only be ahead of it.
+    ProjectionCheckpoint current = planBuilds(tables.readOwnedCheckpoint());
     if (request.hasMergeRows()) {
+      ProjectionBuild merger =
+          Checkpoints.listInheritedBuilds(current).stream()
+              .filter(inherited -> inherited.getVersion() == request.getVersion())
+              .findFirst()
+              .map(this::adoptRelease)
+              .orElseGet(() -> selectBuild(current, request.getVersion()));
       return ProjectionResponse.newBuilder()
-          .addAllRows(mergeRows(build, request.getMergeRows().getRowsList()))
+          .addAllRows(mergeRows(merger, request.getMergeRows().getRowsList()))
           .build();
     }
-    long buildId = build.getBuildId();
-    ProjectionResponse.Builder response = describeProgress(current, build);
-    addRows(request, buildId, response);
-    ProjectionBuild inherited = current.getInherited();
-    if (inherited.getVersion() == build.getVersion()) {
-      addRows(
-          request,
-          inherited.getBuildId(),
-          response
-              .getInheritedBuilder()
-              .setSlots(inherited.getCursor().getSlots())
-              .setWatermark(inherited.getCursor().getLowIndex())
-              .setLagMs(
-                  Math.max(
-                      1, context.getEnvironment().getTimeMs() - inherited.getWatermarkTimeMs())));
+    ProjectionBuild build = selectBuild(current, request.getVersion());
+    ProjectionResponse.Builder response =
+        describeProgress(current, build, scannedBuilds.getOrDefault(build, build))
+            .addAllReachedCursors(current.getReachedCursorsList());
+    addRows(request, build.getBuildId(), response);
+    List<Long> readBuildIds = new ArrayList<>(List.of(build.getBuildId()));
+    for (ProjectionBuild inherited : Checkpoints.listInheritedBuilds(current)) {
+      // A client of release 0.1.0 reads only the first field, and ignores its version.
+      boolean isFirst = readBuildIds.size() == 1 && inherited.getVersion() == build.getVersion();
+      ProjectionResponse.Builder page =
+          isFirst ? response.getInheritedBuilder() : response.addLaterInheritedBuilder();
+      page.setSlots(inherited.getCursor().getSlots())
+          .setVersion(inherited.getVersion())
+          .setWatermark(inherited.getCursor().getLowIndex())
+          .setHighestIndex(getHighestIndex(inherited.getCursor()))
+          .setLagMs(computeLagMs(inherited));
+      addRows(request, inherited.getBuildId(), page);
+      readBuildIds.add(inherited.getBuildId());
     }
-    ProjectionCheckpoint stored = tables.readCheckpoint();
-    if ((stored.getLive().getBuildId() != buildId && stored.getPending().getBuildId() != buildId)
-        || (response.hasInherited() && !stored.getInherited().equals(inherited))) {
-      runLocked(() -> storedCheckpoint = null);
-      loop.wakeUp();
+    if (request.hasGetRow() || request.hasListRows()) {
+      checkBuildsExist(readBuildIds);
+    }
+    return response.build();
+  }
+
+  private void checkBuildsExist(List<Long> buildIds) {
+    ProjectionCheckpoint current = planBuilds(tables.readOwnedCheckpoint());
+    if (!Stream.concat(
+            Stream.of(current.getLive(), current.getPending()),
+            Checkpoints.listInheritedBuilds(current).stream())
+        .map(ProjectionBuild::getBuildId)
+        .toList()
+        .containsAll(buildIds)) {
       throw new PinlogException(
           ErrorCode.UNAVAILABLE,
           "The rows of projection " + manifest.getName() + " were replaced during the read");
     }
-    return response.build();
   }
 
   private void addRows(
@@ -155,7 +180,7 @@ final class RowProjectionRunner extends ProjectionRunner {
     loadBuilds();
     if (!checkpoint.getRebuildRequestId().equals(requestId)) {
       ProjectionCheckpoint.Builder next = checkpoint.toBuilder().setRebuildRequestId(requestId);
-      ProjectionTables.discardPendingBuild(next);
+      Checkpoints.discardPendingBuild(next);
       commitRows(next.setPending(createNextBuild(checkpoint)), 0, Map.of());
       loop.wakeUp();
     }
@@ -177,9 +202,9 @@ final class RowProjectionRunner extends ProjectionRunner {
 
   @Override
   Optional<ProjectionBuild> maintainBuilds() {
-    if (checkpoint.hasInherited() && canDiscardInheritedBuild()) {
+    if (!Checkpoints.listInheritedBuilds(checkpoint).isEmpty() && canDiscardInheritedBuilds()) {
       ProjectionCheckpoint.Builder next = checkpoint.toBuilder();
-      ProjectionTables.discardInheritedBuild(next);
+      Checkpoints.discardInheritedBuilds(next);
       commitRows(next, 0, Map.of());
     }
     if (checkpoint.getObsoleteBuildIdsCount() > 0) {
@@ -195,7 +220,7 @@ final class RowProjectionRunner extends ProjectionRunner {
       return Optional.of(checkpoint.getPending());
     }
     ProjectionCheckpoint.Builder next = checkpoint.toBuilder().clearPending();
-    ProjectionTables.replaceLiveBuild(next, checkpoint.getPending());
+    Checkpoints.replaceLiveBuild(next, checkpoint.getPending());
     commitRows(next, 0, Map.of());
     loop.wakeUp();
     return Optional.empty();
@@ -222,7 +247,7 @@ final class RowProjectionRunner extends ProjectionRunner {
   }
 
   /** Waits for a second poll, so that a read that saw a half still behind gets the old rows. */
-  private boolean canDiscardInheritedBuild() {
+  private boolean canDiscardInheritedBuilds() {
     SlotRange slots = checkpoint.getInherited().getCursor().getSlots();
     return pollPartitions(slots, partition -> !partition.hasInherited()) && ++replacedPollCount > 1;
   }
@@ -253,16 +278,21 @@ final class RowProjectionRunner extends ProjectionRunner {
       Optional<ProjectionBuild> pending) {
     ProjectionCheckpoint.Builder next = checkpoint.toBuilder();
     ProjectionBuild.Builder build = selectBuild.apply(next);
-    List<StreamChange> changes = readPage(build, pending, pageRecordCount);
-    if (changes.isEmpty()) {
+    Page page = readPage(build, pending, pageRecordCount);
+    List<StreamChange> changes = page.changes();
+    long buildId = build.getBuildId();
+    if (changes.isEmpty() && page.isLast() && caughtUpBuildIds.contains(buildId)) {
+      ProjectionCheckpoint stored = requireNonNull(storedCheckpoint);
       checkpoint = next.build();
+      scannedBuilds =
+          Map.of(
+              stored.getLive(), checkpoint.getLive(), stored.getPending(), checkpoint.getPending());
       return;
     }
-    long buildId = build.getBuildId();
-    ProjectionDefinition definition = getDefinition(build.build());
     Map<String, Optional<ByteString>> rows =
-        new RowBatch(context, definition)
-            .applyChanges(changes, keys -> tables.readRows(buildId, keys));
+        new RowBatch(context)
+            .applySteps(
+                createSteps(build.build(), changes), keys -> tables.readRows(buildId, keys));
     long rowBytes =
         rows.entrySet().stream()
             .mapToLong(
@@ -276,18 +306,39 @@ final class RowProjectionRunner extends ProjectionRunner {
       pageRecordCount = Math.min(2 * pageRecordCount, MAX_PAGE_RECORD_COUNT);
     }
     commitRows(next, buildId, rows);
+    if (page.isLast()) {
+      caughtUpBuildIds.add(buildId);
+    } else {
+      caughtUpBuildIds.remove(buildId);
+    }
   }
 
-  /**
-   * Another version or stream type gets a pending build. Rows cannot be divided, so after a split
-   * both halves start with none, and the parent keeps the old ones for readers meanwhile.
-   */
   @Override
   void loadBuilds() {
     if (storedCheckpoint != null) {
       return;
     }
     ProjectionCheckpoint stored = tables.readOwnedCheckpoint();
+    ProjectionCheckpoint next = planBuilds(stored);
+    if (next.getLive().getBuildId() != stored.getLive().getBuildId()) {
+      tables.registerName();
+    }
+    storedCheckpoint = stored;
+    caughtUpBuildIds.clear();
+    // Storing the epoch fences an earlier runner of this same worker, which has the same owner.
+    if (next.equals(stored)) {
+      checkpoint = stored;
+    } else {
+      commitRows(next.toBuilder(), 0, Map.of());
+    }
+  }
+
+  /**
+   * Returns the checkpoint that this owner stores first. Another version or stream type gets a
+   * pending build. Rows cannot be divided, so after a split both halves start with none, and the
+   * parent keeps the old ones for readers meanwhile.
+   */
+  private ProjectionCheckpoint planBuilds(ProjectionCheckpoint stored) {
     ProjectionCheckpoint.Builder next =
         stored.toBuilder()
             .setFormatVersion(ProjectionTables.FORMAT_VERSION)
@@ -296,28 +347,20 @@ final class RowProjectionRunner extends ProjectionRunner {
             .setStreamType(manifest.getStreamType());
     if (stored.getLive().getRelease().isEmpty()
         || !stored.getLive().getCursor().getSlots().equals(ownership.slots())) {
-      tables.registerName();
-      ProjectionTables.discardPendingBuild(next);
-      if (!stored.hasInherited() && matchesManifest(stored.getLive())) {
-        next.setInherited(stored.getLive()).clearLive();
+      if (!stored.getLive().getRelease().isEmpty()) {
+        Checkpoints.inheritLiveBuild(next);
       }
-      ProjectionTables.replaceLiveBuild(next, createNextBuild(stored));
+      Checkpoints.discardPendingBuild(next);
+      Checkpoints.replaceLiveBuild(next, createNextBuild(stored));
     } else if (matchesManifest(stored.getPending())) {
       next.setPending(adoptRelease(stored.getPending()));
     } else {
-      ProjectionTables.discardPendingBuild(next);
+      Checkpoints.discardPendingBuild(next);
       if (!matchesManifest(stored.getLive())) {
         next.setPending(createNextBuild(stored));
       }
     }
-    next.setLive(adoptRelease(next.getLive()));
-    storedCheckpoint = stored;
-    // Storing the epoch fences an earlier runner of this same worker, which has the same owner.
-    if (next.build().equals(stored)) {
-      checkpoint = stored;
-    } else {
-      commitRows(next, 0, Map.of());
-    }
+    return next.setLive(adoptRelease(next.getLive())).build();
   }
 
   private void commitRows(
@@ -339,8 +382,6 @@ final class RowProjectionRunner extends ProjectionRunner {
   }
 
   private ProjectionBuild createNextBuild(ProjectionCheckpoint previous) {
-    return createBuild(ownership.slots())
-        .setBuildId(ProjectionTables.getNextBuildId(previous))
-        .build();
+    return createBuild(ownership.slots()).setBuildId(Checkpoints.getNextBuildId(previous)).build();
   }
 }

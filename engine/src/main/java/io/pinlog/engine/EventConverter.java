@@ -1,0 +1,223 @@
+package io.pinlog.engine;
+
+import com.google.protobuf.ByteString;
+import io.pinlog.api.v1.Decision;
+import io.pinlog.api.v1.DecisionKind;
+import io.pinlog.api.v1.Payload;
+import io.pinlog.api.v1.RecordKind;
+import io.pinlog.api.v1.StreamRecord;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+
+/**
+ * Converts the events of one stream type to the schemas that their receiver reads, with the
+ * converters of any supplying release. Admission, projections, subscriptions, history reads and the
+ * test kit use it. Replay does not: it depends only on the stream's own release. Not thread-safe.
+ */
+public final class EventConverter {
+  /** Supplies releases and runs their code. */
+  public interface Environment {
+    /** Returns the releases that may convert {@code payload}, in order of preference. May block. */
+    List<Release> listConverterReleases(Payload payload);
+
+    default <T> T runLogic(Supplier<T> logic) {
+      return logic.get();
+    }
+  }
+
+  private final String streamType;
+  private final Environment environment;
+
+  public EventConverter(String streamType, Environment environment) {
+    this.streamType = streamType;
+    this.environment = environment;
+  }
+
+  /**
+   * Admits an input. Sets its delivered payload if the original does not satisfy {@code isReadable}
+   * and converts to exactly one payload that does.
+   */
+  public StreamRecord convertInput(StreamRecord input, Predicate<Payload> isReadable) {
+    if (!input.hasPayload() || isReadable.test(input.getPayload())) {
+      return input;
+    }
+    return convertPayload(input.getPayload(), isReadable, input.getKind() == RecordKind.SIGNAL)
+        .filter(results -> results.size() == 1)
+        .map(results -> input.toBuilder().setDeliveredPayload(results.get(0)).build())
+        .orElse(input);
+  }
+
+  /** Returns {@code payload} in the schemas of {@code target}. A newer schema is not converted. */
+  public List<Payload> upcastPayload(Payload payload, WorkflowDefinition target) {
+    List<Payload> events = new ArrayList<>();
+    for (Payload event :
+        new PathSearch(target::canReadPayload, /* isNewSignal= */ false, List.of(Direction.UP))
+            .convertPayload(payload)
+            .orElse(List.of(payload))) {
+      events.addAll(
+          target.needsUpcasting(event)
+              ? environment.runLogic(() -> target.upcastPayload(event))
+              : List.of(event));
+    }
+    return events;
+  }
+
+  /**
+   * Selects the projector for a record, and converts its inputs and emitted events for it.
+   *
+   * @param inputs the record's original payload, or the part of it that the logic applied
+   * @param fallbacks other implementations of the same projection version, by release
+   */
+  public ProjectionStep createProjectionStep(
+      String streamId,
+      StreamRecord record,
+      List<Payload> inputs,
+      ProjectionDefinition preferred,
+      Map<ByteString, ProjectionDefinition> fallbacks) {
+    List<Payload> payloads = new ArrayList<>(inputs);
+    for (Decision decision : record.getDecisionsList()) {
+      if (decision.getKind() == DecisionKind.EMIT_EVENT) {
+        payloads.add(decision.getPayload());
+      }
+    }
+    if (payloads.stream().allMatch(preferred::canReadPayload)) {
+      return new ProjectionStep(preferred, streamId, record, payloads);
+    }
+    ProjectionDefinition projector =
+        selectProjector(record, inputs, payloads, preferred, fallbacks);
+    List<Payload> events = new ArrayList<>();
+    for (Payload payload : payloads) {
+      // The downcaster that ran on admission may no longer have a supplier.
+      boolean usesDelivered =
+          record.hasDeliveredPayload()
+              && payload.equals(record.getPayload())
+              && projector.canReadPayload(record.getDeliveredPayload());
+      events.addAll(
+          convertPayload(payload, projector::canReadPayload, /* isNewSignal= */ false)
+              .orElse(List.of(usesDelivered ? record.getDeliveredPayload() : payload)));
+    }
+    return new ProjectionStep(projector, streamId, record, events);
+  }
+
+  /**
+   * A projector that reads a payload as stored is preferred to a downcaster, which loses fields. An
+   * emitted event to which only a fallback subscribes selects it only for its own release's
+   * records, so that a withdrawn projector does not keep applying those of every version.
+   */
+  private static ProjectionDefinition selectProjector(
+      StreamRecord record,
+      List<Payload> inputs,
+      List<Payload> payloads,
+      ProjectionDefinition preferred,
+      Map<ByteString, ProjectionDefinition> fallbacks) {
+    for (Map.Entry<ByteString, ProjectionDefinition> fallback : fallbacks.entrySet()) {
+      boolean isWriter = fallback.getKey().equals(record.getRelease());
+      ProjectionDefinition candidate = fallback.getValue();
+      List<Payload> subscribed = payloads.stream().filter(candidate::subscribesTo).toList();
+      if (subscribed.stream().allMatch(candidate::canReadPayload)
+          && subscribed.stream()
+              .filter(payload -> !preferred.canReadPayload(payload))
+              .anyMatch(
+                  payload ->
+                      isWriter || preferred.subscribesTo(payload) || inputs.contains(payload))) {
+        return candidate;
+      }
+    }
+    return preferred;
+  }
+
+  /** Downcasters alone are preferred, and none runs before an upcaster if that can be avoided. */
+  private Optional<List<Payload>> convertPayload(
+      Payload payload, Predicate<Payload> isReadable, boolean isNewSignal) {
+    return new PathSearch(isReadable, isNewSignal, List.of(Direction.DOWN))
+        .convertPayload(payload)
+        .or(
+            () ->
+                new PathSearch(isReadable, isNewSignal, List.of(Direction.UP, Direction.DOWN))
+                    .convertPayload(payload));
+  }
+
+  private enum Direction {
+    UP,
+    DOWN
+  }
+
+  /** A depth-first search, in which each conversion may come from another release. */
+  private final class PathSearch {
+    private final Predicate<Payload> isReadable;
+    private final boolean isNewSignal;
+    private final List<Direction> directions;
+
+    /** The schemas on the current path, as payloads without data. Converters form cycles. */
+    private final Set<Payload> visitedSchemas = new HashSet<>();
+
+    PathSearch(Predicate<Payload> isReadable, boolean isNewSignal, List<Direction> directions) {
+      this.isReadable = isReadable;
+      this.isNewSignal = isNewSignal;
+      this.directions = directions;
+    }
+
+    /** Returns readable payloads, or nothing if no converters lead to such. */
+    Optional<List<Payload>> convertPayload(Payload payload) {
+      if (isReadable.test(payload)) {
+        return Optional.of(List.of(payload));
+      }
+      Payload schema = payload.toBuilder().clearData().build();
+      if (!visitedSchemas.add(schema)) {
+        return Optional.empty();
+      }
+      for (Direction direction : directions) {
+        for (Release release : environment.listConverterReleases(payload)) {
+          for (WorkflowDefinition supplier : release.listWorkflows(streamType)) {
+            Optional<List<Payload>> results =
+                runConverter(supplier, direction, payload).flatMap(this::convertPayloads);
+            if (results.isPresent()) {
+              visitedSchemas.remove(schema);
+              return results;
+            }
+          }
+        }
+      }
+      // The schema stays visited, which keeps a failing search linear in the number of converters.
+      return Optional.empty();
+    }
+
+    private Optional<List<Payload>> convertPayloads(List<Payload> payloads) {
+      List<Payload> results = new ArrayList<>();
+      for (Payload payload : payloads) {
+        Optional<List<Payload>> converted = convertPayload(payload);
+        if (converted.isEmpty()) {
+          return converted;
+        }
+        results.addAll(converted.get());
+      }
+      return Optional.of(results);
+    }
+
+    private Optional<List<Payload>> runConverter(
+        WorkflowDefinition supplier, Direction direction, Payload payload) {
+      if (direction == Direction.DOWN) {
+        Optional<Downcasters.Edge> edge = supplier.getDowncasters().findEdge(payload);
+        edge.ifPresent(found -> checkSourceClass(found.source().type()));
+        return edge.map(
+            found -> List.of(environment.runLogic(() -> found.convertPayload(payload))));
+      } else if (!supplier.needsUpcasting(payload)) {
+        return Optional.empty();
+      }
+      checkSourceClass(supplier.getEventReader().getCodec(payload).type());
+      return Optional.of(environment.runLogic(() -> supplier.upcastPayload(payload)));
+    }
+
+    private void checkSourceClass(Class<?> sourceClass) {
+      if (isNewSignal) {
+        WorkflowDefinition.checkSignalClass(sourceClass);
+      }
+    }
+  }
+}

@@ -1,0 +1,211 @@
+package io.pinlog.worker.extension;
+
+import static io.pinlog.client.Futures.await;
+
+import com.google.common.collect.Iterators;
+import com.google.protobuf.ByteString;
+import io.pinlog.api.Deployments;
+import io.pinlog.api.PinlogException;
+import io.pinlog.api.Suppliers;
+import io.pinlog.api.v1.DecisionKind;
+import io.pinlog.api.v1.Deployment;
+import io.pinlog.api.v1.ErrorCode;
+import io.pinlog.api.v1.Payload;
+import io.pinlog.api.v1.Pin;
+import io.pinlog.api.v1.StreamChange;
+import io.pinlog.api.v1.StreamRecord;
+import io.pinlog.api.v1.StreamTypeDeployment;
+import io.pinlog.api.v1.VersionAssignment;
+import io.pinlog.client.StoreClient;
+import io.pinlog.engine.EventConverter;
+import io.pinlog.engine.Inputs;
+import io.pinlog.engine.ProjectionDefinition;
+import io.pinlog.engine.ProjectionStep;
+import io.pinlog.engine.Release;
+import io.pinlog.engine.WorkflowDefinition;
+import io.pinlog.engine.WorkflowInstance;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Supplier;
+
+/**
+ * Converts one page of a stream type's records for a consumer, with the suppliers of one
+ * generation. It retains their releases, so it must not outlive the page. Not thread-safe; blocks.
+ */
+public final class RecordConverter {
+  /** The records that replay under one step timeout. */
+  private static final int REPLAY_BATCH_RECORD_COUNT = 16;
+
+  private record SchemaKey(String name, int version) {}
+
+  private final class DeployedConverters implements EventConverter.Environment {
+    private final Map<SchemaKey, List<Release>> releasesBySchema = new HashMap<>();
+
+    @Override
+    public List<Release> listConverterReleases(Payload payload) {
+      return releasesBySchema.computeIfAbsent(
+          new SchemaKey(payload.getType(), payload.getSchemaVersion()),
+          key ->
+              Suppliers.listConverterReleases(deployment, streamType, key.name(), key.version())
+                  .stream()
+                  .map(context::getRelease)
+                  .toList());
+    }
+
+    @Override
+    public <T> T runLogic(Supplier<T> logic) {
+      return context.runLogic(logic);
+    }
+  }
+
+  private final WorkerContext context;
+  private final StoreClient store;
+  private final Deployment deployment;
+  private final String streamType;
+  private final EventConverter converter;
+  private final Map<ByteString, List<WorkflowDefinition>> servedWorkflows = new HashMap<>();
+
+  public RecordConverter(WorkerContext context, Deployment deployment, String streamType) {
+    this.context = context;
+    this.deployment = deployment;
+    this.streamType = streamType;
+    store = new StoreClient(context.getExecutor());
+    converter = new EventConverter(streamType, new DeployedConverters());
+  }
+
+  /** Returns the newest generation with {@code streamType} that this worker has acquired. */
+  public static Optional<Deployment> findDeployment(WorkerContext context, String streamType) {
+    return context.getOwnedApplications().stream()
+        .map(OwnedApplication::deployment)
+        .filter(candidate -> Deployments.findStreamType(candidate, streamType) != null)
+        .max(Comparator.comparingLong(Deployment::getGeneration));
+  }
+
+  /** Returns the applied inputs of a record in the schemas of {@code target}. */
+  public List<Payload> upcastInputs(StreamChange change, WorkflowDefinition target) {
+    return listAppliedInputs(change).stream()
+        .flatMap(input -> converter.upcastPayload(input, target).stream())
+        .toList();
+  }
+
+  /** See {@link EventConverter#createProjectionStep}. */
+  public ProjectionStep createProjectionStep(
+      StreamChange change,
+      ProjectionDefinition preferred,
+      Map<ByteString, ProjectionDefinition> fallbacks) {
+    return converter.createProjectionStep(
+        change.getStreamId(), change.getRecord(), listAppliedInputs(change), preferred, fallbacks);
+  }
+
+  /** Returns {@code error} with the stream and position of {@code change} before its message. */
+  public static PinlogException addLocation(StreamChange change, PinlogException error) {
+    return new PinlogException(
+        error.getCode(),
+        "Stream %s at position %d: %s"
+            .formatted(change.getStreamId(), change.getRecord().getPosition(), error.getMessage()),
+        error);
+  }
+
+  private List<Payload> listAppliedInputs(StreamChange change) {
+    StreamRecord record = change.getRecord();
+    if (!Inputs.hasEvent(record)) {
+      return List.of();
+    } else if (!mayHaveDroppedEvents(record)) {
+      return List.of(record.getPayload());
+    }
+    // A completed workflow does not migrate, so its head has the pin of the completing record.
+    Pin pin = await(store.loadHead(change.getStreamId())).getHead().getPin();
+    VersionAssignment assignment =
+        Deployments.findReplayAssignment(deployment, streamType, pin.getLogicVersion());
+    ByteString release = assignment == null ? record.getRelease() : assignment.getRelease();
+    try {
+      return deriveAppliedInputs(change, pin, release);
+    } catch (PinlogException e) {
+      if (e.isRetryable() || release.equals(record.getRelease())) {
+        throw e;
+      }
+      // After a rollback, only the withdrawn release may be able to replay the stream.
+      return deriveAppliedInputs(change, pin, record.getRelease());
+    }
+  }
+
+  private boolean mayHaveDroppedEvents(StreamRecord record) {
+    if (record.hasCompletion()) {
+      return record.getCompletion().getDroppedEventCount() > 0;
+    } else if (record.getDecisionsList().stream()
+        .noneMatch(decision -> decision.getKind() == DecisionKind.COMPLETE_WORKFLOW)) {
+      return false;
+    }
+    List<WorkflowDefinition> writers =
+        servedWorkflows.computeIfAbsent(record.getRelease(), this::listServedWorkflows);
+    return writers.isEmpty()
+        || writers.stream()
+            .anyMatch(writer -> writer.needsUpcasting(Inputs.getDeliveredPayload(record)));
+  }
+
+  /** Returns nothing for a release that serves no version, because its JAR may be deleted. */
+  private List<WorkflowDefinition> listServedWorkflows(ByteString release) {
+    StreamTypeDeployment type = Deployments.findStreamType(deployment, streamType);
+    return type != null
+            && Deployments.listAssignments(type).stream()
+                .anyMatch(assignment -> assignment.getRelease().equals(release))
+        ? context.getRelease(release).listWorkflows(streamType)
+        : List.of();
+  }
+
+  /** A stored count refers to the upcasters of the record's writer. Any other release replays. */
+  private List<Payload> deriveAppliedInputs(StreamChange change, Pin pin, ByteString release) {
+    StreamRecord record = change.getRecord();
+    WorkflowDefinition workflow =
+        context.getRelease(release).getWorkflow(streamType, pin.getLogicVersion());
+    Payload delivered = Inputs.getDeliveredPayload(record);
+    if (context.runLogic(() -> workflow.upcastPayload(delivered)).size() <= 1) {
+      return List.of(record.getPayload());
+    }
+    StreamRecord counted =
+        record.hasCompletion() && release.equals(record.getRelease())
+            ? record
+            : executeAgain(change, pin, workflow);
+    return context.runLogic(() -> workflow.listAppliedInputs(counted));
+  }
+
+  /** Replays the history before the record, and returns the record that its input then produces. */
+  private StreamRecord executeAgain(StreamChange change, Pin pin, WorkflowDefinition workflow) {
+    StreamRecord record = change.getRecord();
+    WorkflowInstance instance =
+        record.getPosition() == 0
+            ? workflow.createInstance(change.getStreamId(), pin)
+            : replayPrefix(change, pin, workflow);
+    StreamRecord result =
+        context.runLogic(() -> instance.executeInput(record)).requireAccepted().record();
+    if (!result.getDigest().equals(record.getDigest())) {
+      throw new PinlogException(
+          ErrorCode.DIGEST_MISMATCH,
+          "release " + workflow.getRelease() + " does not reproduce the stored decisions");
+    }
+    return result;
+  }
+
+  private WorkflowInstance replayPrefix(StreamChange change, Pin pin, WorkflowDefinition workflow) {
+    WorkflowInstance instance = WorkflowInstance.createEmpty(change.getStreamId());
+    Iterator<List<StreamRecord>> batches =
+        Iterators.partition(
+            store
+                .scanRecords(change.getStreamId(), 0)
+                .limit(change.getRecord().getPosition())
+                .iterator(),
+            REPLAY_BATCH_RECORD_COUNT);
+    while (batches.hasNext()) {
+      WorkflowInstance previous = instance;
+      List<StreamRecord> batch = batches.next();
+      instance =
+          context.runLogic(
+              () -> previous.replayRecords(batch, other -> other.equals(pin) ? workflow : null));
+    }
+    return instance;
+  }
+}
