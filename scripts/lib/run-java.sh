@@ -30,7 +30,7 @@ run_java() {
   fi
   # The JVM decodes arguments and paths with the locale's charset.
   [[ $(locale charmap 2>/dev/null) == UTF-8 ]] || export LC_ALL=C.UTF-8
-  exec "$JAVA_HOME/bin/java" -Xmx2g --enable-native-access=ALL-UNNAMED \
+  exec "$JAVA_HOME/bin/java" -Xmx2g -XX:-OmitStackTraceInFastThrow --enable-native-access=ALL-UNNAMED \
     --sun-misc-unsafe-memory-access=allow -Dpinlog.examples="$examples_directory" \
     -Dpinlog.class.path="$node_class_path" -Dpinlog.aot.cache="$aot_cache_file" \
     "${java_options[@]}" -cp "$class_path" "$@"

@@ -15,6 +15,7 @@ import picocli.CommandLine.Command;
       ReleaseHistoryCommand.class,
       ReleasePatchCommand.class,
       ReleaseRetireCommand.class,
-      ReleasePruneCommand.class
+      ReleasePruneCommand.class,
+      ReleaseTimeZonesCommand.class
     })
 public final class ReleaseCommand implements TopLevelCommand {}

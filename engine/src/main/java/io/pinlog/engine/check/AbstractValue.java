@@ -25,6 +25,10 @@ final class AbstractValue {
 
   enum Property {
     LAMBDA,
+    /** A set or map in the order of insertion, or of a comparator. */
+    CUSTOM_ORDER,
+    /** A set or map in the order of its keys' {@code compareTo}. */
+    NATURAL_ORDER,
     HASH_SET,
     HASH_MAP,
     /** The hash code differs between JVM runs. */
@@ -48,6 +52,18 @@ final class AbstractValue {
 
   static boolean hasProperty(Set<AbstractValue> values, Property property) {
     return values.stream().anyMatch(value -> value.properties.contains(property));
+  }
+
+  /** Like {@link #hasProperty}, but also searches the contents that are not in {@code visited}. */
+  static boolean containsProperty(
+      Set<AbstractValue> values, Property property, Set<AbstractValue> visited) {
+    return hasProperty(values, property)
+        || values.stream()
+            .filter(visited::add)
+            .anyMatch(
+                value ->
+                    containsProperty(value.elements, property, visited)
+                        || containsProperty(value.keys, property, visited));
   }
 
   static Set<AbstractValue> collectValues(

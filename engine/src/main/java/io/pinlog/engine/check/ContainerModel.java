@@ -5,6 +5,7 @@ import static io.pinlog.engine.check.AbstractValue.hasProperty;
 
 import io.pinlog.engine.check.AbstractValue.Property;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.regex.Pattern;
@@ -21,6 +22,17 @@ final class ContainerModel {
               "java/util/Map\\.of\\((Ljava/lang/Object;){4}",
               "java/util/(Set|Map)\\.(copyOf|ofEntries)",
               "java/util/stream/Collectors\\.toUnmodifiable(Set|Map)"));
+
+  private static final Pattern CUSTOM_ORDER_FACTORY =
+      Pattern.compile(
+          String.join(
+              "|",
+              "java/util/LinkedHash(Set|Map)\\.(<init>|newLinked)",
+              "java/util/(Tree|concurrent/ConcurrentSkipList)(Set|Map)\\.<init>\\(Ljava/util/Comparator;",
+              "java/util/[\\w/]+(Set|Map)\\.(descending\\w*(Set|Map)|reversed)\\("));
+  private static final Pattern NATURAL_ORDER_FACTORY =
+      Pattern.compile(
+          "java/util/((Tree|Enum|concurrent/ConcurrentSkipList)(Set|Map)\\.<init>|EnumSet\\.(\\w*[oO]f|range)\\()");
 
   /** By the name of a class, or of a factory method. */
   private static final Map<String, Property> HASH_TABLES =
@@ -44,7 +56,7 @@ final class ContainerModel {
     KEY_RETRIEVAL("getKey|(first|last)Key"),
     RETRIEVAL("get(First|Last|Value|OrDefault)?|next|orElse\\w*|poll\\w*|pop|remove(First|Last)?"),
     VIEW(
-        "values|stream|iterator|unmodifiable\\w+|synchronized\\w+|newSetFromMap|filter|distinct|boxed|reversed|subList|limit|skip|concat"),
+        "values|stream|iterator|unmodifiable\\w+|synchronized\\w+|newSetFromMap|filter|distinct|boxed|reversed|descending\\w+|subList|limit|skip|concat"),
     KEY_VIEW("keySet"),
     ENTRY_VIEW("entrySet"),
     MAPPING("map\\w*|flatMap\\w*"),
@@ -100,6 +112,10 @@ final class ContainerModel {
       addProperty(created, Property.UNORDERED);
     }
     addProperty(created, HASH_TABLES.get(call.name()));
+    addProperty(created, findOrder(call));
+    if (call.name().matches("(unmodifiable|synchronized)\\w*(Set|Map)|keySet|newSetFromMap")) {
+      inheritKeyOrder(created, call.getArgument(0));
+    }
     if (call.owner().equals("java/util/stream/Collectors")) {
       return createCollector(call, created);
     }
@@ -123,6 +139,10 @@ final class ContainerModel {
           copyContents(receiver, call.getLastArgument());
           addProperty(
               receiver, call.name().equals("<init>") ? HASH_TABLES.get(call.owner()) : null);
+          addProperty(receiver, findOrder(call));
+          if (call.descriptor().startsWith("(Ljava/util/Sorted")) {
+            inheritKeyOrder(receiver, call.getLastArgument());
+          }
         }
         return receivers;
       }
@@ -193,6 +213,10 @@ final class ContainerModel {
     }
     if (call.name().equals("groupingBy") || call.name().equals("toMap")) {
       addValues(created.keys, firstResults);
+      if (call.descriptor().contains("Supplier;")) {
+        Set<AbstractValue> suppliers = call.getArgument(call.name().equals("toMap") ? 3 : 1);
+        inheritKeyOrder(created, collectValues(suppliers, supplier -> supplier.results));
+      }
       addValues(
           created.elements,
           call.name().equals("toMap")
@@ -223,6 +247,21 @@ final class ContainerModel {
   private void copyContents(AbstractValue target, Set<AbstractValue> sources) {
     addValues(target.elements, collectValues(sources, source -> source.elements));
     addValues(target.keys, collectValues(sources, source -> source.keys));
+  }
+
+  private static @Nullable Property findOrder(AbstractCall call) {
+    if (CUSTOM_ORDER_FACTORY.matcher(call.formatMember()).lookingAt()) {
+      return Property.CUSTOM_ORDER;
+    }
+    return NATURAL_ORDER_FACTORY.matcher(call.formatMember()).lookingAt()
+        ? Property.NATURAL_ORDER
+        : null;
+  }
+
+  private void inheritKeyOrder(AbstractValue view, Set<AbstractValue> sources) {
+    for (Property order : List.of(Property.CUSTOM_ORDER, Property.NATURAL_ORDER)) {
+      addProperty(view, hasProperty(sources, order) ? order : null);
+    }
   }
 
   private void inheritOrder(AbstractValue view, Set<AbstractValue> sources) {

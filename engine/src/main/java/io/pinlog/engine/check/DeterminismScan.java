@@ -13,8 +13,10 @@ import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.objectweb.asm.Opcodes;
+import org.objectweb.asm.Type;
 import org.objectweb.asm.tree.AbstractInsnNode;
 import org.objectweb.asm.tree.FieldInsnNode;
+import org.objectweb.asm.tree.LabelNode;
 import org.objectweb.asm.tree.LdcInsnNode;
 import org.objectweb.asm.tree.MethodInsnNode;
 
@@ -37,7 +39,19 @@ final class DeterminismScan {
       Pattern.compile(
           ".*\\.toString\\(\\)|java/(lang/String\\.valueOf|lang/StringBuilder\\.append|util/Objects\\.toString)\\(Ljava/lang/Object;\\)|.*\\.makeConcat");
 
+  private static final Pattern FIXED_ZONE = Pattern.compile("Z|(UTC?|GMT)?([+-].*)?");
+
+  /** The few messages of an {@code ArithmeticException} are constants, which a test pins. */
+  private static final Pattern EXCEPTION_MESSAGE =
+      Pattern.compile(
+          "java/(?!lang/ArithmeticException)[\\w/]*(Exception|Error|Throwable)\\.(get(Localized)?Message|toString)\\(");
+
+  private static final Pattern RESOURCE_ERROR =
+      Pattern.compile("java/lang/(Throwable|(VirtualMachine|StackOverflow|OutOfMemory)?Error)");
+
   private final ClassHierarchy hierarchy;
+  private final Predicate<String> isTrusted;
+  private final DataClassCheck dataClasses;
   private final Reachability reachability;
   private final Map<MethodBody, MethodFlow> flows = new LinkedHashMap<>();
   private final List<CallPath> paths;
@@ -46,10 +60,10 @@ final class DeterminismScan {
   private final StaticMutationAnalysis staticMutation;
 
   /** Skips the code of the classes whose internal names {@code isTrusted} accepts. */
-  DeterminismScan(
-      ClassHierarchy hierarchy, Reachability reachability, Predicate<String> isTrusted) {
+  DeterminismScan(ClassHierarchy hierarchy, List<Class<?>> roots, Predicate<String> isTrusted) {
     this.hierarchy = hierarchy;
-    this.reachability = reachability;
+    this.isTrusted = isTrusted;
+    reachability = new Reachability(hierarchy, roots);
     paths =
         reachability.getPaths().stream()
             .filter(path -> !isTrusted.test(path.method().owner().name))
@@ -57,6 +71,7 @@ final class DeterminismScan {
     paths.forEach(path -> flows.computeIfAbsent(path.method(), MethodFlow::new));
     identityHashes = new IdentityHashes(hierarchy, reachability);
     valueFlow = new ValueFlow(hierarchy, reachability, identityHashes, flows);
+    dataClasses = new DataClassCheck(hierarchy, valueFlow, roots, flows);
     staticMutation = new StaticMutationAnalysis(hierarchy, flows);
   }
 
@@ -72,7 +87,9 @@ final class DeterminismScan {
                         instruction, violation + path.formatFrames(instruction)));
       }
     }
-    return List.copyOf(violations.values());
+    return Stream.concat(
+            violations.values().stream(), dataClasses.findIgnoredAnnotations(isTrusted).stream())
+        .toList();
   }
 
   private Optional<String> checkInstruction(CallPath path, AbstractInsnNode instruction) {
@@ -90,6 +107,21 @@ final class DeterminismScan {
     AbstractCall call = valueFlow.findExternalCall(instruction);
     if (call != null && IterationOrderAnalysis.observesOrder(flow, instruction, call)) {
       return Optional.of(describeViolation(operation, Hazard.ITERATION_ORDER));
+    }
+    if (dataClasses.discardsOrder(method, instruction)) {
+      return Optional.of(
+          describeViolation(members.isEmpty() ? "The state" : operation, Hazard.DISCARDED_ORDER));
+    }
+    // A step that throws stores nothing, so only code that can return has to be repeatable.
+    if (!hierarchy.isLibraryClass(method.owner().name)) {
+      if (call != null
+          && readsExceptionMessage(flow, instruction, call)
+          && flow.canReturn(instruction)) {
+        return Optional.of(describeViolation(operation, Hazard.EXCEPTION_MESSAGE));
+      }
+      if (catchesResourceError(method, instruction) && flow.canReturn(instruction)) {
+        return Optional.of(describeViolation("A catch clause", Hazard.RESOURCE_ERROR));
+      }
     }
     // A hashCode method may combine identity hashes, because table lookups do not observe them.
     if ((!method.node().name.equals("hashCode")
@@ -152,6 +184,10 @@ final class DeterminismScan {
 
   private Optional<Hazard> findOperandHazard(
       MethodBody method, MethodFlow flow, AbstractInsnNode instruction, String member) {
+    if (member.startsWith("java/time/ZoneId.of(")
+        && !hasLiteralArgument(flow, instruction, FIXED_ZONE.asMatchPredicate())) {
+      return Optional.of(Hazard.TIME_ZONE_RULES);
+    }
     if (STRING_FORMAT.matcher(member).lookingAt()) {
       boolean neutral =
           hasLiteralArgument(
@@ -182,15 +218,40 @@ final class DeterminismScan {
     return Optional.empty();
   }
 
+  private static boolean readsExceptionMessage(
+      MethodFlow flow, AbstractInsnNode instruction, AbstractCall call) {
+    return EXCEPTION_MESSAGE.matcher(call.formatMember()).lookingAt()
+        || (STRING_CONVERSION.matcher(call.formatMember()).lookingAt()
+            && listArgumentTypes(flow, instruction)
+                .anyMatch(
+                    type ->
+                        EXCEPTION_MESSAGE
+                            .matcher(type.getInternalName() + ".toString(")
+                            .matches()));
+  }
+
+  private static boolean catchesResourceError(MethodBody method, AbstractInsnNode instruction) {
+    return instruction instanceof LabelNode
+        && method.node().tryCatchBlocks.stream()
+            .anyMatch(
+                block ->
+                    block.handler.equals(instruction)
+                        && block.type != null
+                        && RESOURCE_ERROR.matcher(block.type).matches());
+  }
+
+  private static Stream<Type> listArgumentTypes(MethodFlow flow, AbstractInsnNode call) {
+    return IntStream.range(0, MethodFlow.countArguments(call))
+        .boxed()
+        .flatMap(index -> flow.getArgumentSources(call, index).stream())
+        .map(flow::getSourceType);
+  }
+
   private boolean printsIdentityHash(
       MethodBody method, MethodFlow flow, AbstractInsnNode instruction, AbstractCall call) {
     return !hierarchy.isLibraryClass(method.owner().name)
         && STRING_CONVERSION.matcher(call.formatMember()).lookingAt()
-        && IntStream.range(0, MethodFlow.countArguments(instruction))
-            .boxed()
-            .flatMap(index -> flow.getArgumentSources(instruction, index).stream())
-            .map(flow::getSourceType)
-            .anyMatch(identityHashes::hasIdentityString);
+        && listArgumentTypes(flow, instruction).anyMatch(identityHashes::hasIdentityString);
   }
 
   private static boolean hasLiteralArgument(

@@ -6,6 +6,7 @@ import static java.util.Objects.requireNonNull;
 import com.google.protobuf.ByteString;
 import io.pinlog.api.Hashes;
 import io.pinlog.engine.ReleaseArchive;
+import io.pinlog.sdk.TimeZones;
 import java.nio.ByteBuffer;
 import java.security.MessageDigest;
 import java.util.ArrayList;
@@ -70,8 +71,13 @@ final class Fingerprints {
   /** A lookup by a literal name reaches the matching resources; any other reaches all of them. */
   private static List<String> listResources(Reachability reachability, ReleaseArchive archive) {
     Set<String> suffixes = new HashSet<>();
+    boolean usesTimeZones = false;
     for (CallPath path : reachability.getPaths()) {
       for (AbstractInsnNode instruction : path.method().node().instructions) {
+        if (ForbiddenMembers.listReferences(instruction).stream()
+            .anyMatch(member -> member.startsWith("io/pinlog/sdk/TimeZones.getRules"))) {
+          usesTimeZones = true;
+        }
         if (ForbiddenMembers.listReferences(instruction).stream()
             .anyMatch(
                 member -> member.startsWith("java/lang/") && member.contains(".getResource"))) {
@@ -82,6 +88,11 @@ final class Fingerprints {
                   : "");
         }
       }
+    }
+    if (usesTimeZones) {
+      archive.listEntries().stream()
+          .filter(entry -> entry.startsWith(TimeZones.RESOURCE_PREFIX))
+          .forEach(suffixes::add);
     }
     return archive.listEntries().stream()
         .filter(

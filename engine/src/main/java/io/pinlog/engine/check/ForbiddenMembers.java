@@ -101,6 +101,21 @@ final class ForbiddenMembers {
         "java/util/Date\\.(<init>\\([IL]|parse|toString|toLocaleString|[gs]et(?!Time\\(|Class))",
         "java/sql/(Date|Time|Timestamp)\\.(valueOf|toLocal|toString)");
     addRule(
+        Hazard.TIME_ZONE_RULES,
+        "java/time/(Zone(Id|Offset)\\.getAvailableZoneIds|ZonedDateTime\\.parse|zone/ZoneRulesProvider\\.)",
+        "java/time/format/DateTimeFormatter(\\.ISO_ZONED_DATE_TIME|Builder\\.append\\w*Zone)",
+        "java/util/TimeZone\\.(getTimeZone\\(Ljava/lang/String;|getAvailableIDs|availableIDs)");
+    addRule(
+        Hazard.LOCALE_DATA,
+        "java/time/format/DateTimeFormatter(\\.ofLocalized|Builder\\.(appendLocalized\\(|getLocalized))",
+        "java/text/\\w+\\.get(Currency|CompactNumber|Percent|Date|Time|DateTime)Instance",
+        "java/text/(Collator|BreakIterator)\\.get\\w*Instance",
+        "java/util/Currency\\.get(Symbol|DisplayName|Available|Instance\\(Ljava/util/Locale;)",
+        "java/util/Locale\\.(getDisplay|getISO(Countries|Languages)|getAvailable|availableLocales)");
+    addRule(
+        Hazard.APPROXIMATE_MATH,
+        "java/lang/Math\\.(a?(sin|cos|tan)[h2]?|exp(m1)?|log(10|1p)?|pow|cbrt|hypot)\\(");
+    addRule(
         Hazard.DEFAULT_CHARSET,
         "java/nio/charset/Charset\\.defaultCharset",
         "java/lang/String\\.getBytes\\(\\)",

@@ -29,7 +29,9 @@ final class IterationOrderAnalysis {
   static boolean observesOrder(MethodFlow flow, AbstractInsnNode instruction, AbstractCall call) {
     if (STRING_CONVERSION.matcher(call.formatMember()).lookingAt()) {
       Set<AbstractValue> visited = new HashSet<>();
-      return call.arguments().stream().anyMatch(argument -> containsUnordered(argument, visited));
+      return call.arguments().stream()
+          .anyMatch(
+              argument -> AbstractValue.containsProperty(argument, Property.UNORDERED, visited));
     }
     if (OBSERVING_LAST_ARGUMENT.matcher(call.formatMember()).lookingAt()) {
       return AbstractValue.hasProperty(call.getLastArgument(), Property.UNORDERED);
@@ -44,15 +46,5 @@ final class IterationOrderAnalysis {
                             && ORDERED_COLLECTOR.matcher(collector.name).matches());
     return (collectsInOrder || OBSERVING_RECEIVER.matcher(call.name()).matches())
         && AbstractValue.hasProperty(call.getArgument(0), Property.UNORDERED);
-  }
-
-  private static boolean containsUnordered(Set<AbstractValue> values, Set<AbstractValue> visited) {
-    return AbstractValue.hasProperty(values, Property.UNORDERED)
-        || values.stream()
-            .filter(visited::add)
-            .anyMatch(
-                value ->
-                    containsUnordered(value.elements, visited)
-                        || containsUnordered(value.keys, visited));
   }
 }

@@ -17,6 +17,7 @@ import org.objectweb.asm.tree.InvokeDynamicInsnNode;
 import org.objectweb.asm.tree.LabelNode;
 import org.objectweb.asm.tree.MethodInsnNode;
 import org.objectweb.asm.tree.MethodNode;
+import org.objectweb.asm.tree.TryCatchBlockNode;
 import org.objectweb.asm.tree.TypeInsnNode;
 import org.objectweb.asm.tree.analysis.Analyzer;
 import org.objectweb.asm.tree.analysis.AnalyzerException;
@@ -39,6 +40,7 @@ final class MethodFlow {
 
   /** Looks through local variables and stack copies. */
   private static final class SourceTracer extends SourceInterpreter {
+    private final Map<TryCatchBlockNode, AbstractInsnNode> exceptionSources = new HashMap<>();
     private int parameterCount;
 
     SourceTracer() {
@@ -48,6 +50,16 @@ final class MethodFlow {
     @Override
     public SourceValue newParameterValue(boolean isInstanceMethod, int local, Type type) {
       return new SourceValue(type.getSize(), new ParameterSource(parameterCount++, type));
+    }
+
+    /** A caught exception appears as a new object of the handler's type. */
+    @Override
+    public SourceValue newExceptionValue(
+        TryCatchBlockNode block, Frame<SourceValue> frame, Type type) {
+      return new SourceValue(
+          1,
+          exceptionSources.computeIfAbsent(
+              block, key -> new TypeInsnNode(Opcodes.NEW, type.getInternalName())));
     }
 
     @Override
@@ -87,11 +99,15 @@ final class MethodFlow {
 
   /** Returns whether {@code instruction} runs only in an exception handler or before a throw. */
   boolean isOnErrorPath(AbstractInsnNode instruction) {
-    int index = method.instructions.indexOf(instruction);
-    return !findReachableIndexes(0).contains(index)
-        || findReachableIndexes(index).stream()
-            .map(reachable -> method.instructions.get(reachable).getOpcode())
-            .noneMatch(opcode -> opcode >= Opcodes.IRETURN && opcode <= Opcodes.RETURN);
+    return !findReachableIndexes(0).contains(method.instructions.indexOf(instruction))
+        || !canReturn(instruction);
+  }
+
+  /** Returns false if every path from {@code instruction} ends in a throw. */
+  boolean canReturn(AbstractInsnNode instruction) {
+    return findReachableIndexes(method.instructions.indexOf(instruction)).stream()
+        .map(reachable -> method.instructions.get(reachable).getOpcode())
+        .anyMatch(opcode -> opcode >= Opcodes.IRETURN && opcode <= Opcodes.RETURN);
   }
 
   private Set<Integer> findReachableIndexes(int startIndex) {

@@ -48,10 +48,7 @@ public final class ReleaseChecks {
     }
     ClassHierarchy hierarchy = new ClassHierarchy(release.getArchive());
     DeterminismScan scan =
-        new DeterminismScan(
-            hierarchy,
-            new Reachability(hierarchy, roots),
-            readTrustedClasses(release.getArchive()));
+        new DeterminismScan(hierarchy, roots, readTrustedClasses(release.getArchive()));
     List<String> violations = scan.findViolations();
     if (!violations.isEmpty()) {
       throw new PinlogException(

@@ -243,8 +243,7 @@ final class ValueFlow {
     return arguments;
   }
 
-  private Set<AbstractValue> getOperandValues(
-      MethodBody method, AbstractInsnNode instruction, int depth) {
+  Set<AbstractValue> getOperandValues(MethodBody method, AbstractInsnNode instruction, int depth) {
     Set<AbstractValue> values = new HashSet<>();
     getFlow(method)
         .getOperandSources(instruction, depth)

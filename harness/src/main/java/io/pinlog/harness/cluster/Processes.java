@@ -16,10 +16,11 @@ public final class Processes {
   /**
    * The JIT options of stores and workers, also in scripts/lib/run-java.sh. A failover takes
    * branches that have never run. Each discards its compiled method, so less inlining means less to
-   * compile again (journal/failover.md).
+   * compile again (journal/failover.md). Compiled code must keep the messages of exceptions, which
+   * logic can read.
    */
   public static final List<String> NODE_COMPILER_OPTIONS =
-      List.of("-XX:FreqInlineSize=70", "-XX:InlineSmallCode=700");
+      List.of("-XX:FreqInlineSize=70", "-XX:InlineSmallCode=700", "-XX:-OmitStackTraceInFastThrow");
 
   /**
    * An option of stores and workers, also in run-java.sh. It saves about 8% of a store's CPU time

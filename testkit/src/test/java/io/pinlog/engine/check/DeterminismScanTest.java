@@ -60,6 +60,31 @@ class DeterminismScanTest {
             Hazard.CLOCK,
             "Source source = () -> 1; return source.stamp();",
             "interface Source { long read(); default long stamp() { return System.nanoTime(); } }"),
+        arguments(
+            Hazard.TIME_ZONE_RULES,
+            "return context.getTime().atZone(ZoneId.of(\"Europe/Paris\"));",
+            ""),
+        arguments(
+            Hazard.TIME_ZONE_RULES,
+            "return Stream.of(context.getKey()).map(ZoneId::of).toList();",
+            ""),
+        arguments(
+            Hazard.LOCALE_DATA,
+            "return DateTimeFormatter.ofLocalizedTime(FormatStyle.SHORT).withLocale(Locale.US);",
+            ""),
+        arguments(Hazard.APPROXIMATE_MATH, "return Math.pow(1.03, add.amount());", ""),
+        arguments(
+            Hazard.EXCEPTION_MESSAGE,
+            "try { return (String) (Object) add; } catch (RuntimeException e) { return e.getMessage(); }",
+            ""),
+        arguments(
+            Hazard.EXCEPTION_MESSAGE,
+            "try { return List.of().get(0); } catch (IndexOutOfBoundsException e) { return \"failed: \" + e; }",
+            ""),
+        arguments(
+            Hazard.RESOURCE_ERROR,
+            "try { return compute(add, context); } catch (StackOverflowError e) { return add; }",
+            ""),
         arguments(Hazard.RANDOMNESS, "return Math.random();", ""),
         arguments(Hazard.RANDOMNESS, "return new Random().nextInt();", ""),
         arguments(
@@ -258,7 +283,14 @@ class DeterminismScanTest {
             "return new BigDecimal(\"1.5\").multiply(BigDecimal.TEN).setScale(2, RoundingMode.HALF_EVEN).toPlainString();",
             ""),
         arguments(
-            "return context.getTime().plus(Duration.ofDays(3)).atZone(ZoneId.of(\"Europe/Paris\")).format(DateTimeFormatter.ofPattern(\"yyyy-MM-dd'Week'HH\"));",
+            "return context.getTime().plus(Duration.ofDays(3)).atZone(ZoneId.of(\"UTC+2\")).format(DateTimeFormatter.ofPattern(\"yyyy-MM-dd'Week'HH\"));",
+            ""),
+        arguments("return StrictMath.pow(1.03, Math.sqrt(add.amount()));", ""),
+        arguments(
+            "try { return 1 / add.amount(); } catch (ArithmeticException e) { return e.getMessage(); }",
+            ""),
+        arguments(
+            "try (var numbers = Stream.of(1)) { return numbers.count(); } catch (RuntimeException e) { throw context.rejectSignal(e.getMessage()); }",
             ""),
         arguments("return DateTimeFormatter.ofPattern(\"d MMM\").withLocale(Locale.US);", ""),
         arguments(

@@ -1,0 +1,156 @@
+package io.pinlog.engine.check;
+
+import io.pinlog.sdk.Projection;
+import io.pinlog.sdk.Workflow;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Predicate;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+import org.objectweb.asm.Opcodes;
+import org.objectweb.asm.Type;
+import org.objectweb.asm.tree.AbstractInsnNode;
+import org.objectweb.asm.tree.AnnotationNode;
+import org.objectweb.asm.tree.ClassNode;
+import org.objectweb.asm.tree.FieldInsnNode;
+import org.objectweb.asm.tree.FieldNode;
+import org.objectweb.asm.tree.MethodInsnNode;
+
+/**
+ * Finds what the engine's JSON form would silently discard from a state or an event: a collection's
+ * own order, and the annotations of JSON libraries.
+ */
+final class DataClassCheck {
+  private static final Pattern JSON_ANNOTATION =
+      Pattern.compile(
+          "L(com/fasterxml/jackson|tools/jackson|com/google/gson|com/squareup/moshi|(javax|jakarta)/json/bind)/");
+  private static final Pattern KEY_CLASS = Pattern.compile("Ljava/util/(?:Set|Map)<L([^;<]+)");
+  private static final Pattern STATE_METHOD =
+      Pattern.compile(
+          "createInitialState|applyEvent|applyRowChange|completeImport|createView|mergeRows");
+
+  private final ClassHierarchy hierarchy;
+  private final ValueFlow valueFlow;
+  private final Map<String, ClassNode> dataClasses = new TreeMap<>();
+
+  DataClassCheck(
+      ClassHierarchy hierarchy,
+      ValueFlow valueFlow,
+      List<Class<?>> roots,
+      Map<ClassHierarchy.MethodBody, MethodFlow> flows) {
+    this.hierarchy = hierarchy;
+    this.valueFlow = valueFlow;
+    roots.stream()
+        .filter(
+            root ->
+                !root.isAnnotationPresent(Workflow.class)
+                    && !root.isAnnotationPresent(Projection.class))
+        .forEach(root -> addDataClass(Type.getInternalName(root)));
+    flows.forEach(this::addOutputClasses);
+  }
+
+  /** Returns whether {@code instruction} stores a collection whose order the engine replaces. */
+  boolean discardsOrder(ClassHierarchy.MethodBody method, AbstractInsnNode instruction) {
+    String signature;
+    if (instruction instanceof FieldInsnNode access
+        && access.getOpcode() == Opcodes.PUTFIELD
+        && dataClasses.containsKey(access.owner)) {
+      FieldNode field = hierarchy.resolveField(access);
+      signature = field == null ? null : field.signature;
+    } else if (instruction.getOpcode() == Opcodes.ARETURN
+        && STATE_METHOD.matcher(method.node().name).matches()) {
+      signature = method.node().signature;
+    } else {
+      return false;
+    }
+    Set<AbstractValue> values = valueFlow.getOperandValues(method, instruction, 0);
+    return AbstractValue.containsProperty(
+            values, AbstractValue.Property.CUSTOM_ORDER, new HashSet<>())
+        || (signature != null
+            && KEY_CLASS.matcher(signature).results().anyMatch(key -> hasOwnOrder(key.group(1)))
+            && AbstractValue.containsProperty(
+                values, AbstractValue.Property.NATURAL_ORDER, new HashSet<>()));
+  }
+
+  List<String> findIgnoredAnnotations(Predicate<String> isTrusted) {
+    Set<String> violations = new LinkedHashSet<>();
+    for (ClassNode type : dataClasses.values()) {
+      if (!isTrusted.test(type.name)) {
+        addAnnotations(type.name, type.visibleAnnotations, violations);
+        type.fields.forEach(
+            field ->
+                addAnnotations(type.name + "." + field.name, field.visibleAnnotations, violations));
+        type.methods.forEach(
+            method ->
+                addAnnotations(
+                    type.name + "." + method.name, method.visibleAnnotations, violations));
+      }
+    }
+    return List.copyOf(violations);
+  }
+
+  private static void addAnnotations(
+      String member, @Nullable List<AnnotationNode> annotations, Set<String> violations) {
+    for (AnnotationNode annotation :
+        annotations == null ? List.<AnnotationNode>of() : annotations) {
+      if (JSON_ANNOTATION.matcher(annotation.desc).lookingAt()) {
+        violations.add(
+            "@%s on %s %s"
+                .formatted(
+                    annotation.desc.replaceAll(".*/|;", ""),
+                    member.replace('/', '.'),
+                    Hazard.JSON_ANNOTATION.getExplanation()));
+      }
+    }
+  }
+
+  /** The engine sorts enums by name, and the release's other classes by their JSON text. */
+  private boolean hasOwnOrder(String keyClassName) {
+    ClassNode key = hierarchy.findClass(keyClassName);
+    if (key == null || (key.access & Opcodes.ACC_ENUM) == 0) {
+      return key != null;
+    }
+    List<String> names =
+        key.fields.stream()
+            .filter(field -> (field.access & Opcodes.ACC_ENUM) != 0)
+            .map(field -> field.name)
+            .toList();
+    return !names.equals(names.stream().sorted().toList());
+  }
+
+  /** Adds the views, and the classes of what the logic passes to its context. */
+  private void addOutputClasses(ClassHierarchy.MethodBody method, MethodFlow flow) {
+    for (AbstractInsnNode instruction : method.node().instructions) {
+      if ((instruction instanceof MethodInsnNode call
+              && call.owner.equals("io/pinlog/sdk/Context")
+              && call.desc.contains("Ljava/lang/Object;)"))
+          || (instruction.getOpcode() == Opcodes.ARETURN
+              && method.node().name.equals("createView"))) {
+        flow.getOperandSources(instruction, 0)
+            .forEach(source -> addDataClass(flow.getSourceType(source).getInternalName()));
+      }
+    }
+  }
+
+  private void addDataClass(String name) {
+    ClassNode type = hierarchy.findClass(name);
+    if (type == null || dataClasses.put(name, type) != null) {
+      return;
+    }
+    addDataClass(type.superName);
+    if (type.permittedSubclasses != null) {
+      type.permittedSubclasses.forEach(this::addDataClass);
+    }
+    for (FieldNode field : type.fields) {
+      if ((field.access & Opcodes.ACC_STATIC) == 0 && (type.access & Opcodes.ACC_ENUM) == 0) {
+        addDataClass(Type.getType(field.desc).getInternalName());
+        IdentityHashes.listTypeArguments(field)
+            .forEach(argument -> addDataClass(argument.getInternalName()));
+      }
+    }
+  }
+}
