@@ -41,7 +41,7 @@ public final class HistoryFile {
     Path temporary = Path.of(file + "." + UUID.randomUUID() + ".tmp");
     long recordCount = 0;
     try {
-      try (OutputStream raw = Files.newOutputStream(temporary);
+      try (OutputStream raw = PrivateFiles.openOutput(temporary);
           OutputStream output = new GZIPOutputStream(raw, BUFFER_BYTES)) {
         output.write(MAGIC);
         output.write(FORMAT_VERSION);

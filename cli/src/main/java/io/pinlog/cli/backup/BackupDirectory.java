@@ -3,6 +3,7 @@ package io.pinlog.cli.backup;
 import com.google.protobuf.ByteString;
 import io.pinlog.api.Hashes;
 import io.pinlog.api.PinlogException;
+import io.pinlog.api.PrivateFiles;
 import io.pinlog.api.v1.BackupFile;
 import io.pinlog.api.v1.BackupManifest;
 import io.pinlog.api.v1.ErrorCode;
@@ -68,8 +69,10 @@ final class BackupDirectory {
   /** Creates the directory, and excludes other writers until the returned channel is closed. */
   FileChannel lockDirectory() throws IOException {
     DiskDirectory.open(path);
+    PrivateFiles.restrictDirectory(path);
     FileChannel channel =
-        FileChannel.open(path.resolve("lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
+        PrivateFiles.openChannel(
+            path.resolve("lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
     if (channel.tryLock() == null) {
       channel.close();
       throw new PinlogException(ErrorCode.CONFLICT, "Another backup is writing to " + path);
@@ -115,7 +118,7 @@ final class BackupDirectory {
   /** Writes and syncs the commands that {@code producer} passes to its argument. */
   BackupFile writeCommands(String name, Consumer<Consumer<RestoreCommand.Builder>> producer)
       throws IOException {
-    try (OutputStream file = Files.newOutputStream(resolveFile(name));
+    try (OutputStream file = PrivateFiles.openOutput(resolveFile(name));
         OutputStream output =
             new BufferedOutputStream(new FastGzipOutputStream(file), BUFFER_BYTES)) {
       producer.accept(
@@ -132,7 +135,9 @@ final class BackupDirectory {
   }
 
   BackupFile writeBytes(String name, byte[] content) throws IOException {
-    Files.write(resolveFile(name), content);
+    try (OutputStream file = PrivateFiles.openOutput(resolveFile(name))) {
+      file.write(content);
+    }
     return syncFile(name);
   }
 

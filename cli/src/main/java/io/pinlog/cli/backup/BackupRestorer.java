@@ -27,7 +27,9 @@ import io.pinlog.client.PinlogClient;
 import io.pinlog.client.ReleaseClient;
 import io.pinlog.importer.state.ImportRegistry;
 import java.io.IOException;
+import java.security.SecureRandom;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -41,6 +43,15 @@ import org.jspecify.annotations.Nullable;
 /** Restores one backup. No partition is activated until everything has been loaded. */
 final class BackupRestorer {
   private static final Duration COMMAND_TIMEOUT = Duration.ofMinutes(5);
+
+  private static final long MIN_PLAUSIBLE_TIME_MS =
+      Instant.parse("2025-01-01T00:00:00Z").toEpochMilli();
+
+  /**
+   * Above any partition's entry rate. Indexes stay below 2^53, which JSON holds exactly, until
+   * 2500.
+   */
+  private static final long LOG_INDEXES_PER_MILLISECOND = 512;
 
   private final PinlogClient client;
   private final ClusterReader reader;
@@ -88,7 +99,34 @@ final class BackupRestorer {
     }
     restoreMetadata();
     progress.accept("Activating partitions");
-    Parallel.runAll(partitions, partition -> executeFile(partition, partition.getCatalogFile()));
+    Parallel.runAll(partitions, this::activatePartition);
+  }
+
+  private void activatePartition(PartitionBackup partition) throws IOException {
+    directory.readCommands(
+        partition.getCatalogFile(),
+        command -> {
+          RestoreCommand.Builder activation = command.toBuilder();
+          activation
+              .getActivateBuilder()
+              .setLogIndexOffset(
+                  chooseLogIndexOffset(
+                      command.getActivate().getLogIndex(), System.currentTimeMillis()));
+          executeCommand(partition, activation.build());
+        });
+  }
+
+  /**
+   * Returns where the new cluster's log indexes start. Other restores of the same backup are
+   * unknown here, and their epochs and checkpoints must not be valid in this cluster. The offset
+   * therefore grows with time, faster than a log can. If the clock is behind the backup, it is
+   * random instead.
+   */
+  static long chooseLogIndexOffset(long backupLogIndex, long timeMs) {
+    long offset = timeMs * LOG_INDEXES_PER_MILLISECOND;
+    return timeMs >= MIN_PLAUSIBLE_TIME_MS && offset > backupLogIndex
+        ? offset
+        : backupLogIndex + new SecureRandom().nextLong(1L << 40, 1L << 48);
   }
 
   /**

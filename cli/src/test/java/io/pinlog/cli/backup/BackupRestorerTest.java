@@ -1,13 +1,27 @@
 package io.pinlog.cli.backup;
 
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.pinlog.api.Slots;
 import io.pinlog.api.v1.ImportFence;
 import io.pinlog.api.v1.StoredCatalog;
+import java.time.Instant;
 import org.junit.jupiter.api.Test;
 
 class BackupRestorerTest {
+  @Test
+  void givesEachRestoreItsOwnLogIndexes() {
+    long timeMs = Instant.parse("2027-01-01T00:00:00Z").toEpochMilli();
+    long first = BackupRestorer.chooseLogIndexOffset(100, timeMs);
+    assertThat(first).isBetween(1L << 40, 1L << 53);
+    assertThat(BackupRestorer.chooseLogIndexOffset(100, timeMs + 1_000))
+        .isGreaterThan(first + 500_000);
+    assertThat(BackupRestorer.chooseLogIndexOffset(first, 0))
+        .isGreaterThan(first)
+        .isNotEqualTo(BackupRestorer.chooseLogIndexOffset(first, 0));
+  }
+
   @Test
   void refusesToDivideABucketOnlyWhileItIsImporting() {
     checkBucket(/* importing= */ true, 64);

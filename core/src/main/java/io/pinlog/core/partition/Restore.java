@@ -2,6 +2,7 @@ package io.pinlog.core.partition;
 
 import static io.pinlog.core.partition.Refusals.createRefusal;
 
+import io.pinlog.api.FeatureLevels;
 import io.pinlog.api.Slots;
 import io.pinlog.api.StreamIds;
 import io.pinlog.api.v1.BackupResponse;
@@ -136,7 +137,11 @@ final class Restore {
   /** Installs the backup's catalog, with one new epoch that fences every earlier owner. */
   private static void activatePartition(CommandContext context, BackupResponse backup) {
     StoredCatalog current = context.getCatalog().getStored();
-    long offset = Math.addExact(backup.getLogIndex(), SKIPPED_INDEX_COUNT);
+    long offset =
+        context.featureLevel >= FeatureLevels.SECOND_LEVEL
+                && backup.getLogIndexOffset() > backup.getLogIndex()
+            ? backup.getLogIndexOffset()
+            : Math.addExact(backup.getLogIndex(), SKIPPED_INDEX_COUNT);
     long epoch = offset + context.logIndex;
     context.updateCatalog(
         catalog -> {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.primitives.Bytes;
 import com.google.protobuf.ByteString;
+import io.pinlog.api.FeatureLevels;
 import io.pinlog.api.Hashes;
 import io.pinlog.api.PinlogException;
 import io.pinlog.api.Protocol;
@@ -178,6 +179,7 @@ abstract class PartitionFixture {
   static byte[] encodeEntry(List<Request> requests) {
     return RequestBatch.newBuilder()
         .setFormatVersion(Protocol.FORMAT_VERSION)
+        .setFeatureLevel(FeatureLevels.SECOND_LEVEL)
         .addAllRequests(requests)
         .build()
         .toByteArray();

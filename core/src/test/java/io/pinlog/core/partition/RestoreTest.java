@@ -97,6 +97,19 @@ class RestoreTest extends PartitionFixture {
         .contains("ahead of the backup");
   }
 
+  @Test
+  void refusesEpochsAndCheckpointsOfAnotherRestore() {
+    applySuccessfully(createAppend("log/1", acquireEventType(), 0, createEvent("a")));
+    RestoredPartition first = new RestoredPartition(this);
+    RestoredPartition second = new RestoredPartition(this);
+    first.activateAndCompare(1L << 49);
+    second.activateAndCompare((1L << 49) + 1_000_000);
+
+    long epoch = first.loadStream("log/1").getOwnership().getEpoch();
+    second.assertRefused(ErrorCode.STALE_EPOCH, createAppend("log/1", epoch, 1, createEvent("b")));
+    assertFailure(ErrorCode.INVALID_ARGUMENT, second.executeQuery(createChangesQuery(epoch)));
+  }
+
   private static Request createLoad(long position) {
     StreamRecord.Builder record =
         createEvent("a").setPosition(position).setLogIndex(1).setPin(createPin(0));

@@ -69,7 +69,13 @@ final class RestoredPartition extends PartitionFixture {
   }
 
   void activateAndCompare() {
-    applyTwice(RestoreCommand.newBuilder().setActivate(catalog));
+    activateAndCompare(0);
+  }
+
+  void activateAndCompare(long logIndexOffset) {
+    applyTwice(
+        RestoreCommand.newBuilder()
+            .setActivate(catalog.toBuilder().setLogIndexOffset(logIndexOffset)));
     assertThat(readChanges(this)).isNotEmpty().isEqualTo(readChanges(source));
     assertThat(listStreams(this)).isEqualTo(listStreams(source));
     for (Table table :

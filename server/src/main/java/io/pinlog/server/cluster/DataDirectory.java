@@ -3,6 +3,7 @@ package io.pinlog.server.cluster;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
 
+import io.pinlog.api.PrivateFiles;
 import io.pinlog.api.v1.NodeFile;
 import io.pinlog.core.replica.CorruptDataException;
 import io.pinlog.storage.wal.ChecksummedFile;
@@ -53,9 +54,10 @@ final class DataDirectory implements Closeable {
 
   static synchronized DataDirectory open(Path path) throws IOException {
     DiskDirectory directory = DiskDirectory.open(path);
+    PrivateFiles.restrictDirectory(path);
     Path realPath = path.toRealPath();
     if (!OPEN_PATHS.contains(realPath)) {
-      FileChannel channel = FileChannel.open(realPath.resolve("lock"), CREATE, WRITE);
+      FileChannel channel = PrivateFiles.openChannel(realPath.resolve("lock"), CREATE, WRITE);
       if (channel.tryLock() != null) {
         OPEN_PATHS.add(realPath);
         return new DataDirectory(realPath, directory, channel);

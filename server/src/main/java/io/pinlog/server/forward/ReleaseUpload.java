@@ -7,6 +7,7 @@ import static java.nio.file.StandardOpenOption.WRITE;
 
 import com.google.protobuf.ByteString;
 import io.pinlog.api.PinlogException;
+import io.pinlog.api.PrivateFiles;
 import io.pinlog.api.Protocol;
 import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.api.v1.ReleaseManifest;
@@ -91,7 +92,7 @@ public final class ReleaseUpload implements AutoCloseable {
     } else if (file == null) {
       // On Linux the file is unlinked at once, so a crash leaves nothing behind.
       file =
-          FileChannel.open(
+          PrivateFiles.openChannel(
               directory.resolve(UUID.randomUUID() + ".spool"),
               CREATE_NEW,
               READ,

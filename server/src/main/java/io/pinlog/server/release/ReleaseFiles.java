@@ -8,6 +8,7 @@ import com.google.common.io.MoreFiles;
 import com.google.protobuf.ByteString;
 import io.pinlog.api.Hashes;
 import io.pinlog.api.PinlogException;
+import io.pinlog.api.PrivateFiles;
 import io.pinlog.api.Protocol;
 import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.api.v1.WriteChunkRequest;
@@ -16,6 +17,7 @@ import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
+import java.nio.channels.Channels;
 import java.nio.channels.ClosedChannelException;
 import java.nio.channels.FileChannel;
 import java.nio.file.DirectoryStream;
@@ -46,7 +48,7 @@ final class ReleaseFiles {
   /** An upload must leave {@code reserveBytes} free. */
   ReleaseFiles(Path directory, LongSupplier reserveBytes) throws IOException {
     this.reserveBytes = reserveBytes;
-    this.directory = Files.createDirectories(directory.toAbsolutePath());
+    this.directory = PrivateFiles.createDirectories(directory.toAbsolutePath());
     syncPath(this.directory.resolve(".."));
     deleteUploads(Instant.MAX);
   }
@@ -112,7 +114,10 @@ final class ReleaseFiles {
     Path upload = getPath(release, "-%016x.upload".formatted(chunk.getUploadId()));
     try {
       validateChunk(release, chunk, Files.exists(upload) ? Files.size(upload) : 0);
-      Files.write(upload, chunk.getData().toByteArray(), CREATE, APPEND);
+      try (OutputStream output =
+          Channels.newOutputStream(PrivateFiles.openChannel(upload, CREATE, APPEND))) {
+        chunk.getData().writeTo(output);
+      }
       if (chunk.getOffset() + chunk.getData().size() < chunk.getTotalSize()) {
         return false;
       }

@@ -1,18 +1,21 @@
 package io.pinlog.server.security;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.google.common.base.CharMatcher;
 import com.google.common.io.MoreFiles;
 import com.google.common.net.InetAddresses;
 import com.google.common.net.InternetDomainName;
 import io.pinlog.api.PinlogException;
+import io.pinlog.api.PrivateFiles;
 import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.client.Credentials;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.io.StringWriter;
 import java.math.BigInteger;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.attribute.PosixFilePermissions;
 import java.security.GeneralSecurityException;
 import java.security.KeyPair;
 import java.security.KeyPairGenerator;
@@ -83,7 +86,7 @@ public final class CertificateAuthority {
           "Directory %s is not empty. To add a node, use `pinlog security add-node`"
               .formatted(directory));
     }
-    createPrivateDirectory(directory);
+    PrivateFiles.createDirectories(directory);
     try {
       KeyPair keys = generateKeys();
       X500Name name = new X500Name("CN=Pinlog CA " + UUID.randomUUID());
@@ -128,7 +131,7 @@ public final class CertificateAuthority {
             .getPrivateKey(readPem(directory.resolve(AUTHORITY_KEY_FILE), PrivateKeyInfo.class));
     String tokenKey = Files.readString(directory.resolve(NodeSecurity.TOKEN_KEY_FILE));
     Path nodeDirectory = getNodeDirectory(hosts.getFirst());
-    createPrivateDirectory(nodeDirectory);
+    PrivateFiles.createDirectories(nodeDirectory);
     try {
       KeyPair keys = generateKeys();
       X509v3CertificateBuilder certificate =
@@ -230,13 +233,8 @@ public final class CertificateAuthority {
 
   private static void writeSecret(Path file, String content) throws IOException {
     Files.deleteIfExists(file);
-    Files.createFile(
-        file, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")));
-    Files.writeString(file, content);
-  }
-
-  private static void createPrivateDirectory(Path path) throws IOException {
-    Files.createDirectories(
-        path, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
+    try (OutputStream output = PrivateFiles.openOutput(file)) {
+      output.write(content.getBytes(UTF_8));
+    }
   }
 }

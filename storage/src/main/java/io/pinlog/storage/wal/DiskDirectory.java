@@ -4,6 +4,7 @@ import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 
+import io.pinlog.api.PrivateFiles;
 import io.pinlog.storage.DiskSpace;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
@@ -35,7 +36,7 @@ public final class DiskDirectory implements LogDirectory {
     Path parent = path.toAbsolutePath().getParent();
     if (!Files.isDirectory(path) && parent != null) {
       DiskDirectory parentDirectory = open(parent);
-      DiskSpace.retryWhileFull(parent, () -> Files.createDirectories(path));
+      DiskSpace.retryWhileFull(parent, () -> PrivateFiles.createDirectories(path));
       parentDirectory.syncDirectory();
     }
     return new DiskDirectory(path);
@@ -96,6 +97,7 @@ public final class DiskDirectory implements LogDirectory {
   }
 
   private FileChannel openChannel(String name, OpenOption... options) throws IOException {
-    return DiskSpace.retryWhileFull(path, () -> FileChannel.open(path.resolve(name), options));
+    return DiskSpace.retryWhileFull(
+        path, () -> PrivateFiles.openChannel(path.resolve(name), options));
   }
 }

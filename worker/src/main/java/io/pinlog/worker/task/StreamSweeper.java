@@ -1,16 +1,20 @@
 package io.pinlog.worker.task;
 
 import com.google.common.collect.Lists;
+import io.pinlog.api.Imports;
 import io.pinlog.api.PinlogException;
 import io.pinlog.api.RequestExecutor;
+import io.pinlog.api.v1.BucketPhase;
+import io.pinlog.api.v1.BucketState;
 import io.pinlog.api.v1.Empty;
 import io.pinlog.api.v1.ImportNamespace;
 import io.pinlog.api.v1.ImportQuery;
+import io.pinlog.api.v1.ImportResponse;
 import io.pinlog.api.v1.ListStreamsRequest;
 import io.pinlog.api.v1.ListStreamsResponse;
 import io.pinlog.api.v1.PartitionState;
 import io.pinlog.api.v1.Request;
-import io.pinlog.api.v1.Response;
+import io.pinlog.api.v1.SlotRange;
 import io.pinlog.api.v1.StreamHead;
 import io.pinlog.api.v1.StreamStatus;
 import io.pinlog.client.Futures;
@@ -19,6 +23,7 @@ import io.pinlog.worker.extension.OwnedApplication;
 import io.pinlog.worker.ownership.OwnedPartition;
 import io.pinlog.worker.stream.StreamService;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -90,26 +95,55 @@ public final class StreamSweeper {
   }
 
   private void completeImports() throws InterruptedException {
-    ImportQuery query =
-        ImportQuery.newBuilder().setListNamespaces(Empty.getDefaultInstance()).build();
-    Response response =
-        Futures.await(
+    for (ImportNamespace namespace :
+        queryImports(ImportQuery.newBuilder().setListNamespaces(Empty.getDefaultInstance()))
+            .getNamespacesList()) {
+      String prefix = namespace.getStreamPrefix();
+      if (sweptPrefixes.contains(prefix) || namespace.getAbandoned()) {
+        continue;
+      }
+      List<SlotRange> ranges =
+          namespace.getCompleted() ? List.of(partition.getSlots()) : listRestoredBuckets(namespace);
+      for (SlotRange slots : ranges) {
+        resumeStreams(
+            ListStreamsRequest.newBuilder()
+                .setSlots(slots)
+                .setStreamIdPrefix(prefix)
+                .setImportedOnly(true)
+                .addStatuses(StreamStatus.STREAM_OPEN));
+      }
+      if (!ranges.isEmpty()) {
+        sweptPrefixes.add(prefix);
+      }
+    }
+  }
+
+  /** A restore from the middle of a cutover completes the live buckets, and abandons the others. */
+  private List<SlotRange> listRestoredBuckets(ImportNamespace namespace) {
+    List<SlotRange> completed = new ArrayList<>();
+    for (BucketState bucket :
+        queryImports(
+                ImportQuery.newBuilder()
+                    .setImportName(namespace.getImportName())
+                    .setListBuckets(Empty.getDefaultInstance()))
+            .getBucketsList()) {
+      if (bucket.getPhase() == BucketPhase.BUCKET_COMPLETED) {
+        completed.add(Imports.computeSlots(namespace.getBucketCount(), bucket.getBucket()));
+      } else if (bucket.getPhase() != BucketPhase.BUCKET_ABANDONED) {
+        return List.of();
+      }
+    }
+    return completed;
+  }
+
+  private ImportResponse queryImports(ImportQuery.Builder query) {
+    return Futures.await(
             executor.execute(
                 Request.newBuilder()
                     .setGroupId(partition.getGroupId())
                     .setImportQuery(query)
-                    .build()));
-    for (ImportNamespace namespace : response.getImportResponse().getNamespacesList()) {
-      String prefix = namespace.getStreamPrefix();
-      if (namespace.getCompleted() && !sweptPrefixes.contains(prefix)) {
-        resumeStreams(
-            ListStreamsRequest.newBuilder()
-                .setStreamIdPrefix(prefix)
-                .setImportedOnly(true)
-                .addStatuses(StreamStatus.STREAM_OPEN));
-        sweptPrefixes.add(prefix);
-      }
-    }
+                    .build()))
+        .getImportResponse();
   }
 
   private void resumeStreams(ListStreamsRequest.Builder request) throws InterruptedException {
