@@ -64,8 +64,15 @@ public final class UpgradeScenario extends Scenario {
       description = "With --address: how long to wait for others' restarts.")
   private int externalSeconds = 120;
 
+  @Option(
+      names = "--from",
+      paramLabel = "DIRECTORY",
+      description = "An unpacked earlier release, to upgrade from it to this build.")
+  private @Nullable Path previousBuild;
+
   @Override
   protected void configureCluster(LocalClusterOptions options) {
+    options.setBuildDirectory(previousBuild);
     if (faultCount > 0) {
       options.setAdvertisedAddressMapper(network::addProxy);
     }
@@ -111,19 +118,20 @@ public final class UpgradeScenario extends Scenario {
   private LoadGenerator.Measurement runPhases(ScenarioRun run, LoadGenerator generator)
       throws IOException {
     LocalCluster cluster = run.localCluster();
-    Path nextBuild = cluster == null ? null : NextBuild.compileBuild(run.directory());
+    Path nextBuild =
+        cluster == null || previousBuild != null ? null : NextBuild.compileBuild(run.directory());
     Runnable steadyLoad = () -> sleepFor(Duration.ofSeconds(steadySeconds));
     generator.startOpenLoop(loadOptions.rate);
     steadyLoad.run();
     LoadGenerator.Measurement measurement = generator.startMeasurement();
     runPhase("baseline", generator, steadyLoad);
-    if (cluster == null || nextBuild == null) {
+    if (cluster == null) {
       LOG.info("Ready for restarts and faults during the next {} s", externalSeconds);
       runPhase("external", generator, () -> sleepFor(Duration.ofSeconds(externalSeconds)));
       return measurement;
     }
     runPhase("upgrade", generator, () -> restartCluster(cluster, nextBuild));
-    runPhase("rollback", generator, () -> restartCluster(cluster, null));
+    runPhase("rollback", generator, () -> restartCluster(cluster, previousBuild));
     runPhase(
         "upgradeWithFaults", generator, () -> upgradeWithFaults(cluster, nextBuild, run.seed()));
     runPhase(
@@ -146,7 +154,7 @@ public final class UpgradeScenario extends Scenario {
   }
 
   /** Spreads the faults over the restarts, so that they hit a cluster of mixed builds. */
-  private void upgradeWithFaults(LocalCluster cluster, Path nextBuild, long seed) {
+  private void upgradeWithFaults(LocalCluster cluster, @Nullable Path nextBuild, long seed) {
     List<LocalNode> nodes = cluster.getNodes();
     try (FaultInjector injector = new FaultInjector(cluster, network, seed)) {
       int faultIndex = 0;

@@ -64,6 +64,7 @@ public final class LocalCluster implements AutoCloseable {
     }
     List<LocalNode> stoppedNodes = nodes.stream().filter(node -> !node.isRunning()).toList();
     stoppedNodes.forEach(LocalCluster::checkPortIsFree);
+    stoppedNodes.forEach(node -> node.setBuildDirectory(options.buildDirectory));
     // A failed start kills only the nodes that it started.
     LocalCluster startedPart =
         new LocalCluster(options.directory, stoppedNodes, options.credentials);

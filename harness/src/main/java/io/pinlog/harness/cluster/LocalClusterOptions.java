@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.IntFunction;
 import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
 
 /** How to start the nodes of a {@link LocalCluster}. */
 public final class LocalClusterOptions {
@@ -20,6 +21,7 @@ public final class LocalClusterOptions {
   int zoneCount;
   int seedCount = Integer.MAX_VALUE;
   IntFunction<List<String>> commandPrefixFactory = _ -> List.of();
+  @Nullable Path buildDirectory;
   int basePort;
   int partitionCount;
   int replicaCount;
@@ -33,6 +35,12 @@ public final class LocalClusterOptions {
 
   public LocalClusterOptions setNodeCount(int nodeCount) {
     this.nodeCount = nodeCount;
+    return this;
+  }
+
+  /** See {@link LocalNode#setBuildDirectory}. */
+  public LocalClusterOptions setBuildDirectory(@Nullable Path buildDirectory) {
+    this.buildDirectory = buildDirectory;
     return this;
   }
 

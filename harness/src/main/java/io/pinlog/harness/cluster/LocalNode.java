@@ -100,7 +100,9 @@ public final class LocalNode {
     return checkHealth("live");
   }
 
-  /** Makes later starts use the classes of a {@link NextBuild}; null restores this build. */
+  /**
+   * Makes later starts use a {@link NextBuild} or an unpacked release; null restores this build.
+   */
   public synchronized void setBuildDirectory(@Nullable Path buildDirectory) {
     this.buildDirectory = buildDirectory;
   }
@@ -125,7 +127,9 @@ public final class LocalNode {
       int classPathIndex = detachedCommand.indexOf("-cp") + 1;
       detachedCommand.set(
           classPathIndex,
-          buildDirectory + File.pathSeparator + detachedCommand.get(classPathIndex));
+          Files.isDirectory(buildDirectory.resolve("lib"))
+              ? buildDirectory.toAbsolutePath() + "/lib/*"
+              : buildDirectory + File.pathSeparator + detachedCommand.get(classPathIndex));
     }
     detachedCommand.addAll(detachedCommand.indexOf("-cp"), javaOptions);
     ProcessBuilder builder =

@@ -1,0 +1,144 @@
+package io.pinlog.systemtests.compatibility;
+
+import static io.pinlog.client.Futures.await;
+import static io.pinlog.systemtests.worker.AccountClient.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import io.pinlog.api.FeatureLevels;
+import io.pinlog.api.Hashes;
+import io.pinlog.api.v1.StreamRecord;
+import io.pinlog.client.PinlogClient;
+import io.pinlog.client.StoreClient;
+import io.pinlog.harness.cluster.CliProcess;
+import io.pinlog.harness.cluster.LocalCluster;
+import io.pinlog.harness.cluster.LocalClusterOptions;
+import io.pinlog.systemtests.worker.AccountClient;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.time.Duration;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Opens what release 0.1.0 wrote under {@code scripts/create-compatibility-fixture}. */
+@Timeout(600)
+class StoredDataTest {
+  private static final int FIXTURE_BASE_PORT = 23_971;
+  private static final Duration COMMAND_TIMEOUT = Duration.ofMinutes(3);
+
+  @TempDir Path directory;
+
+  @BeforeEach
+  void extractFixture() throws Exception {
+    Path archive = Path.of("src/test/resources/compatibility/0.1.0.tar.gz");
+    Process tar =
+        new ProcessBuilder(
+                "tar", "--no-same-owner", "-xzf", archive.toString(), "-C", directory.toString())
+            .start();
+    assertThat(tar.waitFor()).isZero();
+  }
+
+  @Test
+  void opensDataDirectoriesAndContinuesTheirWork() throws IOException {
+    try (LocalCluster cluster =
+            LocalCluster.start(createOptions(directory).setBasePort(FIXTURE_BASE_PORT));
+        PinlogClient client = cluster.connectClient()) {
+      assertThat(FeatureLevels.getActiveLevel(await(client.getClusterMap())))
+          .isEqualTo(FeatureLevels.FIRST_LEVEL);
+      assertContent(cluster, client);
+
+      runCommand(cluster, "cluster", "finalize-upgrade");
+      Files.writeString(
+          directory.resolve("unfinished.jsonl"),
+          "{\"pinlog\":\"fence\"}\n",
+          StandardOpenOption.APPEND);
+      runCommand(
+          cluster, "import", "start", directory.resolve("unfinished.yaml").toString(), "--cutover");
+      AccountClient wallets = new AccountClient(client);
+      // One imported row, and the transfer that was pending.
+      waitUntil(() -> wallets.getBalance("wallet/unfinished:1") == 31);
+      runCommand(cluster, "finalize", "wallet");
+      runCommand(cluster, "replay");
+      assertThat(Files.getPosixFilePermissions(directory.resolve("node-1")))
+          .isEqualTo(PosixFilePermissions.fromString("rwx------"));
+    }
+  }
+
+  @Test
+  void restoresBackupAndRollsBackItsTakeover() throws IOException {
+    try (LocalCluster cluster =
+            LocalCluster.start(
+                createOptions(directory.resolve("restored")).setNodeCount(1).setPartitionCount(4));
+        PinlogClient client = cluster.connectClient()) {
+      runCommand(cluster, "backup", "restore", directory.resolve("backup").toString());
+      assertContent(cluster, client);
+      runCommand(cluster, "rollback", "wallet");
+      assertThat(new AccountClient(client).sendDeposit("wallet/3", 1).getPosition()).isEqualTo(1);
+
+      Path backupDirectory = directory.resolve("next-backup");
+      runCommand(cluster, "backup", "create", backupDirectory.toString());
+      cluster.getNode(0).stop();
+      assertPrivate(backupDirectory);
+      assertPrivate(cluster.getNode(0).getDataDirectory());
+    }
+  }
+
+  private void assertContent(LocalCluster cluster, PinlogClient client) throws IOException {
+    StoreClient store = new StoreClient(client);
+    JsonNode heads =
+        new ObjectMapper().readTree(directory.resolve("heads.json").toFile()).get("streams");
+    assertThat(heads).hasSize(20);
+    for (JsonNode head : heads) {
+      StreamRecord record =
+          store
+              .scanRecords(head.get("streamId").asText(), 0)
+              .toList()
+              .get(head.get("position").asInt());
+      assertThat(Hashes.formatHex(record.getDigest())).isEqualTo(head.get("digest").asText());
+    }
+    AccountClient wallets = new AccountClient(client);
+    waitUntil(() -> wallets.getBalance("wallet/timer") == 105);
+    waitUntil(() -> wallets.getBalance("wallet/effect") == 107);
+    assertThat(wallets.getBalance("wallet/long")).isEqualTo(4_000);
+    assertThat(wallets.getBalance("wallet/sender")).isEqualTo(70);
+    assertThat(wallets.getBalance("wallet/completed:1")).isEqualTo(1);
+    assertThat(
+            await(wallets.startSignal("wallet/timer", "r1", "Deposit", "{'amount':100}"))
+                .getPosition())
+        .isZero();
+    // 53 deposits, a transfer, the timer and the effect.
+    waitUntil(() -> runCommand(cluster, "projection", "show", "deposits", "all").contains("5322"));
+    runCommand(cluster, "replay");
+  }
+
+  private static void assertPrivate(Path root) throws IOException {
+    try (Stream<Path> paths = Files.walk(root)) {
+      for (Path path : paths.toList()) {
+        assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(path)))
+            .as("%s", path)
+            .endsWith("------");
+      }
+    }
+  }
+
+  private static LocalClusterOptions createOptions(Path clusterDirectory) {
+    return new LocalClusterOptions(clusterDirectory)
+        .setSmallJvms(true)
+        .putEnvironmentVariable("PINLOG_SECRET_BANK", "secret");
+  }
+
+  private String runCommand(LocalCluster cluster, String... arguments) {
+    return new CliProcess(directory, Map.of("PINLOG_ADDRESS", cluster.getAddresses()), arguments)
+        .awaitResult(COMMAND_TIMEOUT)
+        .requireSuccess()
+        .output();
+  }
+}
