@@ -22,10 +22,10 @@ class DataClassCheckTest {
       }
       enum Priority { LOW, HIGH }
       enum Grade { A, B }
-      record Holder(%s items) {}
+      record Holder(FIELD items) {}
       @Workflow(type = "sample", version = 1, startsOn = Add.class)
-      class Sample implements Logic<%s, Add> {
-        public %2$s applyEvent(%2$s state, Add add, Context context) { %s }
+      class Sample implements Logic<STATE, Add> {
+        public STATE applyEvent(STATE state, Add add, Context context) { BODY }
       }
       """;
   private static final String ANNOTATION =
@@ -87,6 +87,8 @@ class DataClassCheckTest {
 
   private static Release compileRelease(String fieldType, String stateType, String body) {
     return Release.load(
-        ReleaseCompiler.compileRelease(SOURCE.formatted(fieldType, stateType, body), ANNOTATION));
+        ReleaseCompiler.compileRelease(
+            SOURCE.replace("FIELD", fieldType).replace("STATE", stateType).replace("BODY", body),
+            ANNOTATION));
   }
 }
