@@ -23,6 +23,7 @@
     <module>harness</module>
     <module>importer</module>
     <module>cli</module>
+    <module>transfers</module>
     <module>simulator</module>
     <module>fuzz</module>
     <module>benchmarks</module>
@@ -79,6 +80,7 @@
       <dependency><groupId>io.pinlog</groupId><artifactId>pinlog-harness</artifactId><version>${project.version}</version></dependency>
       <dependency><groupId>io.pinlog</groupId><artifactId>pinlog-importer</artifactId><version>${project.version}</version></dependency>
       <dependency><groupId>io.pinlog</groupId><artifactId>pinlog-cli</artifactId><version>${project.version}</version></dependency>
+      <dependency><groupId>io.pinlog</groupId><artifactId>pinlog-transfers</artifactId><version>${project.version}</version></dependency>
       <dependency><groupId>io.pinlog</groupId><artifactId>pinlog-simulator</artifactId><version>${project.version}</version></dependency>
       <dependency><groupId>io.pinlog</groupId><artifactId>pinlog-benchmarks</artifactId><version>${project.version}</version></dependency>
     </dependencies>

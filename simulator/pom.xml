@@ -31,6 +31,10 @@
       <artifactId>pinlog-testkit</artifactId>
     </dependency>
     <dependency>
+      <groupId>io.pinlog</groupId>
+      <artifactId>pinlog-transfers</artifactId>
+    </dependency>
+    <dependency>
       <groupId>info.picocli</groupId>
       <artifactId>picocli</artifactId>
     </dependency>

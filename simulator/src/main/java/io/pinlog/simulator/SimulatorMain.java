@@ -1,6 +1,7 @@
 package io.pinlog.simulator;
 
 import io.pinlog.simulator.imports.ImportSimulation;
+import io.pinlog.simulator.workflow.TransferSimulation;
 import io.pinlog.simulator.workflow.WorkflowSimulation;
 import java.time.Duration;
 import java.util.List;
@@ -9,7 +10,9 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BiFunction;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -20,7 +23,9 @@ import picocli.CommandLine.Option;
     description = "Runs seeded simulations and prints coverage counts.",
     showDefaultValues = true)
 public final class SimulatorMain implements Callable<Integer> {
-  private static final int MAX_FAILURE_COUNT = 20;
+
+  private record Mode(
+      String option, BiFunction<Long, @Nullable Consumer<String>, Coverage> runner) {}
 
   @Option(names = "--seeds", description = "The number of consecutive seeds.")
   long seedCount = 1;
@@ -30,6 +35,9 @@ public final class SimulatorMain implements Callable<Integer> {
 
   @Option(names = "--threads", description = "The number of seeds that run at the same time.")
   int threadCount = Math.min(8, Runtime.getRuntime().availableProcessors());
+
+  @Option(names = "--max-failures", description = "The number of failed seeds that ends the run.")
+  int maxFailureCount = 20;
 
   @Option(names = "--trace", description = "Prints every fault and status change. Uses one thread.")
   boolean trace;
@@ -41,6 +49,11 @@ public final class SimulatorMain implements Callable<Integer> {
       names = "--imports",
       description = "Runs importers and a legacy database instead of workers.")
   boolean imports;
+
+  @Option(
+      names = "--transfers",
+      description = "Runs workers with two applications that exchange money during rollouts.")
+  boolean transfers;
 
   @Option(names = "--help", usageHelp = true, description = "Prints this help.")
   boolean help;
@@ -76,18 +89,24 @@ public final class SimulatorMain implements Callable<Integer> {
     return passedCount == seedCount ? 0 : 1;
   }
 
+  private Mode getMode() {
+    if (imports) {
+      return new Mode(" --imports", ImportSimulation::runSeed);
+    } else if (transfers) {
+      return new Mode(" --transfers", TransferSimulation::runSeed);
+    }
+    return workflows
+        ? new Mode(" --workflows", WorkflowSimulation::runSeed)
+        : new Mode("", Simulation::runSeed);
+  }
+
   private void runSeeds() {
     for (long i = startedCount.getAndIncrement();
-        i < seedCount && failedCount.get() < MAX_FAILURE_COUNT;
+        i < seedCount && failedCount.get() < maxFailureCount;
         i = startedCount.getAndIncrement()) {
       try {
         Consumer<String> traceOutput = trace ? System.out::println : null;
-        recordSuccess(
-            imports
-                ? ImportSimulation.runSeed(firstSeed + i, traceOutput)
-                : workflows
-                    ? WorkflowSimulation.runSeed(firstSeed + i, traceOutput)
-                    : Simulation.runSeed(firstSeed + i, traceOutput));
+        recordSuccess(getMode().runner().apply(firstSeed + i, traceOutput));
       } catch (RuntimeException e) {
         recordFailure(firstSeed + i, e);
       }
@@ -108,7 +127,7 @@ public final class SimulatorMain implements Callable<Integer> {
         seed,
         failure instanceof Violation ? failure.getMessage() : failure,
         seed,
-        imports ? " --imports" : workflows ? " --workflows" : "");
+        getMode().option());
     if (trace) {
       failure.printStackTrace(System.out);
     }

@@ -37,5 +37,5 @@ public interface Workload {
   void onCommitted(long index, Request command, Response response);
 
   /** Checks that a replica that has applied the whole log holds exactly the model's state. */
-  void checkFinalState(Function<Request, Response> replica);
+  default void checkFinalState(Function<Request, Response> replica) {}
 }

@@ -9,8 +9,8 @@ import java.util.List;
 import java.util.function.Function;
 
 /** Lists the extensions that every worker runs. */
-final class WorkerExtensions {
-  static final List<Function<WorkerContext, WorkerExtension>> FACTORIES =
+public final class WorkerExtensions {
+  public static final List<Function<WorkerContext, WorkerExtension>> FACTORIES =
       List.of(
           DeployExtension::new,
           ProjectionExtension::new,

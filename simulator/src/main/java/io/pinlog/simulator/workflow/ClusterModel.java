@@ -20,7 +20,10 @@ interface ClusterModel {
 
   Workload createPartitionWorkload(int groupId, SlotRange slots);
 
-  boolean hasUnfinishedRollout();
+  /** Only classifies faults for the coverage counts. */
+  default boolean hasUnfinishedRollout() {
+    return false;
+  }
 
   /** Called when the worker named {@code owner} sends {@code append}, before it can commit. */
   default void recordSender(AppendRequest append, String owner) {}

@@ -17,6 +17,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -31,6 +32,12 @@ final class WorkflowCluster {
   private static final long REQUEST_TIMEOUT_MILLIS = 30_000;
   private static final long RECOVERY_TIMEOUT_MILLIS = 60_000;
   private static final long INITIAL_WALL_CLOCK_MILLIS = 1_800_000_000_000L;
+  private static final Set<Request.OperationCase> REPLICA_OPERATIONS =
+      Set.of(
+          Request.OperationCase.STORE_COMMAND,
+          Request.OperationCase.STORE_QUERY,
+          Request.OperationCase.METADATA_COMMAND,
+          Request.OperationCase.METADATA_QUERY);
   private static final Response NOT_LEADER =
       Response.newBuilder()
           .setFailure(
@@ -116,7 +123,7 @@ final class WorkflowCluster {
         };
     StoreProcess leader = findLeader(nodeId, groupId).orElse(null);
     WorkerProcess worker = findWorker(nodeId);
-    if (leader != null && !request.hasWorkflow() && !request.hasDeploy()) {
+    if (leader != null && REPLICA_OPERATIONS.contains(request.getOperationCase())) {
       leader.executeRequest(groupId, request, checkedHandler);
     } else if (leader != null && worker != null) {
       worker.handleRequest(request, checkedHandler);

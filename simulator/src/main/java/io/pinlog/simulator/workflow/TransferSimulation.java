@@ -1,0 +1,119 @@
+package io.pinlog.simulator.workflow;
+
+import io.pinlog.api.v1.Request;
+import io.pinlog.simulator.Coverage;
+import io.pinlog.simulator.Scheduler;
+import io.pinlog.simulator.Violation;
+import io.pinlog.transfers.TransferEnvironment;
+import io.pinlog.transfers.TransferInvariant;
+import io.pinlog.transfers.TransferPath;
+import io.pinlog.transfers.TransferWorkload;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** One run of the {@link TransferWorkload} on the simulated cluster. */
+public final class TransferSimulation {
+  /** Exceeds the workload's own timeouts, whose violations name the unfinished work. */
+  private static final long TIMEOUT_MILLIS = 1_000_000;
+
+  /** Faults can delay the first deploys until they end. */
+  private static final long MIN_LOAD_MILLIS = 15_000;
+
+  private TransferSimulation() {}
+
+  /**
+   * Runs the simulation that {@code seed} determines, on the current platform thread.
+   *
+   * @throws Violation if an invariant does not hold
+   */
+  public static Coverage runSeed(long seed, @Nullable Consumer<String> traceOutput) {
+    Scheduler scheduler = new Scheduler(seed, traceOutput);
+    Coverage coverage =
+        new Coverage(
+            Stream.<Enum<?>>concat(
+                    Stream.of(TransferInvariant.values()), Stream.of(TransferPath.values()))
+                .toList());
+    WorkflowCluster cluster =
+        new WorkflowCluster(scheduler, coverage, new TransferModel(scheduler));
+    ProcessThreads threads = new ProcessThreads(scheduler, () -> 0);
+    RequestRouter router = new RequestRouter(cluster, threads, RequestRouter.EXTERNAL_NODE_ID);
+    TransferWorkload workload =
+        new TransferWorkload(
+            new Environment(cluster),
+            TransferModel.RELEASES,
+            request -> router.execute(seedRequest(request, scheduler)));
+    threads.startThread(
+        () -> {
+          workload.deployApplications();
+          workload
+              .listClients()
+              .forEach(client -> threads.startThread(() -> runClient(cluster, client)));
+        });
+    awaitThreads(cluster, threads);
+    cluster.waitUntil(cluster.store::haveFaultsEnded, () -> "the faults have not ended");
+    scheduler.writeTrace(() -> "all faults have ended");
+    threads.startThread(workload::finishRun);
+    awaitThreads(cluster, threads);
+    cluster.finishRun();
+    return coverage;
+  }
+
+  private static void runClient(WorkflowCluster cluster, TransferWorkload.Client client) {
+    long maxDelayMillis = client.intervalMillis() * cluster.scheduler.random.nextInt(1, 4);
+    long minEndMillis = cluster.scheduler.getTimeMillis() + MIN_LOAD_MILLIS;
+    while (cluster.isInFaultPhase() || cluster.scheduler.getTimeMillis() < minEndMillis) {
+      cluster.sleepFor(1 + cluster.scheduler.random.nextLong(maxDelayMillis));
+      client.action().accept(cluster.scheduler.random);
+    }
+  }
+
+  private static void awaitThreads(WorkflowCluster cluster, ProcessThreads threads) {
+    cluster.waitUntil(
+        threads::haveTerminated,
+        TIMEOUT_MILLIS,
+        () -> "clients are waiting:" + threads.describeThreads());
+  }
+
+  /** ProjectionClient draws the ID of a rebuild from the JVM's random source. */
+  private static Request seedRequest(Request request, Scheduler scheduler) {
+    if (!request.getProjection().hasRebuild()) {
+      return request;
+    }
+    Request.Builder seeded = request.toBuilder();
+    seeded.getProjectionBuilder().setRebuild(Long.toHexString(scheduler.random.nextLong()));
+    return seeded.build();
+  }
+
+  private record Environment(WorkflowCluster cluster) implements TransferEnvironment {
+    @Override
+    public long getTimeMillis() {
+      return cluster.scheduler.getTimeMillis();
+    }
+
+    @Override
+    public void sleepFor(long durationMillis) {
+      cluster.sleepFor(durationMillis);
+    }
+
+    @Override
+    public void checkCondition(
+        TransferInvariant invariant, boolean condition, Supplier<String> description) {
+      if (!condition) {
+        throw new Violation(invariant, description.get().replaceAll("\\s+", " "));
+      }
+      cluster.coverage.incrementCount(invariant);
+    }
+
+    @Override
+    public void countPath(TransferPath path) {
+      cluster.coverage.incrementCount(path);
+    }
+
+    @Override
+    public void writeTrace(Supplier<String> line) {
+      cluster.scheduler.writeTrace(line);
+    }
+  }
+}

@@ -1,0 +1,26 @@
+package io.pinlog.transfers;
+
+import java.util.function.Supplier;
+
+/** The clock of a run, and the receiver of its results. Any client's thread may call it. */
+public interface TransferEnvironment {
+  /** Returns a monotonic time. */
+  long getTimeMillis();
+
+  void sleepFor(long durationMillis);
+
+  /** Receives one evaluation of {@code invariant}, which is violated unless {@code condition}. */
+  void checkCondition(TransferInvariant invariant, boolean condition, Supplier<String> description);
+
+  default void countPath(TransferPath path) {}
+
+  void writeTrace(Supplier<String> line);
+
+  default void checkEqual(
+      TransferInvariant invariant, Object subject, Object expected, Object found) {
+    checkCondition(
+        invariant,
+        expected.equals(found),
+        () -> "%s: expected %s, found %s".formatted(subject, expected, found));
+  }
+}

@@ -1,0 +1,33 @@
+package io.pinlog.transfers;
+
+/** The properties that the workload checks. */
+public enum TransferInvariant {
+  /** P1, P4: an acknowledged signal is stored as sent, at the acknowledged position. */
+  ACKNOWLEDGED_ORDER_IS_STORED,
+  /** P3: each emitted and each queried balance equals the model's. */
+  BALANCE_MATCHES_THE_MODEL,
+  /** P9: a row sums a prefix of its account's entries that includes the watermark. */
+  ROWS_AGREE_WITH_THE_LOGIC,
+  /** P9: no row and no watermark is behind that of an earlier read. */
+  ROWS_AND_WATERMARKS_ARE_MONOTONIC,
+  /** Subscriptions and history reads give each record once, with the events that were applied. */
+  UPCAST_EVENTS_AGREE_WITH_THE_LOGIC,
+  /** P11: deposits equal balances, open loans, payments and visibly refused transfers. */
+  MONEY_IS_CONSERVED,
+  /**
+   * P11: a receiver applies exactly the transfers that the sender records as delivered, in order.
+   */
+  TRANSFERS_APPLY_ONCE_IN_ORDER,
+  /** P11: a transfer is refused only by a receiver that is missing, frozen or closed. */
+  REFUSAL_COMES_FROM_THE_RECEIVER,
+  /** P11: a timer fires only if it is due and no pending timer of its stream precedes it. */
+  TIMERS_FIRE_IN_ORDER,
+  /** P5, P9, P11: all work finishes, except while it needs a release that is not deployed. */
+  BACKLOG_DRAINS,
+  /** P12: only an operator's rollout lets a withdrawn release serve, shadow or write again. */
+  WITHDRAWN_RELEASE_STAYS_WITHDRAWN,
+  /** P12: a rollback completes, whatever the withdrawn release has stored. */
+  ROLLBACK_COMPLETES,
+  /** A request fails only with a code that its cause explains. */
+  FAILURE_HAS_A_CAUSE
+}

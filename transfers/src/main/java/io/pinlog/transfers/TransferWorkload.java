@@ -1,0 +1,148 @@
+package io.pinlog.transfers;
+
+import io.pinlog.api.RequestExecutor;
+import io.pinlog.api.v1.ApplicationState;
+import io.pinlog.api.v1.Deployment;
+import io.pinlog.api.v1.ErrorCode;
+import io.pinlog.client.WorkflowClient;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
+
+/**
+ * One run. The caller uploads the releases, calls {@link #deployApplications}, repeats the action
+ * of each of {@link #listClients} on a thread of its own, stops them, and calls {@link #finishRun}.
+ */
+public final class TransferWorkload {
+  private static final int CUSTOMER_COUNT = 4;
+
+  /** A blocking action, and the mean delay between its repetitions. */
+  public record Client(String name, long intervalMillis, Consumer<RandomGenerator> action) {}
+
+  private final RunContext context;
+  private final RequestExecutor executor;
+  private final Customer customer;
+  private final Subscriber subscriber;
+  private final List<ApplicationOperator> operators = new ArrayList<>();
+  private final List<ProjectionReader> readers = new ArrayList<>();
+
+  public TransferWorkload(
+      TransferEnvironment environment, AccountReleases releases, RequestExecutor executor) {
+    this.executor = executor;
+    context = new RunContext(environment, releases);
+    customer = new Customer(context, executor);
+    subscriber = new Subscriber(context, executor);
+    for (String application : releases.listApplications()) {
+      operators.add(new ApplicationOperator(context, executor, application));
+      for (String suffix : List.of("-balances", "-channels")) {
+        readers.add(new ProjectionReader(context, executor, application, application + suffix));
+      }
+    }
+  }
+
+  /** Returns a run whose {@link #finishRun} checks a cluster restored from this run's backup. */
+  public TransferWorkload createRestoredRun(RequestExecutor restoredExecutor) {
+    TransferWorkload restored =
+        new TransferWorkload(context.environment, context.releases, restoredExecutor);
+    // The backup still deduplicates this run's request IDs.
+    restored.context.sequence.set(context.sequence.get());
+    return restored;
+  }
+
+  public void deployApplications() {
+    operators.forEach(ApplicationOperator::deployFirstRelease);
+  }
+
+  public List<Client> listClients() {
+    List<Client> clients =
+        new ArrayList<>(
+            Collections.nCopies(
+                CUSTOMER_COUNT, new Client("customer", 150, customer::sendRandomRequest)));
+    operators.forEach(
+        operator -> clients.add(new Client("operator", 1_500, operator::runRandomOperation)));
+    readers.forEach(
+        reader -> clients.add(new Client("projection reader", 500, reader::sendRandomRequest)));
+    clients.add(new Client("subscriber", 400, subscriber::sendRandomRequest));
+    return clients;
+  }
+
+  /**
+   * Lets the cluster drain, and checks every invariant. It drains first under the deployments that
+   * the operators left, because the repairs would conceal work that is stuck without a cause.
+   */
+  public void finishRun() {
+    probeAccounts(drainCluster());
+    context.environment.writeTrace(() -> "the operators repair the deployments");
+    operators.forEach(ApplicationOperator::repairDeployment);
+    // Of the diverged accounts, one application's are migrated, and all others are cancelled.
+    operators.getFirst().migrateAccounts(AccountRelease.MAX_VERSION);
+    context.awaitDrained(this::cancelBlockedAccounts);
+    Ledger ledger = drainCluster();
+    ledger.checkHistories();
+    ledger.checkBalances(new WorkflowClient(executor));
+    operators.forEach(operator -> operator.checkRollbacks(ledger));
+    readers.forEach(reader -> reader.checkReads(ledger));
+    subscriber.checkChanges(ledger);
+  }
+
+  private Ledger drainCluster() {
+    context.awaitDrained(
+        () -> createBacklog(readLedger()).findUnfinishedWork().or(this::findRollout));
+    Ledger ledger = readLedger();
+    readers.forEach(reader -> context.awaitDrained(() -> reader.findLag(ledger)));
+    context.awaitDrained(() -> subscriber.findLag(ledger));
+    return ledger;
+  }
+
+  /** The logic of every running account must get a credit in the latest served schema version. */
+  private void probeAccounts(Ledger ledger) {
+    for (Account account : ledger.listAccounts()) {
+      context.awaitDrained(
+          () -> {
+            Backlog backlog = createBacklog(ledger);
+            int schemaVersion = backlog.getLatestVersion(account.getApplication());
+            return backlog.isBlocked(account)
+                ? Optional.empty()
+                : customer
+                    .sendSignal(account.getId(), id -> Entry.createCredit(id, 1, schemaVersion))
+                    .filter(failure -> failure.getCode() != ErrorCode.REJECTED)
+                    .map(failure -> account + " refuses a credit: " + failure.getMessage());
+          });
+    }
+  }
+
+  private Optional<String> cancelBlockedAccounts() {
+    Ledger ledger = readLedger();
+    List<Account> blockedAccounts =
+        ledger.listAccounts().stream().filter(createBacklog(ledger)::isBlocked).toList();
+    for (Account account : blockedAccounts) {
+      context.environment.countPath(TransferPath.ACCOUNT_DIVERGED);
+      customer.cancelAccount(account.getId());
+    }
+    return blockedAccounts.stream().findFirst().map(account -> account + " cannot be cancelled");
+  }
+
+  private Optional<String> findRollout() {
+    return operators.stream()
+        .map(ApplicationOperator::readState)
+        .filter(ApplicationState::hasRollout)
+        .findFirst()
+        .map(state -> "a rollout is unfinished: " + state.getRollout());
+  }
+
+  private Ledger readLedger() {
+    return context.retryRequest(() -> new Ledger(context, executor));
+  }
+
+  private Backlog createBacklog(Ledger ledger) {
+    Map<String, Deployment> deployments = new HashMap<>();
+    operators.forEach(
+        operator -> deployments.put(operator.application, operator.readState().getDeployment()));
+    return new Backlog(context, ledger, deployments);
+  }
+}
