@@ -3,6 +3,7 @@ package io.pinlog.api;
 import io.pinlog.api.v1.AppendRequest;
 import io.pinlog.api.v1.Decision;
 import io.pinlog.api.v1.DecisionKind;
+import io.pinlog.api.v1.Delivery;
 import io.pinlog.api.v1.Deployment;
 import io.pinlog.api.v1.FindRequestsRequest;
 import io.pinlog.api.v1.HandoffRequest;
@@ -91,6 +92,7 @@ public final class RequestValidator {
               .getKeysList()
               .forEach(
                   key -> validateStream(key.getStreamId()).checkHash("release", key.getRelease()));
+      case REFUSE_DELIVERY -> validateDelivery(command.getRefuseDelivery());
       case WRITE_VALUES -> validateWriteValues(command.getWriteValues());
       case OPERATION_NOT_SET -> throw checker.createException("a known operation", "none");
     }
@@ -141,6 +143,8 @@ public final class RequestValidator {
           checker.checkSlots(cursor.getSlots());
         }
       }
+      case GET_DELIVERY -> validateDelivery(query.getGetDelivery());
+      case LIST_DELIVERIES -> Deliveries.validateListing(query.getListDeliveries());
       case LIST_DUE_TASKS, LIST_UNUSED_SNAPSHOTS, GET_PARTITION_STATE -> {}
       case OPERATION_NOT_SET -> throw checker.createException("a known operation", "none");
     }
@@ -149,6 +153,11 @@ public final class RequestValidator {
   private static FieldChecker validateStream(String streamId) {
     StreamIds.validateStreamId(streamId);
     return new FieldChecker("Stream", streamId);
+  }
+
+  private static void validateDelivery(Delivery delivery) {
+    Deliveries.validateId(delivery.getId());
+    StreamIds.validateStreamId(delivery.getReceiverId());
   }
 
   private static void validateAppend(AppendRequest append) {

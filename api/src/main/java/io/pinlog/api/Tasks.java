@@ -23,6 +23,7 @@ public final class Tasks {
   public static final String RESERVED_REQUEST_ID_PREFIX = "pinlog:";
 
   public static final String TIMER_ID_PREFIX = "timer:";
+  public static final String SIGNAL_ID_PREFIX = "signal:";
 
   private static final Set<DecisionKind> TASK_KINDS =
       EnumSet.of(DecisionKind.START_TIMER, DecisionKind.SCHEDULE_EFFECT, DecisionKind.SEND_SIGNAL);
@@ -31,6 +32,11 @@ public final class Tasks {
   public interface Listener {
     /** Adds a task, or replaces the one with the same ID. */
     void putTask(Task task);
+
+    /** Like {@link #putTask(Task)}, with the index of the task's decision in its record. */
+    default void putTask(Task task, int decisionIndex) {
+      putTask(task);
+    }
 
     /** Deletes a task, if it exists. */
     void deleteTask(String taskId);
@@ -55,7 +61,7 @@ public final class Tasks {
     for (int index = 0; index < record.getDecisionsCount(); index++) {
       Decision decision = record.getDecisions(index);
       if (TASK_KINDS.contains(decision.getKind())) {
-        listener.putTask(createTask(streamId, position, index, decision));
+        listener.putTask(createTask(streamId, position, index, decision), index);
       } else if (decision.getKind() == DecisionKind.CANCEL_TIMER) {
         listener.deleteTask(TIMER_ID_PREFIX + decision.getName());
       }
@@ -132,12 +138,13 @@ public final class Tasks {
     return Integer.parseInt(taskId, taskId.lastIndexOf(':') + 1, taskId.length(), 10);
   }
 
-  private static Task createTask(String streamId, long position, int index, Decision decision) {
+  /** Returns the task of the decision at {@code index} in the record at {@code position}. */
+  public static Task createTask(String streamId, long position, int index, Decision decision) {
     String taskId =
         switch (decision.getKind()) {
           case START_TIMER -> TIMER_ID_PREFIX + decision.getName();
           case SCHEDULE_EFFECT -> "effect:" + position + ":" + index;
-          default -> "signal:" + position + ":" + index;
+          default -> SIGNAL_ID_PREFIX + position + ":" + index;
         };
     return Task.newBuilder()
         .setStreamId(streamId)

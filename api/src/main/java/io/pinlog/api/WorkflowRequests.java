@@ -1,11 +1,12 @@
 package io.pinlog.api;
 
 import io.pinlog.api.v1.Payload;
+import io.pinlog.api.v1.SignalRequest;
 import io.pinlog.api.v1.WorkflowRequest;
 
 /** The checks of a workflow request that need no state. */
 public final class WorkflowRequests {
-  private static final int MAX_REASON_LENGTH = 4096;
+  static final int MAX_REASON_LENGTH = 4096;
 
   private WorkflowRequests() {}
 
@@ -31,12 +32,23 @@ public final class WorkflowRequests {
       checker.checkText("signal type", payload.getType(), Protocol.MAX_KEY_LENGTH);
       checker.checkNotNegative("schema_version", payload.getSchemaVersion());
       checker.checkLimit("bytes in one event", payload.getData().size(), Protocol.MAX_EVENT_BYTES);
+      if (request.getSignal().hasDeliveryId()) {
+        validateDelivery(request.getSignal());
+      }
     } else if (request.hasCancel()) {
       checkRequestId(checker, request.getCancel().getRequestId());
       checker.checkLimit(
           "characters in reason", request.getCancel().getReason().length(), MAX_REASON_LENGTH);
     }
     return streamId;
+  }
+
+  private static void validateDelivery(SignalRequest signal) {
+    FieldChecker checker = Deliveries.validateId(signal.getDeliveryId());
+    String expected = Deliveries.createRequestId(signal.getDeliveryId());
+    if (!signal.getRequestId().equals(expected)) {
+      throw checker.createException("request_id " + expected, signal.getRequestId());
+    }
   }
 
   private static void checkRequestId(FieldChecker checker, String requestId) {

@@ -1,14 +1,17 @@
 package io.pinlog.client;
 
 import com.google.protobuf.ByteString;
+import io.pinlog.api.Deliveries;
 import io.pinlog.api.PinlogException;
 import io.pinlog.api.RequestExecutor;
+import io.pinlog.api.Retries;
 import io.pinlog.api.Slots;
 import io.pinlog.api.StreamIds;
 import io.pinlog.api.v1.AppendRequest;
 import io.pinlog.api.v1.AppendResponse;
 import io.pinlog.api.v1.DeclareStreamTypeRequest;
 import io.pinlog.api.v1.DeleteSnapshotsRequest;
+import io.pinlog.api.v1.Delivery;
 import io.pinlog.api.v1.Deployment;
 import io.pinlog.api.v1.Empty;
 import io.pinlog.api.v1.ErrorCode;
@@ -21,6 +24,8 @@ import io.pinlog.api.v1.HandoffResponse;
 import io.pinlog.api.v1.HistoryPage;
 import io.pinlog.api.v1.HistoryStart;
 import io.pinlog.api.v1.InstallDeploymentRequest;
+import io.pinlog.api.v1.ListDeliveriesRequest;
+import io.pinlog.api.v1.ListDeliveriesResponse;
 import io.pinlog.api.v1.ListDueTasksRequest;
 import io.pinlog.api.v1.ListDueTasksResponse;
 import io.pinlog.api.v1.ListStreamsRequest;
@@ -70,10 +75,18 @@ public final class StoreClient {
   }
 
   public CompletableFuture<AppendResponse> appendRecords(AppendRequest request) {
-    return appendRecords(Slots.computeSlot(request.getStreamId()), request);
+    CompletableFuture<AppendResponse> response =
+        appendRecords(Slots.computeSlot(request.getStreamId()), request);
+    return request.getRecordsCount() == 1
+        ? response
+        : response.thenCompose(
+            result -> result.getDuplicate() ? checkRetry(request, result, 0) : response);
   }
 
-  /** Saves a hash computation for a caller that has the stream's slot. */
+  /**
+   * Saves a hash computation for a caller that has the stream's slot. At feature level 1, {@code
+   * duplicate} in the response covers only the first record.
+   */
   public CompletableFuture<AppendResponse> appendRecords(int slot, AppendRequest request) {
     return executeCommand(
         targetSlot(slot), StoreCommand.newBuilder().setAppend(request), StoreResponse::getAppend);
@@ -125,6 +138,27 @@ public final class StoreClient {
         targetStream(request.getStreamId()), StoreCommand.newBuilder().setSetParking(request));
   }
 
+  public CompletableFuture<Delivery> refuseDelivery(Delivery delivery) {
+    return executeCommand(
+        targetStream(delivery.getReceiverId()),
+        StoreCommand.newBuilder().setRefuseDelivery(delivery),
+        StoreResponse::getDelivery);
+  }
+
+  public CompletableFuture<Delivery> getDelivery(Delivery delivery) {
+    return executeQuery(
+        targetStream(delivery.getReceiverId()),
+        StoreQuery.newBuilder().setGetDelivery(delivery),
+        StoreResponse::getDelivery);
+  }
+
+  public CompletableFuture<ListDeliveriesResponse> listDeliveries(ListDeliveriesRequest request) {
+    return executeQuery(
+        targetSlot(Deliveries.computeStartSlot(request)),
+        StoreQuery.newBuilder().setListDeliveries(request),
+        StoreResponse::getListDeliveries);
+  }
+
   /** Stores snapshots whose streams all lie in one partition. */
   public CompletableFuture<Empty> putSnapshots(List<Snapshot> snapshots) {
     if (snapshots.isEmpty()) {
@@ -165,6 +199,26 @@ public final class StoreClient {
         targetStream(request.getStreamId()),
         StoreQuery.newBuilder().setReadStream(request),
         StoreResponse::getReadStream);
+  }
+
+  /** Fails with {@code NOT_FOUND} if the stream has no record at {@code position}. */
+  public CompletableFuture<StreamRecord> readRecord(String streamId, long position) {
+    var request =
+        ReadStreamRequest.newBuilder()
+            .setStreamId(streamId)
+            .setFromPosition(position)
+            .setMaxRecordCount(1);
+    return readStream(request.build())
+        .thenApply(
+            page -> {
+              if (page.getRecordsCount() == 0) {
+                throw new PinlogException(
+                    ErrorCode.NOT_FOUND,
+                    "Stream %s: expected a position below %d, found %d"
+                        .formatted(streamId, page.getHead().getNextPosition(), position));
+              }
+              return page.getRecords(0);
+            });
   }
 
   public CompletableFuture<LoadStreamResponse> loadStream(LoadStreamRequest request) {
@@ -264,6 +318,36 @@ public final class StoreClient {
         targetGroup(groupId),
         StoreCommand.newBuilder()
             .setDeclareStreamType(DeclareStreamTypeRequest.newBuilder().setStreamType(streamType)));
+  }
+
+  /**
+   * At feature level 1, the store reports a duplicate after comparing only the first request ID.
+   */
+  private CompletableFuture<AppendResponse> checkRetry(
+      AppendRequest request, AppendResponse duplicate, int startIndex) {
+    var read =
+        ReadStreamRequest.newBuilder()
+            .setStreamId(request.getStreamId())
+            .setFromPosition(duplicate.getPosition() + startIndex)
+            .setMaxRecordCount(request.getRecordsCount() - startIndex);
+    return readStream(read.build())
+        .thenCompose(
+            page -> {
+              int endIndex = startIndex + page.getRecordsCount();
+              int index = startIndex;
+              while (index < endIndex
+                  && Retries.isRetry(
+                      request.getRecords(index), page.getRecords(index - startIndex))) {
+                index++;
+              }
+              if (index == request.getRecordsCount()) {
+                return CompletableFuture.completedFuture(duplicate);
+              } else if (index == endIndex && page.hasNext()) {
+                return checkRetry(request, duplicate, index);
+              }
+              throw Retries.createAppendConflict(
+                  request.getStreamId(), duplicate.getPosition(), index, request.getRecords(index));
+            });
   }
 
   private CompletableFuture<HandoffResponse> executeHandoff(

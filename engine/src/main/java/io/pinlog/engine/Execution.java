@@ -8,6 +8,7 @@ import io.pinlog.api.Protocol;
 import io.pinlog.api.Tasks;
 import io.pinlog.api.v1.Completion;
 import io.pinlog.api.v1.Decision;
+import io.pinlog.api.v1.DecisionKind;
 import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.api.v1.Payload;
 import io.pinlog.api.v1.PendingTask;
@@ -76,6 +77,11 @@ final class Execution implements Tasks.Listener {
   }
 
   StreamRecord executeInput(StreamRecord input) throws ReflectiveOperationException {
+    if (input.hasRefusedSignal()) {
+      return executeInput(
+          RefusalEvents.resolveInput(
+              input, status == StreamStatus.STREAM_OPEN ? definition : null));
+    }
     RecordKind kind = input.getKind();
     checkAdmissible(kind);
     boolean isExpected =
@@ -340,18 +346,33 @@ final class Execution implements Tasks.Listener {
 
   @Override
   public void putTask(Task task) {
+    acquireTasks().put(task.getTaskId(), describeTask(task).build());
+  }
+
+  @Override
+  public void putTask(Task task, int decisionIndex) {
+    if (task.getDecision().getKind() == DecisionKind.START_TIMER) {
+      acquireTasks()
+          .put(
+              task.getTaskId(),
+              describeTask(task)
+                  .setDueTimeMs(task.getDueTimeMs())
+                  .setDecisionIndex(decisionIndex)
+                  .build());
+    } else {
+      putTask(task);
+    }
+  }
+
+  private static PendingTask.Builder describeTask(Task task) {
     Payload payload = task.getDecision().getPayload();
-    acquireTasks()
-        .put(
-            task.getTaskId(),
-            PendingTask.newBuilder()
-                .setTaskId(task.getTaskId())
-                .setPosition(task.getPosition())
-                .setName(task.getDecision().getName())
-                .setKind(task.getDecision().getKind())
-                .setPayloadType(payload.getType())
-                .setSchemaVersion(payload.getSchemaVersion())
-                .build());
+    return PendingTask.newBuilder()
+        .setTaskId(task.getTaskId())
+        .setPosition(task.getPosition())
+        .setName(task.getDecision().getName())
+        .setKind(task.getDecision().getKind())
+        .setPayloadType(payload.getType())
+        .setSchemaVersion(payload.getSchemaVersion());
   }
 
   @Override

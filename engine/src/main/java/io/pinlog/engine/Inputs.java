@@ -4,6 +4,8 @@ import io.pinlog.api.Tasks;
 import io.pinlog.api.v1.Failure;
 import io.pinlog.api.v1.Payload;
 import io.pinlog.api.v1.RecordKind;
+import io.pinlog.api.v1.RefusedSignal;
+import io.pinlog.api.v1.SignalRequest;
 import io.pinlog.api.v1.StreamRecord;
 import io.pinlog.api.v1.Task;
 import io.pinlog.engine.json.JsonValueCodec;
@@ -21,6 +23,13 @@ public final class Inputs {
 
   public static StreamRecord createSignal(String requestId, Payload payload, long timeMs) {
     return createInput(RecordKind.SIGNAL, requestId, timeMs).setPayload(payload).build();
+  }
+
+  public static StreamRecord createSignal(SignalRequest signal, long timeMs) {
+    StreamRecord input = createSignal(signal.getRequestId(), signal.getPayload(), timeMs);
+    return signal.hasDeliveryId()
+        ? input.toBuilder().setDeliveryId(signal.getDeliveryId()).build()
+        : input;
   }
 
   public static StreamRecord createTimerFired(Task task, long timeMs) {
@@ -45,7 +54,13 @@ public final class Inputs {
                     JsonValue.of(failure.getCode().name()),
                     "message",
                     JsonValue.of(failure.getMessage())));
-    return createOutcome(RecordKind.SIGNAL_SENT, task, outcome, timeMs);
+    StreamRecord input = createOutcome(RecordKind.SIGNAL_SENT, task, outcome, timeMs);
+    return failure == null
+        ? input
+        : input.toBuilder()
+            .setRefusedSignal(
+                RefusedSignal.newBuilder().setDecision(task.getDecision()).setFailure(failure))
+            .build();
   }
 
   public static StreamRecord createImportCompleted(long timeMs) {

@@ -11,7 +11,10 @@ import io.pinlog.api.v1.StreamRecord;
 import io.pinlog.api.v1.StreamStatus;
 import io.pinlog.api.v1.Task;
 import io.pinlog.engine.json.JsonException;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -76,7 +79,9 @@ public final class WorkflowInstance {
       return new StepResult.Accepted(record, execution.createInstance());
     } catch (PinlogException e) {
       return new StepResult.Refused(
-          UserCode.addLocation(getStreamId(), getNextPosition(), e).getFailure());
+          UserCode.addLocation(getStreamId(), getNextPosition(), e).getFailure().toBuilder()
+              .setFromServingRelease(true)
+              .build());
     }
   }
 
@@ -117,6 +122,41 @@ public final class WorkflowInstance {
                 other.getPosition() < task.getPosition()
                     || (other.getPosition() == task.getPosition()
                         && Tasks.parseDecisionIndex(other.getTaskId()) < index));
+  }
+
+  /** Returns whether another timer must fire before the pending timer {@code task}. */
+  public boolean hasEarlierTimer(Task task) {
+    return TimerOrder.hasEarlierTimer(progress.tasks(), task.getTaskId());
+  }
+
+  /** Returns the first {@code maxCount} timers that are due at {@code timeMs}, in firing order. */
+  public List<PendingTask> listDueTimers(long timeMs, int maxCount) {
+    return TimerOrder.listDueTimers(progress.tasks(), timeMs, maxCount);
+  }
+
+  /**
+   * Must precede {@link #hasEarlierTimer} and {@link #listDueTimers}. A snapshot of release 0.1.0
+   * lacks due times, so they come from the records that {@code recordReader} returns by position.
+   */
+  public WorkflowInstance restoreTimerOrder(LongFunction<StreamRecord> recordReader) {
+    List<Long> positions = TimerOrder.listUnorderedPositions(progress.tasks());
+    if (positions.isEmpty()) {
+      return this;
+    }
+    Map<String, PendingTask> tasks = new HashMap<>(progress.tasks());
+    positions.forEach(position -> TimerOrder.restoreOrder(tasks, recordReader.apply(position)));
+    return new WorkflowInstance(
+        new StreamProgress(
+            getStreamId(),
+            getNextPosition(),
+            getDigest(),
+            getPin(),
+            getStatus(),
+            progress.importing(),
+            tasks),
+        definition,
+        state,
+        measuredStateBytes);
   }
 
   /** Returns whether {@link Inputs#createImportCompleted} must precede the next signal. */

@@ -38,7 +38,10 @@ public interface Context {
   /** Runs the named {@link EffectHandler} at least once, and delivers its result as an event. */
   void scheduleEffect(String handlerName, Object request);
 
-  /** Signals another workflow. The outcome is recorded, but does not reach this logic. */
+  /**
+   * Signals another workflow, which applies this workflow's signals once and in order, or refuses
+   * them. The outcome is recorded. Only a {@link RefusalHandler} receives a refusal as an event.
+   */
   void sendSignal(String streamId, Object event);
 
   /**

@@ -23,6 +23,7 @@ import io.pinlog.worker.logic.ReplayThrottle;
 import io.pinlog.worker.ownership.OwnedPartition;
 import io.pinlog.worker.stream.StreamListener;
 import io.pinlog.worker.stream.StreamService;
+import io.pinlog.worker.task.DeliveryReceiver;
 import io.pinlog.worker.task.EffectRunner;
 import io.pinlog.worker.task.StreamSweeper;
 import io.pinlog.worker.task.TaskScanner;
@@ -90,6 +91,7 @@ public final class WorkerRuntime implements AutoCloseable {
             throttle,
             new StreamEvents(),
             config.memoryBytes());
+    extensions.add(new DeliveryExtension(partitions, streams, store));
     context =
         new RuntimeContext(
             environment,
@@ -102,7 +104,11 @@ public final class WorkerRuntime implements AutoCloseable {
             new HistoryReplayer(
                 store, releases, watchdog, maxPageCount, backgroundCoreCount, throttle::awaitTurn));
     workflowHandler =
-        new WorkflowRequestHandler(partitions, streams, new ImportedStreamQuery(context));
+        new WorkflowRequestHandler(
+            partitions,
+            streams,
+            new DeliveryReceiver(streams, store),
+            new ImportedStreamQuery(context));
   }
 
   /** Starts a runtime without partitions. */
@@ -193,7 +199,7 @@ public final class WorkerRuntime implements AutoCloseable {
         .findEntry(partition.getGroupId())
         .ifPresent(
             entry -> {
-              entry.scanner().requestFullScan();
+              entry.scanner().retryPendingSignals();
               entry.sweeper().requestSweep();
             });
     extensions.forEach(extension -> acquired.forEach(extension::onOwnershipAcquired));

@@ -13,6 +13,7 @@ import io.pinlog.api.v1.WorkflowResponse;
 import io.pinlog.worker.imports.ImportedStreamQuery;
 import io.pinlog.worker.ownership.OwnedPartition;
 import io.pinlog.worker.stream.StreamService;
+import io.pinlog.worker.task.DeliveryReceiver;
 import java.util.concurrent.CompletableFuture;
 
 /** Validates workflow requests, and passes them to the queues of their streams. */
@@ -20,12 +21,17 @@ final class WorkflowRequestHandler {
 
   private final AssignedPartitions partitions;
   private final StreamService streams;
+  private final DeliveryReceiver deliveries;
   private final ImportedStreamQuery importedStreams;
 
   WorkflowRequestHandler(
-      AssignedPartitions partitions, StreamService streams, ImportedStreamQuery importedStreams) {
+      AssignedPartitions partitions,
+      StreamService streams,
+      DeliveryReceiver deliveries,
+      ImportedStreamQuery importedStreams) {
     this.partitions = partitions;
     this.streams = streams;
+    this.deliveries = deliveries;
     this.importedStreams = importedStreams;
   }
 
@@ -43,8 +49,9 @@ final class WorkflowRequestHandler {
     OwnedPartition partition = partitions.getPartitionOfSlot(slot);
     return switch (workflow.getOperationCase()) {
       case SIGNAL ->
-          streams
-              .sendSignal(partition, workflow.getSignal())
+          (workflow.getSignal().hasDeliveryId()
+                  ? deliveries.receiveSignal(partition, workflow.getSignal())
+                  : streams.sendSignal(partition, workflow.getSignal()))
               .thenApply(WorkflowRequestHandler::wrapSignal);
       case CANCEL ->
           streams

@@ -62,6 +62,37 @@ final class AccountReleases {
   static final ByteString BLOCKING_TRANSFER =
       compileRelease(SOURCE.replace("new Deposit(amount)", "new Fail(\"block:step\")"));
 
+  /** Logic version 2, whose transfers send signals on which the original throws. */
+  static final ByteString FAILING_TRANSFER =
+      compileRelease(
+          SOURCE
+              .replace("version = 1", "version = 2")
+              .replace("new Deposit(amount)", "new Fail(\"throw\")"));
+
+  /**
+   * Logic version 2, whose transfers send withdrawals. A refusal deposits 1,000 times the amount.
+   */
+  static final ByteString REFUSAL_HANDLER =
+      compileRelease(
+          SOURCE
+              .replace("version = 1", "version = 2")
+              .replace("new Deposit(amount)", "new Withdraw(amount)")
+              .replace(
+                  "ImportLogic<State, Event>",
+                  "ImportLogic<State, Event>, io.pinlog.sdk.RefusalHandler<Event>")
+              .replace(
+                  "// MIGRATION",
+                  "public Event createRefusalEvent(io.pinlog.sdk.SignalRefusal refusal) {"
+                      + " return refusal.getCode().equals(\"NOT_FOUND\") ? null"
+                      + " : new Deposit(1000 * refusal.findSignal(Withdraw.class).get().amount()); }"));
+
+  /** Its transfers start timers with one due time, whose names are in the reverse order. */
+  static final ByteString SIMULTANEOUS_TIMERS =
+      compileRelease(
+          SOURCE.replace(
+              "context.sendSignal(transfer.target(),",
+              "context.startTimer(\"t\" + (9999 - amount), Duration.ofMillis(50),"));
+
   private AccountReleases() {}
 
   static byte[] getJar(ByteString release) {

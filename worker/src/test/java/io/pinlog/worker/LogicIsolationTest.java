@@ -40,12 +40,13 @@ class LogicIsolationTest extends WorkerTestBase {
     SignalResponse original = Futures.await(worker.startDeposit(STREAM, "stored", 1));
     blockCalls("block:step");
     var blocked = worker.startSignal(STREAM, "r", "Fail", BLOCKING_INPUT);
-    var retry = worker.startSignal(STREAM, "stored", "Fail", BLOCKING_INPUT);
+    var reuse = worker.startSignal(STREAM, "stored", "Fail", BLOCKING_INPUT);
     var queued = worker.startDeposit(STREAM, "queued", 2);
 
     assertThat(assertFailure(blocked, ErrorCode.LOGIC_FAILED).getMessage())
         .contains(STREAM, "cannot be interrupted");
-    assertThat(Futures.await(retry)).isEqualTo(original);
+    assertThat(assertFailure(reuse, ErrorCode.CONFLICT).getMessage())
+        .contains("at position " + original.getPosition());
     assertThat(Futures.await(queued).getPosition()).isEqualTo(1);
     Futures.await(worker.runtime.getRestartRequest());
 

@@ -180,15 +180,6 @@ class TaskTest extends WorkerTestBase {
                 .toList());
   }
 
-  @Test
-  void refusedSignalIsRecordedInTheSender() {
-    worker.sendSignal(STREAM, "Transfer", "{'target':'unknown/b','count':1}");
-
-    waitUntil(() -> partition.getHead(STREAM).getNextPosition() == 3);
-    assertThat(partition.readRecords(STREAM).getLast().getPayload().getData().toStringUtf8())
-        .contains("NOT_FOUND");
-  }
-
   private void startTimer(String streamId, String name, long delayMs, long amount) {
     worker.sendSignal(
         streamId,

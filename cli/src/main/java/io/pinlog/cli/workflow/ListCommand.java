@@ -2,8 +2,6 @@ package io.pinlog.cli.workflow;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.protobuf.ByteString;
-import io.pinlog.api.PinlogException;
-import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.api.v1.ListStreamsRequest;
 import io.pinlog.api.v1.ListStreamsResponse;
 import io.pinlog.api.v1.StreamHead;
@@ -18,6 +16,7 @@ import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 @Command(name = "list", description = "List workflows, in slot order.")
@@ -45,27 +44,14 @@ final class ListCommand extends ClientCommand {
       description = "Only these logic versions.")
   private List<Integer> logicVersions = new ArrayList<>();
 
-  @Option(
-      names = "--limit",
-      paramLabel = "N",
-      description = "The most workflows to show. Default: 1000.")
-  private int limit = 1000;
-
-  @Option(
-      names = "--cursor",
-      paramLabel = "CURSOR",
-      description = "Continue after the page that printed this cursor. Use the same filters.")
-  private String cursorText = "";
+  @Mixin private PageOptions paging = new PageOptions();
 
   @Override
   protected void runCommand(PinlogClient client) {
-    if (limit < 1) {
-      throw new PinlogException(
-          ErrorCode.INVALID_ARGUMENT, "Expected a positive --limit, found " + limit);
-    }
+    int limit = paging.getLimit();
     StreamPager pager = new StreamPager(client, Futures::await);
     List<StreamHead> heads = new ArrayList<>();
-    ByteString cursor = parseCursor();
+    ByteString cursor = paging.parseCursor();
     do {
       ListStreamsResponse page =
           pager.readPage(createFilter().setCursor(cursor).build(), limit - heads.size());
@@ -90,17 +76,6 @@ final class ListCommand extends ClientCommand {
         table.toString());
     if (truncated) {
       printProgress("More workflows may match. Continue with --cursor " + nextCursor);
-    }
-  }
-
-  private ByteString parseCursor() {
-    try {
-      return ApiJson.parseCursor(cursorText);
-    } catch (IllegalArgumentException e) {
-      throw new PinlogException(
-          ErrorCode.INVALID_ARGUMENT,
-          "Expected the --cursor of an earlier page, found \"%.200s\"".formatted(cursorText),
-          e);
     }
   }
 

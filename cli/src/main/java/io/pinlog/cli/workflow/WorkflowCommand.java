@@ -15,6 +15,8 @@ import picocli.CommandLine.Command;
       SignalCommand.class,
       QueryCommand.class,
       ListCommand.class,
+      DeliveriesCommand.class,
+      FailDeliveryCommand.class,
       CancelCommand.class,
       UnparkCommand.class
     })

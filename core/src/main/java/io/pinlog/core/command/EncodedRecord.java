@@ -8,6 +8,7 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.ExtensionRegistryLite;
 import io.pinlog.api.v1.Decision;
+import io.pinlog.api.v1.DeliveryId;
 import io.pinlog.api.v1.Pin;
 import io.pinlog.api.v1.StreamRecord;
 import io.pinlog.api.v1.StreamRecordOrBuilder;
@@ -16,7 +17,7 @@ import java.io.IOException;
 /**
  * A {@link StreamRecord} that stays serialized from the log entry to the store.
  *
- * @param header only the kind, release, digest, pin, task ID and decisions
+ * @param header only the kind, release, digest, pin, task ID, delivery ID and decisions
  * @param requestId in UTF-8
  * @param body the record without the fields that the store assigns: position, epoch, log index and
  *     pin
@@ -75,6 +76,9 @@ public record EncodedRecord(StreamRecordOrBuilder header, ByteString requestId, 
       case StreamRecord.DECISIONS_FIELD_NUMBER << TYPE_BITS | DELIMITED ->
           header.addDecisions(
               input.readMessage(Decision.parser(), ExtensionRegistryLite.getEmptyRegistry()));
+      case StreamRecord.DELIVERY_ID_FIELD_NUMBER << TYPE_BITS | DELIMITED ->
+          header.setDeliveryId(
+              input.readMessage(DeliveryId.parser(), ExtensionRegistryLite.getEmptyRegistry()));
       default -> input.skipField(tag);
     }
   }

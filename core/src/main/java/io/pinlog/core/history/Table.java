@@ -25,6 +25,11 @@ public record Table(int id) {
    */
   public static final Table QUEUE = new Table(MIN_ID);
 
+  /** The refused signals from other workflows. No record implies them, so backups copy them. */
+  public static final Table REFUSED_DELIVERIES = new Table(26);
+
+  public static final Table REFUSED_DELIVERY_COUNTS = new Table(27);
+
   public Table {
     if (id < MIN_ID || id > MAX_ID) {
       throw new IllegalArgumentException(

@@ -21,9 +21,14 @@ import java.util.concurrent.atomic.AtomicLong;
 public final class ImportBackup {
   private static final int MAX_PAGE_BYTES = 1 << 20;
 
-  /** In order of ID. */
+  /** In order of ID. The refused deliveries share the pages of the import state. */
   private static final List<Table> TABLES =
-      List.of(ImportTables.BUCKETS, ImportTables.QUARANTINE, ImportTables.NAMESPACES);
+      List.of(
+          Table.REFUSED_DELIVERIES,
+          Table.REFUSED_DELIVERY_COUNTS,
+          ImportTables.BUCKETS,
+          ImportTables.QUARANTINE,
+          ImportTables.NAMESPACES);
 
   private ImportBackup() {}
 

@@ -2,6 +2,8 @@ package io.pinlog.core.metadata;
 
 import com.google.protobuf.ByteString;
 import io.pinlog.api.Failures;
+import io.pinlog.api.FeatureLevels;
+import io.pinlog.api.Hashes;
 import io.pinlog.api.PinlogException;
 import io.pinlog.api.Protocol;
 import io.pinlog.api.v1.ErrorCode;
@@ -35,6 +37,7 @@ public final class MetadataStateMachine extends HistoryStateMachine {
   static final int RETAINED_RESPONSE_COUNT = 16_384;
 
   private static final int MAX_PAGE_BYTES = 4 << 20;
+  private static final Table COMMAND_HASHES_BY_REQUEST_ID = new Table(43);
   private static final Table ENTRIES = new Table(48);
   private static final Table RESPONSES_BY_REQUEST_ID = new Table(49);
   private static final Table REQUEST_IDS_BY_REVISION = new Table(50);
@@ -73,6 +76,7 @@ public final class MetadataStateMachine extends HistoryStateMachine {
     Response original =
         transaction.getMessage(RESPONSES_BY_REQUEST_ID, requestId, Response.parser());
     if (original != null) {
+      checkRetry(transaction, command);
       return original;
     }
     long revision = readRevision(transaction) + 1;
@@ -80,6 +84,10 @@ public final class MetadataStateMachine extends HistoryStateMachine {
     transaction.putValue(COUNTERS, REVISION_KEY, Keys.encodeLong(revision));
     transaction.putValue(RESPONSES_BY_REQUEST_ID, requestId, response.toByteString());
     transaction.putValue(REQUEST_IDS_BY_REVISION, Keys.encodeLong(revision), requestId);
+    if (getFeatureLevel() >= FeatureLevels.SECOND_LEVEL) {
+      transaction.putValue(
+          COMMAND_HASHES_BY_REQUEST_ID, requestId, Hashes.computeSha256(command.toByteArray()));
+    }
     deleteResponse(transaction, Keys.encodeLong(revision - RETAINED_RESPONSE_COUNT));
     return response;
   }
@@ -167,9 +175,25 @@ public final class MetadataStateMachine extends HistoryStateMachine {
         .build();
   }
 
-  private static void deleteResponse(HistoryTransaction transaction, ByteString revisionKey) {
+  /**
+   * A command that was applied at feature level 1 has no hash, so any other counts as its retry.
+   */
+  private static void checkRetry(HistoryReader reader, MetadataCommand command) {
+    ByteString hash = reader.getValue(COMMAND_HASHES_BY_REQUEST_ID, command.getRequestIdBytes());
+    if (hash != null && !hash.equals(Hashes.computeSha256(command.toByteArray()))) {
+      throw new PinlogException(
+          ErrorCode.CONFLICT,
+          "Expected request ID %s to repeat its metadata command, found different entries"
+              .formatted(command.getRequestId()));
+    }
+  }
+
+  private void deleteResponse(HistoryTransaction transaction, ByteString revisionKey) {
     ByteString requestId = transaction.getValue(REQUEST_IDS_BY_REVISION, revisionKey);
     if (requestId != null) {
+      if (getFeatureLevel() >= FeatureLevels.SECOND_LEVEL) {
+        transaction.deleteValue(COMMAND_HASHES_BY_REQUEST_ID, requestId);
+      }
       transaction.deleteValue(RESPONSES_BY_REQUEST_ID, requestId);
       transaction.deleteValue(REQUEST_IDS_BY_REVISION, revisionKey);
     }

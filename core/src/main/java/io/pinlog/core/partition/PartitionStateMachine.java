@@ -3,11 +3,13 @@ package io.pinlog.core.partition;
 import static io.pinlog.core.partition.Refusals.createRefusal;
 
 import com.google.protobuf.ByteString;
+import io.pinlog.api.FeatureLevels;
 import io.pinlog.api.RequestValidator;
 import io.pinlog.api.Slots;
 import io.pinlog.api.Splits;
 import io.pinlog.api.v1.BackupQuery;
 import io.pinlog.api.v1.BackupResponse;
+import io.pinlog.api.v1.Delivery;
 import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.api.v1.HandoffRequest;
 import io.pinlog.api.v1.HandoffResponse;
@@ -204,6 +206,11 @@ public final class PartitionStateMachine extends HistoryStateMachine {
   }
 
   private Response applyRequest(CommandContext context, Request request) {
+    if (request.getStoreCommand().hasRefuseDelivery()
+        && context.featureLevel < FeatureLevels.SECOND_LEVEL) {
+      // An older build parses it as a command without an operation.
+      request = request.toBuilder().setStoreCommand(StoreCommand.getDefaultInstance()).build();
+    }
     validateRequest(context.slots, request);
     if (!request.hasRestoreCommand()) {
       Restore.checkNotRestoring(context.getCatalog());
@@ -254,6 +261,11 @@ public final class PartitionStateMachine extends HistoryStateMachine {
               .getSnapshotsList()
               .forEach(snapshot -> Snapshots.putSnapshot(context, snapshot));
       case DELETE_SNAPSHOTS -> Snapshots.deleteSnapshots(context, command.getDeleteSnapshots());
+      case REFUSE_DELIVERY -> {
+        Delivery delivery = command.getRefuseDelivery();
+        StreamKey receiver = resolveStream(slots, request, delivery.getReceiverId());
+        response.setDelivery(DeliveryOutcomes.refuseDelivery(context, receiver, delivery));
+      }
       case WRITE_VALUES -> Values.writeValues(context, command.getWriteValues());
       case OPERATION_NOT_SET ->
           throw new IllegalStateException("A command without an operation passed validation");
@@ -293,6 +305,14 @@ public final class PartitionStateMachine extends HistoryStateMachine {
           response.setListStreams(new StreamListing(query.getListStreams()).readPage(view));
       case LIST_DUE_TASKS ->
           response.setListDueTasks(PendingTasks.listDueTasks(view, query.getListDueTasks()));
+      case GET_DELIVERY -> {
+        StreamKey receiver = resolveStream(slots, request, query.getGetDelivery().getReceiverId());
+        yield response.setDelivery(
+            DeliveryOutcomes.getOutcome(view, receiver, query.getGetDelivery()));
+      }
+      case LIST_DELIVERIES ->
+          response.setListDeliveries(
+              new DeliveryListing(query.getListDeliveries()).readPage(view, slots));
       case READ_VALUES ->
           response.setReadValues(Values.readValues(view, slots, query.getReadValues()));
       case READ_CHANGES ->
@@ -334,6 +354,7 @@ public final class PartitionStateMachine extends HistoryStateMachine {
         .addAllStreamTypes(catalog.getStreamTypesList())
         .addAllVersionCounts(Statistics.listVersionCounts(view, readSlots(view)))
         .setFeatureLevel(StoredFeatureLevel.readLevel(view))
+        .setRefusedDeliveryCount(Statistics.getRefusedDeliveryCount(view, readSlots(view)))
         .setStaleAppendCount(Statistics.getStaleAppendCount(view, readSlots(view)))
         .build();
   }

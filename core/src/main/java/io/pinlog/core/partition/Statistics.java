@@ -51,6 +51,17 @@ final class Statistics {
         context.transaction, Tables.STALE_APPEND_COUNTS, Keys.encodeSlot(context.slots.getStart()));
   }
 
+  static long getRefusedDeliveryCount(HistoryReader reader, SlotRange slots) {
+    return getCounter(reader, Table.REFUSED_DELIVERY_COUNTS, Keys.encodeSlot(slots.getStart()));
+  }
+
+  static void countRefusedDelivery(CommandContext context) {
+    incrementCounter(
+        context.transaction,
+        Table.REFUSED_DELIVERY_COUNTS,
+        Keys.encodeSlot(context.slots.getStart()));
+  }
+
   /** Returns the number of handoffs, including this one. */
   static long countHandoff(HistoryTransaction transaction) {
     return incrementCounter(transaction, Tables.CATALOG, HANDOFFS_KEY);

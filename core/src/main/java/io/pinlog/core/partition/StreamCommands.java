@@ -3,8 +3,10 @@ package io.pinlog.core.partition;
 import static io.pinlog.core.partition.Refusals.createRefusal;
 
 import com.google.protobuf.ByteString;
+import io.pinlog.api.FeatureLevels;
 import io.pinlog.api.Hashes;
 import io.pinlog.api.PinlogException;
+import io.pinlog.api.Retries;
 import io.pinlog.api.Tasks;
 import io.pinlog.api.v1.AppendResponse;
 import io.pinlog.api.v1.ErrorCode;
@@ -20,7 +22,9 @@ import io.pinlog.api.v1.StreamStatus;
 import io.pinlog.api.v1.VersionAssignment;
 import io.pinlog.core.command.Command;
 import io.pinlog.core.command.EncodedRecord;
+import io.pinlog.core.history.StoredMessages;
 import io.pinlog.core.history.StreamKey;
+import java.util.List;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -44,6 +48,9 @@ final class StreamCommands {
     EncodedRecord first = request.records().getFirst();
     StreamRecord original = findStoredRecord(first);
     if (original != null) {
+      if (context.featureLevel >= FeatureLevels.SECOND_LEVEL) {
+        checkRetry(request.records(), original.getPosition());
+      }
       return new AppendResult(
           original.getPosition(),
           original.getEpoch(),
@@ -103,6 +110,20 @@ final class StreamCommands {
     writer.saveStream();
   }
 
+  /** Refuses {@code records} unless all are stored, from {@code firstPosition} on. */
+  private void checkRetry(List<EncodedRecord> records, long firstPosition) {
+    for (int index = 0; index < records.size(); index++) {
+      StreamRecord stored = findStoredRecord(records.get(index));
+      StreamRecord record =
+          StoredMessages.parseMessage(StreamRecord.parser(), records.get(index).body());
+      if (stored == null
+          || stored.getPosition() != firstPosition + index
+          || !Retries.isRetry(record, stored)) {
+        throw Retries.createAppendConflict(stream.getStreamId(), firstPosition, index, record);
+      }
+    }
+  }
+
   private @Nullable StreamRecord findStoredRecord(EncodedRecord record) {
     long position =
         writer.getHead().getNextPosition() == 0
@@ -143,6 +164,10 @@ final class StreamCommands {
     }
     if (workflow) {
       checkRelease(record);
+    }
+    if (writer.isDelivery(record.header())) {
+      DeliveryOutcomes.checkApplicable(
+          context.transaction, stream, record.header().getDeliveryId());
     }
     if (kind == RecordKind.MIGRATED) {
       context.raiseStreamEpoch(stream, epoch);

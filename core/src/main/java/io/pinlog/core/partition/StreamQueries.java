@@ -159,6 +159,8 @@ final class StreamQueries {
         response.addRequests(
             StoredRequest.newBuilder()
                 .setRequestId(requestId)
+                .setKind(record.getKind())
+                .setPayloadType(record.getPayload().getType())
                 .setPosition(record.getPosition())
                 .setEpoch(record.getEpoch())
                 .setLogicVersion(

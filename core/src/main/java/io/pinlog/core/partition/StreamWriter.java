@@ -3,6 +3,7 @@ package io.pinlog.core.partition;
 import static io.pinlog.core.partition.Refusals.createRefusal;
 
 import com.google.protobuf.ByteString;
+import io.pinlog.api.FeatureLevels;
 import io.pinlog.api.Tasks;
 import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.api.v1.Ownership;
@@ -128,6 +129,9 @@ final class StreamWriter {
     }
     context.transaction.appendRecord(
         stream, position, epoch, context.logIndex, encoded.requestId(), body);
+    if (isDelivery(record)) {
+      DeliveryOutcomes.markApplied(context.transaction, stream, record.getDeliveryId());
+    }
     Tasks.deriveChanges(stream.getStreamId(), position, record, tasks);
     state
         .setNextPosition(position + 1)
@@ -159,6 +163,13 @@ final class StreamWriter {
   /** Returns whether {@code record}, if appended next, is stored with its pin. */
   boolean startsSegment(StreamRecordOrBuilder record) {
     return state.getNextPosition() == 0 || record.getKind() == RecordKind.MIGRATED;
+  }
+
+  /** Returns whether {@link DeliveryOutcomes} governs {@code record}. */
+  boolean isDelivery(StreamRecordOrBuilder record) {
+    return record.hasDeliveryId()
+        && record.getKind() == RecordKind.SIGNAL
+        && context.featureLevel >= FeatureLevels.SECOND_LEVEL;
   }
 
   private static String describePin(Pin pin) {

@@ -13,6 +13,8 @@ final class Tables {
   static final Table PREVIOUS_PINS = new Table(22);
   static final Table COARSE_VERSION_COUNTS = new Table(23);
   static final Table STALE_APPEND_COUNTS = new Table(24);
+  static final Table LAST_DELIVERIES = new Table(25);
+  static final Table REFUSED_DELIVERIES = Table.REFUSED_DELIVERIES;
   static final Table CATALOG = new Table(41);
   static final Table HANDOFF_RING = new Table(42);
 

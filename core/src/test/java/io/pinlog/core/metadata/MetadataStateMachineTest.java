@@ -3,6 +3,7 @@ package io.pinlog.core.metadata;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import io.pinlog.api.FeatureLevels;
 import io.pinlog.api.Protocol;
 import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.api.v1.MetadataCommand;
@@ -19,6 +20,7 @@ import org.junit.jupiter.api.Test;
 final class MetadataStateMachineTest {
   private final MetadataStateMachine stateMachine =
       new MetadataStateMachine(new InMemoryHistoryStore());
+  private int featureLevel = FeatureLevels.SECOND_LEVEL;
 
   @Test
   void commandWritesEveryEntryOrNone() {
@@ -41,6 +43,18 @@ final class MetadataStateMachineTest {
     assertThat(writeEntries("1", createEntry("a", "first", 0))).isEqualTo(creation);
     assertThat(writeEntries("2", createEntry("a", "second", 0))).isEqualTo(conflict);
     assertThat(listEntries("", "").getEntriesList()).isEmpty();
+  }
+
+  @Test
+  void anotherCommandCannotReuseARequestIdFromTheSecondFeatureLevel() {
+    featureLevel = FeatureLevels.FIRST_LEVEL;
+    Response original = writeEntries("1", createEntry("a", "", 0));
+    assertThat(writeEntries("1", createEntry("b", "", 0))).isEqualTo(original);
+
+    featureLevel = FeatureLevels.SECOND_LEVEL;
+    writeEntries("2", createEntry("c", "", 0));
+    assertThat(writeEntries("2", createEntry("d", "", 0)).getFailure().getCode())
+        .isEqualTo(ErrorCode.CONFLICT);
   }
 
   @Test
@@ -97,6 +111,7 @@ final class MetadataStateMachineTest {
     RequestBatch batch =
         RequestBatch.newBuilder()
             .setFormatVersion(Protocol.FORMAT_VERSION)
+            .setFeatureLevel(featureLevel)
             .addRequests(request)
             .build();
     Response response =

@@ -204,6 +204,16 @@ abstract class PartitionFixture {
     return responses;
   }
 
+  /** A partition is at feature level 1 until this call. */
+  void raiseFeatureLevel() {
+    var entry =
+        RequestBatch.newBuilder()
+            .setFormatVersion(Protocol.FORMAT_VERSION)
+            .setFeatureLevel(FeatureLevels.SECOND_LEVEL);
+    machine.applyCommand(machine.getAppliedIndex() + 1, entry.build().toByteArray());
+    machine.finishBatch();
+  }
+
   StoreResponse applySuccessfully(Request request) {
     return getResult(applyEntry(request).getFirst());
   }

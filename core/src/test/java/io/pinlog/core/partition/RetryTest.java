@@ -4,10 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import io.pinlog.api.Slots;
+import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.api.v1.KeyValue;
 import io.pinlog.api.v1.Request;
 import io.pinlog.api.v1.StoreCommand;
 import io.pinlog.api.v1.StoreResponse;
+import io.pinlog.api.v1.StreamRecord;
 import io.pinlog.api.v1.WriteValuesRequest;
 import io.pinlog.core.history.HistoryView;
 import io.pinlog.core.history.InMemoryHistoryStore;
@@ -16,6 +18,7 @@ import io.pinlog.core.replica.StateImport;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
@@ -24,6 +27,7 @@ class RetryTest extends PartitionFixture {
   @ParameterizedTest
   @EnumSource(mode = EnumSource.Mode.EXCLUDE, names = "OPERATION_NOT_SET")
   void retryGetsTheOriginalResponseAndChangesNothing(StoreCommand.OperationCase operation) {
+    raiseFeatureLevel();
     long epoch = deployApplication();
     long eventEpoch = acquireEventType();
     applySuccessfully(createAppend(CLAIM, epoch, 0, createStep("a")));
@@ -46,6 +50,27 @@ class RetryTest extends PartitionFixture {
     }
   }
 
+  @Test
+  void appendIsADuplicateOnlyIfAllItsRecordsAreStored() {
+    raiseFeatureLevel();
+    long epoch = acquireEventType();
+    applySuccessfully(
+        createAppend("log/a", epoch, 0, createEvent("a"), createEvent("b"), createEvent("c")));
+    StreamRecord.Builder otherType = createEvent("a");
+    otherType.getPayloadBuilder().setType("Removed");
+
+    assertRefused(
+        ErrorCode.CONFLICT, createAppend("log/a", epoch, 2, createEvent("c"), createEvent("d")));
+    assertRefused(
+        ErrorCode.CONFLICT, createAppend("log/a", epoch, 0, createEvent("a"), createEvent("c")));
+    assertRefused(ErrorCode.CONFLICT, createAppend("log/a", epoch, 0, otherType));
+    assertThat(
+            applySuccessfully(createAppend("log/a", epoch, 1, createEvent("b"), createEvent("c")))
+                .getAppend()
+                .getDuplicate())
+        .isTrue();
+  }
+
   private Request createCommand(StoreCommand.OperationCase operation, long epoch) {
     return switch (operation) {
       case APPEND -> createAppend(CLAIM, epoch, 1, createStep("b"), createMigration("c"));
@@ -64,6 +89,7 @@ class RetryTest extends PartitionFixture {
             .setRelease(RELEASE_A);
         yield createRequest(command);
       }
+      case REFUSE_DELIVERY -> DeliveryOutcomesTest.createRefusal(CLAIM, 1, "reason");
       case WRITE_VALUES ->
           createRequest(
               StoreCommand.newBuilder()

@@ -20,7 +20,8 @@ public interface LocalGroup {
    */
   static boolean isScan(Request query) {
     return switch (query.getStoreQuery().getOperationCase()) {
-      case READ_HISTORIES, LIST_STREAMS, READ_CHANGES, LIST_UNUSED_SNAPSHOTS -> true;
+      case READ_HISTORIES, LIST_STREAMS, LIST_DELIVERIES, READ_CHANGES, LIST_UNUSED_SNAPSHOTS ->
+          true;
       default -> query.hasBackupQuery();
     };
   }

@@ -11,11 +11,15 @@ import io.pinlog.api.v1.ApplicationList;
 import io.pinlog.api.v1.ApplicationState;
 import io.pinlog.api.v1.CancelWorkflowRequest;
 import io.pinlog.api.v1.ClusterStatus;
+import io.pinlog.api.v1.Delivery;
+import io.pinlog.api.v1.FailDeliveryRequest;
 import io.pinlog.api.v1.GenerationList;
 import io.pinlog.api.v1.GetProjectionRequest;
 import io.pinlog.api.v1.GetWorkflowResponse;
 import io.pinlog.api.v1.HandoffRequest;
 import io.pinlog.api.v1.HandoffResponse;
+import io.pinlog.api.v1.ListDeliveriesRequest;
+import io.pinlog.api.v1.ListDeliveriesResponse;
 import io.pinlog.api.v1.ListRowsRequest;
 import io.pinlog.api.v1.ListStreamsRequest;
 import io.pinlog.api.v1.ListStreamsResponse;
@@ -29,6 +33,7 @@ import io.pinlog.api.v1.SignalResponse;
 import io.pinlog.api.v1.SubscribeRequest;
 import io.pinlog.api.v1.VersionCount;
 import io.pinlog.client.ClusterClient;
+import io.pinlog.client.DeliveryClient;
 import io.pinlog.client.DeployClient;
 import io.pinlog.client.Futures;
 import io.pinlog.client.PinlogClient;
@@ -46,6 +51,7 @@ import java.util.concurrent.CompletableFuture;
 public final class Forwarder {
   private static final int DEFAULT_LIST_COUNT = 100;
   private static final int MAX_LIST_COUNT = 10_000;
+  private static final int MAX_DELIVERY_PAGE_COUNT = 64;
 
   private final StoreClient store;
   private final WorkflowClient workflows;
@@ -100,6 +106,17 @@ public final class Forwarder {
 
   public GetWorkflowResponse unparkWorkflow(String streamId) {
     return awaitResponse(workflows.unparkWorkflow(streamId));
+  }
+
+  public ListDeliveriesResponse listDeliveries(ListDeliveriesRequest request) {
+    int limit = getListLimit(request.getMaxDeliveryCount());
+    return new DeliveryClient(executor)
+        .readPages(request.toBuilder().setMaxDeliveryCount(limit).build(), MAX_DELIVERY_PAGE_COUNT);
+  }
+
+  public Delivery failDelivery(FailDeliveryRequest request) {
+    return awaitResponse(
+        new DeliveryClient(executor).failDelivery(request.getId(), request.getReason()));
   }
 
   public SubscriptionReader openSubscription(SubscribeRequest request) {

@@ -55,6 +55,11 @@ public final class PublicServices {
                 ServerCalls.asyncServerStreamingCall(this::startSubscription))
             .build(),
         ServerServiceDefinition.builder(WorkflowServiceGrpc.getServiceDescriptor())
+            .addMethod(
+                WorkflowServiceGrpc.getListDeliveriesMethod(),
+                createHandler(Forwarder::listDeliveries))
+            .addMethod(
+                WorkflowServiceGrpc.getFailDeliveryMethod(), createHandler(Forwarder::failDelivery))
             .addMethod(WorkflowServiceGrpc.getSignalMethod(), createHandler(Forwarder::sendSignal))
             .addMethod(
                 WorkflowServiceGrpc.getGetWorkflowMethod(),

@@ -111,6 +111,9 @@ public final class ApiJson {
     if (record.hasDeliveredPayload()) {
       json.set("delivered", formatPayload(record.getDeliveredPayload()));
     }
+    if (record.hasDeliveryId()) {
+      json.setAll(DeliveryJson.formatId(record.getDeliveryId()));
+    }
     if (record.hasPin()) {
       json.set("pin", formatMessage(record.getPin()));
     }

@@ -4,8 +4,11 @@ import static io.netty.handler.codec.http.HttpMethod.GET;
 import static io.netty.handler.codec.http.HttpMethod.POST;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.pinlog.api.Deliveries;
 import io.pinlog.api.v1.CancelWorkflowRequest;
+import io.pinlog.api.v1.FailDeliveryRequest;
 import io.pinlog.api.v1.GetProjectionRequest;
+import io.pinlog.api.v1.ListDeliveriesRequest;
 import io.pinlog.api.v1.ListRowsRequest;
 import io.pinlog.api.v1.ReadStreamRequest;
 import io.pinlog.api.v1.SignalRequest;
@@ -23,6 +26,17 @@ final class WorkflowRoutes {
     routes.addJsonRoute(POST, "/v1/workflows/{type}/{key}/cancel", WorkflowRoutes::cancelWorkflow);
     routes.addJsonRoute(POST, "/v1/workflows/{type}/{key}/unpark", WorkflowRoutes::unparkWorkflow);
     routes.addJsonRoute(GET, "/v1/workflows/{type}/{key}", WorkflowRoutes::getWorkflow);
+    routes.addJsonRoute(
+        POST, "/v1/workflows/{type}/{key}/fail-delivery", WorkflowRoutes::failDelivery);
+    routes.addJsonRoute(
+        GET,
+        "/v1/deliveries",
+        WorkflowRoutes::listDeliveries,
+        "refused",
+        "sender",
+        "receiver",
+        "limit",
+        "cursor");
     routes.addJsonRoute(GET, "/v1/projections/{name}", WorkflowRoutes::getProjection);
     routes.addJsonRoute(
         GET, "/v1/projections/{name}/rows", WorkflowRoutes::listRows, "after", "limit");
@@ -66,6 +80,29 @@ final class WorkflowRoutes {
 
   private static JsonNode getWorkflow(HttpCall call) {
     return ApiJson.formatWorkflow(call.forwarder().getWorkflow(call.getPathValue(1)));
+  }
+
+  private static JsonNode listDeliveries(HttpCall call) {
+    InputFields query = call.query();
+    var request =
+        ListDeliveriesRequest.newBuilder()
+            .setRefused(query.getFlag("refused"))
+            .setSender(query.getString("sender", ""))
+            .setReceiver(query.getString("receiver", ""))
+            .setMaxDeliveryCount(query.getInt("limit", 0));
+    if (query.hasField("cursor")) {
+      request.setCursor(query.decodeString("cursor", "a page's cursor", ApiJson::parseCursor));
+    }
+    return DeliveryJson.formatPage(call.forwarder().listDeliveries(request.build()));
+  }
+
+  private static JsonNode failDelivery(HttpCall call) {
+    InputFields body = call.parseBody("deliveryId", "reason");
+    var request =
+        FailDeliveryRequest.newBuilder()
+            .setId(Deliveries.parseId(call.getPathValue(1), body.getString("deliveryId")))
+            .setReason(body.getString("reason", ""));
+    return DeliveryJson.formatDelivery(call.forwarder().failDelivery(request.build()));
   }
 
   private static JsonNode getProjection(HttpCall call) {

@@ -58,10 +58,15 @@ public final class LeaderMetrics {
   }
 
   private void collectStreams(GaugeSamples samples) {
+    List<PartitionState> states =
+        listLedPartitionIds().stream().map(this::readPartitionState).toList();
+    samples.addSample(
+        "pinlog_deliveries",
+        "status",
+        "refused",
+        states.stream().mapToDouble(PartitionState::getRefusedDeliveryCount).sum());
     List<VersionCount> counts =
-        listLedPartitionIds().stream()
-            .flatMap(groupId -> readPartitionState(groupId).getVersionCountsList().stream())
-            .toList();
+        states.stream().flatMap(state -> state.getVersionCountsList().stream()).toList();
     COUNTS_BY_STATUS.forEach(
         (status, getter) ->
             samples.addSample(

@@ -14,13 +14,16 @@ import static io.pinlog.server.security.Permission.forStream;
 import static io.pinlog.server.security.Permission.forStreamType;
 import static io.pinlog.server.security.Permission.forStreamTypes;
 
+import io.pinlog.api.Deliveries;
 import io.pinlog.api.FanOuts;
 import io.pinlog.api.Protocol;
 import io.pinlog.api.v1.AppendRequest;
 import io.pinlog.api.v1.BlobRequest;
 import io.pinlog.api.v1.ClusterRequest;
+import io.pinlog.api.v1.DeliveryRequest;
 import io.pinlog.api.v1.DeployRequest;
 import io.pinlog.api.v1.FanOutRequest;
+import io.pinlog.api.v1.ListDeliveriesRequest;
 import io.pinlog.api.v1.MetadataCommand;
 import io.pinlog.api.v1.MetadataEntry;
 import io.pinlog.api.v1.MetadataQuery;
@@ -56,6 +59,7 @@ final class AccessPolicy {
       case IMPORT_COMMAND, CHECK_MAPPING, BACKUP_QUERY, RESTORE_COMMAND -> forCluster(ROLE_ADMIN);
       case IMPORT_QUERY -> forCluster(ROLE_READ);
       case WORKFLOW -> getPermission(request.getWorkflow());
+      case DELIVERY -> getPermission(request.getDelivery());
       case DEPLOY -> getPermission(request.getDeploy());
       case PROJECTION -> getPermission(request.getProjection());
       case CLUSTER -> getPermission(request.getCluster());
@@ -135,9 +139,26 @@ final class AccessPolicy {
   private static Permission getPermission(WorkflowRequest request) {
     return switch (request.getOperationCase()) {
       case GET -> forStream(ROLE_READ, request.getGet().getStreamId());
-      case SIGNAL -> forStream(ROLE_WRITE, request.getSignal().getStreamId());
+      case SIGNAL ->
+          request.getSignal().hasDeliveryId()
+              ? NODE_ONLY
+              : forStream(ROLE_WRITE, request.getSignal().getStreamId());
       case CANCEL -> forStream(ROLE_WRITE, request.getCancel().getStreamId());
       case UNPARK -> forStream(ROLE_WRITE, request.getUnpark().getStreamId());
+      default -> NODE_ONLY;
+    };
+  }
+
+  /** The applications of the sender and of the receiver may both see a delivery. */
+  private static Permission getPermission(DeliveryRequest request) {
+    ListDeliveriesRequest list = request.getList();
+    return switch (request.getOperationCase()) {
+      case LIST ->
+          forStreamType(
+              ROLE_READ,
+              Deliveries.getFilterType(
+                  list.getSender().isEmpty() ? list.getReceiver() : list.getSender()));
+      case FAIL -> forStream(ROLE_WRITE, request.getFail().getId().getSenderId());
       default -> NODE_ONLY;
     };
   }

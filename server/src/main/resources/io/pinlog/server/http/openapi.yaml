@@ -69,6 +69,38 @@ paths:
           description: Success.
           content: {application/json: {schema: {$ref: "#/components/schemas/Workflow"}}}
         default: {$ref: "#/components/responses/Error"}
+  /v1/workflows/{type}/{key}/fail-delivery:
+    post:
+      operationId: failDelivery
+      summary: Finally refuse a pending signal that this workflow has sent.
+      x-role: write
+      parameters:
+        - $ref: "#/components/parameters/type"
+        - $ref: "#/components/parameters/key"
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/DeliveryFailure"}}}
+      responses:
+        "200":
+          description: Success.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Delivery"}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/deliveries:
+    get:
+      operationId: listDeliveries
+      summary: List pending or refused signals between workflows. Continue until cursor is null.
+      x-role: read
+      parameters:
+        - $ref: "#/components/parameters/refused"
+        - $ref: "#/components/parameters/sender"
+        - $ref: "#/components/parameters/receiver"
+        - $ref: "#/components/parameters/cursor"
+        - $ref: "#/components/parameters/limit"
+      responses:
+        "200":
+          description: Success.
+          content: {application/json: {schema: {$ref: "#/components/schemas/DeliveryPage"}}}
+        default: {$ref: "#/components/responses/Error"}
   /v1/workflows:
     get:
       operationId: listWorkflows
@@ -375,6 +407,9 @@ components:
     types: {name: types, in: query, description: Comma-separated stream types., schema: {type: string}}
     logicVersion: {name: logicVersion, in: query, schema: {type: integer, format: int32}}
     status: {name: status, in: query, schema: {$ref: "#/components/schemas/Status"}}
+    refused: {name: refused, in: query, description: List the refused deliveries instead of the pending ones., schema: {type: boolean}}
+    sender: {name: sender, in: query, description: TYPE or TYPE/KEY., schema: {type: string}}
+    receiver: {name: receiver, in: query, description: TYPE or TYPE/KEY., schema: {type: string}}
     cursor: {name: cursor, in: query, description: The cursor of the previous page., schema: {type: string}}
     limit: {name: limit, in: query, description: The most items in the page., schema: {type: integer, format: int32}}
     from: {name: from, in: query, description: The first position., schema: {type: integer, format: int64}}
@@ -411,6 +446,30 @@ components:
       properties:
         requestId: {type: string}
         reason: {type: string}
+    DeliveryFailure:
+      type: object
+      required: [deliveryId]
+      properties:
+        deliveryId: {type: string}
+        reason: {type: string}
+    Delivery:
+      type: object
+      required: [sender, deliveryId, receiver, type, schemaVersion, status, timeMs]
+      properties:
+        sender: {type: string}
+        deliveryId: {type: string, description: "POSITION:INDEX of the sender's decision."}
+        receiver: {type: string}
+        type: {type: string}
+        schemaVersion: {type: integer, format: int32}
+        status: {type: string, enum: [PENDING, REFUSED]}
+        timeMs: {type: integer, format: int64}
+        failure: {$ref: "#/components/schemas/Error"}
+    DeliveryPage:
+      type: object
+      required: [deliveries, cursor]
+      properties:
+        deliveries: {type: array, items: {$ref: "#/components/schemas/Delivery"}}
+        cursor: {type: [string, "null"]}
     Step:
       type: object
       required: [position, epoch, logicVersion, digest]
@@ -498,6 +557,8 @@ components:
         digest: {type: [string, "null"]}
         pin: {$ref: "#/components/schemas/Pin"}
         taskId: {type: string}
+        sender: {type: string}
+        deliveryId: {type: string}
         delivered: {$ref: "#/components/schemas/Payload"}
         events:
           type: array

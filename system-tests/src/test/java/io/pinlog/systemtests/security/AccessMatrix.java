@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.Descriptors.FieldDescriptor;
 import com.google.protobuf.Message;
+import io.pinlog.api.v1.FailDeliveryRequest;
 import io.pinlog.api.v1.TokenRole;
 import java.util.ArrayList;
 import java.util.List;
@@ -37,6 +38,8 @@ final class AccessMatrix {
   private static final Map<String, String> FIELD_VALUES =
       Map.of(
           "stream_id",
+          "claim/a",
+          "sender",
           "claim/a",
           "stream_type",
           "claim",
@@ -71,6 +74,9 @@ final class AccessMatrix {
 
   /** Makes the fields of {@code message} that are outside a oneof refer to the application. */
   static Message.Builder fillFields(Message.Builder message) {
+    if (message instanceof FailDeliveryRequest.Builder request) {
+      request.getIdBuilder().setSenderId("claim/a");
+    }
     message.getDescriptorForType().getFields().stream()
         .filter(
             field ->

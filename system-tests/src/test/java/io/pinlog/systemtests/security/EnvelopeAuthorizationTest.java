@@ -43,6 +43,8 @@ class EnvelopeAuthorizationTest {
       READ APPLICATION deploy.list_generations
       READ APPLICATION upcast_query.read_stream upcast_query.read_changes
       READ CLUSTER import_query
+      READ APPLICATION delivery.list
+      WRITE APPLICATION delivery.fail
       WRITE APPLICATION store_command.append store_command.declare_stream_type
       WRITE APPLICATION store_command.handoff.stream_id store_command.handoff.stream_type
       WRITE APPLICATION workflow.signal workflow.cancel workflow.unpark
@@ -99,6 +101,9 @@ class EnvelopeAuthorizationTest {
           """
           NODE   | CLUSTER     | store_command {append {stream_id: "claim/a" records {} records {kind: SIGNAL}}}
           READ   | CLUSTER     | store_query {list_streams {}}
+          READ   | CLUSTER     | delivery {list {}}
+          READ   | APPLICATION | delivery {list {receiver: "claim"}}
+          NODE   | CLUSTER     | workflow {signal {stream_id: "claim/a" delivery_id {}}}
           READ   | CLUSTER     | store_query {read_changes {}}
           READ   | CLUSTER     | store_query {read_changes {stream_types: ["claim", "ledger"]}}
           READ   | APPLICATION | projection {name: "claim-totals"}

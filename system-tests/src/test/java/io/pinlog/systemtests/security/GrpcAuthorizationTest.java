@@ -145,6 +145,8 @@ class GrpcAuthorizationTest {
           new Access(ROLE_READ, Scope.APPLICATION);
       case "AcquireStream", "Handoff", "Append", "Signal", "CancelWorkflow", "UnparkWorkflow" ->
           new Access(ROLE_WRITE, Scope.APPLICATION);
+      case "ListDeliveries" -> new Access(ROLE_READ, Scope.APPLICATION);
+      case "FailDelivery" -> new Access(ROLE_WRITE, Scope.APPLICATION);
       case "UploadRelease" -> new Access(ROLE_DEPLOY, Scope.ANY);
       case "RunRollout" -> new Access(ROLE_DEPLOY, Scope.APPLICATION);
       default -> new Access(ROLE_NODE, Scope.CLUSTER);

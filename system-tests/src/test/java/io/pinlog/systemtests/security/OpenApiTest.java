@@ -7,22 +7,28 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.fasterxml.jackson.dataformat.yaml.YAMLMapper;
+import com.google.protobuf.ByteString;
 import com.networknt.schema.SchemaRegistry;
 import com.networknt.schema.SpecificationVersion;
 import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
+import io.pinlog.api.v1.Payload;
 import io.pinlog.cli.node.RegistryImportMonitor;
 import io.pinlog.client.DeployClient;
+import io.pinlog.client.WorkflowClient;
 import io.pinlog.harness.cluster.Examples;
 import io.pinlog.server.http.RouteTable;
 import io.pinlog.server.security.Identities;
 import io.pinlog.systemtests.ClusterExtension;
 import io.pinlog.systemtests.security.AccessMatrix.Access;
 import io.pinlog.systemtests.security.AccessMatrix.Scope;
+import io.pinlog.testkit.ReleaseCompiler;
 import java.io.IOException;
 import java.net.http.HttpRequest.BodyPublisher;
 import java.net.http.HttpRequest.BodyPublishers;
 import java.net.http.HttpResponse;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
@@ -40,6 +46,7 @@ import org.junit.jupiter.api.DynamicTest;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestFactory;
 import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.api.io.TempDir;
 
 /**
  * Checks the route table, the served description and each route's authorization against one
@@ -58,6 +65,7 @@ class OpenApiTest {
           "sendSignal",
               "{requestId: r1, type: Filed, schemaVersion: 1, data: {shipmentId: s, claimant: c, amountCents: 5}}",
           "cancelWorkflow", "{requestId: r2}",
+          "failDelivery", "{deliveryId: '0:0'}",
           "handOffStream", "{owner: test}",
           "appendRecords",
               "{epoch: 1, expectedPosition: 0, records: [{requestId: r3, type: T, schemaVersion: 1, data: 1}]}",
@@ -116,7 +124,9 @@ class OpenApiTest {
   }
 
   @Test
-  void bodiesOfEveryOperationMatchTheirSchemas() throws Exception {
+  void bodiesOfEveryOperationMatchTheirSchemas(@TempDir Path directory) throws Exception {
+    createPendingDelivery(directory);
+    callOperation("failDelivery", "relay");
     CLUSTER.deployExample("counter-v1");
     await(
         new DeployClient(EXTENSION.getClient())
@@ -131,6 +141,32 @@ class OpenApiTest {
         callOperation(operationId, "claim");
       }
     }
+  }
+
+  private static void createPendingDelivery(Path directory) throws IOException {
+    byte[] jar =
+        ReleaseCompiler.compileRelease(
+            """
+            import io.pinlog.sdk.*;
+            @Workflow(type = "relay", version = 1, startsOn = Relay.Start.class)
+            public final class Relay implements Logic<Relay.Start, Relay.Start> {
+              public record Start() {}
+              public Start applyEvent(Start state, Start event, Context context) {
+                context.sendSignal("undeployed/a", event);
+                return event;
+              }
+            }
+            """);
+    await(
+        new DeployClient(EXTENSION.getClient())
+            .deployRelease(Files.write(directory.resolve("relay.jar"), jar)));
+    Payload start =
+        Payload.newBuilder()
+            .setType("Start")
+            .setSchemaVersion(1)
+            .setData(ByteString.copyFromUtf8("{}"))
+            .build();
+    await(new WorkflowClient(EXTENSION.getClient()).sendSignal("relay/schema", "r1", start));
   }
 
   private void checkAccess(RouteTable.Signature route) throws Exception {
@@ -218,7 +254,7 @@ class OpenApiTest {
       RouteTable.Signature route, String streamType, String key, String application) {
     String query =
         route.queryNames().stream()
-            .filter(name -> name.matches("types?"))
+            .filter(name -> name.matches("types?|sender"))
             .map(name -> "?" + name + "=" + streamType)
             .findFirst()
             .orElse("");

@@ -6,7 +6,11 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.pinlog.api.PinlogException;
+import io.pinlog.api.v1.Empty;
 import io.pinlog.api.v1.ErrorCode;
+import io.pinlog.api.v1.RollbackOptions;
+import io.pinlog.api.v1.RolloutRequest;
+import io.pinlog.client.DeployClient;
 import io.pinlog.client.Futures;
 import io.pinlog.harness.cluster.CliProcess;
 import io.pinlog.harness.cluster.Examples;
@@ -67,6 +71,44 @@ class WorkflowCommandTest {
             runForJson("workflow", "list", "--status", "cancelled", "--json")
                 .findValuesAsText("streamId"))
         .containsExactly("account/cli");
+  }
+
+  @Test
+  void operatorListsAndFailsAPendingDelivery() {
+    accounts.sendDeposit("account/sender", 1);
+    accounts.sendSignal("account/sender", "Transfer", "{'target':'undeployed/b','count':2}");
+    waitUntil(
+        () ->
+            runForJson("workflow", "deliveries", "--json")
+                .findValuesAsText("code")
+                .contains("NOT_FOUND"));
+
+    CLUSTER
+        .runCommand("workflow", "fail-delivery", "account/sender", "1:0", "--reason", "misspelled")
+        .requireSuccess();
+
+    assertThat(
+            runForJson("workflow", "deliveries", "--sender=account/sender", "--json")
+                .findValuesAsText("deliveryId"))
+        .containsExactly("1:1");
+    assertThat(CLUSTER.runCommand("workflow", "deliveries", "--refused").requireSuccess().output())
+        .contains("account/sender", "1:0", "undeployed/b", "misspelled");
+    assertThat(
+            CLUSTER.runCommand("workflow", "fail-delivery", "account/sender", "0:0").errorOutput())
+        .contains("NOT_FOUND");
+  }
+
+  @Test
+  void rolloutRequestIdCannotBeReusedForAnotherOperation() {
+    DeployClient deploys = new DeployClient(CLUSTER.getClient());
+    var request = RolloutRequest.newBuilder().setApplication("account").setRequestId("reused");
+    Futures.await(
+        deploys.runRollout(
+            request.setFinalizeTakeover(Empty.getDefaultInstance()).build(), _ -> {}));
+    RolloutRequest rollback = request.setRollback(RollbackOptions.getDefaultInstance()).build();
+
+    assertThatThrownBy(() -> Futures.await(deploys.runRollout(rollback, _ -> {})))
+        .hasMessageContaining("use a new request ID");
   }
 
   @Test

@@ -81,12 +81,28 @@ final class RolloutCoordinator implements AutoCloseable {
 
   private Rollout pollStoredRollout(RolloutRequest request) {
     Rollout rollout = starter.findOrStartRollout(request);
+    checkRetry(request, rollout.getRequest());
     if (rollout.getPhase() == RolloutPhase.ROLLOUT_COMPLETED || rollout.hasFailure()) {
       return rollout;
     }
     RolloutDriver driver = getDriver(request.getApplication());
     driver.awaitJob(POLL_DURATION);
     return driver.addProgress(starter.findOrStartRollout(request));
+  }
+
+  /** Workers that report one generation's shadow mismatches share a request ID on purpose. */
+  private static void checkRetry(RolloutRequest request, RolloutRequest original) {
+    if (!request.toBuilder().setRequestedBy(original.getRequestedBy()).build().equals(original)
+        && !(request.hasShadowMismatch() && original.hasShadowMismatch())) {
+      throw new PinlogException(
+          ErrorCode.CONFLICT,
+          "Application %s: expected request ID %s to repeat its %s request, found a different %s request; use a new request ID"
+              .formatted(
+                  request.getApplication(),
+                  request.getRequestId(),
+                  original.getOperationCase(),
+                  request.getOperationCase()));
+    }
   }
 
   private Rollout pollDryRun(RolloutRequest request) {

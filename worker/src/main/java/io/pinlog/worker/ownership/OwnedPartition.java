@@ -220,6 +220,12 @@ public final class OwnedPartition {
     return isHandoffPending() ? null : applicationsByType.get(streamType);
   }
 
+  /** Returns the generation of a stream type at its last handoff, or 0 if there has been none. */
+  public long getLastGeneration(String streamType) {
+    OwnedApplication application = applicationsByType.get(streamType);
+    return application == null ? 0 : application.deployment().getGeneration();
+  }
+
   /** Reads the partition state again, and waits for any handoff that it calls for. */
   public void awaitReconciliation() {
     awaitRound(requestRound());

@@ -5,7 +5,9 @@ import com.google.common.collect.Maps;
 import com.google.protobuf.ByteString;
 import io.pinlog.api.PinlogException;
 import io.pinlog.api.Protocol;
+import io.pinlog.api.Retries;
 import io.pinlog.api.v1.AppendResponse;
+import io.pinlog.api.v1.DecisionKind;
 import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.api.v1.Failure;
 import io.pinlog.api.v1.FindRequestsResponse;
@@ -230,23 +232,23 @@ final class StepBatch {
     execution.completeImport();
     List<Acceptance> acceptances = new ArrayList<>(pending.size());
     List<Refusal> refusals = new ArrayList<>();
-    Map<String, SignalResponse> responsesById = new HashMap<>();
+    Map<String, Acceptance> acceptancesById = new HashMap<>();
     for (Step step : pending) {
       if (acceptances.size() == maxStepCount || execution.getByteCount() >= MAX_BYTES) {
         break;
       }
-      SignalResponse original = responsesById.get(step.requestId());
+      Acceptance original = acceptancesById.get(step.requestId());
       if (original != null) {
         session.stream.expectsRetries = true;
-        acceptances.add(new Acceptance(step, original));
+        // Any other use of the request ID is refused in the next round, once the ID is stored.
+        if (Retries.isRetry(
+            step.inputFactory().apply(0), original.step().inputFactory().apply(0))) {
+          acceptances.add(new Acceptance(step, original.response()));
+        }
         continue;
       }
       Task task = step.task();
-      if (task != null && !execution.getInstance().isTaskPending(task)) {
-        // If an uncommitted step has cancelled the task, the next round decides.
-        if (execution.getRecordCount() == 0) {
-          step.result().complete(SignalResponse.getDefaultInstance());
-        }
+      if (task != null && !admitTask(execution, step, task)) {
         continue;
       }
       try {
@@ -258,10 +260,10 @@ final class StepBatch {
                     session.getEpoch(),
                     instance.getPin(),
                     record.getDigest());
-            if (pending.size() > 1) {
-              responsesById.put(step.requestId(), response);
-            }
             acceptances.add(new Acceptance(step, response));
+            if (pending.size() > 1) {
+              acceptancesById.put(step.requestId(), acceptances.getLast());
+            }
           }
           case StepResult.Refused(Failure failure) -> refusals.add(new Refusal(step, failure));
         }
@@ -280,6 +282,31 @@ final class StepBatch {
     session.suspendOperation();
   }
 
+  /**
+   * Returns whether {@code task} may finish now, and answers {@code step} if it is certain not to.
+   */
+  private boolean admitTask(StepExecution execution, Step step, Task task) {
+    // If an uncommitted step may be the cause, the next round decides.
+    boolean isCommitted = execution.getRecordCount() == 0;
+    if (!execution.getInstance().isTaskPending(task)) {
+      if (isCommitted) {
+        step.result().complete(SignalResponse.getDefaultInstance());
+      }
+      return false;
+    }
+    if (task.getDecision().getKind() == DecisionKind.START_TIMER
+        && execution.getInstanceWithTimerOrder().hasEarlierTimer(task)) {
+      if (isCommitted) {
+        String message =
+            "Stream %s: another timer must fire before %s"
+                .formatted(session.streamId, task.getTaskId());
+        step.result().completeExceptionally(new PinlogException(ErrorCode.CONFLICT, message));
+      }
+      return false;
+    }
+    return true;
+  }
+
   private StepResult executeStep(StepExecution execution, Step step) {
     StepResult result = execution.executeInput(step.inputFactory().apply(session.getTimeMs()));
     if (step.task() != null && result instanceof StepResult.Refused(Failure failure)) {
@@ -296,7 +323,9 @@ final class StepBatch {
         return true;
       }
     } catch (PinlogException e) {
-      if (e.getCode() != ErrorCode.LIMIT_EXCEEDED && e.getCode() != ErrorCode.INVALID_ARGUMENT) {
+      if (e.getCode() != ErrorCode.LIMIT_EXCEEDED
+          && e.getCode() != ErrorCode.INVALID_ARGUMENT
+          && e.getCode() != ErrorCode.REJECTED) {
         throw e;
       }
       isolateInvalidStep(acceptances, e);
@@ -346,7 +375,12 @@ final class StepBatch {
       StoredRequest stored = storedById.get(step.requestId());
       if (stored != null) {
         session.stream.expectsRetries = true;
-        step.result().complete(createOriginalResponse(stored));
+        // Two attempts at one task can have different outcomes.
+        Retries.findConflict(session.streamId, step.inputFactory().apply(0), stored)
+            .filter(_ -> step.task() == null)
+            .ifPresentOrElse(
+                step.result()::completeExceptionally,
+                () -> step.result().complete(createOriginalResponse(stored)));
       }
     }
     if (lookupPositionsById == null) {
@@ -373,7 +407,9 @@ final class StepBatch {
     Pin pin = session.getHead().getPin();
     for (Step step : pending) {
       StreamRecord record = recordsByRequestId.get(step.requestId());
-      if (record != null && step.task() == null) {
+      if (record != null
+          && step.task() == null
+          && Retries.isRetry(step.inputFactory().apply(0), record)) {
         step.result()
             .complete(
                 createResponse(record.getPosition(), record.getEpoch(), pin, record.getDigest()));

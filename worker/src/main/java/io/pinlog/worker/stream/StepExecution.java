@@ -11,6 +11,7 @@ import io.pinlog.api.v1.StreamHead;
 import io.pinlog.api.v1.StreamRecord;
 import io.pinlog.api.v1.StreamStatus;
 import io.pinlog.api.v1.VersionAssignment;
+import io.pinlog.client.Futures;
 import io.pinlog.engine.Inputs;
 import io.pinlog.engine.StepResult;
 import io.pinlog.engine.WorkflowDefinition;
@@ -155,6 +156,15 @@ final class StepExecution {
 
   long getByteCount() {
     return byteCount;
+  }
+
+  /** Like {@link #getInstance}, but the result knows the order of its timers. It may block. */
+  WorkflowInstance getInstanceWithTimerOrder() {
+    instance =
+        instance.restoreTimerOrder(
+            position ->
+                Futures.await(session.services.store().readRecord(session.streamId, position)));
+    return instance;
   }
 
   /** Adds the step that starts an imported stream's timers, if it is missing. */

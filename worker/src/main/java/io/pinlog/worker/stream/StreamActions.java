@@ -4,12 +4,14 @@ import com.google.protobuf.ByteString;
 import io.pinlog.api.Deployments;
 import io.pinlog.api.Digests;
 import io.pinlog.api.PinlogException;
+import io.pinlog.api.Retries;
 import io.pinlog.api.v1.CancelWorkflowRequest;
 import io.pinlog.api.v1.DecisionKind;
 import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.api.v1.Failure;
 import io.pinlog.api.v1.FindRequestsResponse;
 import io.pinlog.api.v1.GetWorkflowResponse;
+import io.pinlog.api.v1.PendingTask;
 import io.pinlog.api.v1.SignalResponse;
 import io.pinlog.api.v1.StreamHead;
 import io.pinlog.api.v1.StreamRecord;
@@ -43,7 +45,14 @@ final class StreamActions {
   static SignalResponse cancelWorkflow(StreamSession session, CancelWorkflowRequest request) {
     requireRecords(session);
     FindRequestsResponse found = session.findRequests(List.of(request.getRequestId()));
+    StreamRecord input =
+        Inputs.createCancellation(request.getRequestId(), request.getReason(), session.getTimeMs());
     if (found.getRequestsCount() > 0) {
+      Optional<PinlogException> conflict =
+          Retries.findConflict(session.streamId, input, found.getRequests(0));
+      if (conflict.isPresent()) {
+        throw conflict.get();
+      }
       return StepBatch.createOriginalResponse(found.getRequests(0));
     }
     session.checkHead(found.getOwnership(), found.getNextPosition());
@@ -56,8 +65,7 @@ final class StreamActions {
     }
     VersionAssignment assignment = session.findAssignment();
     StreamRecord.Builder record =
-        Inputs.createCancellation(request.getRequestId(), request.getReason(), session.getTimeMs())
-            .toBuilder()
+        input.toBuilder()
             .setPosition(head.getNextPosition())
             .setRelease(assignment == null ? ByteString.EMPTY : assignment.getRelease());
     record.setDigest(Digests.computeDigest(head.getDigest(), record));
@@ -122,6 +130,14 @@ final class StreamActions {
         new TaskContext(
             session.getDeployment(),
             Objects.requireNonNullElse(assignment, VersionAssignment.getDefaultInstance())));
+  }
+
+  static List<PendingTask> listDueTimers(StreamSession session, long timeMs, int maxCount) {
+    session.confirmHead();
+    StepExecution execution = session.isOpen() ? StepExecution.beginUnlessParked(session) : null;
+    return execution == null
+        ? List.of()
+        : execution.getInstanceWithTimerOrder().listDueTimers(timeMs, maxCount);
   }
 
   /** Parks the stream, unless a deployment after {@code generation} may have removed the cause. */

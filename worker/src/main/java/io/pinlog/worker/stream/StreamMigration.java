@@ -2,6 +2,7 @@ package io.pinlog.worker.stream;
 
 import io.pinlog.api.Deployments;
 import io.pinlog.api.PinlogException;
+import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.api.v1.Pin;
 import io.pinlog.api.v1.StreamRecord;
 import io.pinlog.api.v1.VersionAssignment;
@@ -54,9 +55,8 @@ final class StreamMigration {
       importIncomplete = !StreamActions.resumeStream(session);
     }
     StreamRecord record = createRecord(session, target);
-    if (!dryRun) {
-      // Only this migration uses requestId, so a duplicate also means that it has committed.
-      session.appendRecords(List.of(record));
+    if (!dryRun && !session.appendRecords(List.of(record))) {
+      checkCommitted(session, record);
     }
     return true;
   }
@@ -64,6 +64,17 @@ final class StreamMigration {
   /** Returns whether the source version could not complete the stream's import. */
   boolean isImportIncomplete() {
     return importIncomplete;
+  }
+
+  /** An append that stored nothing is a success only if an earlier attempt stored its record. */
+  private void checkCommitted(StreamSession session, StreamRecord record) {
+    if (session.findRequests(List.of(requestId)).getRequestsList().stream()
+        .noneMatch(stored -> stored.getDigest().equals(record.getDigest()))) {
+      throw new PinlogException(
+          ErrorCode.CONFLICT,
+          "Stream %s: the store refused migration %s to logic version %d; start a new migration"
+              .formatted(session.streamId, requestId, targetVersion));
+    }
   }
 
   private StreamRecord createRecord(StreamSession session, VersionAssignment target) {

@@ -12,6 +12,7 @@ import io.pinlog.api.v1.Deployment;
 import io.pinlog.api.v1.Failure;
 import io.pinlog.api.v1.GetWorkflowResponse;
 import io.pinlog.api.v1.Parking;
+import io.pinlog.api.v1.PendingTask;
 import io.pinlog.api.v1.Pin;
 import io.pinlog.api.v1.SignalRequest;
 import io.pinlog.api.v1.SignalResponse;
@@ -91,7 +92,7 @@ public final class StreamService {
         new Operation.Step(
             signal.getRequestId(),
             null,
-            timeMs -> Inputs.createSignal(signal.getRequestId(), signal.getPayload(), timeMs),
+            timeMs -> Inputs.createSignal(signal, timeMs),
             new CompletableFuture<>());
     scheduler.submitOperation(partition, signal.getStreamId(), step, signal.getSerializedSize());
     return step.result();
@@ -185,8 +186,16 @@ public final class StreamService {
         partition, task.getStreamId(), session -> StreamActions.prepareTask(session, task));
   }
 
+  /** The result is the first due timers in firing order; none if the stream is parked. */
+  public CompletableFuture<List<PendingTask>> listDueTimers(
+      OwnedPartition partition, String streamId, long timeMs, int maxCount) {
+    return submitAction(
+        partition, streamId, session -> StreamActions.listDueTimers(session, timeMs, maxCount));
+  }
+
   /**
    * Appends the outcome that {@code inputFactory} creates for a time, if the task is still pending.
+   * Fails with {@code CONFLICT} if the task is a timer, and another must fire first.
    */
   public CompletableFuture<?> finishTask(
       OwnedPartition partition, Task task, LongFunction<StreamRecord> inputFactory) {

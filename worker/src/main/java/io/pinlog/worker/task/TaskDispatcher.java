@@ -4,6 +4,7 @@ import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import io.pinlog.api.PinlogException;
 import io.pinlog.api.StreamIds;
+import io.pinlog.api.Tasks;
 import io.pinlog.api.v1.DecisionKind;
 import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.api.v1.Task;
@@ -57,6 +58,7 @@ final class TaskDispatcher {
   private final OwnedPartition partition;
   private final WorkerEnvironment environment;
   private final TaskRunner runner;
+  private final TimerRunner timers;
   private final Runnable scanRequester;
 
   // Guarded by this.
@@ -71,10 +73,12 @@ final class TaskDispatcher {
   private long delayedBytes;
 
   /** Calls {@code scanRequester} when there is room for tasks that were left in the store. */
-  TaskDispatcher(OwnedPartition partition, TaskRunner runner, Runnable scanRequester) {
+  TaskDispatcher(
+      OwnedPartition partition, TaskRunner runner, TimerRunner timers, Runnable scanRequester) {
     this.partition = partition;
     this.environment = partition.getEnvironment();
     this.runner = runner;
+    this.timers = timers;
     this.scanRequester = scanRequester;
   }
 
@@ -85,7 +89,8 @@ final class TaskDispatcher {
     TaskKey key = createKey(task);
     RetryState retry = retryStates.getIfPresent(key);
     if (runningTasks.contains(key)
-        || (retry != null && retry.dueNanos() - environment.getNanoTime() > 0)) {
+        || (retry != null && retry.dueNanos() - environment.getNanoTime() > 0)
+        || (task.getDecision().getKind() == DecisionKind.START_TIMER && timers.offerTimer(task))) {
       return;
     }
     NavigableSet<Task> queue = isSignal(task) ? successors.get(createRoute(task)) : null;
@@ -105,6 +110,11 @@ final class TaskDispatcher {
     }
   }
 
+  /** Ends the backoff of every signal, so that the next scan starts it. */
+  synchronized void resetSignalBackoffs() {
+    retryStates.asMap().keySet().removeIf(key -> key.taskId().startsWith(Tasks.SIGNAL_ID_PREFIX));
+  }
+
   /** Keeps the earliest signals, in whatever order the scan lists them. */
   private void addSuccessor(NavigableSet<Task> queue, Task task) {
     successorBytes += queue.add(task) ? computeWeight(task) : 0;
@@ -119,7 +129,7 @@ final class TaskDispatcher {
     RetryState retry = null;
     try {
       TaskOutcome outcome = runner.runAttempt(task, failureCount + 1);
-      finished = outcome instanceof TaskOutcome.Finished;
+      finished = outcome instanceof TaskOutcome.Finished || outcome instanceof TaskOutcome.Fired;
       if (outcome instanceof TaskOutcome.Failed(Duration backoff)) {
         retry = createRetryState(failureCount + 1, backoff);
       }

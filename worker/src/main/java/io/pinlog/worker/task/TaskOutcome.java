@@ -9,6 +9,9 @@ sealed interface TaskOutcome {
   /** The task is over, and {@code inputFactory} creates its record for a given time. */
   record Finished(LongFunction<StreamRecord> inputFactory) implements TaskOutcome {}
 
+  /** The timer needs no further attempt, and has no record left to append. */
+  record Fired() implements TaskOutcome {}
+
   /** The attempt failed, and the next one is due after {@code backoff}. */
   record Failed(Duration backoff) implements TaskOutcome {}
 

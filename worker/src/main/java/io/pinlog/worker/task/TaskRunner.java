@@ -1,10 +1,17 @@
 package io.pinlog.worker.task;
 
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
+import io.pinlog.api.Deliveries;
+import io.pinlog.api.Deployments;
 import io.pinlog.api.PinlogException;
+import io.pinlog.api.StreamIds;
 import io.pinlog.api.Tasks;
-import io.pinlog.api.v1.Decision;
+import io.pinlog.api.v1.DeliveryId;
 import io.pinlog.api.v1.ErrorCode;
+import io.pinlog.api.v1.Failure;
 import io.pinlog.api.v1.Payload;
+import io.pinlog.api.v1.SignalRequest;
 import io.pinlog.api.v1.Task;
 import io.pinlog.client.Futures;
 import io.pinlog.client.WorkflowClient;
@@ -19,39 +26,58 @@ import java.util.Optional;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Makes single attempts at the tasks of one partition. Thread-safe, and every method blocks. */
+/** Makes single attempts at the tasks of one partition. Thread-safe. */
 final class TaskRunner {
   private static final Logger LOG = LoggerFactory.getLogger(TaskRunner.class);
 
   private static final long MIN_SIGNAL_BACKOFF_MS = 100;
   private static final long MAX_SIGNAL_BACKOFF_MS = 30_000;
 
+  // About 6 s after the first attempt, so an ordinary rollout logs nothing.
+  private static final int LOGGED_SIGNAL_ATTEMPT = 7;
+  private static final int MAX_FAILURE_BYTES = 4 << 20;
   private static final Duration RECORD_RETRY_DELAY = Duration.ofMillis(100);
 
   private final OwnedPartition partition;
   private final StreamService streams;
   private final EffectRunner effects;
+  private final TimerRunner timers;
   private final WorkflowClient workflows;
+  private final Cache<DeliveryId, Failure> lastFailures =
+      Caffeine.newBuilder()
+          .maximumWeight(MAX_FAILURE_BYTES)
+          .weigher(
+              (DeliveryId id, Failure failure) ->
+                  id.getSerializedSize() + failure.getSerializedSize())
+          .executor(Runnable::run)
+          .build();
 
   TaskRunner(
       OwnedPartition partition,
       StreamService streams,
       EffectRunner effects,
+      TimerRunner timers,
       WorkflowClient workflows) {
     this.partition = partition;
     this.streams = streams;
     this.effects = effects;
+    this.timers = timers;
     this.workflows = workflows;
   }
 
-  /** Runs {@code attempt}, which counts from 1, and appends the outcome if it is final. */
+  Optional<Failure> findLastFailure(DeliveryId id) {
+    return Optional.ofNullable(lastFailures.getIfPresent(id));
+  }
+
+  /** Blocks for {@code attempt}, which counts from 1, and appends the outcome if it is final. */
   TaskOutcome runAttempt(Task task, int attempt) throws InterruptedException {
     streams.yieldToFailoverBacklog(partition);
     TaskOutcome outcome =
         switch (task.getDecision().getKind()) {
-          case START_TIMER ->
-              new TaskOutcome.Finished(
-                  timeMs -> Inputs.createTimerFired(task, Math.max(timeMs, task.getDueTimeMs())));
+          case START_TIMER -> {
+            timers.fireTimers(task);
+            yield new TaskOutcome.Fired();
+          }
           case SEND_SIGNAL -> deliverSignal(task, attempt);
           default -> runEffect(task, attempt);
         };
@@ -109,36 +135,52 @@ final class TaskRunner {
     if (context == null) {
       return new TaskOutcome.Skipped();
     }
-    Decision decision = task.getDecision();
+    String receiverId = task.getDecision().getName();
+    DeliveryId id = Deliveries.fromTask(task).getId();
+    SignalRequest.Builder signal =
+        SignalRequest.newBuilder()
+            .setStreamId(receiverId)
+            .setRequestId(Tasks.createIdempotencyKey(task))
+            .setPayload(task.getDecision().getPayload())
+            .setDeliveryId(id);
+    if (Deployments.findStreamType(context.deployment(), StreamIds.getType(receiverId)) != null) {
+      signal.setMinGeneration(context.deployment().getGeneration());
+    }
     try {
-      // Waits for as long as the client retries, so that two attempts never run at once.
-      Futures.await(
-          workflows.sendSignal(
-              decision.getName(), Tasks.createIdempotencyKey(task), decision.getPayload()));
+      Futures.await(workflows.sendSignal(signal.build()));
+      lastFailures.invalidate(id);
       return new TaskOutcome.Finished(timeMs -> Inputs.createSignalSent(task, null, timeMs));
     } catch (PinlogException e) {
+      if (Deliveries.isFinalRefusal(e.getFailure())) {
+        lastFailures.invalidate(id);
+        logFailure(id, receiverId, "was refused", e);
+        return new TaskOutcome.Finished(
+            timeMs -> Inputs.createSignalSent(task, e.getFailure(), timeMs));
+      }
+      lastFailures.put(id, e.getFailure());
+      if (attempt == LOGGED_SIGNAL_ATTEMPT) {
+        logFailure(id, receiverId, "is still pending", e);
+      }
       if (e.getCode() == ErrorCode.LOGIC_FAILED
           && e.getFailure().getReason().equals(LogicWatchdog.ABANDONED_REASON)) {
         return parkStream(task, context, e);
       }
-      return switch (e.getCode()) {
-        case REJECTED, NOT_FOUND, INVALID_ARGUMENT, LIMIT_EXCEEDED, UNKNOWN_VERSION ->
-            new TaskOutcome.Finished(
-                timeMs -> Inputs.createSignalSent(task, e.getFailure(), timeMs));
-        default -> {
-          LOG.debug(
-              "Stream {}: attempt {} to signal {} failed: {}",
-              task.getStreamId(),
-              attempt,
-              decision.getName(),
-              e.getMessage());
-          yield new TaskOutcome.Failed(
-              Duration.ofMillis(
-                  Math.min(
-                      MIN_SIGNAL_BACKOFF_MS << Math.min(attempt - 1, 16), MAX_SIGNAL_BACKOFF_MS)));
-        }
-      };
+      return new TaskOutcome.Failed(
+          Duration.ofMillis(
+              Math.min(MIN_SIGNAL_BACKOFF_MS << Math.min(attempt - 1, 16), MAX_SIGNAL_BACKOFF_MS)));
     }
+  }
+
+  private static void logFailure(
+      DeliveryId id, String receiverId, String status, PinlogException error) {
+    LOG.warn(
+        "Stream {}: delivery {} to {} {}: {}: {}",
+        id.getSenderId(),
+        Deliveries.formatId(id),
+        receiverId,
+        status,
+        error.getCode(),
+        error.getMessage());
   }
 
   /** Retries the append, so that a transient failure does not run an effect again. */

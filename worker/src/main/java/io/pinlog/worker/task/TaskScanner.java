@@ -4,6 +4,8 @@ import com.google.protobuf.ByteString;
 import io.pinlog.api.PinlogException;
 import io.pinlog.api.RequestExecutor;
 import io.pinlog.api.Tasks;
+import io.pinlog.api.v1.DeliveryId;
+import io.pinlog.api.v1.Failure;
 import io.pinlog.api.v1.ListDueTasksRequest;
 import io.pinlog.api.v1.ListDueTasksResponse;
 import io.pinlog.api.v1.StreamRecord;
@@ -17,6 +19,7 @@ import io.pinlog.worker.ownership.OwnedPartition;
 import io.pinlog.worker.stream.StreamService;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.atomic.AtomicLong;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -40,6 +43,7 @@ public final class TaskScanner {
 
   private final OwnedPartition partition;
   private final StoreClient store;
+  private final TaskRunner runner;
   private final TaskDispatcher dispatcher;
   private final WorkerEnvironment environment;
   private final WakeupSignal scanRequests;
@@ -56,11 +60,9 @@ public final class TaskScanner {
     this.scanRequests = new WakeupSignal(environment);
     this.dueTimeChanges = new WakeupSignal(environment);
     this.store = new StoreClient(executor);
-    this.dispatcher =
-        new TaskDispatcher(
-            partition,
-            new TaskRunner(partition, streams, effects, new WorkflowClient(executor)),
-            scanRequests::wakeUp);
+    TimerRunner timers = new TimerRunner(partition, streams, store);
+    this.runner = new TaskRunner(partition, streams, effects, timers, new WorkflowClient(executor));
+    this.dispatcher = new TaskDispatcher(partition, runner, timers, scanRequests::wakeUp);
   }
 
   /** Scans until the partition is revoked. */
@@ -71,6 +73,19 @@ public final class TaskScanner {
 
   public void requestFullScan() {
     scanRequests.wakeUp();
+  }
+
+  /**
+   * Requests a full scan that also starts the signals in backoff, which a deploy may have fixed.
+   */
+  public void retryPendingSignals() {
+    dispatcher.resetSignalBackoffs();
+    requestFullScan();
+  }
+
+  /** Returns why this worker's last attempt at a pending delivery failed. */
+  public Optional<Failure> findLastFailure(DeliveryId id) {
+    return runner.findLastFailure(id);
   }
 
   /** Offers the due tasks that committed {@code records} have created. It does not block. */

@@ -1,0 +1,154 @@
+package io.pinlog.api;
+
+import com.google.protobuf.ByteString;
+import io.pinlog.api.v1.Decision;
+import io.pinlog.api.v1.DecisionKind;
+import io.pinlog.api.v1.Delivery;
+import io.pinlog.api.v1.DeliveryId;
+import io.pinlog.api.v1.FailDeliveryRequest;
+import io.pinlog.api.v1.Failure;
+import io.pinlog.api.v1.ListDeliveriesRequest;
+import io.pinlog.api.v1.Payload;
+import io.pinlog.api.v1.Task;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/** Identifies and classifies the signals from one workflow to another. */
+public final class Deliveries {
+  /** The {@code reason} of a delivery that an operator has failed. */
+  public static final String OPERATOR_REASON = "FAILED_BY_OPERATOR";
+
+  /** The order of one sender's signals. */
+  public static final Comparator<DeliveryId> ORDER =
+      Comparator.comparingLong(DeliveryId::getPosition)
+          .thenComparingInt(DeliveryId::getDecisionIndex);
+
+  private static final Pattern ID_PATTERN = Pattern.compile("([0-9]{1,18}):([0-9]{1,9})");
+
+  private Deliveries() {}
+
+  /** Returns the pending delivery of a {@code SEND_SIGNAL} task. */
+  public static Delivery fromTask(Task task) {
+    DeliveryId id =
+        DeliveryId.newBuilder()
+            .setSenderId(task.getStreamId())
+            .setPosition(task.getPosition())
+            .setDecisionIndex(Tasks.parseDecisionIndex(task.getTaskId()))
+            .build();
+    Decision decision = task.getDecision();
+    return createDelivery(id, decision.getName(), decision.getPayload(), task.getDueTimeMs());
+  }
+
+  public static Delivery createDelivery(
+      DeliveryId id, String receiverId, Payload signal, long timeMs) {
+    return Delivery.newBuilder()
+        .setId(id)
+        .setReceiverId(receiverId)
+        .setType(signal.getType())
+        .setSchemaVersion(signal.getSchemaVersion())
+        .setTimeMs(timeMs)
+        .build();
+  }
+
+  /** Returns the request ID under which the receiver stores the signal. */
+  public static String createRequestId(DeliveryId id) {
+    return Tasks.createIdempotencyKey(id.getSenderId(), createOutcomeRequestId(id));
+  }
+
+  /** Returns the request ID under which the sender stores the outcome. */
+  public static String createOutcomeRequestId(DeliveryId id) {
+    return Tasks.createRequestId(
+        Tasks.createTask(
+            id.getSenderId(),
+            id.getPosition(),
+            id.getDecisionIndex(),
+            Decision.newBuilder().setKind(DecisionKind.SEND_SIGNAL).build()));
+  }
+
+  /**
+   * Returns whether {@code failure} ends a delivery. A fault or a rollout can cause any other
+   * failure, so that leaves the delivery pending.
+   */
+  public static boolean isFinalRefusal(Failure failure) {
+    return switch (failure.getCode()) {
+      case REJECTED -> true;
+      case NOT_FOUND, INVALID_ARGUMENT, LIMIT_EXCEEDED -> failure.getFromServingRelease();
+      default -> false;
+    };
+  }
+
+  /** Returns {@code POSITION:INDEX}, which identifies a delivery within its sender. */
+  public static String formatId(DeliveryId id) {
+    return id.getPosition() + ":" + id.getDecisionIndex();
+  }
+
+  /** Parses the result of {@link #formatId}, or throws {@code INVALID_ARGUMENT}. */
+  public static DeliveryId parseId(String senderId, String text) {
+    Matcher matcher = ID_PATTERN.matcher(text.strip());
+    if (!matcher.matches()) {
+      throw new FieldChecker("Stream", senderId)
+          .createException("a delivery ID of the form POSITION:INDEX", text);
+    }
+    return DeliveryId.newBuilder()
+        .setSenderId(senderId)
+        .setPosition(Long.parseLong(matcher.group(1)))
+        .setDecisionIndex(Integer.parseInt(matcher.group(2)))
+        .build();
+  }
+
+  /** Returns the ID of the only stream under which the listed deliveries are stored, if any. */
+  public static Optional<String> findListedStreamId(ListDeliveriesRequest request) {
+    return Optional.of(request.getRefused() ? request.getReceiver() : request.getSender())
+        .filter(Deliveries::isStreamId);
+  }
+
+  /** Returns the slot at which the page of {@code request} starts. */
+  public static int computeStartSlot(ListDeliveriesRequest request) {
+    ByteString cursor = request.getCursor();
+    int slot = cursor.size() < Short.BYTES ? 0 : cursor.asReadOnlyByteBuffer().getChar();
+    if (cursor.size() == 1 || slot >= Slots.COUNT) {
+      throw new FieldChecker("Delivery", "listing")
+          .createException("the cursor of an earlier page", Hashes.formatHex(cursor));
+    }
+    return findListedStreamId(request).map(Slots::computeSlot).orElse(slot);
+  }
+
+  /** Returns the stream type that a listing's filter names, or an empty string for no filter. */
+  public static String getFilterType(String filter) {
+    return isStreamId(filter) ? StreamIds.getType(filter) : filter;
+  }
+
+  static void validateListing(ListDeliveriesRequest request) {
+    for (String filter : List.of(request.getSender(), request.getReceiver())) {
+      if (isStreamId(filter)) {
+        StreamIds.validateStreamId(filter);
+      } else if (!filter.isEmpty()) {
+        StreamIds.validateName("stream type", filter);
+      }
+    }
+  }
+
+  /** Throws {@code INVALID_ARGUMENT} or {@code LIMIT_EXCEEDED}. */
+  public static void validateFailRequest(FailDeliveryRequest request) {
+    validateId(request.getId())
+        .checkLimit(
+            "characters in reason",
+            request.getReason().length(),
+            WorkflowRequests.MAX_REASON_LENGTH);
+  }
+
+  static FieldChecker validateId(DeliveryId id) {
+    StreamIds.validateStreamId(id.getSenderId());
+    FieldChecker checker = new FieldChecker("Delivery from", id.getSenderId());
+    checker.checkNotNegative("position", id.getPosition());
+    checker.checkNotNegative("decision_index", id.getDecisionIndex());
+    return checker;
+  }
+
+  private static boolean isStreamId(String filter) {
+    return filter.indexOf('/') >= 0;
+  }
+}

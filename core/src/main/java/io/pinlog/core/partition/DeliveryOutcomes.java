@@ -1,0 +1,88 @@
+package io.pinlog.core.partition;
+
+import static io.pinlog.core.partition.Refusals.createRefusal;
+
+import com.google.protobuf.ByteString;
+import io.pinlog.api.Deliveries;
+import io.pinlog.api.v1.Delivery;
+import io.pinlog.api.v1.DeliveryId;
+import io.pinlog.api.v1.DeliveryStatus;
+import io.pinlog.api.v1.ErrorCode;
+import io.pinlog.core.history.HistoryReader;
+import io.pinlog.core.history.HistoryTransaction;
+import io.pinlog.core.history.KeyBuilder;
+import io.pinlog.core.history.StreamKey;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decides each signal from another workflow once, in the receiver's log. A delivery is applied if
+ * the receiver has its record, refused if it has a stored refusal, and otherwise pending. Each of
+ * the two outcomes excludes the other, so a delayed attempt changes nothing.
+ */
+final class DeliveryOutcomes {
+  private DeliveryOutcomes() {}
+
+  /** Throws {@code REJECTED} if the delivery is refused, or a later one has been applied. */
+  static void checkApplicable(HistoryReader reader, StreamKey receiver, DeliveryId id) {
+    DeliveryId last =
+        reader.getMessage(
+            Tables.LAST_DELIVERIES, startKey(receiver, id).build(), DeliveryId.parser());
+    if ((last != null && Deliveries.ORDER.compare(id, last) <= 0)
+        || findRefusal(reader, receiver, id) != null) {
+      throw createRefusal(
+          ErrorCode.REJECTED,
+          "Stream %s: expected a pending delivery, found that delivery %s of %s has been refused",
+          receiver,
+          Deliveries.formatId(id),
+          id.getSenderId());
+    }
+  }
+
+  /** Called for each stored record with a delivery ID, so a restore rebuilds the table. */
+  static void markApplied(HistoryTransaction transaction, StreamKey receiver, DeliveryId id) {
+    transaction.putValue(
+        Tables.LAST_DELIVERIES,
+        startKey(receiver, id).build(),
+        id.toBuilder().clearSenderId().build().toByteString());
+  }
+
+  /** Stores the refusal of a pending delivery, and returns the outcome that holds. */
+  static Delivery refuseDelivery(CommandContext context, StreamKey receiver, Delivery delivery) {
+    Delivery outcome = getOutcome(context.transaction, receiver, delivery);
+    if (outcome.getStatus() != DeliveryStatus.DELIVERY_PENDING) {
+      return outcome;
+    }
+    Delivery refusal = delivery.toBuilder().setStatus(DeliveryStatus.DELIVERY_REFUSED).build();
+    context.transaction.putValue(
+        Tables.REFUSED_DELIVERIES,
+        createRefusalKey(receiver, delivery.getId()),
+        refusal.toByteString());
+    Statistics.countRefusedDelivery(context);
+    return refusal;
+  }
+
+  static Delivery getOutcome(HistoryReader reader, StreamKey receiver, Delivery delivery) {
+    Delivery refusal = findRefusal(reader, receiver, delivery.getId());
+    if (refusal != null) {
+      return refusal;
+    }
+    ByteString requestId = ByteString.copyFromUtf8(Deliveries.createRequestId(delivery.getId()));
+    return reader.findPosition(receiver, requestId) < 0
+        ? delivery.toBuilder().setStatus(DeliveryStatus.DELIVERY_PENDING).build()
+        : delivery.toBuilder().setStatus(DeliveryStatus.DELIVERY_APPLIED).clearFailure().build();
+  }
+
+  private static @Nullable Delivery findRefusal(
+      HistoryReader reader, StreamKey receiver, DeliveryId id) {
+    return reader.getMessage(
+        Tables.REFUSED_DELIVERIES, createRefusalKey(receiver, id), Delivery.parser());
+  }
+
+  private static ByteString createRefusalKey(StreamKey receiver, DeliveryId id) {
+    return startKey(receiver, id).addLong(id.getPosition()).addInt(id.getDecisionIndex()).build();
+  }
+
+  private static KeyBuilder startKey(StreamKey receiver, DeliveryId id) {
+    return receiver.startKey().addString(id.getSenderId());
+  }
+}

@@ -1,0 +1,157 @@
+package io.pinlog.worker;
+
+import io.pinlog.api.Deliveries;
+import io.pinlog.api.FeatureLevels;
+import io.pinlog.api.PinlogException;
+import io.pinlog.api.Slots;
+import io.pinlog.api.Tasks;
+import io.pinlog.api.v1.DecisionKind;
+import io.pinlog.api.v1.Delivery;
+import io.pinlog.api.v1.DeliveryId;
+import io.pinlog.api.v1.DeliveryRequest;
+import io.pinlog.api.v1.DeliveryResponse;
+import io.pinlog.api.v1.DeliveryStatus;
+import io.pinlog.api.v1.ErrorCode;
+import io.pinlog.api.v1.FailDeliveryRequest;
+import io.pinlog.api.v1.Failure;
+import io.pinlog.api.v1.ListDeliveriesRequest;
+import io.pinlog.api.v1.ListDeliveriesResponse;
+import io.pinlog.api.v1.Request;
+import io.pinlog.api.v1.Response;
+import io.pinlog.api.v1.StreamRecord;
+import io.pinlog.api.v1.Task;
+import io.pinlog.client.Futures;
+import io.pinlog.client.StoreClient;
+import io.pinlog.engine.Inputs;
+import io.pinlog.worker.extension.WorkerExtension;
+import io.pinlog.worker.ownership.OwnedPartition;
+import io.pinlog.worker.stream.StreamService;
+import io.pinlog.worker.task.TaskScanner;
+import java.util.Optional;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Answers operators' requests about the signals between workflows. */
+final class DeliveryExtension implements WorkerExtension {
+  private static final Logger LOG = LoggerFactory.getLogger(DeliveryExtension.class);
+
+  private final AssignedPartitions partitions;
+  private final StreamService streams;
+  private final StoreClient store;
+
+  DeliveryExtension(AssignedPartitions partitions, StreamService streams, StoreClient store) {
+    this.partitions = partitions;
+    this.streams = streams;
+    this.store = store;
+  }
+
+  @Override
+  public Request.OperationCase getOperationCase() {
+    return Request.OperationCase.DELIVERY;
+  }
+
+  @Override
+  public Response handleRequest(Request request) {
+    DeliveryRequest operation = request.getDelivery();
+    DeliveryResponse.Builder response = DeliveryResponse.newBuilder();
+    switch (operation.getOperationCase()) {
+      case LIST -> response.setList(listDeliveries(operation.getList()));
+      case FAIL -> response.setDelivery(failDelivery(operation.getFail()));
+      case OPERATION_NOT_SET ->
+          throw new PinlogException(
+              ErrorCode.INVALID_ARGUMENT, "Expected a known delivery operation, found none");
+    }
+    return Response.newBuilder().setDelivery(response).build();
+  }
+
+  @Override
+  public void close() {}
+
+  private ListDeliveriesResponse listDeliveries(ListDeliveriesRequest request) {
+    OwnedPartition partition = partitions.getPartitionOfSlot(Deliveries.computeStartSlot(request));
+    ListDeliveriesResponse.Builder page = Futures.await(store.listDeliveries(request)).toBuilder();
+    if (!request.getRefused()) {
+      for (Delivery.Builder delivery : page.getDeliveriesBuilderList()) {
+        findScanner(partition)
+            .flatMap(scanner -> scanner.findLastFailure(delivery.getId()))
+            .ifPresent(delivery::setFailure);
+      }
+    }
+    return page.build();
+  }
+
+  private Delivery failDelivery(FailDeliveryRequest request) {
+    Deliveries.validateFailRequest(request);
+    DeliveryId id = request.getId();
+    OwnedPartition partition = partitions.getPartitionOfSlot(Slots.computeSlot(id.getSenderId()));
+    if (partition.getFeatureLevel() < FeatureLevels.SECOND_LEVEL) {
+      throw createException(
+          ErrorCode.CONFLICT,
+          id,
+          "expected feature level 2, found 1; run `pinlog cluster finalize-upgrade`");
+    }
+    Task task = readTask(id);
+    Failure.Builder failure =
+        Failure.newBuilder()
+            .setCode(ErrorCode.REJECTED)
+            .setReason(Deliveries.OPERATOR_REASON)
+            .setMessage(
+                "An operator failed the delivery"
+                    + (request.getReason().isEmpty() ? "" : ": " + request.getReason()));
+    Delivery outcome =
+        Futures.await(
+            store.refuseDelivery(
+                Deliveries.fromTask(task).toBuilder()
+                    .setTimeMs(partition.getEnvironment().getTimeMs())
+                    .setFailure(failure)
+                    .build()));
+    if (outcome.getStatus() == DeliveryStatus.DELIVERY_APPLIED) {
+      throw createException(
+          ErrorCode.CONFLICT,
+          id,
+          "expected a pending signal, found that " + outcome.getReceiverId() + " has applied it");
+    }
+    LOG.warn(
+        "Stream {}: delivery {} to {} has ended: {}",
+        id.getSenderId(),
+        Deliveries.formatId(id),
+        outcome.getReceiverId(),
+        outcome.getFailure().getMessage());
+    recordRefusal(partition, task, outcome.getFailure());
+    return outcome;
+  }
+
+  private Task readTask(DeliveryId id) {
+    StreamRecord record = Futures.await(store.readRecord(id.getSenderId(), id.getPosition()));
+    int index = id.getDecisionIndex();
+    if (index >= record.getDecisionsCount()
+        || record.getDecisions(index).getKind() != DecisionKind.SEND_SIGNAL) {
+      throw createException(ErrorCode.NOT_FOUND, id, "expected a SEND_SIGNAL decision, found none");
+    }
+    return Tasks.createTask(id.getSenderId(), id.getPosition(), index, record.getDecisions(index));
+  }
+
+  private void recordRefusal(OwnedPartition partition, Task task, Failure failure) {
+    try {
+      Futures.await(
+          streams.finishTask(
+              partition, task, timeMs -> Inputs.createSignalSent(task, failure, timeMs)));
+    } catch (PinlogException e) {
+      // A parked sender gets the refusal from its first attempt after it resumes.
+      if (e.getCode() != ErrorCode.STREAM_PARKED) {
+        throw e;
+      }
+    }
+    findScanner(partition).ifPresent(TaskScanner::requestFullScan);
+  }
+
+  private Optional<TaskScanner> findScanner(OwnedPartition partition) {
+    return partitions.findEntry(partition.getGroupId()).map(AssignedPartitions.Entry::scanner);
+  }
+
+  private static PinlogException createException(ErrorCode code, DeliveryId id, String message) {
+    return new PinlogException(
+        code,
+        "Delivery %s of %s: %s".formatted(Deliveries.formatId(id), id.getSenderId(), message));
+  }
+}

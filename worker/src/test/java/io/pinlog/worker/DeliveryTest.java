@@ -1,0 +1,176 @@
+package io.pinlog.worker;
+
+import static io.pinlog.worker.TestPartition.assignVersion;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import io.pinlog.api.FeatureLevels;
+import io.pinlog.api.v1.Delivery;
+import io.pinlog.api.v1.DeliveryId;
+import io.pinlog.api.v1.ErrorCode;
+import io.pinlog.api.v1.Failure;
+import io.pinlog.api.v1.ListDeliveriesRequest;
+import io.pinlog.api.v1.Request;
+import io.pinlog.api.v1.SignalRequest;
+import io.pinlog.api.v1.StreamRecord;
+import io.pinlog.client.DeliveryClient;
+import io.pinlog.client.Futures;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** P11: a signal between workflows is applied once and in order, or has one final refusal. */
+class DeliveryTest extends WorkerTestBase {
+  private final DeliveryClient deliveries =
+      new DeliveryClient(
+          request ->
+              worker.runtime.handleRequest(request).thenCompose(TestPartition::convertResponse));
+
+  /** A level cannot be lowered, so each test raises it as needed. */
+  DeliveryTest() {
+    partition.featureLevel = FeatureLevels.FIRST_LEVEL;
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void signalsOnWhichTheShadowThrowsArriveAfterFinalization(int featureLevel) {
+    startPartition(featureLevel, AccountReleases.FAILING_TRANSFER);
+    sendTransfer(OTHER_STREAM, 3);
+    waitForPendingCause(ErrorCode.LOGIC_FAILED);
+    var sender = assignVersion(2, AccountReleases.FAILING_TRANSFER);
+
+    partition.deployVersions(
+        assignVersion(1, AccountReleases.FIXED).setShadowRelease(AccountReleases.ORIGINAL), sender);
+    waitForPendingCause(ErrorCode.UNKNOWN_VERSION);
+    partition.deployVersions(assignVersion(1, AccountReleases.FIXED), sender);
+
+    waitForBalance(OTHER_STREAM, 21);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void formerOwnerCannotDeliverARefusedSignal(int featureLevel) {
+    startPartition(featureLevel, AccountReleases.REFUSAL_HANDLER);
+    Request delayed = holdDelivery();
+    restartWorker();
+    waitForBalance(STREAM, 1000);
+    restartWorker();
+    worker.sendDeposit(OTHER_STREAM, 50);
+
+    assertFailure(
+        partition.execute(delayed), featureLevel == 1 ? ErrorCode.CONFLICT : ErrorCode.REJECTED);
+
+    assertThat(worker.getBalance(OTHER_STREAM)).isEqualTo(50);
+    assertThat(worker.getBalance(STREAM)).isEqualTo(1000);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void refusalHoldsBeforeTheSenderHasRecordedIt(int featureLevel) {
+    startPartition(featureLevel, AccountReleases.REFUSAL_HANDLER);
+    Request delivery = holdDelivery();
+    Failure refusal = assertFailure(partition.execute(delivery), ErrorCode.REJECTED);
+    worker.sendDeposit(OTHER_STREAM, 50);
+
+    assertThat(assertFailure(partition.execute(delivery), ErrorCode.REJECTED)).isEqualTo(refusal);
+  }
+
+  @Test
+  void receiverWaitsForTheGenerationOfTheSender() {
+    worker.sendDeposit(STREAM, 0);
+    Request.Builder delivery = holdDelivery().toBuilder();
+    SignalRequest.Builder signal = delivery.getWorkflowBuilder().getSignalBuilder();
+    signal.setMinGeneration(signal.getMinGeneration() + 1);
+
+    assertFailure(partition.execute(delivery.build()), ErrorCode.UNKNOWN_VERSION);
+    partition.deployVersions(assignVersion(1, AccountReleases.ORIGINAL));
+    worker.sendDeposit(STREAM, 0);
+    Futures.await(partition.execute(delivery.build()));
+
+    assertThat(worker.getBalance(OTHER_STREAM)).isEqualTo(1);
+  }
+
+  @Test
+  void missingWorkflowIsAFinalRefusal() {
+    startPartition(2, AccountReleases.REFUSAL_HANDLER);
+    sendTransfer("account/missing", 1);
+
+    waitUntil(() -> partition.getHead(STREAM).getNextPosition() == 3);
+
+    StreamRecord outcome = partition.readRecords(STREAM).getLast();
+    assertThat(outcome.getPayload().getType()).isEqualTo("SignalFailed");
+    assertThat(outcome.hasRefusedSignal()).isFalse();
+    assertThat(listDeliveries(true))
+        .map(refusal -> refusal.getFailure().getCode())
+        .containsExactly(ErrorCode.NOT_FOUND);
+  }
+
+  @Test
+  void signalToAnUnknownTypeIsPendingUntilAnOperatorFailsIt() {
+    startPartition(2, AccountReleases.REFUSAL_HANDLER);
+    sendTransfer("unknown/b", 2);
+    waitForPendingCause(ErrorCode.NOT_FOUND);
+    DeliveryId second = listDeliveries(false).get(1).getId();
+
+    Delivery refusal = Futures.await(deliveries.failDelivery(second, "misspelled"));
+
+    assertThat(Futures.await(deliveries.failDelivery(second, "repeated"))).isEqualTo(refusal);
+    assertThat(listDeliveries(true)).containsExactly(refusal);
+    assertThat(listDeliveries(false)).hasSize(1);
+    assertThat(worker.getBalance(STREAM)).isEqualTo(2000);
+  }
+
+  @Test
+  void operatorCannotFailAnAppliedSignal() {
+    partition.featureLevel = FeatureLevels.SECOND_LEVEL;
+    partition.sendAssignment();
+    worker.sendDeposit(STREAM, 0);
+    Futures.await(partition.execute(holdDelivery()));
+
+    assertFailure(
+        deliveries.failDelivery(listDeliveries(false).getFirst().getId(), ""), ErrorCode.CONFLICT);
+  }
+
+  /** Creates the receiver on the original release, and the sender on {@code senderRelease}. */
+  private void startPartition(int featureLevel, ByteString senderRelease) {
+    partition.featureLevel = featureLevel;
+    worker.sendDeposit(OTHER_STREAM, 0);
+    partition.deployVersions(
+        assignVersion(1, AccountReleases.ORIGINAL), assignVersion(2, senderRelease));
+    worker.sendDeposit(STREAM, 0);
+  }
+
+  private void sendTransfer(String receiverId, int count) {
+    worker.sendSignal(
+        STREAM, "Transfer", "{'target':'%s','count':%d}".formatted(receiverId, count));
+  }
+
+  /** Sends one signal, and returns its request, which the network neither delivers nor fails. */
+  private Request holdDelivery() {
+    CompletableFuture<Request> held = new CompletableFuture<>();
+    worker.interceptNext(
+        Request::hasWorkflow,
+        request -> {
+          held.complete(request);
+          return new CompletableFuture<>();
+        });
+    sendTransfer(OTHER_STREAM, 1);
+    return Futures.await(held);
+  }
+
+  private void waitForPendingCause(ErrorCode code) {
+    waitUntil(
+        () ->
+            listDeliveries(false).stream()
+                .anyMatch(delivery -> delivery.getFailure().getCode() == code));
+  }
+
+  private List<Delivery> listDeliveries(boolean refused) {
+    return Futures.await(
+            deliveries.listDeliveries(
+                ListDeliveriesRequest.newBuilder().setRefused(refused).build()))
+        .getDeliveriesList();
+  }
+}

@@ -1,0 +1,99 @@
+package io.pinlog.worker;
+
+import static io.pinlog.worker.TestPartition.assignVersion;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import io.pinlog.api.Hashes;
+import io.pinlog.api.v1.AppendRequest;
+import io.pinlog.api.v1.Payload;
+import io.pinlog.api.v1.RecordKind;
+import io.pinlog.api.v1.Snapshot;
+import io.pinlog.api.v1.WorkflowSnapshot;
+import io.pinlog.client.Futures;
+import io.pinlog.engine.Inputs;
+import io.pinlog.engine.Release;
+import io.pinlog.engine.StepResult;
+import io.pinlog.engine.WorkflowInstance;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** P11: a stream's timers fire by due time, then position, then decision index. */
+class TimerOrderTest extends WorkerTestBase {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void overdueTimersFireInDueOrder(boolean snapshotLacksDueTimes) throws Exception {
+    worker.sendDeposit(STREAM, 0);
+    worker.runtime.close();
+    int timerCount = 40;
+    try (Release release = Release.load(AccountReleases.getJar(AccountReleases.ORIGINAL))) {
+      WorkflowInstance instance =
+          WorkflowInstance.createEmpty(STREAM)
+              .replayRecords(partition.readRecords(STREAM), _ -> release.getWorkflow("account", 1));
+      for (int amount = timerCount; amount > 0; amount--) {
+        instance = appendOverdueTimer(instance, amount);
+      }
+      if (snapshotLacksDueTimes) {
+        Futures.await(
+            partition.store.putSnapshots(List.of(removeDueTimes(instance.createSnapshot()))));
+      }
+    }
+
+    worker = partition.startWorker();
+
+    assertFiredInOrder(timerCount);
+  }
+
+  @Test
+  void simultaneousTimersBeyondTheQuotaFireInDecisionOrder() {
+    partition.deployVersions(assignVersion(1, AccountReleases.SIMULTANEOUS_TIMERS));
+    worker.sendDeposit(STREAM, 0);
+
+    worker.sendSignal(STREAM, "Transfer", "{'target':'','count':1500}");
+
+    assertFiredInOrder(1500);
+  }
+
+  private WorkflowInstance appendOverdueTimer(WorkflowInstance instance, int amount) {
+    Payload signal =
+        TestWorker.createPayload(
+            "StartTimer", "{'name':'t%1$d','delayMs':%1$d,'amount':%1$d}".formatted(amount));
+    StepResult.Accepted step =
+        instance.executeInput(Inputs.createSignal("r" + amount, signal, 0)).requireAccepted();
+    var append =
+        AppendRequest.newBuilder()
+            .setStreamId(STREAM)
+            .setEpoch(partition.readRecords(STREAM).getLast().getEpoch())
+            .setExpectedPosition(instance.getNextPosition())
+            .addRecords(step.record());
+    Futures.await(partition.store.appendRecords(append.build()));
+    return step.instance();
+  }
+
+  /** Returns the snapshot as release 0.1.0 wrote it. */
+  private static Snapshot removeDueTimes(Snapshot snapshot) throws Exception {
+    WorkflowSnapshot.Builder content = WorkflowSnapshot.parseFrom(snapshot.getState()).toBuilder();
+    content.getTasksBuilderList().forEach(task -> task.clearDueTimeMs().clearDecisionIndex());
+    ByteString state = content.build().toByteString();
+    return snapshot.toBuilder().setState(state).setChecksum(Hashes.computeCrc32c(state)).build();
+  }
+
+  private void assertFiredInOrder(int timerCount) {
+    waitUntil(() -> listFiredEvents().size() == timerCount);
+    assertThat(listFiredEvents())
+        .containsExactlyElementsOf(
+            IntStream.rangeClosed(1, timerCount)
+                .mapToObj(amount -> "{\"amount\":" + amount + "}")
+                .toList());
+  }
+
+  private List<String> listFiredEvents() {
+    return partition.readRecords(STREAM).stream()
+        .filter(record -> record.getKind() == RecordKind.TIMER_FIRED)
+        .map(record -> record.getPayload().getData().toStringUtf8())
+        .toList();
+  }
+}
