@@ -6,7 +6,7 @@
   <artifactId>pinlog-debezium-baseline</artifactId>
   <version>0.2.0</version>
   <packaging>pom</packaging>
-  <description>The class path of DebeziumReader.java. It is not part of the build; scripts/bench import resolves it.</description>
+  <description>The class path of the programs beside it. It is not part of the build; scripts/bench import and scripts/test-debezium resolve it.</description>
   <properties>
     <debezium.version>3.7.1.Final</debezium.version>
   </properties>
@@ -19,6 +19,16 @@
     <dependency>
       <groupId>io.debezium</groupId>
       <artifactId>debezium-connector-postgres</artifactId>
+      <version>${debezium.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>io.debezium</groupId>
+      <artifactId>debezium-connector-mysql</artifactId>
+      <version>${debezium.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>io.debezium</groupId>
+      <artifactId>debezium-connector-mariadb</artifactId>
       <version>${debezium.version}</version>
     </dependency>
   </dependencies>

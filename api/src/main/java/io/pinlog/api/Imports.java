@@ -3,9 +3,11 @@ package io.pinlog.api;
 import io.pinlog.api.v1.BucketPhase;
 import io.pinlog.api.v1.BucketState;
 import io.pinlog.api.v1.ImportNamespace;
+import io.pinlog.api.v1.RowTotals;
 import io.pinlog.api.v1.SlotRange;
 import io.pinlog.api.v1.SourcePosition;
 import io.pinlog.api.v1.TransactionSnapshot;
+import java.util.Map;
 
 /** The rules of a legacy import on which the importer and the partitions must agree. */
 public final class Imports {
@@ -22,6 +24,13 @@ public final class Imports {
       Tasks.RESERVED_REQUEST_ID_PREFIX + "row:";
 
   private Imports() {}
+
+  /** Adds each value of {@code totals} to the entry of its ID in {@code sumsById}. */
+  public static void addTotals(Map<Long, Long> sumsById, RowTotals totals) {
+    for (int index = 0; index < Math.min(totals.getIdsCount(), totals.getValuesCount()); index++) {
+      sumsById.merge(totals.getIds(index), totals.getValues(index), Long::sum);
+    }
+  }
 
   public static int computeBucket(int bucketCount, int slot) {
     return slot / (Slots.COUNT / bucketCount);

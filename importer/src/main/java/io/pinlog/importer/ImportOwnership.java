@@ -74,7 +74,7 @@ final class ImportOwnership {
         .clearWaitingFor();
   }
 
-  private void requireOwner(ImportProgress progress) {
+  void requireOwner(ImportProgress progress) {
     if (progress.getPhase() == ImportPhase.IMPORT_PHASE_ABANDONED) {
       throw new PinlogException(
           ErrorCode.CONFLICT,

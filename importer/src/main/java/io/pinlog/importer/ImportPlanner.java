@@ -2,6 +2,7 @@ package io.pinlog.importer;
 
 import io.pinlog.api.Deployments;
 import io.pinlog.api.Digests;
+import io.pinlog.api.FeatureLevels;
 import io.pinlog.api.Imports;
 import io.pinlog.api.PinlogException;
 import io.pinlog.api.Protocol;
@@ -154,12 +155,15 @@ public final class ImportPlanner {
     return registry.getDefinition(mapping.name());
   }
 
-  private static ImportDefinition createDefinition(
+  private ImportDefinition createDefinition(
       ImportNamespace namespace, SourceDescription description) {
     return ImportDefinition.newBuilder()
         .setFormatVersion(ImportRegistry.FORMAT_VERSION)
         .setNamespace(namespace.toBuilder().setChunkCount(description.getChunkCount()))
         .setSource(description)
+        .setFeatureLevel(
+            FeatureLevels.getActiveLevel(
+                Futures.await(new ClusterClient(executor).getClusterMap())))
         .build();
   }
 

@@ -81,6 +81,7 @@ final class ImportSession implements AutoCloseable {
     this.spool =
         new Spool(
             environment, configuration.feed(), states, progress.getCheckpoint(), heartbeatTimeMs);
+    source.setFeedTarget(new SessionFeedTarget(ownership, buckets, spool));
     this.sender =
         new FeedSender(spool, buckets, states, configuration.feed().maxChangesPerSecond());
     this.retractor = new RowRetractor(buckets, configuration.copy().maxRowsPerSecond());

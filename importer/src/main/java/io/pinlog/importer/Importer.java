@@ -39,7 +39,10 @@ public final class Importer {
     this.environment = environment;
     this.executor = executor;
     this.configuration = configuration;
-    this.definition = new ImportPlanner(environment, executor, configuration).getOrCreateImport();
+    this.definition =
+        new LogRecovery(environment, executor, configuration)
+            .recoverImport(
+                new ImportPlanner(environment, executor, configuration).getOrCreateImport());
     this.ownership =
         new ImportOwnership(
             new ImportRegistry(executor), definition.getNamespace(), environment.getTimeMs());

@@ -4,12 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.pinlog.api.v1.ErrorCode;
-import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
 import java.util.stream.Stream;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -17,28 +14,12 @@ import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Change logs as Debezium writes them and as users save them. */
-final class ChangeLogImportTest extends ImportTestBase {
-  private static final String MARKER = "{\"pinlog\":\"fence\"}\n";
+final class ChangeLogImportTest extends ChangeLogTestBase {
   private static final String HISTORY =
       formatEvent("r", 0, null, "a")
           + formatEvent("u", 1, "a", "b")
           + formatEvent("u", 2, "b", "a")
           + formatEvent("u", 3, "a", "b");
-
-  private Path logFile;
-
-  @BeforeEach
-  void writeConfiguration() throws IOException {
-    logFile = Files.writeString(directory.resolve("changes.jsonl"), "");
-    Files.writeString(
-        directory.resolve("import.yaml"),
-        """
-        name: test
-        streamPrefix: "claim/legacy:"
-        source: {type: changelog, path: changes.jsonl, fenceRequestPath: fence-request}
-        tables: [{name: public.claims, streamKey: id}]
-        """);
-  }
 
   static Stream<String> listEquivalentLogs() {
     return Stream.of(
@@ -251,21 +232,5 @@ final class ChangeLogImportTest extends ImportTestBase {
     Files.writeString(
         file, original.replace("name: test", "name: other").replace("claim/", "unknown/"));
     assertFails(ErrorCode.NOT_FOUND, "deploy its application", this::startImporter);
-  }
-
-  private void appendText(String text) throws IOException {
-    Files.writeString(logFile, text, StandardOpenOption.APPEND);
-  }
-
-  private static String formatEvent(
-      String operation, int lsn, String noteBefore, String noteAfter) {
-    return "{\"before\":%s,\"after\":%s,\"source\":{\"schema\":\"public\",\"table\":\"claims\",\"lsn\":%d},\"op\":\"%s\"}\n"
-        .formatted(formatRow(noteBefore), formatRow(noteAfter), lsn, operation);
-  }
-
-  private static String formatRow(String note) {
-    return note == null
-        ? "null"
-        : "{\"id\":1,\"amount\":12345678901234567890.10,\"note\":\"" + note + "\"}";
   }
 }

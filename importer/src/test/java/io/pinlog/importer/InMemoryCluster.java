@@ -1,5 +1,6 @@
 package io.pinlog.importer;
 
+import io.pinlog.api.FeatureLevels;
 import io.pinlog.api.Imports;
 import io.pinlog.api.PinlogException;
 import io.pinlog.api.Protocol;
@@ -39,7 +40,9 @@ final class InMemoryCluster implements RequestExecutor, AutoCloseable {
 
   private final Map<Integer, GroupStateMachine> groups = new TreeMap<>();
   private final ClusterMap.Builder map =
-      ClusterMap.newBuilder().setClusterId(UUID.randomUUID().toString());
+      ClusterMap.newBuilder()
+          .setClusterId(UUID.randomUUID().toString())
+          .setFeatureLevel(FeatureLevels.SECOND_LEVEL);
   private final ScheduledExecutorService thread = Executors.newSingleThreadScheduledExecutor();
   private final SplittableRandom random = new SplittableRandom(1);
 
@@ -60,6 +63,11 @@ final class InMemoryCluster implements RequestExecutor, AutoCloseable {
               .setSlots(slots)
               .addAllReplicaNodeIds(NODE_IDS));
     }
+  }
+
+  /** A group never returns to a lower level once it has applied a command. */
+  void setFeatureLevel(int level) {
+    CompletableFuture.runAsync(() -> map.setFeatureLevel(level), thread).join();
   }
 
   Map<Integer, Long> getConfigurationIndexes() {
@@ -125,6 +133,7 @@ final class InMemoryCluster implements RequestExecutor, AutoCloseable {
     byte[] entry =
         RequestBatch.newBuilder()
             .setFormatVersion(Protocol.FORMAT_VERSION)
+            .setFeatureLevel(map.getFeatureLevel())
             .addRequests(request)
             .build()
             .toByteArray();

@@ -14,6 +14,7 @@ import picocli.CommandLine.Command;
       StartCommand.class,
       StatusCommand.class,
       CutoverCommand.class,
+      MarkerSqlCommand.class,
       AbortCommand.class,
       RollbackCommand.class,
       ResyncCommand.class,

@@ -168,7 +168,7 @@ final class Bucket {
       }
     }
     if (request.getLast()) {
-      deleteSlices();
+      deleteGenerationState();
       state.setRetracting(false).setRetractionLogIndex(context.getLogIndex());
     }
   }
@@ -316,15 +316,19 @@ final class Bucket {
   }
 
   private void endImport(BucketPhase finalPhase) {
-    deleteSlices();
+    deleteGenerationState();
     state.setPhase(finalPhase);
     context.raiseConfigurationIndex();
   }
 
-  private void deleteSlices() {
+  private void deleteGenerationState() {
     HistoryTransaction transaction = context.getTransaction();
     for (Table table :
-        List.of(ImportTables.SLICES, ImportTables.STAGED_CHANGES, ImportTables.STAGED_PARTS)) {
+        List.of(
+            ImportTables.SLICES,
+            ImportTables.STAGED_CHANGES,
+            ImportTables.STAGED_PARTS,
+            ImportTables.TOTALS)) {
       transaction.scanPrefix(
           table,
           startKey().build(),

@@ -19,6 +19,7 @@ final class FeedApplier {
   private final Bucket bucket;
   private final BucketState.Builder state;
   private final HistoryTransaction transaction;
+  private final BucketTotals totals = new BucketTotals();
 
   FeedApplier(Bucket bucket) {
     this.bucket = bucket;
@@ -52,6 +53,7 @@ final class FeedApplier {
       }
       sequence++;
     }
+    totals.storeTotals(bucket);
   }
 
   /** Sequence numbers and source positions must order the records alike. */
@@ -101,6 +103,7 @@ final class FeedApplier {
       }
       new RowFingerprints(bucket).applyChange(change);
       bucket.appendChange(change);
+      totals.addDeltas(change.getTotalDeltas());
     }
   }
 

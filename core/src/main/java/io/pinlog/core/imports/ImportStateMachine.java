@@ -110,6 +110,10 @@ public final class ImportStateMachine implements ImportHandler {
           response.setQuarantinedChange(change);
         }
       }
+      case SUM_TOTALS ->
+          response.setTotals(
+              BucketTotals.sumTotals(
+                  view, partitionSlots, Namespaces.getNamespace(view, query.getImportName())));
       case CHECK_NAMESPACE ->
           Namespaces.checkDeclaration(view, partitionSlots, query.getCheckNamespace());
       case OPERATION_NOT_SET -> throw createUnknownOperationError(query.getImportName());

@@ -33,6 +33,9 @@ final class ImportTables {
   /** (The partition's first bucket, node ID) to {@code SourceProbe}. */
   static final Table SOURCE_PROBES = new Table(39);
 
+  /** Bucket to {@code RowTotals}, until the bucket is retracted or its import ends. */
+  static final Table TOTALS = new Table(30);
+
   private ImportTables() {}
 
   static KeyBuilder startBucketKey(ImportNamespace namespace, int bucket) {

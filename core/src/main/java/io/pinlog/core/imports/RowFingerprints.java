@@ -1,11 +1,13 @@
 package io.pinlog.core.imports;
 
 import com.google.protobuf.ByteString;
+import io.pinlog.api.FeatureLevels;
 import io.pinlog.api.Imports;
 import io.pinlog.api.PinlogException;
 import io.pinlog.api.v1.BucketPhase;
 import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.api.v1.FeedRecord;
+import io.pinlog.core.StoredFeatureLevel;
 import io.pinlog.core.history.HistoryTransaction;
 import io.pinlog.core.history.Keys;
 import java.util.ArrayList;
@@ -34,7 +36,11 @@ final class RowFingerprints {
       if (transaction.getValue(ImportTables.ROW_FINGERPRINTS, key) == null) {
         throw createGapError(
             change,
-            "expected a before-image that the earlier events produce, so a change is missing. If the source logs partial rows, set source.checkBeforeImages to false");
+            "expected a before-image that the earlier events produce, so a change is missing. If the source logs partial rows, "
+                + (StoredFeatureLevel.readLevel(transaction) < FeatureLevels.SECOND_LEVEL
+                    ? ""
+                    : "make it log full rows (REPLICA IDENTITY FULL) and resynchronize; only where the stream key is part of the primary key is it enough to ")
+                + "set source.checkBeforeImages to false");
       }
       transaction.deleteValue(ImportTables.ROW_FINGERPRINTS, key);
     }

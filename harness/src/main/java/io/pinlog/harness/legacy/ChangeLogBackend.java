@@ -2,9 +2,11 @@ package io.pinlog.harness.legacy;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.NullNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.pinlog.api.Hashes;
 import io.pinlog.harness.legacy.ClaimModel.RowChange;
 import java.io.BufferedOutputStream;
 import java.io.IOException;
@@ -20,7 +22,7 @@ import java.util.concurrent.TimeUnit;
 
 /**
  * Writes the legacy changes as a Debezium change log, with tombstones and occasional redelivery. It
- * appends the fence marker as soon as the importer asks for it.
+ * appends the fence marker, with the totals of its rows, as soon as the importer asks for it.
  */
 final class ChangeLogBackend implements LegacyBackend {
   private static final int REDELIVERY_INTERVAL = 100;
@@ -33,6 +35,7 @@ final class ChangeLogBackend implements LegacyBackend {
   private final ScheduledExecutorService fencePoller =
       Executors.newSingleThreadScheduledExecutor(
           Thread.ofPlatform().name("legacy-fence").daemon().factory());
+  private final ObjectNode totalsByTable = JsonNodeFactory.instance.objectNode();
   private long transactionId;
   private long lsn;
   private boolean fenced;
@@ -51,6 +54,7 @@ final class ChangeLogBackend implements LegacyBackend {
   public synchronized void seedClaims(int claimCount) throws IOException {
     for (int claimId = 0; claimId < claimCount; claimId++) {
       for (var row : model.createRows(claimId, 0).entrySet()) {
+        addToTotals(row.getKey().table(), row.getValue(), 1);
         output.write(
             formatEvent(
                     "r",
@@ -82,7 +86,11 @@ final class ChangeLogBackend implements LegacyBackend {
     if (!fenced) {
       fenced = true;
       output.write(
-          ("{\"pinlog\":\"fence\",\"ts_ms\":" + System.currentTimeMillis() + "}\n")
+          ("{\"pinlog\":\"fence\",\"ts_ms\":"
+                  + System.currentTimeMillis()
+                  + ",\"tables\":"
+                  + totalsByTable
+                  + "}\n")
               .getBytes(UTF_8));
       output.flush();
     }
@@ -112,6 +120,8 @@ final class ChangeLogBackend implements LegacyBackend {
     StringBuilder lines = new StringBuilder();
     for (RowChange change : changes) {
       lsn++;
+      addToTotals(change.table(), change.before(), -1);
+      addToTotals(change.table(), change.after(), 1);
       if (change.after().isNull()) {
         lines.append(formatEvent("d", change)).append("null\n");
       } else {
@@ -122,6 +132,33 @@ final class ChangeLogBackend implements LegacyBackend {
     output.write(lines.toString().repeat(deliveryCount).getBytes(UTF_8));
     output.flush();
     return true;
+  }
+
+  /** Stands in for the marker's SQL, so it shares no code with the importer. */
+  private void addToTotals(String table, JsonNode row, int sign) {
+    if (row.isNull()) {
+      return;
+    }
+    ObjectNode totals = totalsByTable.withObjectProperty(table);
+    ObjectNode checksums =
+        totals.put("rows", totals.path("rows").asLong() + sign).withObjectProperty("checksums");
+    String prefix =
+        row.path(row.has("claim_id") ? "claim_id" : "id").asText()
+            + "|"
+            + row.path("id").asText()
+            + "|";
+    row.forEachEntry(
+        (column, value) -> {
+          long hash =
+              Hashes.computeSha256((prefix + value.asText()).getBytes(UTF_8))
+                      .asReadOnlyByteBuffer()
+                      .getLong()
+                  >>> 4;
+          checksums.put(
+              column,
+              Long.toUnsignedString(
+                  Long.parseUnsignedLong(checksums.path(column).asText("0")) + sign * hash));
+        });
   }
 
   private String formatEvent(String operation, RowChange change) {

@@ -112,7 +112,7 @@ public final class Spool implements FeedListener, AutoCloseable {
     // A manual fence covers all buckets, so a gap in any of them must surface before its marker.
     if (record.hasFence()
         && record.getFence().getAttempt() == 0
-        && (!manualFenceAllowed || getCheckpoint() < record.getPosition().getOffset())) {
+        && !isReadyForManualFence(record.getPosition().getOffset())) {
       return false;
     }
     if (file.getUsedBytes() >= maxFileBytes) {
@@ -156,6 +156,10 @@ public final class Spool implements FeedListener, AutoCloseable {
   /** The marker of a manual fence activates its bucket, so the feed stops there until allowed. */
   public synchronized void setManualFenceAllowed(boolean allowed) {
     manualFenceAllowed = allowed;
+  }
+
+  public synchronized boolean isReadyForManualFence(long markerOffset) {
+    return manualFenceAllowed && getCheckpoint() >= markerOffset;
   }
 
   /** Returns the offset below which every record is durable in its partition. */

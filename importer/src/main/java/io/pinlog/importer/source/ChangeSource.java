@@ -33,6 +33,9 @@ public interface ChangeSource extends AutoCloseable {
   void readFeed(ImportDefinition definition, long checkpoint, FeedListener listener)
       throws InterruptedException;
 
+  /** Precedes {@link #readFeed}. */
+  default void setFeedTarget(FeedTarget target) {}
+
   /** Allows the source to discard the changes below {@code checkpoint}, which must be stored. */
   void acknowledgeCheckpoint(long checkpoint);
 

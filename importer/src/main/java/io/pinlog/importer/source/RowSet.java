@@ -10,6 +10,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -19,7 +20,10 @@ public final class RowSet {
   private record TableRow(String table, JsonNode image) {}
 
   private final Map<Long, List<TableRow>> rowsByFingerprint = new LinkedHashMap<>();
+  private final List<TableRow> unindexedSnapshotRows = new ArrayList<>();
+  private final Map<Long, Long> snapshotFingerprintsByNormalForm = new HashMap<>();
 
+  /** Returns the first 64 bits of the SHA-256. */
   public static long computeFingerprint(String text) {
     return Hashes.computeSha256(text.getBytes(UTF_8)).asReadOnlyByteBuffer().getLong();
   }
@@ -58,10 +62,14 @@ public final class RowSet {
     }
     String table = event.path("table").asText();
     if (event.hasNonNull("before")) {
-      rowsFound = removeRow(computeFingerprint(table, event.get("before")));
+      JsonNode before = event.get("before");
+      rowsFound = removeRow(computeFingerprint(table, before)) || removeSnapshotRow(table, before);
     }
     if (event.hasNonNull("after")) {
       addRow(table, event.get("after"));
+      if (event.path("operation").asText().equals(RowChange.Operation.READ.name())) {
+        unindexedSnapshotRows.add(new TableRow(table, event.get("after")));
+      }
     }
     return rowsFound;
   }
@@ -89,6 +97,20 @@ public final class RowSet {
         .sorted(Comparator.comparing(TableRow::table))
         .map(row -> new ChunkReader.Row(row.table(), JsonBytes.encodeJson(row.image())))
         .toList();
+  }
+
+  /** A change log's snapshot may spell a row differently than the row's first change does. */
+  private boolean removeSnapshotRow(String table, JsonNode before) {
+    for (TableRow row : unindexedSnapshotRows) {
+      snapshotFingerprintsByNormalForm.put(
+          computeFingerprint(row.table(), BinlogValues.normalizeRow(row.image())),
+          computeFingerprint(row.table(), row.image()));
+    }
+    unindexedSnapshotRows.clear();
+    Long fingerprint =
+        snapshotFingerprintsByNormalForm.remove(
+            computeFingerprint(table, BinlogValues.normalizeRow(before)));
+    return fingerprint != null && removeRow(fingerprint);
   }
 
   private void addRow(String table, JsonNode row) {

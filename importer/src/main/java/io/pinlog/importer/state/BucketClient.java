@@ -17,7 +17,9 @@ import io.pinlog.client.ClusterClient;
 import io.pinlog.client.Futures;
 import io.pinlog.client.Partitions;
 import io.pinlog.importer.environment.ImportEnvironment;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
@@ -87,6 +89,14 @@ public final class BucketClient {
         .stream()
         .flatMap(response -> response.getBucketsList().stream())
         .toList();
+  }
+
+  /** Blocks, and returns the sums of all buckets' totals, by ID. */
+  public Map<Long, Long> readTotals() {
+    Map<Long, Long> totals = new HashMap<>();
+    queryPartitions(ImportQuery.newBuilder().setSumTotals(Empty.getDefaultInstance()))
+        .forEach(response -> Imports.addTotals(totals, response.getTotals()));
+    return totals;
   }
 
   /** Blocks, and throws if any partition would refuse to declare the namespace. */

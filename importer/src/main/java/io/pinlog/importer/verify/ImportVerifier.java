@@ -17,6 +17,7 @@ import io.pinlog.api.v1.StreamRecord;
 import io.pinlog.client.Futures;
 import io.pinlog.client.StoreClient;
 import io.pinlog.importer.connector.ChangeSources;
+import io.pinlog.importer.connector.changelog.ChangeLogSource;
 import io.pinlog.importer.environment.SystemImportEnvironment;
 import io.pinlog.importer.source.ChangeSource;
 import io.pinlog.importer.source.RowSet;
@@ -86,9 +87,9 @@ public final class ImportVerifier {
         FingerprintFiles files = new FingerprintFiles(namespace.getStreamPrefix())) {
       source.requireIntactSource(definition, registry.getProgress(namespace.getImportName()));
       SourceComparison comparison =
-          namespace.getChunkCount() > 0
-              ? new RowComparison(source, definition)
-              : new LogComparison(source, definition);
+          source instanceof ChangeLogSource log
+              ? new LogComparison(log, definition)
+              : new RowComparison(source, definition);
       progressListener.accept("Reading the source");
       awaitCheckpoint(source, comparison.collectFingerprints(files));
       for (int range = 0; range < FingerprintFiles.RANGE_COUNT; range++) {

@@ -2,11 +2,10 @@ package io.pinlog.importer.verify;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.pinlog.api.PinlogException;
-import io.pinlog.api.v1.FeedRecord;
 import io.pinlog.api.v1.ImportDefinition;
 import io.pinlog.api.v1.StreamRecord;
-import io.pinlog.importer.source.ChangeSource;
-import io.pinlog.importer.source.FeedListener;
+import io.pinlog.importer.connector.changelog.ChangeLogSource;
+import io.pinlog.importer.source.LogOffsets;
 import io.pinlog.importer.source.RowSet;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -15,50 +14,29 @@ import java.util.Optional;
 
 /** Compares a change log's lines, without redeliveries, with each stream's records, in order. */
 final class LogComparison implements SourceComparison {
-  private final ChangeSource source;
+  private final ChangeLogSource source;
   private final ImportDefinition definition;
 
   /** Below a fence marker at the end of the log, where the feed waits for the cutover. */
   private long lastChangeOffset = -1;
 
-  LogComparison(ChangeSource source, ImportDefinition definition) {
+  LogComparison(ChangeLogSource source, ImportDefinition definition) {
     this.source = source;
     this.definition = definition;
   }
 
   @Override
   public long collectFingerprints(FingerprintFiles files) throws InterruptedException {
-    source.readFeed(
+    source.readChanges(
         definition,
-        definition.getSource().getStartOffset(),
-        new FeedListener() {
-          private boolean endReached;
-
-          @Override
-          public void onRecord(int bucket, FeedRecord record) {
-            if (record.hasFailure()) {
-              throw new PinlogException(record.getFailure());
-            }
-            if (!record.hasFence()) {
-              lastChangeOffset = record.getPosition().getOffset();
-              files.addFingerprint(
-                  record.getKey(),
-                  computeFingerprint(record.getRequestId(), RowSet.parseJson(record.getData())));
-            }
+        record -> {
+          if (record.hasFailure()) {
+            throw new PinlogException(record.getFailure());
           }
-
-          @Override
-          public void onCommit(long endOffset) {}
-
-          @Override
-          public void onHeartbeat(long timeMs) {
-            endReached = true;
-          }
-
-          @Override
-          public boolean isFinished() {
-            return endReached;
-          }
+          lastChangeOffset = record.getPosition().getOffset();
+          files.addFingerprint(
+              record.getKey(),
+              computeFingerprint(record.getRequestId(), RowSet.parseJson(record.getData())));
         });
     return lastChangeOffset + 1;
   }
@@ -71,7 +49,10 @@ final class LogComparison implements SourceComparison {
       @Override
       public void addRecord(StreamRecord record, JsonNode event) {
         String position = event.path("position").asText();
-        if (Long.parseLong(position, 0, position.indexOf(':'), 10) <= lastChangeOffset) {
+        // Records from an earlier pass have the offsets of the file before it was restored.
+        if (found.size() < expected.size()
+            || Long.parseLong(position, 0, position.indexOf(':'), 10)
+                <= LogOffsets.getFileOffset(lastChangeOffset)) {
           found.add(computeFingerprint(record.getRequestId(), event));
         }
       }
@@ -88,7 +69,7 @@ final class LogComparison implements SourceComparison {
     };
   }
 
-  private static long computeFingerprint(String requestId, JsonNode change) {
+  static long computeFingerprint(String requestId, JsonNode change) {
     return RowSet.computeFingerprint(
         requestId + change.path("table") + change.path("before") + change.path("after"));
   }

@@ -14,6 +14,13 @@ import java.util.List;
 
 /** The row image of an accepted change has exactly the values in the log. */
 public final class EnvelopeTarget implements FuzzTarget {
+  private static final ImportMapping MAPPING =
+      new ImportMapping(
+          "fuzz",
+          "claim/legacy:",
+          new ImportMapping.ChangeLog("", null, true),
+          List.of(new ImportMapping.Table("claims", List.of("id"))));
+
   @Override
   public List<byte[]> createSeeds() throws IOException {
     return Seeds.readLines("change-log.jsonl");
@@ -21,17 +28,25 @@ public final class EnvelopeTarget implements FuzzTarget {
 
   @Override
   public boolean checkInput(byte[] input) throws IOException {
+    boolean accepted = checkFormat(input, LogFormat.VERSION_1);
+    return checkFormat(input, LogFormat.VERSION_2) || accepted;
+  }
+
+  private static boolean checkFormat(byte[] input, LogFormat format) throws IOException {
     LogEvent event;
     try {
       event =
-          new EnvelopeDecoder(List.of(new ImportMapping.Table("claims", List.of("id"))), _ -> {})
+          new EnvelopeDecoder(MAPPING, format)
               .decodeEvent(new LogFile.Line(0, ByteString.copyFrom(input)));
     } catch (PinlogException e) {
       assertThat(e.getCode()).isIn(ErrorCode.INVALID_ARGUMENT, ErrorCode.IMPORT_GAP);
       return false;
     }
-    // Only the before image has no placeholders for the decoder to replace.
-    if (event instanceof LogEvent.Change logged && logged.change().before() != null) {
+    // Only the before image has no placeholders for the decoder to replace. Version 2 decodes
+    // decimals.
+    if (format == LogFormat.VERSION_1
+        && event instanceof LogEvent.Change logged
+        && logged.change().before() != null) {
       assertThat(LegacyPayloads.EXACT_READER.readTree(input).findValues("before"))
           .contains(
               LegacyPayloads.EXACT_READER.readTree(logged.change().before().json().toByteArray()));

@@ -1,11 +1,13 @@
 package io.pinlog.importer.connector.changelog;
 
-import com.fasterxml.jackson.databind.JsonNode;
+import static java.util.Objects.requireNonNull;
+
+import io.pinlog.api.Imports;
 import io.pinlog.api.PinlogException;
+import io.pinlog.api.v1.BucketState;
 import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.api.v1.FeedRecord;
 import io.pinlog.api.v1.ImportDefinition;
-import io.pinlog.api.v1.ImportNamespace;
 import io.pinlog.api.v1.ImportProgress;
 import io.pinlog.api.v1.SourceDescription;
 import io.pinlog.importer.config.ImportMapping;
@@ -13,34 +15,27 @@ import io.pinlog.importer.source.ChangeSource;
 import io.pinlog.importer.source.CheckReport;
 import io.pinlog.importer.source.ChunkReader;
 import io.pinlog.importer.source.FeedListener;
-import io.pinlog.importer.source.FeedTransaction;
+import io.pinlog.importer.source.FeedTarget;
 import io.pinlog.importer.source.Fence;
-import io.pinlog.importer.source.RowChange;
-import io.pinlog.importer.source.RowSet;
+import io.pinlog.importer.source.LogOffsets;
 import io.pinlog.importer.source.SourceSetup;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
-import java.time.Duration;
 import java.util.ArrayList;
-import java.util.LinkedHashSet;
+import java.util.Comparator;
 import java.util.List;
-import java.util.Set;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
+import java.util.Map;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
-/** Tails a change log. An offset is the byte offset of a line. */
+/** Tails a change log. {@link LogOffsets} defines its offsets. */
 public final class ChangeLogSource implements ChangeSource, Fence.Manual {
-  private static final Logger LOGGER = LoggerFactory.getLogger(ChangeLogSource.class);
-  private static final long POLL_INTERVAL_MS = 10;
-
-  /** The last transaction of the log counts as complete after this time without another change. */
-  private static final Duration TRANSACTION_IDLE_TIMEOUT = Duration.ofSeconds(1);
-
   private final ImportMapping mapping;
   private final ImportMapping.ChangeLog settings;
   private final LogFile file;
+  private volatile @Nullable FeedTarget target;
 
   public ChangeLogSource(ImportMapping mapping, ImportMapping.ChangeLog settings) {
     this.mapping = mapping;
@@ -52,22 +47,20 @@ public final class ChangeLogSource implements ChangeSource, Fence.Manual {
   @Override
   public CheckReport checkPreconditions(SourceSetup setup) {
     List<String> warnings = new ArrayList<>();
-    EnvelopeDecoder decoder = new EnvelopeDecoder(mapping.tables(), warnings::add);
-    Set<String> emptyTables =
-        new LinkedHashSet<>(mapping.tables().stream().map(ImportMapping.Table::name).toList());
-    LogFile.Cursor cursor = file.openCursor(0);
+    LogState state = new LogState(file, Map.of(), warnings::add);
+    LogReader reader = new LogReader(file, new EnvelopeDecoder(mapping, LogFormat.VERSION_2), 0);
     try {
-      for (LogFile.Line line = cursor.readLine(); line != null; line = cursor.readLine()) {
-        if (decodeLine(decoder, line) instanceof LogEvent.Change event) {
-          emptyTables.remove(event.change().table());
-        }
+      for (LogReader.Entry entry = reader.readEntry(); entry != null; entry = reader.readEntry()) {
+        state.applyEntry(entry);
       }
     } catch (PinlogException e) {
       return new CheckReport(List.of(e.getFailure().getMessage()), warnings, "");
     }
-    emptyTables.forEach(
-        table -> warnings.add("Table " + table + " has no events in the change log"));
-    if (cursor.hasPartialLine()) {
+    mapping.tables().stream()
+        .map(ImportMapping.Table::name)
+        .filter(table -> !state.getOrigins().containsKey(table))
+        .forEach(table -> warnings.add("Table " + table + " has no events in the change log"));
+    if (reader.hasPartialLine()) {
       warnings.add("The last line of the change log is incomplete; the import waits for the rest");
     }
     return new CheckReport(List.of(), warnings, "");
@@ -82,41 +75,55 @@ public final class ChangeLogSource implements ChangeSource, Fence.Manual {
   @Override
   public void readFeed(ImportDefinition definition, long checkpoint, FeedListener listener)
       throws InterruptedException {
-    EnvelopeDecoder decoder = new EnvelopeDecoder(mapping.tables(), LOGGER::warn);
-    LogFile.Cursor cursor = file.openCursor(checkpoint);
-    String openTransactionKey = "";
-    long transactionDeadlineNanos = 0;
-    long endOffset = checkpoint;
-    while (!listener.isFinished()) {
-      long readTimeMs = System.currentTimeMillis();
-      LogFile.Line line = cursor.readLine();
-      if (line == null) {
-        if (!openTransactionKey.isEmpty() && System.nanoTime() - transactionDeadlineNanos > 0) {
-          openTransactionKey = "";
-          listener.onCommit(endOffset);
-        }
-        listener.onHeartbeat(readTimeMs);
-        Thread.sleep(POLL_INTERVAL_MS);
-        continue;
+    new LogFeed(file, mapping, definition, checkpoint, listener).followLog(requireNonNull(target));
+  }
+
+  @Override
+  public void setFeedTarget(FeedTarget target) {
+    this.target = target;
+  }
+
+  /** Delivers the record of every change that the log holds now, redeliveries included. */
+  public void readChanges(ImportDefinition definition, Consumer<FeedRecord> consumer)
+      throws InterruptedException {
+    new LogFeed(
+            file,
+            mapping,
+            definition,
+            definition.getSource().getStartOffset(),
+            new RecordListener(consumer))
+        .readChanges(file.getSize());
+  }
+
+  /** Returns whether the checkpoint and the last applied record are still at their offsets. */
+  public boolean isUnchanged(
+      ImportDefinition definition, ImportProgress progress, List<BucketState> buckets)
+      throws InterruptedException {
+    BucketState last =
+        buckets.stream()
+            .filter(
+                bucket ->
+                    bucket.getGeneration() == progress.getGeneration()
+                        && bucket.getLastSequence() > 0)
+            .filter(bucket -> bucket.getLastPosition().getOffset() >= progress.getCheckpoint())
+            .max(Comparator.comparing(BucketState::getLastPosition, Imports::comparePositions))
+            .orElse(null);
+    // Unlike the errors below, an unreadable file says nothing about its content.
+    if (file.getSize() < LogOffsets.getFileOffset(progress.getCheckpoint())) {
+      return false;
+    }
+    try {
+      requireIntactSource(definition, progress);
+      if (last == null) {
+        return true;
       }
-      LogEvent event = decodeLine(decoder, line);
-      String transactionKey =
-          switch (event) {
-            case LogEvent.Change change -> change.transactionKey();
-            case LogEvent.Marker _ -> "";
-            case LogEvent.Ignored _ -> openTransactionKey;
-          };
-      if (!transactionKey.equals(openTransactionKey)) {
-        listener.onCommit(line.offset());
-        openTransactionKey = transactionKey;
-      }
-      emitEvent(definition.getNamespace(), listener, line.offset(), event);
-      endOffset = line.offset() + line.content().size();
-      if (transactionKey.isEmpty()) {
-        listener.onCommit(endOffset);
-      } else if (event instanceof LogEvent.Change) {
-        transactionDeadlineNanos = System.nanoTime() + TRANSACTION_IDLE_TIMEOUT.toNanos();
-      }
+      long offset = last.getLastPosition().getOffset();
+      List<FeedRecord> records = new ArrayList<>();
+      new LogFeed(file, mapping, definition, offset, new RecordListener(records::add))
+          .readChanges(LogOffsets.getFileOffset(offset) + 1);
+      return records.stream().anyMatch(record -> record.getChecksum() == last.getLastChecksum());
+    } catch (PinlogException e) {
+      return false;
     }
   }
 
@@ -127,12 +134,13 @@ public final class ChangeLogSource implements ChangeSource, Fence.Manual {
 
   @Override
   public int computeCheckpointChecksum(long checkpoint) {
-    return file.computeChecksumBelow(checkpoint);
+    return file.computeChecksumBelow(LogOffsets.getFileOffset(checkpoint));
   }
 
   @Override
   public void requireIntactSource(ImportDefinition definition, ImportProgress progress) {
-    file.requireChecksumBelow(progress.getCheckpoint(), progress.getCheckpointChecksum());
+    file.requireChecksumBelow(
+        LogOffsets.getFileOffset(progress.getCheckpoint()), progress.getCheckpointChecksum());
   }
 
   @Override
@@ -147,7 +155,7 @@ public final class ChangeLogSource implements ChangeSource, Fence.Manual {
 
   @Override
   public String formatOffset(long offset) {
-    return Long.toString(offset);
+    return Long.toString(LogOffsets.getFileOffset(offset));
   }
 
   @Override
@@ -194,62 +202,16 @@ public final class ChangeLogSource implements ChangeSource, Fence.Manual {
     file.close();
   }
 
-  private void emitEvent(
-      ImportNamespace namespace, FeedListener listener, long offset, LogEvent event)
-      throws InterruptedException {
-    switch (event) {
-      case LogEvent.Change(
-              RowChange change,
-              long transactionId,
-              _,
-              long timeMs,
-              String requestId) -> {
-        FeedTransaction transaction =
-            new FeedTransaction(
-                namespace, listener, offset, formatOffset(offset), transactionId, timeMs);
-        // A change that an earlier generation stored and retracted is not a redelivery.
-        for (RowChange streamChange : change.splitByStream()) {
-          transaction.emitChange(
-              streamChange,
-              createRecord(streamChange).setRequestId(requestId + ":" + namespace.getGeneration()));
-        }
-      }
-      case LogEvent.Marker(long timeMs) -> {
-        FeedTransaction transaction =
-            new FeedTransaction(
-                namespace, listener, offset, formatOffset(offset), /* transactionId= */ 0, timeMs);
-        for (int bucket = 0; bucket < namespace.getBucketCount(); bucket++) {
-          transaction.emitFenceMarker(bucket, /* attempt= */ 0);
-        }
-      }
-      case LogEvent.Ignored _ -> {}
+  private record RecordListener(Consumer<FeedRecord> consumer) implements FeedListener {
+    @Override
+    public void onRecord(int bucket, FeedRecord record) {
+      consumer.accept(record);
     }
-  }
 
-  /** Returns a record with the fingerprints by which the partition detects a missing line. */
-  private FeedRecord.Builder createRecord(RowChange change) {
-    FeedRecord.Builder record = FeedRecord.newBuilder();
-    if (change.before() != null && settings.checkBeforeImages()) {
-      JsonNode row = RowSet.parseJson(change.before().json());
-      // An image that holds only the stream key says nothing about the earlier changes.
-      if (row.valueStream().filter(value -> !value.isNull()).count()
-          > mapping.tables().getFirst().streamKey().size()) {
-        record.setBeforeFingerprint(RowSet.computeFingerprint(change.table(), row));
-      }
-    }
-    if (change.after() != null) {
-      record.setAfterFingerprint(
-          RowSet.computeFingerprint(change.table(), RowSet.parseJson(change.after().json())));
-    }
-    return record;
-  }
+    @Override
+    public void onCommit(long endOffset) {}
 
-  private LogEvent decodeLine(EnvelopeDecoder decoder, LogFile.Line line) {
-    try {
-      return decoder.decodeEvent(line);
-    } catch (PinlogException e) {
-      throw new PinlogException(
-          e.getCode(), file.describeOffset(line.offset()) + ": " + e.getMessage(), e);
-    }
+    @Override
+    public void onHeartbeat(long timeMs) {}
   }
 }

@@ -1,56 +1,61 @@
 package io.pinlog.importer.connector.changelog;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.JsonNode;
-import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.fasterxml.jackson.databind.node.MissingNode;
 import com.google.protobuf.ByteString;
 import io.pinlog.api.Hashes;
 import io.pinlog.api.Imports;
 import io.pinlog.api.PinlogException;
 import io.pinlog.api.Tasks;
 import io.pinlog.api.v1.ErrorCode;
+import io.pinlog.api.v1.LoggedTable;
 import io.pinlog.importer.config.ImportMapping;
-import io.pinlog.importer.source.JsonBytes;
 import io.pinlog.importer.source.LegacyPayloads;
 import io.pinlog.importer.source.RowChange;
-import io.pinlog.importer.source.StreamKeys;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Base64;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.StringJoiner;
-import java.util.function.Consumer;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
-/** Decodes Debezium's JSON change events, with or without the {@code schema} wrapper. */
+/**
+ * Decodes Debezium's JSON change events, with or without the {@code schema} wrapper. Thread-safe.
+ */
 final class EnvelopeDecoder {
-  private static final LogEvent IGNORED = new LogEvent.Ignored();
+  private static final LogEvent IGNORED = new LogEvent.Ignored(null);
+  private static final LogEvent TRANSACTION_BOUNDARY = new LogEvent.Ignored("");
+  private static final Pattern ROW_DELETING_DDL =
+      Pattern.compile(
+          "(?i)^\\s*(DROP\\s+TABLE|TRUNCATE)\\b|\\b(DROP|TRUNCATE|EXCHANGE)\\s+PARTITION\\b");
   private static final String FENCE_MESSAGE_PREFIX = "pinlog.fence";
-
-  /** Debezium's placeholder for an unchanged TOAST value, in text and in binary columns. */
-  private static final Set<String> UNAVAILABLE_VALUES =
-      Set.of(
-          "__debezium_unavailable_value",
-          Base64.getEncoder().encodeToString("__debezium_unavailable_value".getBytes(UTF_8)));
 
   /** The fields of {@code source} that locate a change in the log of its database. */
   private static final List<String> POSITION_FIELDS =
       List.of("lsn", "file", "pos", "row", "scn", "rs_id", "ssn", "change_lsn", "event_serial_no");
 
   private final List<ImportMapping.Table> tables;
-  private final Consumer<String> warningListener;
-  private final Map<String, Optional<ImportMapping.Table>> tablesByQualifiedName = new HashMap<>();
+  private final LogFormat format;
+  private final RowDecoder rowDecoder;
+  private final GapChecks gapChecks;
+  private final Map<LoggedTable, Optional<ImportMapping.Table>> tablesByOrigin =
+      new ConcurrentHashMap<>();
 
-  EnvelopeDecoder(List<ImportMapping.Table> tables, Consumer<String> warningListener) {
-    this.tables = tables;
-    this.warningListener = warningListener;
+  EnvelopeDecoder(ImportMapping mapping, LogFormat format) {
+    this.tables = mapping.tables();
+    this.format = format;
+    this.rowDecoder = new RowDecoder(format);
+    this.gapChecks =
+        new GapChecks(format, ((ImportMapping.ChangeLog) mapping.source()).checkBeforeImages());
   }
 
   LogEvent decodeEvent(LogFile.Line line) {
@@ -63,17 +68,27 @@ final class EnvelopeDecoder {
       return IGNORED;
     }
     String operation = event.path("op").asText().toLowerCase(Locale.ROOT);
-    if (event.path("pinlog").asText().equalsIgnoreCase("fence")
-        || (operation.equals("m")
-            && event.path("message").path("prefix").asText().equals(FENCE_MESSAGE_PREFIX))) {
-      return new LogEvent.Marker(getTimeMs(event));
+    if (event.path("pinlog").asText().equalsIgnoreCase("fence")) {
+      return new LogEvent.Marker(getTimeMs(event), event.path("tables"));
     }
-    boolean heartbeat = event.size() == 1 && event.has("ts_ms");
-    boolean transactionMetadata = operation.isEmpty() && event.has("status") && event.has("id");
-    if (heartbeat
-        || (transactionMetadata && event.path("status").asText().matches("BEGIN|END"))
-        || operation.equals("m")) {
-      return IGNORED;
+    if (operation.equals("m")) {
+      return event.path("message").path("prefix").asText().equals(FENCE_MESSAGE_PREFIX)
+          ? decodeFenceMessage(event)
+          : IGNORED;
+    }
+    if (event.size() == 1 && event.has("ts_ms")) {
+      return IGNORED; // A heartbeat.
+    }
+    if (operation.isEmpty()
+        && event.has("id")
+        && event.path("status").asText().matches("BEGIN|END")) {
+      return TRANSACTION_BOUNDARY;
+    }
+    if (operation.isEmpty()
+        && event.path("source").isObject()
+        && (event.has("ddl") || event.has("tableChanges"))) {
+      requireRowsKept(event);
+      return TRANSACTION_BOUNDARY;
     }
     if (operation.isEmpty() || !event.path("source").path("table").isTextual()) {
       throw createError(
@@ -82,9 +97,48 @@ final class EnvelopeDecoder {
                   ? "the fields " + event.propertyStream().map(Map.Entry::getKey).limit(20).toList()
                   : event.getNodeType()));
     }
-    return findTable(event.path("source"))
-        .map(table -> decodeChange(table, operation, event, line.offset()))
-        .orElse(IGNORED);
+    LoggedTable origin = TableNames.readOrigin(event.path("source"));
+    Optional<ImportMapping.Table> table = findTable(origin);
+    return table.isEmpty()
+        ? new LogEvent.Unmapped(origin, getPositionGroup(event.path("source")))
+        : decodeChange(
+            table.get(), origin, new RowSchema(root.path("schema")), event, line.offset());
+  }
+
+  /** The content of the message may be a marker with totals, which Debezium encodes in Base64. */
+  private static LogEvent decodeFenceMessage(JsonNode event) {
+    String text = event.path("message").path("content").asText("");
+    ByteString content;
+    try {
+      content = ByteString.copyFrom(Base64.getDecoder().decode(text));
+    } catch (IllegalArgumentException e) {
+      content = ByteString.copyFromUtf8(text);
+    }
+    JsonNode marker =
+        content.toStringUtf8().strip().startsWith("{")
+            ? parseLine(content)
+            : MissingNode.getInstance();
+    return new LogEvent.Marker(
+        marker.path("ts_ms").asLong(getTimeMs(event)), marker.path("tables"));
+  }
+
+  /** A snapshot's schema events drop and create every table, without affecting the source. */
+  private void requireRowsKept(JsonNode schemaChange) {
+    JsonNode source = schemaChange.path("source");
+    String ddl = schemaChange.path("ddl").asText("");
+    if (!source.path("snapshot").asText("false").equals("false")
+        || !ROW_DELETING_DDL.matcher(ddl).find()) {
+      return;
+    }
+    LoggedTable origin = TableNames.readOrigin(source);
+    for (String name : origin.getTable().split(",", -1)) {
+      if (findTable(origin.toBuilder().setTable(name).build()).isPresent()) {
+        throw new PinlogException(
+            ErrorCode.IMPORT_GAP,
+            "table %s: the log does not name the rows that this statement deleted: %.200s"
+                .formatted(name, ddl));
+      }
+    }
   }
 
   private static JsonNode parseLine(ByteString line) {
@@ -99,109 +153,102 @@ final class EnvelopeDecoder {
     }
   }
 
-  /** A mapped name matches {@code table}, {@code schema.table} or {@code db.table}, in any case. */
-  private Optional<ImportMapping.Table> findTable(JsonNode source) {
-    String name = source.path("table").asText();
-    String qualifier =
-        source.hasNonNull("schema") ? source.get("schema").asText() : source.path("db").asText("");
-    String qualifiedName = qualifier.isEmpty() ? name : qualifier + "." + name;
-    return tablesByQualifiedName.computeIfAbsent(
-        qualifiedName,
-        _ -> {
-          Optional<ImportMapping.Table> match =
-              Stream.of(qualifiedName, name)
-                  .flatMap(
-                      candidate ->
-                          tables.stream().filter(table -> table.name().equalsIgnoreCase(candidate)))
-                  .findFirst();
-          if (match.isEmpty()) {
-            warningListener.accept(
-                "Table "
-                    + qualifiedName
-                    + " is in the change log but not in the configuration, so it is not imported");
-          }
-          return match;
-        });
+  private Optional<ImportMapping.Table> findTable(LoggedTable origin) {
+    return tablesByOrigin.computeIfAbsent(origin, _ -> TableNames.findTable(tables, origin));
   }
 
-  private static LogEvent decodeChange(
-      ImportMapping.Table table, String code, JsonNode event, long offset) {
+  private LogEvent decodeChange(
+      ImportMapping.Table table,
+      LoggedTable origin,
+      RowSchema schema,
+      JsonNode event,
+      long offset) {
     RowChange.Operation operation =
-        switch (code) {
-          case "r" -> RowChange.Operation.READ;
-          case "c" -> RowChange.Operation.INSERT;
-          case "u" -> RowChange.Operation.UPDATE;
-          case "d" -> RowChange.Operation.DELETE;
-          case "t" ->
-              throw new PinlogException(
-                  ErrorCode.IMPORT_GAP,
-                  "table "
-                      + table.name()
-                      + " was truncated, and the log does not name the deleted rows");
-          default ->
-              throw createError(
-                  "table %s: expected op r, c, u or d, found \"%.20s\""
-                      .formatted(table.name(), code));
-        };
+        decodeOperation(table, event.path("op").asText().toLowerCase(Locale.ROOT));
     boolean deleted = operation == RowChange.Operation.DELETE;
-    boolean hasBefore =
-        deleted || (operation == RowChange.Operation.UPDATE && event.hasNonNull("before"));
+    boolean updated = operation == RowChange.Operation.UPDATE;
+    LoggedRow before =
+        deleted || (updated && event.hasNonNull("before"))
+            ? rowDecoder.decodeRow(table, schema, event, "before")
+            : null;
+    LoggedRow after = deleted ? null : rowDecoder.decodeRow(table, schema, event, "after");
+    if (updated
+        && before == null
+        && format != LogFormat.VERSION_1
+        && !requireNonNull(after).isKeyedByPrimaryKey()) {
+      throw RowDecoder.createError(
+          table,
+          "expected a before-image, because the update may have changed the stream key %s; the source must log full row images (REPLICA IDENTITY FULL)"
+              .formatted(table.streamKey()));
+    }
     RowChange change =
         new RowChange(
             table.name(),
             operation,
-            hasBefore ? decodeImage(table, event, "before") : null,
-            deleted ? null : decodeImage(table, event, "after"));
+            before == null ? null : before.encodeImage(),
+            after == null ? null : after.encodeImage());
     JsonNode source = event.path("source");
+    List<LogEvent.StreamChange> parts = new ArrayList<>(1);
+    for (RowChange part : change.splitByStream()) {
+      parts.add(
+          new LogEvent.StreamChange(
+              part,
+              gapChecks.computeChecks(
+                  part,
+                  part.before() == null ? null : before,
+                  part.after() == null ? null : after,
+                  isFromBinlog(source))));
+    }
+    boolean snapshotRow = operation == RowChange.Operation.READ;
     return new LogEvent.Change(
         change,
+        parts,
+        origin,
         source.path("txId").asLong(),
-        operation == RowChange.Operation.READ ? "" : getTransactionKey(event),
+        snapshotRow ? "" : getTransactionKey(event),
         getTimeMs(event),
-        computeRequestId(change, source, offset));
+        computeRequestId(change, source, offset),
+        snapshotRow ? "" : getPositionGroup(source));
   }
 
-  private static RowChange.Image decodeImage(
-      ImportMapping.Table table, JsonNode event, String field) {
-    if (!(event.path(field) instanceof ObjectNode row)) {
-      throw createError(
-          "table %s: expected an object in \"%s\", found %s"
-              .formatted(table.name(), field, event.path(field).getNodeType()));
-    }
-    List<String> keyValues = new ArrayList<>();
-    for (String column : table.streamKey()) {
-      JsonNode value =
-          row.has(column)
-              ? row.get(column)
-              : row.propertyStream()
-                  .filter(entry -> entry.getKey().equalsIgnoreCase(column))
-                  .map(Map.Entry::getValue)
-                  .findFirst()
-                  .orElse(row.path(column));
-      if (!value.isTextual() && !value.isIntegralNumber()) {
-        throw createError(
-            "table %s: expected an integer or text in the stream key %s.%s, found %s; the source must log full row images"
-                .formatted(table.name(), field, column, value.getNodeType()));
-      }
-      keyValues.add(value.asText());
-    }
-    String key = StreamKeys.formatKey(keyValues);
-    for (Map.Entry<String, JsonNode> column : row.properties()) {
-      if (isUnavailable(column.getValue())) {
-        JsonNode previousValue = event.path("before").path(column.getKey());
-        if (!previousValue.isTextual() || isUnavailable(previousValue)) {
+  private static RowChange.Operation decodeOperation(ImportMapping.Table table, String code) {
+    return switch (code) {
+      case "r" -> RowChange.Operation.READ;
+      case "c" -> RowChange.Operation.INSERT;
+      case "u" -> RowChange.Operation.UPDATE;
+      case "d" -> RowChange.Operation.DELETE;
+      case "t" ->
+          throw new PinlogException(
+              ErrorCode.IMPORT_GAP,
+              "table "
+                  + table.name()
+                  + " was truncated, and the log does not name the deleted rows");
+      default ->
           throw createError(
-              "table %s, key %s: expected a value in %s.%s, found Debezium's placeholder; the source must log full row images"
-                  .formatted(table.name(), key, field, column.getKey()));
-        }
-        column.setValue(previousValue);
-      }
-    }
-    return new RowChange.Image(key, JsonBytes.encodeJson(row));
+              "table %s: expected op r, c, u or d, found \"%.20s\"".formatted(table.name(), code));
+    };
+  }
+
+  private static boolean isFromBinlog(JsonNode source) {
+    return source.hasNonNull("file") && source.hasNonNull("pos");
+  }
+
+  /**
+   * The statements of a compressed MySQL transaction share its position. MariaDB 11.4 and later log
+   * the end position 0 within a transaction, so only the GTID tells its transactions apart.
+   */
+  private static String getPositionGroup(JsonNode source) {
+    return isFromBinlog(source)
+        ? source.get("file").asText()
+            + ":"
+            + Math.max(0, source.get("pos").asLong())
+            + ":"
+            + source.path("gtid").asText("")
+        : "";
   }
 
   /** Includes the content, because different changes can share a log position. */
-  private static String computeRequestId(RowChange change, JsonNode source, long offset) {
+  private String computeRequestId(RowChange change, JsonNode source, long offset) {
     StringJoiner identity =
         new StringJoiner("\n").add(change.table()).add(change.operation().name());
     POSITION_FIELDS.forEach(field -> identity.add(source.path(field).asText("")));
@@ -212,6 +259,9 @@ final class EnvelopeDecoder {
             : "offset " + offset);
     identity.add(change.before() == null ? "" : change.before().json().toStringUtf8());
     identity.add(change.after() == null ? "" : change.after().json().toStringUtf8());
+    if (format != LogFormat.VERSION_1 && source.hasNonNull("gtid")) {
+      identity.add(source.get("gtid").asText());
+    }
     String prefix =
         change.operation() == RowChange.Operation.READ
             ? Imports.SNAPSHOT_ROW_REQUEST_ID_PREFIX
@@ -233,10 +283,6 @@ final class EnvelopeDecoder {
         .filter(text -> !text.isEmpty())
         .findFirst()
         .orElse("");
-  }
-
-  private static boolean isUnavailable(JsonNode value) {
-    return value.isTextual() && UNAVAILABLE_VALUES.contains(value.asText());
   }
 
   private static long getTimeMs(JsonNode event) {

@@ -1,24 +1,53 @@
 package io.pinlog.importer.connector.changelog;
 
+import com.fasterxml.jackson.databind.JsonNode;
+import io.pinlog.api.v1.FeedRecord;
+import io.pinlog.api.v1.LoggedTable;
 import io.pinlog.importer.source.RowChange;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** The meaning of one line of a change log. */
 sealed interface LogEvent {
   /**
+   * Returns a value that is equal for the events whose log positions may coincide. It is empty if
+   * the event shares its position with no change, and null if the line has no position.
+   */
+  default @Nullable String positionGroup() {
+    return null;
+  }
+
+  /**
    * A row change.
    *
+   * @param parts one per affected stream
    * @param transactionKey equal for the changes of one source transaction; empty if unknown
    * @param requestId equal for a change and its redelivery
    */
   record Change(
-      RowChange change, long transactionId, String transactionKey, long timeMs, String requestId)
+      RowChange change,
+      List<StreamChange> parts,
+      LoggedTable origin,
+      long transactionId,
+      String transactionKey,
+      long timeMs,
+      String requestId,
+      String positionGroup)
       implements LogEvent {}
 
-  /** The fence marker: the source accepts no more writes. */
-  record Marker(long timeMs) implements LogEvent {}
+  /** {@code checks} holds the fingerprints and totals by which a missing line is detected. */
+  record StreamChange(RowChange change, FeedRecord checks) {}
 
   /**
-   * An empty line, a tombstone, a heartbeat, transaction metadata, or an unmapped table's event.
+   * The fence marker: the source accepts no more writes.
+   *
+   * @param tables the source's row counts and checksums, or a missing node
    */
-  record Ignored() implements LogEvent {}
+  record Marker(long timeMs, JsonNode tables) implements LogEvent {}
+
+  /** A row change in a table that is not imported. */
+  record Unmapped(LoggedTable origin, String positionGroup) implements LogEvent {}
+
+  /** An empty line, a tombstone, a heartbeat, a schema change or transaction metadata. */
+  record Ignored(@Nullable String positionGroup) implements LogEvent {}
 }

@@ -63,8 +63,10 @@ final class LogFile implements AutoCloseable {
     }
   }
 
-  /** Reads the file up to {@code offset} to find the line number. */
-  String describeOffset(long offset) {
+  /**
+   * Adds the number of the line at {@code offset} to {@code error}, by reading the file up to it.
+   */
+  PinlogException locateError(long offset, PinlogException error) {
     long lineNumber = 1;
     Cursor cursor = openCursor(0);
     for (Line line = cursor.readLine();
@@ -72,7 +74,10 @@ final class LogFile implements AutoCloseable {
         line = cursor.readLine()) {
       lineNumber++;
     }
-    return "%s, line %d (offset %d)".formatted(path, lineNumber, offset);
+    return new PinlogException(
+        error.getCode(),
+        "%s, line %d (offset %d): %s".formatted(path, lineNumber, offset, error.getMessage()),
+        error);
   }
 
   @Override

@@ -1,0 +1,39 @@
+package io.pinlog.importer;
+
+import io.pinlog.api.v1.BucketState;
+import io.pinlog.api.v1.ImportProgress;
+import io.pinlog.importer.feed.Spool;
+import io.pinlog.importer.source.FeedTarget;
+import io.pinlog.importer.state.BucketClient;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+
+/** The {@link FeedTarget} of an {@link ImportSession}. */
+record SessionFeedTarget(ImportOwnership ownership, BucketClient buckets, Spool spool)
+    implements FeedTarget {
+  @Override
+  public ImportProgress readProgress() {
+    return ownership.readProgress();
+  }
+
+  @Override
+  public void updateProgress(Consumer<ImportProgress.Builder> update) {
+    ownership.updateProgress(update);
+  }
+
+  @Override
+  public List<BucketState> listBuckets() {
+    return buckets.listBuckets();
+  }
+
+  @Override
+  public boolean isReadyForMarker(long offset) {
+    return spool.isReadyForManualFence(offset);
+  }
+
+  @Override
+  public Map<Long, Long> readTotals() {
+    return buckets.readTotals();
+  }
+}

@@ -1,0 +1,213 @@
+package io.pinlog.importer.connector.changelog;
+
+import io.pinlog.api.PinlogException;
+import io.pinlog.api.v1.ChangeLogProgress;
+import io.pinlog.api.v1.ImportDefinition;
+import io.pinlog.api.v1.ImportNamespace;
+import io.pinlog.api.v1.ImportProgress;
+import io.pinlog.importer.config.ImportMapping;
+import io.pinlog.importer.source.FeedListener;
+import io.pinlog.importer.source.FeedTarget;
+import io.pinlog.importer.source.FeedTransaction;
+import io.pinlog.importer.source.LogOffsets;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** One reading of a change log, which turns its lines into feed records. */
+final class LogFeed {
+  private static final Logger LOGGER = LoggerFactory.getLogger(LogFeed.class);
+  private static final long POLL_INTERVAL_MS = 10;
+  private static final long MIN_SEARCH_BYTES = 64 << 10;
+
+  /** The last transaction of the log counts as complete after this time without another change. */
+  private static final Duration TRANSACTION_IDLE_TIMEOUT = Duration.ofSeconds(1);
+
+  private final LogFile file;
+  private final ImportMapping mapping;
+  private final ImportNamespace namespace;
+  private final LogFormat format;
+  private final EnvelopeDecoder decoder;
+  private final FeedListener listener;
+  private final long passStart;
+  private final long startOffset;
+
+  LogFeed(
+      LogFile file,
+      ImportMapping mapping,
+      ImportDefinition definition,
+      long checkpoint,
+      FeedListener listener) {
+    this.file = file;
+    this.mapping = mapping;
+    this.namespace = definition.getNamespace();
+    this.format = LogFormat.selectFormat(definition);
+    this.decoder = new EnvelopeDecoder(mapping, format);
+    this.listener = listener;
+    this.passStart = LogOffsets.getPassStart(checkpoint);
+    this.startOffset = LogOffsets.getFileOffset(checkpoint);
+  }
+
+  /** Emits the changes in the lines that start below {@code endOffset} in the file. */
+  void readChanges(long endOffset) throws InterruptedException {
+    LogState state = new LogState(file, Map.of(), _ -> {});
+    LogReader reader = new LogReader(file, decoder, startOffset);
+    for (LogReader.Entry entry = reader.readEntry();
+        entry != null;
+        entry = readEntryBelow(reader, entry, endOffset)) {
+      int occurrence = state.applyEntry(entry);
+      if (entry.event() instanceof LogEvent.Change change) {
+        emitChange(entry.offset(), change, occurrence);
+      }
+    }
+  }
+
+  /** Emits changes, commits, heartbeats and markers until the listener is finished. */
+  void followLog(FeedTarget target) throws InterruptedException {
+    LogState state = restoreState(target.readProgress());
+    LagEstimator lag = new LagEstimator(file, listener);
+    MarkerCheck markerCheck = new MarkerCheck(mapping.tables(), format, target);
+    LogReader reader = new LogReader(file, decoder, startOffset);
+    int storedOriginCount = -1;
+    String openTransactionKey = "";
+    long transactionDeadlineNanos = 0;
+    long endOffset = startOffset;
+    while (!listener.isFinished()) {
+      long readTimeMs = System.currentTimeMillis();
+      LogReader.Entry entry = reader.readEntry();
+      if (entry == null) {
+        if (!openTransactionKey.isEmpty() && System.nanoTime() - transactionDeadlineNanos > 0) {
+          openTransactionKey = "";
+          listener.onCommit(passStart + endOffset);
+        }
+        lag.reportEnd(readTimeMs);
+        Thread.sleep(POLL_INTERVAL_MS);
+        continue;
+      }
+      int occurrence = state.applyEntry(entry);
+      if (state.getOrigins().size() > storedOriginCount) {
+        storedOriginCount = state.getOrigins().size();
+        target.updateProgress(
+            progress ->
+                progress.setChangeLog(
+                    ChangeLogProgress.newBuilder().putAllOrigins(state.getOrigins())));
+      }
+      String transactionKey =
+          switch (entry.event()) {
+            case LogEvent.Change change -> change.transactionKey();
+            case LogEvent.Marker _ -> "";
+            case LogEvent.Ignored _, LogEvent.Unmapped _ -> openTransactionKey;
+          };
+      if (!transactionKey.equals(openTransactionKey)) {
+        listener.onCommit(passStart + entry.offset());
+        openTransactionKey = transactionKey;
+      }
+      if (entry.event() instanceof LogEvent.Change change) {
+        lag.reportChange(entry.offset(), change.timeMs());
+        emitChange(entry.offset(), change, occurrence);
+        transactionDeadlineNanos = System.nanoTime() + TRANSACTION_IDLE_TIMEOUT.toNanos();
+      } else if (entry.event() instanceof LogEvent.Marker marker) {
+        handleMarker(markerCheck, entry, marker);
+      }
+      endOffset = entry.endOffset();
+      if (transactionKey.isEmpty()) {
+        listener.onCommit(passStart + endOffset);
+      }
+    }
+  }
+
+  /** Reads the whole log again if the importer that stored the checkpoint recorded no origins. */
+  private LogState restoreState(ImportProgress progress) {
+    LogState state = new LogState(file, progress.getChangeLog().getOriginsMap(), LOGGER::warn);
+    visitEarlierEntries(progress.hasChangeLog() ? findPositionGroupStart() : 0, state::applyEntry);
+    return state;
+  }
+
+  /** Searches backwards for the first line of the position group that the checkpoint is in. */
+  private long findPositionGroupStart() {
+    for (long distance = MIN_SEARCH_BYTES; distance < startOffset; distance *= 2) {
+      LogFile.Line partialLine = file.openCursor(startOffset - distance).readLine();
+      if (partialLine == null) {
+        continue;
+      }
+      List<LogReader.Entry> groupStarts = new ArrayList<>();
+      visitEarlierEntries(
+          partialLine.offset() + partialLine.content().size(),
+          entry -> {
+            String group = entry.event().positionGroup();
+            if (group != null
+                && (group.isEmpty()
+                    || groupStarts.isEmpty()
+                    || !group.equals(groupStarts.getLast().event().positionGroup()))) {
+              groupStarts.add(entry);
+            }
+          });
+      // The first group may start before the searched range.
+      if (groupStarts.size() > 1) {
+        return groupStarts.getLast().offset();
+      }
+    }
+    return 0;
+  }
+
+  private void visitEarlierEntries(long offset, Consumer<LogReader.Entry> visitor) {
+    if (offset < startOffset) {
+      LogReader reader = new LogReader(file, decoder, offset);
+      for (LogReader.Entry entry = reader.readEntry();
+          entry != null;
+          entry = readEntryBelow(reader, entry, startOffset)) {
+        visitor.accept(entry);
+      }
+    }
+  }
+
+  private static LogReader.@Nullable Entry readEntryBelow(
+      LogReader reader, LogReader.Entry previous, long endOffset) {
+    return previous.endOffset() < endOffset ? reader.readEntry() : null;
+  }
+
+  private void emitChange(long offset, LogEvent.Change change, int occurrence)
+      throws InterruptedException {
+    FeedTransaction transaction = startTransaction(offset, change.transactionId(), change.timeMs());
+    // A change that an earlier generation stored and retracted is not a redelivery.
+    String requestId =
+        change.requestId()
+            + (occurrence == 0 ? "" : "." + occurrence)
+            + ":"
+            + namespace.getGeneration();
+    for (LogEvent.StreamChange part : change.parts()) {
+      transaction.emitChange(part.change(), part.checks().toBuilder().setRequestId(requestId));
+    }
+  }
+
+  private void handleMarker(MarkerCheck check, LogReader.Entry entry, LogEvent.Marker marker)
+      throws InterruptedException {
+    long feedOffset = passStart + entry.offset();
+    if (!check.isAccepted(feedOffset)) {
+      if (!check.awaitCutover(
+          feedOffset, new LogReader(file, decoder, entry.endOffset()), listener)) {
+        return;
+      }
+      try {
+        check.verifyMarker(marker);
+      } catch (PinlogException e) {
+        throw file.locateError(entry.offset(), e);
+      }
+    }
+    FeedTransaction transaction =
+        startTransaction(entry.offset(), /* transactionId= */ 0, marker.timeMs());
+    for (int bucket = 0; bucket < namespace.getBucketCount(); bucket++) {
+      transaction.emitFenceMarker(bucket, /* attempt= */ 0);
+    }
+  }
+
+  private FeedTransaction startTransaction(long offset, long transactionId, long timeMs) {
+    return new FeedTransaction(
+        namespace, listener, passStart + offset, Long.toString(offset), transactionId, timeMs);
+  }
+}

@@ -1,0 +1,109 @@
+package io.pinlog.importer.connector.changelog;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+import static java.util.stream.Collectors.joining;
+
+import io.pinlog.api.PinlogException;
+import io.pinlog.api.v1.ErrorCode;
+import io.pinlog.importer.config.ImportMapping;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
+import java.util.List;
+import java.util.Map;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/**
+ * Generates the SQL that prints a fence marker with the totals that {@link TableTotals} defines.
+ */
+public final class MarkerSql {
+  public enum Dialect {
+    POSTGRES,
+    /** Also MariaDB. */
+    MYSQL
+  }
+
+  private static final Pattern PLACEHOLDER = Pattern.compile("\\$\\{(\\w+)}");
+
+  private MarkerSql() {}
+
+  public static String generateSql(ImportMapping mapping, Dialect dialect) {
+    if (!(mapping.source() instanceof ImportMapping.ChangeLog)) {
+      throw new PinlogException(
+          ErrorCode.INVALID_ARGUMENT,
+          "Import "
+              + mapping.name()
+              + ": expected source.type changelog, found postgres, which needs no fence marker");
+    }
+    return switch (dialect) {
+      case POSTGRES ->
+          fillTemplate(
+              "marker-postgres.sql",
+              Map.of(
+                  "tables",
+                  mapping.tables().stream()
+                      .map(
+                          table ->
+                              "(%s, ARRAY[%s])"
+                                  .formatted(
+                                      quoteLiteral(table.name()),
+                                      table.streamKey().stream()
+                                          .map(MarkerSql::quoteLiteral)
+                                          .collect(joining(", "))))
+                      .collect(joining(", "))));
+      case MYSQL ->
+          fillTemplate(
+              "marker-mysql.sql",
+              Map.of(
+                  "tables",
+                  mapping.tables().stream()
+                      .map(MarkerSql::generateMysqlTable)
+                      .collect(joining("\n"))));
+    };
+  }
+
+  private static String generateMysqlTable(ImportMapping.Table table) {
+    List<String> parts = List.of(TableNames.removeQuotes(table.name()).split("\\.", 2));
+    return fillTemplate(
+        "marker-mysql-table.sql",
+        Map.of(
+            "name", quoteLiteral(table.name()),
+            "database", parts.size() == 1 ? "DATABASE()" : quoteLiteral(parts.getFirst()),
+            "table", quoteLiteral(parts.getLast()),
+            "sqlName",
+                quoteLiteral(parts.stream().map(MarkerSql::quoteMysqlName).collect(joining("."))),
+            "key",
+                quoteLiteral(
+                    table.streamKey().stream()
+                        .map(MarkerSql::formatMysqlKey)
+                        .collect(joining(", ")))));
+  }
+
+  /** A binary stream key is imported in hexadecimal. The collation of a number is binary too. */
+  private static String formatMysqlKey(String column) {
+    return "IF(CHARSET(%1$s) <> 'binary', CONVERT(%1$s USING utf8mb4), CONVERT(IF(COERCIBILITY(%1$s) = 2, LOWER(HEX(%1$s)), CONCAT(%1$s + 0)) USING utf8mb4))"
+        .formatted(quoteMysqlName(column));
+  }
+
+  private static String quoteMysqlName(String name) {
+    return "`" + name.replace("`", "``") + "`";
+  }
+
+  /** Each script first turns backslash escapes off. */
+  private static String quoteLiteral(String text) {
+    return "'" + text.replace("'", "''") + "'";
+  }
+
+  private static String fillTemplate(String resource, Map<String, String> values) {
+    try (InputStream input = requireNonNull(MarkerSql.class.getResourceAsStream(resource))) {
+      return PLACEHOLDER
+          .matcher(new String(input.readAllBytes(), UTF_8))
+          .replaceAll(
+              match -> Matcher.quoteReplacement(requireNonNull(values.get(match.group(1)))));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+}

@@ -1,0 +1,244 @@
+package io.pinlog.importer.connector.changelog;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.pinlog.api.PinlogException;
+import io.pinlog.api.v1.ErrorCode;
+import io.pinlog.api.v1.RowTotals;
+import io.pinlog.importer.config.ImportMapping;
+import io.pinlog.importer.source.RowChange;
+import io.pinlog.importer.source.RowSet;
+import java.math.BigInteger;
+import java.time.DateTimeException;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.function.ToLongFunction;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The row count of each table and a checksum of each column. The partitions add up the deltas of
+ * the changes that they store, and the SQL of {@link MarkerSql} computes the same sums in the
+ * source.
+ *
+ * <p>A column's checksum is the sum, modulo 2^64, of the first 60 bits of the SHA-256 of {@code
+ * KEY|ID|VALUE} over the rows in which it is not NULL. {@code |ID} is present if the table has an
+ * integer column {@code id}.
+ */
+final class TableTotals {
+  private static final String ROW_COUNT = "#rows";
+  private static final String UNCHECKED_CHANGE_COUNT = "#unchecked";
+
+  /** Outside these bounds, the databases and Debezium differ in calendars and infinite values. */
+  private static final Instant MIN_TIME = Instant.parse("1600-01-01T00:00:00Z");
+
+  private static final Instant MAX_TIME = Instant.parse("9999-01-01T00:00:00Z");
+  private static final double MAX_FLOAT = 1e12;
+  private static final double FLOAT_MULTIPLIER = 1e6;
+
+  /** How a value is turned into text. It follows the column's name in a marker. */
+  private enum Encoding {
+    TEXT(""),
+    DECIMAL(":decimal"),
+    BYTES(":bytes"),
+    TIME(":time"),
+    FLOAT(":float"),
+    /** The SQL computes no checksum of such values. */
+    OTHER(":other");
+
+    final String suffix;
+
+    Encoding(String suffix) {
+      this.suffix = suffix;
+    }
+  }
+
+  private record EncodedValue(Encoding encoding, String text) {
+    static final EncodedValue OTHER = new EncodedValue(Encoding.OTHER, "");
+
+    /** Counts as NULL, as in the SQL. */
+    static final EncodedValue OUT_OF_RANGE = new EncodedValue(Encoding.OTHER, "out of range");
+  }
+
+  /**
+   * {@code uncheckedTables} have partial row images, so only their counts and keys were compared.
+   */
+  record Comparison(List<String> mismatches, List<String> uncheckedTables) {}
+
+  private TableTotals() {}
+
+  /** {@code unchecked} means that the replaced row's other values are not known to be logged. */
+  static RowTotals computeDeltas(
+      RowChange change, @Nullable LoggedRow before, @Nullable LoggedRow after, boolean unchecked) {
+    String table = change.table();
+    RowTotals.Builder deltas = RowTotals.newBuilder();
+    if (unchecked) {
+      deltas.addIds(computeId(table, UNCHECKED_CHANGE_COUNT)).addValues(1);
+    }
+    if (change.operation() != RowChange.Operation.UPDATE) {
+      deltas.addIds(computeId(table, ROW_COUNT)).addValues(after == null ? -1 : 1);
+    } else if (before == null) {
+      return deltas.build();
+    }
+    boolean sameRow =
+        before != null && after != null && formatRowId(before).equals(formatRowId(after));
+    if (before != null) {
+      addColumns(deltas, table, before, sameRow ? after : null, -1);
+    }
+    if (after != null) {
+      addColumns(deltas, table, after, sameRow ? before : null, 1);
+    }
+    return deltas.build();
+  }
+
+  /** Compares the {@code tables} of a marker with the sums of all buckets, by total ID. */
+  static Comparison compareTotals(
+      List<ImportMapping.Table> tables, JsonNode markerTables, Map<Long, Long> totals) {
+    Comparison comparison = new Comparison(new ArrayList<>(), new ArrayList<>());
+    for (ImportMapping.Table table : tables) {
+      ToLongFunction<String> imported =
+          name -> totals.getOrDefault(computeId(table.name(), name), 0L);
+      JsonNode expected = markerTables.path(table.name());
+      long expectedRowCount = parseTotal(expected.path("rows"), table.name() + ".rows");
+      if (expectedRowCount != imported.applyAsLong(ROW_COUNT)) {
+        comparison
+            .mismatches()
+            .add(
+                "table %s: expected %d rows, found %d"
+                    .formatted(table.name(), expectedRowCount, imported.applyAsLong(ROW_COUNT)));
+        continue;
+      }
+      boolean unchecked = imported.applyAsLong(UNCHECKED_CHANGE_COUNT) > 0;
+      if (unchecked || expected.path("checksums").isEmpty()) {
+        comparison.uncheckedTables().add(table.name());
+      }
+      List<String> columns = new ArrayList<>();
+      expected
+          .path("checksums")
+          .forEachEntry(
+              (name, checksum) -> {
+                String column = removeEncodingSuffix(name);
+                long found = imported.applyAsLong(name);
+                // Without the schema wrapper, or with other connector settings, the encoding
+                // differs.
+                boolean comparable =
+                    found != 0
+                        || Stream.of(Encoding.values())
+                            .allMatch(
+                                encoding -> imported.applyAsLong(column + encoding.suffix) == 0);
+                if (parseTotal(checksum, table.name() + ".checksums." + name) != found
+                    && comparable
+                    && (!unchecked
+                        || table.streamKey().stream().anyMatch(column::equalsIgnoreCase))) {
+                  columns.add(column);
+                }
+              });
+      if (!columns.isEmpty()) {
+        comparison
+            .mismatches()
+            .add(
+                "table %s: the checksums of the columns %s differ"
+                    .formatted(table.name(), columns));
+      }
+    }
+    return comparison;
+  }
+
+  /** Omits the columns that have the same value in {@code otherImage}, whose deltas cancel out. */
+  private static void addColumns(
+      RowTotals.Builder deltas,
+      String table,
+      LoggedRow row,
+      @Nullable LoggedRow otherImage,
+      int sign) {
+    String rowId = formatRowId(row);
+    for (Map.Entry<String, JsonNode> column : row.values().properties()) {
+      JsonNode value = column.getValue();
+      if (!value.isNull()
+          && (otherImage == null || !value.equals(otherImage.values().get(column.getKey())))) {
+        EncodedValue encoded = encodeValue(row.schema().getType(column.getKey()), value);
+        if (encoded.equals(EncodedValue.OUT_OF_RANGE)) {
+          continue;
+        }
+        long hash = RowSet.computeFingerprint(rowId + "|" + encoded.text());
+        deltas
+            .addIds(computeId(table, column.getKey() + encoded.encoding().suffix))
+            .addValues(sign * (hash >>> 4));
+      }
+    }
+  }
+
+  private static String formatRowId(LoggedRow row) {
+    String idColumn = LoggedRow.findColumn(row.values(), LoggedRow.ID_COLUMN);
+    String key = String.join("|", row.listKeyValues());
+    return idColumn != null && row.values().get(idColumn).isIntegralNumber()
+        ? key + "|" + row.values().get(idColumn).asText()
+        : key;
+  }
+
+  private static EncodedValue encodeValue(JsonNode type, JsonNode value) {
+    if (RowSchema.isDecimal(type)) {
+      return new EncodedValue(Encoding.DECIMAL, value.asText());
+    } else if (RowSchema.isBinary(type)) {
+      return new EncodedValue(Encoding.BYTES, value.asText());
+    }
+    try {
+      return switch (type.path("name").asText()) {
+        case "io.debezium.time.Date", "org.apache.kafka.connect.data.Date" ->
+            encodeTime(Instant.EPOCH.plus(value.asLong(), ChronoUnit.DAYS));
+        case "io.debezium.time.Timestamp" -> encodeTime(Instant.ofEpochMilli(value.asLong()));
+        case "io.debezium.time.MicroTimestamp" ->
+            encodeTime(Instant.EPOCH.plus(value.asLong(), ChronoUnit.MICROS));
+        case "io.debezium.time.ZonedTimestamp" -> encodeTime(Instant.parse(value.asText()));
+        default -> encodeUntypedValue(value);
+      };
+    } catch (DateTimeException | ArithmeticException e) {
+      return EncodedValue.OUT_OF_RANGE;
+    }
+  }
+
+  private static EncodedValue encodeUntypedValue(JsonNode value) {
+    if (value.isTextual() || value.isIntegralNumber()) {
+      return new EncodedValue(Encoding.TEXT, value.asText());
+    } else if (value.isBoolean()) {
+      return new EncodedValue(Encoding.TEXT, value.asBoolean() ? "1" : "0");
+    } else if (value.isNumber() && Math.abs(value.doubleValue()) < MAX_FLOAT) {
+      return new EncodedValue(
+          Encoding.FLOAT, Long.toString((long) Math.floor(value.doubleValue() * FLOAT_MULTIPLIER)));
+    }
+    return value.isNumber() ? EncodedValue.OUT_OF_RANGE : EncodedValue.OTHER;
+  }
+
+  /** Debezium turns MySQL's zero dates into the epoch. */
+  private static EncodedValue encodeTime(Instant time) {
+    return time.isBefore(MIN_TIME) || time.isAfter(MAX_TIME) || time.equals(Instant.EPOCH)
+        ? EncodedValue.OUT_OF_RANGE
+        : new EncodedValue(
+            Encoding.TIME, Long.toString(ChronoUnit.MICROS.between(Instant.EPOCH, time)));
+  }
+
+  private static String removeEncodingSuffix(String name) {
+    return Stream.of(Encoding.values())
+        .filter(encoding -> encoding != Encoding.TEXT && name.endsWith(encoding.suffix))
+        .map(encoding -> name.substring(0, name.length() - encoding.suffix.length()))
+        .findAny()
+        .orElse(name);
+  }
+
+  private static long computeId(String table, String name) {
+    return RowSet.computeFingerprint(table + "\n" + name.toLowerCase(Locale.ROOT));
+  }
+
+  private static long parseTotal(JsonNode value, String path) {
+    if (!value.asText().matches("[0-9]{1,40}")) {
+      throw new PinlogException(
+          ErrorCode.INVALID_ARGUMENT,
+          "expected an integer in the fence marker's tables.%s, found %.50s"
+              .formatted(path, value.isMissingNode() ? "none" : value));
+    }
+    return new BigInteger(value.asText()).longValue();
+  }
+}

@@ -1,0 +1,79 @@
+package io.pinlog.importer.source;
+
+import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.DecimalNode;
+import com.fasterxml.jackson.databind.node.DoubleNode;
+import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.fasterxml.jackson.databind.node.TextNode;
+import java.math.BigDecimal;
+import java.math.MathContext;
+import java.math.RoundingMode;
+import java.util.Objects;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/**
+ * Debezium reads the snapshot of MySQL and MariaDB with queries and their changes from the binlog,
+ * and the two spell some values differently. The normal form is only compared, and never stored.
+ */
+public final class BinlogValues {
+  /** A query rounds a FLOAT to this. */
+  private static final MathContext FLOAT_PRECISION = new MathContext(6, RoundingMode.HALF_EVEN);
+
+  private static final Pattern FRACTIONAL_TIME =
+      Pattern.compile(
+          "((?:\\d{4}-\\d\\d-\\d\\d[T ])?-?\\d{2,3}:\\d\\d:\\d\\d)(?:\\.0{1,9}|(\\.\\d{0,8}[1-9])0{0,8})(Z?)");
+
+  private BinlogValues() {}
+
+  public static JsonNode normalizeRow(JsonNode row) {
+    ObjectNode normalized = JsonNodeFactory.instance.objectNode();
+    row.forEachEntry((column, value) -> normalized.set(column, normalizeColumn(value)));
+    return normalized;
+  }
+
+  private static JsonNode normalizeColumn(JsonNode value) {
+    if (value.isFloatingPointNumber()) {
+      float number = value.floatValue();
+      return Float.isFinite(number)
+              && new BigDecimal(Float.toString(number)).compareTo(value.decimalValue()) == 0
+          ? DecimalNode.valueOf(new BigDecimal(number, FLOAT_PRECISION).stripTrailingZeros())
+          : value;
+    }
+    String text = value.isTextual() ? value.asText() : "";
+    if (text.startsWith("{") || text.startsWith("[") || text.startsWith("\"")) {
+      try {
+        return normalizeDocument(LegacyPayloads.EXACT_READER.readTree(text));
+      } catch (JsonProcessingException e) {
+        return value;
+      }
+    }
+    return text.endsWith("Z") ? normalizeTime(value) : value;
+  }
+
+  /** Normalizes the parsed content of a JSON column. */
+  private static JsonNode normalizeDocument(JsonNode value) {
+    if (value instanceof ArrayNode array) {
+      return array
+          .arrayNode()
+          .addAll(array.valueStream().map(BinlogValues::normalizeDocument).toList());
+    }
+    value.properties().forEach(field -> field.setValue(normalizeDocument(field.getValue())));
+    if (value.isNumber()) {
+      return DoubleNode.valueOf(value.doubleValue());
+    }
+    return value.isTextual() ? normalizeTime(value) : value;
+  }
+
+  /** Removes the trailing zeros of fractional seconds. */
+  private static JsonNode normalizeTime(JsonNode text) {
+    Matcher matcher = FRACTIONAL_TIME.matcher(text.asText());
+    return matcher.matches()
+        ? TextNode.valueOf(
+            matcher.group(1) + Objects.toString(matcher.group(2), "") + matcher.group(3))
+        : text;
+  }
+}

@@ -1,0 +1,22 @@
+package io.pinlog.importer.source;
+
+import io.pinlog.api.v1.BucketState;
+import io.pinlog.api.v1.ImportProgress;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+
+/** The running import, for a source that can neither store state nor be queried. Methods block. */
+public interface FeedTarget {
+  ImportProgress readProgress();
+
+  void updateProgress(Consumer<ImportProgress.Builder> update);
+
+  List<BucketState> listBuckets();
+
+  /** Returns whether a cutover is requested and every record below {@code offset} is applied. */
+  boolean isReadyForMarker(long offset);
+
+  /** Returns the sums of the applied records' {@code total_deltas}, by ID. */
+  Map<Long, Long> readTotals();
+}

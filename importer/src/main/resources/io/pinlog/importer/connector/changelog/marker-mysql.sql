@@ -1,0 +1,7 @@
+-- Prints a fence marker. Run it with mysql -NBr DATABASE after the last write to the mapped tables.
+SET NAMES utf8mb4;
+SET SESSION sql_mode = 'NO_BACKSLASH_ESCAPES', time_zone = '+00:00', group_concat_max_len = 16777216;
+SET @pinlog_time_ms = ROUND(UNIX_TIMESTAMP(NOW(3)) * 1000), @pinlog_tables = NULL;
+
+${tables}
+SELECT CONCAT('{"pinlog":"fence","ts_ms":', @pinlog_time_ms, ',"tables":{', CONVERT(@pinlog_tables USING utf8mb4), '}}');

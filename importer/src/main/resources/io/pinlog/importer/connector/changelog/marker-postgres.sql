@@ -1,0 +1,68 @@
+-- Prints a fence marker. Run it with psql -qAt after the last write to the mapped tables.
+SET standard_conforming_strings = on;
+SET row_security = off;
+
+CREATE OR REPLACE FUNCTION pg_temp.pinlog_compute_totals(relation regclass, stream_key text[])
+RETURNS jsonb LANGUAGE plpgsql AS $function$
+DECLARE
+  query text;
+  totals jsonb;
+BEGIN
+  WITH RECURSIVE typed_columns AS (
+    SELECT attname::text AS name, atttypid AS type_oid, atttypmod AS modifier
+    FROM pg_attribute
+    WHERE attrelid = relation AND attnum > 0 AND NOT attisdropped AND attgenerated = ''
+    UNION ALL
+    SELECT name, typbasetype, typtypmod
+    FROM typed_columns JOIN pg_type ON oid = type_oid AND typtype = 'd'
+  ), encoded_columns AS (
+    SELECT name, typname IN ('int2', 'int4', 'int8') AS is_integer, suffix,
+      format(expression, quote_ident(name)) AS expression
+    FROM typed_columns JOIN pg_type ON oid = type_oid AND typtype <> 'd',
+      LATERAL (VALUES
+        (typtype = 'e' OR typname IN
+          ('int2', 'int4', 'int8', 'text', 'varchar', 'citext', 'uuid', 'json', 'jsonb'), '', '%s::text'),
+        (typname = 'bpchar', '', 'textin(bpcharout(%s))'),
+        (typname = 'bool', '', '%s::boolean::int::text'),
+        (typname = 'numeric' AND modifier >= 0, ':decimal', '%s::text'),
+        (typname = 'numeric' AND modifier < 0, ':decimal', 'trim_scale(%s)::text'),
+        (typname = 'bytea', ':bytes', $$replace(encode(%s, 'base64'), chr(10), '')$$),
+        (typname = 'float8', ':float',
+          'CASE WHEN abs(%1$s) < 1e12 THEN floor(%1$s * 1e6::float8)::bigint::text END'),
+        (typname IN ('date', 'timestamp', 'timestamptz'), ':time',
+          $$CASE WHEN %1$s BETWEEN '1600-01-01 00:00Z' AND '9999-01-01 00:00Z'
+            THEN nullif((extract(epoch FROM %1$s) * 1000000)::bigint, 0)::text END$$)
+      ) AS encodings (applies, suffix, expression)
+    WHERE applies
+  ), row_id_parts AS (
+    SELECT ordinal, coalesce(
+      (SELECT expression FROM encoded_columns WHERE lower(name) = lower(key_column)
+        ORDER BY name <> key_column LIMIT 1),
+      quote_ident(key_column)) AS expression
+    FROM unnest(stream_key) WITH ORDINALITY AS key_columns (key_column, ordinal)
+    UNION ALL
+    SELECT cardinality(stream_key) + 1, expression
+    FROM encoded_columns WHERE lower(name) = 'id' AND is_integer
+  ), row_id AS (
+    -- A binary stream key is imported in hexadecimal.
+    SELECT string_agg(replace(expression, $$'base64'$$, $$'hex'$$), ', ' ORDER BY ordinal) AS parts
+    FROM row_id_parts
+  )
+  SELECT format(
+    $$SELECT jsonb_build_object('rows', count(*), 'checksums', jsonb_object(ARRAY[%s])) FROM %s %s$$,
+    string_agg(format(
+      $$%L, coalesce(sum(('x' || left(encode(sha256(
+        convert_to(concat_ws('|', %s) || '|' || %s, 'UTF8')), 'hex'), 15))
+        ::bit(60)::bigint), 0)::text$$, name || suffix, parts, expression), ', '),
+    (SELECT 'ONLY' FROM pg_class WHERE oid = relation AND relkind <> 'p'), relation)
+  INTO query FROM encoded_columns, row_id;
+  EXECUTE query INTO totals;
+  RETURN totals;
+END
+$function$;
+
+SELECT jsonb_build_object(
+  'pinlog', 'fence',
+  'ts_ms', (extract(epoch FROM statement_timestamp()) * 1000)::bigint,
+  'tables', jsonb_object_agg(name, pg_temp.pinlog_compute_totals(name::regclass, stream_key)))
+FROM (VALUES ${tables}) AS mapped_tables (name, stream_key);

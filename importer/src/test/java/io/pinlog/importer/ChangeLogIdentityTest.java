@@ -1,0 +1,109 @@
+package io.pinlog.importer;
+
+import static java.util.stream.Collectors.joining;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.pinlog.api.v1.ErrorCode;
+import java.io.IOException;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Change logs whose positions or table names are not unique. */
+final class ChangeLogIdentityTest extends ChangeLogTestBase {
+  /** A change is its transaction's number, the note before and the note after; "-" is no row. */
+  @ParameterizedTest
+  @CsvSource(
+      textBlock =
+          """
+      1ab 1ba 1ab,                         abab
+      1ab 1ba 1ab 1ba 1ab,                 ababab
+      1a- 1-a 1a- 1-a,                     a-a-a
+      1ab 2ba 3ab,                         abab
+      1ab 1ba 1ab 1ab 1ba 1ab 2bc,         ababc
+      1ab 1ab 1ba 1ab,                     abab
+      1ab 1ba 1ab 2bc 1ba 1ab 2bc,         ababc
+      1a- 2-b 2bc 2-b 2bc,                 a-bc
+      """)
+  void changesThatShareAPositionAreStoredOnce(String changes, String expectedNotes)
+      throws Exception {
+    appendText(formatChanges("0-a " + changes) + MARKER);
+    completeImport();
+    assertThat(readNotes()).isEqualTo(expectedNotes);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"1ab 1ba 1ab 1ab 1ba 2ac", "1a- 2-b 2b- 2-c 2-b 2b- 2-c"})
+  void ambiguousRedeliveryIsRefused(String changes) throws Exception {
+    appendText(formatChanges("0-a " + changes));
+    assertFails(
+        ErrorCode.INVALID_ARGUMENT, "cannot be told from redeliveries", this::startImporter);
+  }
+
+  @Test
+  void importerResumesWithinASharedPosition() throws Exception {
+    String padding = "{\"ts_ms\":1}\n".repeat(10_000);
+    appendText(padding.repeat(2) + formatChanges("0-a 1ab") + padding + formatChanges("1ba"));
+    RunningImporter importer = startImporter();
+    assertVerified();
+    importer.stopImporter();
+    appendText(formatChanges("1ab") + MARKER);
+    completeImport();
+    assertThat(readNotes()).isEqualTo("abab");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "claims, public, staging",
+    "public.claims, freight, archive",
+    "public.claims, claims, Claims"
+  })
+  void nameThatMatchesTwoTablesIsRefused(String name, String original, String replacement)
+      throws Exception {
+    editConfiguration("public.claims", name);
+    String line =
+        formatEvent("c", 1, null, "a").replace("\"schema\"", "\"db\":\"freight\",\"schema\"");
+    appendText(line);
+    RunningImporter importer = startImporter();
+    assertVerified();
+    importer.stopImporter();
+    appendText(line.replace(original, replacement).replace("\"a\"", "\"b\"") + MARKER);
+    assertCutoverFails("matches two tables");
+    assertThat(checkImport().errors())
+        .singleElement()
+        .asString()
+        .contains("line 2", original, replacement);
+
+    administrator.abandonImport();
+    editConfiguration("name: " + name, "name: 'freight.public.\"claims\"'");
+    resynchronizeImport();
+    completeImport();
+    assertThat(readNotes()).isEqualTo("a-a");
+  }
+
+  private String readNotes() throws IOException {
+    return readField("1", "/after/note").stream()
+        .map(note -> note.isEmpty() ? "-" : note)
+        .collect(joining());
+  }
+
+  /** All lines have one binlog position, so only their GTIDs differ. */
+  private static String formatChanges(String changes) {
+    return Stream.of(changes.split(" "))
+        .map(
+            change -> {
+              String before = change.charAt(1) == '-' ? null : change.substring(1, 2);
+              String after = change.charAt(2) == '-' ? null : change.substring(2);
+              String operation = before == null ? "c" : after == null ? "d" : "u";
+              return formatEvent(operation, 0, before, after)
+                  .replace(
+                      "\"lsn\"",
+                      "\"gtid\":\"0-1-"
+                          + change.charAt(0)
+                          + "\",\"file\":\"binlog.1\",\"pos\":-48,\"row\"");
+            })
+        .collect(joining());
+  }
+}

@@ -1,0 +1,124 @@
+package io.pinlog.importer;
+
+import static java.util.stream.Collectors.joining;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.pinlog.api.FeatureLevels;
+import io.pinlog.api.PinlogException;
+import io.pinlog.api.v1.ErrorCode;
+import io.pinlog.api.v1.FeedRecord;
+import java.nio.file.Files;
+import java.time.Duration;
+import java.util.Set;
+import java.util.concurrent.CopyOnWriteArraySet;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** Imports that continue after a gap, a refused marker, an upgrade or a backlog. */
+final class ChangeLogResumeTest extends ChangeLogTestBase {
+  private static final String ONE_ROW_MARKER =
+      "{\"pinlog\":\"fence\",\"tables\":{\"public.claims\":{\"rows\":1}}}\n";
+
+  @Test
+  void restoredLineBelowTheCheckpointIsImported() throws Exception {
+    String start = formatEvent("c", 1, null, "a");
+    String missing = formatEvent("u", 2, "a", "b");
+    String otherStreams =
+        IntStream.range(2, 200).mapToObj(id -> formatInsert(id, "a")).collect(joining());
+    String end = formatEvent("u", 200, "b", "c") + formatInsert(201, "a") + MARKER;
+    appendText(start + otherStreams);
+    RunningImporter importer = startImporter();
+    assertVerified();
+    appendText(end);
+    assertFails(ErrorCode.IMPORT_GAP, "a change is missing", importer::awaitExit);
+
+    Files.writeString(logFile, start + missing + otherStreams + end);
+    completeImport();
+    assertThat(readField("1", "/after/note")).containsExactly("a", "b", "c");
+    assertThat(readField("2", "/after/note")).containsExactly("a");
+    assertThat(administrator.getStatus().watermark()).isEqualTo(Long.toString(Files.size(logFile)));
+  }
+
+  @Test
+  void restoredLineIsNeverAppendedOutOfOrder() throws Exception {
+    String start = formatEvent("c", 1, null, "a");
+    String end = formatEvent("c", 3, null, "b") + ONE_ROW_MARKER;
+    appendText(start + end);
+    assertCutoverFails("expected 1 rows, found 2");
+
+    Files.writeString(logFile, start + formatEvent("d", 2, "a", null) + end);
+    startImporter().awaitExit();
+    assertVerified();
+    assertThat(readField("1", "/operation"))
+        .containsExactly("INSERT", "INSERT", "", "INSERT", "DELETE", "INSERT");
+    assertThat(readTypes("1").get(2)).isEqualTo("LegacyRetraction");
+  }
+
+  @Test
+  void laterMarkerSupersedesOneThatCameTooEarly() throws Exception {
+    appendText(ONE_ROW_MARKER.replace("public.", ""));
+    assertCutoverFails("tables.public.claims.rows, found none");
+    appendText(ONE_ROW_MARKER);
+    assertCutoverFails("expected 1 rows, found 0");
+    appendText(formatEvent("c", 1, null, "a").repeat(2) + ONE_ROW_MARKER);
+    completeImport();
+    assertThat(readEvents("1")).hasSize(1);
+    assertThat(readProgress().getMarkerVerified()).as("verified without checksums").isFalse();
+  }
+
+  @Test
+  void importFromFeatureLevel1KeepsItsRecordsAfterTheUpgrade() throws Exception {
+    cluster.setFeatureLevel(FeatureLevels.FIRST_LEVEL);
+    String insert =
+        formatEvent("c", 1, null, "a")
+            .replace("\"lsn\"", "\"gtid\":\"0-1-1\",\"file\":\"binlog.1\",\"pos\"");
+    appendText(insert);
+    RunningImporter importer = startImporter();
+    assertVerified();
+    importer.stopImporter();
+
+    cluster.setFeatureLevel(FeatureLevels.SECOND_LEVEL);
+    appendText(insert + formatEvent("u", 2, "a", "b") + ONE_ROW_MARKER);
+    assertCutoverFails("started at feature level 1");
+    Files.writeString(logFile, Files.readString(logFile).replace(ONE_ROW_MARKER, MARKER));
+    completeImport();
+    assertThat(readField("1", "/after/note")).containsExactly("a", "b");
+  }
+
+  @Test
+  void lagIsTheAgeOfTheOldestUnappliedChange() throws Exception {
+    long hourMs = Duration.ofHours(1).toMillis();
+    for (int id = 1; id <= 2; id++) {
+      appendText(
+          formatInsert(id, "a")
+              .replace(
+                  "\"lsn\"",
+                  "\"ts_ms\":" + (System.currentTimeMillis() - (3 - id) * hourMs) + ",\"lsn\""));
+    }
+    Set<String> blockedKeys = new CopyOnWriteArraySet<>(Set.of("1", "2"));
+    cluster.commandInterceptor =
+        command -> {
+          if (command.getAppendFeed().getRecordsList().stream()
+              .map(FeedRecord::getKey)
+              .anyMatch(blockedKeys::contains)) {
+            throw new PinlogException(ErrorCode.UNAVAILABLE, "The test blocks this stream");
+          }
+        };
+    startImporter();
+    assertThat(
+            administrator.awaitStatus(status -> status.spooledChangeCount() == 2).lagMs() / hourMs)
+        .isEqualTo(2);
+    blockedKeys.remove("1");
+    assertThat(
+            administrator.awaitStatus(status -> status.spooledChangeCount() == 1).lagMs() / hourMs)
+        .isEqualTo(1);
+    blockedKeys.clear();
+    assertThat(
+            administrator.awaitStatus(status -> status.spooledChangeCount() == 0).lagMs() / hourMs)
+        .isZero();
+  }
+
+  private static String formatInsert(int id, String note) {
+    return formatEvent("c", id, null, note).replace("\"id\":1", "\"id\":" + id);
+  }
+}
