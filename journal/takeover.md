@@ -98,5 +98,11 @@ records since its preparation. So warming probably missed it. One pass skips a s
 
 The third run logged both failed batches and long rehydrations, but had neither. Long histories now get two more passes, and a failed batch is logged.
 **That did not fix it:** the fifth run stalled in the same way. All three takeovers above 70 s stalled, and both below 45 s did not, so the cause is probably
-systematic, and not a rare eviction. No test reproduces it. Next: repeat the third run's logging with a slow takeover.
+systematic, and not a rare eviction. 
 `--variants` has not been run at this size.
+
+### The cause
+
+Warming cached the new release's state without a snapshot, and the cache guessed its size as a quarter of the replayed history. A hot stream thus outweighed the whole cache,
+and warming evicted what it had just loaded, so more passes could not help. `ShadowTest` has the case: 40,000 records and an 8 MiB cache. The state is now measured after a replay, and
+snapshotted. The extra passes had covered two real but rare misses, which have their own fixes: a failed batch is retried stream by stream, and the cache lists the streams that it has just sampled.

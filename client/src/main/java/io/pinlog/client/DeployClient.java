@@ -65,12 +65,23 @@ public final class DeployClient {
   /** Uploads and deploys {@code jar}. The release in {@code options} is ignored. */
   public CompletableFuture<Rollout> deployRelease(
       Path jar, DeployOptions options, boolean dryRun, Consumer<Rollout> listener) {
+    return deployRelease(jar, options, List.of(), dryRun, listener);
+  }
+
+  /** Also lets a takeover change or remove the {@code acceptedFields} of query results. */
+  public CompletableFuture<Rollout> deployRelease(
+      Path jar,
+      DeployOptions options,
+      List<String> acceptedFields,
+      boolean dryRun,
+      Consumer<Rollout> listener) {
     return uploadRelease(jar)
         .thenCompose(
             manifest ->
                 runRollout(
                     createRequest(manifest.getApplication())
                         .setDryRun(dryRun)
+                        .addAllAcceptedFields(acceptedFields)
                         .setDeploy(options.toBuilder().setRelease(manifest.getRelease()))
                         .build(),
                     listener));
@@ -99,10 +110,20 @@ public final class DeployClient {
    */
   public CompletableFuture<Rollout> finalizeTakeover(
       String application, boolean skipUnreplayable, Consumer<Rollout> listener) {
+    return finalizeTakeover(application, skipUnreplayable, List.of(), listener);
+  }
+
+  /** Also accepts changes to {@code acceptedFields}, besides the fields that the takeover named. */
+  public CompletableFuture<Rollout> finalizeTakeover(
+      String application,
+      boolean skipUnreplayable,
+      List<String> acceptedFields,
+      Consumer<Rollout> listener) {
     return runRollout(
         createRequest(application)
             .setFinalizeTakeover(Empty.getDefaultInstance())
             .setSkipUnreplayable(skipUnreplayable)
+            .addAllAcceptedFields(acceptedFields)
             .build(),
         listener);
   }

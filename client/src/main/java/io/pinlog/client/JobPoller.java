@@ -1,5 +1,6 @@
 package io.pinlog.client;
 
+import io.pinlog.api.FieldChanges;
 import io.pinlog.api.PinlogException;
 import io.pinlog.api.RequestExecutor;
 import io.pinlog.api.Slots;
@@ -86,10 +87,20 @@ public final class JobPoller {
     JobProgress.Builder sum = JobProgress.newBuilder().setFinished(true);
     for (JobProgress progress : progressByGroup.values()) {
       sum.setFinished(sum.getFinished() && progress.getFinished())
-          .setStreamCount(sum.getStreamCount() + progress.getStreamCount())
-          .setRecordCount(sum.getRecordCount() + progress.getRecordCount())
+          .setStreamCount(
+              sum.getStreamCount()
+                  + progress.getStreamCount()
+                  + progress.getUncheckpointedStreamCount())
+          .setRecordCount(
+              sum.getRecordCount()
+                  + progress.getRecordCount()
+                  + progress.getUncheckpointedRecordCount())
           .setFailureCount(sum.getFailureCount() + progress.getFailureCount())
-          .setScannedCount(sum.getScannedCount() + progress.getScannedCount())
+          .setScannedCount(
+              sum.getScannedCount()
+                  + progress.getScannedCount()
+                  + progress.getUncheckpointedStreamCount())
+          .setCounting(sum.getCounting() || progress.getCounting())
           .setEstimatedScanCount(sum.getEstimatedScanCount() + progress.getEstimatedScanCount())
           .setEstimatedRemainingMs(
               Math.max(sum.getEstimatedRemainingMs(), progress.getEstimatedRemainingMs()));
@@ -100,8 +111,15 @@ public final class JobPoller {
       progress.getUnreplayableStreamIdsList().stream()
           .limit(MAX_REPORTED_FAILURES - sum.getUnreplayableStreamIdsCount())
           .forEach(sum::addUnreplayableStreamIds);
+      sum.setDivergedCount(sum.getDivergedCount() + progress.getDivergedCount());
+      progress.getDivergedStreamIdsList().stream()
+          .limit(MAX_REPORTED_FAILURES - sum.getDivergedStreamIdsCount())
+          .forEach(sum::addDivergedStreamIds);
+      progress.getFieldChangesList().forEach(change -> FieldChanges.addChange(sum, change));
     }
-    return sum.build();
+    return sum.setEstimatedScanCount(
+            sum.getCounting() ? 0 : Math.max(sum.getEstimatedScanCount(), sum.getScannedCount()))
+        .build();
   }
 
   /** Sends {@code request} to each unfinished partition, and returns the results by group ID. */

@@ -305,13 +305,16 @@ public final class WorkflowDefinition {
     return (Logic<Object, Object>) constructor.newInstance();
   }
 
+  /** A query result, and the codec that produced it. */
+  record View(Codec codec, ByteString json) {}
+
   @SuppressWarnings("ReferenceEquality") // The state itself is encoded with its declared type.
-  ByteString encodeView(Object state) throws ReflectiveOperationException {
+  View encodeView(Object state) throws ReflectiveOperationException {
     Object copy = requireNonNull(getStateCodec().normalizeValue(state, null));
     Object view = createLogic().createView(copy);
     Codec codec =
         view == copy ? getStateCodec() : codecs.getStateCodec(codecs.resolveType(view.getClass()));
-    return codec.encodeJson(view);
+    return new View(codec, codec.encodeJson(view));
   }
 
   Codecs getCodecs() {

@@ -171,7 +171,7 @@ public final class WorkflowInstance {
       Object current = state;
       return current == null
           ? ByteString.copyFromUtf8("null")
-          : UserCode.callLogic(() -> workflow.encodeView(current));
+          : UserCode.callLogic(() -> workflow.encodeView(current).json());
     } catch (PinlogException e) {
       throw UserCode.addLocation(getStreamId(), getNextPosition() - 1, e);
     }
@@ -199,6 +199,10 @@ public final class WorkflowInstance {
   /** Returns the state's approximate JSON size after a live step or {@link #measureState}, or 0. */
   public long getMeasuredStateBytes() {
     return measuredStateBytes;
+  }
+
+  @Nullable Object getState() {
+    return state;
   }
 
   public String getStreamId() {

@@ -298,7 +298,7 @@ class EngineTest {
             PinlogException.class, error -> assertThat(error.getCode()).isEqualTo(code));
   }
 
-  private static Release compileRelease(String source) {
+  static Release compileRelease(String source) {
     return Release.load(ReleaseCompiler.compileRelease(source));
   }
 

@@ -7,9 +7,11 @@ import io.pinlog.api.RequestExecutor;
 import io.pinlog.api.Slots;
 import io.pinlog.api.v1.Assignment;
 import io.pinlog.api.v1.ErrorCode;
+import io.pinlog.api.v1.FieldChange;
 import io.pinlog.api.v1.Pin;
 import io.pinlog.api.v1.Snapshot;
 import io.pinlog.api.v1.StreamHead;
+import io.pinlog.api.v1.StreamRecord;
 import io.pinlog.client.Futures;
 import io.pinlog.engine.Release;
 import io.pinlog.worker.deploy.job.Waits;
@@ -17,6 +19,7 @@ import io.pinlog.worker.environment.WorkerEnvironment;
 import io.pinlog.worker.extension.OwnedApplication;
 import io.pinlog.worker.extension.ReplaySummary;
 import io.pinlog.worker.extension.WorkerContext;
+import io.pinlog.worker.logic.ComparingReplayer;
 import io.pinlog.worker.logic.FirstPage;
 import io.pinlog.worker.logic.HistoryReplayer;
 import io.pinlog.worker.logic.HistoryReplayer.Replay;
@@ -32,6 +35,8 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.BiFunction;
 import java.util.function.BiPredicate;
+import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Supplier;
 
 /** Implements the services that the runtime offers to extensions. */
@@ -157,32 +162,47 @@ final class RuntimeContext implements WorkerContext {
 
   @Override
   public List<ReplaySummary> verifyStreams(
-      List<String> streamIds, BiFunction<String, Pin, ByteString> releaseByStreamAndPin) {
-    return replayer
-        .replayStreams(
-            Lists.transform(
-                streamIds, streamId -> HistoryReplayer.createStart(streamId, ByteString.EMPTY)),
-            (index, page, runner) ->
-                replayer.startVerification(
-                    page, pin -> releaseByStreamAndPin.apply(streamIds.get(index), pin), runner))
-        .stream()
-        .map(
-            replay ->
-                new ReplaySummary(
-                    replay.getHead(), replay.replayToHead().getTailRecordCount(), null))
-        .toList();
+      List<String> streamIds,
+      BiFunction<String, StreamRecord, ByteString> releaseBySegment,
+      Function<StreamHead, ByteString> baselineByHead) {
+    return new ComparingReplayer(replayer, watchdog)
+            .replayStreams(
+                Lists.transform(
+                    streamIds, streamId -> HistoryReplayer.createStart(streamId, ByteString.EMPTY)),
+                (index, page, runner) ->
+                    replayer.startVerification(
+                        page, start -> releaseBySegment.apply(streamIds.get(index), start), runner),
+                baselineByHead)
+            .stream()
+            .map(
+                result ->
+                    new ReplaySummary(
+                        result.head(),
+                        result.state().getTailRecordCount(),
+                        null,
+                        result.fieldChanges()))
+            .toList();
   }
 
   @Override
-  public List<ReplaySummary> prepareStreams(List<Preparation> preparations) {
-    List<Replay> replays =
-        replayer.replayStreams(
-            Lists.transform(
-                preparations,
-                stream -> HistoryReplayer.createStart(stream.streamId(), stream.release())),
-            (index, page, runner) -> startPreparation(preparations.get(index), page, runner));
+  public List<ReplaySummary> prepareStreams(
+      List<Preparation> preparations, Function<StreamHead, ByteString> baselineByHead) {
+    List<ComparingReplayer.Result> results =
+        new ComparingReplayer(replayer, watchdog)
+            .replayStreams(
+                Lists.transform(
+                    preparations,
+                    stream -> HistoryReplayer.createStart(stream.streamId(), stream.release())),
+                (index, page, runner) -> startPreparation(preparations.get(index), page, runner),
+                baselineByHead);
     return watchdog.runCalls(
-        runner -> replays.stream().map(replay -> createSummary(replay, runner)).toList());
+        runner -> results.stream().map(result -> createSummary(result, runner)).toList());
+  }
+
+  @Override
+  public boolean resumeStream(String streamId) {
+    return Futures.await(
+        streams.resumeStream(partitions.getPartitionOfSlot(Slots.computeSlot(streamId)), streamId));
   }
 
   private Replay startPreparation(Preparation preparation, FirstPage page, LogicRunner runner) {
@@ -191,15 +211,18 @@ final class RuntimeContext implements WorkerContext {
         : replayer.skipStream(page.head());
   }
 
-  private static ReplaySummary createSummary(Replay replay, LogicRunner runner) {
-    HydratedState state = replay.replayToHead();
+  private static ReplaySummary createSummary(ComparingReplayer.Result result, LogicRunner runner) {
+    HydratedState state = result.state();
     long recordCount = state.getTailRecordCount();
     CallKey key = new CallKey(CallKind.SNAPSHOT, state.getRelease());
     // Creating a snapshot checks that the state survives a round trip, so it is never skipped.
     Snapshot snapshot =
-        recordCount == 0 ? null : runner.runLogic(key, state.getInstance()::createSnapshot);
+        recordCount == 0 || !state.getInstance().hasDefinition()
+            ? null
+            : runner.runLogic(key, state.getInstance()::createSnapshot);
     boolean isDue = state.getReplayCost() >= HydratedState.MIN_SNAPSHOT_COST;
-    return new ReplaySummary(replay.getHead(), recordCount, isDue ? snapshot : null);
+    return new ReplaySummary(
+        result.head(), recordCount, isDue ? snapshot : null, result.fieldChanges());
   }
 
   @Override
@@ -219,7 +242,8 @@ final class RuntimeContext implements WorkerContext {
       String requestId,
       Set<Integer> sourceVersions,
       int targetVersion,
-      boolean dryRun) {
+      boolean dryRun,
+      Consumer<List<FieldChange>> changeCheck) {
     return Futures.await(
         streams.migrateStream(
             partitions.getPartitionOfSlot(Slots.computeSlot(streamId)),
@@ -227,6 +251,7 @@ final class RuntimeContext implements WorkerContext {
             requestId,
             sourceVersions,
             targetVersion,
-            dryRun));
+            dryRun,
+            changeCheck));
   }
 }

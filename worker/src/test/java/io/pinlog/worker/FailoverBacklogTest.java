@@ -153,7 +153,11 @@ class FailoverBacklogTest extends WorkerTestBase {
   void retryFromBeforeAMigrationGetsItsOriginalLogicVersion() {
     SignalResponse original = Futures.await(worker.startDeposit(STREAM, "first", 1));
     partition.deployVersions(assignVersion(1, ORIGINAL), assignVersion(2, SECOND_VERSION));
-    assertThat(worker.runtime.getContext().migrateStream(STREAM, "migration", Set.of(1), 2, false))
+    assertThat(
+            worker
+                .runtime
+                .getContext()
+                .migrateStream(STREAM, "migration", Set.of(1), 2, false, _ -> {}))
         .isTrue();
     restartWorker();
 

@@ -141,7 +141,8 @@ class ImportedStreamTest extends WorkerTestBase {
                 worker
                     .runtime
                     .getContext()
-                    .migrateStream(FIRST, UUID.randomUUID().toString(), Set.of(1), 2, false))
+                    .migrateStream(
+                        FIRST, UUID.randomUUID().toString(), Set.of(1), 2, false, _ -> {}))
         .hasMessageContaining("quarantined");
     Futures.await(worker.client.unparkWorkflow(FIRST));
     assertThat(worker.sendDeposit(FIRST, 1).getPosition()).isEqualTo(3);

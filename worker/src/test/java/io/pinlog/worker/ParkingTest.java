@@ -1,5 +1,6 @@
 package io.pinlog.worker;
 
+import static io.pinlog.worker.AccountReleases.DIVERGENT;
 import static io.pinlog.worker.AccountReleases.FIXED;
 import static io.pinlog.worker.AccountReleases.ORIGINAL;
 import static io.pinlog.worker.AccountReleases.SECOND_VERSION;
@@ -25,6 +26,27 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class ParkingTest extends WorkerTestBase {
+  @Test
+  void completedStreamThatHasDivergedStillFinishesItsTasks(@TempDir Path directory)
+      throws IOException {
+    partition.deployVersions(assignVersion(1, DIVERGENT));
+    worker.sendDeposit(STREAM, 13);
+    Path logFile = directory.resolve("effects.log");
+    worker.sendSignal(
+        STREAM, "Call", "{'effect':'retried','mode':'block','logFile':'%s'}".formatted(logFile));
+    worker.sendSignal(STREAM, "Close", "{}");
+
+    partition.deployVersions(assignVersion(1, ORIGINAL).addWithdrawnReleases(DIVERGENT));
+    restartWorker();
+    assertThat(worker.getBalance(STREAM)).isEqualTo(13);
+    Files.createFile(directory.resolve("effects.log.unblock"));
+
+    waitUntil(() -> partition.getHead(STREAM).getNextPosition() == 4);
+    assertThat(partition.readRecords(STREAM).getLast().getRelease()).isEqualTo(ORIGINAL);
+    assertThat(partition.getHead(STREAM).hasParking()).isFalse();
+    assertThat(worker.getBalance(STREAM)).isEqualTo(13);
+  }
+
   @Test
   void unservedVersionParksOneStreamUntilADeploymentServesIt() {
     worker.sendDeposit(STREAM, 1);

@@ -118,12 +118,18 @@ class RehydrationTest extends WorkerTestBase {
     partition.deployVersions(assignVersion(1, ORIGINAL), assignVersion(2, SECOND_VERSION));
     WorkerContext context = worker.runtime.getContext();
 
-    assertThat(context.migrateStream(STREAM, UUID.randomUUID().toString(), Set.of(1), 2, true))
+    assertThat(
+            context.migrateStream(
+                STREAM, UUID.randomUUID().toString(), Set.of(1), 2, true, _ -> {}))
         .isTrue();
     assertThat(worker.getBalance(STREAM)).isEqualTo(3);
-    assertThat(context.migrateStream(STREAM, UUID.randomUUID().toString(), Set.of(1), 2, false))
+    assertThat(
+            context.migrateStream(
+                STREAM, UUID.randomUUID().toString(), Set.of(1), 2, false, _ -> {}))
         .isTrue();
-    assertThat(context.migrateStream(STREAM, UUID.randomUUID().toString(), Set.of(1), 2, false))
+    assertThat(
+            context.migrateStream(
+                STREAM, UUID.randomUUID().toString(), Set.of(1), 2, false, _ -> {}))
         .isFalse();
     SignalResponse response = worker.sendDeposit(STREAM, 1);
     assertThat(response.getLogicVersion()).isEqualTo(2);

@@ -62,7 +62,7 @@ class SignalTest extends WorkerTestBase {
             worker
                 .runtime
                 .getContext()
-                .migrateStream(STREAM, UUID.randomUUID().toString(), Set.of(1), 2, false))
+                .migrateStream(STREAM, UUID.randomUUID().toString(), Set.of(1), 2, false, _ -> {}))
         .isTrue();
     assertThat(withdrawal.get()).as("migrated").isEqualTo(original);
     worker.sendSignal(STREAM, "Close", "{}");

@@ -19,6 +19,7 @@ import io.pinlog.audit.record.Check;
 import io.pinlog.audit.record.Probe;
 import io.pinlog.client.DeployClient;
 import java.time.Duration;
+import java.util.List;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -49,6 +50,8 @@ final class Rollouts {
   private String tryDeploy(Releases.Release release, boolean takeover) {
     RolloutRequest request =
         createRequest()
+            // These fields name the release, so that a check can tell which one computed a state.
+            .addAllAcceptedFields(List.of("foldedBy", "viewedBy"))
             .setDeploy(DeployOptions.newBuilder().setRelease(release.hash()).setTakeover(takeover))
             .build();
     return runAction(
@@ -85,6 +88,7 @@ final class Rollouts {
             .setMinSourceVersion(1)
             .setMaxSourceVersion(targetVersion - 1)
             .setTargetVersion(targetVersion)
+            .addDroppedFields("foldedBy")
             .build();
     probeAction(
         Check.ROLLOUT_COMPLETES,

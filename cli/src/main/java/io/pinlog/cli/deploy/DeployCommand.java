@@ -9,6 +9,7 @@ import io.pinlog.client.DeployClient;
 import io.pinlog.client.PinlogClient;
 import java.nio.file.Path;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
@@ -34,6 +35,8 @@ public final class DeployCommand extends ProgressCommand implements TopLevelComm
       description = "The share of new streams that start on the new logic versions. Default: 100.")
   private int rampPercent = 100;
 
+  @Mixin private AcceptedFields acceptedFields = new AcceptedFields();
+
   @Override
   protected void runCommand(PinlogClient client) {
     DeployOptions options =
@@ -41,6 +44,7 @@ public final class DeployCommand extends ProgressCommand implements TopLevelComm
     printRollout(
         await(
             new DeployClient(client)
-                .deployRelease(jar, options, dryRun, this::printRolloutProgress)));
+                .deployRelease(
+                    jar, options, acceptedFields.paths, dryRun, this::printRolloutProgress)));
   }
 }

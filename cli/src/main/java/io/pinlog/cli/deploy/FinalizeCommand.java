@@ -7,6 +7,7 @@ import io.pinlog.cli.TopLevelCommand;
 import io.pinlog.client.DeployClient;
 import io.pinlog.client.PinlogClient;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
@@ -24,11 +25,17 @@ public final class FinalizeCommand extends ProgressCommand implements TopLevelCo
       description = "Skip closed streams that the previous release cannot replay either.")
   private boolean skipUnreplayable;
 
+  @Mixin private AcceptedFields acceptedFields = new AcceptedFields();
+
   @Override
   protected void runCommand(PinlogClient client) {
     printRollout(
         await(
             new DeployClient(client)
-                .finalizeTakeover(application, skipUnreplayable, this::printRolloutProgress)));
+                .finalizeTakeover(
+                    application,
+                    skipUnreplayable,
+                    acceptedFields.paths,
+                    this::printRolloutProgress)));
   }
 }

@@ -10,9 +10,12 @@ import io.pinlog.api.v1.MigrationJob;
 import io.pinlog.client.DeployClient;
 import io.pinlog.client.PinlogClient;
 import io.pinlog.server.http.ApiJson;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Objects;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -24,7 +27,12 @@ import picocli.CommandLine.Parameters;
 public final class MigrateCommand extends ProgressCommand {
   private static final Pattern VERSION_RANGE = Pattern.compile("(\\d{1,9})(?:\\.\\.(\\d{1,9}))?");
 
-  record Result(long migratedCount, long failureCount, boolean dryRun, JsonNode failures) {}
+  record Result(
+      long migratedCount,
+      long failureCount,
+      boolean dryRun,
+      JsonNode failures,
+      JsonNode fieldChanges) {}
 
   @Parameters(paramLabel = "TYPE", description = "The stream type.")
   private String streamType = "";
@@ -43,7 +51,14 @@ public final class MigrateCommand extends ProgressCommand {
       description = "The target version, which declares the migration.")
   private int targetVersion;
 
-  @Option(names = "--dry-run", description = "Run the migration function, but store nothing.")
+  @Option(
+      names = "--drop-field",
+      split = ",",
+      paramLabel = "FIELD",
+      description = "Let the migration discard this field of the old state, such as items.note.")
+  private List<String> droppedFields = new ArrayList<>();
+
+  @Option(names = "--dry-run", description = "Show what the migration changes, but store nothing.")
   private boolean dryRun;
 
   @Override
@@ -61,6 +76,7 @@ public final class MigrateCommand extends ProgressCommand {
             .setMaxSourceVersion(
                 Integer.parseInt(Objects.requireNonNullElse(range.group(2), range.group(1))))
             .setTargetVersion(targetVersion)
+            .addAllDroppedFields(droppedFields)
             .setDryRun(dryRun)
             .build();
     JobProgress result =
@@ -73,10 +89,14 @@ public final class MigrateCommand extends ProgressCommand {
             migratedCount,
             result.getFailureCount(),
             dryRun,
-            ApiJson.formatMessage(result).path("failures")),
+            ApiJson.formatMessage(result).path("failures"),
+            ApiJson.formatMessage(result).path("fieldChanges")),
         "%s %,d %s streams to version %d."
-            .formatted(
-                dryRun ? "Would migrate" : "Migrated", migratedCount, streamType, targetVersion));
+                .formatted(
+                    dryRun ? "Would migrate" : "Migrated", migratedCount, streamType, targetVersion)
+            + result.getFieldChangesList().stream()
+                .map(change -> "\n  " + RolloutText.formatFieldChange("State", change))
+                .collect(Collectors.joining()));
     requireNoFailures(result);
   }
 }

@@ -18,14 +18,19 @@ abstract class ProgressCommand extends ClientCommand {
     switch (rollout.getPhase()) {
       case ROLLOUT_PREPARING -> printJobProgress("Preparing", rollout.getPreparation());
       case ROLLOUT_VERIFYING -> printJobProgress("Verifying", rollout.getVerification());
-      case ROLLOUT_HANDING_OFF ->
+      case ROLLOUT_HANDING_OFF -> {
+        if (rollout.getParking().getEstimatedScanCount() > 0) {
+          printJobProgress("Checking for diverged streams", rollout.getParking());
+        } else {
           printThrottled("Handing off to generation " + rollout.getGeneration());
+        }
+      }
       default -> {}
     }
   }
 
   final void printJobProgress(String activity, JobProgress progress) {
-    if (progress.getScannedCount() == 0) {
+    if (progress.getEstimatedScanCount() == 0) {
       printThrottled(activity + ": starting");
     } else if (!progress.getFinished()) {
       printThrottled(

@@ -22,6 +22,7 @@ import java.util.zip.ZipEntry;
 import java.util.zip.ZipFile;
 import java.util.zip.ZipOutputStream;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
@@ -53,6 +54,8 @@ final class ReleasePatchCommand extends ProgressCommand {
   @Option(names = "--dry-run", description = "Run every check and replay, but change nothing.")
   private boolean dryRun;
 
+  @Mixin private AcceptedFields acceptedFields = new AcceptedFields();
+
   @Override
   protected void runCommand(PinlogClient client) throws IOException {
     if (!Files.isRegularFile(newLibrary) || !newLibrary.toString().endsWith(".jar")) {
@@ -65,6 +68,7 @@ final class ReleasePatchCommand extends ProgressCommand {
         RolloutRequest.newBuilder()
             .setRequestId(UUID.randomUUID().toString())
             .setApplication(application)
+            .addAllAcceptedFields(acceptedFields.paths)
             .setDryRun(dryRun);
     Path originalJar = Files.createTempFile("pinlog-original-", ".jar");
     Path patchedJar = Files.createTempFile("pinlog-patched-", ".jar");

@@ -25,7 +25,12 @@ import picocli.CommandLine.Parameters;
     name = "replay",
     description = "Replay stored histories and compare every digest. Writes nothing.")
 public final class ReplayCommand extends ProgressCommand implements TopLevelCommand {
-  record Result(long streamCount, long recordCount, long mismatchCount, JsonNode mismatches) {}
+  record Result(
+      long streamCount,
+      long recordCount,
+      long mismatchCount,
+      JsonNode mismatches,
+      long divergedCount) {}
 
   @Parameters(
       paramLabel = "STREAM",
@@ -61,9 +66,13 @@ public final class ReplayCommand extends ProgressCommand implements TopLevelComm
             result.getStreamCount(),
             result.getRecordCount(),
             result.getFailureCount(),
-            ApiJson.formatMessage(result).path("failures")),
-        "Replayed %s: %,d mismatches."
-            .formatted(RolloutText.formatCounts(result), result.getFailureCount()));
+            ApiJson.formatMessage(result).path("failures"),
+            result.getDivergedCount()),
+        "Replayed %s: %,d mismatches.%s"
+            .formatted(
+                RolloutText.formatCounts(result),
+                result.getFailureCount(),
+                RolloutText.formatDivergedHistories(result).map(text -> " " + text).orElse("")));
     requireNoFailures(result);
   }
 }

@@ -1,12 +1,15 @@
 package io.pinlog.cli.deploy;
 
 import com.google.protobuf.ByteString;
+import io.pinlog.api.FieldChanges;
 import io.pinlog.api.Hashes;
+import io.pinlog.api.v1.FieldChange;
 import io.pinlog.api.v1.JobProgress;
 import io.pinlog.api.v1.Rollout;
 import io.pinlog.api.v1.RolloutRequest;
 import io.pinlog.api.v1.VersionChange;
 import io.pinlog.api.v1.VersionChangeKind;
+import java.util.Optional;
 import java.util.StringJoiner;
 
 /** The text form of rollouts and releases. */
@@ -28,10 +31,20 @@ public final class RolloutText {
             .formatted(request.getApplication(), verb, rollout.getGeneration()));
     rollout.getChangesList().forEach(change -> lines.add(formatChange(change)));
     if (rollout.hasPreparation()) {
-      lines.add("Prepared " + formatCounts(rollout.getPreparation()) + "; every digest matches.");
+      lines.add("Prepared " + formatReplay(rollout.getPreparation()));
     }
     if (rollout.hasVerification()) {
-      lines.add("Verified " + formatCounts(rollout.getVerification()) + "; every digest matches.");
+      lines.add("Verified " + formatReplay(rollout.getVerification()));
+    }
+    (rollout.hasPreparation() ? rollout.getPreparation() : rollout.getVerification())
+        .getFieldChangesList()
+        .forEach(change -> lines.add(formatFieldChange("Query", change)));
+    if (rollout.getParking().getDivergedCount() > 0) {
+      lines.add(
+          "Parked %s that the restored release cannot replay, among them: %s. List them with `pinlog workflow list --parked`, then migrate or cancel them."
+              .formatted(
+                  formatCount(rollout.getParking().getDivergedCount(), "open stream"),
+                  String.join(", ", rollout.getParking().getDivergedStreamIdsList())));
     }
     if (rollout.getVerification().getUnreplayableCount() > 0) {
       lines.add(
@@ -50,6 +63,41 @@ public final class RolloutText {
               .formatted(request.getApplication()));
     }
     return lines.toString();
+  }
+
+  private static String formatReplay(JobProgress progress) {
+    return formatCounts(progress)
+        + formatDivergedHistories(progress)
+            .map(text -> ". " + text)
+            .orElse("; every digest matches.");
+  }
+
+  static Optional<String> formatDivergedHistories(JobProgress progress) {
+    return progress.getDivergedCount() == 0
+        ? Optional.empty()
+        : Optional.of(
+            "Only a withdrawn release can replay %s, among them: %s."
+                .formatted(
+                    formatCount(progress.getDivergedCount(), "stream"),
+                    String.join(", ", progress.getDivergedStreamIdsList())));
+  }
+
+  static String formatFieldChange(String subject, FieldChange change) {
+    String verb =
+        switch (change.getKind()) {
+          case FIELD_ADDED -> "added";
+          case FIELD_REMOVED -> "removed";
+          case FIELD_DROPPED -> "dropped";
+          case FIELD_CHANGED, UNRECOGNIZED -> "changed";
+        };
+    return "%s field %s: %s in %s, such as %s (%s)"
+        .formatted(
+            subject,
+            change.getPath(),
+            verb,
+            formatCount(change.getStreamCount(), "stream"),
+            change.getStreamId(),
+            FieldChanges.describeValues(change));
   }
 
   static String formatCounts(JobProgress progress) {
@@ -74,7 +122,8 @@ public final class RolloutText {
           case VERSION_ADDED -> "added on release " + release;
           case VERSION_TAKEN_OVER ->
               "taken over by release %s (%s)".formatted(release, openStreams);
-          case VERSION_REVERTED -> "handed back to release %s (%s)".formatted(release, openStreams);
+          case VERSION_REVERTED, VERSION_RESTORED ->
+              "handed back to release %s (%s)".formatted(release, openStreams);
           case VERSION_FINALIZED -> "finalized on release " + release;
           case VERSION_WITHDRAWN ->
               "withdrawn; %s left running on release %s".formatted(openStreams, release);

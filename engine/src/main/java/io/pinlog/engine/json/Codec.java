@@ -72,6 +72,19 @@ public abstract class Codec {
 
   abstract void writeValue(@Nullable Object value, JsonWriter writer);
 
+  /**
+   * Returns the codec of the field or variant {@code name}, or of any element or map value. Returns
+   * null if the type has no such part.
+   */
+  @Nullable Codec findChild(String name) {
+    return null;
+  }
+
+  /** Returns whether the names in the JSON object are data instead of field names. */
+  boolean isMap() {
+    return false;
+  }
+
   /** Orders set elements and map keys. */
   int compareValues(Object left, Object right) {
     return formatJson(left).compareTo(formatJson(right));

@@ -80,6 +80,11 @@ final class CollectionCodec extends Codec {
   }
 
   @Override
+  Codec findChild(String name) {
+    return element;
+  }
+
+  @Override
   String describeShape(List<Codec> ancestors) {
     return (isSet ? "set<" : "list<") + element.describeShape(ancestors) + ">";
   }

@@ -64,6 +64,11 @@ public final class JsonValueCodec extends Codec {
   }
 
   @Override
+  Codec findChild(String name) {
+    return this;
+  }
+
+  @Override
   String describeShape(List<Codec> ancestors) {
     return "any";
   }

@@ -72,6 +72,16 @@ final class MapCodec extends Codec {
   }
 
   @Override
+  Codec findChild(String name) {
+    return valueCodec;
+  }
+
+  @Override
+  boolean isMap() {
+    return true;
+  }
+
+  @Override
   String describeShape(List<Codec> ancestors) {
     return "map<%s,%s>"
         .formatted(keyCodec.describeShape(ancestors), valueCodec.describeShape(ancestors));

@@ -43,6 +43,16 @@ final class NullableCodec extends Codec {
   }
 
   @Override
+  @Nullable Codec findChild(String name) {
+    return delegate.findChild(name);
+  }
+
+  @Override
+  boolean isMap() {
+    return delegate.isMap();
+  }
+
+  @Override
   String describeShape(List<Codec> ancestors) {
     return delegate.describeShape(ancestors) + "|null";
   }

@@ -242,6 +242,12 @@ final class ObjectCodec extends Codec {
   }
 
   @Override
+  @Nullable Codec findChild(String name) {
+    Property property = propertiesByName.get(name);
+    return property == null ? null : property.codec();
+  }
+
+  @Override
   String describeShape(List<Codec> ancestors) {
     if (ancestors.contains(this)) {
       return "ancestor" + ancestors.indexOf(this);

@@ -41,6 +41,16 @@ final class OptionalCodec extends Codec {
   }
 
   @Override
+  @Nullable Codec findChild(String name) {
+    return content.findChild(name);
+  }
+
+  @Override
+  boolean isMap() {
+    return content.isMap();
+  }
+
+  @Override
   String describeShape(List<Codec> ancestors) {
     return content.describeShape(ancestors);
   }

@@ -87,6 +87,11 @@ final class UnionCodec extends Codec {
   }
 
   @Override
+  @Nullable Codec findChild(String name) {
+    return codecsByName.get(name);
+  }
+
+  @Override
   String describeShape(List<Codec> ancestors) {
     return codecsByName.entrySet().stream()
         .map(entry -> entry.getKey() + ":" + entry.getValue().describeShape(ancestors))

@@ -4,6 +4,7 @@ import static io.netty.handler.codec.http.HttpMethod.GET;
 import static io.netty.handler.codec.http.HttpMethod.POST;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.base.Splitter;
 import io.pinlog.api.v1.DeployOptions;
 import io.pinlog.api.v1.Empty;
 import io.pinlog.api.v1.ReleaseManifest;
@@ -46,6 +47,7 @@ final class AdminRoutes {
         AdminRoutes::deployRelease,
         "requestId",
         "takeover",
+        "acceptChanges",
         "dryRun",
         "ramp");
     routes.addJsonRoute(
@@ -89,7 +91,7 @@ final class AdminRoutes {
   }
 
   private static JsonNode finalizeTakeover(HttpCall call) {
-    RolloutRequest.Builder request = createRequest(call.parseBody("requestId"));
+    RolloutRequest.Builder request = createRequest(call.parseBody("requestId", "acceptChanges"));
     return runRollout(
         call, call.getPathValue(1), request.setFinalizeTakeover(Empty.getDefaultInstance()));
   }
@@ -97,6 +99,11 @@ final class AdminRoutes {
   private static RolloutRequest.Builder createRequest(InputFields fields) {
     return RolloutRequest.newBuilder()
         .setRequestId(fields.getString("requestId", UUID.randomUUID().toString()))
+        .addAllAcceptedFields(
+            Splitter.on(',')
+                .trimResults()
+                .omitEmptyStrings()
+                .split(fields.getString("acceptChanges", "")))
         .setDryRun(fields.getFlag("dryRun"));
   }
 

@@ -259,6 +259,7 @@ paths:
       parameters:
         - $ref: "#/components/parameters/requestId"
         - $ref: "#/components/parameters/takeover"
+        - $ref: "#/components/parameters/acceptChanges"
         - $ref: "#/components/parameters/dryRun"
         - $ref: "#/components/parameters/ramp"
       requestBody:
@@ -420,6 +421,7 @@ components:
     waitMs: {name: waitMs, in: query, description: How long to wait for a change once caught up., schema: {type: integer, maximum: 60000}}
     requestId: {name: requestId, in: query, schema: {type: string}}
     takeover: {name: takeover, in: query, description: Take over the deployed versions that the JAR changes., schema: {type: boolean}}
+    acceptChanges: {name: acceptChanges, in: query, description: "The query result fields that a takeover may change or remove, separated by commas.", schema: {type: string}}
     dryRun: {name: dryRun, in: query, description: Run every check and change nothing., schema: {type: boolean}}
     ramp: {name: ramp, in: query, description: The percentage of new streams that start on the new versions., schema: {type: integer, format: int32}}
   schemas:
@@ -658,6 +660,7 @@ components:
       type: object
       properties:
         requestId: {type: string}
+        acceptChanges: {type: string, description: "The query result fields that may differ, separated by commas."}
     RolloutRequest:
       type: object
       required: [requestId, application, dryRun, requestedBy]

@@ -82,8 +82,12 @@ final class ApplicationModel implements Workload {
   void checkVerifiedReleases(StreamModel stream) {
     for (VersionAssignment version :
         Deployments.listAssignments(state.getDeployment().getStreamTypes(0))) {
-      stream.checkReplay(
-          version.getShadowRelease().isEmpty() ? version.getRelease() : version.getShadowRelease());
+      if (!stream.hasDiverged(version)) {
+        stream.checkReplay(
+            version.getShadowRelease().isEmpty()
+                ? version.getRelease()
+                : version.getShadowRelease());
+      }
     }
   }
 
@@ -159,13 +163,20 @@ final class ApplicationModel implements Workload {
         stored.equals(state), () -> "expected " + state + ", found " + stored);
   }
 
+  /**
+   * Returns whether a rollback has suspended the stream's version, or left it open and diverged.
+   */
   private boolean isSuspended(StreamModel stream) {
-    return !stream.records.isEmpty()
-        && Deployments.findAssignment(
-                state.getDeployment(),
-                ReleaseVariant.APPLICATION,
-                stream.getLogicVersion(Long.MAX_VALUE))
-            == null;
+    if (stream.records.isEmpty()) {
+      return false;
+    }
+    VersionAssignment version =
+        Deployments.findAssignment(
+            state.getDeployment(),
+            ReleaseVariant.APPLICATION,
+            stream.getLogicVersion(Long.MAX_VALUE));
+    return version == null
+        || (stream.isOpenBefore(stream.records.size()) && stream.hasDiverged(version));
   }
 
   private void replaceState(ApplicationState next) {
@@ -197,8 +208,15 @@ final class ApplicationModel implements Workload {
                                     + ReleaseVariant.getById(change.getRelease()))
                         .toList(),
                     rollout.getFailure().getMessage()));
+    // The second version's releases read a migrated state at different scales.
+    boolean changesQueryResult =
+        rollout.getFailure().getCode() == ErrorCode.RELEASE_REFUSED
+            && rollout.getPreparation().getFieldChangesCount()
+                    + rollout.getVerification().getFieldChangesCount()
+                > 0;
     WorkflowInvariant.NO_UNEXPECTED_FAILURE.checkCondition(
         !rollout.hasFailure()
+            || changesQueryResult
             || Set.of(ErrorCode.CONFLICT, ErrorCode.DIGEST_MISMATCH)
                 .contains(rollout.getFailure().getCode()),
         rollout::toString);

@@ -279,6 +279,10 @@ final class OwnershipModel implements Workload {
         !record.getRelease().isEmpty() && record.getRelease().equals(assignment.getRelease()),
         () ->
             "%s: expected a record of %s, found %s".formatted(stream.streamId, assignment, record));
+    // A diverged stream executes no steps, but a completed one still records its tasks' outcomes.
+    if (!stream.isOpenBefore(stream.records.size() - 1) && stream.hasDiverged(assignment)) {
+      return;
+    }
     stream.checkReplay(assignment.getRelease());
     if (!assignment.getShadowRelease().isEmpty()) {
       coverage.incrementCount(WorkflowPath.STEP_SHADOWED);

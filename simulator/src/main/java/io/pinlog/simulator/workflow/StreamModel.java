@@ -13,6 +13,7 @@ import io.pinlog.api.v1.StreamHead;
 import io.pinlog.api.v1.StreamRecord;
 import io.pinlog.api.v1.StreamStatus;
 import io.pinlog.api.v1.Task;
+import io.pinlog.api.v1.VersionAssignment;
 import io.pinlog.engine.Inputs;
 import io.pinlog.engine.StepResult;
 import io.pinlog.engine.WorkflowDefinition;
@@ -74,6 +75,31 @@ final class StreamModel implements Tasks.Listener {
       replayPrefix(variant, records.size());
     } catch (PinlogException e) {
       throw new Violation(WorkflowInvariant.HISTORY_REPLAYS, variant + ": " + e.getMessage(), e);
+    }
+  }
+
+  /** Returns whether only a withdrawn release reproduces the segments of {@code version}. */
+  boolean hasDiverged(VersionAssignment version) {
+    return version.getWithdrawnReleasesList().stream().anyMatch(this::canReplay)
+        && !canReplay(
+            version.getShadowRelease().isEmpty()
+                ? version.getRelease()
+                : version.getShadowRelease());
+  }
+
+  boolean isOpenBefore(int position) {
+    return records.subList(0, position).stream()
+        .allMatch(
+            record ->
+                Tasks.deriveStatus(StreamStatus.STREAM_OPEN, record) == StreamStatus.STREAM_OPEN);
+  }
+
+  private boolean canReplay(ByteString releaseId) {
+    try {
+      replayPrefix(ReleaseVariant.getById(releaseId), records.size());
+      return true;
+    } catch (PinlogException e) {
+      return false;
     }
   }
 

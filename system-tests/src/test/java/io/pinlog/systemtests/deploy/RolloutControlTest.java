@@ -13,6 +13,7 @@ import io.pinlog.api.v1.ApplicationState;
 import io.pinlog.api.v1.JobProgress;
 import io.pinlog.api.v1.Rollout;
 import io.pinlog.client.DeployClient;
+import io.pinlog.client.Futures;
 import io.pinlog.client.StoreClient;
 import io.pinlog.client.VersionCounts;
 import io.pinlog.harness.cluster.LocalNode;
@@ -146,6 +147,34 @@ class RolloutControlTest {
     assertThat(await(migration).getStreamCount()).isEqualTo(200);
     assertThat(await(application.migrateStreams(1, 2)).getStreamCount()).isZero();
     CLUSTER.getCluster().waitUntilHealthy();
+  }
+
+  @Test
+  void runningTakeoverReportsAllItsStreamsAndItsProgress() throws IOException {
+    SampleApplication application = new SampleApplication(CLUSTER, "progress").deployOriginal();
+    application.incrementStreams(200);
+    // This history fills a batch by itself, which blocks its page but no other stream.
+    IntStream.range(0, 401)
+        .mapToObj(_ -> application.sendAdd("blocking", 13))
+        .toList()
+        .forEach(Futures::await);
+
+    CompletableFuture<Rollout> takeover =
+        deploys.deployTakeover(
+            application.buildRelease("total + amount + (amount == 13 ? Host.awaitFlag() : 0)"));
+
+    assertThat(
+            Polling.waitUntil(
+                () -> {
+                  Rollout rollout = application.readState().getRollout();
+                  return rollout.getPreparation().getScannedCount() == 200
+                      && rollout.getPreparation().getEstimatedScanCount() == 201
+                      && rollout.getChanges(0).getOpenStreamCount() == 201;
+                },
+                TIMEOUT))
+        .isTrue();
+    application.setFlag(true);
+    assertThat(await(takeover).getPreparation().getStreamCount()).isEqualTo(201);
   }
 
   private static void assertStartVersions(

@@ -128,6 +128,11 @@ final class SampleApplication {
             .collect(Collectors.joining()));
   }
 
+  /** Builds logic version 1 without its event, so that no digest depends on the total. */
+  Path buildReleaseWithoutDecisions(String totalExpression) {
+    return writeJar(formatLogic(1, totalExpression).replace("context.emitEvent(next);", ""));
+  }
+
   /** Builds a release whose projection sums an expression of {@code amount}. */
   Path buildProjectionRelease(int projectionVersion, String expression) {
     return writeJar(

@@ -68,7 +68,10 @@ public final class DeployExtension implements WorkerExtension {
       case INSPECT_RELEASE ->
           response.setManifest(catalog.getManifest(request.getInspectRelease()));
       case LIST_APPLICATIONS ->
-          response.getApplicationsBuilder().addAllApplications(repository.listStates());
+          response
+              .getApplicationsBuilder()
+              .addAllApplications(
+                  repository.listStates().stream().map(getCoordinator()::addProgress).toList());
       case LIST_GENERATIONS -> {
         StreamIds.validateName("application", request.getListGenerations());
         response

@@ -5,6 +5,7 @@ import com.github.benmanes.caffeine.cache.Caffeine;
 import io.pinlog.api.PinlogException;
 import io.pinlog.api.RequestExecutor;
 import io.pinlog.api.StreamIds;
+import io.pinlog.api.v1.ApplicationState;
 import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.api.v1.Rollout;
 import io.pinlog.api.v1.RolloutPhase;
@@ -69,6 +70,24 @@ final class RolloutCoordinator implements AutoCloseable {
     return rollout.getPhase() == RolloutPhase.ROLLOUT_COMPLETED
         ? starter.countOpenStreams(rollout)
         : rollout;
+  }
+
+  /** Returns {@code state} with the current progress of its rollout. */
+  synchronized ApplicationState addProgress(ApplicationState state) {
+    RolloutDriver driver = drivers.get(state.getDeployment().getApplication());
+    if (!state.hasRollout()) {
+      return state;
+    }
+    Rollout.Builder rollout =
+        (driver == null ? state.getRollout() : driver.addProgress(state.getRollout())).toBuilder();
+    // A listing needs no right to read streams, so it must not quote their data.
+    if (rollout.hasPreparation()) {
+      rollout.getPreparationBuilder().clearFailures().clearFieldChanges();
+    }
+    if (rollout.hasVerification()) {
+      rollout.getVerificationBuilder().clearFailures().clearFieldChanges();
+    }
+    return state.toBuilder().setRollout(rollout).build();
   }
 
   @Override

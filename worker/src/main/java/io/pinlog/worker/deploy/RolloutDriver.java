@@ -12,12 +12,15 @@ import io.pinlog.api.v1.Rollout;
 import io.pinlog.api.v1.RolloutRequest;
 import io.pinlog.client.ClusterClient;
 import io.pinlog.client.JobPoller;
+import io.pinlog.client.VersionCounts;
 import io.pinlog.worker.deploy.plan.RolloutJobs;
 import io.pinlog.worker.deploy.plan.RolloutTransitions;
 import io.pinlog.worker.deploy.plan.Transition;
 import io.pinlog.worker.environment.WorkerEnvironment;
 import java.time.Duration;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -101,6 +104,7 @@ final class RolloutDriver implements AutoCloseable {
     JobPoller poller =
         new JobPoller(executor, job, await(new ClusterClient(executor).listPartitions()));
     JobProgress progress = JobProgress.getDefaultInstance();
+    CompletableFuture<VersionCounts> counts = null;
     while (true) {
       ApplicationRepository.StoredState stored = repository.readState(application);
       ApplicationState state = stored.state();
@@ -115,9 +119,18 @@ final class RolloutDriver implements AutoCloseable {
           writeTransition(
               stored, RolloutTransitions.completeJob(state, progress, environment.getTimeMs()));
         } else {
+          Rollout rollout = state.getRollout();
+          if (counts == null && RolloutStarter.affectsStreams(rollout)) {
+            // Not awaited: a partition without a quorum must not delay the others' handoffs.
+            counts = VersionCounts.fetchCounts(executor);
+          }
           progress = poller.pollPartitions();
-          if (job.hasReplay()) {
-            latestProgress = RolloutTransitions.attachProgress(state.getRollout(), progress);
+          if (counts != null && counts.state() == Future.State.SUCCESS) {
+            rollout = RolloutStarter.addOpenCounts(rollout, counts.resultNow());
+          }
+          // The handoff of an earlier generation is no progress of this rollout.
+          if (job.hasReplay() || !RolloutTransitions.isUncommitted(state)) {
+            latestProgress = RolloutTransitions.attachProgress(rollout, progress);
           }
         }
       } catch (PinlogException e) {

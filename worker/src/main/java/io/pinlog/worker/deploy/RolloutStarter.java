@@ -141,7 +141,10 @@ final class RolloutStarter {
         }
         yield plan;
       }
-      case FINALIZE_TAKEOVER -> DeployPlanner.planFinalization(state);
+      case FINALIZE_TAKEOVER ->
+          RollbackPlanner.planShadowWithdrawal(
+                  state, repository.listGenerations(application), catalog::getManifest)
+              .orElseGet(() -> DeployPlanner.planFinalization(state));
       case OPERATION_NOT_SET ->
           throw new PinlogException(
               ErrorCode.INVALID_ARGUMENT, "The rollout request has no known operation");
@@ -150,11 +153,17 @@ final class RolloutStarter {
 
   /** Returns {@code rollout} with the number of open streams on each changed version. */
   Rollout countOpenStreams(Rollout rollout) {
-    if (rollout.getChangesList().stream()
-        .allMatch(change -> change.getKind() == VersionChangeKind.VERSION_ADDED)) {
-      return rollout;
-    }
-    VersionCounts counts = await(VersionCounts.fetchCounts(executor));
+    return affectsStreams(rollout)
+        ? addOpenCounts(rollout, await(VersionCounts.fetchCounts(executor)))
+        : rollout;
+  }
+
+  static boolean affectsStreams(Rollout rollout) {
+    return rollout.getChangesList().stream()
+        .anyMatch(change -> change.getKind() != VersionChangeKind.VERSION_ADDED);
+  }
+
+  static Rollout addOpenCounts(Rollout rollout, VersionCounts counts) {
     Rollout.Builder counted = rollout.toBuilder();
     for (VersionChange.Builder change : counted.getChangesBuilderList()) {
       change.setOpenStreamCount(

@@ -1,7 +1,9 @@
 package io.pinlog.worker.extension;
 
+import io.pinlog.api.v1.FieldChange;
 import io.pinlog.api.v1.Snapshot;
 import io.pinlog.api.v1.StreamHead;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -11,5 +13,10 @@ import org.jspecify.annotations.Nullable;
  * @param recordCount the number of records that were read and verified
  * @param snapshot the state at {@code head}; null unless it was requested, the last segment was
  *     replayed and the tail after the stored snapshot is long enough for a new one
+ * @param fieldChanges how the query result at {@code head} differs from the baseline release's
  */
-public record ReplaySummary(StreamHead head, long recordCount, @Nullable Snapshot snapshot) {}
+public record ReplaySummary(
+    StreamHead head,
+    long recordCount,
+    @Nullable Snapshot snapshot,
+    List<FieldChange> fieldChanges) {}

@@ -3,8 +3,10 @@ package io.pinlog.worker.extension;
 import com.google.protobuf.ByteString;
 import io.pinlog.api.RequestExecutor;
 import io.pinlog.api.v1.Assignment;
+import io.pinlog.api.v1.FieldChange;
 import io.pinlog.api.v1.Pin;
 import io.pinlog.api.v1.StreamHead;
+import io.pinlog.api.v1.StreamRecord;
 import io.pinlog.engine.Release;
 import io.pinlog.worker.environment.WorkerEnvironment;
 import io.pinlog.worker.logic.HydratedState;
@@ -12,6 +14,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.BiFunction;
 import java.util.function.BiPredicate;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
 
@@ -56,12 +59,23 @@ public interface WorkerContext {
    * @param releaseByPin the release that replays each segment; an empty result skips the segment
    */
   default ReplaySummary verifyStream(String streamId, Function<Pin, ByteString> releaseByPin) {
-    return verifyStreams(List.of(streamId), (_, pin) -> releaseByPin.apply(pin)).getFirst();
+    return verifyStreams(
+            List.of(streamId),
+            (_, start) -> releaseByPin.apply(start.getPin()),
+            _ -> ByteString.EMPTY)
+        .getFirst();
   }
 
-  /** Like {@link #verifyStream} for several streams of one partition. Fails if any of them does. */
+  /**
+   * Like {@link #verifyStream} for several streams of one partition. Fails if any of them does.
+   *
+   * @param releaseBySegment gets a stream ID and the first record of a segment
+   * @param baselineByHead the release, if not empty, with which a stream's query result is compared
+   */
   List<ReplaySummary> verifyStreams(
-      List<String> streamIds, BiFunction<String, Pin, ByteString> releaseByStreamAndPin);
+      List<String> streamIds,
+      BiFunction<String, StreamRecord, ByteString> releaseBySegment,
+      Function<StreamHead, ByteString> baselineByHead);
 
   /**
    * Like {@link #verifyStream}, but starts at the release's own snapshot, skips the segments under
@@ -69,7 +83,9 @@ public interface WorkerContext {
    * has migrated away from {@code logicVersion} is not replayed.
    */
   default ReplaySummary prepareStream(String streamId, int logicVersion, ByteString release) {
-    return prepareStreams(List.of(new Preparation(streamId, logicVersion, release))).getFirst();
+    return prepareStreams(
+            List.of(new Preparation(streamId, logicVersion, release)), _ -> ByteString.EMPTY)
+        .getFirst();
   }
 
   /**
@@ -88,8 +104,14 @@ public interface WorkerContext {
 
   /**
    * Like {@link #prepareStream} for several streams of one partition. Fails if any of them does.
+   *
+   * @param baselineByHead as in {@link #verifyStreams}
    */
-  List<ReplaySummary> prepareStreams(List<Preparation> preparations);
+  List<ReplaySummary> prepareStreams(
+      List<Preparation> preparations, Function<StreamHead, ByteString> baselineByHead);
+
+  /** Parks or unparks a stream that this worker owns, and returns whether it can run. */
+  boolean resumeStream(String streamId);
 
   /**
    * Rehydrates under {@code release} the cached streams of the partition whose type and pin match
@@ -106,11 +128,14 @@ public interface WorkerContext {
    * Returns false if the stream is closed or is not on one of {@code sourceVersions}.
    *
    * @param dryRun runs the migration function, but stores nothing
+   * @param changeCheck gets the state's changes before they are stored, and may refuse them by
+   *     throwing
    */
   boolean migrateStream(
       String streamId,
       String requestId,
       Set<Integer> sourceVersions,
       int targetVersion,
-      boolean dryRun);
+      boolean dryRun,
+      Consumer<List<FieldChange>> changeCheck);
 }

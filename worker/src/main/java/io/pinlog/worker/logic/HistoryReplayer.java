@@ -8,7 +8,6 @@ import io.pinlog.api.v1.HistoryPage;
 import io.pinlog.api.v1.HistoryStart;
 import io.pinlog.api.v1.LoadStreamRequest;
 import io.pinlog.api.v1.LoadStreamResponse;
-import io.pinlog.api.v1.Pin;
 import io.pinlog.api.v1.Snapshot;
 import io.pinlog.api.v1.StreamHead;
 import io.pinlog.api.v1.StreamRecord;
@@ -20,9 +19,8 @@ import io.pinlog.engine.WorkflowInstance;
 import io.pinlog.worker.logic.LogicRunner.CallKey;
 import io.pinlog.worker.logic.LogicRunner.CallKind;
 import java.util.ArrayList;
-import java.util.HashMap;
+import java.util.Iterator;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import java.util.function.Function;
@@ -165,14 +163,24 @@ public final class HistoryReplayer {
   /** Returns a replay that advances {@code state} to {@code head}. */
   public Replay resumeRehydration(HydratedState state, StreamHead head) {
     return new Replay(
-        head, state, pin -> pin.equals(head.getPin()) ? state.getRelease() : ByteString.EMPTY);
+        head,
+        state,
+        start -> start.getPin().equals(head.getPin()) ? state.getRelease() : ByteString.EMPTY);
   }
 
-  /** Starts at position 0. An empty result of {@code releaseByPin} skips the segment. */
+  /** Like {@link #resumeRehydration}, but skips the segments of later migrations. */
+  Replay resumeSegment(HydratedState state, StreamHead head) {
+    return new Replay(head, state, _ -> ByteString.EMPTY);
+  }
+
+  /**
+   * Starts at position 0. {@code releaseBySegment} gets the first record of each segment, and an
+   * empty result skips that segment.
+   */
   public Replay startVerification(
-      FirstPage page, Function<Pin, ByteString> releaseByPin, LogicRunner runner) {
+      FirstPage page, Function<StreamRecord, ByteString> releaseBySegment, LogicRunner runner) {
     Replay replay =
-        new Replay(page.head(), createEmptyState(page.head(), ByteString.EMPTY), releaseByPin);
+        new Replay(page.head(), createEmptyState(page.head(), ByteString.EMPTY), releaseBySegment);
     replay.applyRecords(page.records(), runner);
     return replay;
   }
@@ -232,15 +240,16 @@ public final class HistoryReplayer {
   public final class Replay {
     private final StreamHead head;
     private final HydratedState state;
-    private final Function<Pin, ByteString> releaseByPin;
+    private final Function<StreamRecord, ByteString> releaseBySegment;
 
     private long endPosition;
 
-    private Replay(StreamHead head, HydratedState state, Function<Pin, ByteString> releaseByPin) {
+    private Replay(
+        StreamHead head, HydratedState state, Function<StreamRecord, ByteString> releaseBySegment) {
       this.endPosition = head.getNextPosition();
       this.head = head;
       this.state = state;
-      this.releaseByPin = releaseByPin;
+      this.releaseBySegment = releaseBySegment;
     }
 
     public StreamHead getHead() {
@@ -263,25 +272,27 @@ public final class HistoryReplayer {
 
     private HydratedState applyRecords(List<StreamRecord> records, LogicRunner runner) {
       // Releases are loaded first, so that a download does not count against the deadline.
-      Map<Pin, WorkflowDefinition> definitions = new HashMap<>();
+      List<@Nullable WorkflowDefinition> definitions = new ArrayList<>();
       for (StreamRecord record : records) {
-        ByteString release =
-            record.hasPin() ? releaseByPin.apply(record.getPin()) : ByteString.EMPTY;
-        if (!release.isEmpty()) {
-          String streamType = StreamIds.getType(head.getStreamId());
-          definitions.put(
-              record.getPin(),
-              releases
-                  .getRelease(release)
-                  .getWorkflow(streamType, record.getPin().getLogicVersion()));
+        if (record.hasPin()) {
+          ByteString release = releaseBySegment.apply(record);
+          definitions.add(
+              release.isEmpty()
+                  ? null
+                  : releases
+                      .getRelease(release)
+                      .getWorkflow(
+                          StreamIds.getType(head.getStreamId()),
+                          record.getPin().getLogicVersion()));
         }
       }
+      Iterator<@Nullable WorkflowDefinition> segments = definitions.iterator();
       if (!records.isEmpty()) {
         state.advanceTo(
             runner.runLogicPerItem(
                 new CallKey(CallKind.REPLAY, state.getRelease()),
                 records,
-                page -> state.getInstance().replayRecords(page, definitions::get)),
+                page -> state.getInstance().replayRecords(page, _ -> segments.next())),
             HydratedState.computeCost(records));
       }
       return state;

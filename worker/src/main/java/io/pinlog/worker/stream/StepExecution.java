@@ -68,10 +68,12 @@ final class StepExecution {
       execution = rehydrateStream(session);
     } catch (ParkingRequiredException e) {
       if (session.getHead().getStatus() != StreamStatus.STREAM_CANCELLED) {
-        throw e;
+        ParkingRequiredException divergence = DivergedStreams.findDivergence(session, e);
+        if (divergence == null || session.isOpen()) {
+          throw divergence == null ? e : divergence;
+        }
       }
-      // The outcomes of a cancelled workflow's tasks do not reach its logic, so they need no
-      // release.
+      // The outcomes of a closed workflow's tasks do not reach its logic, so they need no state.
       execution = new StepExecution(session, session.getState(ByteString.EMPTY), null);
     }
     if (session.getHead().hasParking()) {
@@ -208,7 +210,7 @@ final class StepExecution {
     }
     if (result instanceof StepResult.Accepted accepted) {
       instance = accepted.instance();
-      records.add(accepted.record());
+      records.add(addRelease(accepted.record()));
       byteCount += accepted.record().getSerializedSize();
     }
     return result;
@@ -248,6 +250,18 @@ final class StepExecution {
       }
     }
     return true;
+  }
+
+  /**
+   * The store requires the serving release in a completed workflow's records, even without logic.
+   */
+  private StreamRecord addRelease(StreamRecord record) {
+    return record.getRelease().isEmpty()
+            && session.getHead().getStatus() == StreamStatus.STREAM_COMPLETED
+        ? record.toBuilder()
+            .setRelease(requireNonNull(session.findAssignment()).getRelease())
+            .build()
+        : record;
   }
 
   private List<HydratedState> advanceStates() {

@@ -38,7 +38,10 @@ final class StreamActions {
         execution != null
             ? encodeState(session, execution.getInstance())
             : readStateIfReplayable(session);
-    return GetWorkflowResponse.newBuilder().setHead(session.getHead()).setState(state).build();
+    return GetWorkflowResponse.newBuilder()
+        .setHead(session.getHead())
+        .setState(ShadowQueries.checkResult(session, state))
+        .build();
   }
 
   /** Needs no release, so that a stream that cannot be replayed can still be closed. */
@@ -182,7 +185,18 @@ final class StreamActions {
     if (assignment == null) {
       throw new PinlogException(session.createUnservedFailure("logic version " + version));
     }
-    return session.getState(assignment.getRelease()).getInstance();
+    try {
+      return session.getState(assignment.getRelease()).getInstance();
+    } catch (PinlogException e) {
+      HydratedState withdrawn =
+          HistoryReplayer.isReplayFailure(e)
+              ? DivergedStreams.findWithdrawnState(session, assignment)
+              : null;
+      if (withdrawn == null) {
+        throw e;
+      }
+      return withdrawn.getInstance();
+    }
   }
 
   private static ByteString encodeState(StreamSession session, WorkflowInstance instance) {

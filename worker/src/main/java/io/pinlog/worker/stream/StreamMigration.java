@@ -3,15 +3,18 @@ package io.pinlog.worker.stream;
 import io.pinlog.api.Deployments;
 import io.pinlog.api.PinlogException;
 import io.pinlog.api.v1.ErrorCode;
+import io.pinlog.api.v1.FieldChange;
 import io.pinlog.api.v1.Pin;
 import io.pinlog.api.v1.StreamRecord;
 import io.pinlog.api.v1.VersionAssignment;
+import io.pinlog.engine.StateComparison;
 import io.pinlog.engine.StepResult;
 import io.pinlog.engine.WorkflowDefinition;
 import io.pinlog.engine.WorkflowInstance;
 import io.pinlog.worker.logic.LogicWatchdog;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Consumer;
 
 /**
  * Moves one open stream to another logic version. A parked stream that can be replayed is migrated
@@ -22,14 +25,20 @@ final class StreamMigration {
   private final Set<Integer> sourceVersions;
   private final int targetVersion;
   private final boolean dryRun;
+  private final Consumer<List<FieldChange>> changeCheck;
   private boolean importIncomplete;
 
   StreamMigration(
-      String requestId, Set<Integer> sourceVersions, int targetVersion, boolean dryRun) {
+      String requestId,
+      Set<Integer> sourceVersions,
+      int targetVersion,
+      boolean dryRun,
+      Consumer<List<FieldChange>> changeCheck) {
     this.requestId = requestId;
     this.sourceVersions = sourceVersions;
     this.targetVersion = targetVersion;
     this.dryRun = dryRun;
+    this.changeCheck = changeCheck;
   }
 
   /** Returns false if the stream is closed or is not on a source version. */
@@ -83,12 +92,15 @@ final class StreamMigration {
     WorkflowDefinition definition =
         StepExecution.getDefinition(session, target, target.getRelease());
     Pin pin = StepExecution.selectPin(session, target);
-    StreamRecord record =
+    StepResult.Accepted migration =
         switch (watchdog.runLogic(
             () -> source.migrateTo(definition, pin, requestId, session.getTimeMs()))) {
-          case StepResult.Accepted accepted -> accepted.record();
+          case StepResult.Accepted accepted -> accepted;
           case StepResult.Refused refused -> throw new PinlogException(refused.failure());
         };
+    StreamRecord record = migration.record();
+    changeCheck.accept(
+        watchdog.runLogic(() -> StateComparison.compareMigration(source, migration.instance())));
     if (!target.getShadowRelease().isEmpty()) {
       WorkflowDefinition shadow =
           StepExecution.getDefinition(session, target, target.getShadowRelease());

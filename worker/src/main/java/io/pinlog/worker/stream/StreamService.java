@@ -10,6 +10,7 @@ import io.pinlog.api.Tasks;
 import io.pinlog.api.v1.CancelWorkflowRequest;
 import io.pinlog.api.v1.Deployment;
 import io.pinlog.api.v1.Failure;
+import io.pinlog.api.v1.FieldChange;
 import io.pinlog.api.v1.GetWorkflowResponse;
 import io.pinlog.api.v1.Parking;
 import io.pinlog.api.v1.PendingTask;
@@ -39,6 +40,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiPredicate;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
@@ -167,8 +169,10 @@ public final class StreamService {
       String requestId,
       Set<Integer> sourceVersions,
       int targetVersion,
-      boolean dryRun) {
-    var migration = new StreamMigration(requestId, sourceVersions, targetVersion, dryRun);
+      boolean dryRun,
+      Consumer<List<FieldChange>> changeCheck) {
+    var migration =
+        new StreamMigration(requestId, sourceVersions, targetVersion, dryRun, changeCheck);
     return submitAction(partition, streamId, migration::migrateStream)
         .thenCompose(
             migrated ->

@@ -28,6 +28,7 @@ import io.pinlog.client.Futures;
 import io.pinlog.worker.extension.OwnedApplication;
 import io.pinlog.worker.extension.ShadowMismatch;
 import io.pinlog.worker.logic.FirstPage;
+import io.pinlog.worker.logic.HistoryReplayer;
 import io.pinlog.worker.logic.HydratedState;
 import io.pinlog.worker.logic.LogicRunner;
 import io.pinlog.worker.ownership.OwnedPartition;
@@ -261,6 +262,18 @@ final class StreamSession {
       rehydratedTail = page.reachesHead() ? page.records() : List.of();
     }
     return state;
+  }
+
+  /** Like {@link #getState}, but returns null if {@code release} cannot reproduce the history. */
+  @Nullable HydratedState findState(ByteString release) {
+    try {
+      return getState(release);
+    } catch (PinlogException e) {
+      if (HistoryReplayer.isReplayFailure(e)) {
+        return null;
+      }
+      throw e;
+    }
   }
 
   /** Caches a state that was replayed to the head, and writes its snapshot if one is due. */

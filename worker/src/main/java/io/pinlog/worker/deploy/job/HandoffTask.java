@@ -4,6 +4,7 @@ import static io.pinlog.client.Futures.await;
 
 import com.google.protobuf.ByteString;
 import io.pinlog.api.Deployments;
+import io.pinlog.api.PinlogException;
 import io.pinlog.api.StreamIds;
 import io.pinlog.api.v1.Deployment;
 import io.pinlog.api.v1.HandoffJob;
@@ -19,18 +20,21 @@ import io.pinlog.api.v1.VersionAssignment;
 import io.pinlog.api.v1.VersionRelease;
 import io.pinlog.client.StoreClient;
 import io.pinlog.worker.extension.WorkerContext;
+import io.pinlog.worker.logic.HistoryReplayer;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.stream.Collectors;
 
-/** Moves one partition to a committed deployment, and parks the streams that it suspends. */
+/** Moves one partition to a committed deployment, and parks the streams that cannot run in it. */
 final class HandoffTask implements StreamTask {
   private final WorkerContext context;
   private final StoreClient store;
   private final int groupId;
   private final HandoffJob job;
   private final Deployment deployment;
+  private final VersionReleases restoredTargets;
 
   HandoffTask(WorkerContext context, int groupId, HandoffJob job) {
     this.context = context;
@@ -38,6 +42,7 @@ final class HandoffTask implements StreamTask {
     this.job = job;
     store = new StoreClient(context.getExecutor());
     deployment = job.getDeployment();
+    restoredTargets = new VersionReleases(job.getRestoredTargetsList());
   }
 
   void handOffPartition(StreamScan scan) {
@@ -72,13 +77,14 @@ final class HandoffTask implements StreamTask {
                 groupId, deployment.getApplication(), deployment.getGeneration()));
     // Fails if a split came before the handoff, which then did not cover the child.
     scan.readPartitionState();
+    Set<Integer> versions = new TreeSet<>();
+    job.getRestoredTargetsList().forEach(target -> versions.add(target.getLogicVersion()));
     if (job.getPark()) {
-      List<Integer> versions =
-          deployment.getStreamTypesList().stream()
-              .flatMap(type -> type.getSuspendedVersionsList().stream())
-              .map(VersionAssignment::getLogicVersion)
-              .distinct()
-              .toList();
+      deployment.getStreamTypesList().stream()
+          .flatMap(type -> type.getSuspendedVersionsList().stream())
+          .forEach(assignment -> versions.add(assignment.getLogicVersion()));
+    }
+    if (!versions.isEmpty()) {
       scan.processStreams(
           ListStreamsRequest.newBuilder().addAllLogicVersions(versions).build(), this);
     }
@@ -86,16 +92,56 @@ final class HandoffTask implements StreamTask {
 
   @Override
   public boolean selectsStream(StreamHead head) {
-    String streamType = StreamIds.getType(head.getStreamId());
     return head.getStatus() == StreamStatus.STREAM_OPEN
-        && !head.hasParking()
-        && Deployments.findStreamType(deployment, streamType) != null
-        && Deployments.findAssignment(deployment, streamType, head.getPin().getLogicVersion())
-            == null;
+        && (isSuspended(head) ? !head.hasParking() : !restoredTargets.getRelease(head).isEmpty());
+  }
+
+  private boolean isSuspended(StreamHead head) {
+    StreamTypeDeployment type =
+        Deployments.findStreamType(deployment, StreamIds.getType(head.getStreamId()));
+    return type != null
+        && Deployments.findAssignment(type, head.getPin().getLogicVersion()) == null;
   }
 
   @Override
-  public long processStream(StreamHead listedHead) {
+  public long getMaxBatchRecordCount() {
+    return job.getRestoredTargetsCount() == 0 ? 0 : ReplayTask.MAX_BATCH_RECORD_COUNT;
+  }
+
+  @Override
+  public List<StreamResult> processStreams(List<StreamHead> heads) {
+    return heads.stream().anyMatch(this::isSuspended)
+        ? StreamTask.super.processStreams(heads)
+        : replayStreams(heads);
+  }
+
+  /** The withdrawn release wrote until the handoff, so the preparation's result is outdated. */
+  private List<StreamResult> replayStreams(List<StreamHead> heads) {
+    return context
+        .prepareStreams(restoredTargets.createPreparations(heads), _ -> ByteString.EMPTY)
+        .stream()
+        .map(summary -> StreamResult.createSuccess(summary.head().getNextPosition()))
+        .toList();
+  }
+
+  @Override
+  public StreamResult processStream(StreamHead head) {
+    if (isSuspended(head)) {
+      return StreamResult.createSuccess(parkSuspendedStream(head) ? 1 : 0);
+    }
+    try {
+      return replayStreams(List.of(head)).getFirst();
+    } catch (PinlogException e) {
+      if (!HistoryReplayer.isReplayFailure(e)) {
+        throw e;
+      }
+      return context.resumeStream(head.getStreamId())
+          ? StreamResult.createSuccess(head.getNextPosition())
+          : StreamResult.createDivergence(head);
+    }
+  }
+
+  private boolean parkSuspendedStream(StreamHead listedHead) {
     LoadStreamResponse stream =
         await(
             store.loadStream(
@@ -107,7 +153,7 @@ final class HandoffTask implements StreamTask {
     // A later generation may serve the version again. Its handoff also fences the request below.
     if (stream.getOwnership().getGeneration() != deployment.getGeneration()
         || !selectsStream(head)) {
-      return 0;
+      return false;
     }
     Parking.Builder parking =
         Parking.newBuilder()
@@ -124,7 +170,7 @@ final class HandoffTask implements StreamTask {
                 .setExpectedPosition(head.getNextPosition())
                 .setParking(parking)
                 .build()));
-    return 1;
+    return true;
   }
 
   /** Loads the code of new streams before the handoff, so that no step waits for a download. */

@@ -2,11 +2,15 @@ package io.pinlog.worker.deploy.job;
 
 import static io.pinlog.client.Futures.await;
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 
 import io.pinlog.api.Deployments;
+import io.pinlog.api.FieldChanges;
 import io.pinlog.api.PinlogException;
 import io.pinlog.api.Tasks;
 import io.pinlog.api.v1.ErrorCode;
+import io.pinlog.api.v1.FieldChange;
+import io.pinlog.api.v1.FieldChangeKind;
 import io.pinlog.api.v1.FindRecordRequest;
 import io.pinlog.api.v1.ListStreamsRequest;
 import io.pinlog.api.v1.MigrationJob;
@@ -17,8 +21,10 @@ import io.pinlog.api.v1.VersionAssignment;
 import io.pinlog.client.StoreClient;
 import io.pinlog.worker.extension.WorkerContext;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
 import java.util.UUID;
+import java.util.concurrent.atomic.AtomicReference;
 
 /** Migrates the open streams of a range of logic versions. */
 final class MigrationTask implements StreamTask {
@@ -89,19 +95,53 @@ final class MigrationTask implements StreamTask {
   }
 
   @Override
-  public long processStream(StreamHead head) {
+  public StreamResult processStream(StreamHead head) {
     String streamId = head.getStreamId();
-    if (!isOnTargetVersion(head)
-        && context.migrateStream(
-            streamId, requestId, sourceVersions, job.getTargetVersion(), job.getDryRun())) {
-      return 1;
+    AtomicReference<List<FieldChange>> fieldChanges = new AtomicReference<>(List.of());
+    try {
+      if (!isOnTargetVersion(head)
+          && context.migrateStream(
+              streamId,
+              requestId,
+              sourceVersions,
+              job.getTargetVersion(),
+              job.getDryRun(),
+              changes -> {
+                fieldChanges.set(changes);
+                refuseDroppedFields(streamId, changes);
+              })) {
+        return StreamResult.createSuccess(1).withFieldChanges(requireNonNull(fieldChanges.get()));
+      }
+    } catch (PinlogException e) {
+      List<FieldChange> changes = requireNonNull(fieldChanges.get());
+      if (listUnacceptedDrops(changes).isEmpty()) {
+        throw e;
+      }
+      return StreamResult.createFailure(e.getFailure()).withFieldChanges(changes);
     }
     FindRecordRequest request =
         FindRecordRequest.newBuilder().setStreamId(streamId).setRequestId(requestId).build();
-    return !job.getDryRun()
-            && await(new StoreClient(context.getExecutor()).findRecord(request)).hasRecord()
-        ? 1
-        : 0;
+    boolean migrated =
+        !job.getDryRun()
+            && await(new StoreClient(context.getExecutor()).findRecord(request)).hasRecord();
+    return StreamResult.createSuccess(migrated ? 1 : 0);
+  }
+
+  private void refuseDroppedFields(String streamId, List<FieldChange> changes) {
+    List<FieldChange> drops = listUnacceptedDrops(changes);
+    if (!drops.isEmpty()) {
+      throw new PinlogException(
+          ErrorCode.CONFLICT,
+          "Stream %s is not migrated: the migration drops %s. If that is intended, pass --drop-field %s"
+              .formatted(
+                  streamId, FieldChanges.describeChanges(drops), FieldChanges.joinPaths(drops)));
+    }
+  }
+
+  private List<FieldChange> listUnacceptedDrops(List<FieldChange> changes) {
+    return FieldChanges.listUnaccepted(changes, job.getDroppedFieldsList()).stream()
+        .filter(change -> change.getKind() == FieldChangeKind.FIELD_DROPPED)
+        .toList();
   }
 
   private boolean isOnTargetVersion(StreamHead head) {

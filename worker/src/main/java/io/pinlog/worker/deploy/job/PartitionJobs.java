@@ -41,7 +41,7 @@ public final class PartitionJobs {
     final ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor();
     final CompletableFuture<Boolean> end = new CompletableFuture<>();
     final AtomicBoolean polled = new AtomicBoolean(true);
-    volatile JobProgress progress = JobProgress.getDefaultInstance();
+    volatile Supplier<JobProgress> progress = JobProgress::getDefaultInstance;
     volatile @Nullable PinlogException error;
   }
 
@@ -92,7 +92,7 @@ public final class PartitionJobs {
       removeJob(key, job);
       throw error;
     }
-    return job.progress;
+    return job.progress.get();
   }
 
   private synchronized RunningJob findOrStartJob(JobKey key, JobRequest request) {
@@ -112,7 +112,7 @@ public final class PartitionJobs {
           ErrorCode.OVERLOADED, "This worker already runs " + MAX_RUNNING_JOB_COUNT + " jobs");
     }
     RunningJob job = new RunningJob();
-    job.progress = request.getCheckpoint();
+    job.progress = () -> StreamScan.markUncounted(request.getCheckpoint());
     jobs.put(key, job);
     job.threads.execute(() -> runJob(key, job, request));
     job.threads.execute(() -> expireJob(key, job));
@@ -127,10 +127,12 @@ public final class PartitionJobs {
               context.getEnvironment(),
               new StoreClient(Partitions.requireSlots(context.getExecutor(), key.slots())),
               key.groupId(),
-              request.hasReplay() ? replayLimiter : writeLimiter,
+              request.hasReplay() || request.getHandoff().getRestoredTargetsCount() > 0
+                  ? replayLimiter
+                  : writeLimiter,
               job.threads,
-              request.getCheckpoint(),
-              progress -> job.progress = progress);
+              request.getCheckpoint());
+      job.progress = scan::getLiveProgress;
       switch (request.getJobCase()) {
         case REPLAY ->
             new ReplayTask(context, key.groupId(), request.getReplay()).replayStreams(scan);
@@ -146,8 +148,9 @@ public final class PartitionJobs {
             throw new PinlogException(
                 ErrorCode.INVALID_ARGUMENT, "Job " + key.jobId() + " has no known operation");
       }
-      job.progress =
+      JobProgress outcome =
           scan.getProgress().toBuilder().setFinished(true).clearEstimatedRemainingMs().build();
+      job.progress = () -> outcome;
     } catch (RuntimeException | Error e) {
       if (!(e instanceof PinlogException) && !job.threads.isShutdown()) {
         LOGGER.error("Job {} failed", key, e);

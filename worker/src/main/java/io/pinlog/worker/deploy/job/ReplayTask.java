@@ -6,11 +6,14 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
 import io.pinlog.api.Deployments;
+import io.pinlog.api.Failures;
+import io.pinlog.api.FieldChanges;
 import io.pinlog.api.PinlogException;
 import io.pinlog.api.StreamIds;
 import io.pinlog.api.v1.ApplicationOwnership;
 import io.pinlog.api.v1.Deployment;
 import io.pinlog.api.v1.ErrorCode;
+import io.pinlog.api.v1.FieldChange;
 import io.pinlog.api.v1.ListStreamsRequest;
 import io.pinlog.api.v1.PartitionState;
 import io.pinlog.api.v1.Pin;
@@ -18,6 +21,7 @@ import io.pinlog.api.v1.ReadStreamRequest;
 import io.pinlog.api.v1.ReplayJob;
 import io.pinlog.api.v1.Snapshot;
 import io.pinlog.api.v1.StreamHead;
+import io.pinlog.api.v1.StreamRecord;
 import io.pinlog.api.v1.StreamStatus;
 import io.pinlog.api.v1.VersionAssignment;
 import io.pinlog.api.v1.VersionRelease;
@@ -26,9 +30,11 @@ import io.pinlog.worker.extension.ReplaySummary;
 import io.pinlog.worker.extension.WorkerContext;
 import io.pinlog.worker.logic.HistoryReplayer;
 import java.util.ArrayList;
-import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReentrantLock;
@@ -39,14 +45,15 @@ final class ReplayTask implements StreamTask {
   private static final int MAX_SNAPSHOT_BATCH_BYTES = 64 << 10;
 
   /** About one response of the store, and 2 ms of one core. */
-  private static final int MAX_BATCH_RECORD_COUNT = 400;
+  static final int MAX_BATCH_RECORD_COUNT = 400;
 
   private final WorkerContext context;
   private final StoreClient store;
   private final int groupId;
   private final ReplayJob job;
-  private final Map<String, Map<Integer, ByteString>> targetsByType;
-  private final Map<String, Map<Integer, ByteString>> previousTargetsByType;
+  private final VersionReleases targets;
+  private final VersionReleases previousTargets;
+  private final VersionReleases baselines;
   private final Map<String, Deployment> deploymentsByType = new ConcurrentHashMap<>();
   private final Lock snapshotLock = new ReentrantLock();
   private final List<Snapshot> unwrittenSnapshots = new ArrayList<>();
@@ -57,18 +64,9 @@ final class ReplayTask implements StreamTask {
     this.groupId = groupId;
     this.job = job;
     store = new StoreClient(context.getExecutor());
-    targetsByType = indexTargets(job.getTargetsList());
-    previousTargetsByType = indexTargets(job.getPreviousTargetsList());
-  }
-
-  private static Map<String, Map<Integer, ByteString>> indexTargets(List<VersionRelease> targets) {
-    Map<String, Map<Integer, ByteString>> index = new HashMap<>();
-    for (VersionRelease target : targets) {
-      index
-          .computeIfAbsent(target.getStreamType(), type -> new HashMap<>())
-          .put(target.getLogicVersion(), target.getRelease());
-    }
-    return index;
+    targets = new VersionReleases(job.getTargetsList());
+    previousTargets = new VersionReleases(job.getPreviousTargetsList());
+    baselines = new VersionReleases(job.getBaselinesList());
   }
 
   void replayStreams(StreamScan scan) {
@@ -86,7 +84,7 @@ final class ReplayTask implements StreamTask {
       return;
     }
     ListStreamsRequest.Builder filter = ListStreamsRequest.newBuilder().setStreamType(streamType);
-    if (streamType.isEmpty() && targetsByType.size() == 1) {
+    if (streamType.isEmpty() && targets.getStreamTypes().size() == 1) {
       filter.setStreamType(job.getTargets(0).getStreamType());
     }
     if (job.getWriteSnapshots()) {
@@ -103,12 +101,14 @@ final class ReplayTask implements StreamTask {
         && (head.getStatus() != StreamStatus.STREAM_OPEN || head.hasParking())) {
       return false;
     }
-    if (targetsByType.isEmpty()) {
+    if (job.getTargetsCount() == 0) {
       return deploymentsByType.containsKey(streamType);
     }
     boolean hasEarlierSegments =
-        head.getMigrated() && !job.getWriteSnapshots() && targetsByType.containsKey(streamType);
-    return hasEarlierSegments || !getTargetRelease(streamType, head.getPin()).isEmpty();
+        head.getMigrated()
+            && !job.getWriteSnapshots()
+            && targets.getStreamTypes().contains(streamType);
+    return hasEarlierSegments || !targets.getRelease(head).isEmpty();
   }
 
   @Override
@@ -117,56 +117,109 @@ final class ReplayTask implements StreamTask {
   }
 
   @Override
-  public long processStream(StreamHead head) {
-    return processStreams(List.of(head)).getFirst();
+  public StreamResult processStream(StreamHead head) {
+    try {
+      return processStreams(List.of(head)).getFirst();
+    } catch (PinlogException e) {
+      // A release that cannot be loaded has not diverged.
+      if (!HistoryReplayer.isReplayFailure(e) || e.getCode() == ErrorCode.RELEASE_REFUSED) {
+        throw e;
+      }
+      if (job.getReportOnly()) {
+        return StreamResult.createDivergence(head);
+      }
+      return replayDivergedStream(head).orElseThrow(() -> e);
+    }
+  }
+
+  /** Replays the segments that have not diverged. The result is empty if none has diverged. */
+  private Optional<StreamResult> replayDivergedStream(StreamHead head) {
+    String streamId = head.getStreamId();
+    // A rollback may have completed since the job started.
+    indexDeployments(await(store.getPartitionState(groupId)));
+    DivergenceCheck check = new DivergenceCheck(context, streamId);
+    List<StreamRecord> segments = check.listSegments();
+    Set<Long> divergedPositions = new HashSet<>();
+    for (StreamRecord start : job.getWriteSnapshots() ? List.of(segments.getLast()) : segments) {
+      VersionAssignment assignment = findAssignment(streamId, start.getPin());
+      if (assignment != null && check.isDiverged(start, assignment, job.getRetiredRelease())) {
+        divergedPositions.add(start.getPosition());
+      }
+    }
+    if (divergedPositions.isEmpty()) {
+      return Optional.empty();
+    }
+    StreamResult divergence = StreamResult.createDivergence(head);
+    if (job.getWriteSnapshots()) {
+      return Optional.of(divergence);
+    }
+    StreamResult others = verifyStreams(List.of(head), divergedPositions).getFirst();
+    return Optional.of(
+        others.failure() != null ? others : divergence.withFieldChanges(others.fieldChanges()));
   }
 
   @Override
-  public List<Long> processStreams(List<StreamHead> heads) {
+  public List<StreamResult> processStreams(List<StreamHead> heads) {
     if (!job.getWriteSnapshots()) {
-      return context
-          .verifyStreams(
-              Lists.transform(heads, StreamHead::getStreamId),
-              (streamId, pin) ->
-                  targetsByType.isEmpty()
-                      ? getServingRelease(streamId, pin)
-                      : getTargetRelease(StreamIds.getType(streamId), pin))
-          .stream()
-          .map(ReplaySummary::recordCount)
-          .toList();
+      return verifyStreams(heads, Set.of());
     }
-    List<Long> recordCounts = new ArrayList<>();
+    List<StreamResult> results = new ArrayList<>();
     for (ReplaySummary summary :
-        context.prepareStreams(heads.stream().map(this::createPreparation).toList())) {
+        context.prepareStreams(targets.createPreparations(heads), baselines::getRelease)) {
       Snapshot snapshot = summary.snapshot();
       if (snapshot != null && !job.getDryRun()) {
         bufferSnapshot(snapshot);
       }
       // The release has verified the records that its own earlier snapshot covers.
-      recordCounts.add(summary.head().getNextPosition());
+      results.add(checkQueryResult(summary, summary.head().getNextPosition()));
     }
-    return recordCounts;
+    return results;
   }
 
-  private WorkerContext.Preparation createPreparation(StreamHead head) {
-    ByteString release = getTargetRelease(StreamIds.getType(head.getStreamId()), head.getPin());
-    return new WorkerContext.Preparation(
-        head.getStreamId(), head.getPin().getLogicVersion(), release);
+  /** Skips the segments that start at {@code skippedPositions}. */
+  private List<StreamResult> verifyStreams(List<StreamHead> heads, Set<Long> skippedPositions) {
+    return context
+        .verifyStreams(
+            Lists.transform(heads, StreamHead::getStreamId),
+            (streamId, start) ->
+                skippedPositions.contains(start.getPosition())
+                    ? ByteString.EMPTY
+                    : selectRelease(streamId, start.getPin()),
+            baselines::getRelease)
+        .stream()
+        .map(summary -> checkQueryResult(summary, summary.recordCount()))
+        .toList();
+  }
+
+  private ByteString selectRelease(String streamId, Pin pin) {
+    return job.getTargetsCount() == 0
+        ? getServingRelease(streamId, pin)
+        : targets.getRelease(streamId, pin);
+  }
+
+  private StreamResult checkQueryResult(ReplaySummary summary, long recordCount) {
+    List<FieldChange> unaccepted =
+        FieldChanges.listUnaccepted(summary.fieldChanges(), job.getAcceptedFieldsList());
+    StreamResult result =
+        unaccepted.isEmpty() || job.getReportOnly()
+            ? StreamResult.createSuccess(recordCount)
+            : StreamResult.createFailure(
+                Failures.createFailure(
+                    ErrorCode.RELEASE_REFUSED,
+                    FieldChanges.describeQueryMismatch(summary.head(), unaccepted)));
+    return result.withFieldChanges(summary.fieldChanges());
   }
 
   @Override
   public boolean isUnreplayable(StreamHead head, PinlogException failure) {
-    Map<Integer, ByteString> previousReleases =
-        previousTargetsByType.get(StreamIds.getType(head.getStreamId()));
-    if (previousReleases == null
+    if (!previousTargets.getStreamTypes().contains(StreamIds.getType(head.getStreamId()))
         || head.getStatus() == StreamStatus.STREAM_OPEN
         || !HistoryReplayer.isReplayFailure(failure)) {
       return false;
     }
     try {
       context.verifyStream(
-          head.getStreamId(),
-          pin -> previousReleases.getOrDefault(pin.getLogicVersion(), ByteString.EMPTY));
+          head.getStreamId(), pin -> previousTargets.getRelease(head.getStreamId(), pin));
       return false;
     } catch (PinlogException e) {
       if (e.isRetryable()) {
@@ -208,12 +261,6 @@ final class ReplayTask implements StreamTask {
     } finally {
       snapshotLock.unlock();
     }
-  }
-
-  private ByteString getTargetRelease(String streamType, Pin pin) {
-    return targetsByType
-        .getOrDefault(streamType, Map.of())
-        .getOrDefault(pin.getLogicVersion(), ByteString.EMPTY);
   }
 
   private ByteString getServingRelease(String streamId, Pin pin) {

@@ -2,14 +2,16 @@ package io.pinlog.worker.deploy.job;
 
 import static io.pinlog.client.Futures.await;
 
+import com.google.common.collect.Streams;
 import com.google.protobuf.ByteString;
+import io.pinlog.api.FieldChanges;
 import io.pinlog.api.PinlogException;
+import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.api.v1.Failure;
 import io.pinlog.api.v1.JobProgress;
 import io.pinlog.api.v1.ListStreamsRequest;
 import io.pinlog.api.v1.ListStreamsResponse;
 import io.pinlog.api.v1.PartitionState;
-import io.pinlog.api.v1.StreamFailure;
 import io.pinlog.api.v1.StreamHead;
 import io.pinlog.client.JobPoller;
 import io.pinlog.client.StoreClient;
@@ -21,8 +23,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Future;
-import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
+import java.util.concurrent.atomic.AtomicLong;
 
 /**
  * Applies a task to a partition's streams, concurrently and in bounded memory. Several pages are in
@@ -34,7 +35,7 @@ public final class StreamScan {
   private static final int MAX_PENDING_PAGE_COUNT = 16;
   private static final int MAX_MESSAGE_LENGTH = 16_000;
 
-  private record Outcome(long recordCount, @Nullable StreamFailure failure, boolean unreplayable) {}
+  private record Outcome(String streamId, StreamResult result, boolean unreplayable) {}
 
   private record PendingPage(
       int headCount, ByteString cursor, List<Future<List<Outcome>>> outcomes) {}
@@ -44,10 +45,16 @@ public final class StreamScan {
   private final int groupId;
   private final BackgroundLimiter limiter;
   private final ExecutorService threads;
-  private final Consumer<JobProgress> listener;
   private final JobProgress.Builder progress;
   private final long initialScannedCount;
   private final long startNanos;
+
+  // Unlike progress, these include the streams of incomplete pages.
+  private final AtomicLong processedStreamCount;
+  private final AtomicLong processedRecordCount;
+
+  /** The progress from which another leader can resume. */
+  private volatile JobProgress checkpoint;
 
   StreamScan(
       WorkerEnvironment environment,
@@ -55,16 +62,21 @@ public final class StreamScan {
       int groupId,
       BackgroundLimiter limiter,
       ExecutorService threads,
-      JobProgress checkpoint,
-      Consumer<JobProgress> listener) {
+      JobProgress checkpoint) {
     this.environment = environment;
     startNanos = environment.getNanoTime();
     this.store = store;
     this.groupId = groupId;
     this.limiter = limiter;
     this.threads = threads;
-    this.listener = listener;
-    progress = checkpoint.toBuilder();
+    progress =
+        checkpoint.toBuilder()
+            .clearCounting()
+            .clearUncheckpointedStreamCount()
+            .clearUncheckpointedRecordCount();
+    this.checkpoint = markUncounted(checkpoint);
+    processedStreamCount = new AtomicLong(checkpoint.getStreamCount());
+    processedRecordCount = new AtomicLong(checkpoint.getRecordCount());
     initialScannedCount = checkpoint.getScannedCount();
   }
 
@@ -84,6 +96,25 @@ public final class StreamScan {
     return progress.build();
   }
 
+  /** Returns the progress to report for a job that starts from {@code checkpoint}. */
+  static JobProgress markUncounted(JobProgress checkpoint) {
+    return checkpoint.toBuilder().setCounting(checkpoint.getEstimatedScanCount() == 0).build();
+  }
+
+  /** Returns the last checkpoint and the work since. Any thread may call it. */
+  JobProgress getLiveProgress() {
+    JobProgress.Builder live = checkpoint.toBuilder();
+    live.setUncheckpointedStreamCount(processedStreamCount.get() - live.getStreamCount())
+        .setUncheckpointedRecordCount(processedRecordCount.get() - live.getRecordCount());
+    long scannedCount = live.getScannedCount() + live.getUncheckpointedStreamCount();
+    double millisPerStream =
+        (environment.getNanoTime() - startNanos)
+            / 1e6
+            / Math.max(1, scannedCount - initialScannedCount);
+    long remainingCount = Math.max(0, live.getEstimatedScanCount() - scannedCount);
+    return live.setEstimatedRemainingMs(Math.round(millisPerStream * remainingCount)).build();
+  }
+
   void setRecordCount(long recordCount) {
     progress.setRecordCount(recordCount);
   }
@@ -94,12 +125,14 @@ public final class StreamScan {
 
   void processSingleStream(StreamHead head, StreamTask task) {
     progress.setEstimatedScanCount(1);
+    checkpoint = progress.build();
     completePage(submitPage(ListStreamsResponse.newBuilder().addHeads(head).build(), task), task);
   }
 
   /** Scans the streams that match the type and version filters of {@code filter}. */
   void processStreams(ListStreamsRequest filter, StreamTask task) {
     progress.setEstimatedScanCount(countStreams(filter));
+    checkpoint = progress.build();
     Deque<PendingPage> pages = new ArrayDeque<>();
     ByteString cursor = progress.getCursor();
     do {
@@ -159,7 +192,8 @@ public final class StreamScan {
   private List<Outcome> processBatch(List<StreamHead> heads, StreamTask task) {
     try {
       if (heads.size() > 1) {
-        return task.processStreams(heads).stream().map(this::recordSuccess).toList();
+        return Streams.zip(heads.stream(), task.processStreams(heads).stream(), this::recordResult)
+            .toList();
       }
     } catch (PinlogException e) {
       // The failure recurs below, for the stream that causes it.
@@ -167,52 +201,43 @@ public final class StreamScan {
     return heads.stream().map(head -> processStream(head, task)).toList();
   }
 
-  private Outcome recordSuccess(long recordCount) {
-    limiter.recordProcessedStream(recordCount);
-    return new Outcome(recordCount, null, false);
+  private Outcome recordResult(StreamHead head, StreamResult result) {
+    limiter.recordProcessedStream(result.recordCount());
+    if (isCounted(result)) {
+      processedStreamCount.incrementAndGet();
+      processedRecordCount.addAndGet(result.recordCount());
+    }
+    return new Outcome(head.getStreamId(), result, false);
+  }
+
+  private static boolean isCounted(StreamResult result) {
+    return result.failure() != null || result.recordCount() > 0;
   }
 
   private Outcome processStream(StreamHead head, StreamTask task) {
     try {
-      return recordSuccess(Waits.retryOperation(environment, () -> task.processStream(head)));
+      return recordResult(head, Waits.retryOperation(environment, () -> task.processStream(head)));
     } catch (PinlogException e) {
       boolean unreplayable = Waits.retryOperation(environment, () -> task.isUnreplayable(head, e));
-
       // Stopping the job interrupts workflow logic, which then fails through no fault of its own.
       if (threads.isShutdown()) {
         throw e;
       }
-      Failure.Builder failure =
-          e.getFailure().toBuilder().setMessage(truncateMessage(e.getFailure().getMessage()));
-      return new Outcome(
-          0,
-          StreamFailure.newBuilder().setStreamId(head.getStreamId()).setFailure(failure).build(),
-          unreplayable);
+      StreamResult result = StreamResult.createFailure(e.getFailure());
+      return unreplayable
+          ? new Outcome(head.getStreamId(), result, true)
+          : recordResult(head, result);
     }
   }
 
   private void completePage(PendingPage page, StreamTask task) {
-    for (Outcome outcome :
-        page.outcomes().stream().flatMap(batch -> await(batch).stream()).toList()) {
-      StreamFailure failure = outcome.failure();
-      if (failure != null && outcome.unreplayable()) {
-        progress.setUnreplayableCount(progress.getUnreplayableCount() + 1);
-        if (progress.getUnreplayableCount() <= JobPoller.MAX_REPORTED_FAILURES) {
-          progress.addUnreplayableStreamIds(failure.getStreamId());
-        }
-        continue;
-      }
-      if (failure != null || outcome.recordCount() > 0) {
-        progress
-            .setStreamCount(progress.getStreamCount() + 1)
-            .setRecordCount(progress.getRecordCount() + outcome.recordCount());
-      }
-      if (failure != null) {
-        progress.setFailureCount(progress.getFailureCount() + 1);
-        if (progress.getFailuresCount() < JobPoller.MAX_REPORTED_FAILURES) {
-          progress.addFailures(failure);
-        }
-      }
+    page.outcomes().stream()
+        .flatMap(batch -> await(batch).stream())
+        .toList()
+        .forEach(this::addOutcome);
+    if (threads.isShutdown()) {
+      // An interrupted replay may have passed for a divergence, or for a baseline without a result.
+      throw new PinlogException(ErrorCode.UNAVAILABLE, "The job was stopped");
     }
     task.flushResults();
     progress
@@ -220,16 +245,42 @@ public final class StreamScan {
         .setCursor(page.cursor());
     progress.setEstimatedScanCount(
         Math.max(progress.getEstimatedScanCount(), progress.getScannedCount()));
-    double millisPerStream =
-        (environment.getNanoTime() - startNanos)
-            / 1e6
-            / Math.max(1, progress.getScannedCount() - initialScannedCount);
-    progress.setEstimatedRemainingMs(
-        Math.round(
-            millisPerStream * (progress.getEstimatedScanCount() - progress.getScannedCount())));
     // The last page has an empty cursor, from which a resumed job would count every stream again.
     if (!page.cursor().isEmpty()) {
-      listener.accept(progress.build());
+      checkpoint = progress.build();
+    }
+  }
+
+  private void addOutcome(Outcome outcome) {
+    StreamResult result = outcome.result();
+    if (outcome.unreplayable()) {
+      progress.setUnreplayableCount(progress.getUnreplayableCount() + 1);
+      if (progress.getUnreplayableCount() <= JobPoller.MAX_REPORTED_FAILURES) {
+        progress.addUnreplayableStreamIds(outcome.streamId());
+      }
+      return;
+    }
+    if (isCounted(result)) {
+      progress
+          .setStreamCount(progress.getStreamCount() + 1)
+          .setRecordCount(progress.getRecordCount() + result.recordCount());
+    }
+    if (result.diverged()) {
+      progress.setDivergedCount(progress.getDivergedCount() + 1);
+      if (progress.getDivergedCount() <= JobPoller.MAX_REPORTED_FAILURES) {
+        progress.addDivergedStreamIds(outcome.streamId());
+      }
+    }
+    result.fieldChanges().forEach(change -> FieldChanges.addChange(progress, change));
+    Failure failure = result.failure();
+    if (failure != null) {
+      progress.setFailureCount(progress.getFailureCount() + 1);
+      if (progress.getFailuresCount() < JobPoller.MAX_REPORTED_FAILURES) {
+        progress
+            .addFailuresBuilder()
+            .setStreamId(outcome.streamId())
+            .setFailure(failure.toBuilder().setMessage(truncateMessage(failure.getMessage())));
+      }
     }
   }
 }

@@ -9,11 +9,8 @@ interface StreamTask {
   /** Returns whether the stream needs {@link #processStream}. Does not block. */
   boolean selectsStream(StreamHead head);
 
-  /**
-   * Returns the number of records replayed or written; with 0 the stream is not counted. A {@code
-   * PinlogException} that is not retryable counts as that stream's failure.
-   */
-  long processStream(StreamHead head);
+  /** A {@code PinlogException} that is not retryable counts as that stream's failure. */
+  StreamResult processStream(StreamHead head);
 
   /** Returns how many records the streams of one {@link #processStreams} call may have in total. */
   default long getMaxBatchRecordCount() {
@@ -21,7 +18,7 @@ interface StreamTask {
   }
 
   /** Like {@link #processStream}. If it fails, each stream is processed again by itself. */
-  default List<Long> processStreams(List<StreamHead> heads) {
+  default List<StreamResult> processStreams(List<StreamHead> heads) {
     return heads.stream().map(this::processStream).toList();
   }
 

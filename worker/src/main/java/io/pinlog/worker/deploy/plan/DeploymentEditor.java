@@ -105,7 +105,9 @@ final class DeploymentEditor {
         applyChange(
             VersionChangeKind.VERSION_FINALIZED,
             key,
-            getAssignment(key).toBuilder().clearShadowRelease());
+            excludeWithdrawn(getAssignment(key), getAssignment(key).getRelease())
+                .clearShadowRelease()
+                .clearQueryCheck());
       }
     }
   }
@@ -119,6 +121,44 @@ final class DeploymentEditor {
           key,
           createAssignment(key, manifests.apply(shadowRelease)));
     }
+  }
+
+  /** Hands a version to {@code release} without a shadow, so that nothing can revert the change. */
+  void restoreVersion(VersionKey key, ReleaseManifest release) {
+    VersionAssignment previous = getAssignment(key);
+    // A shadow can replay whatever the release under it has written.
+    restoreVersion(
+        key,
+        release,
+        previous.getShadowRelease().isEmpty()
+            ? previous.getRelease()
+            : previous.getShadowRelease());
+  }
+
+  /** Also keeps {@code withdrawnRelease} for the histories that {@code release} cannot replay. */
+  void restoreVersion(VersionKey key, ReleaseManifest release, ByteString withdrawnRelease) {
+    VersionAssignment restored =
+        excludeWithdrawn(createAssignment(key, release).build(), withdrawnRelease)
+            .addWithdrawnReleases(withdrawnRelease)
+            .build();
+    applyChange(
+        VersionChangeKind.VERSION_RESTORED, key, excludeWithdrawn(restored, release.getRelease()));
+  }
+
+  /** Ends the use of a withdrawn release, after every history has been verified without it. */
+  void removeWithdrawnRelease(VersionKey key, ByteString release) {
+    applyChange(
+        VersionChangeKind.VERSION_FINALIZED, key, excludeWithdrawn(getAssignment(key), release));
+  }
+
+  private static VersionAssignment.Builder excludeWithdrawn(
+      VersionAssignment assignment, ByteString release) {
+    return assignment.toBuilder()
+        .clearWithdrawnReleases()
+        .addAllWithdrawnReleases(
+            assignment.getWithdrawnReleasesList().stream()
+                .filter(other -> !other.equals(release))
+                .toList());
   }
 
   void withdrawVersion(VersionKey key, boolean suspend) {
@@ -180,12 +220,15 @@ final class DeploymentEditor {
     return SchemaCheck.getLogic(release, key.streamType(), key.logicVersion());
   }
 
-  private static VersionAssignment.Builder createAssignment(
-      VersionKey key, ReleaseManifest release) {
+  private VersionAssignment.Builder createAssignment(VersionKey key, ReleaseManifest release) {
     return VersionAssignment.newBuilder()
         .setLogicVersion(key.logicVersion())
         .setSchemaVersion(getLogic(key, release).getSchemaVersion())
-        .setRelease(release.getRelease());
+        .setRelease(release.getRelease())
+        .addAllWithdrawnReleases(
+            assignments
+                .getOrDefault(key, VersionAssignment.getDefaultInstance())
+                .getWithdrawnReleasesList());
   }
 
   private void applyChange(

@@ -43,15 +43,21 @@ public final class RetirementPlanner {
         editor.listVersions().stream()
             .filter(key -> editor.getAssignment(key).getRelease().equals(release))
             .toList();
+    List<VersionKey> withdrawnKeys =
+        editor.listVersions().stream()
+            .filter(key -> editor.getAssignment(key).getWithdrawnReleasesList().contains(release))
+            .toList();
     switch (options.getStep()) {
       case RETIREMENT_CANCEL -> keys.forEach(editor::clearRetiring);
       case RETIREMENT_FENCE -> {
         checkUnused(current, release, usage);
         keys.forEach(editor::markRetiring);
+        withdrawnKeys.forEach(key -> editor.removeWithdrawnRelease(key, release));
       }
       case RETIREMENT_REMOVE -> {
         checkUnused(current, release, usage);
         if (RolloutJobs.isHandoffPending(state)
+            || !withdrawnKeys.isEmpty()
             || !keys.stream().allMatch(key -> editor.getAssignment(key).getRetiring())) {
           throw createConflict(release, "another rollout has changed the application; retry");
         }
@@ -79,8 +85,13 @@ public final class RetirementPlanner {
     }
     for (StreamTypeDeployment type : deployment.getStreamTypesList()) {
       for (VersionAssignment assignment : Deployments.listAssignments(type)) {
+        // Histories are verified without a withdrawn release only on a finalized one.
+        boolean awaitsFinalization =
+            assignment.getWithdrawnReleasesList().contains(release)
+                && !assignment.getShadowRelease().isEmpty();
         if (!assignment.getRelease().equals(release)
-            && !assignment.getShadowRelease().equals(release)) {
+            && !assignment.getShadowRelease().equals(release)
+            && !awaitsFinalization) {
           continue;
         }
         int version = assignment.getLogicVersion();

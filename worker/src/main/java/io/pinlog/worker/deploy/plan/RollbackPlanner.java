@@ -13,14 +13,11 @@ import io.pinlog.api.v1.RolloutRequest;
 import io.pinlog.api.v1.ShadowMismatch;
 import io.pinlog.api.v1.StreamTypeDeployment;
 import io.pinlog.api.v1.VersionAssignment;
-import io.pinlog.api.v1.VersionRelease;
 import io.pinlog.worker.deploy.plan.DeploymentEditor.VersionKey;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 
@@ -68,18 +65,36 @@ public final class RollbackPlanner {
             ErrorCode.CONFLICT,
             "Generation %d of application %s needs a retired release. Deploy its JAR again, or choose another generation with --to."
                 .formatted(targetGeneration, current.getApplication()));
-    Plan plan =
-        restoreGeneration(
-            current,
-            targetGeneration,
-            options.getPark(),
-            generations,
-            release -> {
-              if (!retainedReleases.contains(release)) {
-                throw refusal;
-              }
-              return manifests.apply(release);
-            });
+    GenerationRecord target = getGeneration(generations, targetGeneration);
+    List<GenerationRecord> undoneGenerations =
+        generations
+            .subList(Math.toIntExact(targetGeneration), Math.toIntExact(current.getGeneration()))
+            .stream()
+            // Undoing a later deploy must not bring back a takeover that a mismatch has reverted.
+            .filter(
+                generation ->
+                    options.getToGeneration() != 0 || !generation.getRequest().hasShadowMismatch())
+            .toList();
+    DeploymentEditor editor = new DeploymentEditor(current);
+    ReplacedReleases replaced = new ReplacedReleases(undoneGenerations);
+    for (VersionKey key : editor.listVersions()) {
+      VersionAssignment assignment = editor.getAssignment(key);
+      boolean served = replaced.wasServed(key, editor);
+      ByteString release = replaced.getRelease(key, target.getDeployment(), assignment);
+      if (!served && !retainedReleases.contains(release)) {
+        // The target generation does not depend on the retired release.
+        release = assignment.getShadowRelease();
+      }
+      if (release.equals(assignment.getShadowRelease())) {
+        editor.revertVersion(key, manifests);
+      } else if (!retainedReleases.contains(release)) {
+        throw refusal;
+      } else if (!release.equals(assignment.getRelease())) {
+        editor.restoreVersion(key, manifests.apply(release));
+      }
+      restoreAvailability(editor, key, target.getDeployment(), served, options.getPark());
+    }
+    Plan plan = restoreRouting(editor, current, target);
     if (!retainedReleases.contains(plan.deployment().getCurrentRelease())
         || !plan.deployment().getStreamTypesList().stream()
             .allMatch(RollbackPlanner::servesStartVersions)) {
@@ -107,70 +122,79 @@ public final class RollbackPlanner {
       Function<ByteString, ReleaseManifest> manifests) {
     Deployment current = state.getDeployment();
     DeploymentEditor editor = new DeploymentEditor(current);
-    if (isCurrentMismatch(state, mismatch)) {
-      if (state.getTakeoverGeneration() == current.getGeneration()) {
-        return restoreGeneration(
-            current, current.getGeneration() - 1, false, generations, manifests);
-      }
-      editor.listVersions().forEach(key -> editor.revertVersion(key, manifests));
+    if (!isCurrentMismatch(state, mismatch)) {
+      return editor.buildPlan(state.getParentGeneration());
     }
-    return editor.buildPlan(state.getParentGeneration());
+    Optional<Plan> withdrawal = planShadowWithdrawal(state, generations, manifests);
+    if (withdrawal.isPresent()) {
+      return withdrawal.get();
+    }
+    editor.listVersions().forEach(key -> editor.revertVersion(key, manifests));
+    if (state.getTakeoverGeneration() != current.getGeneration()) {
+      return editor.buildPlan(state.getParentGeneration());
+    }
+    GenerationRecord target = getGeneration(generations, current.getGeneration() - 1);
+    ReplacedReleases replaced =
+        new ReplacedReleases(List.of(getGeneration(generations, current.getGeneration())));
+    for (VersionKey key : editor.listVersions()) {
+      boolean suspended =
+          ReplacedReleases.findSuspendedAssignment(target.getDeployment(), key) != null;
+      restoreAvailability(
+          editor, key, target.getDeployment(), replaced.wasServed(key, editor), suspended);
+    }
+    return restoreRouting(editor, current, target);
   }
 
-  private static Plan restoreGeneration(
-      Deployment current,
-      long targetGeneration,
-      boolean park,
+  /**
+   * Ends the shadows, if any, that a rollback of Pinlog 0.1.0 has left. They are the releases that
+   * the operator withdrew, so they can be neither restored nor verified against.
+   */
+  public static Optional<Plan> planShadowWithdrawal(
+      ApplicationState state,
       List<GenerationRecord> generations,
       Function<ByteString, ReleaseManifest> manifests) {
-    GenerationRecord targetRecord = generations.get(Math.toIntExact(targetGeneration - 1));
-    Deployment target = targetRecord.getDeployment();
-    Map<VersionKey, ByteString> targetReleases =
-        findReplacedReleases(
-            generations.subList(
-                Math.toIntExact(targetGeneration), Math.toIntExact(current.getGeneration())));
-    DeploymentEditor editor = new DeploymentEditor(current);
-    Map<VersionKey, ReleaseManifest> takeovers = new TreeMap<>(VersionKey.ORDER);
+    long takeoverGeneration = state.getTakeoverGeneration();
+    if (takeoverGeneration == 0
+        || !getGeneration(generations, takeoverGeneration).getRequest().hasRollback()) {
+      return Optional.empty();
+    }
+    DeploymentEditor editor = new DeploymentEditor(state.getDeployment());
     for (VersionKey key : editor.listVersions()) {
       VersionAssignment assignment = editor.getAssignment(key);
-      ByteString targetRelease =
-          targetReleases.getOrDefault(
-              key, editor.isSuspended(key) ? ByteString.EMPTY : assignment.getRelease());
-      if (targetRelease.isEmpty() || targetRelease.equals(assignment.getShadowRelease())) {
-        editor.revertVersion(key, manifests);
-      } else if (!targetRelease.equals(assignment.getRelease())) {
-        takeovers.put(key, manifests.apply(targetRelease));
-      }
-      if (targetRelease.isEmpty()) {
-        // A generation record lists only its suspended assignments.
-        boolean suspendedInTarget =
-            Deployments.findReplayAssignment(target, key.streamType(), key.logicVersion()) != null;
-        editor.withdrawVersion(key, park || suspendedInTarget);
-      } else if (key.logicVersion() > getLatestStartVersion(target, key.streamType())
-          && (park || !editor.isSuspended(key))) {
-        editor.withdrawVersion(key, park);
-      } else {
-        editor.resumeVersion(key);
+      if (!assignment.getShadowRelease().isEmpty()) {
+        editor.restoreVersion(
+            key, manifests.apply(assignment.getRelease()), assignment.getShadowRelease());
       }
     }
-    editor.takeOverVersions(takeovers, true);
+    return Optional.of(editor.buildPlan(state.getParentGeneration()));
+  }
+
+  private static GenerationRecord getGeneration(
+      List<GenerationRecord> generations, long generation) {
+    return generations.get(Math.toIntExact(generation - 1));
+  }
+
+  /** Withdraws a version that {@code target} did not serve or start streams on, or resumes it. */
+  private static void restoreAvailability(
+      DeploymentEditor editor,
+      VersionKey key,
+      Deployment target,
+      boolean servedInTarget,
+      boolean park) {
+    boolean isNewer = key.logicVersion() > getLatestStartVersion(target, key.streamType());
+    if (!servedInTarget || (isNewer && (park || !editor.isSuspended(key)))) {
+      editor.withdrawVersion(key, park);
+    } else {
+      editor.resumeVersion(key);
+    }
+  }
+
+  private static Plan restoreRouting(
+      DeploymentEditor editor, Deployment current, GenerationRecord targetRecord) {
+    Deployment target = targetRecord.getDeployment();
     current.getStreamTypesList().forEach(type -> restoreStartVersions(editor, type, target));
     editor.setCurrentRelease(target.getCurrentRelease(), target.getProjectionsList());
     return editor.buildPlan(targetRecord.getParentGeneration());
-  }
-
-  /** Returns, for each version that {@code generations} changed, its release before them. */
-  private static Map<VersionKey, ByteString> findReplacedReleases(
-      List<GenerationRecord> generations) {
-    Map<VersionKey, ByteString> releases = new HashMap<>();
-    for (GenerationRecord generation : generations) {
-      for (VersionRelease previous : generation.getPreviousReleasesList()) {
-        releases.putIfAbsent(
-            new VersionKey(previous.getStreamType(), previous.getLogicVersion()),
-            previous.getRelease());
-      }
-    }
-    return releases;
   }
 
   private static int getLatestStartVersion(Deployment deployment, String streamType) {

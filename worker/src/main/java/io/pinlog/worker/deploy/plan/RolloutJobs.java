@@ -2,6 +2,7 @@ package io.pinlog.worker.deploy.plan;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.protobuf.ByteString;
 import io.pinlog.api.Deployments;
 import io.pinlog.api.v1.ApplicationState;
 import io.pinlog.api.v1.Deployment;
@@ -11,6 +12,7 @@ import io.pinlog.api.v1.JobRequest;
 import io.pinlog.api.v1.ReplayJob;
 import io.pinlog.api.v1.Rollout;
 import io.pinlog.api.v1.RolloutPhase;
+import io.pinlog.api.v1.RolloutRequest;
 import io.pinlog.api.v1.VersionAssignment;
 import io.pinlog.api.v1.VersionChangeKind;
 import io.pinlog.api.v1.VersionRelease;
@@ -34,6 +36,7 @@ public final class RolloutJobs {
       if (!RolloutTransitions.isUncommitted(state)) {
         handoff
             .addAllWarmTargets(listPreparedTargets(rollout))
+            .addAllRestoredTargets(listTargets(rollout, VersionChangeKind.VERSION_RESTORED))
             .setPark(!listTargets(rollout, VersionChangeKind.VERSION_SUSPENDED).isEmpty());
       }
       return Optional.of(
@@ -54,7 +57,7 @@ public final class RolloutJobs {
                     + "/"
                     + rollout.getRequest().getRequestId())
             .setReplay(
-                createReplayJob(rollout).toBuilder()
+                QueryChecks.addBaselines(createReplayJob(rollout), state)
                     .addAllPreviousTargets(listPreviousTargets(state)))
             .build());
   }
@@ -73,11 +76,14 @@ public final class RolloutJobs {
   static ReplayJob createReplayJob(Rollout rollout) {
     ReplayJob.Builder job = ReplayJob.newBuilder().setStopOnMismatch(true);
     if (rollout.getPhase() == RolloutPhase.ROLLOUT_VERIFYING) {
-      return job.addAllTargets(listTargets(rollout, VersionChangeKind.VERSION_FINALIZED)).build();
+      return job.addAllTargets(listTargets(rollout, VersionChangeKind.VERSION_FINALIZED))
+          .setRetiredRelease(rollout.getRequest().getRetirement().getRelease())
+          .build();
     }
     // The streams of a suspended version are all parked, and are about to resume.
     return job.addAllTargets(listPreparedTargets(rollout))
         .setWriteSnapshots(true)
+        .setReportOnly(restoresVersions(rollout))
         .setRunningOnly(listTargets(rollout, VersionChangeKind.VERSION_RESUMED).isEmpty())
         .build();
   }
@@ -95,7 +101,15 @@ public final class RolloutJobs {
         .toList();
   }
 
+  /** A rollout never both restores and takes over versions. */
+  static boolean restoresVersions(Rollout rollout) {
+    return !listTargets(rollout, VersionChangeKind.VERSION_RESTORED).isEmpty();
+  }
+
   private static List<VersionRelease> listPreparedTargets(Rollout rollout) {
+    if (restoresVersions(rollout)) {
+      return listTargets(rollout, VersionChangeKind.VERSION_RESTORED);
+    }
     return rollout.getRequest().getDeploy().getSkipPreparation()
         ? List.of()
         : listTargets(rollout, VersionChangeKind.VERSION_TAKEN_OVER);
@@ -103,7 +117,8 @@ public final class RolloutJobs {
 
   private static List<VersionRelease> listPreviousTargets(ApplicationState state) {
     Rollout rollout = state.getRollout();
-    if (!rollout.getRequest().getSkipUnreplayable()
+    RolloutRequest request = rollout.getRequest();
+    if (!(request.getSkipUnreplayable() || request.hasRetirement())
         || rollout.getPhase() != RolloutPhase.ROLLOUT_VERIFYING) {
       return List.of();
     }
@@ -112,8 +127,11 @@ public final class RolloutJobs {
       VersionAssignment assignment =
           Deployments.findReplayAssignment(
               state.getDeployment(), target.getStreamType(), target.getLogicVersion());
-      previousTargets.add(
-          target.toBuilder().setRelease(requireNonNull(assignment).getShadowRelease()).build());
+      ByteString release =
+          request.hasRetirement()
+              ? request.getRetirement().getRelease()
+              : requireNonNull(assignment).getShadowRelease();
+      previousTargets.add(target.toBuilder().setRelease(release).build());
     }
     return previousTargets;
   }

@@ -3,6 +3,7 @@ package io.pinlog.worker.deploy.plan;
 import com.google.protobuf.ByteString;
 import io.pinlog.api.Deployments;
 import io.pinlog.api.Failures;
+import io.pinlog.api.Hashes;
 import io.pinlog.api.PinlogException;
 import io.pinlog.api.v1.ApplicationState;
 import io.pinlog.api.v1.Deployment;
@@ -10,6 +11,8 @@ import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.api.v1.Failure;
 import io.pinlog.api.v1.GenerationRecord;
 import io.pinlog.api.v1.JobProgress;
+import io.pinlog.api.v1.RetirementOptions;
+import io.pinlog.api.v1.RetirementStep;
 import io.pinlog.api.v1.Rollout;
 import io.pinlog.api.v1.RolloutPhase;
 import io.pinlog.api.v1.RolloutRequest;
@@ -91,7 +94,7 @@ public final class RolloutTransitions {
     ApplicationState started =
         state.toBuilder()
             .setRollout(rollout)
-            .setPlannedDeployment(plan.deployment())
+            .setPlannedDeployment(QueryChecks.addChecks(plan, request))
             .setPlannedParentGeneration(plan.parentGeneration())
             .build();
     Transition transition = enterPhase(started, RolloutPhase.ROLLOUT_PREPARING, nowMs);
@@ -134,7 +137,7 @@ public final class RolloutTransitions {
               failure ->
                   rollout.addNotes(
                       "Not parked until its next use: " + failure.getFailure().getMessage()));
-      return finishRollout(installed, rollout);
+      return finishRollout(installed, attachParking(rollout, outcome));
     }
     boolean preparing = state.getRollout().getPhase() == RolloutPhase.ROLLOUT_PREPARING;
     ApplicationState updated =
@@ -145,18 +148,34 @@ public final class RolloutTransitions {
           preparing ? RolloutPhase.ROLLOUT_VERIFYING : RolloutPhase.ROLLOUT_HANDING_OFF,
           nowMs);
     }
-    Failure cause = outcome.getFailures(0).getFailure();
+    return failRollout(updated, explainFailure(state, outcome.getFailures(0).getFailure()));
+  }
+
+  /** Adds the consequence and the remedy to the failure of one stream. */
+  private static Failure explainFailure(ApplicationState state, Failure cause) {
+    RolloutRequest request = state.getRollout().getRequest();
+    if (request.hasRetirement()) {
+      return Failures.createFailure(
+          ErrorCode.CONFLICT,
+          "Release %.12s cannot be retired: no other release replays this history. %s"
+              .formatted(
+                  Hashes.formatHex(request.getRetirement().getRelease()), cause.getMessage()));
+    }
+    boolean preparing = state.getRollout().getPhase() == RolloutPhase.ROLLOUT_PREPARING;
     String summary =
         preparing
-            ? "The takeover is refused, and nothing has changed. "
+            ? "The %s is refused, and nothing has changed. "
+                .formatted(request.hasRollback() ? "rollback" : "takeover")
             : "The takeover of generation %d cannot be finalized, and nothing has changed. "
                 .formatted(state.getTakeoverGeneration());
     String advice =
         preparing
             ? "\nFix the release, or give new behavior a new logic version. If no release can replay this stream, cancel it."
             : "\nIf no release can replay this stream, cancel it and run `pinlog finalize --skip-unreplayable`.";
-    return failRollout(
-        updated, cause.toBuilder().setMessage(summary + cause.getMessage() + advice).build());
+    boolean isAboutHistory = cause.getCode() != ErrorCode.RELEASE_REFUSED;
+    return cause.toBuilder()
+        .setMessage(summary + cause.getMessage() + (isAboutHistory ? advice : ""))
+        .build();
   }
 
   /** Returns {@code rollout} with the progress of its current phase. */
@@ -164,8 +183,13 @@ public final class RolloutTransitions {
     return switch (rollout.getPhase()) {
       case ROLLOUT_PREPARING -> rollout.toBuilder().setPreparation(progress).build();
       case ROLLOUT_VERIFYING -> rollout.toBuilder().setVerification(progress).build();
+      case ROLLOUT_HANDING_OFF -> attachParking(rollout.toBuilder(), progress).build();
       default -> rollout;
     };
+  }
+
+  private static Rollout.Builder attachParking(Rollout.Builder rollout, JobProgress progress) {
+    return RolloutJobs.restoresVersions(rollout.build()) ? rollout.setParking(progress) : rollout;
   }
 
   private static Transition enterPhase(ApplicationState state, RolloutPhase phase, long nowMs) {
@@ -197,7 +221,10 @@ public final class RolloutTransitions {
             .clearPlannedParentGeneration();
     Set<ByteString> rollbackReleases = Deployments.getRetainedReleases(state);
     rollbackReleases.removeAll(Deployments.getReferencedReleases(next));
-    rollbackReleases.remove(state.getRollout().getRequest().getRetirement().getRelease());
+    RetirementOptions retirement = state.getRollout().getRequest().getRetirement();
+    if (retirement.getStep() == RetirementStep.RETIREMENT_REMOVE) {
+      rollbackReleases.remove(retirement.getRelease());
+    }
     committed.clearRollbackReleases().addAllRollbackReleases(rollbackReleases);
     boolean shadowed =
         next.getStreamTypesList().stream()

@@ -11,7 +11,9 @@ import io.pinlog.api.Deployments;
 import io.pinlog.api.Slots;
 import io.pinlog.api.v1.ApplicationState;
 import io.pinlog.api.v1.DeployOptions;
+import io.pinlog.api.v1.GenerationRecord;
 import io.pinlog.api.v1.ReleaseManifest;
+import io.pinlog.api.v1.RollbackOptions;
 import io.pinlog.api.v1.VersionChange;
 import io.pinlog.api.v1.VersionChangeKind;
 import java.time.Duration;
@@ -85,7 +87,7 @@ class RolloutPlanningTest {
   }
 
   @Test
-  void rollbackAfterFinalizationIsTakeover() {
+  void rollbackAfterFinalizationHasNoShadow() {
     model.startTakeover(releaseB).completeJobs();
     assertThat(RolloutTransitions.isFinalizationDue(model.state, Duration.ofHours(23).toMillis()))
         .isFalse();
@@ -97,7 +99,59 @@ class RolloutPlanningTest {
         .isFalse();
     assertThat(model.startRollback(0, false).completeJobs())
         .containsExactly(ROLLOUT_PREPARING, ROLLOUT_HANDING_OFF);
-    assertThat(model.formatDeployment()).isEqualTo("1=A/B 2=B start=1 current=A");
+    model.reportMismatch(4).completeJobs();
+    assertThat(model.formatDeployment()).isEqualTo("1=A 2=B start=1 current=A");
+    assertThat(model.getStreamType().getVersions(0).getWithdrawnReleasesList())
+        .containsExactly(releaseB.getRelease());
+  }
+
+  @Test
+  void mismatchDoesNotRestoreAShadowThatAnOlderBuildsRollbackLeft() {
+    model.startTakeover(releaseB).completeJobs();
+    model.startTakeover(releaseA).completeJobs();
+    GenerationRecord.Builder rollback = model.generations.removeLast().toBuilder();
+    rollback.getRequestBuilder().setRollback(RollbackOptions.getDefaultInstance());
+    model.generations.add(rollback.build());
+    assertThat(model.formatDeployment()).startsWith("1=A/B ");
+
+    model.reportMismatch(3).completeJobs();
+
+    assertThat(model.formatDeployment()).startsWith("1=A ");
+    assertThat(model.getStreamType().getVersions(0).getWithdrawnReleasesList())
+        .containsExactly(releaseB.getRelease());
+  }
+
+  @Test
+  void rollbackOfALaterDeployKeepsATakeoverReverted() {
+    model.startTakeover(releaseB).completeJobs();
+    model.startDeploy(createRelease("F", Map.of(4, "fourth"))).completeJobs();
+    model.reportMismatch(3).completeJobs();
+
+    model.startRollback(0, false).completeJobs();
+
+    assertThat(model.formatDeployment()).startsWith("1=A 2=B 4=F start=2");
+  }
+
+  @Test
+  void rollbackWithdrawsATakeoverOfAVersionThatItsTargetLacks() {
+    model.startDeploy(releaseC).completeJobs();
+    model.startTakeover(createRelease("G", Map.of(3, "faulty"))).completeJobs();
+    model.startFinalization().completeJobs();
+
+    model.startRollback(1, false).completeJobs();
+
+    assertThat(model.formatDeployment()).isEqualTo("1=A 3=C start=1 current=A");
+  }
+
+  @Test
+  void onlyRollbackWithParkSuspendsAVersion() {
+    model.startDeploy(releaseC).completeJobs();
+    model.startRollback(0, true).completeJobs();
+    model.startDeploy(releaseC).completeJobs();
+
+    model.startRollback(0, false).completeJobs();
+
+    assertThat(model.formatDeployment()).isEqualTo("1=A 3=C start=1 current=A");
   }
 
   @Test

@@ -2,6 +2,7 @@ package io.pinlog.worker.deploy.plan;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
 import io.pinlog.api.Deployments;
 import io.pinlog.api.PinlogException;
 import io.pinlog.api.Slots;
@@ -121,6 +122,20 @@ class RolloutSimulationTest {
           after.getRelease().equals(before.getShadowRelease())
               && after.getShadowRelease().isEmpty();
       if (after.equals(before) || reverted) {
+        return;
+      }
+      if (model.generations.getLast().getRequest().hasRollback()) {
+        assertThat(preparedTargets).contains(createTarget(after));
+        assertThat(after.getShadowRelease())
+            .as("a withdrawn release is never the shadow")
+            .isEmpty();
+        List<ByteString> replayingReleases = new ArrayList<>(before.getWithdrawnReleasesList());
+        replayingReleases.add(
+            before.getShadowRelease().isEmpty() ? before.getRelease() : before.getShadowRelease());
+        replayingReleases.removeIf(after.getRelease()::equals);
+        assertThat(after.getWithdrawnReleasesList())
+            .as("every history keeps a release that replays it")
+            .hasSameElementsAs(replayingReleases);
         return;
       }
       if (!before.getShadowRelease().isEmpty()) {

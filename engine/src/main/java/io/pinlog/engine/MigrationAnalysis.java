@@ -1,0 +1,180 @@
+package io.pinlog.engine;
+
+import static io.pinlog.engine.json.JsonValueCodec.parseJson;
+
+import com.google.protobuf.ByteString;
+import io.pinlog.api.FieldChanges;
+import io.pinlog.api.PinlogException;
+import io.pinlog.api.v1.FieldChange;
+import io.pinlog.api.v1.FieldChangeKind;
+import io.pinlog.engine.json.Codec;
+import io.pinlog.engine.json.JsonException;
+import io.pinlog.engine.json.JsonField;
+import io.pinlog.engine.json.JsonValueCodec;
+import io.pinlog.sdk.JsonValue;
+import java.math.BigDecimal;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
+
+/**
+ * Finds what a migration does to one state. A comparison cannot tell a dropped field from one that
+ * was renamed or converted, so the migration, which is pure, runs again with that field altered: if
+ * the result stays the same, the value is lost.
+ */
+final class MigrationAnalysis {
+  private static final Set<String> EMPTY_VALUES =
+      Set.of("", "null", "0", "0.0", "false", "\"\"", "[]", "{}");
+
+  /** Above this many fields, each removed or reset subtree is altered as a whole. */
+  private static final int MAX_PROBED_FIELD_COUNT = 256;
+
+  private static final List<UnaryOperator<JsonValue>> ALTERATIONS =
+      List.of(
+          MigrationAnalysis::incrementScalar,
+          value -> JsonValue.NULL,
+          MigrationAnalysis::resetNumber);
+
+  private final WorkflowDefinition target;
+  private final int sourceVersion;
+  private final JsonField root;
+  private final JsonValue oldState;
+  private final ByteString newState;
+
+  MigrationAnalysis(WorkflowInstance source, WorkflowDefinition target)
+      throws ReflectiveOperationException {
+    Codec codec = source.getDefinition().getStateCodec();
+    this.target = target;
+    sourceVersion = source.getPin().getLogicVersion();
+    root = JsonField.createRoot(codec);
+    oldState = parseJson(codec.encodeJson(source.getState()));
+    newState = migrateState(oldState);
+  }
+
+  /** Returns the dropped fields, then the other differences. */
+  List<FieldChange> listChanges() throws ReflectiveOperationException {
+    List<FieldChange> changes = root.compareValues(oldState, parseJson(newState));
+    if (changes.isEmpty()) {
+      return changes;
+    }
+    List<FieldChange> resets = listResets(changes);
+    List<FieldChange> scalars = listScalars(resets);
+    Map<String, FieldChange> drops = new TreeMap<>();
+    for (FieldChange candidate : scalars.size() > MAX_PROBED_FIELD_COUNT ? resets : scalars) {
+      if (isIgnored(candidate.getPath())) {
+        drops.put(
+            candidate.getPath(),
+            candidate.toBuilder().setKind(FieldChangeKind.FIELD_DROPPED).build());
+      }
+    }
+    return Stream.concat(
+            drops.values().stream(),
+            changes.stream().filter(change -> !drops.containsKey(change.getPath())))
+        .toList();
+  }
+
+  /** Returns the changes that an omission explains: the new value is absent, empty or initial. */
+  private List<FieldChange> listResets(List<FieldChange> changes)
+      throws ReflectiveOperationException {
+    Codec codec = target.getStateCodec();
+    Object initialState = target.createLogic().createInitialState();
+    List<FieldChange> assignments =
+        JsonField.createRoot(codec)
+            .compareValues(
+                initialState == null ? JsonValue.NULL : parseJson(codec.encodeJson(initialState)),
+                parseJson(newState));
+    return changes.stream()
+        .filter(change -> change.getKind() != FieldChangeKind.FIELD_ADDED)
+        .filter(
+            change ->
+                EMPTY_VALUES.contains(change.getNewValue())
+                    || assignments.stream().noneMatch(other -> haveOverlappingPaths(change, other)))
+        .toList();
+  }
+
+  private static boolean haveOverlappingPaths(FieldChange left, FieldChange right) {
+    return FieldChanges.coversPath(left.getPath(), right.getPath())
+        || FieldChanges.coversPath(right.getPath(), left.getPath());
+  }
+
+  /** Returns one change for each scalar field in {@code resets} that has a value to lose. */
+  private List<FieldChange> listScalars(List<FieldChange> resets) {
+    Map<String, String> valuesByPath = new TreeMap<>();
+    root.replaceScalars(
+        oldState,
+        (path, value) -> {
+          if (EMPTY_VALUES.contains(valuesByPath.getOrDefault(path, ""))) {
+            valuesByPath.put(path, JsonField.abbreviateValue(value));
+          }
+          return value;
+        });
+    List<FieldChange> scalars = new ArrayList<>();
+    for (FieldChange reset : resets) {
+      valuesByPath.forEach(
+          (path, value) -> {
+            boolean hasValue = !EMPTY_VALUES.contains(value);
+            if (path.equals(reset.getPath())) {
+              if (hasValue
+                  || !EMPTY_VALUES.containsAll(List.of(reset.getOldValue(), reset.getNewValue()))) {
+                scalars.add(reset);
+              }
+            } else if (hasValue && FieldChanges.coversPath(reset.getPath(), path)) {
+              scalars.add(FieldChange.newBuilder().setPath(path).setOldValue(value).build());
+            }
+          });
+    }
+    return scalars;
+  }
+
+  /** Returns whether the field can be altered, and no alteration changes the migration's result. */
+  private boolean isIgnored(String path) throws ReflectiveOperationException {
+    boolean altered = false;
+    for (UnaryOperator<JsonValue> alteration : ALTERATIONS) {
+      JsonValue state =
+          root.replaceScalars(
+              oldState,
+              (other, value) ->
+                  FieldChanges.coversPath(path, other) ? alteration.apply(value) : value);
+      if (state.equals(oldState)) {
+        continue;
+      }
+      try {
+        if (!migrateState(state).equals(newState)) {
+          return false;
+        }
+        altered = true;
+      } catch (JsonException e) {
+        // The field's type has no such value.
+      } catch (ReflectiveOperationException | PinlogException e) {
+        if (e.getCause() instanceof InterruptChecks.DeadlineExceededError
+            || e.getCause() instanceof VirtualMachineError) {
+          throw e;
+        }
+        // The migration has read the field.
+        return false;
+      }
+    }
+    return altered;
+  }
+
+  private ByteString migrateState(JsonValue state) throws ReflectiveOperationException {
+    return target.migrateState(sourceVersion, JsonValueCodec.INSTANCE.encodeJson(state)).getData();
+  }
+
+  private static JsonValue incrementScalar(JsonValue value) {
+    if (value.isNumber()) {
+      return JsonValue.of(value.asDecimal().add(BigDecimal.ONE));
+    }
+    return value.isBoolean()
+        ? JsonValue.of(!value.asBoolean())
+        : JsonValue.of(value.asString() + "0");
+  }
+
+  private static JsonValue resetNumber(JsonValue value) {
+    return value.isNumber() ? JsonValue.of(0) : value;
+  }
+}

@@ -1,0 +1,60 @@
+package io.pinlog.engine;
+
+import static io.pinlog.engine.json.JsonValueCodec.parseJson;
+
+import com.google.protobuf.ByteString;
+import io.pinlog.api.PinlogException;
+import io.pinlog.api.v1.FieldChange;
+import io.pinlog.engine.json.JsonField;
+import java.util.List;
+
+/** Compares two instances of one stream field by field. Every method calls user code. */
+public final class StateComparison {
+  private StateComparison() {}
+
+  /** Compares the query results that two releases give at the same position. */
+  public static List<FieldChange> compareViews(WorkflowInstance baseline, WorkflowInstance other) {
+    Object state = baseline.getState();
+    if (state == null) {
+      return List.of();
+    }
+    WorkflowDefinition.View view;
+    try {
+      view = UserCode.callLogic(() -> baseline.getDefinition().encodeView(state));
+    } catch (PinlogException e) {
+      if (e.getCause() instanceof Error) {
+        throw e;
+      }
+      // The baseline has no query result to preserve, and the other release may be its fix.
+      return List.of();
+    }
+    ByteString json = other.getStateJson();
+    return json.equals(view.json())
+        ? List.of()
+        : addStream(
+            baseline,
+            JsonField.createRoot(view.codec())
+                .compareValues(parseJson(view.json()), parseJson(json)));
+  }
+
+  /** Compares the states before and after a migration, and finds the fields that it drops. */
+  public static List<FieldChange> compareMigration(
+      WorkflowInstance source, WorkflowInstance migrated) {
+    try {
+      return addStream(
+          source,
+          UserCode.callLogic(
+              () -> new MigrationAnalysis(source, migrated.getDefinition()).listChanges()));
+    } catch (PinlogException e) {
+      throw UserCode.addLocation(source.getStreamId(), source.getNextPosition(), e);
+    }
+  }
+
+  private static List<FieldChange> addStream(WorkflowInstance instance, List<FieldChange> changes) {
+    return changes.stream()
+        .map(
+            change ->
+                change.toBuilder().setStreamId(instance.getStreamId()).setStreamCount(1).build())
+        .toList();
+  }
+}

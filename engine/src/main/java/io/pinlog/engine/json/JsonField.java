@@ -1,0 +1,118 @@
+package io.pinlog.engine.json;
+
+import com.google.common.base.Ascii;
+import com.google.common.collect.Sets;
+import io.pinlog.api.FieldChanges;
+import io.pinlog.api.v1.FieldChange;
+import io.pinlog.api.v1.FieldChangeKind;
+import io.pinlog.sdk.JsonValue;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.BiFunction;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A position in the JSON of one type. All elements of a list or map share their container's path.
+ *
+ * @param codec the type at this position; null if the enclosing type has no such field
+ */
+public record JsonField(String path, @Nullable Codec codec) {
+  private static final int MAX_VALUE_LENGTH = 100;
+
+  public static JsonField createRoot(Codec codec) {
+    return new JsonField(FieldChanges.ROOT_PATH, codec);
+  }
+
+  /** Returns the first difference at each path. Only {@code oldValue} must have this type. */
+  public List<FieldChange> compareValues(JsonValue oldValue, JsonValue newValue) {
+    Map<String, FieldChange> changes = new TreeMap<>();
+    collectChanges(oldValue, newValue, changes);
+    return List.copyOf(changes.values());
+  }
+
+  /** Replaces each string, number and boolean by a function of its path and value. */
+  public JsonValue replaceScalars(
+      JsonValue value, BiFunction<String, JsonValue, JsonValue> replacer) {
+    if (value.isArray()) {
+      JsonField element = getElement();
+      return JsonValue.of(
+          value.asList().stream().map(item -> element.replaceScalars(item, replacer)).toList());
+    }
+    if (value.isObject()) {
+      Map<String, JsonValue> fields = new TreeMap<>(value.asMap());
+      fields.replaceAll((name, field) -> getChild(name).replaceScalars(field, replacer));
+      return JsonValue.of(fields);
+    }
+    return value.isNull() ? value : replacer.apply(path, value);
+  }
+
+  private void collectChanges(
+      @Nullable JsonValue oldValue,
+      @Nullable JsonValue newValue,
+      Map<String, FieldChange> changes) {
+    if (oldValue == null || newValue == null || !matchesShallowly(oldValue, newValue)) {
+      changes.computeIfAbsent(path, key -> createChange(oldValue, newValue));
+    } else if (oldValue.isObject()) {
+      for (String name : Sets.union(oldValue.asMap().keySet(), newValue.asMap().keySet())) {
+        getChild(name)
+            .collectChanges(oldValue.asMap().get(name), newValue.asMap().get(name), changes);
+      }
+    } else if (oldValue.isArray()) {
+      JsonField element = getElement();
+      for (int index = 0; index < oldValue.asList().size(); index++) {
+        element.collectChanges(oldValue.asList().get(index), newValue.asList().get(index), changes);
+      }
+    }
+  }
+
+  /**
+   * Returns whether the values are equal, or are containers that can differ only in their parts.
+   */
+  private boolean matchesShallowly(JsonValue left, JsonValue right) {
+    if (left.isObject() && right.isObject()) {
+      return !isMap() || left.asMap().keySet().equals(right.asMap().keySet());
+    }
+    if (left.isArray() && right.isArray()) {
+      return left.asList().size() == right.asList().size();
+    }
+    if (left.isNumber() && right.isNumber()) {
+      return left.asDecimal().compareTo(right.asDecimal()) == 0;
+    }
+    return left.equals(right);
+  }
+
+  private FieldChange createChange(@Nullable JsonValue oldValue, @Nullable JsonValue newValue) {
+    FieldChangeKind kind =
+        newValue == null ? FieldChangeKind.FIELD_REMOVED : FieldChangeKind.FIELD_CHANGED;
+    return FieldChange.newBuilder()
+        .setPath(path)
+        .setKind(oldValue == null && codec == null ? FieldChangeKind.FIELD_ADDED : kind)
+        .setOldValue(abbreviateValue(oldValue))
+        .setNewValue(abbreviateValue(newValue))
+        .build();
+  }
+
+  /** Returns the start of the JSON text, or an empty string for an absent value. */
+  public static String abbreviateValue(@Nullable JsonValue value) {
+    return value == null
+        ? ""
+        : Ascii.truncate(JsonValueCodec.INSTANCE.formatJson(value), MAX_VALUE_LENGTH, "...");
+  }
+
+  private boolean isMap() {
+    return codec != null && codec.isMap();
+  }
+
+  private JsonField getElement() {
+    return new JsonField(path, codec == null ? null : codec.findChild(""));
+  }
+
+  private JsonField getChild(String name) {
+    return isMap()
+        ? getElement()
+        : new JsonField(
+            path.equals(FieldChanges.ROOT_PATH) ? name : path + "." + name,
+            codec == null ? null : codec.findChild(name));
+  }
+}

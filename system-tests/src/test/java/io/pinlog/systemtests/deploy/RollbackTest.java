@@ -1,0 +1,180 @@
+package io.pinlog.systemtests.deploy;
+
+import static io.pinlog.client.Futures.await;
+import static io.pinlog.systemtests.deploy.SampleApplication.ORIGINAL;
+import static io.pinlog.systemtests.deploy.SampleApplication.REFACTORED;
+import static io.pinlog.systemtests.deploy.SampleApplication.TIMEOUT;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.protobuf.ByteString;
+import io.pinlog.api.Deployments;
+import io.pinlog.api.FieldChanges;
+import io.pinlog.api.v1.Rollout;
+import io.pinlog.client.DeployClient;
+import io.pinlog.client.VersionCounts;
+import io.pinlog.client.WorkflowClient;
+import io.pinlog.harness.cluster.CliProcess;
+import io.pinlog.harness.cluster.Polling;
+import io.pinlog.systemtests.ClusterExtension;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.function.Function;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+
+/** Tests what rollbacks, takeovers and migrations do to streams whose releases disagree. */
+class RollbackTest {
+  private static final String IGNORES_13 = "total + (amount == 13 ? 0 : amount)";
+
+  @RegisterExtension static final ClusterExtension CLUSTER = new ClusterExtension();
+
+  private final DeployClient deploys = new DeployClient(CLUSTER.getClient());
+
+  @Test
+  void rollbackOfAFinalizedTakeoverIsNeverReverted() {
+    SampleApplication application = finalizeFaultyTakeover("final");
+
+    await(deploys.rollBackApplication("final"));
+
+    await(application.sendAdd("0", 13));
+    assertThat(application.readTotal("0")).isEqualTo(14);
+    assertThat(await(deploys.finalizeTakeover("final")).getUnchanged()).isTrue();
+    ByteString withdrawn = application.readState().getRollbackReleases(0);
+    await(deploys.retireRelease("final", withdrawn, false));
+    assertThat(Deployments.getRetainedReleases(application.readState())).doesNotContain(withdrawn);
+  }
+
+  @Test
+  void divergedStreamsParkAndBlockNothingElse() {
+    SampleApplication application = finalizeFaultyTakeover("diverged");
+    ByteString faulty = application.readState().getDeployment().getCurrentRelease();
+    await(application.sendAdd("1", 13));
+    await(application.sendAdd("2", 13));
+    await(new WorkflowClient(CLUSTER.getClient()).cancelWorkflow("diverged/2", "cancel", "test"));
+
+    assertThat(CLUSTER.runCommand("rollback", "diverged").requireSuccess().output())
+        .contains("Parked 1 open stream", "diverged/1");
+
+    assertThat(
+            await(VersionCounts.fetchCounts(CLUSTER.getClient()))
+                .getCount("diverged", 1)
+                .getParkedCount())
+        .isEqualTo(1);
+    assertThatThrownBy(() -> await(application.sendAdd("1", 1)))
+        .hasMessageContaining("Migrate or cancel");
+    assertThat(List.of("1", "2")).map(application::readTotal).containsExactly(1L, 1L);
+
+    Rollout takeover =
+        await(deploys.deployTakeover(application.buildRelease(REFACTORED, ORIGINAL)));
+    assertThat(takeover.getPreparation().getStreamCount()).isEqualTo(1);
+    assertThat(await(application.migrateStreams(1, 2)).getFailuresList()).isEmpty();
+    await(application.sendAdd("1", 13));
+    assertThat(application.readTotal("1")).isEqualTo(14);
+    assertThat(
+            await(deploys.finalizeTakeover("diverged"))
+                .getVerification()
+                .getDivergedStreamIdsList())
+        .containsExactlyInAnyOrder("diverged/1", "diverged/2");
+    assertThat(CLUSTER.runCommand("replay", "--type", "diverged").requireSuccess().output())
+        .contains("0 mismatches", "Only a withdrawn release can replay 2 streams");
+    assertThatThrownBy(() -> await(deploys.retireRelease("diverged", faulty, false)))
+        .hasMessageContainingAll("cannot be retired", "diverged/");
+  }
+
+  @Test
+  void withdrawnReleaseExcusesNoMismatchOfALaterTakeover() {
+    SampleApplication application = finalizeFaultyTakeover("strict");
+    await(deploys.rollBackApplication("strict"));
+
+    assertThatThrownBy(
+            () -> await(deploys.deployTakeover(application.buildRelease("total - amount"))))
+        .hasMessageContainingAll("The takeover is refused", "decisions");
+  }
+
+  @Test
+  void takeoverThatChangesAQueryResultMustNameTheField() {
+    SampleApplication application = new SampleApplication(CLUSTER, "negated");
+    await(deploys.deployRelease(application.buildReleaseWithoutDecisions(ORIGINAL)));
+    application.createHistoriesWithSnapshots(1);
+    Path negating = application.buildReleaseWithoutDecisions("total - amount");
+
+    // The second attempt starts from the snapshot of the first.
+    for (int attempt = 0; attempt < 2; attempt++) {
+      assertThatThrownBy(() -> await(deploys.deployTakeover(negating)))
+          .hasMessageContainingAll("negated/0", "field value (20 -> -20)", "--accept-change value");
+    }
+
+    assertThat(
+            CLUSTER
+                .runCommand("deploy", negating.toString(), "--takeover", "--accept-change", "value")
+                .requireSuccess()
+                .output())
+        .contains("Query field value: changed in 1 stream");
+    assertThat(readState("negated/0")).isEqualTo("{\"value\":-20}");
+    await(deploys.finalizeTakeover("negated"));
+    assertThat(await(deploys.rollBackApplication("negated")).getPreparation().getFieldChangesList())
+        .map(FieldChanges::describeValues)
+        .containsExactly("-20 -> 20");
+    assertThat(readState("negated/0")).isEqualTo("{\"value\":20}");
+  }
+
+  @Test
+  void queryResultThatDiffersAfterTheHandoffBlocksFinalizationAndRevertsTheTakeover() {
+    SampleApplication application = new SampleApplication(CLUSTER, "late");
+    await(deploys.deployRelease(application.buildReleaseWithoutDecisions(ORIGINAL)));
+    await(deploys.deployTakeover(application.buildReleaseWithoutDecisions(IGNORES_13)));
+    await(application.sendAdd("0", 13));
+
+    assertThatThrownBy(() -> await(deploys.finalizeTakeover("late")))
+        .hasMessageContainingAll("cannot be finalized", "field value (13 -> 0)");
+    assertThat(application.readTotal("0")).isEqualTo(13);
+
+    assertThat(
+            Polling.waitUntil(() -> application.readState().getInstalledGeneration() == 3, TIMEOUT))
+        .isTrue();
+    assertThat(
+            await(deploys.listGenerations("late"))
+                .getLast()
+                .getRequest()
+                .getShadowMismatch()
+                .getDescription())
+        .contains("late/0", "field value");
+    assertThat(application.readTotal("0")).isEqualTo(13);
+  }
+
+  @Test
+  void migrationThatDropsAFieldMustNameIt() {
+    SampleApplication application = new SampleApplication(CLUSTER, "dropping").deployOriginal();
+    application.incrementStreams(30);
+    await(deploys.deployRelease(application.buildVersion(2, "amount")));
+    Function<String, CliProcess.Result> runMigration =
+        option ->
+            CLUSTER.runCommand(
+                "workflow", "migrate", "dropping", "--from", "1", "--to", "2", option);
+
+    CliProcess.Result dryRun = runMigration.apply("--dry-run");
+    assertThat(dryRun.exitCode()).isNotZero();
+    assertThat(dryRun.output()).contains("State field value: dropped in 30 streams", "(1 -> 0)");
+    assertThat(await(application.migrateStreams(1, 2)).getFailureCount()).isEqualTo(30);
+    assertThat(application.readTotal("0")).isEqualTo(1);
+
+    assertThat(runMigration.apply("--drop-field=value").requireSuccess().output())
+        .contains("Migrated 30 ");
+    assertThat(application.readTotal("0")).isZero();
+  }
+
+  private SampleApplication finalizeFaultyTakeover(String name) {
+    SampleApplication application = new SampleApplication(CLUSTER, name).deployOriginal();
+    application.incrementStreams(3);
+    await(deploys.deployTakeover(application.buildRelease(IGNORES_13)));
+    await(deploys.finalizeTakeover(name));
+    return application;
+  }
+
+  private static String readState(String streamId) {
+    return await(new WorkflowClient(CLUSTER.getClient()).getWorkflow(streamId))
+        .getState()
+        .toStringUtf8();
+  }
+}

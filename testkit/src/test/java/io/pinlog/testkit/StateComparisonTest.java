@@ -1,0 +1,153 @@
+package io.pinlog.testkit;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.pinlog.api.v1.FieldChange;
+import io.pinlog.engine.Inputs;
+import io.pinlog.engine.StateComparison;
+import io.pinlog.engine.StepResult;
+import io.pinlog.engine.WorkflowDefinition;
+import io.pinlog.engine.WorkflowInstance;
+import java.util.List;
+import java.util.stream.Collectors;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class StateComparisonTest {
+  private static final String ORDER_METHODS =
+      """
+      public Order createInitialState() { return new Order(); }
+      public Order applyEvent(Order order, Start start, Context context) {
+        order.total = 250;
+        order.status = Status.PAID;
+        order.due = Instant.ofEpochMilli(5000);
+        order.items = List.of(new Item("a", 100), new Item("b", 150));
+        order.fees = Map.of("card", 3L);
+        %s
+        return order;
+      }
+      """;
+  private static final WorkflowInstance ORIGINAL = startOrder("", "");
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          ''           | order.total = 100 + 150;                                        | ''
+          long extra;  | order.extra = 1;                                                | ADDED extra
+          ''           | order.total = -250;                                             | CHANGED total
+          ''           | order.note = Optional.of("new");                                | CHANGED note
+          ''           | order.fees = Map.of("card", 3L, "cash", 0L);                    | CHANGED fees
+          ''           | order.items = List.of(new Item("a", 100));                      | CHANGED items
+          ''           | order.items = List.of(new Item("a", 100), new Item("b", 151));  | CHANGED items.price
+          """)
+  void viewsDifferInEveryValueExceptANewField(
+      String field, String statement, String expectedChanges) {
+    assertThat(formatChanges(StateComparison.compareViews(ORIGINAL, startOrder(field, statement))))
+        .isEqualTo(expectedChanges);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          order.total *= 100;                                                               | CHANGED total
+          order.total -= 250;                                                               | CHANGED total
+          order.status = Status.HELD;                                                       | CHANGED status
+          order.total = 0; order.due = null;                                                | DROPPED due, DROPPED total
+          order.status = new Order().status;                                                | DROPPED status
+          order.fees = Map.of();                                                            | DROPPED fees
+          order.items = order.items.stream().map(i -> new Item(null, i.price())).toList();  | DROPPED items.name
+          """)
+  void migrationDropsTheFieldsThatItResets(String statement, String expectedChanges) {
+    WorkflowDefinition target =
+        compileLogic(
+            "",
+            2,
+            "Order",
+            ORDER_METHODS.formatted("")
+                + "@Migration(from = 1) static Order migrateState(Order order) { %s return order; }"
+                    .formatted(statement));
+    assertThat(migrateOrder(target)).isEqualTo(expectedChanges);
+  }
+
+  @Test
+  void migrationDropsNeitherRenamedNorConvertedNorEmptyFields() {
+    String changes =
+        migrateOrderTo(
+            "Invoice",
+            "new Invoice(100 * order.total, order.status, order.due.toEpochMilli(), order.items.stream().map(i -> new Line(i.price())).toList(), order.fees)");
+    assertThat(changes)
+        .containsOnlyOnce("DROPPED")
+        .contains("DROPPED items.name", "REMOVED total", "REMOVED refunds", "ADDED cents");
+    assertThat(migrateOrderTo("Wrapper", "new Wrapper(order)"))
+        .contains("ADDED order")
+        .doesNotContain("DROPPED");
+  }
+
+  private static String migrateOrderTo(String stateClass, String expression) {
+    String methods =
+        """
+        public %1$s applyEvent(%1$s state, Start start, Context context) { return state; }
+        @Migration(from = 1) static %1$s migrateState(Order order) { return %2$s; }
+        """
+            .formatted(stateClass, expression);
+    return migrateOrder(compileLogic("", 2, stateClass, methods));
+  }
+
+  private static String migrateOrder(WorkflowDefinition target) {
+    var migration = (StepResult.Accepted) ORIGINAL.migrateTo(target, "migration", 0);
+    return formatChanges(StateComparison.compareMigration(ORIGINAL, migration.instance()));
+  }
+
+  private static WorkflowInstance startOrder(String field, String statement) {
+    StepResult result =
+        compileLogic(field, 1, "Order", ORDER_METHODS.formatted(statement))
+            .createInstance("order/1")
+            .executeInput(Inputs.createSignal("start", Ledgers.createPayload("Start", 1, "{}"), 0));
+    return ((StepResult.Accepted) result).instance();
+  }
+
+  private static WorkflowDefinition compileLogic(
+      String field, int version, String stateClass, String methods) {
+    String source =
+        """
+      import io.pinlog.sdk.*;
+      import java.time.*;
+      import java.util.*;
+
+      record Start() {}
+      enum Status { NEW, PAID, HELD }
+      record Item(String name, long price) {}
+      record Line(long cost) {}
+      record Invoice(long cents, Status stage, long dueMs, List<Line> lines, Map<String, Long> fees) {}
+      record Wrapper(Order order) {}
+      class Order {
+        long total;
+        long refunds;
+        Status status = Status.NEW;
+        Instant due;
+        List<Item> items = List.of();
+        Map<String, Long> fees = Map.of();
+        Optional<String> note = Optional.empty();
+        %s
+      }
+
+      @Workflow(type = "order", version = %d, startsOn = Start.class)
+      class OrderLogic implements Logic<%s, Start> {
+        %s
+      }
+      """
+            .formatted(field, version, stateClass, methods);
+    return EngineTest.compileRelease(source).getWorkflow("order", version);
+  }
+
+  private static String formatChanges(List<FieldChange> changes) {
+    return changes.stream()
+        .map(change -> change.getKind().name().replace("FIELD_", "") + " " + change.getPath())
+        .collect(Collectors.joining(", "));
+  }
+}

@@ -1,0 +1,70 @@
+package io.pinlog.worker.deploy.plan;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.Iterables;
+import io.pinlog.api.Deployments;
+import io.pinlog.api.v1.ApplicationState;
+import io.pinlog.api.v1.Deployment;
+import io.pinlog.api.v1.QueryCheck;
+import io.pinlog.api.v1.ReplayJob;
+import io.pinlog.api.v1.RolloutRequest;
+import io.pinlog.api.v1.StreamTypeDeployment;
+import io.pinlog.api.v1.VersionAssignment;
+import io.pinlog.api.v1.VersionChangeKind;
+import io.pinlog.api.v1.VersionRelease;
+import io.pinlog.worker.deploy.plan.DeploymentEditor.VersionKey;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.stream.Collectors;
+
+/** Plans the comparison of query results, from a takeover's preparation until its finalization. */
+final class QueryChecks {
+  private QueryChecks() {}
+
+  /**
+   * Returns the planned deployment with the fields that {@code request} lets its takeover change.
+   */
+  static Deployment addChecks(Plan plan, RolloutRequest request) {
+    Set<VersionKey> takeovers =
+        plan.changes().stream()
+            .filter(change -> change.getKind() == VersionChangeKind.VERSION_TAKEN_OVER)
+            .map(change -> new VersionKey(change.getStreamType(), change.getLogicVersion()))
+            .collect(Collectors.toSet());
+    if (takeovers.isEmpty() || request.getDeploy().getSkipShadow()) {
+      return plan.deployment();
+    }
+    Deployment.Builder deployment = plan.deployment().toBuilder();
+    for (StreamTypeDeployment.Builder type : deployment.getStreamTypesBuilderList()) {
+      for (VersionAssignment.Builder assignment :
+          Iterables.concat(type.getVersionsBuilderList(), type.getSuspendedVersionsBuilderList())) {
+        if (takeovers.contains(
+            new VersionKey(type.getStreamType(), assignment.getLogicVersion()))) {
+          assignment.setQueryCheck(
+              QueryCheck.newBuilder().addAllAcceptedFields(request.getAcceptedFieldsList()));
+        }
+      }
+    }
+    return deployment.build();
+  }
+
+  /** Makes {@code job} compare each target with the release that it replaces or has replaced. */
+  static ReplayJob.Builder addBaselines(ReplayJob job, ApplicationState state) {
+    ReplayJob.Builder compared = job.toBuilder();
+    Set<String> acceptedFields =
+        new TreeSet<>(state.getRollout().getRequest().getAcceptedFieldsList());
+    for (VersionRelease target : job.getTargetsList()) {
+      VersionAssignment assignment =
+          requireNonNull(
+              Deployments.findReplayAssignment(
+                  state.getDeployment(), target.getStreamType(), target.getLogicVersion()));
+      if (!assignment.getRelease().equals(target.getRelease())) {
+        compared.addBaselines(target.toBuilder().setRelease(assignment.getRelease()));
+      } else if (assignment.hasQueryCheck()) {
+        compared.addBaselines(target.toBuilder().setRelease(assignment.getShadowRelease()));
+        acceptedFields.addAll(assignment.getQueryCheck().getAcceptedFieldsList());
+      }
+    }
+    return compared.addAllAcceptedFields(acceptedFields);
+  }
+}

@@ -1,0 +1,52 @@
+package io.pinlog.worker.deploy.plan;
+
+import com.google.protobuf.ByteString;
+import io.pinlog.api.Deployments;
+import io.pinlog.api.v1.Deployment;
+import io.pinlog.api.v1.GenerationRecord;
+import io.pinlog.api.v1.VersionAssignment;
+import io.pinlog.api.v1.VersionRelease;
+import io.pinlog.worker.deploy.plan.DeploymentEditor.VersionKey;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** The assignments before a sequence of generations, derived from their stored differences. */
+final class ReplacedReleases {
+  private final Map<VersionKey, Boolean> servedByVersion = new HashMap<>();
+  private final Map<VersionKey, ByteString> firstReleases = new HashMap<>();
+
+  ReplacedReleases(List<GenerationRecord> generations) {
+    for (GenerationRecord generation : generations) {
+      for (VersionRelease previous : generation.getPreviousReleasesList()) {
+        VersionKey key = new VersionKey(previous.getStreamType(), previous.getLogicVersion());
+        servedByVersion.putIfAbsent(key, !previous.getRelease().isEmpty());
+        if (!previous.getRelease().isEmpty()) {
+          firstReleases.putIfAbsent(key, previous.getRelease());
+        }
+      }
+    }
+  }
+
+  /** Returns whether the version existed and was not suspended. */
+  boolean wasServed(VersionKey key, DeploymentEditor current) {
+    return servedByVersion.getOrDefault(key, !current.isSuspended(key));
+  }
+
+  /**
+   * Returns the version's release in {@code target}, the generation before the sequence. For a
+   * version that was added later, returns the release that added it.
+   */
+  ByteString getRelease(VersionKey key, Deployment target, VersionAssignment current) {
+    VersionAssignment suspended = findSuspendedAssignment(target, key);
+    return suspended != null
+        ? suspended.getRelease()
+        : firstReleases.getOrDefault(key, current.getRelease());
+  }
+
+  /** The deployment of a generation record lists only its suspended assignments. */
+  static @Nullable VersionAssignment findSuspendedAssignment(Deployment recorded, VersionKey key) {
+    return Deployments.findReplayAssignment(recorded, key.streamType(), key.logicVersion());
+  }
+}

@@ -1,0 +1,134 @@
+package io.pinlog.worker.logic;
+
+import com.google.common.collect.Lists;
+import com.google.protobuf.ByteString;
+import io.pinlog.api.PinlogException;
+import io.pinlog.api.v1.FieldChange;
+import io.pinlog.api.v1.HistoryStart;
+import io.pinlog.api.v1.StreamHead;
+import io.pinlog.engine.StateComparison;
+import io.pinlog.worker.logic.HistoryReplayer.Replay;
+import io.pinlog.worker.logic.HistoryReplayer.ReplayStarter;
+import io.pinlog.worker.logic.LogicRunner.CallKey;
+import io.pinlog.worker.logic.LogicRunner.CallKind;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Replays streams, and compares the query result at each head with that of a baseline release.
+ * Thread-safe; blocks.
+ */
+public final class ComparingReplayer {
+  /** A state at {@code head}, and how its query result differs from the baseline's. */
+  public record Result(StreamHead head, HydratedState state, List<FieldChange> fieldChanges) {}
+
+  private final HistoryReplayer replayer;
+  private final LogicWatchdog watchdog;
+
+  public ComparingReplayer(HistoryReplayer replayer, LogicWatchdog watchdog) {
+    this.replayer = replayer;
+    this.watchdog = watchdog;
+  }
+
+  /**
+   * Like {@link HistoryReplayer#replayStreams}. A stream is not compared if its baseline release is
+   * empty or cannot replay it.
+   */
+  public List<Result> replayStreams(
+      List<HistoryStart> starts,
+      ReplayStarter starter,
+      Function<StreamHead, ByteString> baselineByHead) {
+    Map<String, Replay> baselines = new ConcurrentHashMap<>();
+    List<Replay> replays =
+        replayer.replayStreams(
+            starts,
+            (index, page, runner) -> {
+              Replay replay = starter.startReplay(index, page, runner);
+              ByteString release = baselineByHead.apply(page.head());
+              // Most histories fit in one page, which then serves both releases.
+              if (!release.isEmpty() && page.snapshot() == null && page.reachesHead()) {
+                tryReplay(
+                    () -> List.of(replayer.startRehydration(page, release, runner)), baselines);
+              }
+              return replay;
+            });
+    loadBaselines(
+        replays.stream()
+            .map(Replay::getHead)
+            .filter(
+                head ->
+                    !baselines.containsKey(head.getStreamId())
+                        && !baselineByHead.apply(head).isEmpty())
+            .map(
+                head -> HistoryReplayer.createStart(head.getStreamId(), baselineByHead.apply(head)))
+            .toList(),
+        baselines);
+    if (baselines.isEmpty()) {
+      return Lists.transform(
+          replays, replay -> new Result(replay.getHead(), replay.replayToHead(), List.of()));
+    }
+    List<Replay> alignedReplays =
+        replays.stream()
+            .map(replay -> alignHeads(replay, baselines.get(replay.getHead().getStreamId())))
+            .toList();
+    return watchdog.runCalls(
+        runner ->
+            alignedReplays.stream()
+                .map(
+                    replay ->
+                        compareReplays(
+                            replay, baselines.get(replay.getHead().getStreamId()), runner))
+                .toList());
+  }
+
+  private void loadBaselines(List<HistoryStart> starts, Map<String, Replay> baselines) {
+    ReplayStarter starter =
+        (index, page, runner) ->
+            replayer.startRehydration(page, starts.get(index).getRelease(), runner);
+    if (!tryReplay(() -> replayer.replayStreams(starts, starter), baselines) && starts.size() > 1) {
+      starts.forEach(start -> loadBaselines(List.of(start), baselines));
+    }
+  }
+
+  /** Returns false, and adds nothing to {@code baselines}, if a history cannot be reproduced. */
+  private static boolean tryReplay(Supplier<List<Replay>> replays, Map<String, Replay> baselines) {
+    try {
+      replays.get().forEach(replay -> baselines.put(replay.getHead().getStreamId(), replay));
+      return true;
+    } catch (PinlogException e) {
+      if (!HistoryReplayer.isReplayFailure(e)) {
+        throw e;
+      }
+      return false;
+    }
+  }
+
+  /** Advances {@code replay} past the records that were appended before its baseline was read. */
+  private Replay alignHeads(Replay replay, @Nullable Replay baseline) {
+    HydratedState state = replay.replayToHead();
+    if (baseline == null || !state.getInstance().hasDefinition()) {
+      return replay;
+    }
+    Replay aligned = replayer.resumeSegment(state, baseline.getHead());
+    aligned.replayToHead();
+    return aligned;
+  }
+
+  private static Result compareReplays(
+      Replay replay, @Nullable Replay baseline, LogicRunner runner) {
+    HydratedState state = replay.replayToHead();
+    List<FieldChange> changes =
+        baseline == null || !state.getInstance().hasDefinition()
+            ? List.of()
+            : runner.runLogic(
+                new CallKey(CallKind.QUERY, state.getRelease()),
+                () ->
+                    StateComparison.compareViews(
+                        baseline.replayToHead().getInstance(), state.getInstance()));
+    return new Result(replay.getHead(), state, changes);
+  }
+}
