@@ -6,6 +6,7 @@ import io.pinlog.benchmarks.deploy.ReplayScenario;
 import io.pinlog.benchmarks.deploy.VersionsScenario;
 import io.pinlog.benchmarks.faults.FailoverScenario;
 import io.pinlog.benchmarks.faults.FaultsScenario;
+import io.pinlog.benchmarks.imports.ImportCrashesScenario;
 import io.pinlog.benchmarks.imports.ImportScenario;
 import io.pinlog.benchmarks.interfaces.InterfacesScenario;
 import io.pinlog.benchmarks.placement.ControlPlaneScenario;
@@ -37,6 +38,7 @@ import picocli.CommandLine.ScopeType;
       FailoverScenario.class,
       FaultsScenario.class,
       HotStreamScenario.class,
+      ImportCrashesScenario.class,
       ImportScenario.class,
       InterfacesScenario.class,
       LatencyScenario.class,

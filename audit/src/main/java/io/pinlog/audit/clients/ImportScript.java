@@ -68,7 +68,7 @@ final class ImportScript {
 
   /**
    * Kills or pauses one importer during the copy, and another during the feed or the cutover.
-   * Paused importers resume while the third one runs.
+   * PostgreSQL crashes before each. Paused importers resume while the third one runs.
    */
   void runCutover(SplittableRandom random) throws IOException {
     try (Import legacy = createImport(usesPostgres && cycleCount++ % 2 == 0)) {
@@ -81,10 +81,12 @@ final class ImportScript {
       String outcome;
       try (CliProcess first = startImporter(legacy, false, random)) {
         awaitProgress(first, () -> hasRecord(legacy, 0));
+        application.restartSource();
         interruptImporter(first, random);
         try (CliProcess second = startImporter(legacy, interruptsCutover, random)) {
           if (interruptsCutover) {
             awaitProgress(second, application::hasMetFence);
+            application.restartSource();
           } else {
             awaitProgress(second, () -> hasRecord(legacy, LegacySource.ROW_COUNT - 1));
             application.restartSource();

@@ -3,28 +3,30 @@ package io.pinlog.audit.clients;
 import static io.pinlog.harness.cluster.Polling.sleepFor;
 
 import io.pinlog.harness.postgres.LocalPostgres;
+import io.pinlog.harness.postgres.PostgresCrash;
 import java.io.IOException;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.time.Duration;
 import java.util.Map;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.Semaphore;
 
 /** A table in a PostgreSQL server of its own. */
 final class PostgresSource implements LegacySource {
   private static final String FENCED_SQL_STATE = "PL001";
 
-  private final LocalPostgres server;
-  private Connection connection;
+  private static final int MAX_CONNECTION_COUNT = 32;
+  private static final Duration WAL_STALL_DURATION = Duration.ofMillis(500);
+  private static final Duration RECONNECT_TIMEOUT = Duration.ofMinutes(2);
+
+  private final LocalPostgres server = LocalPostgres.start(Map.of());
+  private final Semaphore connectionPermits = new Semaphore(MAX_CONNECTION_COUNT, /* fair= */ true);
+  private final Queue<Connection> idleConnections = new ConcurrentLinkedQueue<>();
 
   PostgresSource() throws IOException {
-    server = LocalPostgres.start(Map.of());
-    try {
-      connection = server.openConnection();
-    } catch (SQLException e) {
-      server.close();
-      throw new IOException(e);
-    }
     executeSql("CREATE TABLE accounts (id integer PRIMARY KEY, revision bigint NOT NULL)");
     executeSql("INSERT INTO accounts SELECT generate_series(0, " + (ROW_COUNT - 1) + "), 0");
   }
@@ -66,34 +68,62 @@ final class PostgresSource implements LegacySource {
   }
 
   @Override
-  public synchronized void restartServer() throws IOException {
-    try {
-      connection.close();
-      server.crashServer();
-      server.startServer();
-      connection = server.openConnection();
-    } catch (SQLException e) {
-      throw new IOException(e);
+  public void restartServer() throws IOException {
+    try (PostgresCrash crash =
+        PostgresCrash.startRollbacks(server, "INSERT INTO accounts VALUES (%d, 0)")) {
+      crash.stallWal(WAL_STALL_DURATION);
+      crash.restartServer();
     }
   }
 
   @Override
-  public synchronized void close() throws IOException {
+  public void close() throws IOException {
     try (server) {
-      connection.close();
-    } catch (SQLException e) {
-      throw new IOException(e);
+      closeIdleConnections();
     }
   }
 
-  /** Returns the first value of the result, or 0 if there is none. */
-  private synchronized long executeSql(String sql) throws IOException {
+  /**
+   * Returns the first value of the result, or 0 if there is none. A statement that a crash
+   * interrupts is repeated, so it may commit twice.
+   */
+  private long executeSql(String sql) throws IOException {
+    long deadlineNanos = System.nanoTime() + RECONNECT_TIMEOUT.toNanos();
+    while (true) {
+      connectionPermits.acquireUninterruptibly();
+      try {
+        return executeOnce(sql);
+      } catch (SQLException e) {
+        if (!LocalPostgres.isDisconnection(e) || System.nanoTime() - deadlineNanos > 0) {
+          throw new IOException(sql, e);
+        }
+      } finally {
+        connectionPermits.release();
+      }
+      closeIdleConnections();
+      sleepFor(Duration.ofMillis(50));
+    }
+  }
+
+  private long executeOnce(String sql) throws SQLException {
+    Connection idle = idleConnections.poll();
+    Connection connection = idle == null ? server.openConnection() : idle;
     try (Statement statement = connection.createStatement()) {
       return statement.execute(sql) && statement.getResultSet().next()
           ? statement.getResultSet().getLong(1)
           : 0;
+    } finally {
+      idleConnections.add(connection);
+    }
+  }
+
+  private void closeIdleConnections() throws IOException {
+    try {
+      for (Connection idle = idleConnections.poll(); idle != null; idle = idleConnections.poll()) {
+        idle.close();
+      }
     } catch (SQLException e) {
-      throw new IOException(sql, e);
+      throw new IOException(e);
     }
   }
 }

@@ -9,6 +9,7 @@ import io.pinlog.harness.cluster.Processes;
 import io.pinlog.harness.legacy.CutoverProbe;
 import io.pinlog.harness.legacy.LegacyDatabase;
 import io.pinlog.harness.postgres.LocalPostgres;
+import io.pinlog.harness.postgres.PostgresCrash;
 import io.pinlog.importer.ImportAdministrator;
 import io.pinlog.importer.ImportStatus;
 import io.pinlog.importer.state.ImportRegistry;
@@ -29,14 +30,18 @@ import org.slf4j.LoggerFactory;
 
 /** An import from PostgreSQL with its own faults in each phase, beside the faults of the nodes. */
 public final class ImportFaults implements AutoCloseable {
+  static final Map<String, String> SERVER_SETTINGS = Map.of("max_connections", "200");
+  static final String ROLLED_BACK_WRITE = "INSERT INTO claims (id) VALUES (%d)";
+
   private static final Logger LOG = LoggerFactory.getLogger(ImportFaults.class);
   private static final int CLAIM_COUNT = 10_000;
   private static final int CHANGE_RATE = 500;
+  private static final Duration WAL_STALL_DURATION = Duration.ofSeconds(2);
   private static final Duration EXIT_TIMEOUT = Duration.ofMinutes(3);
 
   private final ScenarioRun run;
   private final String importName;
-  private final LocalPostgres server = LocalPostgres.start(Map.of());
+  private final LocalPostgres server = LocalPostgres.start(SERVER_SETTINGS);
   private final LegacyDatabase legacy;
   private final List<CliProcess> importers = new ArrayList<>();
   private final ExecutorService thread = Executors.newSingleThreadExecutor();
@@ -105,9 +110,11 @@ public final class ImportFaults implements AutoCloseable {
     awaitProgress(phase, progress, step, "stale importer resumed");
     Processes.sendSignal(staleImporter.getHandle(), "CONT");
 
-    awaitProgress(phase, progress, step, "PostgreSQL restarted");
-    server.crashServer();
-    server.startServer();
+    awaitProgress(phase, progress, step, "PostgreSQL crashed");
+    try (PostgresCrash crash = PostgresCrash.startRollbacks(server, ROLLED_BACK_WRITE)) {
+      crash.stallWal(WAL_STALL_DURATION);
+      crash.restartServer();
+    }
   }
 
   private void awaitProgress(
@@ -150,14 +157,17 @@ public final class ImportFaults implements AutoCloseable {
             "copy: {chunkRows: 2500, maxRowsPerSecond: 2000}",
             "feed: {maxChangesPerSecond: " + (300 + 200 * (importers.size() % 3)) + "}",
             "cutover: {bucketsPerWave: 2}");
-    importers.add(
-        new CliProcess(
-            run.directory(),
-            Map.of(),
-            "import",
-            "start",
-            configurationFile.toString(),
-            "--address",
-            run.addresses()));
+    importers.add(startImporter(run, configurationFile));
+  }
+
+  static CliProcess startImporter(ScenarioRun run, Path configurationFile) {
+    return new CliProcess(
+        run.directory(),
+        Map.of(),
+        "import",
+        "start",
+        configurationFile.toString(),
+        "--address",
+        run.addresses());
   }
 }

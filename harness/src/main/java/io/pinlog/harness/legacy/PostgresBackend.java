@@ -160,12 +160,10 @@ final class PostgresBackend implements LegacyBackend {
           executeTransaction(connection, model.createChanges(claimId, revision));
           return true;
         } catch (SQLException e) {
-          String state = String.valueOf(e.getSQLState());
-          if (state.equals(FENCED_SQL_STATE)) {
+          if (FENCED_SQL_STATE.equals(e.getSQLState())) {
             return false;
           }
-          boolean disconnected = state.startsWith("08") || state.startsWith("57P");
-          if (!disconnected || System.nanoTime() - deadlineNanos > 0) {
+          if (!LocalPostgres.isDisconnection(e) || System.nanoTime() - deadlineNanos > 0) {
             throw new IOException(
                 "Cannot write revision %d of claim %d".formatted(revision, claimId), e);
           }

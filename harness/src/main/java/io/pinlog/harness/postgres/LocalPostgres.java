@@ -6,6 +6,7 @@ import com.google.common.collect.Lists;
 import com.google.common.io.MoreFiles;
 import com.google.common.net.HostAndPort;
 import io.pinlog.harness.cluster.FreePorts;
+import io.pinlog.harness.cluster.Processes;
 import java.io.File;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -176,6 +177,21 @@ public final class LocalPostgres implements AutoCloseable {
   /** Stops the server without a checkpoint, so the next start performs crash recovery. */
   public void crashServer() throws IOException {
     runProgram("pg_ctl", "stop", "--pgdata=data", "--mode=immediate", "--wait");
+  }
+
+  /** Like {@link #crashServer}, but kills the server's processes, so that paused ones also end. */
+  void killServer() throws IOException {
+    ProcessHandle postmaster = getPostmaster();
+    List<ProcessHandle> children = postmaster.children().toList();
+    Processes.sendSignal(postmaster, "QUIT");
+    children.forEach(ProcessHandle::destroyForcibly);
+    Processes.awaitExit(postmaster, Duration.ofMinutes(1));
+  }
+
+  /** Returns whether {@code error} means that the server is stopping, stopped or starting. */
+  public static boolean isDisconnection(SQLException error) {
+    String state = String.valueOf(error.getSQLState());
+    return state.startsWith("08") || state.startsWith("57P");
   }
 
   /** Copies the data directory of the stopped server, as a disk snapshot would. */
