@@ -39,6 +39,8 @@ final class PostgresValueTest extends PostgresTestBase {
           ALTER TABLE claims DROP amount, ADD amount int | Column amount of table public.claims
           ALTER TABLE claims RENAME fee TO x; ALTER TABLE claims RENAME amount TO fee; ALTER TABLE claims RENAME x TO amount | Column amount
           ALTER TABLE scans DETACH PARTITION scans_1; INSERT INTO scans_1 VALUES (1); ALTER TABLE scans ATTACH PARTITION scans_1 DEFAULT | scans_1
+          ALTER TABLE scans_1 SET UNLOGGED | scans_1
+          CREATE TABLE old_claims () INHERITS (claims) | partition public.claims
           """)
   void unguardedDdlThatChangesValuesStopsTheImport(String sql, String messagePart)
       throws Exception {

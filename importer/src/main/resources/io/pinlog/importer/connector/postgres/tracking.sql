@@ -2,6 +2,9 @@
 CREATE TABLE IF NOT EXISTS ${name}.high_water_mark (
   singleton boolean PRIMARY KEY, lsn bigint NOT NULL, transaction_id bigint NOT NULL);
 INSERT INTO ${name}.high_water_mark VALUES (true, 0, 0) ON CONFLICT DO NOTHING;
+-- A dump of another server can hold a mark that this server has not reached.
+UPDATE ${name}.high_water_mark SET lsn = least(lsn, pg_current_wal_lsn() - '0/0'),
+  transaction_id = least(transaction_id, pg_current_xact_id()::text::bigint);
 
 -- The catalog entries that determine the rows' values, and that change without a trace in the feed.
 CREATE TABLE IF NOT EXISTS ${name}.definition (
@@ -18,8 +21,9 @@ LANGUAGE sql SET search_path = pg_catalog, pg_temp SET quote_all_identifiers = o
     FROM mapped JOIN pg_attribute ON attrelid = tgrelid
     WHERE attnum > 0 AND NOT attisdropped AND attgenerated = ''
     UNION ALL -- A partition that is detached and attached again gets a new trigger.
-    SELECT format('table %s', tgrelid), format('Table or partition %s', tgrelid::regclass), oid::text
-    FROM mapped
+    SELECT format('table %s', tgrelid), format('Table or partition %s', tgrelid::regclass),
+      concat(mapped.oid, relpersistence, (SELECT count(*) FROM pg_inherits WHERE inhparent = tgrelid))
+    FROM mapped JOIN pg_class ON pg_class.oid = tgrelid
     UNION ALL -- xmin also reveals a value that got its old label back.
     SELECT format('enum %s', oid), format('Value %L of enum %s', enumlabel, enumtypid::regtype), xmin::text
     FROM pg_enum WHERE enumtypid IN (TABLE types)
