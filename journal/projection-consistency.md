@@ -13,6 +13,8 @@ A poller saw 17,341 and then 17,330, under load with takeovers. The takeovers we
 | Store every idle advance | Each write is a log entry to pass, so an idle projection would write forever. |
 | Report only the stored watermark | Chosen. An idle watermark no longer follows other stream types, and `lagMs` says whether rows are current. A read needs no write either, which fixed reads on full disks. |
 
+A JDBC projection stores its watermark in the database, so a new owner reported 0 during an outage. The partition now keeps a copy, at the cost of one write for each page that has records.
+
 ## Rows that fell after a second split
 
 A parent kept one inherited build. A second split, before the first one's rows were deleted, discarded the live build and served the older one: 74, then 39. Replacing the older build instead is wrong while the first child is still behind, and the parent cannot know without asking it. It now keeps a build for each split, and the client decides from the innermost slot range outwards.

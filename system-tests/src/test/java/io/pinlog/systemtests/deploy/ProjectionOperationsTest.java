@@ -85,6 +85,19 @@ class ProjectionOperationsTest {
   }
 
   @Test
+  void watermarkDoesNotFallWhenANewOwnerCannotReachTheDatabase() throws IOException {
+    deployLedger("unreachable", "reports", "?");
+    sendAndAwait("unreachable", 1);
+    ProjectionClient projections = new ProjectionClient(cluster.getClient());
+    long watermark = await(projections.getPartitionStatus("unreachable", 1)).getWatermark();
+    deployLedger("unreachable", "absent", "?");
+    waitUntil(() -> !readError(cluster.getClient(), "unreachable").isEmpty());
+    assertThat(await(projections.getPartitionStatus("unreachable", 1)).getWatermark())
+        .isPositive()
+        .isGreaterThanOrEqualTo(watermark);
+  }
+
+  @Test
   void statementsIgnoreTheTimeZoneOfTheNode() throws IOException {
     SqlLedger ledger = deployLedger("zoned", "reports", "? + extract(hour FROM to_timestamp(0))");
     sendAndAwait("zoned", 1);

@@ -11,7 +11,7 @@ import io.pinlog.api.v1.ProjectionCheckpoint;
 import io.pinlog.api.v1.ProjectionManifest;
 import io.pinlog.api.v1.ProjectionRequest;
 import io.pinlog.api.v1.ProjectionResponse;
-import io.pinlog.api.v1.StreamChange;
+import io.pinlog.api.v1.SubscriptionCursor;
 import io.pinlog.client.ClusterClient;
 import io.pinlog.engine.ProjectionDefinition;
 import io.pinlog.engine.ProjectionStep;
@@ -22,9 +22,11 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Applies one partition's records to a PostgreSQL database, which holds the only checkpoint. Status
@@ -34,11 +36,18 @@ final class JdbcProjectionRunner extends ProjectionRunner {
   private final JdbcCatalog catalog;
   private final Supplier<ClusterLineage> lineage;
   private final IdleDetector idleDetector;
+  private final ReportedWatermark reportedWatermark;
   private final ReentrantLock refreshLock = new ReentrantLock();
   private volatile ProjectionCheckpoint builds = ProjectionCheckpoint.getDefaultInstance();
 
   /** The live build when the deployed version last was known to have one. Confined to the loop. */
   private long configuredLiveId;
+
+  /** The live build at the reported watermark, advanced over entries that had no records. */
+  private volatile @Nullable ProjectionBuild reportedBuild;
+
+  /** The live build if its watermark was reported after its last page. Confined to the loop. */
+  private long reportedBuildId;
 
   JdbcProjectionRunner(
       WorkerContext context,
@@ -49,6 +58,8 @@ final class JdbcProjectionRunner extends ProjectionRunner {
     catalog = new JdbcCatalog(session, ownership, manifest);
     lineage = Suppliers.memoize(() -> new ClusterLineage(context))::get;
     idleDetector = new IdleDetector(context.getEnvironment());
+    reportedWatermark =
+        new ReportedWatermark(store, context.getOwner(), ownership, manifest.getName());
     loop.start();
   }
 
@@ -67,6 +78,8 @@ final class JdbcProjectionRunner extends ProjectionRunner {
     } else if (!builds.hasLive() && loop.getLastError().isEmpty()) {
       loop.awaitIteration(MAX_POLL_INTERVAL);
     }
+    ProjectionBuild scanned = reportedBuild;
+    OptionalLong reported = reportedWatermark.readWatermark();
     ProjectionCheckpoint current = builds;
     if (!current.hasLive() && loop.getLastError().isEmpty()) {
       throw new PinlogException(
@@ -74,12 +87,24 @@ final class JdbcProjectionRunner extends ProjectionRunner {
           "Projection " + manifest.getName() + " has not read its checkpoint yet");
     }
     checkOwnership();
-    // Without a checkpoint, no record is known to be applied, and the lag has no tighter bound.
+    // Without a checkpoint, the lag has no tighter bound.
     ProjectionBuild live =
         current.hasLive()
             ? current.getLive()
             : createBuild(ownership.slots()).clearWatermarkTimeMs().build();
-    return describeProgress(current, live, live)
+    long applied = live.getCursor().getLowIndex();
+    long watermark = reported.orElse(applied);
+    if (watermark < applied || !current.hasLive()) {
+      live =
+          live.toBuilder()
+              .setCursor(
+                  SubscriptionCursor.newBuilder()
+                      .setSlots(ownership.slots())
+                      .setLowIndex(watermark)
+                      .setHighIndex(watermark))
+              .build();
+    }
+    return describeProgress(current, live, scanned == null ? live : scanned)
         .setRebuilding(current.hasPending() || !matchesManifest(current.getLive()))
         .setSqlSchema(catalog.getLiveSchema())
         .build();
@@ -100,6 +125,7 @@ final class JdbcProjectionRunner extends ProjectionRunner {
       refreshBuilds();
       return;
     }
+    reportedBuildId = 0;
     // The catalog tables may not exist before the first acquisition.
     catalog.acquireOwnership(lineage.get(), this::planBuild);
     ProjectionCheckpoint stored = catalog.readBuilds();
@@ -179,22 +205,31 @@ final class JdbcProjectionRunner extends ProjectionRunner {
   void advanceLiveBuild(Optional<ProjectionBuild> pending) {
     ProjectionCheckpoint current = builds;
     if (current.hasLive()) {
-      applyPage(current.getLive(), pending);
+      Page page = applyPage(current.getLive(), pending);
+      ProjectionBuild live = builds.getLive();
+      // An idle projection writes nothing to the partition: a write is a new log entry to pass.
+      if (!page.changes().isEmpty() || !page.isLast() || live.getBuildId() != reportedBuildId) {
+        reportedBuildId = 0;
+        reportedWatermark.writeWatermark(live.getCursor().getLowIndex());
+        reportedBuildId = page.isLast() ? live.getBuildId() : 0;
+      }
+      reportedBuild = builds.hasLive() ? live : null;
     }
   }
 
   /**
    * Also commits an empty page, so that SQL readers can tell an idle projection from a stopped one.
    */
-  private void applyPage(ProjectionBuild stored, Optional<ProjectionBuild> pending) {
+  private Page applyPage(ProjectionBuild stored, Optional<ProjectionBuild> pending) {
     ProjectionBuild.Builder next = adoptRelease(stored).toBuilder();
-    List<StreamChange> changes = readPage(next, pending, MAX_PAGE_RECORD_COUNT).changes();
+    Page page = readPage(next, pending, MAX_PAGE_RECORD_COUNT);
     List<SqlStatement> statements = new ArrayList<>();
-    for (ProjectionStep step : createSteps(next.build(), changes)) {
+    for (ProjectionStep step : createSteps(next.build(), page.changes())) {
       statements.addAll(context.runLogic(step::createStatements));
     }
     catalog.commitPage(stored, next.build(), statements);
     refreshBuilds();
+    return page;
   }
 
   /** The lock keeps an older read from replacing a newer one. */
