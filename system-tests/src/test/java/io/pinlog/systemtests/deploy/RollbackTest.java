@@ -144,6 +144,19 @@ class RollbackTest {
   }
 
   @Test
+  void migrationDoesNotStoreAStateOnWhichTheShadowDisagrees() {
+    SampleApplication application = new SampleApplication(CLUSTER, "disputed");
+    await(deploys.deployRelease(application.buildReleaseWithoutDecisions(ORIGINAL)));
+    await(deploys.deployTakeover(application.buildReleaseWithoutDecisions(IGNORES_13)));
+    await(application.sendAdd("0", 13));
+    await(deploys.deployRelease(application.buildVersion(2, ORIGINAL)));
+
+    assertThat(await(application.migrateStreams(1, 2)).getFailures(0).getFailure().getMessage())
+        .contains("field value (13 -> 0)");
+    assertThat(application.readTotal("0")).isEqualTo(13);
+  }
+
+  @Test
   void migrationThatDropsAFieldMustNameIt() {
     SampleApplication application = new SampleApplication(CLUSTER, "dropping").deployOriginal();
     application.incrementStreams(30);

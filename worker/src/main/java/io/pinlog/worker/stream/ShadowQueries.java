@@ -1,16 +1,22 @@
 package io.pinlog.worker.stream;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.protobuf.ByteString;
 import io.pinlog.api.FieldChanges;
+import io.pinlog.api.PinlogException;
 import io.pinlog.api.v1.Deployment;
+import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.api.v1.FieldChange;
 import io.pinlog.api.v1.VersionAssignment;
 import io.pinlog.engine.StateComparison;
+import io.pinlog.engine.WorkflowInstance;
 import io.pinlog.worker.extension.ShadowMismatch;
 import io.pinlog.worker.logic.HydratedState;
 import io.pinlog.worker.logic.LogicRunner.CallKey;
 import io.pinlog.worker.logic.LogicRunner.CallKind;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Compares query results while a takeover is not finalized. */
 final class ShadowQueries {
@@ -21,42 +27,62 @@ final class ShadowQueries {
    * Otherwise returns the shadow's result, and asks for the reversal of the takeover.
    */
   static ByteString checkResult(StreamSession session, ByteString result) {
+    HydratedState shadow = findShadowState(session);
+    // The result is empty for a closed or parked stream that the new release cannot replay.
+    if (shadow == null || (!result.isEmpty() && reportMismatch(session, shadow) == null)) {
+      return result;
+    }
+    return session.runner.runLogic(
+        new CallKey(CallKind.QUERY, shadow.getRelease()), shadow.getInstance()::getStateJson);
+  }
+
+  /**
+   * Throws if the query results differ, because a migration would make the difference permanent.
+   */
+  static void requireSameResult(StreamSession session) {
+    HydratedState shadow = findShadowState(session);
+    String mismatch = shadow == null ? null : reportMismatch(session, shadow);
+    if (mismatch != null) {
+      throw new PinlogException(ErrorCode.CONFLICT, mismatch);
+    }
+  }
+
+  private static @Nullable HydratedState findShadowState(StreamSession session) {
     VersionAssignment assignment = session.findAssignment();
-    if (assignment == null
-        || !assignment.hasQueryCheck()
-        || assignment.getShadowRelease().isEmpty()) {
-      return result;
+    return assignment == null
+            || !assignment.hasQueryCheck()
+            || assignment.getShadowRelease().isEmpty()
+        ? null
+        : session.findState(assignment.getShadowRelease());
+  }
+
+  /**
+   * Reports and describes the differences that the takeover did not name; null if there is none.
+   */
+  private static @Nullable String reportMismatch(StreamSession session, HydratedState shadow) {
+    VersionAssignment assignment = requireNonNull(session.findAssignment());
+    WorkflowInstance serving = StreamActions.replayInstance(session);
+    List<FieldChange> changes =
+        FieldChanges.listUnaccepted(
+            session.runner.runLogic(
+                new CallKey(CallKind.QUERY, shadow.getRelease()),
+                () -> StateComparison.compareViews(shadow.getInstance(), serving)),
+            assignment.getQueryCheck().getAcceptedFieldsList());
+    if (changes.isEmpty()) {
+      return null;
     }
-    HydratedState shadow = session.findState(assignment.getShadowRelease());
-    if (shadow == null) {
-      return result;
-    }
-    CallKey key = new CallKey(CallKind.QUERY, shadow.getRelease());
-    // Null for a closed or parked stream that the new release cannot replay, which blocks
-    // finalization.
-    HydratedState serving = session.stream.findState(assignment.getRelease());
-    if (serving != null) {
-      List<FieldChange> changes =
-          FieldChanges.listUnaccepted(
-              session.runner.runLogic(
-                  key,
-                  () -> StateComparison.compareViews(shadow.getInstance(), serving.getInstance())),
-              assignment.getQueryCheck().getAcceptedFieldsList());
-      if (changes.isEmpty()) {
-        return result;
-      }
-      Deployment deployment = session.getDeployment();
-      session
-          .services
-          .listener()
-          .onShadowMismatch(
-              new ShadowMismatch(
-                  deployment.getApplication(),
-                  deployment.getGeneration(),
-                  assignment.getRelease(),
-                  session.streamId,
-                  FieldChanges.describeQueryMismatch(session.getHead(), changes)));
-    }
-    return session.runner.runLogic(key, shadow.getInstance()::getStateJson);
+    String description = FieldChanges.describeQueryMismatch(session.getHead(), changes);
+    Deployment deployment = session.getDeployment();
+    session
+        .services
+        .listener()
+        .onShadowMismatch(
+            new ShadowMismatch(
+                deployment.getApplication(),
+                deployment.getGeneration(),
+                assignment.getRelease(),
+                session.streamId,
+                description));
+    return description;
   }
 }

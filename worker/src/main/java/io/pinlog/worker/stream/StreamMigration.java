@@ -89,6 +89,7 @@ final class StreamMigration {
   private StreamRecord createRecord(StreamSession session, VersionAssignment target) {
     LogicWatchdog watchdog = session.services.watchdog();
     WorkflowInstance source = StreamActions.replayInstance(session);
+    ShadowQueries.requireSameResult(session);
     WorkflowDefinition definition =
         StepExecution.getDefinition(session, target, target.getRelease());
     Pin pin = StepExecution.selectPin(session, target);

@@ -93,6 +93,16 @@ public final class RollbackPlanner {
         editor.restoreVersion(key, manifests.apply(release));
       }
       restoreAvailability(editor, key, target.getDeployment(), served, options.getPark());
+      if (!editor.isSuspended(key)
+          && ReplacedReleases.findSuspendedAssignment(target.getDeployment(), key) != null) {
+        editor.addNote(
+            "Generation %d had parked the streams of %s version %d. To park them again, run `pinlog rollback %s --to %1$d --park`."
+                .formatted(
+                    targetGeneration,
+                    key.streamType(),
+                    key.logicVersion(),
+                    current.getApplication()));
+      }
     }
     Plan plan = restoreRouting(editor, current, target);
     if (!retainedReleases.contains(plan.deployment().getCurrentRelease())

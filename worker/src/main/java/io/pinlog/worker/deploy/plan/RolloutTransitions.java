@@ -58,7 +58,10 @@ public final class RolloutTransitions {
         && nowMs - state.getTakeoverTimeMs() >= MAX_SHADOW_DURATION.toMillis();
   }
 
-  /** Starts a rollout. Only a rollback may replace the one in progress; others get CONFLICT. */
+  /**
+   * Starts a rollout. A rollback may replace the one in progress, and so may a reversal unless that
+   * is a rollback. Others get CONFLICT.
+   */
   public static Transition startRollout(
       ApplicationState state, RolloutRequest request, Plan plan, long nowMs) {
     Rollout.Builder rollout =
@@ -81,6 +84,13 @@ public final class RolloutTransitions {
             ErrorCode.CONFLICT,
             "Application %s is rolling out generation %d. Wait for it, or abort it with `pinlog rollback`."
                 .formatted(request.getApplication(), state.getRollout().getGeneration()));
+      }
+      if (request.hasShadowMismatch() && state.getRollout().getRequest().hasRollback()) {
+        // The worker repeats its report, which usually concerns a withdrawn release by then.
+        throw new PinlogException(
+            ErrorCode.UNAVAILABLE,
+            "Application %s is being rolled back by an operator"
+                .formatted(request.getApplication()));
       }
       Failure failure =
           request.hasRollback()

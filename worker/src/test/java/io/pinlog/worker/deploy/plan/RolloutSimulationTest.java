@@ -71,7 +71,7 @@ class RolloutSimulationTest {
                   random.nextBoolean() ? 0 : 1 + random.nextInt(deployments.size()),
                   random.nextInt(3) == 0);
           case 4 -> model.startFinalization();
-          case 5 -> model.reportMismatch(deployments.size() - random.nextInt(2));
+          case 5 -> reportMismatch();
           default -> RolloutJobs.findNextJob(model.state).ifPresent(this::completeJob);
         }
       } catch (PinlogException e) {
@@ -90,6 +90,20 @@ class RolloutSimulationTest {
         preparedTargets.clear();
         verifiedTargets.clear();
       }
+    }
+
+    private void reportMismatch() {
+      boolean rollingBack = model.state.getRollout().getRequest().hasRollback();
+      try {
+        model.reportMismatch(deployments.size() - random.nextInt(2));
+      } catch (PinlogException e) {
+        if (!rollingBack || !e.isRetryable()) {
+          throw e;
+        }
+      }
+      assertThat(model.state.getRollout().getRequest().hasRollback())
+          .as("a mismatch never aborts a rollback")
+          .isEqualTo(rollingBack);
     }
 
     private ReleaseManifest.Builder createRandomRelease(String name) {
