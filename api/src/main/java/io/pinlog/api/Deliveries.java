@@ -5,6 +5,7 @@ import io.pinlog.api.v1.Decision;
 import io.pinlog.api.v1.DecisionKind;
 import io.pinlog.api.v1.Delivery;
 import io.pinlog.api.v1.DeliveryId;
+import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.api.v1.FailDeliveryRequest;
 import io.pinlog.api.v1.Failure;
 import io.pinlog.api.v1.ListDeliveriesRequest;
@@ -18,9 +19,6 @@ import java.util.regex.Pattern;
 
 /** Identifies and classifies the signals from one workflow to another. */
 public final class Deliveries {
-  /** The {@code reason} of a delivery that an operator has failed. */
-  public static final String OPERATOR_REASON = "FAILED_BY_OPERATOR";
-
   /** The order of one sender's signals. */
   public static final Comparator<DeliveryId> ORDER =
       Comparator.comparingLong(DeliveryId::getPosition)
@@ -78,6 +76,14 @@ public final class Deliveries {
       case NOT_FOUND, INVALID_ARGUMENT, LIMIT_EXCEEDED -> failure.getFromServingRelease();
       default -> false;
     };
+  }
+
+  public static Failure createOperatorRefusal(String reason) {
+    return Failure.newBuilder()
+        .setCode(ErrorCode.REJECTED)
+        .setReason("FAILED_BY_OPERATOR")
+        .setMessage("An operator failed the delivery" + (reason.isEmpty() ? "" : ": " + reason))
+        .build();
   }
 
   /** Returns {@code POSITION:INDEX}, which identifies a delivery within its sender. */

@@ -3,11 +3,14 @@ package io.pinlog.testkit;
 import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
+import io.pinlog.api.Deliveries;
 import io.pinlog.api.PinlogException;
 import io.pinlog.api.StreamIds;
 import io.pinlog.api.Tasks;
 import io.pinlog.api.v1.Decision;
 import io.pinlog.api.v1.DecisionKind;
+import io.pinlog.api.v1.Delivery;
+import io.pinlog.api.v1.DeliveryId;
 import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.api.v1.Failure;
 import io.pinlog.api.v1.LogicManifest;
@@ -33,6 +36,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -72,6 +76,7 @@ public final class WorkflowTester implements AutoCloseable {
   private final Map<String, Function<Payload, @Nullable Object>> effectStubs = new HashMap<>();
   private final Map<String, String> secrets = new HashMap<>();
   private final TaskQueue tasks = new TaskQueue();
+  private final Map<Task, Delivery> pendingSignals = new LinkedHashMap<>();
   private long timeMs = START_TIME.toEpochMilli();
   private long requestCount;
 
@@ -149,12 +154,15 @@ public final class WorkflowTester implements AutoCloseable {
     advanceTime(Duration.ZERO);
   }
 
-  /** Moves the clock forward, running each task at its due time. */
+  /**
+   * Retries the pending signals, and moves the clock forward, running each task at its due time.
+   */
   public void advanceTime(Duration duration) {
     if (duration.isNegative()) {
       throw new IllegalArgumentException("Expected a non-negative duration, found " + duration);
     }
     long endMs = Math.addExact(timeMs, duration.toMillis());
+    pendingSignals.keySet().forEach(task -> tasks.scheduleAttempt(task, 1, timeMs));
     int taskCount = 0;
     for (TaskQueue.Attempt next = tasks.pollDue(endMs); next != null; next = tasks.pollDue(endMs)) {
       taskCount = next.dueTimeMs() > timeMs ? 1 : taskCount + 1;
@@ -179,6 +187,29 @@ public final class WorkflowTester implements AutoCloseable {
       }
     }
     timeMs = endMs;
+  }
+
+  /**
+   * Returns the signals between workflows that were attempted, and are neither applied nor refused.
+   */
+  public List<Delivery> listPendingDeliveries() {
+    return List.copyOf(pendingSignals.values());
+  }
+
+  /**
+   * Refuses one of {@link #listPendingDeliveries}, as {@code pinlog workflow fail-delivery} does.
+   */
+  public void failDelivery(DeliveryId id, String reason) {
+    Task task =
+        pendingSignals.keySet().stream()
+            .filter(candidate -> Deliveries.fromTask(candidate).getId().equals(id))
+            .findFirst()
+            .orElseThrow(
+                () ->
+                    new IllegalArgumentException(
+                        "Stream %s has no pending delivery %s"
+                            .formatted(id.getSenderId(), Deliveries.formatId(id))));
+    finishDelivery(task, Deliveries.createOperatorRefusal(reason));
   }
 
   /** Returns what a query shows, decoded as {@code type}. */
@@ -280,8 +311,11 @@ public final class WorkflowTester implements AutoCloseable {
   }
 
   private void deliverSignal(Task task) {
-    StepResult.Accepted step = null;
-    Failure failure = null;
+    if (getInstance(task.getStreamId()).hasEarlierSignal(task)) {
+      pendingSignals.put(task, Deliveries.fromTask(task));
+      return;
+    }
+    StepResult.Accepted step;
     try {
       step =
           executeSignal(
@@ -289,12 +323,21 @@ public final class WorkflowTester implements AutoCloseable {
               Tasks.createIdempotencyKey(task),
               task.getDecision().getPayload());
     } catch (PinlogException e) {
-      failure = e.getFailure();
+      if (Deliveries.isFinalRefusal(e.getFailure())) {
+        finishDelivery(task, e.getFailure());
+      } else {
+        pendingSignals.put(
+            task, Deliveries.fromTask(task).toBuilder().setFailure(e.getFailure()).build());
+      }
+      return;
     }
-    if (step != null) {
-      commitStep(step);
-    }
-    commitStep(executeInput(task.getStreamId(), Inputs.createSignalSent(task, failure, timeMs)));
+    commitStep(step);
+    finishDelivery(task, null);
+  }
+
+  private void finishDelivery(Task task, @Nullable Failure refusal) {
+    commitStep(executeInput(task.getStreamId(), Inputs.createSignalSent(task, refusal, timeMs)));
+    pendingSignals.remove(task);
   }
 
   private StepResult.Accepted executeSignal(String streamId, String requestId, Payload payload) {

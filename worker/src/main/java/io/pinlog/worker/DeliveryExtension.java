@@ -91,13 +91,7 @@ final class DeliveryExtension implements WorkerExtension {
           "expected feature level 2, found 1; run `pinlog cluster finalize-upgrade`");
     }
     Task task = readTask(id);
-    Failure.Builder failure =
-        Failure.newBuilder()
-            .setCode(ErrorCode.REJECTED)
-            .setReason(Deliveries.OPERATOR_REASON)
-            .setMessage(
-                "An operator failed the delivery"
-                    + (request.getReason().isEmpty() ? "" : ": " + request.getReason()));
+    Failure failure = Deliveries.createOperatorRefusal(request.getReason());
     Delivery outcome =
         Futures.await(
             store.refuseDelivery(

@@ -2,19 +2,24 @@ package io.pinlog.core.partition;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.pinlog.api.Deliveries;
 import io.pinlog.api.Slots;
 import io.pinlog.api.Splits;
 import io.pinlog.api.v1.DecisionKind;
 import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.api.v1.HandoffRequest;
+import io.pinlog.api.v1.ListDeliveriesRequest;
+import io.pinlog.api.v1.ListDeliveriesResponse;
 import io.pinlog.api.v1.ListStreamsRequest;
 import io.pinlog.api.v1.PartitionState;
 import io.pinlog.api.v1.RangeOwnership;
 import io.pinlog.api.v1.SlotRange;
+import io.pinlog.api.v1.StoreQuery;
 import io.pinlog.api.v1.VersionCount;
 import io.pinlog.core.history.InMemoryHistoryStore;
 import io.pinlog.raft.Checkpoint;
 import io.pinlog.raft.Configuration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -84,6 +89,31 @@ class SplitStateTest extends PartitionFixture {
     assertThat(getPartitionState().getStaleAppendCount()).isEqualTo(1);
     machine = child;
     assertThat(getPartitionState().getStaleAppendCount()).isZero();
+  }
+
+  @Test
+  void eachHalfKeepsTheRefusalsOfItsReceiversAndAListingCrossesBoth() {
+    raiseFeatureLevel();
+    List<String> receiverIds = STREAM_IDS.subList(0, 20);
+    receiverIds.forEach(
+        id -> applySuccessfully(DeliveryOutcomesTest.createRefusal(id, 1, "reason")));
+    List<PartitionStateMachine> halves = List.of(machine, splitPartition());
+
+    List<String> listedIds = new ArrayList<>();
+    var request = ListDeliveriesRequest.newBuilder().setRefused(true);
+    for (PartitionStateMachine half : halves) {
+      machine = half;
+      assertThat(Deliveries.computeStartSlot(request.build()))
+          .isEqualTo(half.getSlots().getStart());
+      ListDeliveriesResponse page =
+          getResult(executeQuery(StoreQuery.newBuilder().setListDeliveries(request)))
+              .getListDeliveries();
+      page.getDeliveriesList().forEach(delivery -> listedIds.add(delivery.getReceiverId()));
+      request.setCursor(page.getCursor());
+    }
+
+    assertThat(listedIds).containsExactlyInAnyOrderElementsOf(receiverIds);
+    assertThat(request.getCursor()).isEmpty();
   }
 
   @Test
