@@ -15,22 +15,27 @@ import io.pinlog.api.v1.ImportPhase;
 import io.pinlog.api.v1.ImportProgress;
 import io.pinlog.importer.cutover.AttemptResolver;
 import io.pinlog.importer.environment.ImportEnvironment;
+import io.pinlog.importer.environment.ParallelTasks;
 import io.pinlog.importer.environment.SystemImportEnvironment;
 import io.pinlog.importer.source.ChangeSource;
 import io.pinlog.importer.source.Fence;
 import io.pinlog.importer.state.BucketClient;
 import io.pinlog.importer.state.ImportRegistry;
+import io.pinlog.importer.state.VerificationStore;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Predicate;
 
 /** Observes and controls an import from any process. Every method blocks and is safe to repeat. */
 public final class ImportAdministrator {
   private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
 
+  private static final Duration MEASUREMENT_TIMEOUT = Duration.ofSeconds(3);
   private static final int MAX_RECORDED_ACTIONS = 100;
 
   private final ImportEnvironment environment;
@@ -52,14 +57,40 @@ public final class ImportAdministrator {
     this.buckets = new BucketClient(environment, executor, namespace);
   }
 
+  /** Does not connect to the source, so the retained log size is known only with an importer. */
   public ImportStatus getStatus() {
+    return readStatus(_ -> Optional.empty());
+  }
+
+  /** Like {@link #getStatus}, but asks the source for a log size that no importer reports. */
+  public ImportStatus measureStatus() {
+    return readStatus(this::measureRetainedBytes);
+  }
+
+  private Optional<Long> measureRetainedBytes(ChangeSource source) {
+    AtomicLong bytes = new AtomicLong();
+    try {
+      return ParallelTasks.runWithTimeout(
+              environment, MEASUREMENT_TIMEOUT, () -> bytes.set(source.getRetainedBytes()))
+          ? Optional.of(bytes.get())
+          : Optional.empty();
+    } catch (PinlogException e) {
+      return Optional.empty();
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      return Optional.empty();
+    }
+  }
+
+  private ImportStatus readStatus(Function<ChangeSource, Optional<Long>> retainedBytesReader) {
     ImportProgress progress = registry.getProgress(name);
     try (ChangeSource source = environment.createSource(namespace)) {
       return ImportStatus.create(
           namespace,
           progress,
           buckets.listBuckets(),
-          source.formatOffset(progress.getCheckpoint()));
+          source.formatOffset(progress.getCheckpoint()),
+          () -> retainedBytesReader.apply(source));
     }
   }
 
@@ -96,8 +127,12 @@ public final class ImportAdministrator {
         status -> {
           listener.accept(status);
           return switch (status.phase()) {
-            case COPYING, STREAMING ->
-                throw createConflict("had its cutover aborted or rolled back");
+            case COPYING, STREAMING -> {
+              ImportStatus.FailureReport failure = status.mappingFailure();
+              throw failure == null
+                  ? createConflict("had its cutover aborted or rolled back")
+                  : ImportStatus.createRefusal(failure.code(), failure.message());
+            }
             case CUTTING_OVER ->
                 bucketCount < status.bucketCount() && status.liveBucketCount() >= bucketCount;
             case COMPLETED -> true;
@@ -223,6 +258,7 @@ public final class ImportAdministrator {
       source.removeFeed();
       source.removeFence();
     }
+    new VerificationStore(buckets).deleteState();
   }
 
   private CompletableFuture<Optional<PinlogException>> rollBackBucket(BucketState state) {

@@ -4,15 +4,21 @@ import io.pinlog.api.PinlogException;
 import io.pinlog.api.v1.BucketState;
 import io.pinlog.api.v1.Empty;
 import io.pinlog.api.v1.ErrorCode;
+import io.pinlog.api.v1.Failure;
 import io.pinlog.api.v1.ImportCommand;
 import io.pinlog.api.v1.ImportDefinition;
+import io.pinlog.api.v1.ImportPhase;
 import io.pinlog.api.v1.ImportProgress;
 import io.pinlog.client.Futures;
 import io.pinlog.importer.config.ImportConfiguration;
 import io.pinlog.importer.copy.ChunkCopier;
 import io.pinlog.importer.copy.RowRetractor;
+import io.pinlog.importer.cutover.CutoverContext;
 import io.pinlog.importer.cutover.CutoverCoordinator;
+import io.pinlog.importer.cutover.CutoverVerifier;
+import io.pinlog.importer.cutover.MarkerGate;
 import io.pinlog.importer.environment.ImportEnvironment;
+import io.pinlog.importer.environment.ParallelTasks;
 import io.pinlog.importer.feed.FeedSender;
 import io.pinlog.importer.feed.Spool;
 import io.pinlog.importer.source.ChangeSource;
@@ -28,16 +34,11 @@ import java.util.concurrent.locks.ReentrantLock;
 /**
  * The threads that copy, feed and cut over from one checkpoint. The first failure ends them all.
  */
-final class ImportSession implements AutoCloseable {
+final class ImportSession implements CutoverContext, AutoCloseable {
   private static final Duration HEARTBEAT_INTERVAL = Duration.ofMillis(40);
   private static final Duration REPORT_INTERVAL = Duration.ofMillis(500);
 
   private static final Duration SOURCE_CHECK_INTERVAL = Duration.ofSeconds(2);
-
-  @FunctionalInterface
-  private interface SessionTask {
-    void run() throws InterruptedException;
-  }
 
   private final ImportEnvironment environment;
   private final ImportConfiguration configuration;
@@ -51,7 +52,10 @@ final class ImportSession implements AutoCloseable {
   private final FeedSender sender;
   private final RowRetractor retractor;
   private final ChunkCopier copier;
+  private final MarkerGate gate;
+  private final CutoverVerifier verifier;
   private final CutoverCoordinator coordinator;
+  private final boolean stopsOnRefusal;
   private final ExecutorService threads;
   private final ReentrantLock progressLock = new ReentrantLock();
   private final CompletableFuture<Boolean> outcome = new CompletableFuture<>();
@@ -62,8 +66,10 @@ final class ImportSession implements AutoCloseable {
       ImportOwnership ownership,
       BucketClient buckets,
       List<BucketState> states,
-      ImportProgress progress)
+      ImportProgress progress,
+      boolean stopsOnRefusal)
       throws IOException {
+    this.stopsOnRefusal = stopsOnRefusal;
     this.environment = buckets.getEnvironment();
     this.threads = Executors.newThreadPerTaskExecutor(environment.getThreadFactory());
     this.configuration = configuration;
@@ -92,6 +98,8 @@ final class ImportSession implements AutoCloseable {
             buckets,
             progress.getCopiedChunkCount(),
             configuration.copy().maxRowsPerSecond());
+    this.gate = new MarkerGate(spool, sender, buckets);
+    this.verifier = new CutoverVerifier(configuration, definition, source, buckets, sender, gate);
     this.coordinator =
         new CutoverCoordinator(
             configuration.cutover(),
@@ -99,8 +107,9 @@ final class ImportSession implements AutoCloseable {
             source.getFence(),
             spool,
             sender,
-            ownership::readProgress,
-            this::checkSource);
+            gate,
+            verifier,
+            this);
   }
 
   /** Returns when every bucket is completed. */
@@ -108,7 +117,8 @@ final class ImportSession implements AutoCloseable {
     checkSource();
     source.resumeImport(definition, initialProgress, initialStates);
     startPeriodicTask(this::checkSource, SOURCE_CHECK_INTERVAL);
-    startTask(() -> source.readFeed(definition, initialProgress.getCheckpoint(), spool));
+    verifier.loadState(initialStates);
+    startTask(() -> source.readFeed(definition, initialProgress.getCheckpoint(), gate));
     startPeriodicTask(source::emitHeartbeat, HEARTBEAT_INTERVAL);
     startPeriodicTask(this::storeProgress, REPORT_INTERVAL);
     startTask(this::startWriters);
@@ -124,7 +134,26 @@ final class ImportSession implements AutoCloseable {
     spool.close();
   }
 
-  private void checkSource() {
+  @Override
+  public ImportProgress readProgress() {
+    return ownership.readProgress();
+  }
+
+  @Override
+  public void refuseCutover(Failure mappingFailure) {
+    ownership.updateProgress(
+        progress ->
+            progress
+                .setPhase(ImportPhase.IMPORT_PHASE_IMPORTING)
+                .clearCutoverBucketCount()
+                .setVerification(verifier.getProgress()));
+    if (stopsOnRefusal) {
+      throw ImportStatus.createRefusal(mappingFailure.getCode(), mappingFailure.getMessage());
+    }
+  }
+
+  @Override
+  public void checkSource() {
     source.requireIntactSource(definition, initialProgress);
   }
 
@@ -164,7 +193,8 @@ final class ImportSession implements AutoCloseable {
   }
 
   /** The checkpoint is stored before the source learns of it and discards the changes below it. */
-  private void storeProgress() {
+  @Override
+  public void storeProgress() {
     progressLock.lock();
     try {
       long checkpoint = spool.getCheckpoint();
@@ -180,6 +210,7 @@ final class ImportSession implements AutoCloseable {
                 .setLagMs(spool.getMaxLagMs())
                 .setSpooledChangeCount(spool.getRecordCount())
                 .setRetainedSourceBytes(retainedBytes)
+                .setVerification(verifier.getProgress())
                 .setWaitingFor(
                     retractor
                         .describeWait()
@@ -194,7 +225,7 @@ final class ImportSession implements AutoCloseable {
     }
   }
 
-  private void startPeriodicTask(SessionTask task, Duration interval) {
+  private void startPeriodicTask(ParallelTasks.Task task, Duration interval) {
     startTask(
         () -> {
           while (!outcome.isDone()) {
@@ -204,14 +235,7 @@ final class ImportSession implements AutoCloseable {
         });
   }
 
-  private void startTask(SessionTask task) {
-    threads.execute(
-        () -> {
-          try {
-            task.run();
-          } catch (InterruptedException | RuntimeException | Error e) {
-            outcome.completeExceptionally(e);
-          }
-        });
+  private void startTask(ParallelTasks.Task task) {
+    threads.execute(() -> ParallelTasks.runTask(task, outcome));
   }
 }

@@ -2,20 +2,28 @@ package io.pinlog.importer;
 
 import io.pinlog.api.Imports;
 import io.pinlog.api.PinlogException;
+import io.pinlog.api.v1.BucketPhase;
 import io.pinlog.api.v1.BucketState;
 import io.pinlog.api.v1.ErrorCode;
+import io.pinlog.api.v1.Failure;
 import io.pinlog.api.v1.ImportNamespace;
 import io.pinlog.api.v1.ImportProgress;
+import io.pinlog.api.v1.VerificationProgress;
 import io.pinlog.importer.state.ImportRegistry;
 import java.util.List;
 import java.util.Locale;
+import java.util.Optional;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
  * What {@code pinlog import status} reports.
  *
  * @param watermark the source offset below which every change is durable in its stream
- * @param retainedSourceBytes the size of the WAL that the replication slot retains
+ * @param retainedSourceBytes the size of the WAL that the replication slot retains; null if unknown
+ * @param verified every bucket's rows matched the source and its streams folded without error,
+ *     before its cutover if it is live
+ * @param mappingFailure why a cutover would be refused
  * @param maxFenceMs the longest time for which any bucket was writable in neither system
  * @param failure why the last importer stopped
  * @param actions what operators have requested, oldest first
@@ -33,11 +41,14 @@ public record ImportStatus(
     long quarantinedChangeCount,
     long lagMs,
     String watermark,
-    long retainedSourceBytes,
+    @Nullable Long retainedSourceBytes,
     int bucketCount,
     int liveBucketCount,
     int fencedBucketCount,
     long maxFenceMs,
+    int verificationPercent,
+    boolean verified,
+    @Nullable FailureReport mappingFailure,
     @Nullable String waitingFor,
     @Nullable FailureReport failure,
     List<Action> actions) {
@@ -54,13 +65,18 @@ public record ImportStatus(
 
   public record Action(String action, long timeMs, String requestedBy) {}
 
-  public record FailureReport(ErrorCode code, String message) {}
+  public record FailureReport(ErrorCode code, String message) {
+    FailureReport(Failure failure) {
+      this(failure.getCode(), failure.getMessage());
+    }
+  }
 
   static ImportStatus create(
       ImportNamespace namespace,
       ImportProgress progress,
       List<BucketState> buckets,
-      String watermark) {
+      String watermark,
+      Supplier<Optional<Long>> retainedBytesReader) {
     // The partitions learn of a resynchronization from the next importer.
     List<BucketState> current =
         buckets.stream()
@@ -89,22 +105,40 @@ public record ImportStatus(
                       .formatted(namespace.getImportName(), progress.getPhaseValue()));
         };
     boolean reporting = !ImportRegistry.hasEnded(progress) && progress.getReportTimeMs() > 0;
-    long reportAgeMs = System.currentTimeMillis() - progress.getReportTimeMs();
-    boolean running = reporting && !progress.hasFailure() && reportAgeMs < REPORT_TIMEOUT_MS;
+    long nowMs = System.currentTimeMillis();
+    long reportAgeMs = nowMs - progress.getReportTimeMs();
+    boolean running =
+        reporting
+            && !progress.hasFailure()
+            && Math.min(reportAgeMs, nowMs - progress.getAliveTimeMs()) < REPORT_TIMEOUT_MS;
+    boolean measuring = running && reportAgeMs < REPORT_TIMEOUT_MS;
+    boolean feedEnded =
+        ImportRegistry.hasEnded(progress)
+            || current.stream()
+                    .filter(bucket -> bucket.getPhase() == BucketPhase.BUCKET_COMPLETED)
+                    .count()
+                == namespace.getBucketCount();
+    Optional<Long> retainedBytes =
+        measuring || ImportRegistry.hasEnded(progress)
+            ? Optional.of(progress.getRetainedSourceBytes())
+            : retainedBytesReader.get();
+    VerificationProgress verification = progress.getVerification();
     return new ImportStatus(
         namespace.getImportName(),
         phase,
         running,
         progress.getImporterEpoch(),
         copyPercent,
-        progress.hasCopyRemainingMs() ? progress.getCopyRemainingMs() : null,
+        progress.hasCopyRemainingMs() && (measuring || copyPercent == 100)
+            ? progress.getCopyRemainingMs()
+            : null,
         current.stream().mapToLong(BucketState::getCopiedRowCount).sum(),
         current.stream().mapToLong(BucketState::getAppendedChangeCount).sum(),
-        progress.getSpooledChangeCount(),
+        measuring ? progress.getSpooledChangeCount() : 0,
         buckets.stream().mapToLong(BucketState::getQuarantinedChangeCount).sum(),
-        progress.getLagMs() + (reporting && !running ? reportAgeMs : 0),
+        feedEnded ? 0 : progress.getLagMs() + (reporting && !measuring ? reportAgeMs : 0),
         watermark,
-        progress.getRetainedSourceBytes(),
+        retainedBytes.orElse(null),
         namespace.getBucketCount(),
         (int) buckets.stream().filter(bucket -> Imports.isLive(bucket.getPhase())).count(),
         (int)
@@ -112,15 +146,29 @@ public record ImportStatus(
                 .filter(bucket -> !Imports.isLive(bucket.getPhase()) && Imports.isUnsettled(bucket))
                 .count(),
         buckets.stream().mapToLong(BucketState::getMaxFenceMs).max().orElse(0),
-        progress.getWaitingFor().isEmpty() ? null : progress.getWaitingFor(),
-        progress.hasFailure()
-            ? new FailureReport(progress.getFailure().getCode(), progress.getFailure().getMessage())
+        verification.getPercent(),
+        verification.getVerifiedBucketCount() == namespace.getBucketCount()
+            && !progress.hasFailure()
+            // Only its marker can show that a change log has all of the source's rows.
+            && (namespace.getChunkCount() > 0 || progress.getMarkerVerified()),
+        verification.hasMappingFailure()
+            ? new FailureReport(verification.getMappingFailure())
             : null,
+        !running || progress.getWaitingFor().isEmpty() ? null : progress.getWaitingFor(),
+        progress.hasFailure() ? new FailureReport(progress.getFailure()) : null,
         progress.getActionsList().stream()
             .map(
                 action ->
                     new Action(action.getAction(), action.getTimeMs(), action.getRequestedBy()))
             .toList());
+  }
+
+  static PinlogException createRefusal(ErrorCode code, String mappingMessage) {
+    return new PinlogException(
+        code,
+        "The cutover was refused, because the workflow's mapping fails: "
+            + mappingMessage
+            + ". Fix the mapping under the same logic version, run pinlog deploy --takeover and pinlog finalize, and cut over again");
   }
 
   /** Throws if a legacy change bypassed the fence, and so is in no stream. */
@@ -155,6 +203,15 @@ public record ImportStatus(
             lagMs / 1000.0,
             liveBucketCount,
             bucketCount));
+    if (verified) {
+      text.append(", verified");
+    } else if (mappingFailure != null && failure == null) {
+      text.append(", the mapping fails (").append(mappingFailure.message()).append(')');
+    } else if (importerRunning && verificationPercent > 0 && verificationPercent < 100) {
+      text.append(", verification at ").append(verificationPercent).append('%');
+    } else if (copyPercent == 100) {
+      text.append(", unverified");
+    }
     if (maxFenceMs > 0) {
       text.append(", longest fence ").append(maxFenceMs).append(" ms");
     }

@@ -15,6 +15,7 @@ import io.pinlog.importer.environment.SystemImportEnvironment;
 import io.pinlog.importer.source.ChangeSource;
 import io.pinlog.importer.state.BucketClient;
 import io.pinlog.importer.state.ImportRegistry;
+import io.pinlog.importer.state.VerificationStore;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -59,9 +60,25 @@ public final class Importer {
    * it resumes from the checkpoint, as a new importer would.
    */
   public void runImport() throws IOException, InterruptedException {
+    runImport(/* stopsOnRefusal= */ false);
+  }
+
+  /**
+   * Like {@link #runImport()}.
+   *
+   * @param stopsOnRefusal throw, instead of following the feed, if the mapping refuses a cutover
+   */
+  public void runImport(boolean stopsOnRefusal) throws IOException, InterruptedException {
+    try (LivenessReporter liveness = new LivenessReporter(environment, ownership)) {
+      runWithRetries(stopsOnRefusal, liveness);
+    }
+  }
+
+  private void runWithRetries(boolean stopsOnRefusal, LivenessReporter liveness)
+      throws IOException, InterruptedException {
     while (true) {
       try {
-        runOnce();
+        runOnce(stopsOnRefusal, liveness);
         awaitRestoredTables();
         return;
       } catch (PinlogException e) {
@@ -73,6 +90,7 @@ public final class Importer {
           throw e;
         }
         LOGGER.warn("Resuming the import from its checkpoint: {}", e.getMessage());
+        liveness.setWaitDescription("a retry after " + e.getMessage());
         environment.sleepFor(RETRY_DELAY);
       }
     }
@@ -93,7 +111,8 @@ public final class Importer {
     }
   }
 
-  private void runOnce() throws IOException, InterruptedException {
+  private void runOnce(boolean stopsOnRefusal, LivenessReporter liveness)
+      throws IOException, InterruptedException {
     ImportProgress progress = ownership.readProgress();
     if (progress.getPhase() == ImportPhase.IMPORT_PHASE_COMPLETED) {
       return;
@@ -111,8 +130,10 @@ public final class Importer {
             .toList();
     if (states.stream().anyMatch(state -> state.getPhase() != BucketPhase.BUCKET_COMPLETED)) {
       try (ImportSession session =
-          new ImportSession(configuration, definition, ownership, buckets, states, progress)) {
+          new ImportSession(
+              configuration, definition, ownership, buckets, states, progress, stopsOnRefusal)) {
         session.runUntilCompleted();
+        liveness.setWaitDescription("the cleanup after the cutover");
       }
     }
     try (ChangeSource source = environment.createSource(configuration.mapping())) {
@@ -120,6 +141,7 @@ public final class Importer {
       tablesRestored = source.restoreTables();
     }
     buckets.deleteFingerprints();
+    new VerificationStore(buckets).deleteState();
     ownership.updateProgress(
         builder ->
             builder

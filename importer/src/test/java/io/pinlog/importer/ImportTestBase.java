@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.pinlog.api.PinlogException;
+import io.pinlog.api.RequestExecutor;
 import io.pinlog.api.v1.AppendRequest;
 import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.api.v1.LoadStreamResponse;
@@ -80,8 +81,12 @@ abstract class ImportTestBase {
 
   /** Starts an importer with the file import.yaml. */
   RunningImporter startImporter() throws IOException {
+    return startImporter(cluster);
+  }
+
+  RunningImporter startImporter(RequestExecutor executor) throws IOException {
     ImportConfiguration configuration = readConfiguration();
-    Importer importer = Importer.acquireImport(cluster, configuration);
+    Importer importer = Importer.acquireImport(executor, configuration);
     administrator = new ImportAdministrator(cluster, configuration.mapping().name());
     CompletableFuture<Boolean> outcome = new CompletableFuture<>();
     importers.add(

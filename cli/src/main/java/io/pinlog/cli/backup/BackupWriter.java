@@ -266,10 +266,11 @@ final class BackupWriter {
         .toList();
   }
 
-  /** A running import rewrites its progress continuously. */
+  /** A running import rewrites its progress and its verification continuously. */
   private static List<MetadataEntry> removeImportProgress(List<MetadataEntry> metadata) {
     return metadata.stream()
         .filter(entry -> !entry.getKey().startsWith(Protocol.IMPORT_PROGRESS_KEY_PREFIX))
+        .filter(entry -> !entry.getKey().startsWith(Protocol.IMPORT_VERIFICATION_KEY_PREFIX))
         .toList();
   }
 }

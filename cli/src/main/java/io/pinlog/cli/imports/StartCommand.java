@@ -27,7 +27,10 @@ final class StartCommand extends ClientCommand {
   @Parameters(paramLabel = "CONFIG", description = "The import's YAML configuration file.")
   private Path configurationFile = Path.of("");
 
-  @Option(names = "--cutover", description = "Cut over as soon as the copy is complete.")
+  @Option(
+      names = "--cutover",
+      description =
+          "Cut over as soon as the copy is complete and verified. Exit if the cutover is refused.")
   private boolean cutover;
 
   @Override
@@ -49,7 +52,7 @@ final class StartCommand extends ClientCommand {
           PROGRESS_INTERVAL_SECONDS,
           PROGRESS_INTERVAL_SECONDS,
           TimeUnit.SECONDS);
-      importer.runImport();
+      importer.runImport(/* stopsOnRefusal= */ cutover);
     } finally {
       reporter.shutdown();
     }

@@ -10,16 +10,19 @@ import picocli.CommandLine.Command;
 final class StatusCommand extends ExistingImportCommand {
   @Override
   protected void runCommand(PinlogClient client) throws IOException {
-    ImportStatus status = createAdministrator(client).getStatus();
+    ImportStatus status = createAdministrator(client).measureStatus();
+    Long retainedBytes = status.retainedSourceBytes();
     printResult(
         status,
         String.format(
             Locale.ROOT,
-            "%s%nWatermark %s, %,d changes spooled, %,d MiB of WAL retained, %d buckets fenced, importer epoch %d",
+            "%s%nWatermark %s, %,d changes spooled, %s of WAL retained, %d buckets fenced, importer epoch %d",
             status.formatSummary(),
             status.watermark(),
             status.spooledChangeCount(),
-            status.retainedSourceBytes() >> 20,
+            retainedBytes == null
+                ? "an unknown amount"
+                : String.format(Locale.ROOT, "%,d MiB", retainedBytes >> 20),
             status.fencedBucketCount(),
             status.importerEpoch()));
   }

@@ -39,8 +39,16 @@ public final class RegistryImportMonitor implements ImportMonitor {
               status.fencedBucketCount(),
               "pinlog_import_quarantined_changes",
               status.quarantinedChangeCount(),
-              "pinlog_import_retained_source_bytes",
-              status.retainedSourceBytes());
+              "pinlog_import_mapping_failed",
+              !ended && status.mappingFailure() != null ? 1 : 0);
+      Long retainedBytes = status.retainedSourceBytes();
+      if (retainedBytes != null) {
+        samples.addSample(
+            "pinlog_import_retained_source_bytes",
+            "import",
+            status.name(),
+            retainedBytes.doubleValue());
+      }
       values.forEach(
           (metricName, value) ->
               samples.addSample(metricName, "import", status.name(), value.doubleValue()));
@@ -50,7 +58,7 @@ public final class RegistryImportMonitor implements ImportMonitor {
   private static List<ImportStatus> readStatuses(RequestExecutor executor) {
     return new ImportRegistry(executor)
         .listImports().keySet().stream()
-            .map(name -> new ImportAdministrator(executor, name).getStatus())
+            .map(name -> new ImportAdministrator(executor, name).measureStatus())
             .toList();
   }
 }

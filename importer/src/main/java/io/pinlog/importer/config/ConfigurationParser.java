@@ -29,6 +29,9 @@ public final class ConfigurationParser {
   private static final ObjectMapper JSON = new ObjectMapper();
   private static final Pattern URL_CREDENTIALS = Pattern.compile("(?i)//[^?]*@|password=");
 
+  /** Verification writes no rows, so by default it may be this much faster than the copy. */
+  private static final long VERIFICATION_RATE_FACTOR = 5;
+
   private ConfigurationParser() {}
 
   /** Relative paths in {@code file} are resolved against its directory. */
@@ -60,7 +63,8 @@ public final class ConfigurationParser {
   }
 
   private static ImportMapping parseMapping(Section root, Path file) {
-    root.allowSettings("name", "streamPrefix", "source", "tables", "copy", "feed", "cutover");
+    root.allowSettings(
+        "name", "streamPrefix", "source", "tables", "copy", "feed", "cutover", "verification");
     String name = root.getText("name");
     StreamIds.validateName("import name", name);
     String streamPrefix = root.getText("streamPrefix");
@@ -81,12 +85,16 @@ public final class ConfigurationParser {
         root.getSection("feed")
             .allowSettings("maxChangesPerSecond", "spoolDirectory", "maxSpoolMiB");
     Section cutover = root.getSection("cutover").allowSettings("bucketsPerWave", "maxLagMs");
+    Section verification =
+        root.getSection("verification").allowSettings("enabled", "maxRowsPerSecond");
+    int copyRate = copy.getInteger("maxRowsPerSecond", 100_000, 0, Integer.MAX_VALUE);
+    int verificationRate = Math.clamp(VERIFICATION_RATE_FACTOR * copyRate, 0, Integer.MAX_VALUE);
     return new ImportConfiguration(
         parseMapping(root, file),
         new ImportConfiguration.Copy(
             copy.getInteger("connections", 4, 1, 64),
             copy.getInteger("chunkRows", 50_000, 1, 10_000_000),
-            copy.getInteger("maxRowsPerSecond", 100_000, 0, Integer.MAX_VALUE)),
+            copyRate),
         new ImportConfiguration.Feed(
             feed.getInteger("maxChangesPerSecond", 0, 0, Integer.MAX_VALUE),
             file.resolveSibling(
@@ -94,7 +102,10 @@ public final class ConfigurationParser {
             (long) feed.getInteger("maxSpoolMiB", 4096, 1, 1 << 20) << 20),
         new ImportConfiguration.Cutover(
             cutover.getInteger("bucketsPerWave", 16, 1, 256),
-            cutover.getInteger("maxLagMs", 200, 100, 1000)));
+            cutover.getInteger("maxLagMs", 200, 100, 1000)),
+        new ImportConfiguration.Verification(
+            verification.getBoolean("enabled", true),
+            verification.getInteger("maxRowsPerSecond", verificationRate, 0, Integer.MAX_VALUE)));
   }
 
   private static ImportMapping.Source parseSource(Section source, Path file) {

@@ -3,7 +3,8 @@ package io.pinlog.importer.config;
 import java.nio.file.Path;
 
 /** A validated configuration file. The cluster stores only {@code mapping}. */
-public record ImportConfiguration(ImportMapping mapping, Copy copy, Feed feed, Cutover cutover) {
+public record ImportConfiguration(
+    ImportMapping mapping, Copy copy, Feed feed, Cutover cutover, Verification verification) {
   /** A {@code maxRowsPerSecond} of 0 means no limit. */
   public record Copy(int connectionCount, int chunkRowCount, int maxRowsPerSecond) {}
 
@@ -11,4 +12,7 @@ public record ImportConfiguration(ImportMapping mapping, Copy copy, Feed feed, C
   public record Feed(int maxChangesPerSecond, Path spoolDirectory, long maxSpoolBytes) {}
 
   public record Cutover(int bucketsPerWave, int maxLagMs) {}
+
+  /** A {@code maxRowsPerSecond} of 0 means no limit. */
+  public record Verification(boolean enabled, int maxRowsPerSecond) {}
 }

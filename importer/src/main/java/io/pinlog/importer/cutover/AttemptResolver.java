@@ -95,12 +95,16 @@ public final class AttemptResolver {
     }
   }
 
+  /** Yields the bucket's state, which is live if the attempt's marker came first. */
+  static CompletableFuture<BucketState> abortAttempt(
+      BucketClient buckets, int bucket, long attempt) {
+    return buckets.updateBucket(
+        bucket, ImportCommand.newBuilder().setAbort(FenceAttempt.newBuilder().setAttempt(attempt)));
+  }
+
   private CompletableFuture<BucketState> abortIfArmed(BucketState state) {
     return state.getPhase() == BucketPhase.BUCKET_ARMED
-        ? buckets.updateBucket(
-            state.getBucket(),
-            ImportCommand.newBuilder()
-                .setAbort(FenceAttempt.newBuilder().setAttempt(state.getAttempt())))
+        ? abortAttempt(buckets, state.getBucket(), state.getAttempt())
         : CompletableFuture.completedFuture(state);
   }
 

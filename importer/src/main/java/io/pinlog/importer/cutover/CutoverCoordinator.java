@@ -1,8 +1,10 @@
 package io.pinlog.importer.cutover;
 
 import io.pinlog.api.Imports;
+import io.pinlog.api.PinlogException;
 import io.pinlog.api.v1.BucketPhase;
 import io.pinlog.api.v1.BucketState;
+import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.api.v1.FenceAttempt;
 import io.pinlog.api.v1.ImportCommand;
 import io.pinlog.api.v1.ImportPhase;
@@ -13,6 +15,7 @@ import io.pinlog.importer.feed.FeedSender;
 import io.pinlog.importer.feed.Spool;
 import io.pinlog.importer.source.Fence;
 import io.pinlog.importer.state.BucketClient;
+import io.pinlog.importer.verify.MappingException;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
@@ -24,8 +27,9 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Cuts buckets over in waves: catch up, gate, arm, fence, activate. A wave catches up while legacy
- * writes continue, so its fence lasts for one round trip of the feed, whatever the overall lag.
+ * Verifies every bucket, and then cuts them over in waves: catch up, fold the recent changes, arm,
+ * fence, fold the last changes, activate. A wave catches up while legacy writes continue, so its
+ * fence lasts for a few round trips, whatever the overall lag.
  */
 public final class CutoverCoordinator {
   private static final Duration POLL_INTERVAL = Duration.ofMillis(2);
@@ -41,74 +45,118 @@ public final class CutoverCoordinator {
   private final Fence fence;
   private final Spool spool;
   private final FeedSender sender;
-  private final Supplier<ImportProgress> progressReader;
-  private final Runnable sourceCheck;
+  private final MarkerGate gate;
+  private final CutoverVerifier verifier;
+  private final CutoverContext context;
   private final AttemptResolver resolver;
   private final WatchdogGate watchdogGate;
   private int waveSize;
   private volatile @Nullable String waitDescription;
 
-  /**
-   * {@code progressReader} must read linearizably. {@code sourceCheck} throws if the source shows a
-   * gap that its feed does not.
-   */
   public CutoverCoordinator(
       ImportConfiguration.Cutover settings,
       BucketClient buckets,
       Fence fence,
       Spool spool,
       FeedSender sender,
-      Supplier<ImportProgress> progressReader,
-      Runnable sourceCheck) {
+      MarkerGate gate,
+      CutoverVerifier verifier,
+      CutoverContext context) {
     this.environment = buckets.getEnvironment();
     this.settings = settings;
     this.buckets = buckets;
     this.fence = fence;
     this.spool = spool;
     this.sender = sender;
-    this.progressReader = progressReader;
+    this.gate = gate;
+    this.verifier = verifier;
     this.resolver = new AttemptResolver(buckets, fence);
-    this.sourceCheck = sourceCheck;
+    this.context = context;
     this.watchdogGate = new WatchdogGate(buckets);
     this.waveSize = settings.bucketsPerWave();
   }
 
   /** Cuts over the requested buckets until all are live. Every chunk must be loaded. */
   public void cutOverBuckets() throws InterruptedException {
+    // Each new request verifies the changes since the last one before it fences any bucket.
+    int verifiedRequestCount = -1;
     while (true) {
       int requestedCount = readRequestedBucketCount();
       spool.setManualFenceAllowed(requestedCount > 0);
-      List<BucketState> pending =
-          requestedCount == 0 ? List.of() : listPendingBuckets(requestedCount);
-      if (!pending.isEmpty()) {
-        switch (fence) {
-          case Fence.Automatic automatic ->
-              runWave(automatic, pending.subList(0, Math.min(waveSize, pending.size())));
-          case Fence.Manual manual -> awaitMarker(manual, pending);
+      if (requestedCount == 0) {
+        stopWaiting();
+      }
+      try {
+        if (requestedCount > verifiedRequestCount || verifier.hasDeploymentChanged()) {
+          verifyBuckets(listImportingBuckets());
+        } else if (requestedCount == 0 || !advanceCutover(requestedCount)) {
+          stopWaiting();
+          if (requestedCount == buckets.getNamespace().getBucketCount()) {
+            return;
+          }
+          environment.sleepFor(IDLE_INTERVAL);
         }
-        continue;
+        verifiedRequestCount = requestedCount;
+      } catch (MappingException e) {
+        stopWaiting();
+        verifier.recordFailure(e);
+        verifiedRequestCount = 0;
+        if (requestedCount > 0) {
+          context.refuseCutover(e.getFailure());
+        }
+        if (gate.isHoldingManualMarker()) {
+          // The legacy writers may resume, so the source must look for a later marker again.
+          throw new PinlogException(ErrorCode.UNAVAILABLE, "The fence marker was not applied", e);
+        }
       }
-      sender.setPriorityBuckets(List.of());
-      waitDescription = null;
-      if (requestedCount == buckets.getNamespace().getBucketCount()) {
-        return;
-      }
-      if (fence instanceof Fence.Manual manual) {
-        manual.setMarkerRequested(false);
-      }
-      environment.sleepFor(IDLE_INTERVAL);
     }
   }
 
   public Optional<String> describeWait() {
-    return Optional.ofNullable(waitDescription);
+    return verifier.describeWait().or(() -> Optional.ofNullable(waitDescription));
   }
 
-  /** Buckets with failed attempts go last, so one long legacy transaction delays only its own. */
-  private List<BucketState> listPendingBuckets(int requestedCount) {
+  /** Returns false if the first {@code requestedCount} buckets are live. */
+  private boolean advanceCutover(int requestedCount) throws InterruptedException {
+    List<BucketState> importing = listImportingBuckets();
+    // Buckets with failed attempts go last, so one long legacy transaction delays only its own.
+    List<BucketState> pending =
+        importing.stream()
+            .filter(state -> state.getBucket() < requestedCount)
+            .sorted(Comparator.comparingLong(BucketState::getAttempt))
+            .toList();
+    if (pending.isEmpty()) {
+      return false;
+    }
+    if (verifier.needsVerification(importing)) {
+      verifyBuckets(importing);
+      return true;
+    }
+    switch (fence) {
+      case Fence.Automatic automatic ->
+          runWave(automatic, pending.subList(0, Math.min(waveSize, pending.size())));
+      case Fence.Manual manual -> awaitMarker(manual, pending);
+    }
+    return true;
+  }
+
+  private void verifyBuckets(List<BucketState> importing) {
+    waitDescription = null;
+    verifier.verifyBuckets(importing, () -> readRequestedBucketCount() > 0);
+    context.storeProgress();
+  }
+
+  private void stopWaiting() {
+    sender.setPriorityBuckets(List.of());
+    waitDescription = null;
+    if (fence instanceof Fence.Manual manual) {
+      manual.setMarkerRequested(false);
+    }
+  }
+
+  private List<BucketState> listImportingBuckets() {
     return resolver.resolveAllAttempts().stream()
-        .filter(state -> state.getBucket() < requestedCount && !Imports.isLive(state.getPhase()))
-        .sorted(Comparator.comparingLong(BucketState::getAttempt))
+        .filter(state -> !Imports.isLive(state.getPhase()))
         .toList();
   }
 
@@ -122,23 +170,25 @@ public final class CutoverCoordinator {
       return;
     }
     List<BucketState> caughtUp = catchUpBuckets(wave);
-    sourceCheck.run();
+    verifier.checkRecentChanges(caughtUp);
+    context.checkSource();
     List<BucketState> armed =
-        resolver.collectResponses(caughtUp.stream().map(this::armBucket)).stream()
+        resolver
+            .collectResponses(caughtUp.stream().filter(this::isCaughtUp).map(this::armBucket))
+            .stream()
             .filter(state -> state.getPhase() == BucketPhase.BUCKET_ARMED)
             .toList();
     if (armed.isEmpty()) {
       return;
     }
-    // A cancellation that this read misses lists the buckets later, and so finds them armed.
-    boolean requested = readRequestedBucketCount() > 0;
-    long startNanos = environment.getNanoTime();
-    boolean activated =
-        requested
-            && automaticFence.closeBuckets(armed)
-            && waitUntil(
-                () -> armed.stream().allMatch(this::isActivated),
-                ACTIVATION_TIMEOUT.minusNanos(environment.getNanoTime() - startNanos));
+    boolean activated;
+    try {
+      // A cancellation that this read misses lists the buckets later, and so finds them armed.
+      activated = readRequestedBucketCount() > 0 && activateBuckets(automaticFence, armed);
+    } catch (MappingException e) {
+      resolver.resolveAttempts(armed);
+      throw e;
+    }
     resolver.resolveAttempts(
         armed.stream()
             .map(state -> isActivated(state) ? sender.getLatestState(state.getBucket()) : state)
@@ -157,27 +207,64 @@ public final class CutoverCoordinator {
     }
   }
 
+  /** Closes the fences, and returns whether every bucket became live in time. */
+  private boolean activateBuckets(Fence.Automatic automaticFence, List<BucketState> armed)
+      throws InterruptedException {
+    long deadlineNanos = environment.getNanoTime() + ACTIVATION_TIMEOUT.toNanos();
+    Supplier<Duration> timeout = () -> Duration.ofNanos(deadlineNanos - environment.getNanoTime());
+    MarkerGate.Wave markers = gate.expectMarkers(armed);
+    boolean approved = false;
+    try {
+      if (automaticFence.closeBuckets(armed)) {
+        environment.awaitCompletion(markers.arrival(), timeout.get());
+        approved =
+            markers.arrival().isDone()
+                && awaitAppliedChanges(armed, timeout.get())
+                && verifier.checkLastChanges(armed, timeout.get());
+      }
+    } finally {
+      markers.approval().complete(approved);
+    }
+    return approved && waitUntil(() -> armed.stream().allMatch(this::isActivated), timeout.get());
+  }
+
   private void awaitMarker(Fence.Manual manualFence, List<BucketState> pending)
       throws InterruptedException {
-    if (catchUpBuckets(pending).size() == pending.size()) {
+    if (catchUpBuckets(pending).size() == pending.size() && !gate.isHoldingManualMarker()) {
+      verifier.checkChangedBuckets(pending);
       manualFence.setMarkerRequested(true);
       waitDescription =
           "the fence marker: stop the legacy writers, then append {\"pinlog\":\"fence\"} to the change log";
+      waitUntil(gate::isHoldingManualMarker, IDLE_INTERVAL);
+    }
+    if (gate.isHoldingManualMarker() && awaitAppliedChanges(pending, GATE_TIMEOUT)) {
+      verifier.checkRecentChanges(pending);
+      gate.approveManualMarker();
       waitUntil(() -> pending.stream().allMatch(this::isActivated), GATE_TIMEOUT);
     }
+  }
+
+  private boolean awaitAppliedChanges(List<BucketState> states, Duration timeout)
+      throws InterruptedException {
+    Predicate<BucketState> applied = gate.createAppliedCondition();
+    return waitUntil(() -> states.stream().allMatch(applied), timeout);
   }
 
   /** Returns the buckets that passed the gate. */
   private List<BucketState> catchUpBuckets(List<BucketState> wave) throws InterruptedException {
     sender.setPriorityBuckets(wave);
-    Predicate<BucketState> caughtUp =
-        state -> spool.getLagMs(state.getBucket()) <= settings.maxLagMs();
-    if (waitUntil(() -> wave.stream().allMatch(caughtUp), GATE_TIMEOUT)) {
+    if (waitUntil(
+        () -> gate.isHoldingManualMarker() || wave.stream().allMatch(this::isCaughtUp),
+        GATE_TIMEOUT)) {
       waitDescription = null;
       return wave;
     }
     waitDescription = "the lag of the next buckets to fall to " + settings.maxLagMs() + " ms";
-    return wave.stream().filter(caughtUp).toList();
+    return wave.stream().filter(this::isCaughtUp).toList();
+  }
+
+  private boolean isCaughtUp(BucketState state) {
+    return spool.getLagMs(state.getBucket()) <= settings.maxLagMs();
   }
 
   private CompletableFuture<BucketState> armBucket(BucketState state) {
@@ -198,7 +285,7 @@ public final class CutoverCoordinator {
   }
 
   private int readRequestedBucketCount() {
-    ImportProgress progress = progressReader.get();
+    ImportProgress progress = context.readProgress();
     return progress.getPhase() == ImportPhase.IMPORT_PHASE_CUTTING_OVER
         ? progress.getCutoverBucketCount()
         : 0;

@@ -50,6 +50,11 @@ public interface ChangeSource extends AutoCloseable {
    */
   long emitHeartbeat();
 
+  /** Returns a value that changes whenever the source restarts or recovers from a crash. */
+  default String readIncarnation() {
+    return "";
+  }
+
   /** Returns the size of the log that the source keeps only for this import. */
   long getRetainedBytes();
 

@@ -148,7 +148,7 @@ public final class ImportRegistry {
     return new PinlogException(ErrorCode.NOT_FOUND, "Import " + name + " does not exist");
   }
 
-  private static <T> T parseEntry(Parser<T> parser, MetadataEntry entry) {
+  static <T> T parseEntry(Parser<T> parser, MetadataEntry entry) {
     try {
       return parser.parseFrom(entry.getValue());
     } catch (InvalidProtocolBufferException e) {

@@ -2,6 +2,7 @@ package io.pinlog.importer.verify;
 
 import io.pinlog.api.Imports;
 import io.pinlog.api.Slots;
+import io.pinlog.api.v1.SlotRange;
 import java.io.BufferedInputStream;
 import java.io.BufferedOutputStream;
 import java.io.DataInputStream;
@@ -22,11 +23,14 @@ final class FingerprintFiles implements AutoCloseable {
   static final int RANGE_COUNT = 256;
 
   private final String streamPrefix;
+  private final SlotRange slots;
   private final List<FileChannel> channels = new ArrayList<>();
   private final List<DataOutputStream> outputs = new ArrayList<>();
   private final long[] entryCounts = new long[RANGE_COUNT];
 
-  FingerprintFiles(String streamPrefix) throws IOException {
+  /** Ignores the streams outside {@code slots}. */
+  FingerprintFiles(String streamPrefix, SlotRange slots) throws IOException {
+    this.slots = slots;
     this.streamPrefix = streamPrefix;
     for (int range = 0; range < RANGE_COUNT; range++) {
       channels.add(
@@ -42,7 +46,11 @@ final class FingerprintFiles implements AutoCloseable {
   }
 
   void addFingerprint(String key, long fingerprint) {
-    int range = Imports.computeBucket(RANGE_COUNT, Slots.computeSlot(streamPrefix + key));
+    int slot = Slots.computeSlot(streamPrefix + key);
+    if (!Slots.containsSlot(slots, slot)) {
+      return;
+    }
+    int range = Imports.computeBucket(RANGE_COUNT, slot);
     try {
       outputs.get(range).writeUTF(key);
       outputs.get(range).writeLong(fingerprint);

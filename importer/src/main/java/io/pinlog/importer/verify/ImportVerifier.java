@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import io.pinlog.api.Imports;
 import io.pinlog.api.PinlogException;
 import io.pinlog.api.RequestExecutor;
+import io.pinlog.api.Slots;
 import io.pinlog.api.v1.BucketState;
 import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.api.v1.FeedRecord;
@@ -16,14 +17,15 @@ import io.pinlog.api.v1.SlotRange;
 import io.pinlog.api.v1.StreamRecord;
 import io.pinlog.client.Futures;
 import io.pinlog.client.StoreClient;
-import io.pinlog.importer.connector.ChangeSources;
 import io.pinlog.importer.connector.changelog.ChangeLogSource;
+import io.pinlog.importer.environment.ImportEnvironment;
 import io.pinlog.importer.environment.SystemImportEnvironment;
 import io.pinlog.importer.source.ChangeSource;
 import io.pinlog.importer.source.RowSet;
 import io.pinlog.importer.state.BucketClient;
 import io.pinlog.importer.state.ImportRegistry;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
@@ -55,12 +57,15 @@ public final class ImportVerifier {
   private long mismatchCount;
 
   private ImportVerifier(
-      RequestExecutor executor, String importName, Consumer<String> progressListener) {
+      ImportEnvironment environment,
+      RequestExecutor executor,
+      String importName,
+      Consumer<String> progressListener) {
     this.store = new StoreClient(executor);
     this.registry = new ImportRegistry(executor);
     this.definition = registry.getDefinition(importName);
     this.namespace = definition.getNamespace();
-    this.buckets = new BucketClient(SystemImportEnvironment.INSTANCE, executor, namespace);
+    this.buckets = new BucketClient(environment, executor, namespace);
     this.initialStates = buckets.listBuckets();
     this.progressListener = progressListener;
   }
@@ -69,10 +74,21 @@ public final class ImportVerifier {
   public static VerificationReport verifyImport(
       RequestExecutor executor, String importName, Consumer<String> progressListener)
       throws IOException, InterruptedException {
-    return new ImportVerifier(executor, importName, progressListener).verifyStreams();
+    return new ImportVerifier(
+            SystemImportEnvironment.INSTANCE, executor, importName, progressListener)
+        .verifyStreams(Slots.ALL);
   }
 
-  private VerificationReport verifyStreams() throws IOException, InterruptedException {
+  static VerificationReport verifyBucket(BucketClient buckets, int bucket)
+      throws IOException, InterruptedException {
+    ImportNamespace namespace = buckets.getNamespace();
+    return new ImportVerifier(
+            buckets.getEnvironment(), buckets.getExecutor(), namespace.getImportName(), _ -> {})
+        .verifyStreams(Imports.computeSlots(namespace.getBucketCount(), bucket));
+  }
+
+  private VerificationReport verifyStreams(SlotRange slots)
+      throws IOException, InterruptedException {
     if (initialStates.stream()
             .filter(
                 bucket ->
@@ -83,8 +99,8 @@ public final class ImportVerifier {
       throw new PinlogException(
           ErrorCode.CONFLICT, "Import " + namespace.getImportName() + " has not finished its copy");
     }
-    try (ChangeSource source = ChangeSources.createSource(namespace);
-        FingerprintFiles files = new FingerprintFiles(namespace.getStreamPrefix())) {
+    try (ChangeSource source = buckets.getEnvironment().createSource(namespace);
+        FingerprintFiles files = new FingerprintFiles(namespace.getStreamPrefix(), slots)) {
       source.requireIntactSource(definition, registry.getProgress(namespace.getImportName()));
       SourceComparison comparison =
           source instanceof ChangeLogSource log
@@ -95,10 +111,14 @@ public final class ImportVerifier {
       for (int range = 0; range < FingerprintFiles.RANGE_COUNT; range++) {
         progressListener.accept(
             "Comparing streams: " + 100 * range / FingerprintFiles.RANGE_COUNT + "%");
-        verifyRange(
-            comparison,
-            Imports.computeSlots(FingerprintFiles.RANGE_COUNT, range),
-            files.readRange(range));
+        SlotRange rangeSlots = Imports.computeSlots(FingerprintFiles.RANGE_COUNT, range);
+        if (Slots.overlapsRange(rangeSlots, slots)) {
+          // Both sizes are powers of two, so one range contains the other.
+          verifyRange(
+              comparison,
+              Slots.countSlots(slots) < Slots.countSlots(rangeSlots) ? slots : rangeSlots,
+              files.readRange(range));
+        }
       }
     }
     buckets.listBuckets().forEach(this::reportQuarantinedChanges);
@@ -119,7 +139,7 @@ public final class ImportVerifier {
           "Waiting for the importer to advance the watermark from %s to %s"
               .formatted(
                   source.formatOffset(progress.getCheckpoint()), source.formatOffset(offset)));
-      Thread.sleep(200);
+      buckets.getEnvironment().sleepFor(Duration.ofMillis(200));
     }
   }
 

@@ -1,6 +1,7 @@
 package io.pinlog.importer.verify;
 
 import io.pinlog.api.Imports;
+import io.pinlog.api.Slots;
 import io.pinlog.api.v1.BucketState;
 import io.pinlog.api.v1.ImportDefinition;
 import io.pinlog.api.v1.ImportNamespace;
@@ -45,7 +46,7 @@ public final class RestoredLogCheck {
     StoreClient store = new StoreClient(buckets.getExecutor());
     List<BucketState> states = buckets.listBuckets();
     Set<Result> results = EnumSet.of(Result.APPENDABLE);
-    try (FingerprintFiles files = new FingerprintFiles(prefix)) {
+    try (FingerprintFiles files = new FingerprintFiles(prefix, Slots.ALL)) {
       new LogComparison(source, definition).collectFingerprints(files);
       for (int range = 0;
           range < FingerprintFiles.RANGE_COUNT && !results.contains(Result.REWRITTEN);

@@ -750,7 +750,10 @@ components:
               copiedRowCount: {type: integer, format: int64}
               appliedChangeCount: {type: integer, format: int64}
               quarantinedChangeCount: {type: integer, format: int64}
-              retainedSourceBytes: {type: integer, format: int64}
+              retainedSourceBytes: {type: [integer, "null"], format: int64, description: Null if no importer reports it and the node cannot reach the source.}
+              verificationPercent: {type: integer}
+              verified: {type: boolean}
+              mappingFailure: {type: [object, "null"], description: The code and message of the error that refuses a cutover.}
               lagMs: {type: integer, format: int64}
               maxFenceMs: {type: integer, format: int64}
     Cluster:

@@ -142,6 +142,9 @@ final class GroupModel implements Workload {
         "bucket "
             + bucket
             + (live ? " is live with an open fence" : " was rolled back after an append"));
+    if (live && !Imports.isLive(previous.getPhase())) {
+      simulation.worker.checkActivation(state);
+    }
     if (command.hasAppendFeed()
         && command.getAppendFeed().getFirstSequence() <= previous.getLastSequence()) {
       simulation.coverage.incrementCount(ImportPath.BATCH_REPEATED);

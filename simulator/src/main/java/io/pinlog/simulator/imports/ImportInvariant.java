@@ -8,6 +8,8 @@ enum ImportInvariant {
   EXACTLY_ONCE,
   /** No claim is writable in both systems, and none returns to the source after an append. */
   SINGLE_WRITER,
+  /** A worker has folded every change of a bucket before the bucket becomes live. */
+  FOLDED_BEFORE_CUTOVER,
   /** An importer stops only if it was killed or taken over, or its slot was dropped. */
   NO_UNEXPECTED_FAILURE,
   /** After the faults end, the cutover completes. */

@@ -66,6 +66,9 @@ final class ImportProcess implements ImportEnvironment, RequestExecutor {
 
   @Override
   public CompletableFuture<Response> execute(Request request) {
+    if (request.hasCheckMapping()) {
+      return simulation.worker.checkMapping(this, request.getCheckMapping());
+    }
     CompletableFuture<Response> result = new CompletableFuture<>();
     if (request.hasCluster()) {
       result.complete(simulation.createMapResponse());

@@ -190,6 +190,7 @@ final class ImportPrograms {
                       .setChunkCount(SourceModel.CHUNK_COUNT)
                       .setPin(
                           Pin.newBuilder()
+                              .setLogicVersion(1)
                               .setEngineVersion(Digests.ENGINE_VERSION)
                               .setSchemaVersion(1))
                       .setConfiguration(ConfigurationParser.formatMapping(MAPPING)))
@@ -208,6 +209,8 @@ final class ImportPrograms {
             scheduler.drawElement(List.of(0, 0, 8)),
             Path.of(System.getProperty("java.io.tmpdir")),
             1 << 20),
-        new ImportConfiguration.Cutover(scheduler.random.nextInt(1, 4), 1_000));
+        new ImportConfiguration.Cutover(scheduler.random.nextInt(1, 4), 1_000),
+        new ImportConfiguration.Verification(
+            simulation.verificationEnabled, scheduler.drawElement(List.of(0, 0, 10))));
   }
 }

@@ -36,6 +36,10 @@ public final class ImportSimulation {
   final BitSet copiedBuckets = new BitSet();
   final BitSet liveBuckets = new BitSet();
   final SourceModel source;
+  final WorkerModel worker = new WorkerModel(this);
+
+  /** Without verification, a lost change shows in the final streams instead of stopping the run. */
+  final boolean verificationEnabled;
 
   private final ImportPrograms programs;
   private final ReplicatedStore store;
@@ -45,6 +49,7 @@ public final class ImportSimulation {
   private ImportSimulation(Scheduler scheduler) {
     this.scheduler = scheduler;
     this.messageDelayProbability = scheduler.drawElement(List.of(0.0, 0.005, 0.03));
+    this.verificationEnabled = scheduler.drawBoolean(0.7);
     this.source = new SourceModel(this, scheduler);
     this.programs = new ImportPrograms(this, scheduler);
     // With few faults in the store, the import reaches its later phases during its own faults.

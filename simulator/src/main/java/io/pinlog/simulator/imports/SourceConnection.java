@@ -136,6 +136,11 @@ final class SourceConnection implements ChangeSource, ChunkReader, Fence.Automat
   }
 
   @Override
+  public String readIncarnation() {
+    return executeStatement(() -> Integer.toString(restartCount));
+  }
+
+  @Override
   public long getRetainedBytes() {
     return 0;
   }

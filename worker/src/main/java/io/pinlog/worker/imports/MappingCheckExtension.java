@@ -42,7 +42,7 @@ public final class MappingCheckExtension implements WorkerExtension {
 
   private static final int MAX_TAIL_COST = 256 << 10;
 
-  private record FoldResult(StreamHead head, @Nullable Snapshot snapshot) {}
+  private record FoldResult(StreamHead head, long foldedBytes, @Nullable Snapshot snapshot) {}
 
   private final WorkerContext context;
   private final StoreClient store;
@@ -131,6 +131,8 @@ public final class MappingCheckExtension implements WorkerExtension {
         throw ImportedStreamQuery.createUnservedError(streamIds.getFirst(), logicVersion);
       }
       List<FoldResult> results = foldStreams(streamIds, logicVersion, assignment.getRelease());
+      response.setFoldedBytes(
+          response.getFoldedBytes() + results.stream().mapToLong(FoldResult::foldedBytes).sum());
       if (!assignment.getShadowRelease().isEmpty()) {
         foldUnderShadow(streamIds, assignment);
       }
@@ -181,7 +183,10 @@ public final class MappingCheckExtension implements WorkerExtension {
     }
     boolean needsSnapshot =
         state.getTailRecordCount() > MAX_TAIL_RECORD_COUNT || state.getReplayCost() > MAX_TAIL_COST;
-    return new FoldResult(head, needsSnapshot ? tryCreateSnapshot(instance) : null);
+    return new FoldResult(
+        head,
+        state.getSnapshotBytes() + state.getReplayCost(),
+        needsSnapshot ? tryCreateSnapshot(instance) : null);
   }
 
   /** A state without a snapshot is slower to rehydrate, but does not park its stream. */

@@ -152,6 +152,15 @@ public final class PostgresSource implements ChangeSource {
         "heartbeat " + System.currentTimeMillis());
   }
 
+  /** The postmaster survives the crash of a backend, but the recovery resets the statistics. */
+  @Override
+  public String readIncarnation() {
+    return session
+        .queryTexts(
+            "SELECT concat_ws(' ', pg_postmaster_start_time(), stats_reset) FROM pg_stat_archiver")
+        .getFirst();
+  }
+
   @Override
   public long getRetainedBytes() {
     return slot.getRetainedBytes();

@@ -44,6 +44,8 @@ function renderImport(status) {
     createBadge(SEVERITIES_BY_FINAL_PHASE[status.phase] ?? "info", formatEnum(status.phase)),
     createCardBody(
       renderImporterState(status),
+      status.mappingFailure &&
+        createNotice("error", `The workflow's mapping fails: ${status.mappingFailure.message}`),
       quarantinedChangeCount > 0 &&
         createNotice(
           "error",
@@ -53,7 +55,9 @@ function renderImport(status) {
         Lag: formatDuration(status.lagMs),
         "Applied changes": status.appliedChangeCount,
         "Spooled changes": status.spooledChangeCount,
-        "Retained source log": formatBytes(status.retainedSourceBytes),
+        "Retained source log":
+          status.retainedSourceBytes === null ? "Unknown" : formatBytes(status.retainedSourceBytes),
+        Verified: status.verified ? "Yes" : "No",
         "Longest fence": formatDuration(status.maxFenceMs),
       }),
       createProgressBar(

@@ -1,0 +1,249 @@
+package io.pinlog.systemtests.imports;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.pinlog.api.Imports;
+import io.pinlog.api.RequestExecutor;
+import io.pinlog.api.Slots;
+import io.pinlog.api.v1.ImportCommand;
+import io.pinlog.harness.cluster.CliProcess;
+import io.pinlog.harness.postgres.LocalPostgres;
+import io.pinlog.importer.ImportAdministrator;
+import io.pinlog.importer.ImportStatus;
+import io.pinlog.importer.Importer;
+import io.pinlog.importer.config.ConfigurationParser;
+import io.pinlog.systemtests.ClusterExtension;
+import io.pinlog.testkit.ReleaseCompiler;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.sql.Connection;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.util.Map;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A cutover never activates a stream that the serving release cannot fold. */
+@Timeout(300)
+final class MappingVerificationTest {
+  private static final String NEVER = "false";
+
+  @RegisterExtension static final ClusterExtension CLUSTER = new ClusterExtension();
+  private static LocalPostgres server;
+
+  private final ExecutorService importerThreads = Executors.newCachedThreadPool();
+  @TempDir Path directory;
+
+  /** Names the test's application, stream type, table and import. */
+  private String name;
+
+  private Path configurationFile;
+
+  @BeforeAll
+  static void startServer() throws IOException {
+    server = LocalPostgres.start(Map.of("fsync", "off"));
+  }
+
+  @AfterAll
+  static void stopServer() {
+    server.close();
+  }
+
+  @AfterEach
+  void stopImporters() {
+    importerThreads.shutdownNow();
+    importerThreads.close();
+  }
+
+  @Test
+  void failingMappingRefusesTheCutoverUntilAFixServesAlone() throws Exception {
+    createTable("broken");
+    deployMapping("amount >= 0", NEVER);
+    CliProcess.Result refusal =
+        CLUSTER.runCommand("import", "start", configurationFile.toString(), "--cutover");
+    assertThat(refusal.exitCode()).isNotZero();
+    assertThat(refusal.errorOutput()).contains("cutover was refused", "broken/row:", "bad row");
+    assertThat(queryLong("SELECT max(attempt) FROM pinlog_broken.last_attempt")).isZero();
+
+    ImportAdministrator administrator = startImporter(CLUSTER.getClient());
+    setAmount(7, 70);
+    deployMapping(NEVER, NEVER, "--takeover");
+    assertRefused(administrator, "shadow");
+    CLUSTER.runCommand("finalize", name).requireSuccess();
+    ImportStatus status = administrator.awaitStatus(ImportStatus::verified);
+    assertThat(status.phase()).isEqualTo(ImportStatus.Phase.STREAMING);
+    assertThat(status.mappingFailure()).isNull();
+
+    JsonNode workflow =
+        CLUSTER
+            .runCommand("workflow", "query", "broken/row:7", "--json")
+            .requireSuccess()
+            .parseJson();
+    assertThat(workflow.get("importing").asBoolean()).isTrue();
+    assertThat(workflow.at("/state/amount").asLong()).isEqualTo(70);
+    assertThat(administrator.cutOverImport(_ -> {}).verified()).isTrue();
+  }
+
+  @Test
+  void lastChangeBeforeTheFenceIsFoldedBeforeTheActivation() throws Exception {
+    createTable("late");
+    deployMapping("amount < 0", NEVER);
+    int bucket = Imports.computeBucket(256, Slots.computeSlot("late/row:7"));
+    ImportAdministrator administrator =
+        startImporter(
+            request -> {
+              ImportCommand command = request.getImportCommand();
+              if (command.getArm().getAttempt() == 1 && command.getBucket() == bucket) {
+                setAmount(7, -1);
+              }
+              return CLUSTER.getClient().execute(request);
+            });
+    assertRefused(administrator, "late/row:7 at position 1");
+    administrator.awaitStatus(status -> status.fencedBucketCount() == 0);
+    setAmount(7, 1);
+    administrator.rollBackCutover();
+    assertThat(queryLong("SELECT count(*) FROM pinlog_late.fence WHERE closed")).isZero();
+  }
+
+  @Test
+  void releaseThatTakesOverAfterTheVerificationIsCheckedToo() throws Exception {
+    createTable("replaced");
+    deployMapping(NEVER, NEVER);
+    ImportAdministrator administrator = startImporter(CLUSTER.getClient());
+    administrator.awaitStatus(ImportStatus::verified);
+    deployMapping(NEVER, "amount == 7", "--takeover");
+    assertRefused(administrator, "replaced/row:7", "bad completion");
+    assertThat(queryLong("SELECT max(attempt) FROM pinlog_replaced.last_attempt")).isZero();
+  }
+
+  @Test
+  void lastLineBeforeTheMarkerOfAChangeLogIsFolded() throws Exception {
+    name = "logged";
+    deployMapping("amount < 0", NEVER);
+    String line =
+        """
+        {"op":"c","after":{"id":%d,"amount":%d},"source":{"table":"logged"}}
+        """;
+    Path logFile = Files.writeString(directory.resolve("log"), line.formatted(1, 1));
+    writeConfiguration("{type: changelog, path: log, fenceRequestPath: request}");
+    ImportAdministrator administrator = startImporter(CLUSTER.getClient());
+    administrator.requestCutover(256);
+    await().forever().until(() -> Files.exists(directory.resolve("request")));
+    Files.writeString(
+        logFile, line.formatted(2, -1) + "{\"pinlog\":\"fence\"}\n", StandardOpenOption.APPEND);
+    ImportStatus status =
+        administrator.awaitStatus(current -> current.phase() != ImportStatus.Phase.CUTTING_OVER);
+    assertThat(status.liveBucketCount()).isZero();
+    assertThat(status.mappingFailure().message()).contains("logged/row:2");
+    assertThat(directory.resolve("request")).doesNotExist();
+  }
+
+  private static void assertRefused(ImportAdministrator administrator, String... messageParts) {
+    assertThatThrownBy(() -> administrator.cutOverImport(_ -> {}))
+        .hasMessageContaining("cutover was refused")
+        .hasMessageContainingAll(messageParts);
+    assertThat(administrator.getStatus().verified()).isFalse();
+    assertThat(administrator.getStatus().importerRunning()).isTrue();
+  }
+
+  private ImportAdministrator startImporter(RequestExecutor executor) throws IOException {
+    Importer importer =
+        Importer.acquireImport(executor, ConfigurationParser.parseFile(configurationFile));
+    var _ =
+        importerThreads.submit(
+            () -> {
+              importer.runImport();
+              return true;
+            });
+    return new ImportAdministrator(CLUSTER.getClient(), name);
+  }
+
+  /** The conditions are Java expressions over {@code amount} under which the logic throws. */
+  private void deployMapping(String rowCondition, String completionCondition, String... options)
+      throws IOException {
+    String source =
+        """
+        import io.pinlog.sdk.*;
+        @Workflow(type = "%s", version = 1, startsOn = Item.Deposit.class)
+        public class Item implements ImportLogic<Item.State, Item.Deposit> {
+          public record Deposit(long amount) {}
+          public record State(long amount) {}
+          public State createInitialState() { return new State(0); }
+          public State applyEvent(State state, Deposit deposit, Context context) { return state; }
+          public State applyRowChange(State state, RowChange change) {
+            long amount = change.after().getField("amount").asLong();
+            if (%s) throw new IllegalStateException("bad row");
+            return new State(amount);
+          }
+          public State completeImport(State state, Context context) {
+            long amount = state.amount();
+            if (%s) throw new IllegalStateException("bad completion");
+            return state;
+          }
+        }
+        """
+            .formatted(name, rowCondition, completionCondition);
+    Path jar =
+        Files.write(directory.resolve(name + ".jar"), ReleaseCompiler.compileRelease(source));
+    CLUSTER
+        .runCommand(
+            Stream.concat(Stream.of("deploy", jar.toString()), Stream.of(options))
+                .toArray(String[]::new))
+        .requireSuccess();
+  }
+
+  private void createTable(String tableName) throws IOException, SQLException {
+    name = tableName;
+    try (Connection connection = server.openConnection();
+        Statement statement = connection.createStatement()) {
+      statement.execute(
+          "CREATE TABLE %1$s (id int PRIMARY KEY, amount int); INSERT INTO %1$s SELECT id, id FROM generate_series(1, 1000) id"
+              .formatted(name));
+    }
+    writeConfiguration(
+        "{type: postgres, url: \"%s\", user: %s}"
+            .formatted(server.getJdbcUrl(), LocalPostgres.USER));
+  }
+
+  private void writeConfiguration(String source) throws IOException {
+    configurationFile =
+        Files.writeString(
+            directory.resolve("import.yaml"),
+            """
+            name: %1$s
+            streamPrefix: "%1$s/row:"
+            source: %2$s
+            tables: [{name: %1$s, streamKey: id}]
+            """
+                .formatted(name, source));
+  }
+
+  private void setAmount(int id, int amount) {
+    queryLong("UPDATE %s SET amount = %d WHERE id = %d RETURNING id".formatted(name, amount, id));
+  }
+
+  private static long queryLong(String sql) {
+    try (Connection connection = server.openConnection();
+        Statement statement = connection.createStatement()) {
+      ResultSet result = statement.executeQuery(sql);
+      result.next();
+      return result.getLong(1);
+    } catch (SQLException e) {
+      throw new IllegalStateException(sql, e);
+    }
+  }
+}
