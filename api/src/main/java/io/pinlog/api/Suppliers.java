@@ -99,7 +99,7 @@ public final class Suppliers {
     if (type == null || deployment.getSuppliersCount() > 0) {
       return;
     }
-    List<VersionAssignment> assignments = Deployments.listAssignments(type);
+    List<VersionAssignment> assignments = type.getVersionsList();
     for (int index = assignments.size() - 1; index >= 0; index--) {
       if (assignments.get(index).getLogicVersion() >= type.getStartVersion()) {
         releases.add(assignments.get(index).getRelease());

@@ -65,6 +65,10 @@ public final class EffectDefinition {
     return policy.name();
   }
 
+  public Class<?> getHandlerClass() {
+    return constructor.getDeclaringClass();
+  }
+
   public Duration getTimeout() {
     return Duration.ofMillis(policy.timeoutMs());
   }

@@ -10,6 +10,7 @@ import io.pinlog.api.StreamIds;
 import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.api.v1.Payload;
 import io.pinlog.api.v1.ProjectionManifest;
+import io.pinlog.api.v1.ProjectorManifest;
 import io.pinlog.api.v1.RecordKind;
 import io.pinlog.api.v1.StreamRecord;
 import io.pinlog.engine.json.Codec;
@@ -136,6 +137,14 @@ public final class ProjectionDefinition {
 
   public ProjectionManifest getManifest() {
     return manifest;
+  }
+
+  ProjectorManifest createProjectorManifest() {
+    return ProjectorManifest.newBuilder()
+        .setProjection(manifest)
+        .addAllEvents(Manifests.describeSources(codecs, eventType, upcasters))
+        .setRowShape(manifest.getJdbcSecret().isEmpty() ? rowCodec.describeShape() : "")
+        .build();
   }
 
   /** Returns the classes that the engine calls or instantiates by reflection, projector first. */

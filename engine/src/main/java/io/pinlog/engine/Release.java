@@ -59,6 +59,9 @@ public final class Release implements AutoCloseable {
         .forEach(workflow -> builder.addLogic(workflow.createManifest()));
     effects.values().forEach(effect -> builder.addEffects(effect.createManifest()));
     projections.values().forEach(projection -> builder.addProjections(projection.getManifest()));
+    projections
+        .values()
+        .forEach(projection -> builder.addProjectors(projection.createProjectorManifest()));
     manifest = builder.build();
   }
 

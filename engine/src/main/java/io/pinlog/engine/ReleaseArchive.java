@@ -72,6 +72,13 @@ public final class ReleaseArchive {
     return jars.get(0).getHash();
   }
 
+  /** Returns the SHA-256 over the hashes of the nested libraries. */
+  public ByteString computeLibraryHash() {
+    return Hashes.computeSha256(
+        ByteString.copyFrom(jars.stream().skip(1).map(CompressedJar::getHash).toList())
+            .toByteArray());
+  }
+
   /** Returns the heap that the files use, without the libraries that were already in memory. */
   public long getAllocatedBytes() {
     return allocatedBytes;

@@ -195,6 +195,7 @@ public final class WorkflowDefinition {
         .setSchemaVersion(pin.getSchemaVersion())
         .addAllEvents(eventReader.describeSchemas())
         .addAllDowncasters(downcasters.createManifests())
+        .addAllUpcasters(Manifests.describeUpcasters(codecs, upcasters, eventReader))
         .build();
   }
 

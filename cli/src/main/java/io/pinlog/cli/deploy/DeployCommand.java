@@ -8,6 +8,8 @@ import io.pinlog.cli.TopLevelCommand;
 import io.pinlog.client.DeployClient;
 import io.pinlog.client.PinlogClient;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -37,10 +39,21 @@ public final class DeployCommand extends ProgressCommand implements TopLevelComm
 
   @Mixin private AcceptedFields acceptedFields = new AcceptedFields();
 
+  @Option(
+      names = "--remove-projection",
+      paramLabel = "NAME",
+      description =
+          "Confirm the removal of a deployed projection that the release lacks. Repeatable.")
+  private List<String> removedProjections = new ArrayList<>();
+
   @Override
   protected void runCommand(PinlogClient client) {
     DeployOptions options =
-        DeployOptions.newBuilder().setTakeover(takeover).setRampPercent(rampPercent).build();
+        DeployOptions.newBuilder()
+            .setTakeover(takeover)
+            .setRampPercent(rampPercent)
+            .addAllRemoveProjections(removedProjections)
+            .build();
     printRollout(
         await(
             new DeployClient(client)

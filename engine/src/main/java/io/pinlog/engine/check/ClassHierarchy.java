@@ -30,11 +30,18 @@ final class ClassHierarchy {
   record MethodBody(ClassNode owner, MethodNode node) {}
 
   private final ReleaseArchive archive;
+  private final boolean includesLibraries;
   private final Map<String, Optional<ClassNode>> classes = new HashMap<>();
   private final Map<String, Set<String>> supertypes = new HashMap<>();
 
   ClassHierarchy(ReleaseArchive archive) {
+    this(archive, /* includesLibraries= */ true);
+  }
+
+  /** Without {@code includesLibraries}, the classes of nested libraries are external too. */
+  ClassHierarchy(ReleaseArchive archive, boolean includesLibraries) {
     this.archive = archive;
+    this.includesLibraries = includesLibraries;
   }
 
   /** Returns the class with an internal name, or null if it is external. */
@@ -114,7 +121,9 @@ final class ClassHierarchy {
 
   private Optional<ClassNode> parseClass(String name) {
     byte[] bytes =
-        name.startsWith("java/") || name.startsWith("io/pinlog/sdk/")
+        name.startsWith("java/")
+                || name.startsWith("io/pinlog/sdk/")
+                || (!includesLibraries && isLibraryClass(name))
             ? null
             : archive.readEntry(name + ".class");
     if (bytes == null) {

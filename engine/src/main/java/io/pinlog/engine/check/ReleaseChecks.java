@@ -2,15 +2,19 @@ package io.pinlog.engine.check;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.protobuf.ByteString;
 import io.pinlog.api.PinlogException;
+import io.pinlog.api.v1.EffectManifest;
 import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.api.v1.LogicManifest;
 import io.pinlog.api.v1.ProjectionManifest;
+import io.pinlog.api.v1.ProjectorManifest;
 import io.pinlog.api.v1.ReleaseManifest;
 import io.pinlog.engine.Release;
 import io.pinlog.engine.ReleaseArchive;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Function;
 import java.util.function.Predicate;
 
 /** The checks that need only one release. They read its bytecode and execute none of it. */
@@ -22,18 +26,34 @@ public final class ReleaseChecks {
 
   private ReleaseChecks() {}
 
-  /** Returns the release's manifest with the fingerprint of each logic version. */
+  /** Returns the release's manifest with its fingerprints and the outputs of its logic. */
   public static ReleaseManifest createManifest(Release release) {
     ClassHierarchy hierarchy = new ClassHierarchy(release.getArchive());
     ReleaseManifest.Builder manifest = release.getManifest().toBuilder();
     for (LogicManifest.Builder logic : manifest.getLogicBuilderList()) {
       List<Class<?>> roots =
           release.getWorkflow(logic.getStreamType(), logic.getLogicVersion()).getRootClasses();
-      logic.setFingerprint(
-          Fingerprints.computeFingerprint(
-              new Reachability(hierarchy, roots), release.getArchive()));
+      Reachability reachability = new Reachability(hierarchy, roots);
+      logic.setFingerprint(Fingerprints.computeFingerprint(reachability, release.getArchive()));
+      logic.addAllOutputs(OutputScan.findOutputs(hierarchy, reachability, roots));
     }
-    return manifest.build();
+    // A handler can reach a whole database driver, whose analysis would take seconds.
+    ClassHierarchy ownClasses =
+        new ClassHierarchy(release.getArchive(), /* includesLibraries= */ false);
+    Function<List<Class<?>>, ByteString> fingerprints =
+        roots ->
+            Fingerprints.computeFingerprint(
+                new Reachability(ownClasses, roots), release.getArchive());
+    for (EffectManifest.Builder effect : manifest.getEffectsBuilderList()) {
+      Class<?> handler = release.findEffect(effect.getName()).orElseThrow().getHandlerClass();
+      effect.setFingerprint(fingerprints.apply(List.of(handler)));
+    }
+    for (ProjectorManifest.Builder projector : manifest.getProjectorsBuilderList()) {
+      String name = projector.getProjection().getName();
+      Class<?> projectorClass = release.findProjection(name).orElseThrow().getRootClasses().get(0);
+      projector.setFingerprint(fingerprints.apply(List.of(projectorClass)));
+    }
+    return manifest.setLibraryFingerprint(release.getArchive().computeLibraryHash()).build();
   }
 
   /** Throws {@code RELEASE_REFUSED}, with call paths, if logic can reach nondeterministic code. */

@@ -1,97 +1,58 @@
 package io.pinlog.engine.check;
 
-import static java.util.Objects.requireNonNull;
-
 import com.google.protobuf.ByteString;
-import io.pinlog.api.Deployments;
+import io.pinlog.api.Suppliers;
+import io.pinlog.api.v1.DecisionKind;
 import io.pinlog.api.v1.Deployment;
-import io.pinlog.api.v1.DowncasterManifest;
 import io.pinlog.api.v1.EffectManifest;
 import io.pinlog.api.v1.EventSchema;
 import io.pinlog.api.v1.LogicManifest;
+import io.pinlog.api.v1.OutputManifest;
+import io.pinlog.api.v1.ProjectionManifest;
+import io.pinlog.api.v1.ProjectorManifest;
 import io.pinlog.api.v1.ReleaseManifest;
-import io.pinlog.api.v1.StreamTypeDeployment;
-import io.pinlog.api.v1.VersionAssignment;
+import io.pinlog.api.v1.VersionCount;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
-import java.util.function.Function;
-import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
-/** Checks a release's event schemas against the releases that are already deployed. */
+/** Checks that every consumer in a generation can read what the generation's producers write. */
 public final class SchemaCheck {
-  private record SchemaKey(String streamType, String eventType, int schemaVersion) {
-    SchemaKey(String streamType, EventSchema schema) {
-      this(streamType, schema.getType(), schema.getSchemaVersion());
-    }
+  /** What the check needs to know about the cluster. Its methods may block. */
+  public interface Environment {
+    ReleaseManifest getManifest(ByteString release);
 
-    @Override
-    public String toString() {
-      return eventType + " (schema version " + schemaVersion + ")";
-    }
+    /** Called only for a version that has an incompatibility. */
+    VersionCount getStreamCounts(String streamType, int logicVersion);
+
+    /** Returns the logic on which the streams of other applications start. */
+    List<LogicManifest> listForeignLogic();
   }
 
-  private final ReleaseManifest candidate;
-  private final Map<SchemaKey, String> candidateShapes = new HashMap<>();
-  private final Map<SchemaKey, Set<SchemaKey>> downcastTargets = new HashMap<>();
+  private final Deployment deployment;
+  private final Environment environment;
+  private final List<DeployedLogic> versions;
+  private final Map<String, ConverterGraph> convertersByType = new HashMap<>();
+  private final Findings findings = new Findings();
 
-  /** By cause, so that a thousand live versions report one changed shape once. */
-  private final Map<String, String> violations = new LinkedHashMap<>();
-
-  private SchemaCheck(ReleaseManifest candidate) {
-    this.candidate = candidate;
-    for (LogicManifest logic : candidate.getLogicList()) {
-      String streamType = logic.getStreamType();
-      logic.getEventsList().forEach(event -> addCandidateShape(streamType, event));
-      for (DowncasterManifest downcaster : logic.getDowncastersList()) {
-        addCandidateShape(streamType, downcaster.getTarget());
-        downcastTargets
-            .computeIfAbsent(
-                new SchemaKey(streamType, downcaster.getSource()), key -> new HashSet<>())
-            .add(new SchemaKey(streamType, downcaster.getTarget()));
-      }
-    }
-    for (EffectManifest effect : candidate.getEffectsList()) {
-      effect
-          .getRequestsList()
-          .forEach(request -> addCandidateShape(effect.getStreamType(), request));
-      effect.getResultsList().forEach(result -> addCandidateShape(effect.getStreamType(), result));
-    }
+  private SchemaCheck(Deployment deployment, Environment environment) {
+    this.deployment = deployment;
+    this.environment = environment;
+    versions = DeployedLogic.listVersions(deployment, environment::getManifest);
   }
 
-  /**
-   * Returns the reasons why deploying {@code candidate} must not turn {@code current} into {@code
-   * next}.
-   *
-   * @param manifests returns the manifest of any release in {@code current}
-   */
-  public static List<String> findViolations(
-      ReleaseManifest candidate,
-      Deployment current,
-      Deployment next,
-      Function<ByteString, ReleaseManifest> manifests) {
-    SchemaCheck check = new SchemaCheck(candidate);
-    for (StreamTypeDeployment type : current.getStreamTypesList()) {
-      for (VersionAssignment assignment : type.getVersionsList()) {
-        ReleaseManifest release = manifests.apply(assignment.getRelease());
-        LogicManifest logic = getLogic(release, type.getStreamType(), assignment.getLogicVersion());
-        check.checkShapes(logic, logic.getEventsList());
-        VersionAssignment nextAssignment =
-            requireNonNull(
-                Deployments.findAssignment(
-                    next, type.getStreamType(), assignment.getLogicVersion()));
-        if (nextAssignment.getRelease().equals(candidate.getRelease())) {
-          check.checkTakeover(logic);
-        } else if (next.getCurrentRelease().equals(candidate.getRelease())) {
-          release.getEffectsList().forEach(effect -> check.checkEffect(logic, effect));
-        }
-      }
-    }
-    return List.copyOf(check.violations.values());
+  public static Findings checkDeployment(Deployment deployment, Environment environment) {
+    SchemaCheck check = new SchemaCheck(deployment, environment);
+    check.versions.stream().filter(DeployedLogic::isServed).forEach(check::checkEffects);
+    check.checkSignals();
+    deployment.getProjectionsList().forEach(check::checkProjection);
+    return check.findings;
   }
 
   /** Returns a logic version's part of {@code release}, which must implement it. */
@@ -105,86 +66,292 @@ public final class SchemaCheck {
         .orElseThrow();
   }
 
-  private void addCandidateShape(String streamType, EventSchema schema) {
-    SchemaKey key = new SchemaKey(streamType, schema);
-    String otherShape = candidateShapes.putIfAbsent(key, schema.getShape());
-    if (otherShape != null && !otherShape.equals(schema.getShape())) {
-      addViolation(
-          "%s of %s has two shapes in this release".formatted(key, streamType),
-          ": %s and %s.".formatted(otherShape, schema.getShape()));
-    }
+  public static Optional<EffectManifest> findEffect(ReleaseManifest release, String name) {
+    return release.getEffectsList().stream()
+        .filter(effect -> effect.getName().equals(name))
+        .findFirst();
   }
 
-  private void checkShapes(LogicManifest logic, List<EventSchema> deployedSchemas) {
-    for (EventSchema deployed : deployedSchemas) {
-      SchemaKey key = new SchemaKey(logic.getStreamType(), deployed);
-      String shape = candidateShapes.get(key);
-      if (shape != null && !shape.equals(deployed.getShape())) {
-        addViolation(
-            "%s of %s has changed its shape".formatted(key, logic.getStreamType()),
-            ": expected %s, found %s. Give the new shape a higher schema version."
-                .formatted(deployed.getShape(), shape));
+  public static Optional<ProjectorManifest> findProjector(ReleaseManifest release, String name) {
+    return release.getProjectorsList().stream()
+        .filter(projector -> projector.getProjection().getName().equals(name))
+        .findFirst();
+  }
+
+  /**
+   * Returns whether {@code projector} subscribes to the event, but no converter makes it readable.
+   */
+  public static boolean stopsProjector(
+      SchemaKey event, ProjectorManifest projector, ConverterGraph converters) {
+    return projector.getEventsList().stream()
+            .anyMatch(schema -> schema.getType().equals(event.name()))
+        && !converters.canConvertEvent(
+            event, SchemaKey.collectKeys(projector.getEventsList())::contains);
+  }
+
+  /** Returns whether {@code logic} can schedule a request that {@code handler} knows by name. */
+  public static boolean canScheduleEffect(LogicManifest logic, EffectManifest handler) {
+    return logic.getOutputsList().stream().anyMatch(output -> isRequestFor(output, handler));
+  }
+
+  private static boolean isRequestFor(OutputManifest output, EffectManifest handler) {
+    return output.getKind() == DecisionKind.SCHEDULE_EFFECT
+        && (output.getTarget().isEmpty() || output.getTarget().equals(handler.getName()))
+        && handler.getRequestsList().stream()
+            .anyMatch(request -> request.getType().equals(output.getSchema().getType()));
+  }
+
+  private void checkEffects(DeployedLogic version) {
+    for (OutputManifest request : version.listOutputs(DecisionKind.SCHEDULE_EFFECT)) {
+      if (!request.getTarget().isEmpty()) {
+        checkEffect(version, request, request.getTarget());
+        continue;
+      }
+      for (EffectManifest handler :
+          environment.getManifest(version.assignment().getRelease()).getEffectsList()) {
+        if (isRequestFor(request, handler)
+            && handler.getStreamType().equals(version.getStreamType())) {
+          checkEffect(version, request.toBuilder().setUncertain(true).build(), handler.getName());
+        }
       }
     }
   }
 
-  /** Histories and pending timers may hold any input that the deployed logic reads. */
-  private void checkTakeover(LogicManifest deployed) {
-    Set<SchemaKey> readable =
-        listReadableSchemas(
-            getLogic(candidate, deployed.getStreamType(), deployed.getLogicVersion()));
-    for (SchemaKey key : listReadableSchemas(deployed)) {
-      if (!readable.contains(key)) {
-        addViolation(
-            "%s version %d can no longer read %s"
-                .formatted(deployed.getStreamType(), deployed.getLogicVersion(), key),
-            ". Keep the event, or add an upcaster.");
+  private void checkEffect(DeployedLogic version, OutputManifest output, String name) {
+    SchemaKey request = new SchemaKey(output.getSchema());
+    List<EffectManifest> handlers =
+        Suppliers.listHandlerReleases(
+                deployment, version.getStreamType(), version.assignment(), name)
+            .stream()
+            .flatMap(release -> findEffect(environment.getManifest(release), name).stream())
+            .toList();
+    List<EffectManifest> readers =
+        handlers.stream()
+            .filter(handler -> SchemaKey.collectKeys(handler.getRequestsList()).contains(request))
+            .toList();
+    if (readers.isEmpty()) {
+      if (!output.getUncertain() && isLive(version)) {
+        findings.addFinding(
+            true,
+            "Effect %s has no handler for %s".formatted(name, request),
+            ", which %s schedules. Add a handler, or an upcaster to it.".formatted(version));
       }
-    }
-  }
-
-  /** The candidate's handler is about to replace {@code deployedEffect} for {@code logic}. */
-  private void checkEffect(LogicManifest logic, EffectManifest deployedEffect) {
-    String streamType = logic.getStreamType();
-    Set<SchemaKey> readable = listReadableSchemas(logic);
-    // A version that reads no result of its own release's handler does not schedule the effect.
-    boolean scheduled =
-        deployedEffect.getResultsCount() == 0
-            || deployedEffect.getResultsList().stream()
-                .anyMatch(result -> readable.contains(new SchemaKey(streamType, result)));
-    if (!scheduled || !deployedEffect.getStreamType().equals(streamType)) {
       return;
     }
-    for (EffectManifest effect : candidate.getEffectsList()) {
-      if (effect.getName().equals(deployedEffect.getName())) {
-        checkShapes(logic, deployedEffect.getRequestsList());
-        effect.getResultsList().stream()
-            .map(result -> new SchemaKey(streamType, result))
-            .filter(result -> !isDeliverable(result, readable, new HashSet<>()))
+    Optional<SchemaKey> result = findUnreadableResult(version, readers.get(0));
+    if ((result.isEmpty() && readers.get(0).equals(handlers.get(0))) || !isLive(version)) {
+      return;
+    }
+    if (version.isAboveStartVersion()
+        && findUnreadableResult(version, readers.get(readers.size() - 1)).isEmpty()) {
+      findings.addFinding(
+          false,
+          "Effect %s of %s".formatted(name, version),
+          " keeps its own release's handler, because the current one has other schemas.");
+    } else if (result.isEmpty()) {
+      findings.addFinding(
+          false,
+          "The handler of effect %s cannot read %s".formatted(name, request),
+          ", so %s keeps an earlier handler. Add an upcaster to the handler.".formatted(version));
+    } else {
+      // A handler may declare results that it never returns to the logic of its own release.
+      boolean isNewResult =
+          !SchemaKey.collectKeys(readers.get(readers.size() - 1).getResultsList())
+              .contains(result.get());
+      findings.addFinding(
+          isNewResult,
+          "Effect %s can return %s".formatted(name, result.get()),
+          ", which %s cannot read. Add a downcaster.".formatted(version));
+    }
+  }
+
+  private Optional<SchemaKey> findUnreadableResult(DeployedLogic version, EffectManifest handler) {
+    return handler.getResultsList().stream()
+        .map(SchemaKey::new)
+        .filter(result -> !canReceive(version, result))
+        .findFirst();
+  }
+
+  private void checkSignals() {
+    Map<OutputManifest, List<DeployedLogic>> sendersBySignal = new LinkedHashMap<>();
+    Map<String, Set<String>> typesByInputName = new HashMap<>();
+    for (DeployedLogic version : versions) {
+      if (version.isServed()) {
+        for (OutputManifest signal : version.listOutputs(DecisionKind.SEND_SIGNAL)) {
+          sendersBySignal.computeIfAbsent(signal, key -> new ArrayList<>()).add(version);
+        }
+        version.inputs().stream()
+            .map(SchemaKey::name)
+            .distinct()
             .forEach(
-                result ->
-                    addViolation(
-                        "Effect %s can return %s".formatted(effect.getName(), result),
-                        ", which %s version %d cannot read. Add a downcaster."
-                            .formatted(streamType, logic.getLogicVersion())));
+                name ->
+                    typesByInputName
+                        .computeIfAbsent(name, key -> new HashSet<>())
+                        .add(version.getStreamType()));
+      }
+    }
+    sendersBySignal.forEach(
+        (signal, senders) -> {
+          List<DeployedLogic> receivers = listFailingReceivers(signal, typesByInputName);
+          if (!receivers.isEmpty()) {
+            senders.stream()
+                .filter(this::isLive)
+                .findFirst()
+                .ifPresent(
+                    sender ->
+                        reportSignal(
+                            sender.logic(),
+                            signal,
+                            receivers,
+                            isReceiverKnown(signal, typesByInputName)));
+          }
+        });
+    for (LogicManifest sender : environment.listForeignLogic()) {
+      for (OutputManifest signal : sender.getOutputsList()) {
+        if (signal.getKind() == DecisionKind.SEND_SIGNAL
+            && (!signal.getTarget().isEmpty()
+                || !sender.getEventsList().contains(signal.getSchema()))) {
+          reportSignal(sender, signal, listFailingReceivers(signal, typesByInputName), false);
+        }
       }
     }
   }
 
-  private boolean isDeliverable(SchemaKey schema, Set<SchemaKey> readable, Set<SchemaKey> visited) {
-    return readable.contains(schema)
-        || (visited.add(schema)
-            && downcastTargets.getOrDefault(schema, Set.of()).stream()
-                .anyMatch(target -> isDeliverable(target, readable, visited)));
+  private List<DeployedLogic> listFailingReceivers(
+      OutputManifest signal, Map<String, Set<String>> typesByInputName) {
+    SchemaKey schema = new SchemaKey(signal.getSchema());
+    Set<String> receiverTypes =
+        signal.getTarget().isEmpty()
+            ? typesByInputName.getOrDefault(schema.name(), Set.of())
+            : Set.of(signal.getTarget());
+    return versions.stream()
+        .filter(receiver -> receiverTypes.contains(receiver.getStreamType()) && receiver.isServed())
+        .filter(
+            receiver ->
+                !canReceive(receiver, schema)
+                    || findMismatch(receiver, signal.getSchema()).isPresent())
+        .toList();
   }
 
-  private void addViolation(String cause, String detail) {
-    violations.putIfAbsent(cause, cause + detail);
+  /** Returns whether the signal is sure to be sent, and only one stream type can be meant. */
+  private boolean isReceiverKnown(
+      OutputManifest signal, Map<String, Set<String>> typesByInputName) {
+    String name = signal.getSchema().getType();
+    Stream<String> receiverTypes =
+        Stream.concat(
+            typesByInputName.getOrDefault(name, Set.of()).stream(),
+            environment.listForeignLogic().stream()
+                .filter(logic -> logic.getEventsList().contains(signal.getSchema()))
+                .map(LogicManifest::getStreamType));
+    return !signal.getUncertain()
+        && (!signal.getTarget().isEmpty() || receiverTypes.distinct().count() == 1);
   }
 
-  private static Set<SchemaKey> listReadableSchemas(LogicManifest logic) {
-    return logic.getEventsList().stream()
-        .map(event -> new SchemaKey(logic.getStreamType(), event))
-        .collect(Collectors.toCollection(LinkedHashSet::new));
+  private void reportSignal(
+      LogicManifest sender,
+      OutputManifest signal,
+      List<DeployedLogic> receivers,
+      boolean isReceiverKnown) {
+    SchemaKey schema = new SchemaKey(signal.getSchema());
+    for (DeployedLogic receiver : receivers) {
+      if (!isLive(receiver)) {
+        continue;
+      }
+      String cause =
+          "Signal %s from %s to %s"
+              .formatted(schema, sender.getStreamType(), receiver.getStreamType());
+      Optional<String> expectedShape = findMismatch(receiver, signal.getSchema());
+      if (expectedShape.isPresent()) {
+        findings.addFinding(
+            isReceiverKnown && !signal.getTarget().isEmpty(),
+            cause,
+            " has the wrong shape: expected %s, found %s."
+                .formatted(expectedShape.get(), signal.getSchema().getShape()));
+        continue;
+      }
+      boolean needsUpcaster =
+          receiver.inputs().stream()
+              .anyMatch(
+                  input ->
+                      input.name().equals(schema.name()) && input.version() > schema.version());
+      // A sender can avoid the streams that are older than itself, but not those that start later.
+      findings.addFinding(
+          isReceiverKnown && needsUpcaster && receiver.getsNewStreams(),
+          cause,
+          ": version %d sends it, and %s cannot read it, so its delivery would stay pending. Add %s."
+              .formatted(
+                  sender.getLogicVersion(),
+                  receiver,
+                  needsUpcaster ? "an upcaster" : "a downcaster"));
+    }
+  }
+
+  /** Returns the receiver's shape of the signal, if it cannot decode the sender's. */
+  private static Optional<String> findMismatch(DeployedLogic receiver, EventSchema signal) {
+    return receiver.logic().getEventsList().stream()
+        .filter(
+            event -> new SchemaKey(event).equals(new SchemaKey(signal)) && !event.equals(signal))
+        .map(EventSchema::getShape)
+        .filter(shape -> Shapes.hasFieldMismatch(signal.getShape(), shape))
+        .findFirst();
+  }
+
+  /** A rebuild reads every record, so closed and suspended streams count too. */
+  private void checkProjection(ProjectionManifest projection) {
+    ReleaseManifest release =
+        environment.getManifest(Suppliers.getProjectorRelease(deployment, projection.getName()));
+    ProjectorManifest projector =
+        findProjector(release, projection.getName()).orElse(ProjectorManifest.getDefaultInstance());
+    Set<SchemaKey> checkedEvents = new HashSet<>();
+    Suppliers.listProjectorReleases(deployment, projection.getStreamType(), projection.getName())
+        .stream()
+        .flatMap(
+            supplier ->
+                findProjector(environment.getManifest(supplier), projection.getName()).stream())
+        .filter(candidate -> candidate.getProjection().equals(projection))
+        .forEach(
+            candidate -> checkedEvents.addAll(SchemaKey.collectKeys(candidate.getEventsList())));
+    for (DeployedLogic version : versions) {
+      if (!version.getStreamType().equals(projection.getStreamType())) {
+        continue;
+      }
+      for (SchemaKey event : DeployedLogic.listStoredSchemas(version.logic())) {
+        if (checkedEvents.contains(event)
+            || !stopsProjector(event, projector, getConverters(version))) {
+          checkedEvents.add(event);
+        } else if (hasRecords(version)) {
+          findings.addFinding(
+              true,
+              "Projection %s cannot read %s".formatted(projection.getName(), event),
+              ", which %s stores. Add a converter to the schema version that the projector reads."
+                  .formatted(version));
+          checkedEvents.add(event);
+        }
+      }
+    }
+  }
+
+  private boolean canReceive(DeployedLogic receiver, SchemaKey schema) {
+    return getConverters(receiver).canAdmitEvent(schema, receiver.inputs()::contains);
+  }
+
+  private ConverterGraph getConverters(DeployedLogic version) {
+    return convertersByType.computeIfAbsent(
+        version.getStreamType(),
+        type -> new ConverterGraph(deployment, type, environment::getManifest));
+  }
+
+  private boolean isLive(DeployedLogic version) {
+    return version.getsNewStreams() || getStreamCounts(version).getOpenCount() > 0;
+  }
+
+  private boolean hasRecords(DeployedLogic version) {
+    return isLive(version)
+        || getStreamCounts(version).getClosedCount() + getStreamCounts(version).getMigratedCount()
+            > 0;
+  }
+
+  private VersionCount getStreamCounts(DeployedLogic version) {
+    return environment.getStreamCounts(version.getStreamType(), version.logic().getLogicVersion());
   }
 }

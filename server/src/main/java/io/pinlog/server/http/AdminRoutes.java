@@ -49,7 +49,8 @@ final class AdminRoutes {
         "takeover",
         "acceptChanges",
         "dryRun",
-        "ramp");
+        "ramp",
+        "removeProjections");
     routes.addJsonRoute(
         POST, "/v1/applications/{application}/rollback", AdminRoutes::rollBackApplication);
     routes.addJsonRoute(
@@ -70,6 +71,11 @@ final class AdminRoutes {
     if (query.hasField("ramp")) {
       options.setRampPercent(query.getInt("ramp"));
     }
+    options.addAllRemoveProjections(
+        Splitter.on(',')
+            .trimResults()
+            .omitEmptyStrings()
+            .split(query.getString("removeProjections", "")));
     ReleaseManifest manifest;
     try (ReleaseUpload upload = Objects.requireNonNull(call.upload())) {
       upload.appendBytes(call.body());

@@ -262,6 +262,7 @@ paths:
         - $ref: "#/components/parameters/acceptChanges"
         - $ref: "#/components/parameters/dryRun"
         - $ref: "#/components/parameters/ramp"
+        - $ref: "#/components/parameters/removeProjections"
       requestBody:
         required: true
         content: {application/java-archive: {schema: {type: string, format: binary}}}
@@ -423,6 +424,7 @@ components:
     takeover: {name: takeover, in: query, description: Take over the deployed versions that the JAR changes., schema: {type: boolean}}
     acceptChanges: {name: acceptChanges, in: query, description: "The query result fields that a takeover may change or remove, separated by commas.", schema: {type: string}}
     dryRun: {name: dryRun, in: query, description: Run every check and change nothing., schema: {type: boolean}}
+    removeProjections: {name: removeProjections, in: query, description: "The deployed projections that the release may remove, separated by commas.", schema: {type: string}}
     ramp: {name: ramp, in: query, description: The percentage of new streams that start on the new versions., schema: {type: integer, format: int32}}
   schemas:
     Status: {type: string, enum: [OPEN, PARKED, COMPLETED, CANCELLED]}
@@ -690,6 +692,7 @@ components:
         currentRelease: {type: [string, "null"]}
         streamTypes: {type: array, items: {type: object}}
         projections: {type: array, items: {type: object}}
+        suppliers: {type: array, items: {type: object}}
     Generation:
       type: object
       required: [deployment, request, timeMs]

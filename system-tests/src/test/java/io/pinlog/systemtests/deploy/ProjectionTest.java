@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.pinlog.api.Slots;
+import io.pinlog.api.v1.DeployOptions;
 import io.pinlog.api.v1.GroupInfo;
 import io.pinlog.api.v1.ProjectionResponse;
 import io.pinlog.api.v1.ProjectionRow;
@@ -198,7 +199,12 @@ class ProjectionTest {
     assertThat(readSettledTotal(application)).isEqualTo(50);
     assertThat(countStoredRows(application)).isGreaterThan(50);
 
-    await(deploys.deployRelease(application.buildRelease("total + amount")));
+    await(
+        deploys.deployRelease(
+            application.buildRelease("total + amount"),
+            DeployOptions.newBuilder().addRemoveProjections("removed").build(),
+            false,
+            _ -> {}));
     assertThat(
             Polling.waitUntil(() -> countStoredRows(application) == 0, SampleApplication.TIMEOUT))
         .isTrue();

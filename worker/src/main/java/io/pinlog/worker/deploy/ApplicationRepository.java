@@ -48,6 +48,11 @@ final class ApplicationRepository {
 
   private static final String RELEASE_PREFIX = Protocol.RELEASE_KEY_PREFIX;
 
+  /**
+   * Pinlog 0.1.0 keeps its manifests, which lack outputs, directly under {@link #RELEASE_PREFIX}.
+   */
+  private static final String MANIFEST_PREFIX = RELEASE_PREFIX + "v2/";
+
   private final MetadataClient metadata;
 
   ApplicationRepository(RequestExecutor executor) {
@@ -78,9 +83,17 @@ final class ApplicationRepository {
   }
 
   CompletableFuture<Optional<ReleaseManifest>> findManifest(ByteString release) {
+    return findManifest(MANIFEST_PREFIX + Hashes.formatHex(release));
+  }
+
+  private CompletableFuture<Optional<ReleaseManifest>> findManifest(String key) {
     return metadata
-        .getEntry(RELEASE_PREFIX + Hashes.formatHex(release))
+        .getEntry(key)
         .thenApply(found -> found.map(entry -> parseEntry(entry, ReleaseManifest.parser())));
+  }
+
+  Optional<ReleaseManifest> findFirstFormatManifest(ByteString release) {
+    return await(findManifest(RELEASE_PREFIX + Hashes.formatHex(release)));
   }
 
   List<ImportNamespace> listActiveImports() {
@@ -120,7 +133,8 @@ final class ApplicationRepository {
     Set<String> retainedKeys =
         listStates().stream()
             .flatMap(state -> Deployments.getRetainedReleases(state).stream())
-            .map(release -> RELEASE_PREFIX + Hashes.formatHex(release))
+            .map(Hashes::formatHex)
+            .flatMap(release -> Stream.of(RELEASE_PREFIX + release, MANIFEST_PREFIX + release))
             .collect(Collectors.toSet());
     manifests.stream()
         .filter(entry -> !retainedKeys.contains(entry.getKey()))
@@ -135,7 +149,7 @@ final class ApplicationRepository {
   void storeManifest(ReleaseManifest manifest) {
     writeEntries(
         List.of(
-            createEntry(RELEASE_PREFIX + Hashes.formatHex(manifest.getRelease()))
+            createEntry(MANIFEST_PREFIX + Hashes.formatHex(manifest.getRelease()))
                 .setValue(manifest.toByteString())
                 .build()));
   }

@@ -6,11 +6,14 @@ import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.google.protobuf.ByteString;
 import io.pinlog.api.Deployments;
+import io.pinlog.api.PinlogException;
 import io.pinlog.api.v1.Deployment;
+import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.api.v1.ReleaseManifest;
 import io.pinlog.engine.Release;
 import io.pinlog.engine.check.ReleaseChecks;
-import java.util.List;
+import java.util.LinkedHashMap;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -39,23 +42,38 @@ final class ManifestCatalog {
   ReleaseManifest getManifest(ByteString release) {
     ReleaseManifest manifest = cache.getIfPresent(release);
     if (manifest == null) {
-      manifest =
-          await(repository.findManifest(release))
-              .orElseGet(() -> ReleaseChecks.createManifest(releases.apply(release)));
+      manifest = await(repository.findManifest(release)).orElseGet(() -> createManifest(release));
       cache.put(release, manifest);
     }
     return manifest;
   }
 
-  /** Reads concurrently the deployment's manifests that are not cached. */
+  /** Reads concurrently the deployment's manifests that are not cached, and stores missing ones. */
   void prefetchManifests(Deployment deployment) {
-    List<CompletableFuture<Optional<ReleaseManifest>>> reads =
-        Deployments.getReferencedReleases(deployment).stream()
-            .filter(release -> cache.getIfPresent(release) == null)
-            .map(repository::findManifest)
-            .toList();
+    Map<ByteString, CompletableFuture<Optional<ReleaseManifest>>> reads = new LinkedHashMap<>();
+    for (ByteString release : Deployments.getReferencedReleases(deployment)) {
+      if (cache.getIfPresent(release) == null) {
+        reads.put(release, repository.findManifest(release));
+      }
+    }
     reads.forEach(
-        read -> await(read).ifPresent(manifest -> cache.put(manifest.getRelease(), manifest)));
+        (release, read) ->
+            await(read)
+                .ifPresentOrElse(
+                    manifest -> cache.put(release, manifest),
+                    () -> repository.storeManifest(getManifest(release))));
+  }
+
+  /** A deployed JAR that this build cannot analyze must not block its application's rollouts. */
+  private ReleaseManifest createManifest(ByteString release) {
+    try {
+      return ReleaseChecks.createManifest(releases.apply(release));
+    } catch (PinlogException e) {
+      if (e.getCode() != ErrorCode.RELEASE_REFUSED) {
+        throw e;
+      }
+      return repository.findFirstFormatManifest(release).orElseThrow(() -> e);
+    }
   }
 
   void checkDeterminism(ByteString release) {

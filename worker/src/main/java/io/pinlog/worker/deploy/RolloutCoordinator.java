@@ -30,6 +30,7 @@ final class RolloutCoordinator implements AutoCloseable {
   private final Cache<RolloutRequest, DryRun> dryRuns;
   private final BackgroundLoop discovery;
   private final BackgroundLoop collection;
+  private final BackgroundLoop manifestLoading;
   private boolean closed;
 
   RolloutCoordinator(
@@ -59,6 +60,10 @@ final class RolloutCoordinator implements AutoCloseable {
             GarbageCollector.INTERVAL,
             new GarbageCollector(environment, executor, repository)::collectGarbage);
     collection.start();
+    manifestLoading =
+        new BackgroundLoop(
+            environment, "manifest-loading", DISCOVERY_INTERVAL, () -> loadManifests(catalog));
+    manifestLoading.start();
   }
 
   /** Starts or finds the rollout, and returns its state once it has advanced or after a delay. */
@@ -95,6 +100,7 @@ final class RolloutCoordinator implements AutoCloseable {
     closed = true;
     discovery.close();
     collection.close();
+    manifestLoading.close();
     drivers.values().forEach(RolloutDriver::close);
   }
 
@@ -135,6 +141,12 @@ final class RolloutCoordinator implements AutoCloseable {
       dryRuns.put(request, dryRun);
     }
     return dryRun.pollRollout(request);
+  }
+
+  /** After an upgrade this analyzes every deployed JAR, for which no rollout should wait. */
+  private Duration loadManifests(ManifestCatalog catalog) {
+    repository.listStates().forEach(state -> catalog.prefetchManifests(state.getDeployment()));
+    return GarbageCollector.INTERVAL;
   }
 
   private Duration startDrivers() {

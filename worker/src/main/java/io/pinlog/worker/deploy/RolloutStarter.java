@@ -3,12 +3,14 @@ package io.pinlog.worker.deploy;
 import static io.pinlog.client.Futures.await;
 
 import com.google.protobuf.ByteString;
+import io.pinlog.api.FeatureLevels;
 import io.pinlog.api.PinlogException;
 import io.pinlog.api.RequestExecutor;
 import io.pinlog.api.v1.ApplicationState;
 import io.pinlog.api.v1.BlobRequest;
 import io.pinlog.api.v1.Empty;
 import io.pinlog.api.v1.ErrorCode;
+import io.pinlog.api.v1.GenerationRecord;
 import io.pinlog.api.v1.PatchOptions;
 import io.pinlog.api.v1.Request;
 import io.pinlog.api.v1.RetirementOptions;
@@ -17,9 +19,11 @@ import io.pinlog.api.v1.Rollout;
 import io.pinlog.api.v1.RolloutRequest;
 import io.pinlog.api.v1.VersionChange;
 import io.pinlog.api.v1.VersionChangeKind;
+import io.pinlog.client.ClusterClient;
 import io.pinlog.client.VersionCounts;
 import io.pinlog.worker.deploy.plan.DeployPlanner;
 import io.pinlog.worker.deploy.plan.Plan;
+import io.pinlog.worker.deploy.plan.PlanChecker;
 import io.pinlog.worker.deploy.plan.RetirementPlanner;
 import io.pinlog.worker.deploy.plan.RollbackPlanner;
 import io.pinlog.worker.deploy.plan.RolloutTransitions;
@@ -66,9 +70,10 @@ final class RolloutStarter {
   /** Returns the transition that starts or refuses {@code request}. */
   Transition planStart(ApplicationState state, RolloutRequest request) {
     try {
+      PlanChecker.CheckedPlan checked = createCheckedPlan(state, request);
       Transition transition =
           RolloutTransitions.startRollout(
-              state, request, createPlan(state, request), environment.getTimeMs());
+              checked.state(), request, checked.plan(), environment.getTimeMs());
       if (!request.getDryRun()) {
         listNewReleases(request).forEach(this::storeRelease);
       }
@@ -102,7 +107,29 @@ final class RolloutStarter {
             .toList();
   }
 
-  private Plan createPlan(ApplicationState state, RolloutRequest request) {
+  private PlanChecker.CheckedPlan createCheckedPlan(
+      ApplicationState state, RolloutRequest request) {
+    catalog.prefetchManifests(state.getDeployment());
+    List<GenerationRecord> generations =
+        request.hasRollback() || request.hasShadowMismatch()
+            ? repository.listGenerations(request.getApplication())
+            : List.of();
+    // The cached map may lag, but a state has a registry only once the level has been raised.
+    int featureLevel =
+        state.getSchemasCount() > 0
+            ? FeatureLevels.SECOND_LEVEL
+            : FeatureLevels.getActiveLevel(await(new ClusterClient(executor).getClusterMap()));
+    return PlanChecker.checkPlan(
+        state,
+        request,
+        createPlan(state, request, generations),
+        generations,
+        featureLevel,
+        new CheckEnvironment(request.getApplication(), executor, repository, catalog));
+  }
+
+  private Plan createPlan(
+      ApplicationState state, RolloutRequest request, List<GenerationRecord> generations) {
     String application = request.getApplication();
     if (!request.hasDeploy() && state.getDeployment().getGeneration() == 0) {
       throw new PinlogException(
@@ -111,7 +138,6 @@ final class RolloutStarter {
     listNewReleases(request).forEach(catalog::checkDeterminism);
     return switch (request.getOperationCase()) {
       case DEPLOY -> {
-        catalog.prefetchManifests(state.getDeployment());
         Plan plan = DeployPlanner.planDeploy(state, request.getDeploy(), catalog::getManifest);
         // Refuses another application's names before any replay. Only the commit reserves names.
         repository.createReservations(plan.deployment());
@@ -120,16 +146,10 @@ final class RolloutStarter {
       case PATCH -> DeployPlanner.planPatch(state, request.getPatch(), catalog::getManifest);
       case ROLLBACK ->
           RollbackPlanner.planRollback(
-              state,
-              request.getRollback(),
-              repository.listGenerations(application),
-              catalog::getManifest);
+              state, request.getRollback(), generations, catalog::getManifest);
       case SHADOW_MISMATCH ->
           RollbackPlanner.planReversal(
-              state,
-              request.getShadowMismatch(),
-              repository.listGenerations(application),
-              catalog::getManifest);
+              state, request.getShadowMismatch(), generations, catalog::getManifest);
       case RETIREMENT -> {
         RetirementOptions options = request.getRetirement();
         Plan plan =

@@ -5,10 +5,7 @@ import static java.util.Objects.requireNonNull;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.github.benmanes.caffeine.cache.LoadingCache;
 import com.google.protobuf.ByteString;
-import io.pinlog.api.Deployments;
-import io.pinlog.api.StreamIds;
 import io.pinlog.api.v1.Payload;
-import io.pinlog.api.v1.StreamTypeDeployment;
 import io.pinlog.api.v1.Task;
 import io.pinlog.engine.EffectDefinition;
 import io.pinlog.engine.Inputs;
@@ -57,19 +54,8 @@ public final class EffectRunner {
     this.environment = environment;
   }
 
-  /** Prefers the current release, except that a ramping release handles its own streams. */
   Optional<Handler> findHandler(TaskContext context, Task task) {
-    StreamTypeDeployment type =
-        requireNonNull(
-            Deployments.findStreamType(
-                context.deployment(), StreamIds.getType(task.getStreamId())));
-    boolean isRamping =
-        type.getRampPercent() > 0
-            && type.getRampVersion() == context.assignment().getLogicVersion();
-    ByteString own = context.assignment().getRelease();
-    ByteString current = context.deployment().getCurrentRelease();
-    return findInRelease(isRamping ? own : current, task)
-        .or(() -> findInRelease(isRamping ? current : own, task));
+    return HandlerSelection.findHandler(releases, context, task);
   }
 
   /**
@@ -109,17 +95,6 @@ public final class EffectRunner {
         thread.interrupt();
       }
     }
-  }
-
-  private Optional<Handler> findInRelease(ByteString release, Task task) {
-    if (release.isEmpty()) {
-      return Optional.empty();
-    }
-    return releases
-        .getRelease(release)
-        .findEffect(task.getDecision().getName())
-        .filter(effect -> effect.canReadRequest(task.getDecision().getPayload()))
-        .map(effect -> new Handler(release, effect));
   }
 
   private static boolean callHandler(

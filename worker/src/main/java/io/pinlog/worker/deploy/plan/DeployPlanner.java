@@ -5,13 +5,13 @@ import io.pinlog.api.Hashes;
 import io.pinlog.api.PinlogException;
 import io.pinlog.api.v1.ApplicationState;
 import io.pinlog.api.v1.DeployOptions;
+import io.pinlog.api.v1.EffectManifest;
 import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.api.v1.LogicManifest;
 import io.pinlog.api.v1.PatchOptions;
+import io.pinlog.api.v1.ProjectorManifest;
 import io.pinlog.api.v1.ReleaseManifest;
 import io.pinlog.api.v1.StreamTypeDeployment;
-import io.pinlog.engine.check.ReleaseChecks;
-import io.pinlog.engine.check.SchemaCheck;
 import io.pinlog.worker.deploy.plan.DeploymentEditor.VersionKey;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -21,9 +21,12 @@ import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 
-/** Plans a deploy or a finalization. A refusal is a {@link PinlogException}. */
+/**
+ * Plans a deploy or a finalization, for {@link PlanChecker}. A refusal is a {@link
+ * PinlogException}.
+ */
 public final class DeployPlanner {
-  private static final int FULL_RAMP_PERCENT = 100;
+  static final int FULL_RAMP_PERCENT = 100;
 
   private DeployPlanner() {}
 
@@ -53,11 +56,7 @@ public final class DeployPlanner {
     DeploymentEditor editor = new DeploymentEditor(state.getDeployment());
     assignVersions(editor, release, options, manifests);
     routeNewStreams(editor, release, rampPercent);
-    Plan plan = editor.buildPlan(state.getDeployment().getGeneration());
-    ReleaseChecks.refuseViolations(
-        "is incompatible with the deployed schemas",
-        SchemaCheck.findViolations(release, state.getDeployment(), plan.deployment(), manifests));
-    return plan;
+    return editor.buildPlan(state.getDeployment().getGeneration());
   }
 
   /** Plans the replacement of releases by copies that declare the same versions and schemas. */
@@ -95,8 +94,11 @@ public final class DeployPlanner {
   }
 
   private static ReleaseManifest removeHashes(ReleaseManifest manifest) {
-    ReleaseManifest.Builder declarations = manifest.toBuilder().clearRelease();
-    declarations.getLogicBuilderList().forEach(LogicManifest.Builder::clearFingerprint);
+    ReleaseManifest.Builder declarations =
+        manifest.toBuilder().clearRelease().clearLibraryFingerprint();
+    declarations.getLogicBuilderList().forEach(logic -> logic.clearFingerprint().clearOutputs());
+    declarations.getEffectsBuilderList().forEach(EffectManifest.Builder::clearFingerprint);
+    declarations.getProjectorsBuilderList().forEach(ProjectorManifest.Builder::clearFingerprint);
     return declarations.build();
   }
 

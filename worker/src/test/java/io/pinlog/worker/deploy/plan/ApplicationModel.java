@@ -2,12 +2,14 @@ package io.pinlog.worker.deploy.plan;
 
 import com.google.protobuf.ByteString;
 import io.pinlog.api.Failures;
+import io.pinlog.api.FeatureLevels;
 import io.pinlog.api.v1.ApplicationState;
 import io.pinlog.api.v1.DeployOptions;
 import io.pinlog.api.v1.Empty;
 import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.api.v1.GenerationRecord;
 import io.pinlog.api.v1.JobProgress;
+import io.pinlog.api.v1.LogicManifest;
 import io.pinlog.api.v1.ReleaseManifest;
 import io.pinlog.api.v1.RetirementOptions;
 import io.pinlog.api.v1.RetirementStep;
@@ -18,15 +20,18 @@ import io.pinlog.api.v1.RolloutRequest;
 import io.pinlog.api.v1.ShadowMismatch;
 import io.pinlog.api.v1.StreamFailure;
 import io.pinlog.api.v1.StreamTypeDeployment;
+import io.pinlog.api.v1.VersionCount;
+import io.pinlog.engine.check.SchemaCheck;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 
 /** One application's metadata, changed through the production planners and transitions. */
-final class ApplicationModel {
+final class ApplicationModel implements SchemaCheck.Environment {
   static final String TYPE = "claim";
   static final JobProgress SUCCESS = JobProgress.newBuilder().setFinished(true).build();
   static final JobProgress MISMATCH =
@@ -42,6 +47,9 @@ final class ApplicationModel {
   final List<GenerationRecord> generations = new ArrayList<>();
   final List<Rollout> finishedRollouts = new ArrayList<>();
   ApplicationState state = RolloutTransitions.createInitialState("freight");
+  final List<LogicManifest> foreignLogic = new ArrayList<>();
+  int featureLevel = FeatureLevels.SECOND_LEVEL;
+  int openCountPerVersion = 1;
   private int requestCount;
 
   /** Defines a release with one logic version for each key of {@code fingerprints}. */
@@ -152,10 +160,27 @@ final class ApplicationModel {
                     + state.getDeployment().getCurrentRelease().toStringUtf8()));
   }
 
+  @Override
+  public ReleaseManifest getManifest(ByteString release) {
+    return Objects.requireNonNull(manifests.get(release));
+  }
+
+  @Override
+  public VersionCount getStreamCounts(String streamType, int logicVersion) {
+    return VersionCount.newBuilder().setOpenCount(openCountPerVersion).build();
+  }
+
+  @Override
+  public List<LogicManifest> listForeignLogic() {
+    return foreignLogic;
+  }
+
   private ApplicationModel startRollout(RolloutRequest.Builder request, Plan plan) {
+    request.setRequestId("request-" + ++requestCount);
+    PlanChecker.CheckedPlan checked =
+        PlanChecker.checkPlan(state, request.build(), plan, generations, featureLevel, this);
     applyTransition(
-        RolloutTransitions.startRollout(
-            state, request.setRequestId("request-" + ++requestCount).build(), plan, 0));
+        RolloutTransitions.startRollout(checked.state(), request.build(), checked.plan(), 0));
     return this;
   }
 

@@ -3,66 +3,326 @@ package io.pinlog.worker.deploy.plan;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.pinlog.api.v1.EventSchema;
+import com.google.protobuf.ByteString;
+import io.pinlog.api.FeatureLevels;
+import io.pinlog.api.PinlogException;
+import io.pinlog.api.Suppliers;
+import io.pinlog.api.v1.DeployOptions;
+import io.pinlog.api.v1.Deployment;
 import io.pinlog.api.v1.ReleaseManifest;
-import java.util.Map;
-import org.junit.jupiter.api.BeforeEach;
+import io.pinlog.api.v1.Supplier;
+import io.pinlog.engine.Release;
+import io.pinlog.engine.check.ReleaseChecks;
+import io.pinlog.testkit.ReleaseCompiler;
+import java.util.List;
+import java.util.Optional;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
+/** Plans rollouts of compiled releases. */
 class SchemaCompatibilityTest {
-  private static final EventSchema PAID_V1 = createSchema(1, "{amount:int}");
-  private static final EventSchema PAID_V2 = createSchema(2, "{amount:int,currency:string}");
+  private static final String PAID_V1 = "record Paid(int amount) implements Event {}";
+  private static final String PAID_V2 =
+      """
+      @Schema(version = 2) record Paid(long cents) implements Event {}
+      @Schema(name = "Paid") record PaidV1(int amount) {}
+      """;
+  private static final String UPCASTER =
+      "@Upcaster static Paid upcast(PaidV1 paid) { return new Paid(1); }";
+  private static final String DOWNCASTER =
+      "@Downcaster static PaidV1 downcast(Paid paid) { return new PaidV1(1); }";
+  private static final String SCHEDULE = "context.scheduleEffect(\"payout\", new Pay());";
+  private static final String SEND = "context.sendSignal(context.getKey(), new Paid(1));";
+  private static final String HANDLER =
+      """
+      record Pay() {}
+      @Effect(type = "claim", name = "payout")
+      class Payout implements EffectHandler<Pay, Paid> {
+        public Paid runEffect(Pay pay, EffectContext context) { return new Paid(100); }
+        public Paid createFailureEvent(Pay pay, String message) { return new Paid(0); }
+      }
+      """;
+  private static final String PROJECTOR =
+      """
+      record Row(long count) {}
+      @Projection(type = "claim", name = "totals", version = 1)
+      class Totals implements Projector<Paid, Row> {
+        public void applyEvent(Paid paid, RecordInfo record, Rows<Row> rows) {}
+        public Row mergeRows(Row left, Row right) { return left; }
+      }
+      """;
 
   private final ApplicationModel model = new ApplicationModel();
 
-  @BeforeEach
-  void deployFirstRelease() {
-    model.startDeploy(createRelease("A", 1, PAID_V1)).completeJobs();
+  @Test
+  void refusesChangedInputShape() {
+    deployRelease(compileRelease(1, PAID_V1, "", ""));
+    assertRefused(
+        compileRelease(2, PAID_V1.replace("amount", "cents"), "", ""),
+        "Paid (schema version 1) of claim has changed its shape: expected {amount:");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "context.emitEvent(new Output(1));",
+        "context.sendSignal(\"inbox/\" + context.getKey(), new Output(1));",
+        "context.scheduleEffect(context.getKey(), new Output(1));",
+        "Object value = context.getKey().isEmpty() ? event : new Output(1); context.emitEvent(value);",
+        "class Helper { void emit(Object value) { context.emitEvent(value); } } new Helper().emit(new Output(1));",
+        "record Box(Object value) {} context.emitEvent(new Box(new Output(1)).value());",
+        "List.of(new Output(1)).forEach(context::emitEvent);",
+        "List<Object> values = new ArrayList<>(); values.add(new Output(1)); for (Object value : values) context.emitEvent(value);",
+        "java.util.function.Supplier<Object> factory = () -> new Output(1); context.emitEvent(factory.get());"
+      })
+  void refusesChangedOutputShape(String statements) {
+    deployRelease(compileRelease(1, "record Output(int before) {}", statements, ""));
+    assertRefused(
+        compileRelease(2, "record Output(int after) {}", statements, ""),
+        "Output (schema version 1) of claim has changed its shape");
   }
 
   @Test
-  void refusesChangedShapeUnderSameSchemaVersion() {
+  void acceptsChangedClassThatIsNoOutput() {
+    String statements = "List.of(new Local(1)); context.emitEvent(event);";
+    deployRelease(compileRelease(1, "record Local(int before) {}", statements, ""));
+    deployRelease(compileRelease(2, "record Local(int after) {}", statements, ""));
+    assertThat(model.getStreamType().getStartVersion()).isEqualTo(2);
+  }
+
+  @Test
+  void remembersShapesOfRetiredReleasesButNotOfRefusedOnes() {
+    String emit = "context.emitEvent(new Output(1));";
+    deployRelease(compileRelease(1, "", "", ""));
+    model.startTakeover(compileRelease(1, "record Output(int refused) {}", emit, ""));
+    model.completeJob(ApplicationModel.MISMATCH);
+    deployRelease(
+        compileRelease(2, "record Output(int retired) {}", emit, "")
+            .setRelease(ByteString.copyFromUtf8("B")));
+    deployRelease(compileRelease(3, "", "", ""));
+    model.retireRelease("B", (_, _) -> Optional.empty());
+
+    assertRefused(
+        compileRelease(4, "record Output(int refused) {}", emit, ""), "expected {retired:");
+  }
+
+  @Test
+  void senderMayAdoptItsReceiversShape() {
+    String send = "context.sendSignal(\"inbox/a\", new Paid(1));";
+    deployRelease(compileRelease(1, "record Paid(int wrong) {}", send, ""));
+    model.foreignLogic.add(
+        compileRelease(1, PAID_V1, "", "").getLogicBuilder(0).setStreamType("inbox").build());
+
+    deployRelease(compileRelease(2, "record Paid(int amount) {}", send, ""));
+    assertThat(model.getStreamType().getStartVersion()).isEqualTo(2);
+  }
+
+  @Test
+  void refusesSignalThatItsReceiverCannotDecode() {
+    assertRefused(
+        compileRelease(
+            1,
+            PAID_V1 + "@Schema(name = \"Paid\") record Sent(int other) {}",
+            "context.sendSignal(\"claim/a\", new Sent(1));",
+            ""),
+        "from claim to claim has the wrong shape");
+  }
+
+  @Test
+  void requiresUpcasterWhileAnOldSenderIsLive() {
+    deployRelease(compileRelease(1, PAID_V1, SEND, ""));
+    deployRelease(compileRelease(2, PAID_V1, "", ""));
+    ReleaseManifest.Builder withoutUpcaster = compileRelease(3, PAID_V2, "", "");
+    assertRefused(withoutUpcaster, "version 1 sends it, and claim version 3 cannot read it");
     assertThatThrownBy(
-            () -> model.startDeploy(createRelease("B", 2, createSchema(1, "{amount:string}"))))
-        .hasMessageContainingAll(
-            "Paid (schema version 1)", "expected {amount:int}, found {amount:string}");
+            () -> model.startDeploy(withoutUpcaster, DeployOptions.newBuilder().setRampPercent(1)))
+        .hasMessageContaining("Add an upcaster");
+
+    model.openCountPerVersion = 0;
+    assertThat(deployRelease(withoutUpcaster)).doesNotContain("Warning");
+  }
+
+  @Test
+  void warnsOfMissingDowncasterAndOfForeignSender() {
+    deployRelease(compileRelease(1, PAID_V1, "", ""));
+    model.foreignLogic.add(
+        compileRelease(1, "record Paid(int amount) {}", SEND, "")
+            .getLogicBuilder(0)
+            .setStreamType("bank")
+            .build());
+
+    assertThat(deployRelease(compileRelease(2, PAID_V2, SEND, "")))
+        .contains(
+            "Warning: Signal Paid (schema version 2) from claim to claim",
+            "Add a downcaster",
+            "Warning: Signal Paid (schema version 1) from bank to claim");
+  }
+
+  @Test
+  void warnsOfDroppedEventThatLiveStreamsSend() {
+    deployRelease(compileRelease(1, PAID_V1, SEND, ""));
+    assertThat(deployRelease(compileRelease(2, "", "", "")))
+        .contains("version 1 sends it, and claim version 2 cannot read it");
   }
 
   @Test
   void requiresDowncasterForNewEffectResult() {
-    ReleaseManifest.Builder release = createRelease("B", 2, PAID_V2);
-    assertThatThrownBy(() -> model.startDeploy(release))
-        .hasMessageContaining(
-            "Effect payout can return Paid (schema version 2), which claim version 1 cannot read");
-    release.getLogicBuilder(0).addDowncastersBuilder().setSource(PAID_V2).setTarget(PAID_V1);
-    model.startDeploy(release).completeJobs();
-    assertThat(model.formatDeployment()).isEqualTo("1=A 2=B start=2 current=B");
+    deployRelease(compileRelease(1, PAID_V1 + HANDLER, SCHEDULE, ""));
+    String failure =
+        "Effect payout can return Paid (schema version 2), which claim version 1 cannot read";
+    ReleaseManifest.Builder withoutDowncaster = compileRelease(2, PAID_V2 + HANDLER, SCHEDULE, "");
+    assertRefused(withoutDowncaster, failure);
+    model.startDeploy(withoutDowncaster, DeployOptions.newBuilder().setRampPercent(10));
+    assertThat(finishRollout()).contains("Warning for the full deploy: " + failure);
+
+    assertThat(deployRelease(compileRelease(3, PAID_V2 + HANDLER, SCHEDULE, DOWNCASTER)))
+        .contains(
+            "Warning for a rollback: Effect payout of claim version 3 keeps its own release's handler");
+  }
+
+  @Test
+  void refusesEffectWithoutHandler() {
+    assertRefused(
+        compileRelease(1, "record Pay() {}", SCHEDULE, ""), "Effect payout has no handler for Pay");
   }
 
   @Test
   void refusesTakeoverThatDropsAnEvent() {
-    assertThatThrownBy(() -> model.startTakeover(createRelease("B", 1, PAID_V2)))
+    deployRelease(compileRelease(1, PAID_V1, "", ""));
+    assertThatThrownBy(() -> model.startTakeover(compileRelease(1, PAID_V2, "", "")))
         .hasMessageContaining("claim version 1 can no longer read Paid (schema version 1)");
   }
 
-  private static ReleaseManifest.Builder createRelease(
-      String name, int logicVersion, EventSchema result) {
-    ReleaseManifest.Builder release =
-        ApplicationModel.createRelease(name, Map.of(logicVersion, name));
-    release.getLogicBuilder(0).addEvents(result);
-    release
-        .addEffectsBuilder()
-        .setName("payout")
-        .setStreamType(ApplicationModel.TYPE)
-        .addResults(result);
-    return release;
+  @Test
+  void refusesProjectorThatCannotReadStoredEventsOrRows() {
+    deployRelease(compileRelease(1, PAID_V1 + PROJECTOR, "", ""));
+    assertRefused(
+        compileRelease(2, PAID_V2 + PROJECTOR, "", ""),
+        "Projection totals cannot read Paid (schema version 1)");
+    assertRefused(
+        compileRelease(2, PAID_V1 + PROJECTOR.replace("count", "sum"), "", ""),
+        "cannot read its stored rows");
+    deployRelease(
+        compileRelease(
+            2, PAID_V1 + PROJECTOR.replace("count", "count, Optional<Long> sum"), "", ""));
+    ByteString second = model.state.getDeployment().getCurrentRelease();
+
+    model.startRollback(0, false).completeJobs();
+    assertThat(Suppliers.getProjectorRelease(model.state.getDeployment(), "totals"))
+        .isEqualTo(second);
   }
 
-  private static EventSchema createSchema(int version, String shape) {
-    return EventSchema.newBuilder()
-        .setType("Paid")
-        .setSchemaVersion(version)
-        .setShape(shape)
-        .build();
+  @Test
+  void branchWithoutProjectionAndHandlerFixNeedsFlagAndIsDescribed() {
+    deployRelease(compileRelease(1, PAID_V1 + HANDLER, SCHEDULE, ""));
+    assertThat(
+            deployRelease(
+                compileRelease(
+                    1, PAID_V1 + HANDLER.replace("100", "95") + PROJECTOR, SCHEDULE, "")))
+        .contains("Projection totals: added", "Effect handler payout:", "different code");
+
+    ReleaseManifest.Builder branch = compileRelease(2, PAID_V1 + HANDLER, SCHEDULE, "");
+    assertRefused(branch, "--remove-projection totals");
+    model.startDeploy(branch, DeployOptions.newBuilder().addRemoveProjections("totals"));
+    assertThat(finishRollout())
+        .contains("Projection totals: removed", "Effect handler payout:", "already had");
+    assertThat(deployRelease(compileRelease(3, PAID_V1 + HANDLER, SCHEDULE, "")))
+        .doesNotContain("Effect handler");
+  }
+
+  @Test
+  void droppedHandlerStaysOnItsLastSupplierWhichRollbackRestores() {
+    ByteString fix = ByteString.copyFromUtf8("fix");
+    deployRelease(compileRelease(1, PAID_V1 + HANDLER, SCHEDULE, ""));
+    deployRelease(
+        compileRelease(1, PAID_V1 + HANDLER.replace("100", "95"), SCHEDULE, "").setRelease(fix));
+    deployRelease(compileRelease(2, PAID_V1, "", ""));
+    List<Supplier> suppliers = model.state.getDeployment().getSuppliersList();
+    assertThat(suppliers).map(Supplier::getRelease).containsExactly(fix);
+    assertThatThrownBy(() -> model.retireRelease("fix", (_, _) -> Optional.empty()))
+        .hasMessageContaining("it alone supplies the handler of effect payout");
+
+    deployRelease(compileRelease(3, PAID_V1 + HANDLER, "", ""));
+    assertThat(model.state.getDeployment().getSuppliersList()).isEmpty();
+    model.startRollback(0, false).completeJobs();
+    assertThat(model.state.getDeployment().getSuppliersList()).isEqualTo(suppliers);
+  }
+
+  @Test
+  void rollbackListsWhatOnlyTheWithdrawnReleaseRunsAndParkSuspendsIt() {
+    deployRelease(compileRelease(1, PAID_V1 + PROJECTOR, "", ""));
+    deployRelease(compileRelease(2, PAID_V2 + PROJECTOR, "", UPCASTER + DOWNCASTER));
+
+    model.startRollback(0, false);
+    assertThat(finishRollout())
+        .contains(
+            "the converter from Paid (schema version 2)", "projection totals for its newer events");
+    model.startRollback(1, true).completeJobs();
+    Deployment parked = model.state.getDeployment();
+    assertThat(Suppliers.listConverterReleases(parked, "claim", "Paid", 2))
+        .containsExactly(parked.getCurrentRelease());
+    assertThat(Suppliers.listProjectorReleases(parked, "claim", "totals"))
+        .containsExactly(parked.getCurrentRelease());
+  }
+
+  @Test
+  void deploymentOfFirstFeatureLevelGetsRegistryWithItsNextGeneration() {
+    model.featureLevel = FeatureLevels.FIRST_LEVEL;
+    deployRelease(compileRelease(1, PAID_V1, "", ""));
+    ReleaseManifest.Builder second = compileRelease(2, PAID_V2, "", UPCASTER + DOWNCASTER);
+    model.startDeploy(second, DeployOptions.newBuilder().setRampPercent(10)).completeJobs();
+    assertThat(model.state.getSchemasList()).isEmpty();
+    assertThat(model.state.getDeployment().getSuppliersList()).isEmpty();
+    assertThat(Suppliers.listConverterReleases(model.state.getDeployment(), "claim", "Paid", 2))
+        .contains(second.getRelease());
+
+    model.featureLevel = FeatureLevels.SECOND_LEVEL;
+    deployRelease(compileRelease(3, PAID_V2, "", ""));
+    assertThat(model.state.getSchemasList()).hasSize(3);
+    assertThat(model.state.getDeployment().getSuppliersList())
+        .map(Supplier::getRelease)
+        .containsExactly(second.getRelease(), second.getRelease());
+  }
+
+  private void assertRefused(ReleaseManifest.Builder release, String expectedMessage) {
+    assertThatThrownBy(() -> model.startDeploy(release))
+        .isInstanceOf(PinlogException.class)
+        .hasMessageContaining(expectedMessage);
+  }
+
+  private String deployRelease(ReleaseManifest.Builder release) {
+    model.startDeploy(release);
+    return finishRollout();
+  }
+
+  /** Returns the rollout's notes. */
+  private String finishRollout() {
+    model.completeJobs();
+    return String.join("\n", model.finishedRollouts.getLast().getNotesList());
+  }
+
+  private static ReleaseManifest.Builder compileRelease(
+      int logicVersion, String classes, String statements, String converters) {
+    String source =
+        """
+        import io.pinlog.sdk.*;
+        import java.util.*;
+        sealed interface Event {}
+        record Filed() implements Event {}
+        record Claim() {}
+        %s
+        @Workflow(type = "claim", application = "freight", version = %d, startsOn = Filed.class)
+        class ClaimLogic implements Logic<Claim, Event> {
+          public Claim applyEvent(Claim claim, Event event, Context context) {
+            %s
+            return new Claim();
+          }
+          %s
+        }
+        """
+            .formatted(classes, logicVersion, statements, converters);
+    return ReleaseChecks.createManifest(Release.load(ReleaseCompiler.compileRelease(source)))
+        .toBuilder();
   }
 }

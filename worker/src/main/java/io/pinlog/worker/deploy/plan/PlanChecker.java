@@ -1,0 +1,315 @@
+package io.pinlog.worker.deploy.plan;
+
+import com.google.protobuf.ByteString;
+import io.pinlog.api.Deployments;
+import io.pinlog.api.FeatureLevels;
+import io.pinlog.api.PinlogException;
+import io.pinlog.api.Suppliers;
+import io.pinlog.api.v1.ApplicationState;
+import io.pinlog.api.v1.DeployOptions;
+import io.pinlog.api.v1.Deployment;
+import io.pinlog.api.v1.ErrorCode;
+import io.pinlog.api.v1.GenerationRecord;
+import io.pinlog.api.v1.LogicManifest;
+import io.pinlog.api.v1.PatchOptions;
+import io.pinlog.api.v1.ProjectionManifest;
+import io.pinlog.api.v1.ProjectorManifest;
+import io.pinlog.api.v1.ReleaseManifest;
+import io.pinlog.api.v1.RetirementOptions;
+import io.pinlog.api.v1.RetirementStep;
+import io.pinlog.api.v1.RollbackOptions;
+import io.pinlog.api.v1.RolloutRequest;
+import io.pinlog.api.v1.StreamTypeDeployment;
+import io.pinlog.api.v1.Supplier;
+import io.pinlog.api.v1.VersionAssignment;
+import io.pinlog.api.v1.VersionCount;
+import io.pinlog.engine.check.Findings;
+import io.pinlog.engine.check.Findings.Finding;
+import io.pinlog.engine.check.ReleaseChecks;
+import io.pinlog.engine.check.SchemaCheck;
+import io.pinlog.engine.check.SchemaKey;
+import io.pinlog.engine.check.Shapes;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.function.BiPredicate;
+
+/**
+ * The last step of every plan: assigns its suppliers, and checks its compatibility. It refuses only
+ * what the plan itself introduces, so an old incompatibility never blocks a fix, and it never
+ * refuses a rollback.
+ */
+public final class PlanChecker {
+  /** A checked plan, and the state from which it starts, with an updated schema registry. */
+  public record CheckedPlan(ApplicationState state, Plan plan) {}
+
+  /** Assumes open streams on the versions that {@code isAssumedLive} selects. */
+  private record AssumedStreams(
+      SchemaCheck.Environment delegate, BiPredicate<String, Integer> isAssumedLive)
+      implements SchemaCheck.Environment {
+    @Override
+    public ReleaseManifest getManifest(ByteString release) {
+      return delegate.getManifest(release);
+    }
+
+    @Override
+    public VersionCount getStreamCounts(String streamType, int logicVersion) {
+      return isAssumedLive.test(streamType, logicVersion)
+          ? VersionCount.newBuilder().setOpenCount(1).build()
+          : delegate.getStreamCounts(streamType, logicVersion);
+    }
+
+    @Override
+    public List<LogicManifest> listForeignLogic() {
+      return delegate.listForeignLogic();
+    }
+  }
+
+  private final ApplicationState state;
+  private final Deployment current;
+  private final RolloutRequest request;
+  private final int featureLevel;
+  private final SchemaCheck.Environment environment;
+  private final List<String> violations = new ArrayList<>();
+  private final List<String> warnings = new ArrayList<>();
+
+  private PlanChecker(
+      ApplicationState state,
+      RolloutRequest request,
+      int featureLevel,
+      SchemaCheck.Environment environment) {
+    this.state = state;
+    this.request = request;
+    this.featureLevel = featureLevel;
+    current = state.getDeployment();
+    // Counting streams needs every partition, for which a rollback must not wait.
+    this.environment =
+        new AssumedStreams(
+            environment,
+            (type, version) ->
+                !isRefusable(request) || canGainStreams(state.getDeployment(), type, version));
+  }
+
+  /**
+   * Completes {@code plan}, or throws a {@link PinlogException} that lists what is sure to fail.
+   *
+   * @param generations every generation from 1, if {@code request} restores one of them
+   */
+  public static CheckedPlan checkPlan(
+      ApplicationState state,
+      RolloutRequest request,
+      Plan plan,
+      List<GenerationRecord> generations,
+      int featureLevel,
+      SchemaCheck.Environment environment) {
+    return new PlanChecker(state, request, featureLevel, environment)
+        .completePlan(plan, generations);
+  }
+
+  private CheckedPlan completePlan(Plan plan, List<GenerationRecord> generations) {
+    Deployment next = planDeployment(plan.deployment(), findBase(plan.deployment(), generations));
+    SchemaRegistry registry = SchemaRegistry.loadRegistry(state, environment::getManifest);
+    if (request.hasDeploy()) {
+      violations.addAll(
+          registry.findConflicts(
+              environment.getManifest(request.getDeploy().getRelease()),
+              environment.listForeignLogic()));
+      checkTakeovers(next);
+      checkProjections(next);
+    } else if (request.hasRetirement()) {
+      checkRetirement(next);
+    }
+    for (PatchOptions.Replacement replacement : request.getPatch().getReplacementsList()) {
+      violations.addAll(
+          registry.findConflicts(
+              environment.getManifest(replacement.getPatched()), environment.listForeignLogic()));
+    }
+    if (!next.equals(current)) {
+      checkMessages(next);
+    }
+    ReleaseChecks.refuseViolations("is incompatible with the deployed schemas", violations);
+    List<String> notes = new ArrayList<>(plan.notes());
+    notes.addAll(SupplierNotes.describeChanges(current, next, environment::getManifest));
+    notes.addAll(warnings);
+    return new CheckedPlan(
+        featureLevel < FeatureLevels.SECOND_LEVEL || next.equals(current)
+            ? state
+            : state.toBuilder().clearSchemas().addAllSchemas(registry.listSchemas()).build(),
+        new Plan(next, plan.parentGeneration(), plan.changes(), notes));
+  }
+
+  /** Returns the generation that the request restores, or the current one. */
+  private Deployment findBase(Deployment planned, List<GenerationRecord> generations) {
+    long generation = 0;
+    if (request.getRollback().getToGeneration() > 0) {
+      generation = request.getRollback().getToGeneration();
+    } else if (request.hasRollback()) {
+      boolean onlyAborts = RolloutTransitions.isUncommitted(state) && planned.equals(current);
+      generation = onlyAborts ? 0 : state.getParentGeneration();
+    } else if (request.hasShadowMismatch()
+        && !planned.getCurrentRelease().equals(current.getCurrentRelease())) {
+      generation = state.getTakeoverGeneration() - 1;
+    }
+    return generation <= 0 || generation == current.getGeneration()
+        ? current
+        : generations.get(Math.toIntExact(generation - 1)).getDeployment();
+  }
+
+  private Deployment planDeployment(Deployment planned, Deployment base) {
+    if (planned.equals(current) && base.equals(current) && !request.hasPatch()) {
+      return current;
+    }
+    Deployment.Builder next = assignSuppliers(current, base, planned, request).toBuilder();
+    if (request.hasRetirement()) {
+      return next.build();
+    }
+    // The suppliers can be a plan's only change, or undo its only change.
+    return next.setGeneration(current.getGeneration()).build().equals(current)
+        ? current
+        : next.setGeneration(current.getGeneration() + 1).build();
+  }
+
+  private Deployment assignSuppliers(
+      Deployment previous, Deployment base, Deployment planned, RolloutRequest cause) {
+    // A coordinator of feature level 1 would copy suppliers into generations that they do not fit.
+    return featureLevel < FeatureLevels.SECOND_LEVEL
+        ? planned
+        : SupplierPlanner.assignSuppliers(previous, base, planned, cause, environment::getManifest);
+  }
+
+  /** Histories and pending timers may hold any input that the deployed logic reads. */
+  private void checkTakeovers(Deployment next) {
+    ReleaseManifest release = environment.getManifest(request.getDeploy().getRelease());
+    for (LogicManifest logic : release.getLogicList()) {
+      String streamType = logic.getStreamType();
+      int version = logic.getLogicVersion();
+      VersionAssignment deployed = Deployments.findReplayAssignment(current, streamType, version);
+      if (deployed == null
+          || deployed.equals(Deployments.findAssignment(next, streamType, version))) {
+        continue;
+      }
+      Set<SchemaKey> droppedInputs =
+          SchemaKey.collectKeys(
+              SchemaCheck.getLogic(
+                      environment.getManifest(deployed.getRelease()), streamType, version)
+                  .getEventsList());
+      droppedInputs.removeAll(SchemaKey.collectKeys(logic.getEventsList()));
+      for (SchemaKey input : droppedInputs) {
+        violations.add(
+            "%s version %d can no longer read %s. Keep the event, or add an upcaster."
+                .formatted(streamType, version, input));
+      }
+    }
+  }
+
+  private void checkProjections(Deployment next) {
+    for (ProjectionManifest projection : current.getProjectionsList()) {
+      String name = projection.getName();
+      if (next.getProjectionsList().contains(projection)) {
+        String storedShape = getRowShape(current, name);
+        if (Shapes.hasFieldMismatch(storedShape, getRowShape(next, name))) {
+          violations.add(
+              "Projection %s cannot read its stored rows: expected the shape %s, found %s. Raise the projection's version."
+                  .formatted(name, storedShape, getRowShape(next, name)));
+        }
+      } else if (next.getProjectionsList().stream().noneMatch(other -> other.getName().equals(name))
+          && !request.getDeploy().getRemoveProjectionsList().contains(name)) {
+        violations.add(
+            "Projection %1$s is deployed, but missing from this release. Add it, or pass --remove-projection %1$s."
+                .formatted(name));
+      }
+    }
+  }
+
+  private String getRowShape(Deployment deployment, String projectionName) {
+    ReleaseManifest release =
+        environment.getManifest(Suppliers.getProjectorRelease(deployment, projectionName));
+    return SchemaCheck.findProjector(release, projectionName)
+        .map(ProjectorManifest::getRowShape)
+        .orElse("");
+  }
+
+  private void checkRetirement(Deployment next) {
+    RetirementOptions options = request.getRetirement();
+    for (Supplier supplier : next.getSuppliersList()) {
+      if (options.getStep() != RetirementStep.RETIREMENT_CANCEL
+          && supplier.getRelease().equals(options.getRelease())) {
+        throw new PinlogException(
+            ErrorCode.CONFLICT,
+            "Release %s cannot be retired: it alone supplies %s. Deploy a release that has it first."
+                .formatted(
+                    SupplierNotes.formatRelease(options.getRelease()),
+                    SupplierNotes.describeSupplier(supplier)));
+      }
+    }
+  }
+
+  private void checkMessages(Deployment next) {
+    Findings previousFindings = SchemaCheck.checkDeployment(current, environment);
+    Findings findings = SchemaCheck.checkDeployment(next, environment);
+    for (Finding finding : findings.listFindings()) {
+      if (finding.isCertain()
+          && isRefusable(request)
+          && !previousFindings.containsFinding(finding)) {
+        violations.add(finding.message());
+      } else {
+        warnings.add("Warning: " + finding.message());
+      }
+    }
+    if (request.hasDeploy() && violations.isEmpty() && current.getGeneration() > 0) {
+      checkFollowUp("a rollback", predictRollback(next), findings);
+      DeployOptions options = request.getDeploy();
+      if (options.hasRampPercent() && options.getRampPercent() < DeployPlanner.FULL_RAMP_PERCENT) {
+        checkFollowUp("the full deploy", predictFullDeploy(next), findings);
+      }
+    }
+  }
+
+  private void checkFollowUp(String description, Deployment followUp, Findings reported) {
+    for (Finding finding : SchemaCheck.checkDeployment(followUp, environment).listFindings()) {
+      if (!reported.containsFinding(finding)) {
+        warnings.add("Warning for %s: %s".formatted(description, finding.message()));
+      }
+    }
+  }
+
+  /** Returns the current generation, with the versions that {@code next} adds as withdrawn ones. */
+  private Deployment predictRollback(Deployment next) {
+    DeploymentEditor editor = new DeploymentEditor(current);
+    ReleaseManifest release = environment.getManifest(request.getDeploy().getRelease());
+    for (DeploymentEditor.VersionKey key : new DeploymentEditor(next).listVersions()) {
+      if (!editor.containsVersion(key)) {
+        editor.addVersion(key, release);
+      }
+    }
+    RolloutRequest rollback =
+        RolloutRequest.newBuilder().setRollback(RollbackOptions.getDefaultInstance()).build();
+    return assignSuppliers(next, current, editor.buildPlan(0).deployment(), rollback);
+  }
+
+  private Deployment predictFullDeploy(Deployment next) {
+    Plan plan =
+        DeployPlanner.planDeploy(
+            state.toBuilder().setDeployment(next).build(),
+            request.getDeploy().toBuilder().clearRampPercent().build(),
+            environment::getManifest);
+    return assignSuppliers(next, next, plan.deployment(), request);
+  }
+
+  private static boolean isRefusable(RolloutRequest request) {
+    return request.hasDeploy()
+        || request.hasPatch()
+        || (request.hasRetirement()
+            && request.getRetirement().getStep() != RetirementStep.RETIREMENT_CANCEL);
+  }
+
+  /** Returns whether the version is new, or gets new streams until the plan's handoff. */
+  private static boolean canGainStreams(
+      Deployment deployment, String streamType, int logicVersion) {
+    StreamTypeDeployment type = Deployments.findStreamType(deployment, streamType);
+    return type == null
+        || logicVersion == type.getStartVersion()
+        || logicVersion == type.getRampVersion()
+        || Deployments.findReplayAssignment(deployment, streamType, logicVersion) == null;
+  }
+}

@@ -1,0 +1,284 @@
+package io.pinlog.worker.deploy.plan;
+
+import com.google.protobuf.ByteString;
+import io.pinlog.api.Deployments;
+import io.pinlog.api.Suppliers;
+import io.pinlog.api.v1.Deployment;
+import io.pinlog.api.v1.EffectManifest;
+import io.pinlog.api.v1.ProjectionManifest;
+import io.pinlog.api.v1.ProjectorManifest;
+import io.pinlog.api.v1.ReleaseManifest;
+import io.pinlog.api.v1.RolloutRequest;
+import io.pinlog.api.v1.StreamTypeDeployment;
+import io.pinlog.api.v1.Supplier;
+import io.pinlog.api.v1.SupplierKind;
+import io.pinlog.api.v1.VersionAssignment;
+import io.pinlog.engine.check.ConverterGraph;
+import io.pinlog.engine.check.DeployedLogic;
+import io.pinlog.engine.check.SchemaCheck;
+import io.pinlog.engine.check.SchemaKey;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Function;
+import java.util.function.Predicate;
+
+/** Chooses the releases that supply what the next generation's current release lacks. */
+final class SupplierPlanner {
+  private final Deployment previous;
+  private final Deployment base;
+  private final Deployment.Builder next;
+  private final RolloutRequest request;
+  private final Function<ByteString, ReleaseManifest> manifests;
+
+  /** The served versions that are not being retired, from the highest to the lowest. */
+  private final List<DeployedLogic> versions;
+
+  private SupplierPlanner(
+      Deployment previous,
+      Deployment base,
+      Deployment planned,
+      RolloutRequest request,
+      Function<ByteString, ReleaseManifest> manifests) {
+    this.previous = previous;
+    this.base = base;
+    this.request = request;
+    this.manifests = manifests;
+    next = planned.toBuilder().clearSuppliers().clearProjections();
+    versions =
+        DeployedLogic.listVersions(planned, manifests).reversed().stream()
+            .filter(version -> version.isServed() && !version.assignment().getRetiring())
+            .toList();
+  }
+
+  /**
+   * Returns {@code planned} with its suppliers and projections.
+   *
+   * @param previous the generation that {@code planned} follows
+   * @param base the generation whose suppliers are kept: a rollback's target, or {@code previous}
+   */
+  static Deployment assignSuppliers(
+      Deployment previous,
+      Deployment base,
+      Deployment planned,
+      RolloutRequest request,
+      Function<ByteString, ReleaseManifest> manifests) {
+    SupplierPlanner planner = new SupplierPlanner(previous, base, planned, request, manifests);
+    ReleaseManifest current = manifests.apply(planned.getCurrentRelease());
+    planner.assignConverters(current);
+    planner.assignHandlers(current);
+    current
+        .getProjectionsList()
+        .forEach(projection -> planner.assignProjectors(current, projection));
+    return planner.next.build();
+  }
+
+  /** A converter outlives its logic version, because stored records and producers may need it. */
+  private void assignConverters(ReleaseManifest current) {
+    List<ByteString> releases = new ArrayList<>(listServingReleases(DeployedLogic::isRamping));
+    if (isRestoring()) {
+      releases.addAll(listSuppliers(base, SupplierKind.SUPPLIER_CONVERTER));
+    }
+    releases.addAll(listServingReleases(version -> !version.isAboveStartVersion()));
+    releases.addAll(listServingReleases(DeployedLogic::isAboveStartVersion));
+    if (!request.getRollback().getPark()) {
+      releases.add(previous.getCurrentRelease());
+      releases.addAll(listSuppliers(previous, SupplierKind.SUPPLIER_CONVERTER));
+    }
+    Set<ConverterGraph.Edge> suppliedEdges = new HashSet<>(ConverterGraph.listEdges(current));
+    Set<Supplier> suppliers = new LinkedHashSet<>();
+    for (ReleaseManifest release : resolveCandidates(releases)) {
+      for (ConverterGraph.Edge edge : ConverterGraph.listEdges(release)) {
+        if (suppliedEdges.add(edge)) {
+          suppliers.add(
+              createSupplier(
+                      SupplierKind.SUPPLIER_CONVERTER,
+                      edge.streamType(),
+                      edge.source().name(),
+                      release)
+                  .setSchemaVersion(edge.source().version())
+                  .build());
+        }
+      }
+    }
+    next.addAllSuppliers(suppliers);
+  }
+
+  /**
+   * Keeps the latest deployed code of a dropped handler, which may have fixes that older releases
+   * lack.
+   */
+  private void assignHandlers(ReleaseManifest current) {
+    List<ByteString> releases = new ArrayList<>(List.of(base.getCurrentRelease()));
+    releases.addAll(listSuppliers(base, SupplierKind.SUPPLIER_HANDLER));
+    Set<String> suppliedNames = new HashSet<>();
+    current.getEffectsList().forEach(effect -> suppliedNames.add(effect.getName()));
+    for (ReleaseManifest release : resolveCandidates(releases)) {
+      for (EffectManifest effect : release.getEffectsList()) {
+        if (suppliedNames.add(effect.getName())
+            && versions.stream()
+                .anyMatch(version -> SchemaCheck.canScheduleEffect(version.logic(), effect))) {
+          next.addSuppliers(
+              createSupplier(
+                  SupplierKind.SUPPLIER_HANDLER,
+                  effect.getStreamType(),
+                  effect.getName(),
+                  release));
+        }
+      }
+    }
+  }
+
+  private void assignProjectors(ReleaseManifest current, ProjectionManifest projection) {
+    String name = projection.getName();
+    String streamType = projection.getStreamType();
+    List<ReleaseManifest> newerReleases = listNewerReleases(name);
+    Set<SchemaKey> events = new LinkedHashSet<>();
+    Map<ReleaseManifest, ProjectorManifest> candidates = new LinkedHashMap<>();
+    for (ReleaseManifest release : newerReleases) {
+      release.getLogicList().stream()
+          .filter(logic -> logic.getStreamType().equals(streamType))
+          .forEach(logic -> events.addAll(DeployedLogic.listStoredSchemas(logic)));
+      SchemaCheck.findProjector(release, name)
+          .filter(candidate -> candidate.getProjection().getStreamType().equals(streamType))
+          .ifPresent(candidate -> candidates.put(release, candidate));
+    }
+    ProjectorManifest projector =
+        SchemaCheck.findProjector(current, name)
+            .orElse(ProjectorManifest.newBuilder().setProjection(projection).build());
+    for (Map.Entry<ReleaseManifest, ProjectorManifest> candidate : candidates.entrySet()) {
+      if (mustReplaceProjector(
+          projector, candidate.getValue(), candidate.getKey().getRelease(), events)) {
+        projector = candidate.getValue();
+        next.addSuppliers(
+            createSupplier(SupplierKind.SUPPLIER_PROJECTOR, streamType, name, candidate.getKey()));
+        break;
+      }
+    }
+    next.addProjections(projector.getProjection());
+    events.removeAll(SchemaKey.collectKeys(projector.getEventsList()));
+    for (Map.Entry<ReleaseManifest, ProjectorManifest> candidate : candidates.entrySet()) {
+      if (canShareRows(projector, candidate.getValue())
+          && events.removeAll(SchemaKey.collectKeys(candidate.getValue().getEventsList()))) {
+        next.addSuppliers(
+            createSupplier(
+                SupplierKind.SUPPLIER_FALLBACK_PROJECTOR, streamType, name, candidate.getKey()));
+      }
+    }
+  }
+
+  /** Returns whether {@code projector} would stop, and {@code newer} cannot run beside it. */
+  private boolean mustReplaceProjector(
+      ProjectorManifest projector,
+      ProjectorManifest newer,
+      ByteString newerRelease,
+      Set<SchemaKey> events) {
+    int versionOrder =
+        Integer.compare(newer.getProjection().getVersion(), projector.getProjection().getVersion());
+    boolean isNewCurrentRelease =
+        request.hasDeploy() && !next.getCurrentRelease().equals(previous.getCurrentRelease());
+    if (canShareRows(projector, newer)
+        || versionOrder < 0
+        || (versionOrder == 0 && isNewCurrentRelease)) {
+      return false;
+    }
+    Set<SchemaKey> newEvents = SchemaKey.collectKeys(newer.getEventsList());
+    newEvents.retainAll(events);
+    newEvents.removeAll(SchemaKey.collectKeys(projector.getEventsList()));
+    if (newer.getProjection().equals(projector.getProjection())) {
+      // No rebuild follows, so the rows keep the newer shape and a skipped event stays skipped.
+      return !newEvents.isEmpty()
+          || newerRelease.equals(
+              Suppliers.getProjectorRelease(previous, newer.getProjection().getName()));
+    }
+    ConverterGraph converters =
+        new ConverterGraph(next.build(), newer.getProjection().getStreamType(), manifests);
+    return newEvents.stream()
+        .anyMatch(event -> SchemaCheck.stopsProjector(event, projector, converters));
+  }
+
+  private static boolean canShareRows(ProjectorManifest left, ProjectorManifest right) {
+    return left.getProjection().equals(right.getProjection())
+        && left.getRowShape().equals(right.getRowShape());
+  }
+
+  /** Returns the ramping and withdrawn releases, whose events the current release may not know. */
+  private List<ReleaseManifest> listNewerReleases(String projectionName) {
+    List<ByteString> releases = new ArrayList<>(listServingReleases(DeployedLogic::isRamping));
+    releases.addAll(listProjectorSuppliers(base, projectionName));
+    releases.addAll(listServingReleases(DeployedLogic::isAboveStartVersion));
+    if (isRestoring() && !request.getRollback().getPark()) {
+      releases.add(previous.getCurrentRelease());
+      releases.addAll(listProjectorSuppliers(previous, projectionName));
+    }
+    // A retiring version has no records.
+    for (StreamTypeDeployment type : next.getStreamTypesList()) {
+      Deployments.listAssignments(type).stream()
+          .filter(VersionAssignment::getRetiring)
+          .forEach(assignment -> releases.removeIf(assignment.getRelease()::equals));
+    }
+    return resolveCandidates(releases);
+  }
+
+  /** Applies a patch's replacements, and ranks a release that is being retired last. */
+  private List<ReleaseManifest> resolveCandidates(List<ByteString> releases) {
+    Map<ByteString, ByteString> replacements = new HashMap<>();
+    request
+        .getPatch()
+        .getReplacementsList()
+        .forEach(
+            replacement -> replacements.put(replacement.getOriginal(), replacement.getPatched()));
+    return releases.stream()
+        .map(release -> replacements.getOrDefault(release, release))
+        .filter(release -> !release.isEmpty() && !release.equals(next.getCurrentRelease()))
+        .distinct()
+        .sorted(Comparator.comparing(request.getRetirement().getRelease()::equals))
+        .map(manifests)
+        .toList();
+  }
+
+  private boolean isRestoring() {
+    return request.hasRollback() || request.hasShadowMismatch();
+  }
+
+  private List<ByteString> listServingReleases(Predicate<DeployedLogic> filter) {
+    return versions.stream()
+        .filter(filter)
+        .map(version -> version.assignment().getRelease())
+        .toList();
+  }
+
+  private static List<ByteString> listSuppliers(Deployment deployment, SupplierKind kind) {
+    return deployment.getSuppliersList().stream()
+        .filter(supplier -> supplier.getKind() == kind)
+        .map(Supplier::getRelease)
+        .toList();
+  }
+
+  private static List<ByteString> listProjectorSuppliers(
+      Deployment deployment, String projectionName) {
+    return deployment.getSuppliersList().stream()
+        .filter(
+            supplier ->
+                supplier.getKind() == SupplierKind.SUPPLIER_PROJECTOR
+                    || supplier.getKind() == SupplierKind.SUPPLIER_FALLBACK_PROJECTOR)
+        .filter(supplier -> supplier.getName().equals(projectionName))
+        .map(Supplier::getRelease)
+        .toList();
+  }
+
+  private static Supplier.Builder createSupplier(
+      SupplierKind kind, String streamType, String name, ReleaseManifest release) {
+    return Supplier.newBuilder()
+        .setKind(kind)
+        .setStreamType(streamType)
+        .setName(name)
+        .setRelease(release.getRelease());
+  }
+}

@@ -1,0 +1,75 @@
+package io.pinlog.worker.task;
+
+import com.google.protobuf.ByteString;
+import io.pinlog.api.StreamIds;
+import io.pinlog.api.Suppliers;
+import io.pinlog.api.v1.Decision;
+import io.pinlog.api.v1.EffectManifest;
+import io.pinlog.api.v1.Task;
+import io.pinlog.api.v1.VersionAssignment;
+import io.pinlog.engine.EffectDefinition;
+import io.pinlog.engine.Release;
+import io.pinlog.engine.WorkflowDefinition;
+import io.pinlog.engine.check.ConverterGraph;
+import io.pinlog.engine.check.SchemaCheck;
+import io.pinlog.engine.check.SchemaKey;
+import io.pinlog.worker.logic.ReleaseCache;
+import io.pinlog.worker.stream.TaskContext;
+import io.pinlog.worker.task.EffectRunner.Handler;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+
+/** Chooses an effect's handler before it runs, so that its stream can read whatever it returns. */
+final class HandlerSelection {
+  private HandlerSelection() {}
+
+  /**
+   * Returns the first supplier that reads the request and has only deliverable results. Otherwise
+   * returns the last one that reads the request, which is the closest to the stream's own release.
+   */
+  static Optional<Handler> findHandler(ReleaseCache releases, TaskContext context, Task task) {
+    String streamType = StreamIds.getType(task.getStreamId());
+    Decision decision = task.getDecision();
+    List<ByteString> suppliers =
+        Suppliers.listHandlerReleases(
+            context.deployment(), streamType, context.assignment(), decision.getName());
+    Handler handler = null;
+    for (ByteString id : suppliers) {
+      Release release = releases.getRelease(id);
+      EffectDefinition effect = release.findEffect(decision.getName()).orElse(null);
+      if (effect != null && effect.canReadRequest(decision.getPayload())) {
+        handler = new Handler(id, effect);
+        if (id.equals(suppliers.getLast())
+            || canDeliverResults(
+                releases,
+                context,
+                streamType,
+                SchemaCheck.findEffect(release.getManifest(), decision.getName()).orElseThrow())) {
+          break;
+        }
+      }
+    }
+    return Optional.ofNullable(handler);
+  }
+
+  private static boolean canDeliverResults(
+      ReleaseCache releases, TaskContext context, String streamType, EffectManifest effect) {
+    VersionAssignment assignment = context.assignment();
+    List<WorkflowDefinition> readers =
+        Stream.of(assignment.getRelease(), assignment.getShadowRelease())
+            .filter(id -> !id.isEmpty())
+            .map(
+                id -> releases.getRelease(id).getWorkflow(streamType, assignment.getLogicVersion()))
+            .toList();
+    Predicate<SchemaKey> isReadable =
+        schema ->
+            readers.stream().allMatch(reader -> reader.canReadPayload(schema.createPayload()));
+    ConverterGraph converters =
+        new ConverterGraph(
+            context.deployment(), streamType, id -> releases.getRelease(id).getManifest());
+    return effect.getResultsList().stream()
+        .allMatch(result -> converters.canAdmitEvent(new SchemaKey(result), isReadable));
+  }
+}
