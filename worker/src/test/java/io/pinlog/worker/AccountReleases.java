@@ -91,7 +91,7 @@ final class AccountReleases {
       compileRelease(
           SOURCE.replace(
               "context.sendSignal(transfer.target(),",
-              "context.startTimer(\"t\" + (9999 - amount), Duration.ofMillis(50),"));
+              "context.startTimer(\"t\" + (9999 - amount), Duration.ofSeconds(1),"));
 
   private AccountReleases() {}
 

@@ -1,5 +1,11 @@
 package io.pinlog.worker;
 
+import java.time.Duration;
+import io.pinlog.api.v1.Response;
+import io.pinlog.api.v1.Task;
+import java.util.concurrent.CompletableFuture;
+import io.pinlog.api.v1.Request;
+import org.junit.jupiter.api.AfterEach;
 import static io.pinlog.worker.TestPartition.assignVersion;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -23,6 +29,11 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** P11: a stream's timers fire by due time, then position, then decision index. */
 class TimerOrderTest extends WorkerTestBase {
+  @AfterEach
+  void stopWorker() {
+ worker.runtime.close();
+}
+
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void overdueTimersFireInDueOrder(boolean snapshotLacksDueTimes) throws Exception {
@@ -42,7 +53,9 @@ class TimerOrderTest extends WorkerTestBase {
       }
     }
 
-    worker = partition.startWorker();
+    worker = new TestWorker(partition, new WorkerConfig("successor", "", Duration.ofSeconds(30), 256 << 20));
+    worker.network = this::executeWithLastTaskOnly;
+    partition.electLeader(worker);
 
     assertFiredInOrder(timerCount);
   }
@@ -52,9 +65,22 @@ class TimerOrderTest extends WorkerTestBase {
     partition.deployVersions(assignVersion(1, AccountReleases.SIMULTANEOUS_TIMERS));
     worker.sendDeposit(STREAM, 0);
 
+    worker.network = this::executeWithLastTaskOnly;
     worker.sendSignal(STREAM, "Transfer", "{'target':'','count':1500}");
 
     assertFiredInOrder(1500);
+  }
+
+  /** Reduces each page of due tasks to its last one, as if that task's thread always ran first. */
+  private CompletableFuture<Response> executeWithLastTaskOnly(Request request) {
+    return partition.execute(request).thenApply(response -> {
+      List<Task> tasks = response.getStore().getListDueTasks().getTasksList();
+      Response.Builder reduced = response.toBuilder();
+      if (!tasks.isEmpty()) {
+        reduced.getStoreBuilder().getListDueTasksBuilder().clearTasks().addTasks(tasks.getLast());
+      }
+      return reduced.build();
+    });
   }
 
   private WorkflowInstance appendOverdueTimer(WorkflowInstance instance, int amount) {
