@@ -1,11 +1,5 @@
 package io.pinlog.worker;
 
-import java.time.Duration;
-import io.pinlog.api.v1.Response;
-import io.pinlog.api.v1.Task;
-import java.util.concurrent.CompletableFuture;
-import io.pinlog.api.v1.Request;
-import org.junit.jupiter.api.AfterEach;
 import static io.pinlog.worker.TestPartition.assignVersion;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -14,15 +8,21 @@ import io.pinlog.api.Hashes;
 import io.pinlog.api.v1.AppendRequest;
 import io.pinlog.api.v1.Payload;
 import io.pinlog.api.v1.RecordKind;
+import io.pinlog.api.v1.Request;
+import io.pinlog.api.v1.Response;
 import io.pinlog.api.v1.Snapshot;
+import io.pinlog.api.v1.Task;
 import io.pinlog.api.v1.WorkflowSnapshot;
 import io.pinlog.client.Futures;
 import io.pinlog.engine.Inputs;
 import io.pinlog.engine.Release;
 import io.pinlog.engine.StepResult;
 import io.pinlog.engine.WorkflowInstance;
+import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -31,8 +31,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 class TimerOrderTest extends WorkerTestBase {
   @AfterEach
   void stopWorker() {
- worker.runtime.close();
-}
+    worker.runtime.close();
+  }
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
@@ -53,7 +53,9 @@ class TimerOrderTest extends WorkerTestBase {
       }
     }
 
-    worker = new TestWorker(partition, new WorkerConfig("successor", "", Duration.ofSeconds(30), 256 << 20));
+    worker =
+        new TestWorker(
+            partition, new WorkerConfig("successor", "", Duration.ofSeconds(30), 256 << 20));
     worker.network = this::executeWithLastTaskOnly;
     partition.electLeader(worker);
 
@@ -73,14 +75,21 @@ class TimerOrderTest extends WorkerTestBase {
 
   /** Reduces each page of due tasks to its last one, as if that task's thread always ran first. */
   private CompletableFuture<Response> executeWithLastTaskOnly(Request request) {
-    return partition.execute(request).thenApply(response -> {
-      List<Task> tasks = response.getStore().getListDueTasks().getTasksList();
-      Response.Builder reduced = response.toBuilder();
-      if (!tasks.isEmpty()) {
-        reduced.getStoreBuilder().getListDueTasksBuilder().clearTasks().addTasks(tasks.getLast());
-      }
-      return reduced.build();
-    });
+    return partition
+        .execute(request)
+        .thenApply(
+            response -> {
+              List<Task> tasks = response.getStore().getListDueTasks().getTasksList();
+              Response.Builder reduced = response.toBuilder();
+              if (!tasks.isEmpty()) {
+                reduced
+                    .getStoreBuilder()
+                    .getListDueTasksBuilder()
+                    .clearTasks()
+                    .addTasks(tasks.getLast());
+              }
+              return reduced.build();
+            });
   }
 
   private WorkflowInstance appendOverdueTimer(WorkflowInstance instance, int amount) {
