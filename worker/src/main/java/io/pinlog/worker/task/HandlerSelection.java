@@ -7,7 +7,6 @@ import io.pinlog.api.v1.Decision;
 import io.pinlog.api.v1.EffectManifest;
 import io.pinlog.api.v1.Task;
 import io.pinlog.api.v1.VersionAssignment;
-import io.pinlog.engine.EffectDefinition;
 import io.pinlog.engine.Release;
 import io.pinlog.engine.WorkflowDefinition;
 import io.pinlog.engine.check.ConverterGraph;
@@ -38,9 +37,9 @@ final class HandlerSelection {
     Handler handler = null;
     for (ByteString id : suppliers) {
       Release release = releases.getRelease(id);
-      EffectDefinition effect = release.findEffect(decision.getName()).orElse(null);
-      if (effect != null && effect.canReadRequest(decision.getPayload())) {
-        handler = new Handler(id, effect);
+      Optional<Handler> candidate = findInRelease(release, decision);
+      if (candidate.isPresent()) {
+        handler = candidate.get();
         if (id.equals(suppliers.getLast())
             || canDeliverResults(
                 releases,
@@ -51,7 +50,21 @@ final class HandlerSelection {
         }
       }
     }
-    return Optional.ofNullable(handler);
+    // After a rollback, only a withdrawn release may have the handler of an effect that it
+    // scheduled.
+    return Optional.ofNullable(handler)
+        .or(
+            () ->
+                context.assignment().getWithdrawnReleasesList().reversed().stream()
+                    .flatMap(id -> findInRelease(releases.getRelease(id), decision).stream())
+                    .findFirst());
+  }
+
+  private static Optional<Handler> findInRelease(Release release, Decision decision) {
+    return release
+        .findEffect(decision.getName())
+        .filter(effect -> effect.canReadRequest(decision.getPayload()))
+        .map(effect -> new Handler(release.getId(), effect));
   }
 
   private static boolean canDeliverResults(
