@@ -65,6 +65,7 @@ final class ReleaseHistoryCommand extends ClientCommand {
       case SHADOW_MISMATCH ->
           "shadow mismatch: "
               + request.getShadowMismatch().getDescription().lines().findFirst().orElse("");
+      case ASSIGN_SUPPLIERS -> "cluster upgrade";
       case OPERATION_NOT_SET -> "unknown";
     };
   }

@@ -2,6 +2,7 @@ package io.pinlog.worker.deploy;
 
 import static io.pinlog.client.Futures.await;
 
+import io.pinlog.api.FeatureLevels;
 import io.pinlog.api.PinlogException;
 import io.pinlog.api.RequestExecutor;
 import io.pinlog.api.v1.ApplicationState;
@@ -43,6 +44,7 @@ final class RolloutDriver implements AutoCloseable {
   private final RolloutStarter starter;
   private final BackgroundLoop loop;
   private volatile Rollout latestProgress = Rollout.getDefaultInstance();
+  private boolean hasCheckedSuppliers;
 
   RolloutDriver(
       WorkerEnvironment environment,
@@ -96,8 +98,36 @@ final class RolloutDriver implements AutoCloseable {
                   "automatic-finalization-" + nowMs / FINALIZATION_RETRY_INTERVAL.toMillis())
               .setFinalizeTakeover(Empty.getDefaultInstance())
               .build());
+    } else if (!hasCheckedSuppliers) {
+      assignSuppliers(state);
     }
     return IDLE_INTERVAL;
+  }
+
+  /**
+   * Creates a generation if the last one predates feature level 2 and needs suppliers. A takeover
+   * gets them when it ends: it is reverted whole only while it is the last generation.
+   */
+  private void assignSuppliers(ApplicationState state) {
+    long generation = state.getDeployment().getGeneration();
+    if (generation <= 1
+        || state.getSchemasCount() > 0
+        || state.getTakeoverGeneration() != 0
+        || starter.readFeatureLevel(state) < FeatureLevels.SECOND_LEVEL) {
+      return;
+    }
+    RolloutRequest request =
+        RolloutRequest.newBuilder()
+            .setApplication(application)
+            .setRequestId("supplier-assignment-" + environment.createUniqueId())
+            .setAssignSuppliers(Empty.getDefaultInstance())
+            .build();
+    if (starter.planStart(state, request).generation() == null) {
+      hasCheckedSuppliers = true;
+    } else {
+      starter.findOrStartRollout(request);
+      loop.wakeUp();
+    }
   }
 
   private void runJob(JobRequest job) {

@@ -114,18 +114,20 @@ final class RolloutStarter {
         request.hasRollback() || request.hasShadowMismatch()
             ? repository.listGenerations(request.getApplication())
             : List.of();
-    // The cached map may lag, but a state has a registry only once the level has been raised.
-    int featureLevel =
-        state.getSchemasCount() > 0
-            ? FeatureLevels.SECOND_LEVEL
-            : FeatureLevels.getActiveLevel(await(new ClusterClient(executor).getClusterMap()));
     return PlanChecker.checkPlan(
         state,
         request,
         createPlan(state, request, generations),
         generations,
-        featureLevel,
+        readFeatureLevel(state),
         new CheckEnvironment(request.getApplication(), executor, repository, catalog));
+  }
+
+  /** The cached map may lag, but a state has a registry only once the level has been raised. */
+  int readFeatureLevel(ApplicationState state) {
+    return state.getSchemasCount() > 0
+        ? FeatureLevels.SECOND_LEVEL
+        : FeatureLevels.getActiveLevel(await(new ClusterClient(executor).getClusterMap()));
   }
 
   private Plan createPlan(
@@ -165,6 +167,7 @@ final class RolloutStarter {
           RollbackPlanner.planShadowWithdrawal(
                   state, repository.listGenerations(application), catalog::getManifest)
               .orElseGet(() -> DeployPlanner.planFinalization(state));
+      case ASSIGN_SUPPLIERS -> DeployPlanner.planNoChange(state);
       case OPERATION_NOT_SET ->
           throw new PinlogException(
               ErrorCode.INVALID_ARGUMENT, "The rollout request has no known operation");

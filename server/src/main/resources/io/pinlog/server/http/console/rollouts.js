@@ -19,6 +19,7 @@ const OPERATION_LABELS = {
   deploy: "Deploy",
   rollback: "Rollback",
   finalizeTakeover: "Finalization",
+  assignSuppliers: "Cluster upgrade",
   shadowMismatch: "Automatic rollback",
   patch: "Patch",
   retirement: "Retirement",

@@ -102,6 +102,11 @@ public final class DeployPlanner {
     return declarations.build();
   }
 
+  /** Returns the current deployment, to which {@link PlanChecker} may add suppliers. */
+  public static Plan planNoChange(ApplicationState state) {
+    return new Plan(state.getDeployment(), state.getParentGeneration(), List.of(), List.of());
+  }
+
   public static Plan planFinalization(ApplicationState state) {
     DeploymentEditor editor = new DeploymentEditor(state.getDeployment());
     editor.finalizeVersions();

@@ -156,7 +156,10 @@ public final class PlanChecker {
   }
 
   private Deployment planDeployment(Deployment planned, Deployment base) {
-    if (planned.equals(current) && base.equals(current) && !request.hasPatch()) {
+    if (planned.equals(current)
+        && base.equals(current)
+        && !request.hasPatch()
+        && !request.hasAssignSuppliers()) {
       return current;
     }
     Deployment.Builder next = assignSuppliers(current, base, planned, request).toBuilder();

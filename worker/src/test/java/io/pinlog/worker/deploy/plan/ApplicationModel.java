@@ -99,6 +99,12 @@ final class ApplicationModel implements SchemaCheck.Environment {
         DeployPlanner.planFinalization(state));
   }
 
+  ApplicationModel startSupplierAssignment() {
+    return startRollout(
+        RolloutRequest.newBuilder().setAssignSuppliers(Empty.getDefaultInstance()),
+        DeployPlanner.planNoChange(state));
+  }
+
   void retireRelease(String name, RetirementPlanner.VersionUsage usage) {
     for (RetirementStep step :
         List.of(RetirementStep.RETIREMENT_FENCE, RetirementStep.RETIREMENT_REMOVE)) {

@@ -285,6 +285,23 @@ class SchemaCompatibilityTest {
         .containsExactly(second.getRelease(), second.getRelease());
   }
 
+  @Test
+  void upgradeGivesStalledProjectionItsSupplierAndKeepsTheRollbackTarget() {
+    model.featureLevel = FeatureLevels.FIRST_LEVEL;
+    deployRelease(compileRelease(1, PAID_V1 + PROJECTOR, "", ""));
+    ReleaseManifest.Builder second =
+        compileRelease(2, PAID_V2 + PROJECTOR.replace("version = 1", "version = 2"), "", UPCASTER);
+    assertThat(deployRelease(second))
+        .contains("Warning for a rollback: Projection totals cannot read");
+    model.startRollback(0, false).completeJobs();
+
+    model.featureLevel = FeatureLevels.SECOND_LEVEL;
+    model.startSupplierAssignment().completeJobs();
+    assertThat(Suppliers.getProjectorRelease(model.state.getDeployment(), "totals"))
+        .isEqualTo(second.getRelease());
+    assertThat(model.state.getParentGeneration()).isZero();
+  }
+
   private void assertRefused(ReleaseManifest.Builder release, String expectedMessage) {
     assertThatThrownBy(() -> model.startDeploy(release))
         .isInstanceOf(PinlogException.class)
