@@ -26,7 +26,7 @@ An entry takes about 55 bytes in every later generation (computed). An applicati
 - The first check treated a version ramping at 0% like an old one, and refused `--ramp 0` for a result that its own handler never returns. Any version above the start version may keep its own handler.
 - The first version stored the registry on every rollout. The cancellation after a refused retirement then changed the state, which a test forbids.
 - `Optional<Long>` and `long` seemed to have the same shape. They do not: the optional one ends in `|null`.
-- Six of twelve simulated seeds failed with a refused deploy. The simulator's cluster map had no feature level, so it planned without suppliers.
+- Six of twelve simulated seeds failed with a refused deploy. The simulator's cluster map had no feature level, so it planned without suppliers. Two of sixteen then found a real fault: with version 3 withdrawn and version 2 ramping, the first projector that could replace version 1's was not the one that read every event.
 
 ## Cost
 

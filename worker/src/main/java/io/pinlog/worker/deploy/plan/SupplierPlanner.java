@@ -152,14 +152,17 @@ final class SupplierPlanner {
     ProjectorManifest projector =
         SchemaCheck.findProjector(current, name)
             .orElse(ProjectorManifest.newBuilder().setProjection(projection).build());
+    ReleaseManifest replacement = null;
     for (Map.Entry<ReleaseManifest, ProjectorManifest> candidate : candidates.entrySet()) {
       if (mustReplaceProjector(
           projector, candidate.getValue(), candidate.getKey().getRelease(), events)) {
         projector = candidate.getValue();
-        next.addSuppliers(
-            createSupplier(SupplierKind.SUPPLIER_PROJECTOR, streamType, name, candidate.getKey()));
-        break;
+        replacement = candidate.getKey();
       }
+    }
+    if (replacement != null) {
+      next.addSuppliers(
+          createSupplier(SupplierKind.SUPPLIER_PROJECTOR, streamType, name, replacement));
     }
     next.addProjections(projector.getProjection());
     events.removeAll(SchemaKey.collectKeys(projector.getEventsList()));

@@ -302,6 +302,28 @@ class SchemaCompatibilityTest {
     assertThat(model.state.getParentGeneration()).isZero();
   }
 
+  @Test
+  void projectionStaysOnNewestReleaseWhenAnOlderOneRamps() {
+    deployRelease(compileRelease(1, PAID_V1 + PROJECTOR, "", ""));
+    String classes = PAID_V2 + PROJECTOR.replace("version = 1", "version = 2");
+    ReleaseManifest.Builder third =
+        compileRelease(
+            3,
+            classes.replace("version = 2", "version = 3")
+                + "@Schema(name = \"Paid\", version = 2) record PaidV2(long cents) {}",
+            "",
+            UPCASTER + UPCASTER.replace("V1", "V2"));
+    deployRelease(third);
+    model.startRollback(0, false).completeJobs();
+
+    model
+        .startDeploy(
+            compileRelease(2, classes, "", UPCASTER), DeployOptions.newBuilder().setRampPercent(10))
+        .completeJobs();
+    assertThat(Suppliers.getProjectorRelease(model.state.getDeployment(), "totals"))
+        .isEqualTo(third.getRelease());
+  }
+
   private void assertRefused(ReleaseManifest.Builder release, String expectedMessage) {
     assertThatThrownBy(() -> model.startDeploy(release))
         .isInstanceOf(PinlogException.class)
