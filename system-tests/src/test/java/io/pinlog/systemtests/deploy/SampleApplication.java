@@ -81,9 +81,11 @@ final class SampleApplication {
     return this;
   }
 
+  /** Omits the schema registry, to which even a refused takeover adds the deployed shapes. */
   ApplicationState readState() {
     return await(deploys.listApplications()).stream()
         .filter(state -> state.getDeployment().getApplication().equals(name))
+        .map(state -> state.toBuilder().clearSchemas().build())
         .findFirst()
         .orElseThrow();
   }
