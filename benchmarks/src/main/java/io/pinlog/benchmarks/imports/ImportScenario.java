@@ -25,6 +25,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicReference;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -33,7 +34,7 @@ import picocli.CommandLine.Option;
 @Command(
     name = "import",
     description =
-        "Copy, feed and cutover of a changing PostgreSQL database, beside workflow traffic.")
+        "Copy, feed and cutover of a changing PostgreSQL database and of a change log, beside workflow traffic.")
 public final class ImportScenario extends Scenario {
   private static final int WORKFLOW_COUNT = 100_000;
   private static final Duration BASELINE_DURATION = Duration.ofSeconds(5);
@@ -56,11 +57,16 @@ public final class ImportScenario extends Scenario {
     /** The default copy limit, and a cutover with a backlog. */
     LIMITED,
     /** The copy and a backlog at full speed, beside Debezium, and the fence trigger's cost. */
-    UNTHROTTLED
+    UNTHROTTLED,
+    /** The snapshot and a backlog of a change log, and its cutover with checksums. */
+    CHANGE_LOG
   }
 
   @Option(names = "--rows", description = "The total of the three tables.")
   private int rowCount = 10_000_000;
+
+  @Option(names = "--log-rows", description = "The change log's snapshot, at most --rows.")
+  private int logRowCount = 1_000_000;
 
   @Option(names = "--change-rate", description = "Legacy changes per second.")
   private int changeRate = 15_000;
@@ -87,16 +93,30 @@ public final class ImportScenario extends Scenario {
     DeployClient deploys = new DeployClient(run.client());
     await(deploys.deployRelease(getReleaseJar("counter-v1")));
     await(deploys.deployRelease(getReleaseJar("freight-v1")));
+    try (LoadGenerator load = run.createCounterLoad(WORKFLOW_COUNT)) {
+      load.preloadStreams(_ -> 2);
+      long importedCount = 0;
+      if (cases.contains(Case.UNTHROTTLED) || cases.contains(Case.LIMITED)) {
+        importedCount += runPostgresCases(run, load);
+      }
+      if (cases.contains(Case.CHANGE_LOG)) {
+        importedCount += runChangeLog(run, load);
+      }
+      return importedCount
+          + load.auditChanges(new SubscriptionScanner(run.client(), "counter/" + run.keyPrefix()));
+    }
+  }
+
+  private long runPostgresCases(ScenarioRun run, LoadGenerator load)
+      throws IOException, InterruptedException, SQLException {
     LOG.info("Seeding {} rows", rowCount);
     LocalPostgres server = LocalPostgres.start(POSTGRES_SETTINGS);
     try (LegacyDatabase legacy =
-            LegacyDatabase.createInPostgres(
-                server,
-                run.directory().resolve("legacy"),
-                rowCount / LegacyDatabase.SEEDED_ROWS_PER_CLAIM,
-                run.seed());
-        LoadGenerator load = run.createCounterLoad(WORKFLOW_COUNT)) {
-      load.preloadStreams(_ -> 2);
+        LegacyDatabase.createInPostgres(
+            server,
+            run.directory().resolve("legacy"),
+            rowCount / LegacyDatabase.SEEDED_ROWS_PER_CLAIM,
+            run.seed())) {
       load.startOpenLoop(stepRate);
       legacy.startWriters(changeRate);
       Thread.sleep(BASELINE_DURATION);
@@ -112,9 +132,61 @@ public final class ImportScenario extends Scenario {
       if (cases.contains(Case.LIMITED)) {
         importedCount += runLimited(run, legacy, load);
       }
-      return importedCount
-          + load.auditChanges(new SubscriptionScanner(run.client(), "counter/" + run.keyPrefix()));
+      return importedCount;
     }
+  }
+
+  private long runChangeLog(ScenarioRun run, LoadGenerator load)
+      throws IOException, InterruptedException {
+    int claimCount = Math.min(rowCount, logRowCount) / LegacyDatabase.SEEDED_ROWS_PER_CLAIM;
+    try (LegacyDatabase legacy =
+        LegacyDatabase.createInChangeLog(run.directory().resolve("log"), claimCount, run.seed())) {
+      legacy.setImportName("log" + run.keyPrefix());
+      load.startOpenLoop(stepRate);
+      try (ImporterProcess importer = startImporter(run, legacy, load, "")) {
+        long snapshotRowCount = (long) claimCount * LegacyDatabase.SEEDED_ROWS_PER_CLAIM;
+        long startNanos = System.nanoTime();
+        importer.awaitStatus(status -> status.copiedRowCount() == snapshotRowCount);
+        run.putResult("changeLogSnapshotRowsPerSecond", computeRate(snapshotRowCount, startNanos));
+        legacy.startWriters(changeRate);
+        awaitCaughtUp(importer);
+        Processes.sendSignal(importer.getHandle(), "STOP");
+        measureBacklog(run, "changeLog", /* server= */ null, legacy, importer);
+        awaitCaughtUp(importer);
+        try (CutoverProbe probe =
+            legacy.startCutoverProbe(run.client(), importer.getStatus().bucketCount())) {
+          importer.requestCutover();
+          ImportStatus completed = importer.awaitCompletion();
+          run.putResult("changeLogMaxFenceMs", completed.maxFenceMs());
+          run.putResult("changeLogVerified", completed.verified());
+          reportProbe(run, probe, "changeLogMaxUnwritableMs");
+        }
+      }
+      load.stopLoad();
+      return auditImport(run, legacy);
+    }
+  }
+
+  /** Creates a backlog for {@code importer}, which is paused, and resumes it. */
+  private void measureBacklog(
+      ScenarioRun run,
+      String phaseName,
+      @Nullable LocalPostgres server,
+      LegacyDatabase legacy,
+      ImporterProcess importer)
+      throws IOException, InterruptedException {
+    createBacklog(legacy);
+    long appliedCount = importer.getStatus().appliedChangeCount();
+    long startNanos = System.nanoTime();
+    Processes.sendSignal(importer.getHandle(), "CONT");
+    PhaseCost cost = new PhaseCost(run, phaseName, profiler, server, importer.getHandle());
+    long drainedCount =
+        importer
+                .awaitStatus(status -> status.appliedChangeCount() >= appliedCount + backlogCount)
+                .appliedChangeCount()
+            - appliedCount;
+    run.putResult(phaseName + "ChangesPerSecond", computeRate(drainedCount, startNanos));
+    cost.reportCost(drainedCount);
   }
 
   private long runUnthrottled(
@@ -139,21 +211,16 @@ public final class ImportScenario extends Scenario {
       run.putResult("unthrottledP99Ms", summary.p99Ms());
       run.putResult("unthrottledMaxMs", summary.maxMs());
 
+      long verifyStartNanos = System.nanoTime();
+      PhaseCost verifyCost = new PhaseCost(run, "verify", profiler, server, importer.getHandle());
+      importer.awaitStatus(ImportStatus::verified);
+      run.putResult("verifyRowsPerSecond", computeRate(rowCount, verifyStartNanos));
+      verifyCost.reportCost(rowCount);
+
       awaitCaughtUp(importer);
       Processes.sendSignal(importer.getHandle(), "STOP");
       debezium.createSlot();
-      createBacklog(legacy);
-      long appliedCount = importer.getStatus().appliedChangeCount();
-      long startNanos = System.nanoTime();
-      Processes.sendSignal(importer.getHandle(), "CONT");
-      PhaseCost feedCost = new PhaseCost(run, "feed", profiler, server, importer.getHandle());
-      ImportStatus drained =
-          importer.awaitStatus(
-              status -> status.appliedChangeCount() >= appliedCount + backlogCount);
-      run.putResult(
-          "feedChangesPerSecond",
-          computeRate(drained.appliedChangeCount() - appliedCount, startNanos));
-      feedCost.reportCost(drained.appliedChangeCount() - appliedCount);
+      measureBacklog(run, "feed", server, legacy, importer);
       awaitCaughtUp(importer);
       debezium.measureFeed(backlogCount);
 
@@ -219,8 +286,12 @@ public final class ImportScenario extends Scenario {
   }
 
   public static void reportProbe(ScenarioRun run, CutoverProbe probe) {
+    reportProbe(run, probe, "maxUnwritableMs");
+  }
+
+  private static void reportProbe(ScenarioRun run, CutoverProbe probe, String resultName) {
     CutoverProbe.Result result = probe.awaitResult();
-    run.putResult("maxUnwritableMs", result.maxUnwritableMs());
+    run.putResult(resultName, result.maxUnwritableMs());
     run.violations()
         .addViolations(
             Violations.Kind.FENCING,

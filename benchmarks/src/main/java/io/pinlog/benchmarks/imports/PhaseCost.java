@@ -9,6 +9,7 @@ import java.io.IOException;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** Measures each process's CPU time during one phase of an import, other load included. */
 final class PhaseCost {
@@ -19,12 +20,12 @@ final class PhaseCost {
   private final Map<String, ProcessHandle> profiledProcesses = new LinkedHashMap<>();
   private final Map<String, Long> initialCpuMicros;
 
-  /** Starts the measurement. */
+  /** Starts the measurement. {@code source} is null for a change log. */
   PhaseCost(
       ScenarioRun run,
       String phaseName,
       Profiler profiler,
-      LocalPostgres source,
+      @Nullable LocalPostgres source,
       ProcessHandle importer)
       throws IOException {
     this.run = run;
@@ -32,7 +33,9 @@ final class PhaseCost {
     this.profiler = profiler;
     processTrees.put("nodes", run.listStoreProcesses());
     processTrees.put("importer", List.of(importer));
-    processTrees.put("source", List.of(source.getPostmaster()));
+    if (source != null) {
+      processTrees.put("source", List.of(source.getPostmaster()));
+    }
     profiledProcesses.put(phaseName + "-importer", importer);
     Profiler.nameProcesses(run.listStoreProcesses())
         .forEach((name, process) -> profiledProcesses.put(phaseName + "-" + name, process));
