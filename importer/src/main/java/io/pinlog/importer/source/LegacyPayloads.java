@@ -1,7 +1,6 @@
 package io.pinlog.importer.source;
 
 import com.fasterxml.jackson.core.StreamReadFeature;
-import com.fasterxml.jackson.core.io.JsonStringEncoder;
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.ObjectReader;
 import com.fasterxml.jackson.databind.cfg.JsonNodeFeature;
@@ -114,9 +113,7 @@ public final class LegacyPayloads {
   }
 
   private static String quoteText(String text) {
-    StringBuilder quoted = new StringBuilder().append('"');
-    JsonStringEncoder.getInstance().quoteAsString(text, quoted);
-    return quoted.append('"').toString();
+    return JsonBytes.appendQuoted(new StringBuilder(), text).toString();
   }
 
   private static long computeSize(List<ByteString> parts) {

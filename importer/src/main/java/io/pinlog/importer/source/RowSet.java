@@ -32,12 +32,18 @@ public final class RowSet {
    * Ignores the order of the columns, and NULL values, so adding a nullable column changes no row.
    */
   public static long computeFingerprint(String table, JsonNode row) {
-    return computeFingerprint(
-        table
-            + row.propertyStream()
-                .filter(column -> !column.getValue().isNull())
-                .sorted(Map.Entry.comparingByKey())
-                .toList());
+    List<Map.Entry<String, JsonNode>> columns = new ArrayList<>(row.properties());
+    columns.removeIf(column -> column.getValue().isNull());
+    columns.sort(Map.Entry.comparingByKey());
+    // The partitions store fingerprints, so this text must not change.
+    StringBuilder text = new StringBuilder(256).append(table).append('[');
+    String separator = "";
+    for (Map.Entry<String, JsonNode> column : columns) {
+      JsonBytes.appendJson(
+          text.append(separator).append(column.getKey()).append('='), column.getValue());
+      separator = ", ";
+    }
+    return computeFingerprint(text.append(']').toString());
   }
 
   public static JsonNode parseJson(ByteString json) {

@@ -3,7 +3,6 @@ package io.pinlog.importer.connector.changelog;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
-import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.MissingNode;
 import com.google.protobuf.ByteString;
@@ -14,9 +13,7 @@ import io.pinlog.api.Tasks;
 import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.api.v1.LoggedTable;
 import io.pinlog.importer.config.ImportMapping;
-import io.pinlog.importer.source.LegacyPayloads;
 import io.pinlog.importer.source.RowChange;
-import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Base64;
 import java.util.List;
@@ -45,6 +42,7 @@ final class EnvelopeDecoder {
 
   private final List<ImportMapping.Table> tables;
   private final LogFormat format;
+  private final EnvelopeParser parser = new EnvelopeParser();
   private final RowDecoder rowDecoder;
   private final GapChecks gapChecks;
   private final Map<LoggedTable, Optional<ImportMapping.Table>> tablesByOrigin =
@@ -59,11 +57,8 @@ final class EnvelopeDecoder {
   }
 
   LogEvent decodeEvent(LogFile.Line line) {
-    JsonNode root = parseLine(line.content());
-    JsonNode event =
-        root.has("payload") && root.size() == (root.has("schema") ? 2 : 1)
-            ? root.get("payload")
-            : root;
+    EnvelopeParser.Envelope envelope = parser.parseEnvelope(line.content());
+    JsonNode event = envelope.event();
     if (event.isMissingNode() || event.isNull()) {
       return IGNORED;
     }
@@ -101,8 +96,7 @@ final class EnvelopeDecoder {
     Optional<ImportMapping.Table> table = findTable(origin);
     return table.isEmpty()
         ? new LogEvent.Unmapped(origin, getPositionGroup(event.path("source")))
-        : decodeChange(
-            table.get(), origin, new RowSchema(root.path("schema")), event, line.offset());
+        : decodeChange(table.get(), origin, envelope.schema(), event, line.offset());
   }
 
   /** The content of the message may be a marker with totals, which Debezium encodes in Base64. */
@@ -116,7 +110,7 @@ final class EnvelopeDecoder {
     }
     JsonNode marker =
         content.toStringUtf8().strip().startsWith("{")
-            ? parseLine(content)
+            ? EnvelopeParser.parseJson(content)
             : MissingNode.getInstance();
     return new LogEvent.Marker(
         marker.path("ts_ms").asLong(getTimeMs(event)), marker.path("tables"));
@@ -138,18 +132,6 @@ final class EnvelopeDecoder {
             "table %s: the log does not name the rows that this statement deleted: %.200s"
                 .formatted(name, ddl));
       }
-    }
-  }
-
-  private static JsonNode parseLine(ByteString line) {
-    try {
-      return LegacyPayloads.EXACT_READER.readTree(line.toByteArray());
-    } catch (IOException e) {
-      throw createError(
-          "expected one JSON value per line, in UTF-8: "
-              + (e instanceof JsonProcessingException syntaxError
-                  ? syntaxError.getOriginalMessage()
-                  : e.getMessage()));
     }
   }
 
