@@ -62,16 +62,18 @@ final class PostgresDataTest extends PostgresTestBase {
   @Test
   void compositeTextAndUuidKeysWithQuotedNamesAreChunkedAndFenced() throws Exception {
     String table = "\"Legacy $$ Data\".\"Claim's ?{d}\"";
+    // conda-forge builds PostgreSQL 14 and 15 without ICU.
+    boolean hasIcu = queryLong("SELECT count(*) FROM pg_collation WHERE collname = 'en-x-icu'") > 0;
     executeSql(
         """
         CREATE SCHEMA "Legacy $$ Data";
-        CREATE TABLE %1$s ("Re""gion $$" text COLLATE "en-x-icu", "select" uuid, revision int);
+        CREATE TABLE %1$s ("Re""gion $$" text COLLATE "%2$s", "select" uuid, revision int);
         CREATE INDEX ON %1$s ("Re""gion $$" COLLATE "C", "select");
         INSERT INTO %1$s SELECT region, md5(n::text)::uuid, 0
           FROM unnest(ARRAY['a1', 'B1', 'c1', 'a:b', 'a%%3Ab', 'o''\\', '', 'ü', '😀', chr(65377)]) region,
             generate_series(1, 60) n;
         """
-            .formatted(table));
+            .formatted(table, hasIcu ? "en-x-icu" : "default"));
     writeConfiguration(
         "[{name: '" + table.replace("'", "''") + "', streamKey: ['Re\"gion $$', select]}]", "");
     assertThat(checkImport().warnings()).isEmpty();
