@@ -2,6 +2,7 @@ package io.pinlog.importer;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
+import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 
 import io.pinlog.api.PinlogException;
 import io.pinlog.api.v1.ErrorCode;
@@ -18,12 +19,14 @@ import java.io.StringReader;
 import java.sql.Connection;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.postgresql.PGConnection;
 
 /** The feed delivers every change once, or stops with an error. */
@@ -45,16 +48,25 @@ final class PostgresFeedTest extends PostgresTestBase {
     assertThat(readField("1", "/after/note")).containsExactly("", "first", "second", "a", "b", "c");
   }
 
-  @Test
-  void commitThatIsInTheFeedBeforeItIsVisibleIsNotLost() throws Exception {
-    cluster.commandInterceptor =
-        command -> {
-          if (command.hasOpenSlice()) {
-            throw new PinlogException(ErrorCode.INTERNAL, "Injected failure");
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void commitThatIsInTheFeedBeforeItIsVisibleIsNotLost(boolean feedFirst) throws Exception {
+    Importer.acquireImport(cluster, readConfiguration());
+    CountDownLatch changeApplied = new CountDownLatch(1);
+    cluster.responseInterceptor =
+        request -> {
+          if (request.getImportCommand().hasAppendFeed()) {
+            changeApplied.countDown();
           }
         };
-    assertFails(ErrorCode.INTERNAL, "Injected", startImporter()::awaitExit);
-    cluster.commandInterceptor = _ -> {};
+    cluster.commandInterceptor =
+        command -> {
+          if (feedFirst && command.hasOpenSlice()) {
+            assertDoesNotThrow(() -> changeApplied.await());
+          } else if (!feedFirst && command.hasAppendFeed()) {
+            throw new PinlogException(ErrorCode.UNAVAILABLE, "Injected failure");
+          }
+        };
     // The commit is flushed, but stays invisible while it waits for a standby that does not exist.
     setSystemSetting("synchronous_standby_names", "absent");
     try (ExecutorService thread = Executors.newSingleThreadExecutor()) {
@@ -67,15 +79,25 @@ final class PostgresFeedTest extends PostgresTestBase {
                 () ->
                     queryLong("SELECT count(*) FROM pg_stat_activity WHERE wait_event = 'SyncRep'")
                         == 1);
-        startStreaming();
-        administrator.awaitStatus(status -> status.appliedChangeCount() == 1);
+        if (feedFirst) {
+          // The slice has discarded the change, so its copy must wait until the change is visible.
+          startImporter();
+          administrator.awaitStatus(
+              status ->
+                  String.valueOf(status.waitingFor()).contains("end of a source transaction"));
+        } else {
+          startStreaming();
+          cluster.commandInterceptor = _ -> {};
+          administrator.awaitStatus(status -> status.appliedChangeCount() == 1);
+        }
         assertThat(queryLong("SELECT count(*) FROM claims WHERE note = 'invisible'")).isZero();
       } finally {
         setSystemSetting("synchronous_standby_names", "");
       }
     }
     assertVerified();
-    assertThat(readField("1", "/after/note")).containsExactly("", "invisible");
+    assertThat(readField("1", feedFirst ? "/tables/claims/0/note" : "/after/note"))
+        .isEqualTo(feedFirst ? List.of("invisible") : List.of("", "invisible"));
   }
 
   @Test
