@@ -132,6 +132,12 @@ groups:
         annotations:
           summary: "Import {{ $labels.import }} has no importer. Run pinlog import status."
 
+      - alert: PinlogImportMappingFailed
+        expr: max by (import) (pinlog_import_mapping_failed) == 1
+        labels: {severity: warning}
+        annotations:
+          summary: "The workflow cannot fold the rows of import {{ $labels.import }}. Run pinlog import status."
+
       - alert: PinlogImportLagHigh
         expr: max by (import) (pinlog_import_lag_seconds) > 300
         for: 15m
