@@ -99,6 +99,7 @@ class CutoverVerificationTest extends PostgresTestBase {
     startImporter();
     ImportStatus status = administrator.cutOverImport(_ -> {});
     assertThat(status.verified()).isFalse();
+    assertThat(status.verificationPercent()).isEqualTo(100);
     assertThat(status.formatSummary()).contains("COMPLETED", "unverified");
   }
 

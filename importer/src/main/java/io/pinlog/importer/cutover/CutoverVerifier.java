@@ -90,7 +90,7 @@ public final class CutoverVerifier {
   public VerificationProgress getProgress() {
     VerificationProgress.Builder progress = store.computeProgress(liveBuckets);
     Optional.ofNullable(mappingFailure).ifPresent(progress::setMappingFailure);
-    return progress.build();
+    return (enabled ? progress : progress.clearPercent()).build();
   }
 
   Optional<String> describeWait() {

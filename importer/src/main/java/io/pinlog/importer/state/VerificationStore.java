@@ -154,8 +154,9 @@ public final class VerificationStore {
       BucketVerification verification = state.getBuckets(bucket);
       boolean compared =
           isCompared(bucket) || (liveBuckets.get(bucket) && verification.getComparisonNumber() > 0);
-      comparedCount += compared ? 1 : 0;
-      foldedCount += verification.hasMapping() ? 1 : 0;
+      // A live bucket needs no more work, verified or not.
+      comparedCount += compared || liveBuckets.get(bucket) ? 1 : 0;
+      foldedCount += verification.hasMapping() || liveBuckets.get(bucket) ? 1 : 0;
       verifiedCount += compared && verification.hasMapping() ? 1 : 0;
     }
     int percent = 100 * foldedCount / namespace.getBucketCount();

@@ -43,6 +43,7 @@ import java.util.stream.Gatherers;
 public final class ImportVerifier {
   private static final int MAX_REPORTED_MISMATCH_COUNT = 100;
   private static final int CONCURRENT_STREAM_COUNT = 128;
+  private static final Duration IMPORTER_TIMEOUT = Duration.ofSeconds(30);
 
   private final StoreClient store;
   private final ImportRegistry registry;
@@ -127,6 +128,7 @@ public final class ImportVerifier {
   }
 
   private void awaitCheckpoint(ChangeSource source, long offset) throws InterruptedException {
+    long startTimeMs = buckets.getEnvironment().getTimeMs();
     while (true) {
       ImportProgress progress = registry.getProgress(namespace.getImportName());
       if (progress.getCheckpoint() >= offset || ImportRegistry.hasEnded(progress)) {
@@ -134,6 +136,13 @@ public final class ImportVerifier {
       }
       if (progress.hasFailure()) {
         throw new PinlogException(progress.getFailure());
+      }
+      long activeTimeMs = Math.max(startTimeMs, Math.max(progress.getReportTimeMs(), progress.getAliveTimeMs()));
+      if (buckets.getEnvironment().getTimeMs() - activeTimeMs > IMPORTER_TIMEOUT.toMillis()) {
+        throw new PinlogException(
+            ErrorCode.UNAVAILABLE,
+            "Import %s must apply the source's latest changes first, but no importer has run for %d s; run pinlog import start"
+                .formatted(namespace.getImportName(), IMPORTER_TIMEOUT.toSeconds()));
       }
       progressListener.accept(
           "Waiting for the importer to advance the watermark from %s to %s"
