@@ -137,7 +137,8 @@ public final class ImportVerifier {
       if (progress.hasFailure()) {
         throw new PinlogException(progress.getFailure());
       }
-      long activeTimeMs = Math.max(startTimeMs, Math.max(progress.getReportTimeMs(), progress.getAliveTimeMs()));
+      long activeTimeMs =
+          Math.max(startTimeMs, Math.max(progress.getReportTimeMs(), progress.getAliveTimeMs()));
       if (buckets.getEnvironment().getTimeMs() - activeTimeMs > IMPORTER_TIMEOUT.toMillis()) {
         throw new PinlogException(
             ErrorCode.UNAVAILABLE,
