@@ -12,6 +12,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.LongAdder;
 
 /**
@@ -35,6 +36,7 @@ public final class PostgresCrash implements AutoCloseable {
   private final ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor();
   private final List<ProcessHandle> pausedProcesses = new ArrayList<>();
   private final LongAdder rollbackCount = new LongAdder();
+  private final AtomicLong lastTransactionId = new AtomicLong();
   private volatile boolean closed;
 
   private PostgresCrash(LocalPostgres server) {
@@ -77,15 +79,15 @@ public final class PostgresCrash implements AutoCloseable {
    * Kills and restarts the server. Returns a lower bound on the count of reused transaction IDs.
    */
   public long restartServer() throws IOException {
-    String sql = "SELECT pg_snapshot_xmax(pg_current_snapshot())::text::bigint";
-    long assignedLimit = queryLongs(sql).getFirst();
+    // A query could block until the kill, because a paused process may hold any lock.
     server.killServer();
     close();
     server.startServer();
     // The checkpoint that ends the recovery precedes every new transaction.
     return Math.max(
         0,
-        assignedLimit
+        lastTransactionId.get()
+            + 1
             - queryLongs("SELECT split_part(next_xid, ':', 2) FROM pg_control_checkpoint()")
                 .getFirst());
   }
@@ -100,12 +102,20 @@ public final class PostgresCrash implements AutoCloseable {
   private void repeatRollbacks(String sql) {
     // A write that the fence refuses is a rollback too.
     String transaction =
-        "BEGIN; DO $$ BEGIN " + sql + "; EXCEPTION WHEN SQLSTATE 'PL001' THEN END $$; ROLLBACK";
+        "BEGIN; DO $$ BEGIN "
+            + sql
+            + "; EXCEPTION WHEN SQLSTATE 'PL001' THEN END $$; SELECT pg_current_xact_id()::text::bigint; ROLLBACK";
     try (Connection connection = server.openConnection();
         Statement statement = connection.createStatement()) {
       statement.execute("SET application_name = 'rollbacks'");
       while (!closed) {
-        statement.execute(transaction);
+        boolean hasRows = statement.execute(transaction);
+        while (!hasRows) {
+          hasRows = statement.getMoreResults();
+        }
+        ResultSet result = statement.getResultSet();
+        result.next();
+        lastTransactionId.accumulateAndGet(result.getLong(1), Math::max);
         rollbackCount.increment();
         Polling.sleepFor(ROLLBACK_INTERVAL);
       }
