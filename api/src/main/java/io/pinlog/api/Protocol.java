@@ -53,4 +53,9 @@ public final class Protocol {
   public static final int MAX_LOOKUP_COUNT = 4096;
 
   private Protocol() {}
+
+  /** Returns the heap that a pending request uses, which is also its cost in credit. */
+  public static int computeRequestCost(int serializedBytes) {
+    return serializedBytes + 1024;
+  }
 }

@@ -160,7 +160,8 @@ public final class RequestValidator {
     StreamIds.validateStreamId(delivery.getReceiverId());
   }
 
-  private static void validateAppend(AppendRequest append) {
+  /** Validates an append, except for its target. */
+  public static void validateAppend(AppendRequest append) {
     FieldChecker checker = validateStream(append.getStreamId());
     checker.checkNotNegative("epoch", append.getEpoch());
     checker.checkNotNegative("expected_position", append.getExpectedPosition());

@@ -1,6 +1,8 @@
 package io.pinlog.client;
 
+import com.google.common.primitives.Ints;
 import io.pinlog.api.PinlogException;
+import io.pinlog.api.Protocol;
 import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.api.v1.Failure;
 import io.pinlog.api.v1.Request;
@@ -10,7 +12,7 @@ import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /** One request across all its attempts. One thread at a time owns the mutable fields. */
-final class Call {
+final class Call implements SendWindow.Item {
   /** Younger calls report no age, so that they keep the order in which they were sent. */
   private static final long MIN_REPORTED_AGE_MS = 50;
 
@@ -38,11 +40,31 @@ final class Call {
     this.timeoutNanos = timeout.toNanos();
   }
 
+  @Override
+  public int getSlot() {
+    return request.getSlot();
+  }
+
+  @Override
+  public int getCostBytes() {
+    return request.hasWorkflow() || request.getStoreCommand().hasAppend()
+        ? Protocol.computeRequestCost(request.getSerializedSize())
+        : 0;
+  }
+
+  @Override
+  public long getStartNanos() {
+    return startNanos;
+  }
+
   Request createAttempt(long callId, long nowNanos) {
     Request.Builder attempt = request.toBuilder().setCallId(callId);
     long ageMs = (nowNanos - startNanos) / 1_000_000;
     if (ageMs >= MIN_REPORTED_AGE_MS && request.hasWorkflow()) {
       attempt.setAgeMs((int) Math.min(ageMs, Integer.MAX_VALUE));
+    }
+    if (request.hasWorkflow()) {
+      attempt.setTimeoutMs(Ints.saturatedCast(Math.max(1, timeoutNanos / 1_000_000 - ageMs)));
     }
     return attempt.build();
   }

@@ -21,7 +21,7 @@ public final class MessageBatcher<T> {
   /** The largest item that fits in one message together with its envelope. */
   public static final int MAX_ITEM_BYTES = Protocol.MAX_MESSAGE_BYTES - 1024;
 
-  private static final int MAX_BATCH_BYTES = 256 << 10;
+  static final int MAX_BATCH_BYTES = 256 << 10;
   private static final int ITEM_OVERHEAD_BYTES = 16;
 
   private final Queue<T> queue = new ConcurrentLinkedQueue<>();

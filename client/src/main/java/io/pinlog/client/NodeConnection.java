@@ -20,8 +20,10 @@ import io.pinlog.api.v1.Response;
 import io.pinlog.api.v1.ResponseBatch;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.function.Predicate;
@@ -32,12 +34,13 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A paused or partitioned node leaves its connection open, so a node that owes a response is
  * pinged with an empty batch. If it stays silent, its calls are routed again. Silence is counted in
- * ticks instead of elapsed time, so that a pause of this process is not attributed to the node.
+ * ticks instead of elapsed time, so that a pause of this process is not attributed to the node. A
+ * call that is routed back here resumes its outstanding attempt, so a slow node never gets it
+ * twice.
  */
 final class NodeConnection {
   private static final int TICK_MS = 50;
   private static final int PING_TICKS = 2;
-  private static final int ACCEPTANCE_TICKS = 2;
   private static final int UNRESPONSIVE_TICKS = 10;
   private static final int RECONNECT_TICKS = 200;
   private static final int EXPIRY_TICKS = 4;
@@ -55,15 +58,12 @@ final class NodeConnection {
   private final Router router;
   private final long idleTimeoutMs;
   private final MessageBatcher<Call> batcher;
-  private final LoadShedder shedder = new LoadShedder();
+  private final SendWindow<Call> window = new SendWindow<>();
   private final Failure overloadFailure;
   private final Map<Long, Call> sentCalls = new HashMap<>();
 
-  /** Calls that were sent here and then routed again. A late success still completes them. */
-  private final Map<Long, Call> reroutedCalls = new HashMap<>();
-
-  /** The tick at which each call of a group without a known leader was sent, by call ID. */
-  private final Map<Long, Long> probeTicks = new HashMap<>();
+  /** The sent calls that have been routed again. A late success still completes them. */
+  private final Set<Call> reroutedCalls = new HashSet<>();
 
   private volatile boolean responsive = true;
   private volatile boolean disconnected;
@@ -111,12 +111,7 @@ final class NodeConnection {
   }
 
   void sendCall(Call call) {
-    if (shedder.isRefused(call.request, System.nanoTime())) {
-      router.handleFailure(call, this, overloadFailure);
-    } else {
-      shedder.addUnsentCalls(1);
-      batcher.addItem(call);
-    }
+    batcher.addItem(call);
   }
 
   /** Checks, at most once per tick, whether an unresponsive node has come back. */
@@ -157,25 +152,56 @@ final class NodeConnection {
   }
 
   private void sendBatch(List<Call> calls) {
-    RequestBatch.Builder batch =
-        RequestBatch.newBuilder()
-            .setFormatVersion(Protocol.FORMAT_VERSION)
-            .setClusterId(router.getClusterId());
-    long nowNanos = System.nanoTime();
+    List<Call> acquired = new ArrayList<>(calls.size());
     for (Call call : calls) {
-      if (!call.future.isDone()) {
-        sentCalls.put(++nextCallId, call);
-        if (call.route != null && call.route.leader == null) {
-          probeTicks.put(nextCallId, tickCount);
-        }
-        batch.addRequests(call.createAttempt(nextCallId, nowNanos));
+      if (call.future.isDone()) {
+        continue;
+      }
+      if (!reroutedCalls.isEmpty() && reroutedCalls.remove(call)) {
+        call.addAbandonedAttempts(-1);
+      } else if (window.tryAcquire(call)) {
+        acquired.add(call);
+      } else if (call.route == null && window.hasLongBacklog()) {
+        // The caller of a single attempt handles overload itself.
+        call.failWithRefusal(overloadFailure);
+      } else {
+        window.addWaitingItem(call);
       }
     }
-    shedder.addUnsentCalls(-calls.size());
-    shedder.recordSentCalls(nextCallId);
-    requireNonNull(stream).getSender().onNext(batch.build());
+    if (!acquired.isEmpty()) {
+      writeCalls(acquired);
+    }
     if (sentCalls.size() >= PACING_CALL_COUNT) {
       batcher.deferNextBatch(flush -> loop.schedule(flush, PACING_MS, MILLISECONDS));
+    }
+  }
+
+  /** Without {@code calls}, the message is a ping. */
+  private void writeCalls(List<Call> calls) {
+    long nowNanos = System.nanoTime();
+    int index = 0;
+    do {
+      RequestBatch.Builder batch =
+          RequestBatch.newBuilder()
+              .setFormatVersion(Protocol.FORMAT_VERSION)
+              .setClusterId(router.getClusterId());
+      for (long batchBytes = 0; index < calls.size(); index++) {
+        Call call = calls.get(index);
+        batchBytes += call.request.getSerializedSize();
+        if (batchBytes > MessageBatcher.MAX_BATCH_BYTES && batch.getRequestsCount() > 0) {
+          break;
+        }
+        sentCalls.put(++nextCallId, call);
+        batch.addRequests(call.createAttempt(nextCallId, nowNanos));
+      }
+      requireNonNull(stream).getSender().onNext(batch.build());
+    } while (index < calls.size());
+  }
+
+  private void sendWaitingCalls() {
+    List<Call> calls = window.acquireWaitingItems();
+    if (!calls.isEmpty()) {
+      writeCalls(calls);
     }
   }
 
@@ -183,43 +209,25 @@ final class NodeConnection {
     silentTicks = 0;
     responsive = true;
     disconnected = false;
-    long nowNanos = System.nanoTime();
-    shedder.recordResponses(batch.getResponsesList());
+    if (batch.getCreditBytes() > 0) {
+      window.setCreditBytes(batch.getCreditBytes());
+    }
     for (Response response : batch.getResponsesList()) {
       Call call = sentCalls.remove(response.getCallId());
-      if (call != null) {
-        shedder.recordResult(call.request, response, nowNanos);
-        router.handleResponse(call, this, response);
+      if (call == null) {
         continue;
       }
-      Call rerouted = reroutedCalls.remove(response.getCallId());
-      if (rerouted != null && !response.hasFailure()) {
-        rerouted.future.complete(response);
-      } else if (rerouted != null && response.getFailure().getCode() != ErrorCode.UNAVAILABLE) {
+      window.releaseItem(call);
+      if (reroutedCalls.isEmpty() || !reroutedCalls.remove(call)) {
+        router.handleResponse(call, this, response);
+      } else if (!response.hasFailure()) {
+        call.future.complete(response);
+      } else if (response.getFailure().getCode() != ErrorCode.UNAVAILABLE) {
         // The newer attempt decides, because it can still succeed.
-        rerouted.addAbandonedAttempts(-1);
+        call.addAbandonedAttempts(-1);
       }
     }
-    if (!probeTicks.isEmpty()) {
-      probeTicks.entrySet().removeIf(probe -> resolveProbe(probe.getKey(), probe.getValue()));
-    }
-  }
-
-  /**
-   * Any node but the leader refuses a call at once. One that answers later requests first has
-   * therefore accepted it, and the backlog need not wait for its result. Returns whether the probe
-   * has ended.
-   */
-  private boolean resolveProbe(long callId, long sentTick) {
-    Call call = sentCalls.get(callId);
-    if (call == null) {
-      return true;
-    }
-    if (tickCount - sentTick < ACCEPTANCE_TICKS) {
-      return false;
-    }
-    router.reportAcceptance(requireNonNull(call.route), this);
-    return true;
+    sendWaitingCalls();
   }
 
   private void scheduleIdleCheck(Stream opened) {
@@ -232,7 +240,6 @@ final class NodeConnection {
                   && sentCalls.isEmpty()
                   && batcher.isEmpty()) {
                 stream = null;
-                reroutedCalls.clear();
                 opened.closeChannel();
               } else {
                 scheduleIdleCheck(opened);
@@ -274,15 +281,12 @@ final class NodeConnection {
 
   private void rerouteCalls() {
     List<Call> calls = removeUnsentCalls(call -> call.route != null);
-    sentCalls.forEach(
-        (callId, call) -> {
-          if (call.route != null) {
-            call.addAbandonedAttempts(1);
-            reroutedCalls.put(callId, call);
-            calls.add(call);
-          }
-        });
-    sentCalls.values().removeIf(call -> call.route != null);
+    for (Call call : sentCalls.values()) {
+      if (call.route != null && reroutedCalls.add(call)) {
+        call.addAbandonedAttempts(1);
+        calls.add(call);
+      }
+    }
     disconnected = false;
     failAttempts(calls, createSilenceFailure());
   }
@@ -290,8 +294,10 @@ final class NodeConnection {
   private void expireCalls() {
     long nowNanos = System.nanoTime();
     List<Call> calls = removeUnsentCalls(call -> call.isExpired(nowNanos));
-    sentCalls.values().removeIf(call -> call.isExpired(nowNanos) && calls.add(call));
-    reroutedCalls.values().removeIf(call -> call.future.isDone());
+    calls.addAll(removeSentCalls(call -> call.isExpired(nowNanos) || call.future.isDone()));
+    if (stream != null) {
+      sendWaitingCalls();
+    }
     for (Call call : calls) {
       call.recordFailure(createSilenceFailure());
       call.failWithTimeout(describeSilence());
@@ -303,26 +309,31 @@ final class NodeConnection {
       stream.closeChannel();
       stream = null;
     }
-    List<Call> calls = new ArrayList<>(sentCalls.values());
+    List<Call> calls = removeSentCalls(call -> true);
     if (failure.getCode() == ErrorCode.UNAVAILABLE) {
       calls.forEach(call -> call.addAbandonedAttempts(1));
     }
     calls.addAll(removeUnsentCalls(call -> true));
-    sentCalls.clear();
-    probeTicks.clear();
-    reroutedCalls.clear();
     disconnected = true;
     failAttempts(calls, failure);
   }
 
   private List<Call> removeUnsentCalls(Predicate<Call> filter) {
     List<Call> calls = batcher.removeItems(filter);
-    shedder.addUnsentCalls(-calls.size());
+    calls.addAll(window.removeWaitingItems(filter));
+    return calls;
+  }
+
+  /** Returns those of the removed calls that have not been routed again. */
+  private List<Call> removeSentCalls(Predicate<Call> filter) {
+    List<Call> calls = new ArrayList<>();
+    sentCalls.values().removeIf(call -> filter.test(call) && calls.add(call));
+    calls.forEach(window::releaseItem);
+    calls.removeIf(reroutedCalls::remove);
     return calls;
   }
 
   private void failAttempts(List<Call> calls, Failure failure) {
-    shedder.recordConnectionFailure();
     lastError = failure.getMessage();
     // A node that refuses the credentials has answered, so later calls must not wait for it.
     responsive = failure.getCode() == ErrorCode.UNAUTHENTICATED;
@@ -366,7 +377,7 @@ final class NodeConnection {
     void sendPing() {
       if (!pingOutstanding) {
         pingOutstanding = true;
-        sendBatch(List.of());
+        writeCalls(List.of());
       }
     }
 

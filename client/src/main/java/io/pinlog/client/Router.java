@@ -166,18 +166,13 @@ final class Router {
     GroupRoute route = call.route;
     boolean retried = response.hasFailure() && isRetried(response.getFailure());
     if (route != null && route.leader == null && !retried) {
-      reportAcceptance(route, node);
+      loop.execute(() -> confirmLeader(route, node));
     }
     if (response.hasFailure()) {
       handleFailure(call, node, response.getFailure());
     } else {
       call.future.complete(response);
     }
-  }
-
-  /** Makes {@code node} the leader of {@code route}, unless that has one. */
-  void reportAcceptance(GroupRoute route, NodeConnection node) {
-    loop.execute(() -> confirmLeader(route, node));
   }
 
   /** Thread-safe. */

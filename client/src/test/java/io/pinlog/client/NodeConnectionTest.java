@@ -9,7 +9,6 @@ import static org.awaitility.Awaitility.await;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.nio.NioIoHandler;
-import io.pinlog.api.Failures;
 import io.pinlog.api.PinlogException;
 import io.pinlog.api.v1.AppendRequest;
 import io.pinlog.api.v1.ErrorCode;
@@ -78,25 +77,16 @@ final class NodeConnectionTest {
   }
 
   @Test
-  void writeBehindAnOverloadedNodesBacklogIsRefusedWithoutQueueing() throws Exception {
-    CompletableFuture<Response> refusal = new CompletableFuture<>();
-    node.handler = request -> refusal;
-    // The callback occupies the event loop, so nothing is sent or answered meanwhile.
-    CompletableFuture<Throwable> lastError =
-        sendAppend()
-            .handle(
-                (response, error) ->
-                    Stream.generate(this::sendAppend)
-                        .limit(200_000)
-                        .filter(CompletableFuture::isDone)
-                        .findFirst()
-                        .orElseThrow()
-                        .handle((result, failure) -> failure)
-                        .join());
-    refusal.complete(Failures.createResponse(ErrorCode.OVERLOADED, "Full"));
+  void singleAttemptBehindALongBacklogIsRefusedWithoutQueueing() {
+    node.handler = request -> new CompletableFuture<>();
+    List<CompletableFuture<Response>> responses =
+        Stream.generate(this::sendAppend).limit(50_000).toList();
 
-    assertThat(lastError.get()).hasMessageContaining("was not sent");
-    assertThat(PinlogException.from(lastError.get()).getCode()).isEqualTo(ErrorCode.OVERLOADED);
+    Throwable error =
+        responses.get(responses.size() - 1).handle((result, failure) -> failure).join();
+    assertThat(error).hasMessageContaining("was not sent");
+    assertThat(PinlogException.from(error).getCode()).isEqualTo(ErrorCode.OVERLOADED);
+    assertThat(node.requestCount.get()).isLessThanOrEqualTo(8_192);
   }
 
   private CompletableFuture<Response> sendAppend() {

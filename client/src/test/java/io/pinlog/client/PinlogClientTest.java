@@ -168,17 +168,21 @@ class PinlogClientTest {
   }
 
   @Test
-  void sendsBacklogOnceALeaderHasAcceptedAProbe() {
-    leaderBySlot = slot -> NO_LEADER;
-    List<CompletableFuture<Response>> responses = sendRequests(5_000);
-    await().pollDelay(Duration.ofSeconds(1)).until(() -> nodes.get(1).requestCount.get() > 10);
-    ScriptedNode leader = nodes.get(1);
-    CompletableFuture<Boolean> workerStart = new CompletableFuture<>();
-    leader.handler = request -> workerStart.thenApply(started -> createSuccess(leader, request));
-    // Probes alone would need 50 s or more.
-    await().atMost(Duration.ofSeconds(25)).until(() -> leader.requestCount.get() >= 5_000);
-    workerStart.complete(true);
-    assertAnsweredBy(1, responses);
+  void doesNotResendToALeaderThatWasOnlySilent() {
+    ScriptedNode leader = nodes.get(0);
+    CompletableFuture<Boolean> execution = new CompletableFuture<>();
+    leader.handler = request -> execution.thenApply(done -> createSuccess(leader, request));
+    leader.requestCount.set(0);
+    leader.pauseNode();
+    List<CompletableFuture<Response>> responses = sendRequests(100);
+    // The followers are probed only after the client has routed the calls again.
+    await().until(() -> nodes.get(1).requestCount.get() > 2);
+    leader.resumeNode();
+    leader.batchCount.set(0);
+    await().atMost(Duration.ofSeconds(25)).until(() -> leader.batchCount.get() > 15);
+    execution.complete(true);
+    assertAnsweredBy(0, responses);
+    assertThat(leader.requestCount).hasValue(100);
   }
 
   @Test

@@ -60,6 +60,11 @@ public interface GroupStateMachine extends StateMachine<List<Response>> {
    */
   int getFeatureLevel();
 
+  /** Returns the application that owns a stream type, or an empty string. Thread-safe. */
+  default String findApplication(String streamType) {
+    return "";
+  }
+
   /** See {@link HistoryStore#rejectState}. */
   void rejectState();
 }

@@ -2,6 +2,7 @@ package io.pinlog.worker;
 
 import static java.util.Objects.requireNonNull;
 
+import io.pinlog.api.Failures;
 import io.pinlog.api.PinlogException;
 import io.pinlog.api.v1.Assignment;
 import io.pinlog.api.v1.ErrorCode;
@@ -9,6 +10,7 @@ import io.pinlog.api.v1.LedGroup;
 import io.pinlog.api.v1.Request;
 import io.pinlog.api.v1.Response;
 import io.pinlog.api.v1.StreamRecord;
+import io.pinlog.api.v1.WorkflowRequest;
 import io.pinlog.client.StoreClient;
 import io.pinlog.worker.environment.WorkerEnvironment;
 import io.pinlog.worker.extension.OwnedApplication;
@@ -16,6 +18,7 @@ import io.pinlog.worker.extension.ShadowMismatch;
 import io.pinlog.worker.extension.WorkerContext;
 import io.pinlog.worker.extension.WorkerExtension;
 import io.pinlog.worker.imports.ImportedStreamQuery;
+import io.pinlog.worker.link.StoreLink;
 import io.pinlog.worker.logic.HistoryReplayer;
 import io.pinlog.worker.logic.LogicWatchdog;
 import io.pinlog.worker.logic.ReleaseCache;
@@ -32,7 +35,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Semaphore;
-import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -59,6 +61,8 @@ public final class WorkerRuntime implements AutoCloseable {
   private final AssignedPartitions partitions = new AssignedPartitions();
   private final List<WorkerExtension> extensions = new CopyOnWriteArrayList<>();
   private final Semaphore extensionPermits = new Semaphore(MAX_EXTENSION_REQUESTS);
+  private final StoreLink link;
+  private Consumer<LedGroup> routeUpdater = _ -> {};
   private boolean closed;
 
   private WorkerRuntime(WorkerConfig config, ClusterAccess cluster, WorkerEnvironment environment) {
@@ -77,17 +81,23 @@ public final class WorkerRuntime implements AutoCloseable {
             environment,
             Math.max(MIN_RELEASE_CACHE_BYTES, config.memoryBytes() / 3));
     effects = new EffectRunner(releases, watchdog, environment);
+    link =
+        new StoreLink(
+            cluster.linkSender(), cluster.executor(), watchdog.getStepExecutor(), new LinkEvents());
     StoreClient store = new StoreClient(cluster.executor());
+    StoreClient linkedStore = new StoreClient(link::executeRequest);
     int maxPageCount = Math.clamp(config.memoryBytes() / HEAP_BYTES_PER_REPLAY_PAGE, 2, 64);
     int backgroundCoreCount =
         Math.max(2, Runtime.getRuntime().availableProcessors() / CORES_PER_BACKGROUND_CORE);
     ReplayThrottle throttle = new ReplayThrottle(environment);
     streams =
         new StreamService(
-            store,
+            link,
+            linkedStore,
             releases,
             watchdog,
-            new HistoryReplayer(store, releases, watchdog, maxPageCount, maxPageCount, () -> {}),
+            new HistoryReplayer(
+                linkedStore, releases, watchdog, maxPageCount, maxPageCount, () -> {}),
             throttle,
             new StreamEvents(),
             config.memoryBytes());
@@ -126,54 +136,41 @@ public final class WorkerRuntime implements AutoCloseable {
     return context;
   }
 
-  /** Returns a future that completes when only a new process can end a call of user code. */
+  /**
+   * Returns a future that completes when only a new process can end a call of user code, or restore
+   * the link.
+   */
   public CompletableFuture<?> getRestartRequest() {
-    return watchdog.getRestartRequest();
+    return CompletableFuture.anyOf(watchdog.getRestartRequest(), link.getFailure());
   }
 
   /** Sets the groups that the node leads. */
   public synchronized void applyAssignment(Assignment assignment) {
     if (!closed && !assignment.equals(partitions.getAssignment())) {
+      assignment.getGroupsList().forEach(routeUpdater);
       partitions.applyAssignment(assignment, this::createEntry);
       extensions.forEach(extension -> extension.onAssignmentChanged(assignment));
     }
   }
 
-  /** Answers a request. A failure is a response, not an exception. */
-  public CompletableFuture<Response> handleRequest(Request request) {
-    CompletableFuture<Response> response = new CompletableFuture<>();
-    handleRequest(request, response::complete);
-    return response;
-  }
-
-  /** Passes one response, with the request's call ID, to {@code sink}, which must not block. */
-  void handleRequest(Request request, Consumer<Response> sink) {
-    long callId = request.getCallId();
-    BiConsumer<Response.@Nullable Builder, @Nullable Throwable> responder =
-        (result, error) -> {
-          Response.Builder response =
-              result != null ? result : createFailureResponse(requireNonNull(error)).toBuilder();
-          sink.accept(response.setCallId(callId).build());
-        };
-    try {
-      var _ =
-          (request.hasWorkflow()
-                  ? workflowHandler.handleRequest(request)
-                  : handleExtensionRequest(request).thenApply(Response::toBuilder))
-              .whenComplete(responder);
-    } catch (RuntimeException e) {
-      responder.accept(null, e);
-    }
-  }
-
-  Executor getStepExecutor() {
+  public Executor getStepExecutor() {
     return watchdog.getStepExecutor();
+  }
+
+  public StoreLink getLink() {
+    return link;
+  }
+
+  /** {@code updater} gets each led group before the runtime sends requests to it. */
+  synchronized void setRouteUpdater(Consumer<LedGroup> updater) {
+    routeUpdater = updater;
   }
 
   @Override
   public synchronized void close() {
     applyAssignment(Assignment.getDefaultInstance());
     closed = true;
+    link.getFailure().complete(new IllegalStateException("The worker is closed"));
     extensions.forEach(WorkerExtension::close);
     extensions.clear();
     releases.close();
@@ -185,7 +182,7 @@ public final class WorkerRuntime implements AutoCloseable {
         new OwnedPartition(
             group,
             owner,
-            new StoreClient(cluster.localExecutor()),
+            new StoreClient(link::executeLocally),
             this::handleOwnershipChange,
             environment);
     return new AssignedPartitions.Entry(
@@ -227,11 +224,46 @@ public final class WorkerRuntime implements AutoCloseable {
   }
 
   private static Response createFailureResponse(Throwable error) {
+    if (error instanceof OutOfMemoryError) {
+      return Failures.createResponse(ErrorCode.UNAVAILABLE, "The worker is out of memory");
+    }
     PinlogException failure = PinlogException.from(error);
     if (failure.getCode() == ErrorCode.INTERNAL) {
       LOG.error("A request failed", failure);
     }
     return failure.toResponse();
+  }
+
+  private final class LinkEvents implements StoreLink.Listener {
+    @Override
+    public void onAssignment(Assignment assignment) {
+      applyAssignment(assignment);
+    }
+
+    @Override
+    public void onWorkflowRequest(long callId, int slot, WorkflowRequest request) {
+      try {
+        workflowHandler.handleRequest(callId, slot, request, this::sendResult);
+      } catch (RuntimeException | OutOfMemoryError e) {
+        sendResult(callId, null, e);
+      }
+    }
+
+    @Override
+    public void onExtensionRequest(long callId, Request request) {
+      try {
+        var _ =
+            handleExtensionRequest(request)
+                .whenComplete((result, error) -> sendResult(callId, result, error));
+      } catch (RuntimeException | OutOfMemoryError e) {
+        sendResult(callId, null, e);
+      }
+    }
+
+    private void sendResult(long callId, @Nullable Response result, @Nullable Throwable error) {
+      link.sendResponse(
+          callId, result != null ? result : createFailureResponse(requireNonNull(error)));
+    }
   }
 
   private final class StreamEvents implements StreamListener {

@@ -1,11 +1,7 @@
 package io.pinlog.worker;
 
 import io.pinlog.api.PinlogException;
-import io.pinlog.api.Slots;
-import io.pinlog.api.WorkflowRequests;
-import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.api.v1.GetWorkflowResponse;
-import io.pinlog.api.v1.Request;
 import io.pinlog.api.v1.Response;
 import io.pinlog.api.v1.SignalResponse;
 import io.pinlog.api.v1.WorkflowRequest;
@@ -15,8 +11,9 @@ import io.pinlog.worker.ownership.OwnedPartition;
 import io.pinlog.worker.stream.StreamService;
 import io.pinlog.worker.task.DeliveryReceiver;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
-/** Validates workflow requests, and passes them to the queues of their streams. */
+/** Passes the workflow requests that the store has validated to the queues of their streams. */
 final class WorkflowRequestHandler {
 
   private final AssignedPartitions partitions;
@@ -35,45 +32,67 @@ final class WorkflowRequestHandler {
     this.importedStreams = importedStreams;
   }
 
-  /** Throws {@link PinlogException} if the request is invalid or its partition is not assigned. */
-  CompletableFuture<Response.Builder> handleRequest(Request request) {
-    WorkflowRequest workflow = request.getWorkflow();
-    String streamId = WorkflowRequests.validateRequest(workflow);
-    int slot = Slots.computeSlot(streamId);
-    if (request.hasSlot() && request.getSlot() != slot) {
-      throw new PinlogException(
-          ErrorCode.INVALID_ARGUMENT,
-          "Stream %s: expected target slot %d, found %d"
-              .formatted(streamId, slot, request.getSlot()));
-    }
+  /** Gets a call's response, or the error that prevented one. */
+  interface Responder {
+    void sendResult(long callId, @Nullable Response response, @Nullable Throwable error);
+  }
+
+  /** Throws {@link PinlogException} if the request's partition is not assigned. */
+  void handleRequest(long callId, int slot, WorkflowRequest workflow, Responder responder) {
     OwnedPartition partition = partitions.getPartitionOfSlot(slot);
+    if (workflow.hasSignal() && !workflow.getSignal().hasDeliveryId()) {
+      var _ =
+          streams
+              .sendSignal(partition, workflow.getSignal(), callId)
+              .whenComplete(
+                  (response, error) -> {
+                    if (error != null) {
+                      responder.sendResult(callId, null, error);
+                    } else if (!StreamService.isAnsweredByStore(response)) {
+                      responder.sendResult(callId, wrapSignal(response), null);
+                    }
+                  });
+    } else {
+      var _ =
+          executeRequest(partition, workflow)
+              .whenComplete((response, error) -> responder.sendResult(callId, response, error));
+    }
+  }
+
+  private CompletableFuture<Response> executeRequest(
+      OwnedPartition partition, WorkflowRequest workflow) {
     return switch (workflow.getOperationCase()) {
       case SIGNAL ->
-          (workflow.getSignal().hasDeliveryId()
-                  ? deliveries.receiveSignal(partition, workflow.getSignal())
-                  : streams.sendSignal(partition, workflow.getSignal()))
+          deliveries
+              .receiveSignal(partition, workflow.getSignal())
               .thenApply(WorkflowRequestHandler::wrapSignal);
       case CANCEL ->
           streams
               .cancelWorkflow(partition, workflow.getCancel())
               .thenApply(WorkflowRequestHandler::wrapSignal);
-      case GET ->
-          importedStreams
-              .recoverQuery(streamId, streams.getWorkflow(partition, streamId))
-              .thenApply(WorkflowRequestHandler::wrapWorkflow);
+      case GET -> {
+        String streamId = workflow.getGet().getStreamId();
+        yield importedStreams
+            .recoverQuery(streamId, streams.getWorkflow(partition, streamId))
+            .thenApply(WorkflowRequestHandler::wrapWorkflow);
+      }
       case UNPARK ->
           streams
-              .unparkWorkflow(partition, streamId)
+              .unparkWorkflow(partition, workflow.getUnpark().getStreamId())
               .thenApply(WorkflowRequestHandler::wrapWorkflow);
       case OPERATION_NOT_SET -> throw new IllegalStateException("A valid request has an operation");
     };
   }
 
-  private static Response.Builder wrapSignal(SignalResponse signal) {
-    return Response.newBuilder().setWorkflow(WorkflowResponse.newBuilder().setSignal(signal));
+  private static Response wrapSignal(SignalResponse signal) {
+    return Response.newBuilder()
+        .setWorkflow(WorkflowResponse.newBuilder().setSignal(signal))
+        .build();
   }
 
-  private static Response.Builder wrapWorkflow(GetWorkflowResponse workflow) {
-    return Response.newBuilder().setWorkflow(WorkflowResponse.newBuilder().setWorkflow(workflow));
+  private static Response wrapWorkflow(GetWorkflowResponse workflow) {
+    return Response.newBuilder()
+        .setWorkflow(WorkflowResponse.newBuilder().setWorkflow(workflow))
+        .build();
   }
 }

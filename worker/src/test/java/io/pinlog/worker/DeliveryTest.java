@@ -26,7 +26,7 @@ class DeliveryTest extends WorkerTestBase {
   private final DeliveryClient deliveries =
       new DeliveryClient(
           request ->
-              worker.runtime.handleRequest(request).thenCompose(TestPartition::convertResponse));
+              worker.host.handleRequest(request).thenCompose(TestPartition::convertResponse));
 
   /** A level cannot be lowered, so each test raises it as needed. */
   DeliveryTest() {

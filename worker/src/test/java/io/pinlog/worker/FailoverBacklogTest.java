@@ -21,7 +21,7 @@ import org.junit.jupiter.api.Test;
 /** How a new owner answers the signals that accumulated during a failover. */
 class FailoverBacklogTest extends WorkerTestBase {
   @Test
-  void backlogWithCommittedSignalsNeedsOneLoadAndOneAppend() {
+  void backlogWithCommittedSignalsNeedsOneLoad() {
     SignalResponse first = Futures.await(worker.startDeposit(STREAM, "first", 1));
     SignalResponse second = Futures.await(worker.startDeposit(STREAM, "second", 2));
     restartWorker();
@@ -39,6 +39,7 @@ class FailoverBacklogTest extends WorkerTestBase {
     var third = worker.startDeposit(STREAM, "third", 4);
     var secondRetry = worker.startDeposit(STREAM, "second", 200);
     var fourth = worker.startDeposit(STREAM, "fourth", 8);
+    worker.awaitLink();
     loadReleased.complete(null);
 
     assertThat(Futures.await(firstRetry)).isEqualTo(first);
@@ -46,7 +47,6 @@ class FailoverBacklogTest extends WorkerTestBase {
     assertThat(Futures.await(third).getPosition()).isEqualTo(2);
     assertThat(Futures.await(fourth).getPosition()).isEqualTo(3);
     assertThat(worker.rehydrationCount).hasValue(1);
-    assertThat(worker.appendCount).hasValue(1);
     assertThat(worker.getBalance(STREAM)).isEqualTo(15);
   }
 
@@ -65,6 +65,7 @@ class FailoverBacklogTest extends WorkerTestBase {
 
     var retry = worker.startDeposit(STREAM, "first", 100);
     var deposits = startTenDeposits();
+    worker.awaitLink();
     handoffReleased.complete(null);
 
     assertThat(Futures.await(retry)).isEqualTo(original);
@@ -80,7 +81,7 @@ class FailoverBacklogTest extends WorkerTestBase {
     Runnable releaseRetry = holdLookupOfRetry(lookupCount);
     worker.appendCount.set(0);
 
-    var retry = startOverdraft("first");
+    var retry = worker.startDeposit(STREAM, "first", 100);
     var rejection = startOverdraft("rejected");
     var deposits = startTenDeposits();
     var repeatedDeposit = worker.startDeposit(STREAM, "new-0", 100);
@@ -100,11 +101,12 @@ class FailoverBacklogTest extends WorkerTestBase {
     Futures.await(worker.startDeposit(STREAM, "first", 1));
     Runnable releaseRetry = holdLookupOfRetry(new AtomicInteger());
 
-    var overdraft = startOverdraft("new-9");
-    var deposits = startTenDeposits();
+    var overdraft = startOverdraft("withdrawal");
+    var _ = startTenDeposits();
+    var retry = worker.startSignal(STREAM, "withdrawal", "Withdraw", "{'amount':1}");
     releaseRetry.run();
 
-    assertThat(Futures.await(overdraft)).isEqualTo(Futures.await(deposits.getLast()));
+    assertThat(Futures.await(overdraft)).isEqualTo(Futures.await(retry));
   }
 
   @Test
@@ -115,6 +117,7 @@ class FailoverBacklogTest extends WorkerTestBase {
               var _ = worker.startDeposit(STREAM, "first", 0);
             });
     var queued = worker.startDeposit(STREAM, "queued", 1);
+    worker.awaitLink();
     partition.electLeader(worker);
     var later = worker.startDeposit(STREAM, "later", 2);
     releaseAppend.run();
@@ -228,6 +231,9 @@ class FailoverBacklogTest extends WorkerTestBase {
         };
     var _ = worker.startDeposit(STREAM, "first", 1);
     Futures.await(lookupStarted);
-    return () -> lookupReleased.complete(null);
+    return () -> {
+      worker.awaitLink();
+      lookupReleased.complete(null);
+    };
   }
 }

@@ -151,9 +151,9 @@ class ShadowTest extends WorkerTestBase {
 
     worker.runtime.getContext().warmStreams(TestPartition.GROUP_ID, FIXED, (_, _) -> true);
 
-    assertThat(partition.loadStream(STREAM, FIXED).getSnapshot().getPosition())
-        .as("the snapshot that bounds the replay after an eviction")
-        .isEqualTo(recordCount - 1);
+    // This snapshot bounds the replay after an eviction.
+    waitUntil(
+        () -> partition.loadStream(STREAM, FIXED).getSnapshot().getPosition() == recordCount - 1);
     worker.rehydrationCount.set(0);
     deployTakeover(FIXED);
     assertThat(worker.sendDeposit(STREAM, 1).getPosition()).isEqualTo(recordCount);

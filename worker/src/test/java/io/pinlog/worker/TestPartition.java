@@ -45,7 +45,7 @@ final class TestPartition implements RequestExecutor, AutoCloseable {
   @Override
   public CompletableFuture<Response> execute(Request request) {
     if (request.hasWorkflow()) {
-      return leader.runtime.handleRequest(request).thenCompose(TestPartition::convertResponse);
+      return leader.host.handleRequest(request).thenCompose(TestPartition::convertResponse);
     }
     Response response =
         request.hasStoreCommand() || request.hasImportCommand()
@@ -67,8 +67,7 @@ final class TestPartition implements RequestExecutor, AutoCloseable {
 
   TestWorker startWorker(Duration stepTimeout, long memoryBytes) {
     TestWorker worker =
-        new TestWorker(
-            this, new WorkerConfig("node" + workers.size(), "", stepTimeout, memoryBytes));
+        new TestWorker(this, new WorkerConfig("node" + workers.size(), stepTimeout, memoryBytes));
     workers.add(worker);
     electLeader(worker);
     return worker;
@@ -93,7 +92,7 @@ final class TestPartition implements RequestExecutor, AutoCloseable {
               .setTerm(term)
               .setFeatureLevel(featureLevel)
               .setConfigurationIndex(stateMachine.getConfigurationIndex());
-      leader.runtime.applyAssignment(Assignment.newBuilder().addGroups(group).build());
+      leader.sendAssignment(Assignment.newBuilder().addGroups(group).build());
     }
   }
 
@@ -146,15 +145,17 @@ final class TestPartition implements RequestExecutor, AutoCloseable {
     workers.forEach(worker -> worker.runtime.close());
   }
 
-  private synchronized Response applyCommand(Request request) {
+  private Response applyCommand(Request request) {
     RequestBatch batch =
         RequestBatch.newBuilder()
             .setFormatVersion(Protocol.FORMAT_VERSION)
             .setFeatureLevel(featureLevel)
             .addRequests(request)
             .build();
-    Response response = stateMachine.applyCommand(++logIndex, batch.toByteArray()).getFirst();
-    stateMachine.finishBatch();
-    return response;
+    synchronized (stateMachine) {
+      Response response = stateMachine.applyCommand(++logIndex, batch.toByteArray()).getFirst();
+      stateMachine.finishBatch();
+      return response;
+    }
   }
 }

@@ -3,6 +3,7 @@ package io.pinlog.worker;
 import com.google.protobuf.ByteString;
 import io.pinlog.api.PinlogException;
 import io.pinlog.api.RequestExecutor;
+import io.pinlog.api.v1.Assignment;
 import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.api.v1.GetWorkflowResponse;
 import io.pinlog.api.v1.HistoryPage;
@@ -27,6 +28,7 @@ import java.util.function.Predicate;
 /** A worker runtime whose store requests a test can count, delay and fail. */
 final class TestWorker implements WorkerExtension {
   final WorkerRuntime runtime;
+  final TestStepHost host;
   final WorkflowClient client;
   final List<ShadowMismatch> mismatches = new CopyOnWriteArrayList<>();
   final AtomicInteger appendCount = new AtomicInteger();
@@ -40,15 +42,16 @@ final class TestWorker implements WorkerExtension {
   TestWorker(TestPartition partition, WorkerConfig config) {
     this.partition = partition;
     this.network = partition;
+    host = new TestStepHost(this::executeLocally, this::receiveBatch);
     runtime =
         WorkerRuntime.start(
             config,
-            new ClusterAccess(this::executeRouted, this::executeLocally, this::downloadRelease),
+            new ClusterAccess(this::executeRouted, host::receiveBatch, this::downloadRelease),
             new SystemEnvironment(),
             List.of(_ -> this));
     client =
         new WorkflowClient(
-            request -> runtime.handleRequest(request).thenCompose(TestPartition::convertResponse));
+            request -> host.handleRequest(request).thenCompose(TestPartition::convertResponse));
   }
 
   /** Creates a payload from JSON in which apostrophes stand for quotation marks. */
@@ -116,7 +119,10 @@ final class TestWorker implements WorkerExtension {
         });
     trigger.run();
     Futures.await(held);
-    return () -> released.complete(null);
+    return () -> {
+      awaitLink();
+      released.complete(null);
+    };
   }
 
   @Override
@@ -136,6 +142,24 @@ final class TestWorker implements WorkerExtension {
 
   @Override
   public void close() {}
+
+  /** Returns when the worker has applied {@code assignment}. */
+  void sendAssignment(Assignment assignment) {
+    host.runOnDriver(() -> host.driver.setAssignment(assignment));
+    awaitLink();
+  }
+
+  /**
+   * Returns when the worker has read every earlier request, which it shows by refusing an empty
+   * one.
+   */
+  void awaitLink() {
+    host.handleRequest(Request.newBuilder().setGroupId(TestPartition.GROUP_ID).build()).join();
+  }
+
+  private void receiveBatch(byte[] batch) {
+    runtime.getLink().receiveBatch(batch);
+  }
 
   private CompletableFuture<Response> executeRouted(Request request) {
     appendCount.addAndGet(isAppend(request) ? 1 : 0);
@@ -163,7 +187,7 @@ final class TestWorker implements WorkerExtension {
 
   private CompletableFuture<Response> executeLocally(Request request) {
     return equals(partition.getLeader())
-        ? network.execute(request)
+        ? executeRouted(request)
         : createFailure(ErrorCode.NOT_LEADER);
   }
 

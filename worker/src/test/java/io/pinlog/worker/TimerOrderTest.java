@@ -54,8 +54,7 @@ class TimerOrderTest extends WorkerTestBase {
     }
 
     worker =
-        new TestWorker(
-            partition, new WorkerConfig("successor", "", Duration.ofSeconds(30), 256 << 20));
+        new TestWorker(partition, new WorkerConfig("successor", Duration.ofSeconds(30), 256 << 20));
     worker.network = this::executeWithLastTaskOnly;
     partition.electLeader(worker);
 

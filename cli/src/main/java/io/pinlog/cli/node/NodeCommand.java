@@ -151,17 +151,19 @@ public final class NodeCommand implements TopLevelCommand, Callable<Integer> {
     }
   }
 
-  private AutoCloseable startWorker(String localAddress, Credentials credentials, WorkerLink link) {
+  private AutoCloseable startWorker(String localAddress, Credentials credentials, WorkerLink link)
+      throws IOException {
     if (inProcessWorker) {
       return Worker.start(
-          WorkerConfig.createForProcess(
-              localAddress, link.getSecret(), Duration.ofMillis(stepTimeoutMs)),
+          WorkerConfig.createForProcess(localAddress, Duration.ofMillis(stepTimeoutMs)),
+          link.openSocket(),
           credentials);
     }
     WorkerSupervisor supervisor =
         new WorkerSupervisor(
-            WorkerCommand.createCommand(localAddress, workerHeap, stepTimeoutMs, securityDirectory),
-            link.getSecret(),
+            () ->
+                WorkerCommand.createCommand(
+                    localAddress, link.openSocket(), workerHeap, stepTimeoutMs, securityDirectory),
             link::isAvailable,
             WorkerSupervisor.DEFAULT_SILENCE_TIMEOUT);
     link.setCpuTimeSupplier(supervisor::readCpuNanos);

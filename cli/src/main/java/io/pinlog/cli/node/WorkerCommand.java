@@ -3,11 +3,8 @@ package io.pinlog.cli.node;
 import com.google.auto.service.AutoService;
 import com.google.common.base.CharMatcher;
 import com.google.common.base.Splitter;
-import io.pinlog.api.PinlogException;
-import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.cli.Main;
 import io.pinlog.cli.TopLevelCommand;
-import io.pinlog.client.WorkerSecret;
 import io.pinlog.harness.cluster.AotCache;
 import io.pinlog.harness.cluster.Processes;
 import io.pinlog.server.security.NodeSecurity;
@@ -47,6 +44,9 @@ public final class WorkerCommand implements TopLevelCommand, Callable<Integer> {
   @Option(names = "--node", required = true, paramLabel = "HOST:PORT")
   private String nodeAddress = "";
 
+  @Option(names = "--link", required = true, paramLabel = "SOCKET")
+  private Path linkSocket = Path.of("");
+
   @Option(names = "--step-timeout-ms", required = true)
   private int stepTimeoutMs;
 
@@ -55,7 +55,11 @@ public final class WorkerCommand implements TopLevelCommand, Callable<Integer> {
 
   /** Returns the command line of a worker that uses this process's JVM and class path. */
   static List<String> createCommand(
-      String nodeAddress, String heapSize, int stepTimeoutMs, @Nullable Path securityDirectory) {
+      String nodeAddress,
+      Path linkSocket,
+      String heapSize,
+      int stepTimeoutMs,
+      @Nullable Path securityDirectory) {
     List<String> command = new ArrayList<>();
     command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
     command.add("-Xmx" + heapSize);
@@ -72,6 +76,7 @@ public final class WorkerCommand implements TopLevelCommand, Callable<Integer> {
         .forEach(command::add);
     command.addAll(List.of("-cp", System.getProperty("java.class.path"), Main.class.getName()));
     command.addAll(List.of("worker", "--node", nodeAddress, "--step-timeout-ms=" + stepTimeoutMs));
+    command.add("--link=" + linkSocket);
     if (securityDirectory != null) {
       command.add("--security-dir=" + securityDirectory);
     }
@@ -80,18 +85,14 @@ public final class WorkerCommand implements TopLevelCommand, Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
-    String secret = System.getenv(WorkerSecret.ENVIRONMENT_VARIABLE);
-    if (secret == null) {
-      throw new PinlogException(
-          ErrorCode.INVALID_ARGUMENT, "`pinlog node` starts the worker; it cannot run by itself");
-    }
     // Workflow code must not be able to close or consume the pipe from the store process.
     InputStream storePipe = System.in;
     System.setIn(InputStream.nullInputStream());
     NodeSecrets.redactStandardStreams();
     Worker worker =
         Worker.start(
-            WorkerConfig.createForProcess(nodeAddress, secret, Duration.ofMillis(stepTimeoutMs)),
+            WorkerConfig.createForProcess(nodeAddress, Duration.ofMillis(stepTimeoutMs)),
+            linkSocket,
             NodeSecurity.getCredentials(
                 securityDirectory == null ? null : new NodeSecurity(securityDirectory)));
     // The node starts a new worker process.

@@ -7,6 +7,7 @@ import io.pinlog.api.FeatureLevels;
 import io.pinlog.api.RequestValidator;
 import io.pinlog.api.Slots;
 import io.pinlog.api.Splits;
+import io.pinlog.api.v1.ApplicationOwnership;
 import io.pinlog.api.v1.BackupQuery;
 import io.pinlog.api.v1.BackupResponse;
 import io.pinlog.api.v1.Delivery;
@@ -86,6 +87,12 @@ public final class PartitionStateMachine extends HistoryStateMachine {
   @Override
   public Set<ByteString> getReferencedReleases() {
     return committedCatalog.getReferencedReleases();
+  }
+
+  @Override
+  public String findApplication(String streamType) {
+    ApplicationOwnership application = committedCatalog.findApplicationOfType(streamType);
+    return application == null ? "" : application.getApplication();
   }
 
   @Override

@@ -1,5 +1,6 @@
 package io.pinlog.server.cluster;
 
+import com.google.protobuf.ByteString;
 import io.pinlog.api.Failures;
 import io.pinlog.api.Protocol;
 import io.pinlog.api.v1.ErrorCode;
@@ -35,14 +36,13 @@ final class CommandBatcher {
   /** The approximate heap size of a queued command beyond its serialized form. */
   private static final int COMMAND_OVERHEAD_BYTES = 256;
 
-  @SuppressWarnings("ArrayRecordComponent") // The bytes are never compared or modified.
   private record Chunk(
-      byte[] bytes,
+      ByteString bytes,
       int commandCount,
       boolean startsEntry,
       CompletableFuture<List<Response>> result) {
     long getWeight() {
-      return bytes.length + (long) commandCount * COMMAND_OVERHEAD_BYTES;
+      return bytes.size() + (long) commandCount * COMMAND_OVERHEAD_BYTES;
     }
   }
 
@@ -92,8 +92,8 @@ final class CommandBatcher {
         break;
       }
     }
-    byte[] bytes =
-        RequestBatch.newBuilder().addAllRequests(commands.subList(0, count)).build().toByteArray();
+    ByteString bytes =
+        RequestBatch.newBuilder().addAllRequests(commands.subList(0, count)).build().toByteString();
     CompletableFuture<List<Response>> first =
         enqueueChunk(
             new Chunk(
@@ -103,6 +103,11 @@ final class CommandBatcher {
         : first.thenCombine(
             submitCommands(commands.subList(count, commands.size())),
             (head, tail) -> Stream.concat(head.stream(), tail.stream()).toList());
+  }
+
+  /** {@code appends} is a serialized {@link RequestBatch} that has only requests. */
+  CompletableFuture<List<Response>> submitAppends(ByteString appends, int count) {
+    return enqueueChunk(new Chunk(appends, count, false, new CompletableFuture<>()));
   }
 
   synchronized long getAcceptedCommandCount() {
@@ -126,7 +131,7 @@ final class CommandBatcher {
     }
     queue.add(chunk);
     acceptedCommandCount += chunk.commandCount();
-    acceptedBytes += chunk.bytes().length;
+    acceptedBytes += chunk.bytes().size();
     queuedBytes += chunk.getWeight();
     scheduleDrain();
     return chunk.result();
@@ -143,7 +148,7 @@ final class CommandBatcher {
     return !queue.isEmpty()
         && inFlightEntries < MAX_IN_FLIGHT_ENTRIES
         && (inFlightEntries == 0
-            || inFlightBytes + queue.getFirst().bytes().length <= MAX_IN_FLIGHT_BYTES);
+            || inFlightBytes + queue.getFirst().bytes().size() <= MAX_IN_FLIGHT_BYTES);
   }
 
   private void drainQueue() {
@@ -162,18 +167,18 @@ final class CommandBatcher {
     do {
       Chunk chunk = queue.removeFirst();
       chunks.add(chunk);
-      sizeBytes += chunk.bytes().length;
+      sizeBytes += chunk.bytes().size();
       queuedBytes -= chunk.getWeight();
     } while (!queue.isEmpty()
         && !queue.getFirst().startsEntry()
-        && sizeBytes + queue.getFirst().bytes().length <= TARGET_ENTRY_BYTES);
+        && sizeBytes + queue.getFirst().bytes().size() <= TARGET_ENTRY_BYTES);
     inFlightEntries++;
     inFlightBytes += sizeBytes;
     return chunks;
   }
 
   private void proposeEntry(List<Chunk> chunks) {
-    int sizeBytes = chunks.stream().mapToInt(chunk -> chunk.bytes().length).sum();
+    int sizeBytes = chunks.stream().mapToInt(chunk -> chunk.bytes().size()).sum();
     byte[] prefix =
         RequestBatch.newBuilder()
             .setFormatVersion(Protocol.FORMAT_VERSION)
@@ -182,7 +187,7 @@ final class CommandBatcher {
             .build()
             .toByteArray();
     ByteBuffer entry = ByteBuffer.allocate(prefix.length + sizeBytes).put(prefix);
-    chunks.forEach(chunk -> entry.put(chunk.bytes()));
+    chunks.forEach(chunk -> chunk.bytes().copyTo(entry));
     proposer
         .apply(entry.array(), chunks.stream().mapToInt(Chunk::commandCount).sum())
         .thenAccept(

@@ -1,5 +1,6 @@
 package io.pinlog.server.cluster;
 
+import com.google.protobuf.ByteString;
 import io.pinlog.api.Failures;
 import io.pinlog.api.FeatureLevels;
 import io.pinlog.api.PinlogException;
@@ -27,6 +28,7 @@ import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
@@ -164,6 +166,32 @@ final class GroupRuntime implements LocalGroup {
   @Override
   public CompletableFuture<List<Response>> executeQueries(
       List<Request> queries, UnaryOperator<Function<Request, Response>> decorator) {
+    // The replica confirms all barriers that are requested between two flushes in one round.
+    return executeQueriesAfter(replica::awaitReadBarrier, queries, decorator);
+  }
+
+  @Override
+  public CompletableFuture<List<Response>> executeQueriesWithoutBarrier(List<Request> queries) {
+    return executeQueriesAfter(CompletableFuture::allOf, queries, UnaryOperator.identity());
+  }
+
+  @Override
+  public CompletableFuture<List<Response>> executeAppends(ByteString appends, int count) {
+    Response refusal = isLeader() ? diskFullResponse : createNotLeaderResponse();
+    return refusal == null
+        ? batcher.submitAppends(appends, count)
+        : CompletableFuture.completedFuture(Collections.nCopies(count, refusal));
+  }
+
+  @Override
+  public String findApplication(String streamType) {
+    return stateMachine.findApplication(streamType);
+  }
+
+  private CompletableFuture<List<Response>> executeQueriesAfter(
+      Supplier<CompletableFuture<?>> barrier,
+      List<Request> queries,
+      UnaryOperator<Function<Request, Response>> decorator) {
     if (pendingQueryCount.get() >= MAX_PENDING_QUERIES) {
       return refuseRequests(
           queries,
@@ -172,9 +200,8 @@ final class GroupRuntime implements LocalGroup {
               "Group " + groupId + " has " + MAX_PENDING_QUERIES + " or more pending queries"));
     }
     pendingQueryCount.addAndGet(queries.size());
-    // The replica confirms all barriers that are requested between two flushes in one round.
-    return replica
-        .awaitReadBarrier()
+    return barrier
+        .get()
         .thenApplyAsync(
             _ -> answerQueries(queries, decorator.apply(this::answerQuery)),
             queries.stream().anyMatch(LocalGroup::isScan) ? scanExecutor : readExecutor)

@@ -1,5 +1,6 @@
 package io.pinlog.server.cluster;
 
+import com.google.protobuf.ByteString;
 import io.pinlog.api.v1.Request;
 import io.pinlog.api.v1.Response;
 import java.util.List;
@@ -44,6 +45,19 @@ public interface LocalGroup {
   default CompletableFuture<List<Response>> executeQueries(List<Request> queries) {
     return executeQueries(queries, UnaryOperator.identity());
   }
+
+  /**
+   * Like {@link #executeCommands}, for a serialized {@code RequestBatch} of {@code count} appends.
+   */
+  CompletableFuture<List<Response>> executeAppends(ByteString appends, int count);
+
+  /**
+   * Answers queries from the applied state, which is outdated if another node has become leader.
+   */
+  CompletableFuture<List<Response>> executeQueriesWithoutBarrier(List<Request> queries);
+
+  /** Returns the application that owns a stream type, or an empty string. */
+  String findApplication(String streamType);
 
   /** Returns a {@code NOT_LEADER} failure with the leader's address, if that is known. */
   Response createNotLeaderResponse();

@@ -29,6 +29,10 @@ final class AppendAdmission {
     return slotBytes > 0 && slotBytes >= (LIMIT_BYTES - totalBytes.get()) / FREE_SPACE_DIVISOR;
   }
 
+  long getFreeBytes() {
+    return LIMIT_BYTES - totalBytes.get();
+  }
+
   void chargeRequests(List<Request> requests) {
     addCosts(requests, 1);
   }

@@ -11,6 +11,7 @@ import io.pinlog.api.v1.Request;
 import io.pinlog.api.v1.RequestBatch;
 import io.pinlog.api.v1.Response;
 import io.pinlog.client.MessageBatcher;
+import io.pinlog.core.step.WorkerCall;
 import io.pinlog.server.cluster.ClusterNode;
 import io.pinlog.server.cluster.LocalGroup;
 import io.pinlog.server.forward.FanOutRelay;
@@ -35,6 +36,7 @@ import java.util.function.Function;
  */
 public final class Dispatcher {
 
+  private static final long MIN_CREDIT_BYTES = 64 << 10;
   private static final Response REQUESTS_OVERLOADED =
       Failures.createResponse(ErrorCode.OVERLOADED, "The node's request buffer is full");
   private static final Response RESPONSES_OVERLOADED =
@@ -51,13 +53,8 @@ public final class Dispatcher {
   private final FanOutRelay relay;
   private final AccessControl access;
   private final MemoryBudget storeBudget;
-  private final MemoryBudget workerBudget;
   private final RequestMetrics metrics;
 
-  /**
-   * Creates a dispatcher. The budgets are separate because a worker request completes only after
-   * the store requests that it causes, which a shared budget full of signals would refuse.
-   */
   public Dispatcher(
       ClusterNode node,
       WorkerLink workerLink,
@@ -65,7 +62,6 @@ public final class Dispatcher {
       FanOutRelay relay,
       AccessControl access,
       MemoryBudget storeBudget,
-      MemoryBudget workerBudget,
       MeterRegistry registry) {
     this.node = node;
     this.workerLink = workerLink;
@@ -73,13 +69,18 @@ public final class Dispatcher {
     this.relay = relay;
     this.access = access;
     this.storeBudget = storeBudget;
-    this.workerBudget = workerBudget;
     this.metrics = new RequestMetrics(registry);
   }
 
   /** Returns the ID of this node's cluster; empty if it is not in one yet. */
   public String getClusterId() {
     return node.getClusterMap().getClusterId();
+  }
+
+  /** Each client gets half of the free space, so that any number of them together leave some. */
+  public long computeCreditBytes() {
+    return Math.max(
+        MIN_CREDIT_BYTES, Math.min(workerLink.getFreeBytes(), appendAdmission.getFreeBytes()) / 2);
   }
 
   /** Sends exactly one response for each request of {@code batch}. Does not block. */
@@ -109,6 +110,7 @@ public final class Dispatcher {
     Map<LocalGroup, List<Request>> commands = new HashMap<>();
     Map<LocalGroup, List<Request>> queries = new HashMap<>();
     Map<LocalGroup, List<Request>> scans = new HashMap<>();
+    List<WorkerCall> workerCalls = new ArrayList<>();
     List<Request> refused = new ArrayList<>();
     for (Request request : requests) {
       if (appendAdmission.isRefused(request)) {
@@ -124,7 +126,7 @@ public final class Dispatcher {
           case STORE_QUERY, IMPORT_QUERY, METADATA_QUERY, BACKUP_QUERY ->
               dispatch.addToGroup(request, LocalGroup.isScan(request) ? scans : queries);
           case WORKFLOW, DELIVERY, DEPLOY, PROJECTION, UPCAST_QUERY, CHECK_MAPPING ->
-              dispatch.forwardToWorker(request);
+              workerCalls.add(dispatch.createWorkerCall(request));
           case CLUSTER, BLOB, TOKEN, FAN_OUT -> dispatch.executeOnNode(request);
           case OPERATION_NOT_SET ->
               throw new PinlogException(
@@ -133,6 +135,9 @@ public final class Dispatcher {
       } catch (PinlogException e) {
         dispatch.sendResponse(request, e.toResponse());
       }
+    }
+    if (!workerCalls.isEmpty()) {
+      workerLink.forwardCalls(workerCalls);
     }
     commands.forEach(dispatch::executeCommands);
     queries.forEach(dispatch::executeQueries);
@@ -169,22 +174,18 @@ public final class Dispatcher {
       LocalGroup group = getGroup(request);
       if (!group.isLeader()) {
         sendResponse(request, group.createNotLeaderResponse());
-      } else if (admitRequest(request, storeBudget)) {
+      } else if (admitRequest(request)) {
         requestsByGroup.computeIfAbsent(group, key -> new ArrayList<>()).add(request);
       }
     }
 
-    void forwardToWorker(Request request) {
-      LocalGroup group = getGroup(request);
-      if (!workerLink.isAssigned(group.getGroupId())) {
-        sendResponse(request, group.createNotLeaderResponse());
-      } else if (admitRequest(request, workerBudget)) {
-        workerLink.forwardRequest(request, createCallback(request, workerBudget));
-      }
+    WorkerCall createWorkerCall(Request request) {
+      var _ = getGroup(request);
+      return new WorkerCall(request, startNanos, createCallback(request));
     }
 
     void executeOnNode(Request request) {
-      if (admitRequest(request, storeBudget)) {
+      if (admitRequest(request)) {
         CompletableFuture<Response> response =
             switch (request.getOperationCase()) {
               case CLUSTER -> node.handleRequest(request.getCluster());
@@ -192,7 +193,10 @@ public final class Dispatcher {
               case FAN_OUT -> relay.handleRequest(request.getFanOut());
               default -> releases.handleRequest(request.getBlob());
             };
-        response.thenAccept(createCallback(request, storeBudget));
+        long costBytes = computeCost(request);
+        response
+            .whenComplete((_, _) -> storeBudget.releaseBytes(costBytes))
+            .thenAccept(createCallback(request));
       }
     }
 
@@ -249,22 +253,20 @@ public final class Dispatcher {
       return group;
     }
 
-    private boolean admitRequest(Request request, MemoryBudget budget) {
-      if (budget.isExhausted()) {
+    private boolean admitRequest(Request request) {
+      if (storeBudget.isExhausted()) {
         sendResponse(request, REQUESTS_OVERLOADED);
         return false;
       }
-      budget.chargeBytes(computeCost(request));
+      storeBudget.chargeBytes(computeCost(request));
       return true;
     }
 
     /** The callback does not retain {@code request}. */
-    private Consumer<Response> createCallback(Request request, MemoryBudget budget) {
-      long costBytes = computeCost(request);
+    private Consumer<Response> createCallback(Request request) {
       long callId = request.getCallId();
       Request.OperationCase operation = request.getOperationCase();
       return response -> {
-        budget.releaseBytes(costBytes);
         Response result = response;
         try {
           sink.getBudget().checkResponseFits(response.getSerializedSize());

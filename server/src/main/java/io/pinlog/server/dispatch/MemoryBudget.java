@@ -1,6 +1,7 @@
 package io.pinlog.server.dispatch;
 
 import io.pinlog.api.PinlogException;
+import io.pinlog.api.Protocol;
 import io.pinlog.api.v1.ErrorCode;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
@@ -10,9 +11,6 @@ import org.jspecify.annotations.Nullable;
  * a message larger than the whole limit is still admitted when nothing else is buffered.
  */
 public final class MemoryBudget {
-  /** The heap that a pending request uses beyond its serialized size. */
-  private static final int REQUEST_OVERHEAD_BYTES = 1024;
-
   private static final int SMALL_RESPONSE_BYTES = 4096;
 
   private final long limitBytes;
@@ -29,7 +27,7 @@ public final class MemoryBudget {
   }
 
   public static long computeRequestCost(long serializedBytes) {
-    return serializedBytes + REQUEST_OVERHEAD_BYTES;
+    return serializedBytes + Protocol.computeRequestCost(0);
   }
 
   /** Returns a budget for one client, which can use a quarter of what the other clients leave. */

@@ -8,20 +8,14 @@ import io.micrometer.core.instrument.Timer;
 import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.api.v1.Request.OperationCase;
 import io.pinlog.api.v1.Response;
-import java.time.Duration;
+import io.pinlog.server.monitoring.LatencyBuckets;
 import java.util.EnumSet;
 import java.util.Locale;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.stream.LongStream;
 
 /** Request latencies and failure counts. Labels are enum values, so their number is bounded. */
 final class RequestMetrics {
-  private static final Duration[] BUCKETS =
-      LongStream.of(1, 2, 5, 10, 25, 50, 100, 250, 1000, 2000, 10_000)
-          .mapToObj(Duration::ofMillis)
-          .toArray(Duration[]::new);
-
   private final MeterRegistry registry;
   private final Map<OperationCase, Timer> timers = new ConcurrentHashMap<>();
   private final Map<ErrorCode, Counter> failureCounters = new ConcurrentHashMap<>();
@@ -47,7 +41,7 @@ final class RequestMetrics {
     return Timer.builder("pinlog.request")
         .description("The time from receiving a request to queueing its response")
         .tag("operation", operation.name().toLowerCase(Locale.ROOT))
-        .serviceLevelObjectives(BUCKETS)
+        .serviceLevelObjectives(LatencyBuckets.createBounds())
         .register(registry);
   }
 

@@ -18,6 +18,7 @@ import java.util.function.Supplier;
 
 /** Serves routing clients. An empty request batch is a ping, and gets an empty response batch. */
 public final class ExchangeService extends ExchangeServiceGrpc.ExchangeServiceImplBase {
+  private static final long MAX_SILENCE_NANOS = 100_000_000;
   private static final int RESPONSE_OVERHEAD_BYTES = 128;
 
   private final Dispatcher dispatcher;
@@ -55,6 +56,7 @@ public final class ExchangeService extends ExchangeServiceGrpc.ExchangeServiceIm
     private final MessageBatcher<Response> batcher;
     private String clusterId = "";
     private long pendingCount;
+    private long lastWriteNanos;
     private boolean readRequested;
     private boolean inputEnded;
     private boolean closed;
@@ -83,12 +85,18 @@ public final class ExchangeService extends ExchangeServiceGrpc.ExchangeServiceIm
         return;
       }
       readRequested = false;
+      if (pendingCount == 0) {
+        lastWriteNanos = System.nanoTime();
+      }
       pendingCount += batch.getRequestsCount();
       if (batch.getRequestsCount() > 0) {
         dispatcher.dispatchBatch(caller, batch, this);
-      } else if (stream.isReady()) {
-        // Otherwise a message is already on its way, and answers the ping.
-        stream.onNext(ResponseBatch.getDefaultInstance());
+      }
+      // A ping may be queued behind many requests. If the stream is not ready, a message is on its
+      // way.
+      if ((batch.getRequestsCount() == 0 || System.nanoTime() - lastWriteNanos > MAX_SILENCE_NANOS)
+          && stream.isReady()) {
+        sendMessage(List.of());
       }
       requestNextBatch();
     }
@@ -133,10 +141,19 @@ public final class ExchangeService extends ExchangeServiceGrpc.ExchangeServiceIm
       budget.releaseBytes(computeCost(responses));
       pendingCount -= responses.size();
       if (!closed) {
-        stream.onNext(ResponseBatch.newBuilder().addAllResponses(responses).build());
+        sendMessage(responses);
         requestNextBatch();
         completeIfDrained();
       }
+    }
+
+    private void sendMessage(List<Response> responses) {
+      lastWriteNanos = System.nanoTime();
+      stream.onNext(
+          ResponseBatch.newBuilder()
+              .addAllResponses(responses)
+              .setCreditBytes(dispatcher.computeCreditBytes())
+              .build());
     }
 
     /** A client that does not read its responses is not read from either. */

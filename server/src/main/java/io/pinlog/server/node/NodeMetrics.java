@@ -42,6 +42,9 @@ final class NodeMetrics implements AutoCloseable {
     FunctionCounter.builder(
             "pinlog.worker.outages", workerLink, link -> (double) link.getOutageCount())
         .register(registry);
+    workerLink.bindMetrics(registry);
+    addGauge("pinlog.queue.delay.seconds", () -> workerLink.getQueueDelayMillis() / 1000.0);
+    addBufferGauge("worker_requests", workerLink::getAdmittedBytes);
     addGauge("pinlog.replicas.leading", () -> node.getLedGroups().size());
     addReplicaGauge("pinlog.replicas", replica -> 1);
     addReplicaGauge("pinlog.replicas.recovering", replica -> replica.getRecovering() ? 1 : 0);
@@ -66,9 +69,7 @@ final class NodeMetrics implements AutoCloseable {
   MemoryBudget createBudget(String name) {
     MemoryBudget budget =
         new MemoryBudget(Runtime.getRuntime().maxMemory() / HEAP_SHARES_PER_BUDGET);
-    Gauge.builder("pinlog.buffer.bytes", budget::getUsedBytes)
-        .tag("buffer", name)
-        .register(registry);
+    addBufferGauge(name, budget::getUsedBytes);
     return budget;
   }
 
@@ -76,6 +77,10 @@ final class NodeMetrics implements AutoCloseable {
   public void close() {
     gcMetrics.close();
     registry.close();
+  }
+
+  private void addBufferGauge(String name, Supplier<Number> usedBytes) {
+    Gauge.builder("pinlog.buffer.bytes", usedBytes).tag("buffer", name).register(registry);
   }
 
   private void addDiskMetrics() {

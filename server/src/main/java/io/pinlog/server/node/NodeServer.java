@@ -51,7 +51,8 @@ public final class NodeServer implements AutoCloseable {
 
   /** Starts the worker, which attaches to the node at {@code localAddress}. */
   public interface WorkerLauncher {
-    AutoCloseable startWorker(String localAddress, Credentials credentials, WorkerLink link);
+    AutoCloseable startWorker(String localAddress, Credentials credentials, WorkerLink link)
+        throws IOException;
   }
 
   /** Closed in the reverse of the order in which they were added. */
@@ -88,9 +89,9 @@ public final class NodeServer implements AutoCloseable {
                       config.zone(),
                       credentials,
                       fatalErrorHandler)));
-      workerLink = new WorkerLink(node::setLeadershipEligible, listener::getCurrentLoop);
+      workerLink = addResource(new WorkerLink(node, listener.getNextLoop()));
       node.addLedGroupsListener(workerLink::updateAssignment);
-      node.setBacklogAgeSupplier(workerLink::getOldestCallAgeMillis);
+      node.setBacklogAgeSupplier(workerLink::getQueueDelayMillis);
       client =
           addResource(
               PinlogClient.newBuilder(localAddress)
@@ -166,14 +167,12 @@ public final class NodeServer implements AutoCloseable {
             new FanOutRelay(client, releases, config.advertisedAddress()),
             access,
             metrics.createBudget("store_requests"),
-            metrics.createBudget("worker_requests"),
             metrics.getRegistry());
 
     List<ServerServiceDefinition> services = new ArrayList<>();
     services.add(
         new ExchangeService(dispatcher, metrics.createBudget("responses"), listener::getCurrentLoop)
             .bindService());
-    services.add(workerLink.createService());
     services.add(ProtoReflectionServiceV1.newInstance().bindService());
 
     services.add(

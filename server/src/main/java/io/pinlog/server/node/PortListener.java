@@ -19,6 +19,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.channel.ChannelHandler;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelPipeline;
+import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.group.ChannelGroup;
 import io.netty.channel.group.DefaultChannelGroup;
@@ -94,6 +95,10 @@ final class PortListener implements AutoCloseable {
             .addServices(services)
             .build()
             .start();
+  }
+
+  EventLoop getNextLoop() {
+    return loops.next();
   }
 
   /** Returns the event loop of the calling thread. */

@@ -3,7 +3,6 @@ package io.pinlog.server.worker;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.google.common.util.concurrent.Uninterruptibles;
-import io.pinlog.client.WorkerSecret;
 import java.io.IOException;
 import java.lang.ProcessBuilder.Redirect;
 import java.time.Duration;
@@ -29,20 +28,20 @@ public final class WorkerSupervisor implements AutoCloseable {
   private static final long MAX_RESTART_DELAY_MS = 5_000;
   private static final Duration STOP_TIMEOUT = Duration.ofSeconds(3);
 
-  private final ProcessBuilder processBuilder;
+  private final CommandFactory commands;
   private final BooleanSupplier availability;
   private final long silenceTimeoutMs;
   private final Thread thread;
   private volatile @Nullable Process latestProcess;
 
-  /** Starts {@code command}, with {@code secret} in its environment. */
+  /** Creates the command of each worker process. */
+  public interface CommandFactory {
+    List<String> createCommand() throws IOException;
+  }
+
   public WorkerSupervisor(
-      List<String> command, String secret, BooleanSupplier availability, Duration silenceTimeout) {
-    processBuilder =
-        new ProcessBuilder(command)
-            .redirectOutput(Redirect.INHERIT)
-            .redirectError(Redirect.INHERIT);
-    processBuilder.environment().put(WorkerSecret.ENVIRONMENT_VARIABLE, secret);
+      CommandFactory commands, BooleanSupplier availability, Duration silenceTimeout) {
+    this.commands = commands;
     this.availability = availability;
     this.silenceTimeoutMs = silenceTimeout.toMillis();
     thread = Thread.ofPlatform().name("worker-supervisor").daemon().start(this::superviseWorkers);
@@ -77,7 +76,11 @@ public final class WorkerSupervisor implements AutoCloseable {
   private boolean runWorker() throws InterruptedException {
     Process process;
     try {
-      process = processBuilder.start();
+      process =
+          new ProcessBuilder(commands.createCommand())
+              .redirectOutput(Redirect.INHERIT)
+              .redirectError(Redirect.INHERIT)
+              .start();
     } catch (IOException e) {
       LOG.error("Cannot start the worker process", e);
       return false;

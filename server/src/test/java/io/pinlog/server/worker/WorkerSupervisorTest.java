@@ -20,7 +20,7 @@ class WorkerSupervisorTest {
     AtomicBoolean firstPoll = new AtomicBoolean(true);
     try (WorkerSupervisor supervisor =
         new WorkerSupervisor(
-            command, "secret", () -> firstPoll.getAndSet(false), Duration.ofSeconds(1))) {
+            () -> command, () -> firstPoll.getAndSet(false), Duration.ofSeconds(1))) {
       await().atMost(Duration.ofMinutes(1)).until(() -> Files.readAllLines(pidFile).size() == 2);
     }
     assertThat(Files.readAllLines(pidFile))

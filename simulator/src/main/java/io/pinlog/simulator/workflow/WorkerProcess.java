@@ -1,15 +1,22 @@
 package io.pinlog.simulator.workflow;
 
 import com.google.protobuf.ByteString;
+import io.pinlog.api.PinlogException;
+import io.pinlog.api.RequestExecutor;
 import io.pinlog.api.v1.Assignment;
 import io.pinlog.api.v1.Request;
 import io.pinlog.api.v1.Response;
+import io.pinlog.core.step.WorkerCall;
 import io.pinlog.simulator.ReplicatedStore.StoreProcess;
 import io.pinlog.simulator.Scheduler;
 import io.pinlog.worker.ClusterAccess;
 import io.pinlog.worker.WorkerConfig;
 import io.pinlog.worker.WorkerRuntime;
+import java.nio.ByteBuffer;
 import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 
@@ -25,6 +32,8 @@ final class WorkerProcess {
   private final long nodeId;
   private final StoreProcess node;
   private final RequestRouter router;
+  private final SimulatedStepHost host;
+  private final Queue<byte[]> storeBatches = new ArrayDeque<>();
   private final WorkerRuntime runtime;
   private Assignment assignment = Assignment.getDefaultInstance();
   private long pausedUntilMillis;
@@ -43,13 +52,20 @@ final class WorkerProcess {
             scheduler,
             () -> Math.max(pausedUntilMillis, pausesWithNode ? node.getPausedUntilMillis() : 0));
     router = new RequestRouter(cluster, threads, nodeId);
+    host =
+        new SimulatedStepHost(
+            scheduler,
+            request -> executeRequest(request, router::executeLocally),
+            this::receiveBatch);
     runtime =
         WorkerRuntime.start(
-            new WorkerConfig("node" + nodeId, "", Duration.ofSeconds(5), 64 << 20),
-            new ClusterAccess(this::executeRequest, router::executeLocally, this::downloadRelease),
+            new WorkerConfig("node" + nodeId, Duration.ofSeconds(5), 64 << 20),
+            new ClusterAccess(
+                request -> executeRequest(request, router), this::sendBatch, this::downloadRelease),
             new SimulatedEnvironment(
                 scheduler, threads, () -> cluster.readWallClock(node), cluster.model.getReleases()),
             cluster.model.getExtensionFactories());
+    host.driver.setWorkerAvailable(true);
     node.setLeadershipAvoided(false);
     scheduler.scheduleTask(0, this::pollNode);
   }
@@ -60,16 +76,31 @@ final class WorkerProcess {
 
   void handleRequest(Request request, Consumer<Response> responseHandler) {
     sendAssignment();
-    threads.startThread(
-        () ->
-            runtime
-                .handleRequest(request)
-                .whenComplete(
-                    (response, _) -> {
-                      if (running) {
-                        scheduler.scheduleTask(0, () -> responseHandler.accept(response));
-                      }
-                    }));
+    try {
+      host.driver.admitCalls(
+          List.of(
+              new WorkerCall(
+                  request,
+                  host.getNanoTime(),
+                  response -> {
+                    if (node.isRunning()) {
+                      scheduler.scheduleTask(0, () -> responseHandler.accept(response));
+                    }
+                  })));
+    } catch (PinlogException e) {
+      responseHandler.accept(e.toResponse());
+    }
+  }
+
+  private void receiveBatch(byte[] batch) {
+    storeBatches.add(batch);
+    threads.startThread(() -> runtime.getLink().receiveBatch(storeBatches.remove()));
+  }
+
+  private void sendBatch(ByteBuffer batch) {
+    if (running) {
+      host.receiveBatch(batch);
+    }
   }
 
   /** Disconnects first, so nothing that the threads do while they end has any effect. */
@@ -77,6 +108,7 @@ final class WorkerProcess {
     if (running) {
       running = false;
       router.closeConnections();
+      host.driver.replaceWorker();
       threads.startThread(runtime::close);
       node.setLeadershipAvoided(true);
     }
@@ -103,6 +135,12 @@ final class WorkerProcess {
       if (scheduler.getTimeMillis() >= pausedUntilMillis) {
         sendAssignment();
       }
+      // Like the watchdog's tick, this gives the tasks behind a blocked one another thread.
+      threads.startThread(() -> runtime.getStepExecutor().execute(() -> {}));
+      host.driver.expireCalls();
+      if (scheduler.drawBoolean(0.5)) {
+        host.driver.failRevokedCalls();
+      }
       scheduler.scheduleTask(
           scheduler.random.nextInt(1, MAX_ASSIGNMENT_DELAY_MILLIS), this::pollNode);
     }
@@ -117,17 +155,12 @@ final class WorkerProcess {
     }
     if (!next.build().equals(assignment)) {
       assignment = next.build();
-      threads.startThread(
-          () -> {
-            assignment
-                .getGroupsList()
-                .forEach(group -> router.suggestLocalLeader(group.getGroupId()));
-            runtime.applyAssignment(assignment);
-          });
+      assignment.getGroupsList().forEach(group -> router.suggestLocalLeader(group.getGroupId()));
+      host.driver.setAssignment(assignment);
     }
   }
 
-  private CompletableFuture<Response> executeRequest(Request request) {
+  private CompletableFuture<Response> executeRequest(Request request, RequestExecutor executor) {
     if (request.getStoreCommand().hasAppend()) {
       cluster.model.recordSender(
           request.getStoreCommand().getAppend(), runtime.getContext().getOwner());
@@ -136,7 +169,7 @@ final class WorkerProcess {
         || request.getStoreCommand().hasInstallDeployment()) {
       cluster.scheduleTargetedFault(nodeId);
     }
-    return router.execute(request);
+    return executor.execute(request);
   }
 
   private CompletableFuture<byte[]> downloadRelease(ByteString releaseId) {

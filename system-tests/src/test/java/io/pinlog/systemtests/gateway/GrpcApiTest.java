@@ -39,11 +39,9 @@ import io.pinlog.api.v1.StreamServiceGrpc;
 import io.pinlog.api.v1.StreamStatus;
 import io.pinlog.api.v1.SubscribeRequest;
 import io.pinlog.api.v1.SubscriptionPage;
-import io.pinlog.api.v1.WorkerLinkServiceGrpc;
 import io.pinlog.api.v1.WorkflowServiceGrpc;
 import io.pinlog.client.Addresses;
 import io.pinlog.client.DeployClient;
-import io.pinlog.client.WorkerSecret;
 import io.pinlog.harness.cluster.Examples;
 import io.pinlog.systemtests.ClusterExtension;
 import java.util.Iterator;
@@ -174,15 +172,6 @@ class GrpcApiTest {
                 .getClusterStatus(Empty.getDefaultInstance())
                 .getNodesList())
         .hasSize(3);
-  }
-
-  @Test
-  void refusesWorkerWithoutTheSecret() {
-    var link = WorkerLinkServiceGrpc.newBlockingV2Stub(channel);
-    assertThatThrownBy(() -> link.attach().read()).hasMessageContaining("PERMISSION_DENIED");
-    assertThatThrownBy(
-            () -> link.withInterceptors(WorkerSecret.createInterceptor("wrong")).attach().read())
-        .hasMessageContaining("PERMISSION_DENIED");
   }
 
   @Test

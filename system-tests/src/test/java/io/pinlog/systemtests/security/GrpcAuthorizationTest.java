@@ -87,7 +87,7 @@ class GrpcAuthorizationTest {
     }
     assertThat(tests)
         .extracting(DynamicTest::getDisplayName)
-        .contains("pinlog.v1.WorkerLinkService/Attach");
+        .contains("pinlog.v1.ExchangeService/Exchange");
     return tests.stream();
   }
 

@@ -16,10 +16,12 @@ sealed interface Operation {
   /**
    * An input for the logic.
    *
+   * @param callId the call that the store answers when the step commits; 0 if there is none
    * @param task the task that the input finishes; null for an external signal
    * @param inputFactory creates the input for a given time in milliseconds
    */
   record Step(
+      long callId,
       String requestId,
       @Nullable Task task,
       LongFunction<StreamRecord> inputFactory,

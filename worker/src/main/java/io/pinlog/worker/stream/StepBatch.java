@@ -6,7 +6,6 @@ import com.google.protobuf.ByteString;
 import io.pinlog.api.PinlogException;
 import io.pinlog.api.Protocol;
 import io.pinlog.api.Retries;
-import io.pinlog.api.v1.AppendResponse;
 import io.pinlog.api.v1.DecisionKind;
 import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.api.v1.Failure;
@@ -19,6 +18,7 @@ import io.pinlog.api.v1.Task;
 import io.pinlog.client.Futures;
 import io.pinlog.engine.StepResult;
 import io.pinlog.engine.WorkflowInstance;
+import io.pinlog.worker.link.StoreLink;
 import io.pinlog.worker.stream.Operation.Step;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -26,7 +26,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -38,6 +37,10 @@ import org.jspecify.annotations.Nullable;
  * current state.
  */
 final class StepBatch {
+  /** The result of a step whose call needs no response from the worker. */
+  static final SignalResponse ANSWERED_BY_STORE =
+      SignalResponse.newBuilder().setPosition(-1).build();
+
   private static final int MAX_RECORD_COUNT = 4096;
   private static final int MAX_BYTES = 1 << 20;
 
@@ -59,7 +62,6 @@ final class StepBatch {
 
   private final StreamSession session;
   private final List<Step> pending;
-  private final Supplier<List<Step>> queuedSignals;
   private int maxStepCount = MAX_RECORD_COUNT;
 
   // A backlog probably holds a stored request, which would get the append refused.
@@ -71,9 +73,7 @@ final class StepBatch {
   // The steps that have been executed, but not yet answered.
   private @Nullable Round round;
 
-  /** {@code queuedSignals} removes and returns the signals that arrived after {@code steps}. */
-  StepBatch(StreamSession session, List<Step> steps, Supplier<List<Step>> queuedSignals) {
-    this.queuedSignals = queuedSignals;
+  StepBatch(StreamSession session, List<Step> steps) {
     this.session = session;
     this.pending = steps;
     if (steps.size() >= MIN_EARLY_LOOKUP_COUNT
@@ -115,6 +115,10 @@ final class StepBatch {
         : CompletableFuture.allOf(prefetch, earlyLookup.response());
   }
 
+  boolean isFinished() {
+    return pending.isEmpty();
+  }
+
   /** Answers every step. It blocks, unless {@link #canFinishWithoutBlocking}. */
   void finishSteps() {
     while (!pending.isEmpty()) {
@@ -133,13 +137,13 @@ final class StepBatch {
    * Returns whether one append has committed every step. Answering them then calls no user code.
    */
   boolean canFinishWithoutBlocking() {
-    CompletableFuture<AppendResponse> append = session.findPendingAppend();
+    CompletableFuture<StoreLink.AppendOutcome> append = session.findPendingAppend();
     return pending.isEmpty()
         || (round != null
             && round.acceptances().size() == pending.size()
             && append != null
             && append.state() == Future.State.SUCCESS
-            && !append.resultNow().getDuplicate());
+            && !append.resultNow().duplicate());
   }
 
   /** Returns whether steps remain. */
@@ -218,16 +222,11 @@ final class StepBatch {
       refuseAllSteps(session.createParkedFailure());
       return;
     }
-    List<StreamRecord> tail = session.findRehydratedTail();
     Lookup lookup = earlyLookup;
     earlyLookup = null;
     if (lookup != null) {
       answerFoundSteps(pending, lookup);
       pending.removeIf(step -> step.result().isDone());
-    } else if (tail != null) {
-      // These are newer than the head, but an append or a lookup confirms each of their results.
-      pending.addAll(queuedSignals.get());
-      answerDuplicatesInTail(tail);
     }
     execution.completeImport();
     List<Acceptance> acceptances = new ArrayList<>(pending.size());
@@ -276,7 +275,13 @@ final class StepBatch {
       }
     }
     if (!acceptances.isEmpty()) {
-      execution.startCommit();
+      List<StoreLink.Answer> answers = new ArrayList<>(acceptances.size());
+      for (Acceptance acceptance : acceptances) {
+        if (acceptance.step().callId() != 0) {
+          answers.add(new StoreLink.Answer(acceptance.step().callId(), acceptance.response()));
+        }
+      }
+      execution.startCommit(answers);
     }
     round = new Round(execution, acceptances, refusals);
     session.suspendOperation();
@@ -318,8 +323,10 @@ final class StepBatch {
   private boolean commitSteps(StepExecution execution, List<Acceptance> acceptances) {
     try {
       if (execution.finishCommit()) {
-        acceptances.forEach(
-            acceptance -> acceptance.step().result().complete(acceptance.response()));
+        for (Acceptance acceptance : acceptances) {
+          boolean answered = session.hasStoreAnswered() && acceptance.step().callId() != 0;
+          acceptance.step().result().complete(answered ? ANSWERED_BY_STORE : acceptance.response());
+        }
         return true;
       }
     } catch (PinlogException e) {
@@ -392,30 +399,6 @@ final class StepBatch {
       }
     }
     return found;
-  }
-
-  /** Signals whose responses a failover lost are among the newest records, so need no lookup. */
-  private void answerDuplicatesInTail(List<StreamRecord> tail) {
-    Map<String, StreamRecord> recordsByRequestId = new HashMap<>();
-    for (StreamRecord record : tail.reversed()) {
-      recordsByRequestId.put(record.getRequestId(), record);
-      if (record.hasPin()) {
-        // Earlier records do not have the head's pin.
-        break;
-      }
-    }
-    Pin pin = session.getHead().getPin();
-    for (Step step : pending) {
-      StreamRecord record = recordsByRequestId.get(step.requestId());
-      if (record != null
-          && step.task() == null
-          && Retries.isRetry(step.inputFactory().apply(0), record)) {
-        step.result()
-            .complete(
-                createResponse(record.getPosition(), record.getEpoch(), pin, record.getDigest()));
-      }
-    }
-    pending.removeIf(step -> step.result().isDone());
   }
 
   boolean hasPendingTask() {

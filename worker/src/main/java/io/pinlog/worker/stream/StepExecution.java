@@ -16,6 +16,7 @@ import io.pinlog.engine.Inputs;
 import io.pinlog.engine.StepResult;
 import io.pinlog.engine.WorkflowDefinition;
 import io.pinlog.engine.WorkflowInstance;
+import io.pinlog.worker.link.StoreLink;
 import io.pinlog.worker.logic.HistoryReplayer;
 import io.pinlog.worker.logic.HydratedState;
 import io.pinlog.worker.logic.InputConversion;
@@ -218,12 +219,12 @@ final class StepExecution {
 
   /** Appends the steps atomically. Returns false if one of their request IDs is already stored. */
   boolean commitRecords() {
-    startCommit();
+    startCommit(List.of());
     return finishCommit();
   }
 
   /** Sends the append. It first makes every call of user code that {@link #finishCommit} needs. */
-  void startCommit() {
+  void startCommit(List<StoreLink.Answer> answers) {
     cost = HydratedState.computeCost(records);
     addUpdate(servingState, instance);
     if (shadowState != null) {
@@ -236,7 +237,7 @@ final class StepExecution {
         }
       }
     }
-    session.startAppend(records);
+    session.startAppend(records, answers);
   }
 
   /** Waits for the append. Returns false if one of its request IDs is already stored. */

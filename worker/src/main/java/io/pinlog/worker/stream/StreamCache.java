@@ -1,7 +1,5 @@
 package io.pinlog.worker.stream;
 
-import com.google.common.collect.EvictingQueue;
-import com.google.common.collect.Queues;
 import com.google.protobuf.ByteString;
 import io.pinlog.api.v1.StreamHead;
 import io.pinlog.worker.logic.ReleaseCache;
@@ -10,10 +8,8 @@ import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
-import java.util.Queue;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Predicate;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,32 +25,10 @@ final class StreamCache {
   private static final int MAX_SPARED_COUNT = 64;
   private static final long EXPIRY_INTERVAL_NANOS = Duration.ofMinutes(1).toNanos();
 
-  /**
-   * A busy worker evicts one small stream per this many batches. Without cache misses, the JIT
-   * compiler would omit rehydration from both processes' code, and compile it during a failover
-   * (journal/failover.md).
-   */
-  private static final int MIN_SAMPLE_INTERVAL = 128;
-
-  /** Compiled code stays, so the interval grows by one batch per this many samples. */
-  private static final int SAMPLES_PER_INTERVAL_STEP = 32;
-
-  static final int FIRST_SAMPLE_BATCH_COUNT = 20_000;
-  private static final int MAX_SAMPLE_WEIGHT = 16 << 10;
-  private static final int RECENT_SAMPLE_COUNT = 256;
-
   private final Map<String, CachedStream> streams;
   private final long maxWeight;
 
-  /** The heads of the latest samples. Warming must find a hot stream that is being reloaded. */
-  private final Queue<CachedStream> recentSamples =
-      Queues.synchronizedQueue(EvictingQueue.create(RECENT_SAMPLE_COUNT));
-
   private volatile long nextExpiryNanos = Long.MIN_VALUE;
-
-  // Not synchronized: a lost update only moves a sample.
-  private long batchesUntilSample = FIRST_SAMPLE_BATCH_COUNT;
-  private long sampleCount;
 
   // Guarded by this, like every change of streams and of a cachedWeight.
   private long totalWeight;
@@ -86,9 +60,7 @@ final class StreamCache {
     stream.lastUseNanos = nowNanos;
     int weight = stream.estimateWeight();
     int cachedWeight = stream.cachedWeight;
-    if (stream.getHead().getNextPosition() == 0
-        || weight > maxWeight
-        || isSampled(stream, weight)) {
+    if (stream.getHead().getNextPosition() == 0 || weight > maxWeight) {
       removeStream(stream);
     } else if (Math.abs(weight - cachedWeight) > cachedWeight / 4) {
       putStream(stream, weight);
@@ -112,24 +84,10 @@ final class StreamCache {
   /** Omits the streams that have been used only once, unless fewer than {@code minCount} match. */
   List<String> listReusedStreamIds(Predicate<CachedStream> filter, int minCount) {
     List<CachedStream> matches = streams.values().stream().filter(filter).toList();
-    return Stream.concat(
-            matches.stream().filter(stream -> stream.reuseCount > 0 || matches.size() < minCount),
-            List.copyOf(recentSamples).stream().filter(filter))
+    return matches.stream()
+        .filter(stream -> stream.reuseCount > 0 || matches.size() < minCount)
         .map(stream -> stream.streamId)
-        .distinct()
         .toList();
-  }
-
-  /** The states of a deploy in progress are never sampled. */
-  private boolean isSampled(CachedStream stream, int weight) {
-    if (--batchesUntilSample > 0 || weight > MAX_SAMPLE_WEIGHT || stream.getStates().size() != 1) {
-      return false;
-    }
-    batchesUntilSample = MIN_SAMPLE_INTERVAL + sampleCount++ / SAMPLES_PER_INTERVAL_STEP;
-    CachedStream sample = new CachedStream(stream.streamId);
-    sample.replaceHead(stream.getHead());
-    recentSamples.add(sample);
-    return true;
   }
 
   private void removeStreams(Predicate<CachedStream> filter) {

@@ -15,9 +15,17 @@ import org.jspecify.annotations.Nullable;
 
 /** Loads one stream for its session, and keeps the pages until their releases are rehydrated. */
 final class StreamLoader {
+  enum Mode {
+    HEAD,
+    PAGES,
+    /** Without a read barrier. Only an append or a later read may confirm what follows from it. */
+    SPECULATIVE_PAGES
+  }
+
   private final StreamServices services;
   private final CachedStream stream;
   private @Nullable CompletableFuture<LoadStreamResponse> prefetch;
+  private Mode prefetchMode = Mode.PAGES;
   private Map<ByteString, FirstPage> pagesByRelease = Map.of();
 
   StreamLoader(StreamServices services, CachedStream stream) {
@@ -26,8 +34,12 @@ final class StreamLoader {
   }
 
   /** Starts the next {@link #loadStream}, or returns null if too many loads are in flight. */
-  @Nullable CompletableFuture<?> startPrefetch() {
-    prefetch = services.replayer().tryStartFirstPage(createRequest(false));
+  @Nullable CompletableFuture<?> startPrefetch(Mode mode) {
+    prefetchMode = mode;
+    prefetch =
+        mode == Mode.HEAD
+            ? services.store().loadStream(createRequest(mode))
+            : services.replayer().tryStartFirstPage(createRequest(mode));
     return prefetch;
   }
 
@@ -35,15 +47,28 @@ final class StreamLoader {
     return prefetch;
   }
 
+  void dropSpeculativePrefetch() {
+    if (prefetchMode == Mode.SPECULATIVE_PAGES) {
+      prefetch = null;
+    }
+  }
+
+  /** Returns the mode of the prefetch, or {@code defaultMode} if there is none. */
+  Mode resolveMode(Mode defaultMode) {
+    return prefetch == null ? defaultMode : prefetchMode;
+  }
+
   /** Blocks, unless a prefetch has completed. */
-  LoadStreamResponse loadStream(boolean headOnly) {
+  LoadStreamResponse loadStream(Mode mode) {
     CompletableFuture<LoadStreamResponse> started =
-        headOnly ? services.store().loadStream(createRequest(true)) : prefetch;
+        prefetch == null && mode == Mode.HEAD
+            ? services.store().loadStream(createRequest(mode))
+            : prefetch;
     prefetch = null;
     LoadStreamResponse response =
         started != null
             ? Futures.await(started)
-            : services.replayer().readFirstPage(createRequest(false));
+            : services.replayer().readFirstPage(createRequest(mode));
     if (response.getImporting()) {
       stream.invalidated = true;
       throw new PinlogException(
@@ -83,12 +108,13 @@ final class StreamLoader {
     return page != null ? page : services.replayer().loadStream(stream.streamId, release);
   }
 
-  private LoadStreamRequest createRequest(boolean headOnly) {
+  private LoadStreamRequest createRequest(Mode mode) {
     return LoadStreamRequest.newBuilder()
         .setStreamId(stream.streamId)
         .setUseServingRelease(true)
         .setIncludeShadow(true)
-        .setHeadOnly(headOnly)
+        .setHeadOnly(mode == Mode.HEAD)
+        .setSpeculative(mode == Mode.SPECULATIVE_PAGES)
         .build();
   }
 }

@@ -27,6 +27,7 @@ import io.pinlog.client.StoreClient;
 import io.pinlog.engine.Inputs;
 import io.pinlog.engine.WorkflowInstance;
 import io.pinlog.worker.extension.ShadowMismatch;
+import io.pinlog.worker.link.StoreLink;
 import io.pinlog.worker.logic.HistoryReplayer;
 import io.pinlog.worker.logic.HydratedState;
 import io.pinlog.worker.logic.LogicWatchdog;
@@ -62,8 +63,9 @@ public final class StreamService {
   private final StreamCache cache;
   private final StreamScheduler scheduler;
 
-  /** Gives a third of {@code memoryBytes} to the cache and an eighth to the queues. */
+  /** Gives a third of {@code memoryBytes} to the cache. */
   public StreamService(
+      StoreLink link,
       StoreClient store,
       ReleaseCache releases,
       LogicWatchdog watchdog,
@@ -73,12 +75,19 @@ public final class StreamService {
       long memoryBytes) {
     var services =
         new StreamServices(
-            store, releases, watchdog, replayer, throttle, new SnapshotWriter(store), listener);
+            link,
+            store,
+            releases,
+            watchdog,
+            replayer,
+            throttle,
+            new SnapshotWriter(store),
+            listener);
     this.listener = listener;
     foregroundReplayer = replayer;
     cache = new StreamCache(memoryBytes / 3);
     releases.setEvictionListener(cache::removeStreamsOfRelease);
-    scheduler = new StreamScheduler(services, cache, memoryBytes / 8);
+    scheduler = new StreamScheduler(services, cache);
   }
 
   /** Returns whether {@code deployment} is newer than any parking, and the stream can run in it. */
@@ -90,14 +99,25 @@ public final class StreamService {
 
   public CompletableFuture<SignalResponse> sendSignal(
       OwnedPartition partition, SignalRequest signal) {
+    return sendSignal(partition, signal, 0);
+  }
+
+  /** The store may answer {@code callId} itself; see {@link #isAnsweredByStore}. */
+  public CompletableFuture<SignalResponse> sendSignal(
+      OwnedPartition partition, SignalRequest signal, long callId) {
     var step =
         new Operation.Step(
+            callId,
             signal.getRequestId(),
             null,
             timeMs -> Inputs.createSignal(signal, timeMs),
             new CompletableFuture<>());
-    scheduler.submitOperation(partition, signal.getStreamId(), step, signal.getSerializedSize());
+    scheduler.submitOperation(partition, signal.getStreamId(), step);
     return step.result();
+  }
+
+  public static boolean isAnsweredByStore(SignalResponse result) {
+    return result.equals(StepBatch.ANSWERED_BY_STORE);
   }
 
   /** Blocks background work, for a few seconds at most, while a new partition has a backlog. */
@@ -110,7 +130,7 @@ public final class StreamService {
   public CompletableFuture<GetWorkflowResponse> getWorkflow(
       OwnedPartition partition, String streamId) {
     var query = new Operation.Query(new CompletableFuture<>());
-    scheduler.submitOperation(partition, streamId, query, 0);
+    scheduler.submitOperation(partition, streamId, query);
     return query.result();
   }
 
@@ -205,8 +225,8 @@ public final class StreamService {
       OwnedPartition partition, Task task, LongFunction<StreamRecord> inputFactory) {
     var step =
         new Operation.Step(
-            Tasks.createRequestId(task), task, inputFactory, new CompletableFuture<>());
-    scheduler.submitOperation(partition, task.getStreamId(), step, task.getSerializedSize());
+            0, Tasks.createRequestId(task), task, inputFactory, new CompletableFuture<>());
+    scheduler.submitOperation(partition, task.getStreamId(), step);
     return step.result();
   }
 
@@ -313,7 +333,7 @@ public final class StreamService {
   private <T> CompletableFuture<T> submitAction(
       OwnedPartition partition, String streamId, Function<StreamSession, T> body) {
     var action = new Operation.Action<T>(body, new CompletableFuture<>());
-    scheduler.submitOperation(partition, streamId, action, 0);
+    scheduler.submitOperation(partition, streamId, action);
     return action.result();
   }
 }

@@ -1,6 +1,7 @@
 package io.pinlog.worker.stream;
 
 import io.pinlog.client.StoreClient;
+import io.pinlog.worker.link.StoreLink;
 import io.pinlog.worker.logic.HistoryReplayer;
 import io.pinlog.worker.logic.LogicWatchdog;
 import io.pinlog.worker.logic.ReleaseCache;
@@ -8,6 +9,7 @@ import io.pinlog.worker.logic.ReplayThrottle;
 
 /** What the operations of all streams share. */
 record StreamServices(
+    StoreLink link,
     StoreClient store,
     ReleaseCache releases,
     LogicWatchdog watchdog,

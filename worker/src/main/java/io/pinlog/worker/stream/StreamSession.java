@@ -8,7 +8,6 @@ import io.pinlog.api.Failures;
 import io.pinlog.api.PinlogException;
 import io.pinlog.api.Tasks;
 import io.pinlog.api.v1.AppendRequest;
-import io.pinlog.api.v1.AppendResponse;
 import io.pinlog.api.v1.Deployment;
 import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.api.v1.Failure;
@@ -27,6 +26,7 @@ import io.pinlog.api.v1.VersionAssignment;
 import io.pinlog.client.Futures;
 import io.pinlog.worker.extension.OwnedApplication;
 import io.pinlog.worker.extension.ShadowMismatch;
+import io.pinlog.worker.link.StoreLink;
 import io.pinlog.worker.logic.FirstPage;
 import io.pinlog.worker.logic.HistoryReplayer;
 import io.pinlog.worker.logic.HydratedState;
@@ -57,7 +57,7 @@ final class StreamSession {
       boolean migrates,
       boolean unparks,
       boolean createsTasks,
-      CompletableFuture<AppendResponse> response) {}
+      CompletableFuture<StoreLink.AppendOutcome> response) {}
 
   final String streamId;
   final String streamType;
@@ -73,8 +73,7 @@ final class StreamSession {
   private boolean suspended;
   private int attemptCount;
   private boolean hasRequiredParking;
-  // The newest records, if the running operation has rehydrated the stream.
-  private @Nullable List<StreamRecord> rehydratedTail;
+  private boolean storeAnswered;
   // The store has confirmed the head during this session, which began after its requests arrived.
   private boolean headConfirmed;
 
@@ -127,7 +126,6 @@ final class StreamSession {
         stream.invalidated = true;
       } finally {
         loader.dropPages();
-        rehydratedTail = null;
       }
     }
     throw new PinlogException(
@@ -145,13 +143,22 @@ final class StreamSession {
    * Starts the load that a step would begin with. Returns null if none is needed or possible now.
    */
   @Nullable CompletableFuture<?> startPrefetch() {
+    return needsPages() && isOpen() && !getHead().hasParking()
+        ? loader.startPrefetch(StreamLoader.Mode.SPECULATIVE_PAGES)
+        : null;
+  }
+
+  /** Starts the linearizable load that a query would begin with, if that is possible now. */
+  @Nullable CompletableFuture<?> startConfirmation() {
+    return loader.startPrefetch(needsPages() ? StreamLoader.Mode.PAGES : StreamLoader.Mode.HEAD);
+  }
+
+  private boolean needsPages() {
     VersionAssignment assignment = findAssignment();
-    boolean needsLoad =
-        isCachedInAnotherTerm()
-            || (assignment != null
-                && (stream.lacksState(assignment.getRelease())
-                    || stream.lacksState(assignment.getShadowRelease())));
-    return needsLoad && isOpen() && !getHead().hasParking() ? loader.startPrefetch() : null;
+    return isCachedInAnotherTerm()
+        || (assignment != null
+            && (stream.lacksState(assignment.getRelease())
+                || stream.lacksState(assignment.getShadowRelease())));
   }
 
   /**
@@ -167,6 +174,7 @@ final class StreamSession {
       if (response == null
           || response.getImporting()
           || !isOwnEpoch(response.getOwnership(), response.getMinimumEpoch())) {
+        loader.dropSpeculativePrefetch();
         return false;
       }
       confirmHead();
@@ -218,12 +226,15 @@ final class StreamSession {
 
   /** Reads the head through the partition, unless this session has already read or written it. */
   void confirmHead() {
-    if (headConfirmed && !stream.invalidated && stream.confirmedEpoch == getEpoch()) {
+    if (isHeadConfirmed()) {
       return;
     }
-    boolean headOnly =
-        loader.findPrefetch() == null && !stream.getStates().isEmpty() && !isCachedInAnotherTerm();
-    LoadStreamResponse response = loader.loadStream(headOnly);
+    StreamLoader.Mode mode =
+        loader.resolveMode(
+            !stream.getStates().isEmpty() && !isCachedInAnotherTerm()
+                ? StreamLoader.Mode.HEAD
+                : StreamLoader.Mode.PAGES);
+    LoadStreamResponse response = loader.loadStream(mode);
     if (!isOwnEpoch(response.getOwnership(), response.getMinimumEpoch())) {
       if (partition.awaitApplication(streamType).epoch() == application.epoch()) {
         partition.awaitReconciliation();
@@ -233,9 +244,10 @@ final class StreamSession {
     stream.replaceHead(response.getHead());
     stream.minimumEpoch = response.getMinimumEpoch();
     markHeadConfirmed();
+    headConfirmed = mode != StreamLoader.Mode.SPECULATIVE_PAGES;
     loader.dropPages();
     VersionAssignment assignment = findAssignment();
-    if (!headOnly && assignment != null) {
+    if (mode != StreamLoader.Mode.HEAD && assignment != null) {
       loader.retainPages(response, assignment);
     }
   }
@@ -259,7 +271,6 @@ final class StreamSession {
       }
       state = services.replayer().startRehydration(page, release, runner).replayToHead();
       cacheState(state);
-      rehydratedTail = page.reachesHead() ? page.records() : List.of();
     }
     return state;
   }
@@ -289,9 +300,14 @@ final class StreamSession {
     }
   }
 
-  /** Returns a suffix of the history, possibly empty; null unless this operation rehydrated. */
-  @Nullable List<StreamRecord> findRehydratedTail() {
-    return rehydratedTail;
+  /** Returns whether the store has sent the answers of the last committed append. */
+  boolean hasStoreAnswered() {
+    return storeAnswered;
+  }
+
+  /** Returns whether the head includes everything that committed before the session began. */
+  boolean isHeadConfirmed() {
+    return headConfirmed && !stream.invalidated && stream.confirmedEpoch == getEpoch();
   }
 
   FindRequestsResponse findRequests(List<String> requestIds) {
@@ -313,12 +329,12 @@ final class StreamSession {
    * nothing appended, if one of the request IDs is already stored.
    */
   boolean appendRecords(List<StreamRecord> records) {
-    startAppend(records);
+    startAppend(records, List.of());
     return finishAppend(List::of);
   }
 
   /** Sends an append without waiting. The operation's next action must be {@link #finishAppend}. */
-  void startAppend(List<StreamRecord> records) {
+  void startAppend(List<StreamRecord> records, List<StoreLink.Answer> answers) {
     AppendRequest request =
         AppendRequest.newBuilder()
             .setStreamId(streamId)
@@ -333,10 +349,10 @@ final class StreamSession {
             records.getLast().getKind() == RecordKind.MIGRATED,
             getHead().hasParking(),
             Tasks.createsTasks(records),
-            startWrite(() -> services.store().appendRecords(stream.slot, request)));
+            startWrite(() -> services.link().appendRecords(stream.slot, request, answers)));
   }
 
-  @Nullable CompletableFuture<AppendResponse> findPendingAppend() {
+  @Nullable CompletableFuture<StoreLink.AppendOutcome> findPendingAppend() {
     return pendingAppend == null ? null : pendingAppend.response();
   }
 
@@ -355,7 +371,7 @@ final class StreamSession {
     PendingAppend append = requireNonNull(pendingAppend);
     pendingAppend = null;
 
-    AppendResponse response;
+    StoreLink.AppendOutcome response;
     try {
       response = awaitWrite(append.response());
     } catch (PinlogException e) {
@@ -366,12 +382,13 @@ final class StreamSession {
       }
       throw e.getCode() == ErrorCode.STREAM_PARKED ? createOutdatedException() : e;
     }
-    if (response.getDuplicate()) {
+    if (response.duplicate()) {
       return false;
     }
+    storeAnswered = response.answered();
     stream.advanceHead(append.nextHead(), nextStates);
     if (append.migrates()) {
-      stream.minimumEpoch = response.getLogIndex();
+      stream.minimumEpoch = response.logIndex();
     }
     markHeadConfirmed();
     if (append.createsTasks()) {

@@ -2,10 +2,7 @@ package io.pinlog.worker.stream;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.google.protobuf.ByteString;
 import io.pinlog.api.v1.StreamHead;
-import io.pinlog.engine.WorkflowInstance;
-import io.pinlog.worker.logic.HydratedState;
 import io.pinlog.worker.logic.ReleaseCache;
 import java.time.Duration;
 import org.awaitility.Awaitility;
@@ -40,27 +37,6 @@ class StreamCacheTest {
         .atMost(Duration.ofSeconds(60))
         .untilAsserted(
             () -> assertThat(cache.listStreamIds(_ -> true)).containsExactly("type/active"));
-  }
-
-  @Test
-  void busyCacheEvictsUnderOnePercentOfItsHitsExceptDuringADeploy() {
-    assertThat(countMisses(StreamCache.FIRST_SAMPLE_BATCH_COUNT - 1, 1)).isEqualTo(1);
-    assertThat(countMisses(100_000, 1)).isBetween(500, 1_000);
-    assertThat(countMisses(100_000, 2)).isEqualTo(1);
-  }
-
-  private int countMisses(int batchCount, int releaseCount) {
-    String streamId = "type/" + releaseCount;
-    int missCount = 0;
-    for (int batch = 0; batch < batchCount; batch++) {
-      CachedStream stream = useStream(streamId, 0);
-      missCount += stream.getStates().isEmpty() ? 1 : 0;
-      while (stream.getStates().size() < releaseCount) {
-        ByteString release = ByteString.copyFromUtf8("release-" + stream.getStates().size());
-        stream.addState(new HydratedState(release, WorkflowInstance.createEmpty(streamId), 0));
-      }
-    }
-    return missCount;
   }
 
   private CachedStream useStream(String streamId, long nowNanos) {

@@ -1,0 +1,36 @@
+package io.pinlog.api.link;
+
+import java.util.List;
+
+/** The kinds of messages. Each has an ID, a numeric argument and a body, any of them unused. */
+public enum LinkMessage {
+  /** To the worker: an {@code Assignment}, before the requests that depend on it. */
+  ASSIGNMENT,
+  /** To the worker: a call ID, the slot and a validated {@code WorkflowRequest}. */
+  WORKFLOW_REQUEST,
+  /** To the worker: a call ID and any other {@code Request}. */
+  EXTENSION_REQUEST,
+  /** To the worker: the ID and the log index of a new append, whose answers have been sent. */
+  COMMITTED,
+  /** To the worker: the ID and the {@code Response} of a store request, or of any other append. */
+  STORE_RESPONSE,
+  /** To the store: a call ID and its {@code Response}. */
+  RESPONSE,
+  /** To the store: a call ID, and its {@code SignalResponse} if the next append is a new commit. */
+  ANSWER,
+  /** To the store: an ID, the slot and a {@code RequestBatch} with one validated append. */
+  APPEND,
+  /** To the store: an ID and a {@code Request} for a partition that the node leads. */
+  STORE_REQUEST;
+
+  private static final List<LinkMessage> KINDS = List.of(values());
+
+  static LinkMessage fromCode(byte code) {
+    return KINDS.get(code);
+  }
+
+  @SuppressWarnings("EnumOrdinal") // Both ends run the same build.
+  byte getCode() {
+    return (byte) ordinal();
+  }
+}

@@ -1,0 +1,49 @@
+package io.pinlog.core.step;
+
+import com.google.protobuf.ByteString;
+import io.pinlog.api.v1.Request;
+import io.pinlog.api.v1.Response;
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/** The node around a {@link StepDriver}. No method blocks, and no future fails. */
+public interface StepHost {
+  long getNanoTime();
+
+  /** Runs {@code task} later, on the driver's thread. Thread-safe. */
+  void runOnDriver(Runnable task);
+
+  /**
+   * Makes sure that {@link StepDriver#flushBatch} is called, without a linger if {@code urgent}.
+   */
+  void requestFlush(boolean urgent);
+
+  /** Sends a copy of {@code batch} to the worker. */
+  void sendBatch(ByteBuffer batch);
+
+  /** Proposes the {@code count} appends of a serialized {@code RequestBatch}, in one log entry. */
+  CompletableFuture<List<Response>> executeAppends(int groupId, ByteString appends, int count);
+
+  /** Executes partition commands and queries on the local replica, if that is the leader. */
+  List<CompletableFuture<Response>> executeRequests(int groupId, List<Request> requests);
+
+  /** Returns {@code NOT_LEADER}, with the leader's address if that is known. */
+  Response createNotLeaderResponse(int slot);
+
+  /** Returns the application that owns a stream type, or an empty string. */
+  String findApplication(int groupId, String streamType);
+
+  /** Reports the duration of one stage for one of the requests in a batch. */
+  void recordStage(Stage stage, long durationNanos);
+
+  /** The parts of a step's time in the store. */
+  enum Stage {
+    /** From the arrival until the dispatch to the worker. */
+    QUEUE,
+    /** From the dispatch until the worker returns the record. */
+    WORKER,
+    /** From the proposal until the entry is applied. */
+    COMMIT
+  }
+}

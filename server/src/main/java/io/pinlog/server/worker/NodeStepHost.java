@@ -1,0 +1,236 @@
+package io.pinlog.server.worker;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
+import com.google.common.collect.Maps;
+import com.google.protobuf.ByteString;
+import io.micrometer.core.instrument.MeterRegistry;
+import io.micrometer.core.instrument.Timer;
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.Channel;
+import io.netty.channel.EventLoop;
+import io.pinlog.api.Failures;
+import io.pinlog.api.PinlogException;
+import io.pinlog.api.RequestValidator;
+import io.pinlog.api.v1.ErrorCode;
+import io.pinlog.api.v1.Request;
+import io.pinlog.api.v1.Response;
+import io.pinlog.core.step.StepDriver;
+import io.pinlog.core.step.StepHost;
+import io.pinlog.server.cluster.ClusterNode;
+import io.pinlog.server.cluster.LocalGroup;
+import io.pinlog.server.monitoring.LatencyBuckets;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.EnumMap;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** Connects a {@link StepDriver} to the node's replicas, its event loop and its metrics. */
+final class NodeStepHost implements StepHost {
+  static final long CAPACITY_BYTES = Math.min(Runtime.getRuntime().maxMemory() / 16, 64 << 20);
+
+  private static final int CORE_COUNT = Runtime.getRuntime().availableProcessors();
+
+  /** Enough to saturate the node. More would only lengthen the worker's round trips. */
+  private static final long WINDOW_BYTES =
+      Long.getLong("x.window", Math.min(CAPACITY_BYTES / 4, (6L + CORE_COUNT) << 20));
+
+  private static final long X_LINGER = Long.getLong("x.linger", 1000) * 1000;
+
+  private enum Access {
+    COMMAND,
+    QUERY,
+    SPECULATIVE_QUERY
+  }
+
+  private final ClusterNode node;
+  private final EventLoop loop;
+  private final StepDriver driver;
+  private final CallPacer pacer =
+      new CallPacer(CORE_COUNT, new RunDelaySampler()::sampleDelayNanos, System.nanoTime());
+  private volatile Map<Stage, Timer> stageTimers = Map.of();
+  private volatile long admittedBytes;
+  private @Nullable Channel channel;
+  private long lingerEndNanos = System.nanoTime();
+  private boolean flushQueued;
+  private boolean timerScheduled;
+
+  NodeStepHost(ClusterNode node, EventLoop loop) {
+    this.node = node;
+    this.loop = loop;
+    driver = new StepDriver(this, CAPACITY_BYTES, WINDOW_BYTES);
+  }
+
+  StepDriver getDriver() {
+    return driver;
+  }
+
+  void setChannel(Channel channel) {
+    this.channel = channel;
+  }
+
+  /** Thread-safe. */
+  long getAdmittedBytes() {
+    return admittedBytes;
+  }
+
+  void publishAdmittedBytes() {
+    admittedBytes = driver.getAdmittedBytes();
+  }
+
+  /** Thread-safe. */
+  void bindMetrics(MeterRegistry registry) {
+    stageTimers =
+        Maps.toMap(
+            EnumSet.allOf(Stage.class),
+            stage ->
+                Timer.builder("pinlog.step.stage")
+                    .description("The time of a batch's first step in one stage")
+                    .tag("stage", stage.name().toLowerCase(Locale.ROOT))
+                    .serviceLevelObjectives(LatencyBuckets.createBounds())
+                    .register(registry));
+  }
+
+  @Override
+  public long getNanoTime() {
+    return System.nanoTime();
+  }
+
+  @Override
+  public void runOnDriver(Runnable task) {
+    loop.execute(task);
+  }
+
+  /** The flush follows the loop's queued tasks, so that their messages share its batch. */
+  @Override
+  public void requestFlush(boolean urgent) {
+    if (flushQueued || (timerScheduled && !urgent)) {
+      return;
+    }
+    long delayNanos = urgent ? 0 : lingerEndNanos - System.nanoTime();
+    if (delayNanos <= 0) {
+      flushQueued = true;
+      loop.execute(
+          () -> {
+            flushQueued = false;
+            flushBatch();
+          });
+    } else {
+      timerScheduled = true;
+      loop.schedule(
+          () -> {
+            timerScheduled = false;
+            flushBatch();
+          },
+          delayNanos,
+          NANOSECONDS);
+    }
+  }
+
+  @Override
+  public void sendBatch(ByteBuffer batch) {
+    Channel target = requireNonNull(channel);
+    ByteBuf frame = target.alloc().directBuffer(Integer.BYTES + batch.remaining());
+    target.writeAndFlush(frame.writeInt(batch.remaining()).writeBytes(batch), target.voidPromise());
+  }
+
+  @Override
+  public CompletableFuture<List<Response>> executeAppends(
+      int groupId, ByteString appends, int count) {
+    LocalGroup group = node.findGroup(groupId);
+    return group == null
+        ? CompletableFuture.completedFuture(Collections.nCopies(count, createNotLeaderResponse(-1)))
+        : group.executeAppends(appends, count);
+  }
+
+  @Override
+  public List<CompletableFuture<Response>> executeRequests(int groupId, List<Request> requests) {
+    LocalGroup group = node.findGroup(groupId);
+    if (group == null) {
+      return Collections.nCopies(
+          requests.size(), CompletableFuture.completedFuture(createNotLeaderResponse(-1)));
+    }
+    List<CompletableFuture<Response>> results = new ArrayList<>(requests.size());
+    Map<Access, List<Integer>> indexesByAccess = new EnumMap<>(Access.class);
+    for (Request request : requests) {
+      try {
+        RequestValidator.validateRequest(request);
+        indexesByAccess
+            .computeIfAbsent(classifyRequest(request), _ -> new ArrayList<>())
+            .add(results.size());
+        results.add(new CompletableFuture<>());
+      } catch (PinlogException e) {
+        results.add(CompletableFuture.completedFuture(e.toResponse()));
+      }
+    }
+    indexesByAccess.forEach(
+        (access, indexes) -> {
+          List<Request> batch = indexes.stream().map(requests::get).toList();
+          CompletableFuture<List<Response>> execution =
+              switch (access) {
+                case COMMAND -> group.executeCommands(batch);
+                case QUERY -> group.executeQueries(batch);
+                case SPECULATIVE_QUERY -> group.executeQueriesWithoutBarrier(batch);
+              };
+          execution.thenAccept(
+              responses -> {
+                for (int index = 0; index < indexes.size(); index++) {
+                  results.get(indexes.get(index)).complete(responses.get(index));
+                }
+              });
+        });
+    return results;
+  }
+
+  @Override
+  public Response createNotLeaderResponse(int slot) {
+    LocalGroup group = node.findGroupBySlot(slot);
+    return group != null
+        ? group.createNotLeaderResponse()
+        : Failures.createResponse(
+            ErrorCode.NOT_LEADER, "The node does not lead the request's group");
+  }
+
+  @Override
+  public String findApplication(int groupId, String streamType) {
+    LocalGroup group = node.findGroup(groupId);
+    return group == null ? "" : group.findApplication(streamType);
+  }
+
+  @Override
+  public void recordStage(Stage stage, long durationNanos) {
+    Timer timer = stageTimers.get(stage);
+    if (timer != null) {
+      timer.record(durationNanos, NANOSECONDS);
+    }
+  }
+
+  private static Access classifyRequest(Request request) {
+    if (request.hasStoreCommand()) {
+      return Access.COMMAND;
+    }
+    return request.getStoreQuery().getLoadStream().getSpeculative()
+        ? Access.SPECULATIVE_QUERY
+        : Access.QUERY;
+  }
+
+  private void flushBatch() {
+    int callCount = driver.flushBatch();
+    publishAdmittedBytes();
+    if (callCount > 0) {
+      long nowNanos = System.nanoTime();
+      lingerEndNanos =
+          nowNanos
+              + Math.max(
+                  driver.getDispatchedCount() >= 32 ? X_LINGER : 0,
+                  pacer.recordBatch(callCount, driver.getDispatchedCount(), nowNanos));
+    }
+  }
+}

@@ -1,0 +1,112 @@
+package io.pinlog.simulator.workflow;
+
+import com.google.protobuf.ByteString;
+import io.pinlog.api.Failures;
+import io.pinlog.api.PinlogException;
+import io.pinlog.api.RequestExecutor;
+import io.pinlog.api.v1.ErrorCode;
+import io.pinlog.api.v1.Request;
+import io.pinlog.api.v1.RequestBatch;
+import io.pinlog.api.v1.Response;
+import io.pinlog.core.history.StoredMessages;
+import io.pinlog.core.step.StepDriver;
+import io.pinlog.core.step.StepHost;
+import io.pinlog.simulator.Scheduler;
+import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+
+/**
+ * Runs a node's production {@link StepDriver}, with random delays on the link in each direction.
+ */
+final class SimulatedStepHost implements StepHost {
+  private static final int MAX_LINGER_MILLIS = 3;
+
+  final StepDriver driver;
+  private final Scheduler scheduler;
+  private final RequestExecutor store;
+  private final Consumer<byte[]> worker;
+  private final Queue<byte[]> workerBatches = new ArrayDeque<>();
+  private boolean flushScheduled;
+
+  /** {@code store} executes a request once, on the worker's own node. */
+  SimulatedStepHost(Scheduler scheduler, RequestExecutor store, Consumer<byte[]> worker) {
+    this.scheduler = scheduler;
+    this.store = store;
+    this.worker = worker;
+    // Small limits make requests wait, and the smallest refuse them.
+    long windowBytes = 4096L << scheduler.random.nextInt(8);
+    driver = new StepDriver(this, 8 * windowBytes, windowBytes);
+  }
+
+  void receiveBatch(ByteBuffer batch) {
+    workerBatches.add(ByteString.copyFrom(batch).toByteArray());
+    runOnDriver(() -> driver.receiveBatch(workerBatches.remove()));
+  }
+
+  @Override
+  public long getNanoTime() {
+    return scheduler.getTimeMillis() * 1_000_000;
+  }
+
+  @Override
+  public void runOnDriver(Runnable task) {
+    scheduler.scheduleTask(0, task);
+  }
+
+  @Override
+  public void requestFlush(boolean urgent) {
+    if (!flushScheduled) {
+      flushScheduled = true;
+      scheduler.scheduleTask(
+          urgent ? 0 : scheduler.random.nextInt(MAX_LINGER_MILLIS),
+          () -> {
+            flushScheduled = false;
+            driver.flushBatch();
+          });
+    }
+  }
+
+  @Override
+  public void sendBatch(ByteBuffer batch) {
+    worker.accept(ByteString.copyFrom(batch).toByteArray());
+  }
+
+  /** The appends travel separately, which allows more interleavings than a real node has. */
+  @Override
+  public CompletableFuture<List<Response>> executeAppends(
+      int groupId, ByteString appends, int count) {
+    List<CompletableFuture<Response>> results =
+        executeRequests(
+            groupId, StoredMessages.parseMessage(RequestBatch.parser(), appends).getRequestsList());
+    return CompletableFuture.allOf(results.toArray(CompletableFuture<?>[]::new))
+        .thenApply(_ -> results.stream().map(CompletableFuture::join).toList());
+  }
+
+  @Override
+  public List<CompletableFuture<Response>> executeRequests(int groupId, List<Request> requests) {
+    return requests.stream()
+        .map(
+            request ->
+                store
+                    .execute(request)
+                    .exceptionally(error -> PinlogException.from(error).toResponse()))
+        .toList();
+  }
+
+  @Override
+  public Response createNotLeaderResponse(int slot) {
+    return Failures.createResponse(ErrorCode.NOT_LEADER, "The node does not lead slot " + slot);
+  }
+
+  @Override
+  public String findApplication(int groupId, String streamType) {
+    return streamType;
+  }
+
+  @Override
+  public void recordStage(Stage stage, long durationNanos) {}
+}

@@ -1,0 +1,273 @@
+package io.pinlog.worker.link;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.util.concurrent.MoreExecutors;
+import com.google.protobuf.MessageLite;
+import com.google.protobuf.Parser;
+import io.pinlog.api.PinlogException;
+import io.pinlog.api.RequestExecutor;
+import io.pinlog.api.RequestValidator;
+import io.pinlog.api.link.LinkMessage;
+import io.pinlog.api.link.LinkReader;
+import io.pinlog.api.link.LinkWriter;
+import io.pinlog.api.v1.AppendRequest;
+import io.pinlog.api.v1.Assignment;
+import io.pinlog.api.v1.ErrorCode;
+import io.pinlog.api.v1.Request;
+import io.pinlog.api.v1.RequestBatch;
+import io.pinlog.api.v1.Response;
+import io.pinlog.api.v1.SignalResponse;
+import io.pinlog.api.v1.StoreCommand;
+import io.pinlog.api.v1.StoreQuery;
+import io.pinlog.api.v1.WorkflowRequest;
+import io.pinlog.worker.logic.StepExecutor;
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The worker's conversation with its store, without the socket. Everything that becomes ready while
+ * the step executor is busy goes into one batch. Thread-safe, and no method blocks.
+ */
+public final class StoreLink {
+  /** With this much output, the store can start on it while the worker executes the rest. */
+  private static final int EARLY_FLUSH_BYTES = Integer.getInteger("x.flush", 128 << 10);
+
+  /** Gets the store's messages in order. No method may block. */
+  public interface Listener {
+    void onAssignment(Assignment assignment);
+
+    void onWorkflowRequest(long callId, int slot, WorkflowRequest request);
+
+    void onExtensionRequest(long callId, Request request);
+  }
+
+  /** A signal's response, which the store sends if the signal's append is a new commit. */
+  public record Answer(long callId, SignalResponse response) {}
+
+  /** {@code answered} means that the store has sent the append's answers. */
+  public record AppendOutcome(long logIndex, boolean duplicate, boolean answered) {}
+
+  private record PendingAppend(Request request, CompletableFuture<AppendOutcome> outcome) {}
+
+  private final Consumer<ByteBuffer> sender;
+  private final RequestExecutor cluster;
+  private final StepExecutor executor;
+  private final Executor inputExecutor;
+  private final Listener listener;
+  private final CompletableFuture<Throwable> failure = new CompletableFuture<>();
+  private final Map<Long, PendingAppend> pendingAppends = new ConcurrentHashMap<>(8192);
+  private final Map<Long, CompletableFuture<Response>> pendingRequests = new ConcurrentHashMap<>();
+  private final AtomicLong lastRequestId = new AtomicLong();
+
+  // Guarded by this.
+  private LinkWriter output = new LinkWriter();
+  private boolean earlyFlushQueued;
+
+  // Guarded by sendLock, which is taken before this.
+  private final Object sendLock = new Object();
+  private LinkWriter spareOutput = new LinkWriter();
+
+  /**
+   * Creates a link.
+   *
+   * @param sender sends a copy of a batch, and may block
+   * @param cluster routes the requests that this node cannot execute
+   */
+  public StoreLink(
+      Consumer<ByteBuffer> sender,
+      RequestExecutor cluster,
+      StepExecutor executor,
+      Listener listener) {
+    this.sender = sender;
+    this.cluster = cluster;
+    this.executor = executor;
+    this.listener = listener;
+    inputExecutor = MoreExecutors.newSequentialExecutor(executor::executeFirst);
+    var _ = failure.thenRun(this::failPendingRequests);
+  }
+
+  /** Returns a future that completes if a message was lost. Only a new worker can continue then. */
+  public CompletableFuture<Throwable> getFailure() {
+    return failure;
+  }
+
+  public void receiveBatch(byte[] batch) {
+    inputExecutor.execute(() -> runGuarded(() -> readBatch(new LinkReader(batch))));
+  }
+
+  public void sendResponse(long callId, Response response) {
+    runGuarded(() -> addMessage(LinkMessage.RESPONSE, callId, response));
+  }
+
+  /** Executes a partition command or query once, on this node. */
+  public CompletableFuture<Response> executeLocally(Request request) {
+    long id = lastRequestId.incrementAndGet();
+    CompletableFuture<Response> response = new CompletableFuture<>();
+    pendingRequests.put(id, response);
+    addMessage(LinkMessage.STORE_REQUEST, id, request);
+    if (failure.isDone()) {
+      failPendingRequests();
+    }
+    return response;
+  }
+
+  /** Executes {@code request} on this node if it concerns one stream, and otherwise routes it. */
+  public CompletableFuture<Response> executeRequest(Request request) {
+    StoreQuery query = request.getStoreQuery();
+    return request.hasStoreCommand() || query.hasLoadStream() || query.hasFindRequests()
+        ? executeLocally(request)
+            .exceptionallyCompose(error -> rerouteRequest(request, PinlogException.from(error)))
+        : cluster.execute(request);
+  }
+
+  /** Appends the records of one stream. The store proposes their bytes as they are. */
+  public CompletableFuture<AppendOutcome> appendRecords(
+      int slot, AppendRequest append, List<Answer> answers) {
+    RequestValidator.validateAppend(append);
+    Request request =
+        Request.newBuilder()
+            .setSlot(slot)
+            .setStoreCommand(StoreCommand.newBuilder().setAppend(append))
+            .build();
+    RequestBatch body = RequestBatch.newBuilder().addRequests(request).build();
+    long id = lastRequestId.incrementAndGet();
+    PendingAppend pending = new PendingAppend(request, new CompletableFuture<>());
+    pendingAppends.put(id, pending);
+    synchronized (this) {
+      int previousBytes = output.getByteCount();
+      try {
+        for (Answer answer : answers) {
+          output.addMessage(LinkMessage.ANSWER, answer.callId(), 0, answer.response());
+        }
+        output.addMessage(LinkMessage.APPEND, id, slot, body);
+      } catch (OutOfMemoryError e) {
+        // The answers would otherwise be sent when another stream's append commits.
+        output.truncateTo(previousBytes);
+        pendingAppends.remove(id);
+        throw e;
+      }
+      scheduleFlush(previousBytes);
+    }
+    if (failure.isDone()) {
+      failPendingRequests();
+    }
+    return pending.outcome();
+  }
+
+  /** Sends the collected messages, or a heartbeat if there are none. Blocks. */
+  public void sendHeartbeat() {
+    flushOutput(true);
+  }
+
+  private synchronized void addMessage(LinkMessage kind, long id, MessageLite body) {
+    int previousBytes = output.getByteCount();
+    output.addMessage(kind, id, 0, body);
+    scheduleFlush(previousBytes);
+  }
+
+  private void scheduleFlush(int previousBytes) {
+    if (output.getByteCount() >= EARLY_FLUSH_BYTES && !earlyFlushQueued) {
+      earlyFlushQueued = true;
+      executor.executeFirst(() -> flushOutput(false));
+    } else if (previousBytes == 0) {
+      executor.execute(() -> flushOutput(false));
+    }
+  }
+
+  private void flushOutput(boolean sendsEmptyBatch) {
+    synchronized (sendLock) {
+      synchronized (this) {
+        LinkWriter filled = output;
+        output = spareOutput;
+        spareOutput = filled;
+        earlyFlushQueued = false;
+      }
+      if (sendsEmptyBatch || spareOutput.getByteCount() > 0) {
+        runGuarded(() -> sender.accept(spareOutput.takeBatch()));
+      }
+    }
+  }
+
+  private void readBatch(LinkReader reader) {
+    while (reader.hasNext()) {
+      LinkMessage kind = reader.readMessage();
+      long id = reader.getId();
+      switch (kind) {
+        case ASSIGNMENT -> listener.onAssignment(parseBody(reader, Assignment.parser()));
+        case WORKFLOW_REQUEST ->
+            listener.onWorkflowRequest(
+                id, (int) reader.getArgument(), parseBody(reader, WorkflowRequest.parser()));
+        case EXTENSION_REQUEST ->
+            listener.onExtensionRequest(id, parseBody(reader, Request.parser()));
+        case COMMITTED ->
+            requireNonNull(pendingAppends.remove(id))
+                .outcome()
+                .complete(new AppendOutcome(reader.getArgument(), false, true));
+        case STORE_RESPONSE -> finishRequest(id, parseBody(reader, Response.parser()));
+        default ->
+            throw new IllegalStateException("Expected a message for the worker, found " + kind);
+      }
+    }
+  }
+
+  private static <T> T parseBody(LinkReader reader, Parser<T> parser) {
+    return Allocations.retryAllocation(() -> reader.parseBody(parser));
+  }
+
+  private void finishRequest(long id, Response response) {
+    PinlogException error =
+        response.hasFailure() ? PinlogException.fromRemoteFailure(response.getFailure()) : null;
+    PendingAppend append = pendingAppends.remove(id);
+    if (append == null) {
+      completeFuture(requireNonNull(pendingRequests.remove(id)), response, error);
+      return;
+    }
+    (error == null
+            ? CompletableFuture.completedFuture(response)
+            : rerouteRequest(append.request(), error))
+        .thenApply(result -> result.getStore().getAppend())
+        .thenApply(result -> new AppendOutcome(result.getLogIndex(), result.getDuplicate(), false))
+        .whenComplete((outcome, cause) -> completeFuture(append.outcome(), outcome, cause));
+  }
+
+  /** A command with an unknown outcome is not repeated. Its caller ends the epoch instead. */
+  private CompletableFuture<Response> rerouteRequest(Request request, PinlogException error) {
+    boolean repeatable =
+        error.getCode() == ErrorCode.NOT_LEADER
+            || error.getCode() == ErrorCode.OVERLOADED
+            || (error.getCode() == ErrorCode.UNAVAILABLE && request.hasStoreQuery());
+    return repeatable ? cluster.execute(request) : CompletableFuture.failedFuture(error);
+  }
+
+  private static <T> void completeFuture(
+      CompletableFuture<T> future, @Nullable T value, @Nullable Throwable error) {
+    if (error == null) {
+      future.complete(requireNonNull(value));
+    } else {
+      future.completeExceptionally(error);
+    }
+  }
+
+  private void failPendingRequests() {
+    PinlogException error =
+        new PinlogException(ErrorCode.UNAVAILABLE, "The link to the store has ended");
+    pendingRequests.values().removeIf(pending -> pending.completeExceptionally(error));
+    pendingAppends.values().removeIf(pending -> pending.outcome().completeExceptionally(error));
+  }
+
+  private void runGuarded(Runnable task) {
+    try {
+      task.run();
+    } catch (RuntimeException | Error e) {
+      failure.complete(e);
+    }
+  }
+}
