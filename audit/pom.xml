@@ -21,6 +21,10 @@
       <scope>runtime</scope>
     </dependency>
     <dependency>
+      <groupId>io.pinlog</groupId>
+      <artifactId>pinlog-transfers</artifactId>
+    </dependency>
+    <dependency>
       <groupId>info.picocli</groupId>
       <artifactId>picocli</artifactId>
     </dependency>

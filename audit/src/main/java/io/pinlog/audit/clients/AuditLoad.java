@@ -1,5 +1,7 @@
 package io.pinlog.audit.clients;
 
+import java.util.ArrayList;
+import java.util.Optional;
 import static io.pinlog.client.Futures.await;
 import static io.pinlog.harness.cluster.Polling.waitUntil;
 
@@ -43,8 +45,11 @@ public final class AuditLoad implements AutoCloseable {
   private final ClientScheduler subscriberScheduler;
   private final AccountClient accounts;
   private final Subscribers subscribers;
+  private final TransferLoad transfers;
+  private final Optional<BackupScript> backups;
 
-  public AuditLoad(String addresses, AuditRecord record, long seed) {
+  /** {@code takesBackups} needs a cluster of the audit's own: the restored copy runs every effect. */
+  public AuditLoad(String addresses, AuditRecord record, long seed, boolean takesBackups) {
     String runId = Long.toString(System.currentTimeMillis(), Character.MAX_RADIX);
     this.record = record;
     this.client = new RecordingClient(addresses, record);
@@ -56,6 +61,10 @@ public final class AuditLoad implements AutoCloseable {
     this.accounts = new AccountClient(client, record, accountType);
     this.subscribers =
         new Subscribers(client, record, List.of(accountType, parkingType, ledgerType));
+    this.transfers = new TransferLoad(client.getClient(), record, runId);
+    List<String> streamTypes = new ArrayList<>(List.of(accountType, parkingType, ledgerType));
+    streamTypes.addAll(transfers.listStreamTypes());
+    this.backups = takesBackups ? Optional.of(new BackupScript(client, record, streamTypes)) : Optional.empty();
   }
 
   /** Deploys the first releases, and returns once every client is running. */
@@ -66,7 +75,10 @@ public final class AuditLoad implements AutoCloseable {
     ImportScript imports = new ImportScript(client, record, accountType, directory, usesPostgres);
     await(new StoreClient(client.getClient()).declareStreamType(ledgerType));
     accounts.createStreams();
+    transfers.deployApplications();
 
+    transfers.startClients(scheduler);
+    backups.ifPresent(script -> scheduler.repeatAction("backups", Duration.ofSeconds(20), 1, _ -> script.createBackup(directory)));
     repeatAtRate("signals", 150, accounts::sendSignal);
     repeatAtRate("repeated signals", 30, accounts::repeatSignal);
     repeatAtRate("timed signals", 60, accounts::timeSignal);
@@ -98,6 +110,7 @@ public final class AuditLoad implements AutoCloseable {
   /** Stops the clients, lets the cluster finish its own work, and records the final histories. */
   public void finishRecord(Path directory) {
     scheduler.stopActions();
+    transfers.finishRun();
     // After a timeout, the checkers report what is unfinished.
     waitUntil(this::isIdle, DRAIN_TIMEOUT);
     StoreClient store = new StoreClient(client.getClient());
@@ -127,6 +140,7 @@ public final class AuditLoad implements AutoCloseable {
           Probe.OK,
           result.exitCode() == 0 ? Probe.OK : result);
     }
+    backups.ifPresent(script -> script.restoreBackup(directory, transfers::finishRestoredRun));
   }
 
   @Override

@@ -1,0 +1,107 @@
+package io.pinlog.audit.clients;
+
+import io.pinlog.audit.record.AuditRecord;
+import io.pinlog.audit.record.Check;
+import io.pinlog.harness.cluster.CliProcess;
+import io.pinlog.client.ClusterClient;
+import java.util.stream.Collectors;
+import java.util.function.Consumer;
+import java.time.Duration;
+import io.pinlog.api.v1.ErrorCode;
+import java.util.List;
+import io.pinlog.api.v1.ListStreamsRequest;
+import io.pinlog.harness.cluster.LocalCluster;
+import io.pinlog.harness.cluster.LocalClusterOptions;
+import java.util.Map;
+import java.nio.file.Path;
+import io.pinlog.client.PinlogClient;
+import io.pinlog.api.PinlogException;
+import io.pinlog.audit.record.Probe;
+import io.pinlog.api.Slots;
+import io.pinlog.client.StoreClient;
+import io.pinlog.api.v1.StreamHead;
+import io.pinlog.api.v1.StreamRecord;
+import static io.pinlog.client.Futures.await;
+/** Takes incremental backups under load and faults, and restores the last into a new cluster. */
+final class BackupScript {
+  private static final Duration COMMAND_TIMEOUT = Duration.ofMinutes(10);
+
+  private final RecordingClient client;
+  private final AuditRecord record;
+  private final List<String> streamTypes;
+
+  /** Each stream's record count before the last successful backup began. */
+  private volatile Map<String, Long> requiredCounts = Map.of();
+
+  BackupScript(RecordingClient client, AuditRecord record, List<String> streamTypes) {
+    this.client = client;
+    this.record = record;
+    this.streamTypes = streamTypes;
+  }
+
+  /** A fault or a cutover may make the backup unavailable, and the next call then repeats it. */
+  void createBackup(Path directory) {
+    Map<String, Long> counts;
+    try {
+      counts = countRecords(client.getClient());
+    } catch (PinlogException e) {
+      if (e.isRetryable()) {
+        return;
+      }
+      throw e;
+    }
+    CliProcess.Result result = runCommand(directory, "create", client.getAddresses());
+    if (result.exitCode() == 0) {
+      requiredCounts = counts;
+    }
+    if (result.exitCode() == 0 || !result.errorOutput().contains(ErrorCode.UNAVAILABLE.name())) {
+      probeCommand(result);
+    }
+  }
+
+  /** Restores onto one local node, compares the records, and passes a client to {@code checks}. */
+  void restoreBackup(Path directory, Consumer<PinlogClient> checks) {
+    int minSlotCount =
+        await(new ClusterClient(client.getClient()).listPartitions()).stream()
+            .mapToInt(partition -> partition.getSlots().getEnd() - partition.getSlots().getStart())
+            .min()
+            .orElseThrow();
+    try (LocalCluster cluster =
+            LocalCluster.start(new LocalClusterOptions(directory.resolve("restored")).setNodeCount(1).setSmallJvms(true).setPartitionCount(Slots.COUNT / minSlotCount));
+        PinlogClient restoredClient = cluster.connectClient()) {
+      if (probeCommand(runCommand(directory, "restore", cluster.getAddresses()))) {
+        requiredCounts.forEach(
+            (streamId, count) ->
+                record.addProbe(Check.BACKUP_HOLDS_EARLIER_RECORDS, streamId, true,
+                    readPrefix(client.getClient(), streamId, count).equals(readPrefix(restoredClient, streamId, count))));
+        checks.accept(restoredClient);
+      }
+    }
+  }
+
+  private Map<String, Long> countRecords(PinlogClient source) {
+    StoreClient store = new StoreClient(source);
+    return streamTypes.stream()
+        .flatMap(type -> store.scanStreams(ListStreamsRequest.newBuilder().setStreamType(type).build()))
+        .collect(Collectors.toMap(StreamHead::getStreamId, StreamHead::getNextPosition));
+  }
+
+  private static List<StreamRecord> readPrefix(PinlogClient source, String streamId, long recordCount) {
+    StoreClient store = new StoreClient(source);
+    return await(store.loadHead(streamId)).getHead().getNextPosition() == 0
+        ? List.of()
+        : store.scanRecords(streamId, 0).limit(recordCount).toList();
+  }
+
+  private boolean probeCommand(CliProcess.Result result) {
+    boolean succeeded = result.exitCode() == 0;
+    record.addProbe(Check.BACKUP_AND_RESTORE_COMPLETE, String.join(" ", result.arguments()), Probe.OK, succeeded ? Probe.OK : result);
+    return succeeded;
+  }
+
+  private static CliProcess.Result runCommand(Path directory, String verb, String addresses) {
+    try (CliProcess command = new CliProcess(directory, Map.of(), "backup", verb, directory.resolve("backups").toString(), "--address", addresses)) {
+      return command.awaitResult(COMMAND_TIMEOUT);
+    }
+  }
+}

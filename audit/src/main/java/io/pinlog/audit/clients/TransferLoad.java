@@ -1,0 +1,91 @@
+package io.pinlog.audit.clients;
+
+import io.pinlog.transfers.AccountReleases;
+import io.pinlog.audit.record.AuditRecord;
+import io.pinlog.audit.record.Check;
+import io.pinlog.client.DeployClient;
+import java.time.Duration;
+import java.util.List;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import io.pinlog.client.PinlogClient;
+import io.pinlog.harness.cluster.Polling;
+import io.pinlog.audit.record.Probe;
+import java.util.function.Supplier;
+import java.util.concurrent.TimeUnit;
+import io.pinlog.transfers.TransferEnvironment;
+import io.pinlog.transfers.TransferInvariant;
+import io.pinlog.transfers.TransferWorkload;
+import static io.pinlog.client.Futures.await;
+/** Runs the {@link TransferWorkload} in real time, and records its checks as probes. */
+final class TransferLoad implements TransferEnvironment {
+  private static final Logger LOG = LoggerFactory.getLogger(TransferLoad.class);
+
+  private final AuditRecord record;
+  private final PinlogClient client;
+  private final AccountReleases releases;
+  private final TransferWorkload workload;
+
+  TransferLoad(PinlogClient client, AuditRecord record, String runId) {
+    this.record = record;
+    this.client = client;
+    releases = new AccountReleases("-" + runId);
+    workload = new TransferWorkload(this, releases, client);
+  }
+
+  List<String> listStreamTypes() {
+    return releases.listApplications();
+  }
+
+  void deployApplications() {
+    DeployClient deploys = new DeployClient(client);
+    releases.listJars().forEach(jar -> await(deploys.uploadRelease(jar::asReadOnlyByteBuffer)));
+    workload.deployApplications();
+  }
+
+  void startClients(ClientScheduler scheduler) {
+    for (TransferWorkload.Client each : workload.listClients()) {
+      scheduler.repeatAction("transfer " + each.name(), Duration.ofMillis(each.intervalMillis()), 1, each.action()::accept);
+    }
+  }
+
+  void finishRun() {
+    probeCompletion("transfers", workload);
+  }
+
+  /** Lets a cluster that was restored in the middle of the run drain, and checks it likewise. */
+  void finishRestoredRun(PinlogClient restoredClient) {
+    probeCompletion("restored transfers", workload.createRestoredRun(restoredClient));
+  }
+
+  @Override
+  public long getTimeMillis() {
+    return TimeUnit.NANOSECONDS.toMillis(System.nanoTime());
+  }
+
+  @Override
+  public void sleepFor(long durationMillis) {
+    Polling.sleepFor(Duration.ofMillis(durationMillis));
+  }
+
+  @Override
+  public void checkCondition(TransferInvariant invariant, boolean condition, Supplier<String> description) {
+    record.addProbe(Check.valueOf(invariant.name()), "transfers", Probe.OK, condition ? Probe.OK : description.get());
+  }
+
+  @Override
+  public void writeTrace(Supplier<String> line) {
+    LOG.atDebug().log(line);
+  }
+
+  private void probeCompletion(String name, TransferWorkload run) {
+    String outcome = Probe.OK;
+    try {
+      run.finishRun();
+    } catch (RuntimeException e) {
+      LOG.error("The {} did not finish", name, e);
+      outcome = e.toString();
+    }
+    record.addProbe(Check.AUDIT_CLIENT_FINISHES, name, Probe.OK, outcome);
+  }
+}
