@@ -63,7 +63,7 @@ final class Ledger {
     for (RunContext.Acknowledgement acknowledgement : context.acknowledgements) {
       SignalRequest request = acknowledgement.request();
       environment.checkEqual(
-          TransferInvariant.ACKNOWLEDGED_ORDER_IS_STORED,
+          TransferInvariant.ACKNOWLEDGED_INPUT_IS_STORED,
           request.getStreamId(),
           Optional.of(List.of(request.getRequestId(), request.getPayload())),
           findStep(request.getStreamId(), acknowledgement.position())

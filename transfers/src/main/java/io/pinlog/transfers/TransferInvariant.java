@@ -3,7 +3,7 @@ package io.pinlog.transfers;
 /** The properties that the workload checks. */
 public enum TransferInvariant {
   /** P1, P4: an acknowledged signal is stored as sent, at the acknowledged position. */
-  ACKNOWLEDGED_ORDER_IS_STORED,
+  ACKNOWLEDGED_INPUT_IS_STORED,
   /** P3: each emitted and each queried balance equals the model's. */
   BALANCE_MATCHES_THE_MODEL,
   /** P9: a row sums a prefix of its account's entries that includes the watermark. */
