@@ -111,7 +111,9 @@ public final class AuditMain implements Callable<Integer> {
         AuditLoad load =
             new AuditLoad(
                 cluster == null ? requireNonNull(addresses) : cluster.getAddresses(),
-                record, seed, /* takesBackups= */ cluster != null)) {
+                record,
+                seed,
+                /* takesBackups= */ cluster != null)) {
       // Nodes connect to the source too, and the local PostgreSQL listens on loopback only.
       boolean usesPostgres = cluster != null && LocalPostgres.isInstalled();
       LOG.info(

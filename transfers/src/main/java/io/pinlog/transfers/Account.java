@@ -1,15 +1,18 @@
 package io.pinlog.transfers;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.pinlog.api.Deliveries;
 import io.pinlog.api.StreamIds;
 import io.pinlog.api.v1.Decision;
+import io.pinlog.api.v1.DeliveryId;
 import io.pinlog.api.v1.Payload;
 import io.pinlog.api.v1.StreamHead;
 import io.pinlog.api.v1.StreamRecord;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.EnumSet;
-import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
@@ -30,7 +33,7 @@ final class Account {
   }
 
   /** A transfer that the account has decided, in the schema version of its logic at that time. */
-  record Transfer(String targetId, Entry entry, int schemaVersion) {}
+  record Transfer(DeliveryId id, String targetId, Entry entry, int schemaVersion) {}
 
   private record Loan(Entry repayment, long dueTimeMs) {}
 
@@ -38,19 +41,19 @@ final class Account {
   final List<Step> steps = new ArrayList<>();
   final List<Transfer> transfers = new ArrayList<>();
 
-  /** By entry ID, for each finished transfer: whether it was delivered. */
-  final Map<String, Boolean> outcomes = new HashMap<>();
+  /** By task ID, in the order of their decisions. */
+  final Map<String, Transfer> pendingTransfers = new LinkedHashMap<>();
 
   /** The positions after which the logic rejects a credit. */
   final NavigableSet<Long> rejectingPositions = new TreeSet<>();
 
   long balanceCents;
 
-  /** Withdrawals and purchases, less refunds. */
+  /** Withdrawals, purchases and refused transfers, less refunds. */
   long paidCents;
 
   private final AccountReleases releases;
-  private final Map<String, Entry> transfersByTaskId = new HashMap<>();
+  private final Set<Transfer> refusedTransfers = new HashSet<>();
   private final Map<String, Long> pendingRefundCents = new TreeMap<>();
 
   /** In the order of their decisions. */
@@ -75,6 +78,10 @@ final class Account {
 
   String getApplication() {
     return StreamIds.getType(getId());
+  }
+
+  boolean isRefused(Transfer transfer) {
+    return refusedTransfers.contains(transfer);
   }
 
   boolean isClosed() {
@@ -129,6 +136,16 @@ final class Account {
     JsonNode json = Entry.parseJson(payload.getData());
     String id = json.path("id").asText();
     long cents = json.path("cents").asLong();
+    if (closed) {
+      // An effect has outlived its workflow. Consumers get its result, but the state is final.
+      step.inputs().add(Entry.decodePayload(payload));
+      expectEqual(
+          TransferInvariant.MONEY_IS_CONSERVED,
+          record,
+          true,
+          pendingRefundCents.remove(id) != null);
+      return;
+    }
     switch (payload.getType()) {
       case "Open" -> {}
       case "Freeze" -> frozen = json.required("frozen").asBoolean();
@@ -140,10 +157,20 @@ final class Account {
       }
       case "Transfer" -> {
         for (int index = 0; index < json.required("count").asInt(); index++) {
-          Entry entry = addDebit(step, id + "." + index, cents);
-          transfers.add(new Transfer(json.required("target").asText(), entry, logicVersion));
           // Signals alternate with emitted debits.
-          transfersByTaskId.put("signal:" + record.getPosition() + ":" + (2 * index), entry);
+          DeliveryId deliveryId =
+              DeliveryId.newBuilder()
+                  .setSenderId(getId())
+                  .setPosition(record.getPosition())
+                  .setDecisionIndex(2 * index)
+                  .build();
+          transfers.add(
+              new Transfer(
+                  deliveryId,
+                  json.required("target").asText(),
+                  addDebit(step, id + "." + index, cents),
+                  logicVersion));
+          pendingTransfers.put("signal:" + Deliveries.formatId(deliveryId), transfers.getLast());
         }
       }
       case "Lend" -> {
@@ -207,12 +234,17 @@ final class Account {
   private void applyRefund(Step step, Entry refund) {
     step.inputs().add(refund);
     paidCents -= refund.cents();
+    boolean isRefusal = step.record().getTaskId().startsWith("signal:");
+    Optional<Long> expectedCents =
+        isRefusal
+            ? finishTransfer(step.record()).map(transfer -> transfer.entry().cents())
+            : Optional.ofNullable(pendingRefundCents.remove(refund.id()));
     expectEqual(
         TransferInvariant.MONEY_IS_CONSERVED,
         step.record(),
-        Optional.ofNullable(pendingRefundCents.remove(refund.id())),
+        expectedCents,
         Optional.of(refund.cents()));
-    countPath(TransferPath.EFFECT_FINISHED);
+    countPath(isRefusal ? TransferPath.TRANSFER_REFUNDED : TransferPath.EFFECT_FINISHED);
   }
 
   /** What an overpaying release has stored stands. */
@@ -224,16 +256,19 @@ final class Account {
         .forEach(divergentVariants::add);
   }
 
-  private void finishTransfer(StreamRecord record) {
-    Entry entry = transfersByTaskId.remove(record.getTaskId());
-    expectEqual(
-        TransferInvariant.TRANSFERS_APPLY_ONCE_IN_ORDER,
-        record,
-        "a pending transfer",
-        entry == null ? "none" : "a pending transfer");
-    if (entry != null) {
-      outcomes.put(entry.id(), record.getPayload().getType().equals("SignalDelivered"));
+  private Optional<Transfer> finishTransfer(StreamRecord record) {
+    Transfer transfer = pendingTransfers.remove(record.getTaskId());
+    if (transfer == null) {
+      expectEqual(
+          TransferInvariant.TRANSFERS_APPLY_ONCE_IN_ORDER,
+          record,
+          "a pending task",
+          record.getTaskId());
+    } else if (!record.getPayload().getType().equals("SignalDelivered")) {
+      refusedTransfers.add(transfer);
+      paidCents += transfer.entry().cents();
     }
+    return Optional.ofNullable(transfer);
   }
 
   /** Returns the entry that carries the debited amount elsewhere. */

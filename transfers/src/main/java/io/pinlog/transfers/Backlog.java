@@ -37,11 +37,10 @@ final class Backlog {
     } else if (account.hasPendingTimerOrEffect()) {
       return Optional.of(account + " has a pending timer or effect");
     }
-    Set<String> blockedTargetIds = new HashSet<>();
-    for (Account.Transfer transfer : account.transfers) {
-      if (!account.outcomes.containsKey(transfer.entry().id())
-          && blockedTargetIds.add(transfer.targetId())
-          && !mayWait(transfer)) {
+    // Only the first transfer to each target can proceed.
+    Set<String> targetIds = new HashSet<>();
+    for (Account.Transfer transfer : account.pendingTransfers.values()) {
+      if (targetIds.add(transfer.targetId()) && !mayWait(transfer)) {
         return Optional.of(account + " has a pending " + transfer);
       }
     }
@@ -62,6 +61,12 @@ final class Backlog {
         .getVersionsList()
         .getLast()
         .getLogicVersion();
+  }
+
+  /** Returns whether only a suspended release has the latest schema. Projections may then wait. */
+  boolean hasSuspendedSchema(String application) {
+    return getDeployment(application).getStreamTypes(0).getSuspendedVersionsList().stream()
+        .anyMatch(version -> version.getLogicVersion() > getLatestVersion(application));
   }
 
   private boolean mayWait(Account.Transfer transfer) {

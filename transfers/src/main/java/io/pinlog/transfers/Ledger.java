@@ -72,12 +72,8 @@ final class Ledger {
     for (Account account : listAccounts()) {
       account.checkRecords(environment);
       account.transfers.stream()
-          .collect(
-              Collectors.groupingBy(
-                  Account.Transfer::targetId,
-                  TreeMap::new,
-                  Collectors.mapping(Account.Transfer::entry, Collectors.toList())))
-          .forEach((targetId, entries) -> checkRoute(account, targetId, entries));
+          .collect(Collectors.groupingBy(Account.Transfer::targetId))
+          .forEach((targetId, transfers) -> checkRoute(account, targetId, transfers));
     }
   }
 
@@ -94,17 +90,7 @@ final class Ledger {
                 .mapToLong(Entry::cents)
                 .sum();
       }
-      long refusedCents =
-          account.transfers.stream()
-              .map(Account.Transfer::entry)
-              .filter(entry -> !account.outcomes.getOrDefault(entry.id(), true))
-              .mapToLong(Entry::cents)
-              .sum();
-      foundCents +=
-          queryBalance(workflows, account)
-              + account.getLentCents()
-              + account.paidCents
-              + refusedCents;
+      foundCents += queryBalance(workflows, account) + account.getLentCents() + account.paidCents;
     }
     environment.checkEqual(
         TransferInvariant.MONEY_IS_CONSERVED, "the sum in cents", depositedCents, foundCents);
@@ -130,8 +116,9 @@ final class Ledger {
     return cents.orElse(0L);
   }
 
-  private void checkRoute(Account sender, String targetId, List<Entry> sentEntries) {
-    Set<String> sentIds = sentEntries.stream().map(Entry::id).collect(Collectors.toSet());
+  private void checkRoute(Account sender, String targetId, List<Account.Transfer> transfers) {
+    Set<String> sentIds =
+        transfers.stream().map(transfer -> transfer.entry().id()).collect(Collectors.toSet());
     List<Account.Step> arrivals =
         findAccount(targetId).stream()
             .flatMap(target -> target.steps.stream())
@@ -141,8 +128,9 @@ final class Ledger {
     environment.checkEqual(
         TransferInvariant.TRANSFERS_APPLY_ONCE_IN_ORDER,
         sender.getId() + " to " + targetId,
-        sentEntries.stream()
-            .filter(entry -> sender.outcomes.getOrDefault(entry.id(), true))
+        transfers.stream()
+            .filter(transfer -> !sender.isRefused(transfer))
+            .map(Account.Transfer::entry)
             .toList(),
         arrivals.stream().map(step -> step.inputs().getFirst()).toList());
     for (Account.Step arrival : arrivals) {
@@ -159,12 +147,10 @@ final class Ledger {
             .map(step -> step.record().getPosition())
             .collect(Collectors.toCollection(ArrayDeque::new));
     long earlierPosition = 0;
-    for (Entry entry : sentEntries) {
-      if (!sender.outcomes.getOrDefault(entry.id(), true)) {
+    for (Account.Transfer transfer : transfers) {
+      if (sender.isRefused(transfer)) {
         checkRefusal(
-            sender,
-            targetId,
-            entry,
+            transfer,
             earlierPosition,
             laterPositions.isEmpty() ? Long.MAX_VALUE : laterPositions.getFirst());
       } else if (!laterPositions.isEmpty()) {
@@ -174,16 +160,19 @@ final class Ledger {
   }
 
   /** The cause must have existed between the arrivals of the route's adjacent transfers. */
-  private void checkRefusal(
-      Account sender, String targetId, Entry entry, long startPosition, long endPosition) {
+  private void checkRefusal(Account.Transfer transfer, long startPosition, long endPosition) {
+    if (context.failedDeliveryIds.contains(transfer.id())) {
+      environment.countPath(TransferPath.TRANSFER_FAILED_BY_OPERATOR);
+      return;
+    }
     environment.countPath(TransferPath.TRANSFER_REFUSED);
     environment.checkCondition(
         TransferInvariant.REFUSAL_COMES_FROM_THE_RECEIVER,
-        findAccount(targetId)
+        findAccount(transfer.targetId())
             .map(target -> !target.rejectingPositions.subSet(startPosition, endPosition).isEmpty())
-            .orElse(targetId.endsWith(RunContext.MISSING_KEY)),
+            .orElse(transfer.targetId().endsWith(RunContext.MISSING_KEY)),
         () ->
-            "%s records a refusal of %s, but %s accepted credits from position %d to %d"
-                .formatted(sender, entry, targetId, startPosition, endPosition));
+            "%s is refused, but its target accepted credits from position %d to %d"
+                .formatted(transfer, startPosition, endPosition));
   }
 }

@@ -54,9 +54,9 @@ final class ProjectionReader {
     }
   }
 
+  final String application;
   private final RunContext context;
   private final ProjectionClient projections;
-  private final String application;
   private final String name;
   private final List<Read> reads = new ArrayList<>();
 

@@ -2,6 +2,7 @@ package io.pinlog.transfers;
 
 import io.pinlog.api.Failures;
 import io.pinlog.api.PinlogException;
+import io.pinlog.api.v1.DeliveryId;
 import io.pinlog.api.v1.Failure;
 import io.pinlog.api.v1.SignalRequest;
 import java.util.List;
@@ -50,6 +51,9 @@ final class RunContext {
 
   /** The highest version that each application has deployed. */
   final Map<String, Integer> latestVersions = new ConcurrentHashMap<>();
+
+  /** The deliveries that an operator has asked to fail, whatever the response was. */
+  final Set<DeliveryId> failedDeliveryIds = ConcurrentHashMap.newKeySet();
 
   RunContext(TransferEnvironment environment, AccountReleases releases) {
     this.environment = environment;

@@ -28,6 +28,7 @@ public final class TransferWorkload {
   private final RequestExecutor executor;
   private final Customer customer;
   private final Subscriber subscriber;
+  private final DeliveryOperator deliveries;
   private final List<ApplicationOperator> operators = new ArrayList<>();
   private final List<ProjectionReader> readers = new ArrayList<>();
 
@@ -36,6 +37,7 @@ public final class TransferWorkload {
     this.executor = executor;
     context = new RunContext(environment, releases);
     customer = new Customer(context, executor);
+    deliveries = new DeliveryOperator(context, executor);
     subscriber = new Subscriber(context, executor);
     for (String application : releases.listApplications()) {
       operators.add(new ApplicationOperator(context, executor, application));
@@ -51,6 +53,7 @@ public final class TransferWorkload {
         new TransferWorkload(context.environment, context.releases, restoredExecutor);
     // The backup still deduplicates this run's request IDs.
     restored.context.sequence.set(context.sequence.get());
+    restored.context.failedDeliveryIds.addAll(context.failedDeliveryIds);
     return restored;
   }
 
@@ -68,6 +71,7 @@ public final class TransferWorkload {
     readers.forEach(
         reader -> clients.add(new Client("projection reader", 500, reader::sendRandomRequest)));
     clients.add(new Client("subscriber", 400, subscriber::sendRandomRequest));
+    clients.add(new Client("delivery operator", 3_000, deliveries::failRandomDelivery));
     return clients;
   }
 
@@ -84,6 +88,7 @@ public final class TransferWorkload {
     context.awaitDrained(this::cancelBlockedAccounts);
     Ledger ledger = drainCluster();
     ledger.checkHistories();
+    deliveries.checkRefusals(ledger);
     ledger.checkBalances(new WorkflowClient(executor));
     operators.forEach(operator -> operator.checkRollbacks(ledger));
     readers.forEach(reader -> reader.checkReads(ledger));
@@ -94,7 +99,10 @@ public final class TransferWorkload {
     context.awaitDrained(
         () -> createBacklog(readLedger()).findUnfinishedWork().or(this::findRollout));
     Ledger ledger = readLedger();
-    readers.forEach(reader -> context.awaitDrained(() -> reader.findLag(ledger)));
+    Backlog backlog = createBacklog(ledger);
+    readers.stream()
+        .filter(reader -> !backlog.hasSuspendedSchema(reader.application))
+        .forEach(reader -> context.awaitDrained(() -> reader.findLag(ledger)));
     context.awaitDrained(() -> subscriber.findLag(ledger));
     return ledger;
   }

@@ -1,7 +1,5 @@
 package io.pinlog.audit.clients;
 
-import java.util.ArrayList;
-import java.util.Optional;
 import static io.pinlog.client.Futures.await;
 import static io.pinlog.harness.cluster.Polling.waitUntil;
 
@@ -20,8 +18,10 @@ import io.pinlog.client.StoreClient;
 import io.pinlog.harness.cluster.CliProcess;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.stream.Gatherers;
 
 /** All clients of one audit. Its stream types are new, so any cluster can be audited repeatedly. */
@@ -48,7 +48,9 @@ public final class AuditLoad implements AutoCloseable {
   private final TransferLoad transfers;
   private final Optional<BackupScript> backups;
 
-  /** {@code takesBackups} needs a cluster of the audit's own: the restored copy runs every effect. */
+  /**
+   * {@code takesBackups} needs a cluster of the audit's own: the restored copy runs every effect.
+   */
   public AuditLoad(String addresses, AuditRecord record, long seed, boolean takesBackups) {
     String runId = Long.toString(System.currentTimeMillis(), Character.MAX_RADIX);
     this.record = record;
@@ -64,7 +66,10 @@ public final class AuditLoad implements AutoCloseable {
     this.transfers = new TransferLoad(client.getClient(), record, runId);
     List<String> streamTypes = new ArrayList<>(List.of(accountType, parkingType, ledgerType));
     streamTypes.addAll(transfers.listStreamTypes());
-    this.backups = takesBackups ? Optional.of(new BackupScript(client, record, streamTypes)) : Optional.empty();
+    this.backups =
+        takesBackups
+            ? Optional.of(new BackupScript(client, record, streamTypes))
+            : Optional.empty();
   }
 
   /** Deploys the first releases, and returns once every client is running. */
@@ -78,7 +83,10 @@ public final class AuditLoad implements AutoCloseable {
     transfers.deployApplications();
 
     transfers.startClients(scheduler);
-    backups.ifPresent(script -> scheduler.repeatAction("backups", Duration.ofSeconds(20), 1, _ -> script.createBackup(directory)));
+    backups.ifPresent(
+        script ->
+            scheduler.repeatAction(
+                "backups", Duration.ofSeconds(20), 1, _ -> script.createBackup(directory)));
     repeatAtRate("signals", 150, accounts::sendSignal);
     repeatAtRate("repeated signals", 30, accounts::repeatSignal);
     repeatAtRate("timed signals", 60, accounts::timeSignal);

@@ -1,27 +1,29 @@
 package io.pinlog.audit.clients;
 
-import io.pinlog.audit.record.AuditRecord;
-import io.pinlog.audit.record.Check;
-import io.pinlog.harness.cluster.CliProcess;
-import io.pinlog.client.ClusterClient;
-import java.util.stream.Collectors;
-import java.util.function.Consumer;
-import java.time.Duration;
-import io.pinlog.api.v1.ErrorCode;
-import java.util.List;
-import io.pinlog.api.v1.ListStreamsRequest;
-import io.pinlog.harness.cluster.LocalCluster;
-import io.pinlog.harness.cluster.LocalClusterOptions;
-import java.util.Map;
-import java.nio.file.Path;
-import io.pinlog.client.PinlogClient;
+import static io.pinlog.client.Futures.await;
+
 import io.pinlog.api.PinlogException;
-import io.pinlog.audit.record.Probe;
 import io.pinlog.api.Slots;
-import io.pinlog.client.StoreClient;
+import io.pinlog.api.v1.ErrorCode;
+import io.pinlog.api.v1.ListStreamsRequest;
 import io.pinlog.api.v1.StreamHead;
 import io.pinlog.api.v1.StreamRecord;
-import static io.pinlog.client.Futures.await;
+import io.pinlog.audit.record.AuditRecord;
+import io.pinlog.audit.record.Check;
+import io.pinlog.audit.record.Probe;
+import io.pinlog.client.ClusterClient;
+import io.pinlog.client.PinlogClient;
+import io.pinlog.client.StoreClient;
+import io.pinlog.harness.cluster.CliProcess;
+import io.pinlog.harness.cluster.LocalCluster;
+import io.pinlog.harness.cluster.LocalClusterOptions;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
+
 /** Takes incremental backups under load and faults, and restores the last into a new cluster. */
 final class BackupScript {
   private static final Duration COMMAND_TIMEOUT = Duration.ofMinutes(10);
@@ -67,13 +69,21 @@ final class BackupScript {
             .min()
             .orElseThrow();
     try (LocalCluster cluster =
-            LocalCluster.start(new LocalClusterOptions(directory.resolve("restored")).setNodeCount(1).setSmallJvms(true).setPartitionCount(Slots.COUNT / minSlotCount));
+            LocalCluster.start(
+                new LocalClusterOptions(directory.resolve("restored"))
+                    .setNodeCount(1)
+                    .setSmallJvms(true)
+                    .setPartitionCount(Slots.COUNT / minSlotCount));
         PinlogClient restoredClient = cluster.connectClient()) {
       if (probeCommand(runCommand(directory, "restore", cluster.getAddresses()))) {
         requiredCounts.forEach(
             (streamId, count) ->
-                record.addProbe(Check.BACKUP_HOLDS_EARLIER_RECORDS, streamId, true,
-                    readPrefix(client.getClient(), streamId, count).equals(readPrefix(restoredClient, streamId, count))));
+                record.addProbe(
+                    Check.BACKUP_HOLDS_EARLIER_RECORDS,
+                    streamId,
+                    true,
+                    readPrefix(client.getClient(), streamId, count)
+                        .equals(readPrefix(restoredClient, streamId, count))));
         checks.accept(restoredClient);
       }
     }
@@ -82,11 +92,13 @@ final class BackupScript {
   private Map<String, Long> countRecords(PinlogClient source) {
     StoreClient store = new StoreClient(source);
     return streamTypes.stream()
-        .flatMap(type -> store.scanStreams(ListStreamsRequest.newBuilder().setStreamType(type).build()))
+        .flatMap(
+            type -> store.scanStreams(ListStreamsRequest.newBuilder().setStreamType(type).build()))
         .collect(Collectors.toMap(StreamHead::getStreamId, StreamHead::getNextPosition));
   }
 
-  private static List<StreamRecord> readPrefix(PinlogClient source, String streamId, long recordCount) {
+  private static List<StreamRecord> readPrefix(
+      PinlogClient source, String streamId, long recordCount) {
     StoreClient store = new StoreClient(source);
     return await(store.loadHead(streamId)).getHead().getNextPosition() == 0
         ? List.of()
@@ -95,12 +107,24 @@ final class BackupScript {
 
   private boolean probeCommand(CliProcess.Result result) {
     boolean succeeded = result.exitCode() == 0;
-    record.addProbe(Check.BACKUP_AND_RESTORE_COMPLETE, String.join(" ", result.arguments()), Probe.OK, succeeded ? Probe.OK : result);
+    record.addProbe(
+        Check.BACKUP_AND_RESTORE_COMPLETE,
+        String.join(" ", result.arguments()),
+        Probe.OK,
+        succeeded ? Probe.OK : result);
     return succeeded;
   }
 
   private static CliProcess.Result runCommand(Path directory, String verb, String addresses) {
-    try (CliProcess command = new CliProcess(directory, Map.of(), "backup", verb, directory.resolve("backups").toString(), "--address", addresses)) {
+    try (CliProcess command =
+        new CliProcess(
+            directory,
+            Map.of(),
+            "backup",
+            verb,
+            directory.resolve("backups").toString(),
+            "--address",
+            addresses)) {
       return command.awaitResult(COMMAND_TIMEOUT);
     }
   }

@@ -1,22 +1,24 @@
 package io.pinlog.audit.clients;
 
-import io.pinlog.transfers.AccountReleases;
+import static io.pinlog.client.Futures.await;
+
 import io.pinlog.audit.record.AuditRecord;
 import io.pinlog.audit.record.Check;
+import io.pinlog.audit.record.Probe;
 import io.pinlog.client.DeployClient;
-import java.time.Duration;
-import java.util.List;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 import io.pinlog.client.PinlogClient;
 import io.pinlog.harness.cluster.Polling;
-import io.pinlog.audit.record.Probe;
-import java.util.function.Supplier;
-import java.util.concurrent.TimeUnit;
+import io.pinlog.transfers.AccountReleases;
 import io.pinlog.transfers.TransferEnvironment;
 import io.pinlog.transfers.TransferInvariant;
 import io.pinlog.transfers.TransferWorkload;
-import static io.pinlog.client.Futures.await;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
 /** Runs the {@link TransferWorkload} in real time, and records its checks as probes. */
 final class TransferLoad implements TransferEnvironment {
   private static final Logger LOG = LoggerFactory.getLogger(TransferLoad.class);
@@ -45,7 +47,11 @@ final class TransferLoad implements TransferEnvironment {
 
   void startClients(ClientScheduler scheduler) {
     for (TransferWorkload.Client each : workload.listClients()) {
-      scheduler.repeatAction("transfer " + each.name(), Duration.ofMillis(each.intervalMillis()), 1, each.action()::accept);
+      scheduler.repeatAction(
+          "transfer " + each.name(),
+          Duration.ofMillis(each.intervalMillis()),
+          1,
+          each.action()::accept);
     }
   }
 
@@ -69,8 +75,13 @@ final class TransferLoad implements TransferEnvironment {
   }
 
   @Override
-  public void checkCondition(TransferInvariant invariant, boolean condition, Supplier<String> description) {
-    record.addProbe(Check.valueOf(invariant.name()), "transfers", Probe.OK, condition ? Probe.OK : description.get());
+  public void checkCondition(
+      TransferInvariant invariant, boolean condition, Supplier<String> description) {
+    record.addProbe(
+        Check.valueOf(invariant.name()),
+        "transfers",
+        Probe.OK,
+        condition ? Probe.OK : description.get());
   }
 
   @Override

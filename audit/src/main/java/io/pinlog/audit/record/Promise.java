@@ -12,7 +12,8 @@ public enum Promise {
   P8("Import: each legacy change is stored exactly once, in order, and a gap is an error."),
   P9("Projections: everything at or below the watermark is applied."),
   P10("Requests: signals apply at most once, reads are linearizable, effects follow commits."),
-  P11("Delivery: a workflow's signal applies once in order or is refused, and timers fire in order."),
+  P11(
+      "Delivery: a workflow's signal applies once in order or is refused, and timers fire in order."),
   P12("Rollback: a release that an operator has withdrawn does not serve again by itself."),
   BACKUPS("A backup under load and faults restores every record that preceded it."),
   SUBSCRIPTIONS("A subscription delivers every record once, in each stream's order."),

@@ -1,6 +1,7 @@
 package io.pinlog.simulator.workflow;
 
 import org.junit.jupiter.api.Test;
+
 class TransferSimulationTest {
   private final SeedChecks checks = new SeedChecks("--transfers", TransferSimulation::runSeed);
 

@@ -1,6 +1,7 @@
 package io.pinlog.simulator.workflow;
 
 import org.junit.jupiter.api.Test;
+
 class WorkflowSimulationTest {
   private final SeedChecks checks = new SeedChecks("--workflows", WorkflowSimulation::runSeed);
 
