@@ -204,14 +204,15 @@ public final class ProjectionClient {
     return readView(request, maxRowCount, 1);
   }
 
-  /** A conflict means that a partition switched versions between two requests of the read. */
+  /** Repeats the read if a partition switched versions or split between two of its requests. */
   private CompletableFuture<ProjectionView> readView(
       ProjectionRequest request, int maxRowCount, int attempt) {
     return readPartitions(request, Slots.ALL, maxRowCount)
         .exceptionallyCompose(
             error -> {
               PinlogException failure = PinlogException.from(error);
-              if (failure.getCode() != ErrorCode.CONFLICT) {
+              if (failure.getCode() != ErrorCode.CONFLICT
+                  && failure.getCode() != ErrorCode.WRONG_PARTITION) {
                 throw failure;
               } else if (attempt == MAX_READ_ATTEMPT_COUNT) {
                 throw new PinlogException(
