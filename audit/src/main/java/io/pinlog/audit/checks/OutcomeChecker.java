@@ -3,6 +3,7 @@ package io.pinlog.audit.checks;
 import static java.util.Objects.requireNonNull;
 
 import io.pinlog.api.v1.AppendRequest;
+import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.api.v1.HandoffRequest;
 import io.pinlog.api.v1.Payload;
 import io.pinlog.api.v1.SignalRequest;
@@ -14,6 +15,7 @@ import io.pinlog.harness.faults.FaultRecord;
 import io.pinlog.harness.faults.WriteDelay;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.Predicate;
 
 /** Checks outcomes that need no history: probes, error codes, repetitions and write delays. */
 final class OutcomeChecker {
@@ -45,6 +47,15 @@ final class OutcomeChecker {
 
   /** After one of {@code calls} has succeeded, every later final outcome must be the same. */
   static <Q, R> void checkRepetitions(Check check, List<Operation<Q, R>> calls, Findings findings) {
+    checkRepetitions(check, calls, _ -> false, findings);
+  }
+
+  /** A later call that {@code isOtherRequest} must get {@code CONFLICT} instead. */
+  static <Q, R> void checkRepetitions(
+      Check check,
+      List<Operation<Q, R>> calls,
+      Predicate<Operation<Q, R>> isOtherRequest,
+      Findings findings) {
     calls.stream()
         .filter(Operation::isSuccessful)
         .min(Comparator.comparingLong(Operation::endNanos))
@@ -57,7 +68,9 @@ final class OutcomeChecker {
                             findings.expectTrue(
                                 check,
                                 call.streamId(),
-                                first.getResponse().equals(call.response()),
+                                isOtherRequest.test(call)
+                                    ? call.hasCode(ErrorCode.CONFLICT)
+                                    : first.getResponse().equals(call.response()),
                                 () -> call + " repeats " + first)));
   }
 
@@ -70,7 +83,8 @@ final class OutcomeChecker {
     return switch (requireNonNull(call.failure()).getCode()) {
       case NOT_FOUND -> true;
       case STALE_EPOCH, WRONG_POSITION -> request instanceof AppendRequest;
-      case CONFLICT -> request instanceof HandoffRequest;
+      // SignalChecker compares a signal's conflict with the stored record.
+      case CONFLICT -> request instanceof HandoffRequest || request instanceof SignalRequest;
       case REJECTED -> signal.getType().equals("Withdraw");
       case LOGIC_FAILED -> signal.getType().equals("Throw");
       case UNKNOWN_VERSION -> signal.getSchemaVersion() > 2;

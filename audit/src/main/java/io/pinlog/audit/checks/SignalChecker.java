@@ -1,5 +1,6 @@
 package io.pinlog.audit.checks;
 
+import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.api.v1.RecordKind;
 import io.pinlog.api.v1.SignalRequest;
 import io.pinlog.api.v1.SignalResponse;
@@ -9,6 +10,7 @@ import io.pinlog.audit.record.Check;
 import io.pinlog.audit.record.Operation;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -64,7 +66,21 @@ final class SignalChecker {
           stored == null,
           () -> calls + " stored " + stored);
     }
-    OutcomeChecker.checkRepetitions(Check.REPEATED_SIGNAL_GETS_ORIGINAL_RESPONSE, calls, findings);
+    Predicate<Operation<SignalRequest, SignalResponse>> hasOtherType =
+        call ->
+            stored != null
+                && !call.request().getPayload().getType().equals(stored.getPayload().getType());
+    for (Operation<SignalRequest, SignalResponse> call : calls) {
+      if (call.isSuccessful() || call.hasCode(ErrorCode.CONFLICT)) {
+        findings.expectTrue(
+            Check.ERROR_IS_DOCUMENTED,
+            streamId,
+            call.hasCode(ErrorCode.CONFLICT) == hasOtherType.test(call),
+            () -> call + " has the request ID of " + stored);
+      }
+    }
+    OutcomeChecker.checkRepetitions(
+        Check.REPEATED_SIGNAL_GETS_ORIGINAL_RESPONSE, calls, hasOtherType, findings);
   }
 
   private static void checkStoredSignal(

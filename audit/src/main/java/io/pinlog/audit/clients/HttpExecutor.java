@@ -5,6 +5,7 @@ import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.common.util.concurrent.Uninterruptibles;
 import com.google.protobuf.ByteString;
+import io.pinlog.api.Deliveries;
 import io.pinlog.api.PinlogException;
 import io.pinlog.api.RequestExecutor;
 import io.pinlog.api.v1.AppendRequest;
@@ -85,7 +86,13 @@ record HttpExecutor(HttpClient http, String address, Duration timeout) implement
   }
 
   static StreamRecord decodeRecord(JsonNode json) {
-    return StreamRecord.newBuilder()
+    StreamRecord.Builder record = StreamRecord.newBuilder();
+    if (json.has("deliveryId")) {
+      record.setDeliveryId(
+          Deliveries.parseId(
+              json.required("sender").asText(), json.required("deliveryId").asText()));
+    }
+    return record
         .setPosition(json.required("position").longValue())
         .setEpoch(json.required("epoch").longValue())
         .setLogIndex(json.required("logIndex").longValue())

@@ -82,6 +82,22 @@ final class FindingsTest {
   }
 
   @Test
+  void reusedRequestIdConflictsOnlyWithAnotherSignalType() {
+    SignalRequest deposit = record.signals.getFirst().request();
+    fixture.addFailure(
+        record.signals,
+        ACCOUNT,
+        createSignal(deposit.getRequestId(), "Withdraw"),
+        ErrorCode.CONFLICT,
+        "");
+    assertEveryPromiseHolds();
+
+    fixture.addFailure(record.signals, ACCOUNT, deposit, ErrorCode.CONFLICT, "");
+    assertViolated(Check.REPEATED_SIGNAL_GETS_ORIGINAL_RESPONSE);
+    assertViolated(Check.ERROR_IS_DOCUMENTED);
+  }
+
+  @Test
   void concurrentQueryMayReturnAnOldState() {
     addQuery(0, 1_000, fixture.createQueryResponse(0, 2, "A"));
     assertEveryPromiseHolds();
