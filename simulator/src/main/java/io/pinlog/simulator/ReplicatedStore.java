@@ -3,6 +3,7 @@ package io.pinlog.simulator;
 import static java.util.Objects.requireNonNull;
 
 import io.pinlog.api.Failures;
+import io.pinlog.api.FeatureLevels;
 import io.pinlog.api.v1.ClusterMap;
 import io.pinlog.api.v1.ClusterResponse;
 import io.pinlog.api.v1.ErrorCode;
@@ -118,7 +119,9 @@ public final class ReplicatedStore {
    * Returns the map of the metadata group, without replicas. It shows a split only after a delay.
    */
   public Response createMapResponse() {
-    ClusterMap.Builder map = cluster.splits.getMap().toBuilder();
+    ClusterMap.Builder map =
+        cluster.splits.getMap().toBuilder()
+            .setFeatureLevel(FeatureLevels.CURRENT_BUILD.getMaxFeatureLevel());
     map.getGroupsBuilderList().forEach(GroupInfo.Builder::clearReplicaNodeIds);
     return Response.newBuilder()
         .setCluster(ClusterResponse.newBuilder().setClusterMap(map))

@@ -211,6 +211,9 @@ final class ApplicationModel implements Workload {
     // The second version's releases read a migrated state at different scales.
     boolean changesQueryResult =
         rollout.getFailure().getCode() == ErrorCode.RELEASE_REFUSED
+            && streams.values().stream()
+                .anyMatch(
+                    stream -> stream.getLogicVersion(0) != stream.getLogicVersion(Long.MAX_VALUE))
             && rollout.getPreparation().getFieldChangesCount()
                     + rollout.getVerification().getFieldChangesCount()
                 > 0;
