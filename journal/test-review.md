@@ -53,3 +53,14 @@ the group, the other voters are no healthy majority, and the status names that n
 
 The same model accepted the repetition in the audit's `ParkingScript` (`79565fa`): only probes that expect a refusal repeat, with the
 same request ID, so a wrongly stored attempt still shows as a success.
+
+## Diverged streams in the workflow simulation
+
+A model that had not written `6639d33` reviewed its changes to the simulator and the audit.
+
+| Change | Verdict |
+|---|---|
+| A stream that only a withdrawn release replays is exempt from `HISTORY_REPLAYS` and may stay parked | Accepted. P12 requires it. The model replays both releases itself, and a step on an open diverged stream is still a violation |
+| The wallet's query shows a view instead of its scaled state | Accepted. Takeovers now compare queries, and a foreign snapshot still gives a wrong balance |
+| A takeover may be refused for a changed query result | Too broad: it accepted a false refusal of any refactoring. It now needs a migrated stream, the only kind whose results differ. The transfer model accepts no such refusal |
+| The audit accepts changes of `foldedBy` and `viewedBy` | Accepted. Those fields name the release on purpose, and P7 still checks them |
