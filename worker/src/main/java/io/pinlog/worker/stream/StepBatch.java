@@ -315,6 +315,11 @@ final class StepBatch {
   private StepResult executeStep(StepExecution execution, Step step) {
     StepResult result = execution.executeInput(step.inputFactory().apply(session.getTimeMs()));
     if (step.task() != null && result instanceof StepResult.Refused(Failure failure)) {
+      if (step.inputFactory() instanceof EffectInputFactory effect
+          && effect.logicVersion() != execution.getInstance().getPin().getLogicVersion()) {
+        // The stream migrated during the attempt. The next one has a handler for its new version.
+        return result;
+      }
       throw new ParkingRequiredException(failure, false);
     }
     return result;

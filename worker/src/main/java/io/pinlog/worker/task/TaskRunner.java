@@ -19,6 +19,7 @@ import io.pinlog.engine.Inputs;
 import io.pinlog.worker.logic.HistoryReplayer;
 import io.pinlog.worker.logic.LogicWatchdog;
 import io.pinlog.worker.ownership.OwnedPartition;
+import io.pinlog.worker.stream.EffectInputFactory;
 import io.pinlog.worker.stream.StreamService;
 import io.pinlog.worker.stream.TaskContext;
 import java.time.Duration;
@@ -99,7 +100,13 @@ final class TaskRunner {
     try {
       EffectRunner.Handler handler =
           effects.findHandler(context, task).orElseThrow(() -> createMissingHandlerException(task));
-      return effects.runAttempt(handler, task, attempt, () -> prepareTask(task).isPresent());
+      TaskOutcome outcome =
+          effects.runAttempt(handler, task, attempt, () -> prepareTask(task).isPresent());
+      return outcome instanceof TaskOutcome.Finished finished
+          ? new TaskOutcome.Finished(
+              new EffectInputFactory(
+                  context.assignment().getLogicVersion(), finished.inputFactory()))
+          : outcome;
     } catch (PinlogException e) {
       if (!HistoryReplayer.isReplayFailure(e)) {
         throw e;

@@ -1,0 +1,13 @@
+package io.pinlog.worker.stream;
+
+import io.pinlog.api.v1.StreamRecord;
+import java.util.function.LongFunction;
+
+/** Creates the result of an effect whose handler was chosen for {@code logicVersion}. */
+public record EffectInputFactory(int logicVersion, LongFunction<StreamRecord> delegate)
+    implements LongFunction<StreamRecord> {
+  @Override
+  public StreamRecord apply(long timeMs) {
+    return delegate.apply(timeMs);
+  }
+}
