@@ -46,8 +46,8 @@ final class InheritedRows {
   }
 
   /**
-   * Returns whether a part answered before it had caught up with inherited rows, and their
-   * partition only after it had deleted them. A new read finds the part caught up.
+   * Returns whether a part is behind deleted rows that readers may have seen. If it only answered
+   * before their deletion, a new read finds it caught up.
    */
   static boolean hasOutdatedPage(List<ProjectionResponse> pages) {
     List<ProjectionResponse> selected = selectPages(pages);
@@ -66,7 +66,7 @@ final class InheritedRows {
       List<ProjectionResponse> parts, ProjectionResponse inherited) {
     long highestIndex = Math.max(inherited.getWatermark(), inherited.getHighestIndex());
     if (parts.stream().anyMatch(part -> part.getWatermark() < highestIndex)) {
-      parts.replaceAll(part -> substituteStatus(part, inherited));
+      parts.replaceAll(part -> substituteStatus(part, inherited, highestIndex));
       parts.set(
           0,
           parts.get(0).toBuilder()
@@ -76,15 +76,26 @@ final class InheritedRows {
     }
   }
 
+  /**
+   * A part's build of another version is ready once it has reached {@code highestIndex}. The switch
+   * to it must not wait for the old version, which may be unable to read the newer records.
+   */
   private static ProjectionResponse substituteStatus(
-      ProjectionResponse part, ProjectionResponse inherited) {
-    return part.toBuilder()
+      ProjectionResponse part, ProjectionResponse inherited, long highestIndex) {
+    // Release 0.1.0 omits the version, which is then the part's.
+    int version = inherited.getVersion() == 0 ? part.getVersion() : inherited.getVersion();
+    ProjectionResponse.Builder status = part.toBuilder();
+    if (part.getReadyWatermark() < highestIndex) {
+      boolean isLiveReady = part.getVersion() != version && part.getWatermark() >= highestIndex;
+      status
+          .setReadyVersion(isLiveReady ? part.getVersion() : 0)
+          .setReadyWatermark(isLiveReady ? part.getWatermark() : 0);
+    }
+    return status
         .clearRows()
         .clearHasMore()
         .setRebuilding(true)
-        // Release 0.1.0 omits the version, which is then the part's.
-        .setVersion(inherited.getVersion() == 0 ? part.getVersion() : inherited.getVersion())
-        .clearReadyVersion()
+        .setVersion(version)
         .setWatermark(inherited.getWatermark())
         .setLagMs(inherited.getLagMs())
         .setInherited(inherited.toBuilder().clearRows().clearHasMore())

@@ -230,8 +230,7 @@ public final class ProjectionClient {
                 InheritedRows.hasOutdatedPage(pages)
                     ? readPages(request, slots)
                     : CompletableFuture.completedFuture(pages))
-        .thenCompose(
-            pages -> unifyVersions(request, InheritedRows.selectPages(pages), maxRowCount));
+        .thenCompose(pages -> unifyVersions(request, pages, maxRowCount));
   }
 
   private CompletableFuture<List<ProjectionResponse>> readPages(
@@ -262,9 +261,17 @@ public final class ProjectionClient {
    * While partitions switch versions, the ones that have not yet switched serve their pending rows.
    */
   private CompletableFuture<ProjectionView> unifyVersions(
-      ProjectionRequest request, List<ProjectionResponse> pages, int maxRowCount) {
+      ProjectionRequest request, List<ProjectionResponse> responses, int maxRowCount) {
+    List<ProjectionResponse> pages = InheritedRows.selectPages(responses);
     if (maxRowCount == 0
         || pages.stream().map(ProjectionResponse::getVersion).distinct().count() == 1) {
+      if (maxRowCount > 0 && InheritedRows.hasOutdatedPage(responses)) {
+        throw new PinlogException(
+            ErrorCode.CONFLICT,
+            "Projection "
+                + request.getName()
+                + " has not caught up with the rows of an interrupted change of version");
+      }
       return combinePages(request.getName(), pages, maxRowCount);
     }
     int version =

@@ -51,6 +51,29 @@ class InheritedRowsTest {
   }
 
   @Test
+  void nextVersionIsReadyOnceItHasReachedTheInheritedRows() {
+    ProjectionResponse.Builder whole = createPage("whole", 0, 16, 10).setVersion(1);
+    List<ProjectionResponse> pages =
+        List.of(
+            createPage("stopped", 0, 4, 0)
+                .setVersion(1)
+                .setReadyVersion(2)
+                .setReadyWatermark(10)
+                .setInherited(whole)
+                .build(),
+            createPage("behind", 4, 8, 0)
+                .setVersion(1)
+                .setReadyVersion(2)
+                .setReadyWatermark(9)
+                .build(),
+            createPage("switched", 8, 16, 10).setVersion(2).build());
+
+    assertThat(InheritedRows.selectPages(pages))
+        .extracting(ProjectionResponse::getReadyVersion)
+        .containsExactly(2, 0, 2);
+  }
+
+  @Test
   void detectsAPageFromBeforeTheDeletionOfInheritedRows() {
     ProjectionResponse.Builder parent = createPage("a", 0, 8, 30);
     parent.addReachedCursorsBuilder().setSlots(Slots.createRange(0, 16)).setLowIndex(10);

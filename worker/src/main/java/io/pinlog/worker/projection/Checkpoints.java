@@ -30,7 +30,7 @@ final class Checkpoints {
 
   /** Keeps the earlier inherited builds too: this partition cannot tell which one readers get. */
   static void inheritLiveBuild(ProjectionCheckpoint.Builder next) {
-    // During a change of version, readers may have seen the pending build.
+    recordPendingProgress(next);
     long highestIndex =
         Math.max(
             ProjectionRunner.getHighestIndex(next.getLive().getCursor()),
@@ -46,20 +46,39 @@ final class Checkpoints {
 
   static void discardInheritedBuilds(ProjectionCheckpoint.Builder next) {
     for (ProjectionBuild build : listInheritedBuilds(next)) {
-      next.addObsoleteBuildIds(build.getBuildId())
-          .addReachedCursors(
-              SubscriptionCursor.newBuilder()
-                  .setSlots(build.getCursor().getSlots())
-                  .setLowIndex(ProjectionRunner.getHighestIndex(build.getCursor())));
+      next.addObsoleteBuildIds(build.getBuildId());
+      addReachedCursor(next, build.getCursor());
     }
     next.clearInherited().clearLaterInherited();
   }
 
   static void discardPendingBuild(ProjectionCheckpoint.Builder next) {
     if (next.hasPending()) {
+      recordPendingProgress(next);
       long buildId = next.getPending().getBuildId();
       next.addObsoleteBuildIds(buildId).setLastDiscardedBuildId(buildId).clearPending();
     }
+  }
+
+  /** During a change of version, readers may have seen the pending build. */
+  private static void recordPendingProgress(ProjectionCheckpoint.Builder next) {
+    SubscriptionCursor cursor = next.getPending().getCursor();
+    if (next.hasLive()
+        && next.getPending().getVersion() != next.getLive().getVersion()
+        && ProjectionRunner.getHighestIndex(cursor) > next.getLive().getCursor().getLowIndex()) {
+      addReachedCursor(next, cursor);
+    }
+  }
+
+  /** Keeps the highest index of each slot range. No read returns rows that are behind it. */
+  private static void addReachedCursor(
+      ProjectionCheckpoint.Builder next, SubscriptionCursor cursor) {
+    SubscriptionCursor.Builder reached =
+        next.getReachedCursorsBuilderList().stream()
+            .filter(other -> other.getSlots().equals(cursor.getSlots()))
+            .findFirst()
+            .orElseGet(() -> next.addReachedCursorsBuilder().setSlots(cursor.getSlots()));
+    reached.setLowIndex(Math.max(reached.getLowIndex(), ProjectionRunner.getHighestIndex(cursor)));
   }
 
   static void replaceLiveBuild(ProjectionCheckpoint.Builder next, ProjectionBuild build) {

@@ -172,6 +172,8 @@ abstract class ProjectionRunner implements AutoCloseable {
             .setWatermark(build.getCursor().getLowIndex())
             .setRebuilding(builds.hasPending())
             .setReadyVersion(isPendingReady(builds) ? builds.getPending().getVersion() : 0)
+            .setReadyWatermark(
+                isPendingReady(builds) ? builds.getPending().getCursor().getLowIndex() : 0)
             .setError(loop.getLastError());
     if (!hasUnappliedRecords(scanned)) {
       return response;

@@ -182,6 +182,8 @@ final class RowProjectionRunner extends ProjectionRunner {
       ProjectionCheckpoint.Builder next = checkpoint.toBuilder().setRebuildRequestId(requestId);
       Checkpoints.discardPendingBuild(next);
       commitRows(next.setPending(createNextBuild(checkpoint)), 0, Map.of());
+      // The live build must store a watermark at or above that of the discarded one.
+      caughtUpBuildIds.clear();
       loop.wakeUp();
     }
   }
