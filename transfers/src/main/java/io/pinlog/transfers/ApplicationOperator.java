@@ -204,17 +204,16 @@ final class ApplicationOperator {
     return rollout;
   }
 
-  /** Only a faulty release causes a mismatch, or an automatic rollback to conflict with. */
+  /** Only a faulty release causes a mismatch. An automatic rollback or finalization conflicts. */
   private void checkRefusal(Rollout rollout) {
     ErrorCode code = rollout.getFailure().getCode();
     environment.countPath(TransferPath.FAULTY_TAKEOVER_REFUSED);
     context.checkFailure(
         rollout.getRequest(),
         rollout.getFailure(),
-        hasRequestedFaultyRelease
-            && (code == ErrorCode.DIGEST_MISMATCH
-                || code == ErrorCode.LOGIC_FAILED
-                || code == ErrorCode.CONFLICT));
+        code == ErrorCode.CONFLICT
+            || (hasRequestedFaultyRelease
+                && (code == ErrorCode.DIGEST_MISMATCH || code == ErrorCode.LOGIC_FAILED)));
   }
 
   private void requireCompletion(Rollout rollout) {

@@ -45,7 +45,7 @@ final class RollbackChecker {
     Map<ByteString, GenerationRecord> nextReturns = new HashMap<>();
     for (GenerationRecord generation : generations.reversed()) {
       if (generation.getRequest().hasShadowMismatch()) {
-        context.environment.countPath(TransferPath.FAULTY_TAKEOVER_REVERTED);
+        checkReversal(generations.subList(0, generations.indexOf(generation)), generation);
       }
       for (VersionRelease previous : generation.getPreviousReleasesList()) {
         if (generation.getRequest().hasRollback() && !previous.getRelease().isEmpty()) {
@@ -62,6 +62,16 @@ final class RollbackChecker {
         }
       }
     }
+  }
+
+  private void checkReversal(List<GenerationRecord> earlierGenerations, GenerationRecord reversal) {
+    context.environment.countPath(TransferPath.FAULTY_TAKEOVER_REVERTED);
+    context.environment.checkCondition(
+        TransferInvariant.FAILURE_HAS_A_CAUSE,
+        earlierGenerations.stream()
+            .map(generation -> generation.getRequest().getDeploy().getRelease())
+            .anyMatch(id -> !id.isEmpty() && context.releases.getRelease(id).variant().isFaulty()),
+        () -> "no faulty release preceded " + reversal.getRequest());
   }
 
   private void checkWithdrawal(

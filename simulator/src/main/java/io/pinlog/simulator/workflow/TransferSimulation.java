@@ -21,6 +21,9 @@ public final class TransferSimulation {
   /** Faults can delay the first deploys until they end. */
   private static final long MIN_LOAD_MILLIS = 15_000;
 
+  /** A request that timed out can still arrive this long after the faults, and add a record. */
+  private static final long DELAYED_REQUEST_MILLIS = 7_000;
+
   private TransferSimulation() {}
 
   /**
@@ -51,9 +54,10 @@ public final class TransferSimulation {
               .listClients()
               .forEach(client -> threads.startThread(() -> runClient(cluster, client)));
         });
-    awaitThreads(cluster, threads);
     cluster.waitUntil(cluster.store::haveFaultsEnded, () -> "the faults have not ended");
     scheduler.writeTrace(() -> "all faults have ended");
+    scheduler.runFor(DELAYED_REQUEST_MILLIS);
+    awaitThreads(cluster, threads);
     threads.startThread(workload::finishRun);
     awaitThreads(cluster, threads);
     cluster.finishRun();
