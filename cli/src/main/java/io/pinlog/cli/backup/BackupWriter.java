@@ -1,5 +1,9 @@
 package io.pinlog.cli.backup;
 
+import java.util.ArrayList;
+import io.pinlog.api.Slots;
+import io.pinlog.api.v1.TableEntry;
+import java.util.function.ToLongFunction;
 import static io.pinlog.client.Futures.await;
 import static java.util.Objects.requireNonNull;
 
@@ -42,6 +46,7 @@ final class BackupWriter {
   private final PinlogClient client;
   private final ClusterReader reader;
   private final BackupDirectory directory;
+  private final LateRefusals lateRefusals;
 
   private final BackupManifest previous;
   private final BackupManifest.Builder manifest;
@@ -53,6 +58,7 @@ final class BackupWriter {
     this.client = client;
     this.reader = new ClusterReader(client);
     this.directory = directory;
+    this.lateRefusals = new LateRefusals(client);
 
     this.previous =
         directory.findLatestNumber() == 0
@@ -127,7 +133,7 @@ final class BackupWriter {
             index -> {
               long logIndex = requireNonNull(cut.get(partitions.get(index).getGroupId()));
               return writePartition(
-                      index, high.get(index).toBuilder().setLogIndex(logIndex).build())
+                      index, high.get(index).toBuilder().setLogIndex(logIndex).build(), cut)
                   .setStateFile(stateFiles.get(index))
                   .build();
             }));
@@ -162,11 +168,11 @@ final class BackupWriter {
               page -> writeBatch(output, RestoreBatch.newBuilder().addAllParkedHeads(page)));
           reader.readImportEntries(
               partition,
-              page -> writeBatch(output, RestoreBatch.newBuilder().addAllImportEntries(page)));
+              page -> { lateRefusals.addCopiedEntries(page); writeBatch(output, RestoreBatch.newBuilder().addAllImportEntries(page)); });
         });
   }
 
-  private PartitionBackup.Builder writePartition(int index, BackupResponse catalog)
+  private PartitionBackup.Builder writePartition(int index, BackupResponse catalog, Map<Integer, Long> cut)
       throws IOException {
     GroupInfo partition = partitions.get(index);
     // The halves of a partition that has split since the previous backup are copied in full.
@@ -197,12 +203,32 @@ final class BackupWriter {
           "Partition %d is behind the previous backup: expected a log index of at least %d, found %d"
               .formatted(partition.getGroupId(), backup.getLogIndex(), catalog.getLogIndex()));
     }
+    List<TableEntry> refusals = readLateRefusals(partition, cut);
+    if (!refusals.isEmpty()) {
+      backup.addRecordFiles(
+          directory.writeCommands(
+              formatFileName(partition, "refusals"),
+              output -> refusals.forEach(entry -> writeBatch(output, RestoreBatch.newBuilder().addImportEntries(entry)))));
+    }
     return backup
         .setLogIndex(catalog.getLogIndex())
         .setCatalogFile(
             directory.writeCommands(
                 formatFileName(partition, "catalog"),
                 output -> output.accept(RestoreCommand.newBuilder().setActivate(catalog))));
+  }
+
+  private List<TableEntry> readLateRefusals(GroupInfo partition, Map<Integer, Long> cut) {
+    ToLongFunction<String> cutIndexByStreamId =
+        streamId ->
+            partitions.stream()
+                .filter(group -> Slots.containsSlot(group.getSlots(), Slots.computeSlot(streamId)))
+                .mapToLong(group -> requireNonNull(cut.get(group.getGroupId())))
+                .findAny()
+                .orElseThrow();
+    List<TableEntry> refusals = new ArrayList<>();
+    reader.readImportEntries(partition, page -> refusals.addAll(lateRefusals.selectEntries(page, cutIndexByStreamId)));
+    return refusals;
   }
 
   private void writeMetadata(List<MetadataEntry> metadata) throws IOException {
