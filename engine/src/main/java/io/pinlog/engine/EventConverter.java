@@ -93,11 +93,12 @@ public final class EventConverter {
         selectProjector(record, inputs, payloads, preferred, fallbacks);
     List<Payload> events = new ArrayList<>();
     for (Payload payload : payloads) {
-      // The downcaster that ran on admission may no longer have a supplier.
+      // The downcaster that ran on admission may no longer have a supplier. Its result must not be
+      // upcast, because it lacks fields that the projector reads.
       boolean usesDelivered =
           record.hasDeliveredPayload()
               && payload.equals(record.getPayload())
-              && projector.canReadPayload(record.getDeliveredPayload());
+              && projector.canReadWithoutUpcasting(record.getDeliveredPayload());
       events.addAll(
           convertPayload(payload, projector::canReadPayload, /* isNewSignal= */ false)
               .orElse(List.of(usesDelivered ? record.getDeliveredPayload() : payload)));

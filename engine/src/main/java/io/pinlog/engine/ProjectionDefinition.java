@@ -177,6 +177,10 @@ public final class ProjectionDefinition {
             row.ifPresentOrElse(json -> store.putRow(key, json), () -> store.deleteRow(key)));
   }
 
+  boolean canReadWithoutUpcasting(Payload payload) {
+    return reader.canReadPayload(payload) && !reader.needsUpcasting(payload);
+  }
+
   public ByteString mergeRows(ByteString left, ByteString right) {
     return UserCode.callLogic(
         () -> rowCodec.encodeJson(createProjector().mergeRows(decodeRow(left), decodeRow(right))));

@@ -1,9 +1,5 @@
 package io.pinlog.cli.backup;
 
-import java.util.ArrayList;
-import io.pinlog.api.Slots;
-import io.pinlog.api.v1.TableEntry;
-import java.util.function.ToLongFunction;
 import static io.pinlog.client.Futures.await;
 import static java.util.Objects.requireNonNull;
 
@@ -12,6 +8,7 @@ import io.pinlog.api.Deployments;
 import io.pinlog.api.Hashes;
 import io.pinlog.api.PinlogException;
 import io.pinlog.api.Protocol;
+import io.pinlog.api.Slots;
 import io.pinlog.api.v1.ApplicationState;
 import io.pinlog.api.v1.BackupFile;
 import io.pinlog.api.v1.BackupManifest;
@@ -23,11 +20,13 @@ import io.pinlog.api.v1.MetadataEntry;
 import io.pinlog.api.v1.PartitionBackup;
 import io.pinlog.api.v1.RestoreBatch;
 import io.pinlog.api.v1.RestoreCommand;
+import io.pinlog.api.v1.TableEntry;
 import io.pinlog.client.ClusterClient;
 import io.pinlog.client.PinlogClient;
 import io.pinlog.client.ReleaseClient;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -35,6 +34,7 @@ import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
+import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
@@ -168,12 +168,15 @@ final class BackupWriter {
               page -> writeBatch(output, RestoreBatch.newBuilder().addAllParkedHeads(page)));
           reader.readImportEntries(
               partition,
-              page -> { lateRefusals.addCopiedEntries(page); writeBatch(output, RestoreBatch.newBuilder().addAllImportEntries(page)); });
+              page -> {
+                lateRefusals.addCopiedEntries(page);
+                writeBatch(output, RestoreBatch.newBuilder().addAllImportEntries(page));
+              });
         });
   }
 
-  private PartitionBackup.Builder writePartition(int index, BackupResponse catalog, Map<Integer, Long> cut)
-      throws IOException {
+  private PartitionBackup.Builder writePartition(
+      int index, BackupResponse catalog, Map<Integer, Long> cut) throws IOException {
     GroupInfo partition = partitions.get(index);
     // The halves of a partition that has split since the previous backup are copied in full.
     PartitionBackup.Builder backup =
@@ -208,7 +211,10 @@ final class BackupWriter {
       backup.addRecordFiles(
           directory.writeCommands(
               formatFileName(partition, "refusals"),
-              output -> refusals.forEach(entry -> writeBatch(output, RestoreBatch.newBuilder().addImportEntries(entry)))));
+              output ->
+                  refusals.forEach(
+                      entry ->
+                          writeBatch(output, RestoreBatch.newBuilder().addImportEntries(entry)))));
     }
     return backup
         .setLogIndex(catalog.getLogIndex())
@@ -227,7 +233,8 @@ final class BackupWriter {
                 .findAny()
                 .orElseThrow();
     List<TableEntry> refusals = new ArrayList<>();
-    reader.readImportEntries(partition, page -> refusals.addAll(lateRefusals.selectEntries(page, cutIndexByStreamId)));
+    reader.readImportEntries(
+        partition, page -> refusals.addAll(lateRefusals.selectEntries(page, cutIndexByStreamId)));
     return refusals;
   }
 
