@@ -1,11 +1,15 @@
 package io.pinlog.benchmarks.throughput;
 
+import io.pinlog.api.PinlogException;
+import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.benchmarks.Scenario;
 import io.pinlog.benchmarks.system.CpuAffinity;
 import io.pinlog.benchmarks.system.Profiler;
 import io.pinlog.client.PinlogClient;
 import io.pinlog.harness.cluster.LocalClusterOptions;
 import io.pinlog.harness.load.LoadGenerator;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -68,6 +72,11 @@ abstract class PinnedScenario extends Scenario {
   @Option(names = "--node-argument", description = "An argument of `pinlog node`. Repeatable.")
   private List<String> nodeArguments = new ArrayList<>();
 
+  @Option(
+      names = "--install-dir",
+      description = "Run the nodes from this unpacked release of Pinlog.")
+  private @Nullable Path installDirectory;
+
   @Mixin private Profiler profiler = new Profiler();
 
   private @Nullable List<String> serverCommandPrefix;
@@ -94,7 +103,13 @@ abstract class PinnedScenario extends Scenario {
 
   @Override
   protected final void configureCluster(LocalClusterOptions options) {
+    if (installDirectory != null && !Files.isDirectory(installDirectory.resolve("lib"))) {
+      throw new PinlogException(
+          ErrorCode.INVALID_ARGUMENT,
+          "--install-dir " + installDirectory + " has no directory lib");
+    }
     options
+        .setBuildDirectory(installDirectory)
         .setPartitionCount(partitionCount)
         .addCommandPrefix(getServerCommandPrefix().toArray(String[]::new))
         .addJavaOptions(storeJavaOptions.toArray(String[]::new))

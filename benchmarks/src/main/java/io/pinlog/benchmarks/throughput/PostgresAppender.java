@@ -41,9 +41,15 @@ final class PostgresAppender implements Appender, HistoryAudit.ChangeScanner, Au
       """
       CREATE TABLE streams (id bigint PRIMARY KEY, epoch bigint NOT NULL, next_position bigint NOT NULL)
         WITH (fillfactor = 70);
-      CREATE TABLE events (stream_id bigint, position bigint, epoch bigint NOT NULL,
-        payload bytea NOT NULL, PRIMARY KEY (stream_id, position)) WITH (autovacuum_enabled = off);
-      ALTER TABLE events ALTER payload SET STORAGE PLAIN
+      CREATE TABLE all_events (stream_id bigint, position bigint, epoch bigint NOT NULL,
+        payload bytea NOT NULL);
+      ALTER TABLE all_events ALTER payload SET STORAGE PLAIN
+      """;
+
+  private static final String EVENTS_TABLE_SQL =
+      """
+      CREATE TABLE events (PRIMARY KEY (stream_id, position)) INHERITS (all_events)
+        WITH (autovacuum_enabled = off)
       """;
 
   private static final String APPEND_SQL =
@@ -67,6 +73,7 @@ final class PostgresAppender implements Appender, HistoryAudit.ChangeScanner, Au
   private final int[] streamIndexesById;
   private final BlockingQueue<Append> queue = new LinkedBlockingQueue<>(MAX_QUEUED_COUNT);
   private final ExecutorService senders = Executors.newCachedThreadPool();
+  private int rotationCount;
 
   PostgresAppender(LocalPostgres primary, int streamCount, int connectionCount, int maxBatchSize)
       throws SQLException {
@@ -78,6 +85,7 @@ final class PostgresAppender implements Appender, HistoryAudit.ChangeScanner, Au
     try (Connection connection = primary.openConnection();
         Statement statement = connection.createStatement()) {
       statement.execute(SCHEMA_SQL);
+      statement.execute(EVENTS_TABLE_SQL);
       statement.execute(
           "INSERT INTO streams SELECT id, %d, 0 FROM generate_series(0, %d) id"
               .formatted(EPOCH, streamCount - 1));
@@ -113,7 +121,7 @@ final class PostgresAppender implements Appender, HistoryAudit.ChangeScanner, Au
     try (Connection connection = openBinaryConnection();
         PreparedStatement statement =
             connection.prepareStatement(
-                "SELECT stream_id, position, epoch, payload FROM events ORDER BY 1, 2")) {
+                "SELECT stream_id, position, epoch, payload FROM all_events ORDER BY 1, 2")) {
       connection.setAutoCommit(false);
       statement.setFetchSize(PAGE_SIZE);
       try (ResultSet rows = statement.executeQuery()) {
@@ -128,21 +136,16 @@ final class PostgresAppender implements Appender, HistoryAudit.ChangeScanner, Au
         pageConsumer.accept(page);
       }
     } catch (SQLException e) {
-      throw new IllegalStateException("Cannot read the table events", e);
+      throw new IllegalStateException("Cannot read the table all_events", e);
     }
   }
 
-  /** Returns how many checkpoints the primary has started. */
-  long countCheckpoints() throws SQLException {
+  /** Directs later appends to an empty table. The audit reads all tables. */
+  void rotateEventsTable() throws SQLException {
     try (Connection connection = primary.openConnection();
-        Statement statement = connection.createStatement();
-        ResultSet rows =
-            statement.executeQuery(
-                connection.getMetaData().getDatabaseMajorVersion() >= 17
-                    ? "SELECT num_timed + num_requested FROM pg_stat_checkpointer"
-                    : "SELECT checkpoints_timed + checkpoints_req FROM pg_stat_bgwriter")) {
-      rows.next();
-      return rows.getLong(1);
+        Statement statement = connection.createStatement()) {
+      statement.execute("ALTER TABLE events RENAME TO events_" + rotationCount++);
+      statement.execute(EVENTS_TABLE_SQL);
     }
   }
 

@@ -2,6 +2,7 @@ package io.pinlog.benchmarks.throughput;
 
 import io.pinlog.benchmarks.ScenarioRun;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
 
 /** {@code scripts/bench steps}. */
 @Command(
@@ -9,12 +10,25 @@ import picocli.CommandLine.Command;
     description =
         "Workflow steps on 512-byte signals, with the workers on the nodes' cores, beside bare appends to PostgreSQL.")
 public final class StepsScenario extends ThroughputScenario {
+  @Option(
+      names = "--mix",
+      description =
+          "Varied sizes, bursts, queries, timers, effects and a projection, on a tenth of --streams and on short-lived workflows. Omits PostgreSQL.")
+  private boolean mix;
+
   public StepsScenario() {
     super("steps");
   }
 
   @Override
+  boolean isComparableToPostgres() {
+    return !mix;
+  }
+
+  @Override
   Target createTarget(ScenarioRun run) {
-    return Target.createForSteps(run, run.client(), "", streamCount);
+    return mix
+        ? Target.createForMix(run, Math.ceilDiv(streamCount, 10))
+        : Target.createForSteps(run, run.client(), "", streamCount);
   }
 }

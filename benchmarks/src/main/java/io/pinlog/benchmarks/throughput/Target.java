@@ -22,10 +22,39 @@ import org.slf4j.LoggerFactory;
  * A load and the system that it runs against.
  *
  * @param servers the parents of all server processes; empty for a remote cluster
+ * @param trialPreparation runs before each trial, and is not measured
  */
-record Target(LoadGenerator load, HistoryAudit.ChangeScanner scanner, List<ProcessHandle> servers)
+record Target(
+    LoadGenerator load,
+    HistoryAudit.ChangeScanner scanner,
+    List<ProcessHandle> servers,
+    Runnable trialPreparation)
     implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(Target.class);
+
+  Target(LoadGenerator load, HistoryAudit.ChangeScanner scanner, List<ProcessHandle> servers) {
+    this(load, scanner, servers, () -> {});
+  }
+
+  /** The load of {@link MixWorkload}. Deploys its application. */
+  static Target createForMix(ScenarioRun run, int longLivedCount) {
+    String streamType = "mix-" + run.keyPrefix();
+    await(
+        new DeployClient(run.client())
+            .deployRelease(MixRelease.buildRelease(streamType, run.directory())));
+    MixWorkload workload = new MixWorkload(run, streamType, longLivedCount);
+    LoadGenerator load = new LoadGenerator(workload, run.seed(), run.violations());
+    load.enableBursts();
+    return new Target(
+        load,
+        pageConsumer -> {
+          long startNanos = System.nanoTime();
+          workload.waitUntilDrained();
+          run.putResult("drainSeconds", (System.nanoTime() - startNanos) / 1e9);
+          new SubscriptionScanner(run.client(), streamType + "/").scanChanges(pageConsumer);
+        },
+        run.listStoreProcesses());
+  }
 
   /** Fenced appends to Pinlog, sent through {@code executor}. */
   static Target createForAppends(ScenarioRun run, RequestExecutor executor, int streamCount) {

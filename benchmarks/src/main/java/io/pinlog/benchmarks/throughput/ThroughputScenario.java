@@ -7,6 +7,7 @@ import io.pinlog.harness.postgres.ReplicatedPostgres;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.sql.SQLException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -21,9 +22,8 @@ import picocli.CommandLine.Option;
  * alternate with runs of bare appends to PostgreSQL, under the same generator on the same cores.
  */
 abstract class ThroughputScenario extends PinnedScenario {
-  private static final int BISECTION_COUNT = 5;
   private static final double PEAK_DISK_SHARE = 0.36;
-  private static final double SLO_TRIAL_DISK_SHARE = 0.09;
+  private static final double SLO_TRIAL_DISK_SHARE = 0.045;
 
   enum SystemName {
     PINLOG,
@@ -62,10 +62,14 @@ abstract class ThroughputScenario extends PinnedScenario {
 
   abstract Target createTarget(ScenarioRun run);
 
+  boolean isComparableToPostgres() {
+    return true;
+  }
+
   @Override
   final long executeRun(Map<String, Object> results) throws Exception {
     long acknowledgedCount = onlySystem == SystemName.POSTGRES ? 0 : runOnCluster(results);
-    if (onlySystem != SystemName.PINLOG) {
+    if (onlySystem == SystemName.POSTGRES || (onlySystem == null && isComparableToPostgres())) {
       Map<String, Object> postgresResults = new LinkedHashMap<>();
       acknowledgedCount += runOnPostgres(postgresResults);
       postgresResults.forEach((name, value) -> results.put(addPrefix("postgres", name), value));
@@ -76,7 +80,8 @@ abstract class ThroughputScenario extends PinnedScenario {
   @Override
   protected final long runScenario(ScenarioRun run) {
     try (Target target = createTarget(run)) {
-      measureRates(target, unit, run.results(), trial -> profileTrial(target, trial));
+      measureRates(
+          target, unit, getTrialDuration(), run.results(), trial -> profileTrial(target, trial));
       return auditByReads
           ? target.load().auditHistories(new StoreHistoryReader(run.client()))
           : target.auditRecords();
@@ -99,17 +104,28 @@ abstract class ThroughputScenario extends PinnedScenario {
             new Target(
                 Target.createAppendLoad(appender, streamCount, getSeed(), getViolations()),
                 appender,
-                postgres.listPostmasters())) {
-      long initialCheckpointCount = appender.countCheckpoints();
-      measureRates(target, "appends", results, Supplier::get);
-      results.put("checkpointCount", appender.countCheckpoints() - initialCheckpointCount);
+                postgres.listPostmasters(),
+                () -> preparePostgresTrial(postgres, appender))) {
+      // Its rate falls as the table grows, so the shorter peak trial favours it.
+      measureRates(target, "appends", getTrialDuration().dividedBy(3), results, Supplier::get);
       return target.auditRecords();
+    }
+  }
+
+  /** Gives PostgreSQL its best case: an empty table, and no dirty pages from earlier trials. */
+  private static void preparePostgresTrial(ReplicatedPostgres postgres, PostgresAppender appender) {
+    try {
+      appender.rotateEventsTable();
+      postgres.runCheckpoints();
+    } catch (SQLException e) {
+      throw new IllegalStateException("Cannot prepare PostgreSQL for a trial", e);
     }
   }
 
   private void measureRates(
       Target target,
       String rateUnit,
+      Duration peakDuration,
       Map<String, Object> results,
       Function<Supplier<Trial>, Trial> trialRunner) {
     target.createStreams();
@@ -125,8 +141,7 @@ abstract class ThroughputScenario extends PinnedScenario {
       return;
     }
     double diskShare = peakOnly ? 2 * PEAK_DISK_SHARE : PEAK_DISK_SHARE;
-    Trial peak =
-        trialRunner.apply(() -> runClosedLoop("Peak", target, getTrialDuration(), diskShare));
+    Trial peak = trialRunner.apply(() -> runClosedLoop("Peak", target, peakDuration, diskShare));
     results.put(rateUnit + "PerSecond", peak.getRatePerSecond());
     peak.putResults(results, "peak");
     if (!target.servers().isEmpty()) {
@@ -135,26 +150,12 @@ abstract class ThroughputScenario extends PinnedScenario {
     if (!peakOnly) {
       results.put(
           addPrefix("slo", rateUnit + "PerSecond"),
-          findSloRate(target, peak.getRatePerSecond(), results));
+          SloSearch.findSloRate(
+              peak.getRatePerSecond(),
+              rate ->
+                  runOpenLoop(target, rate, getTrialDuration().dividedBy(4), SLO_TRIAL_DISK_SHARE),
+              results));
     }
-  }
-
-  /** Bisects between 0 and {@code maxRate}. Returns 0 if no trial meets the SLO. */
-  private long findSloRate(Target target, long maxRate, Map<String, Object> results) {
-    long passingRate = 0;
-    long failingRate = maxRate;
-    for (int index = 0; index < BISECTION_COUNT && failingRate > 1; index++) {
-      long rate = (passingRate + failingRate) / 2;
-      Trial trial =
-          runOpenLoop(target, rate, getTrialDuration().dividedBy(3), SLO_TRIAL_DISK_SHARE);
-      if (trial.latency().count() > 0 && trial.latency().p99Ms() <= SLO_P99_MS) {
-        passingRate = rate;
-        trial.putResults(results, "slo");
-      } else {
-        failingRate = rate;
-      }
-    }
-    return passingRate;
   }
 
   private static String addPrefix(String prefix, String name) {

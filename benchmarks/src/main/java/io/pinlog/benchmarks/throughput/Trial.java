@@ -21,6 +21,7 @@ record Trial(
   /** Calls {@code startLoad}, and stops after {@code duration} or {@code maxWriteCount} writes. */
   static Trial runTrial(
       Target target, Consumer<LoadGenerator> startLoad, Duration duration, long maxWriteCount) {
+    target.trialPreparation().run();
     List<ProcessHandle> generator = List.of(ProcessHandle.current());
     ProcessUsage serversBefore = ProcessUsage.measureTrees(target.servers());
     ProcessUsage generatorBefore = ProcessUsage.measureProcesses(generator);

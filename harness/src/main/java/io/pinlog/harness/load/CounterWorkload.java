@@ -3,9 +3,7 @@ package io.pinlog.harness.load;
 import static io.pinlog.client.Futures.await;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
-import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
-import io.pinlog.api.Digests;
 import io.pinlog.api.RequestExecutor;
 import io.pinlog.api.v1.Payload;
 import io.pinlog.api.v1.StreamRecord;
@@ -78,19 +76,12 @@ public final class CounterWorkload implements Workload {
   @Override
   public StreamChecker createChecker(String streamId, Violations violations) {
     return new StreamChecker() {
-      private ByteString digest = ByteString.EMPTY;
+      private final DigestChecker digests = new DigestChecker(streamId, violations);
       private long total;
 
       @Override
       public void checkRecord(StreamRecord record, long requestNumber) {
-        if (!Digests.computeDigest(digest, record).equals(record.getDigest())) {
-          violations.addViolation(
-              Kind.DIGEST_MISMATCH,
-              "Stream %s, position %d: the digest does not follow from the previous one"
-                  .formatted(streamId, record.getPosition()));
-        }
-        // The copy does not retain the buffer of the record's page.
-        digest = ByteString.copyFrom(record.getDigest().asReadOnlyByteBuffer());
+        digests.checkDigest(record);
         total += getAmount(requestNumber);
       }
 

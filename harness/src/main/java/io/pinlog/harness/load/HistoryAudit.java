@@ -1,5 +1,8 @@
 package io.pinlog.harness.load;
 
+import com.google.common.base.Supplier;
+import com.google.common.base.Suppliers;
+import com.google.common.collect.Maps;
 import com.google.common.primitives.Ints;
 import com.google.protobuf.ByteString;
 import io.pinlog.api.v1.StreamChange;
@@ -9,6 +12,7 @@ import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
@@ -68,6 +72,12 @@ public final class HistoryAudit {
   long auditChanges(ChangeScanner scanner) {
     StreamAudit[] audits = new StreamAudit[workload.getStreamCount()];
     Arrays.parallelSetAll(audits, StreamAudit::new);
+    // Only records without a client's request need this index.
+    Supplier<Map<String, StreamAudit>> auditsByStreamId =
+        Suppliers.memoize(
+            () ->
+                Maps.uniqueIndex(
+                    Arrays.asList(audits), audit -> workload.getStreamId(audit.streamIndex)));
     List<ExecutorService> shards =
         Stream.generate(Executors::newSingleThreadExecutor).limit(SHARD_COUNT).toList();
     Queue<CompletableFuture<?>> pendingChecks = new ArrayDeque<>();
@@ -78,7 +88,8 @@ public final class HistoryAudit {
               int shardIndex = index;
               pendingChecks.add(
                   CompletableFuture.runAsync(
-                      () -> checkShard(page, shardIndex, audits), shards.get(shardIndex)));
+                      () -> checkShard(page, shardIndex, audits, auditsByStreamId),
+                      shards.get(shardIndex)));
             }
             while (pendingChecks.size() > MAX_PENDING_PAGE_COUNT * SHARD_COUNT) {
               pendingChecks.remove().join();
@@ -92,16 +103,23 @@ public final class HistoryAudit {
     return checkAcknowledgements();
   }
 
-  private void checkShard(List<StreamChange> page, int shardIndex, StreamAudit[] audits) {
+  private void checkShard(
+      List<StreamChange> page,
+      int shardIndex,
+      StreamAudit[] audits,
+      Supplier<Map<String, StreamAudit>> auditsByStreamId) {
     for (StreamChange change : page) {
       String streamId = change.getStreamId();
       if (Math.floorMod(streamId.hashCode(), SHARD_COUNT) != shardIndex) {
         continue;
       }
       int requestNumber = findRequestNumber(change.getRecord());
-      if (requestNumber >= 0
-          && workload.getStreamId(requestLog.getStreamIndex(requestNumber)).equals(streamId)) {
-        audits[requestLog.getStreamIndex(requestNumber)].checkRecord(change.getRecord());
+      StreamAudit audit =
+          requestNumber >= 0
+              ? audits[requestLog.getStreamIndex(requestNumber)]
+              : auditsByStreamId.get().get(streamId);
+      if (audit != null && workload.getStreamId(audit.streamIndex).equals(streamId)) {
+        audit.checkRecord(change.getRecord());
       } else {
         reportUnknownRequest(streamId, change.getRecord());
       }
@@ -157,11 +175,11 @@ public final class HistoryAudit {
     void checkRecord(StreamRecord record) {
       checkOrder(record);
       int requestNumber = findRequestNumber(record);
-      if (requestNumber < 0 || requestLog.getStreamIndex(requestNumber) != streamIndex) {
-        reportUnknownRequest(workload.getStreamId(streamIndex), record);
-      } else {
+      if (requestNumber >= 0 && requestLog.getStreamIndex(requestNumber) == streamIndex) {
         checkRequest(streamIndex, record, requestNumber);
         checker.checkRecord(record, requestNumber);
+      } else if (!checker.acceptTaskRecord(record)) {
+        reportUnknownRequest(workload.getStreamId(streamIndex), record);
       }
       position++;
     }

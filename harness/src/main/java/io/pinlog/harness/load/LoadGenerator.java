@@ -41,6 +41,7 @@ public final class LoadGenerator implements AutoCloseable {
   private volatile int maxInFlightCount = 60_000;
   private int senderCount = 1;
   private volatile double openLoopRate;
+  private volatile boolean bursty;
   private volatile boolean stopping;
   private @Nullable CompletableFuture<?> run;
 
@@ -87,6 +88,11 @@ public final class LoadGenerator implements AutoCloseable {
   /** Divides later open loops between this many threads. */
   public void setSenderCount(int senderCount) {
     this.senderCount = senderCount;
+  }
+
+  /** Makes later open loops send at twice their mean rate for the first 100 ms of each second. */
+  public void enableBursts() {
+    bursty = true;
   }
 
   /** Returns the number of writes that have been passed to the workload. */
@@ -146,7 +152,9 @@ public final class LoadGenerator implements AutoCloseable {
               startNanos = System.nanoTime();
               sentCount = 0;
             }
-            long intendedNanos = startNanos + (long) (sentCount * 1e9 * threadCount / currentRate);
+            long intendedNanos =
+                startNanos
+                    + (long) (1e9 * applyBursts((double) sentCount * threadCount / currentRate));
             while (intendedNanos - System.nanoTime() > 0) {
               LockSupport.parkNanos(intendedNanos + linger.toNanos() - System.nanoTime());
             }
@@ -239,6 +247,16 @@ public final class LoadGenerator implements AutoCloseable {
     run = CompletableFuture.allOf(senders);
   }
 
+  /** Maps the send time of a write in a uniform schedule to its time in this generator's. */
+  private double applyBursts(double seconds) {
+    if (!bursty) {
+      return seconds;
+    }
+    double fraction = seconds - Math.floor(seconds);
+    return Math.floor(seconds)
+        + (fraction < 0.2 ? fraction / 2 : 0.1 + (fraction - 0.2) * 0.9 / 0.8);
+  }
+
   private int reserveStream(SplittableRandom threadRandom) {
     ZipfSampler activeSampler = sampler;
     for (long drawCount = 0; ; drawCount++) {
@@ -246,6 +264,7 @@ public final class LoadGenerator implements AutoCloseable {
           drawCount < MAX_SKEWED_DRAW_COUNT
               ? activeSampler.drawIndex(threadRandom)
               : threadRandom.nextInt(activeSampler.getCount());
+      streamIndex = workload.selectStream(streamIndex);
       if (workload.tryReserveStream(streamIndex)) {
         return streamIndex;
       }

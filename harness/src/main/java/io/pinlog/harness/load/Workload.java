@@ -13,6 +13,11 @@ public interface Workload {
   /** A pure function, so that the audit can compare stored bytes without keeping them. */
   Payload createPayload(long requestNumber);
 
+  /** Returns the stream of a loop's next write, for which the generator drew {@code drawnIndex}. */
+  default int selectStream(int drawnIndex) {
+    return drawnIndex;
+  }
+
   /** Returns whether the stream can take a write now. If so, exactly one write follows. */
   default boolean tryReserveStream(int streamIndex) {
     return true;
@@ -26,6 +31,11 @@ public interface Workload {
   /** Receives one stream's records in order. May block. */
   interface StreamChecker {
     void checkRecord(StreamRecord record, long requestNumber);
+
+    /** Returns whether {@code record}, which no client sent, finishes a pending timer or effect. */
+    default boolean acceptTaskRecord(StreamRecord record) {
+      return false;
+    }
 
     default void checkEnd(long recordCount) {}
   }

@@ -10,6 +10,7 @@ import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.SQLException;
+import java.sql.Statement;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -34,8 +35,10 @@ public final class ReplicatedPostgres implements AutoCloseable {
           Map.entry("shared_buffers", "4GB"),
           Map.entry("wal_buffers", "64MB"),
           Map.entry("min_wal_size", WAL_MIB + "MB"),
-          Map.entry("max_wal_size", WAL_MIB + "MB"),
+          // A checkpoint starts at about half of max_wal_size.
+          Map.entry("max_wal_size", 2 * WAL_MIB + "MB"),
           Map.entry("checkpoint_timeout", "15min"),
+          Map.entry("wal_receiver_status_interval", "1s"),
           Map.entry("work_mem", "32MB"),
           Map.entry("jit", "off"),
           Map.entry("random_page_cost", "1.1"),
@@ -87,6 +90,32 @@ public final class ReplicatedPostgres implements AutoCloseable {
       postmasters.add(server.getPostmaster());
     }
     return postmasters;
+  }
+
+  /** Writes all dirty pages of the primary, and then those of the standbys. */
+  public void runCheckpoints() throws SQLException {
+    executeSql(getPrimary(), "CHECKPOINT");
+    // A standby can only write a restart point for a checkpoint that it has replayed.
+    executeSql(
+        getPrimary(),
+        """
+        SET statement_timeout = '2min';
+        DO $$ DECLARE end_lsn pg_lsn := pg_current_wal_flush_lsn(); BEGIN
+          WHILE EXISTS (SELECT FROM pg_stat_replication WHERE replay_lsn < end_lsn) LOOP
+            PERFORM pg_sleep(0.02);
+          END LOOP;
+        END $$
+        """);
+    for (LocalPostgres standby : servers.subList(1, servers.size())) {
+      executeSql(standby, "CHECKPOINT");
+    }
+  }
+
+  private static void executeSql(LocalPostgres server, String sql) throws SQLException {
+    try (Connection connection = server.openConnection();
+        Statement statement = connection.createStatement()) {
+      statement.execute(sql);
+    }
   }
 
   @Override

@@ -1,0 +1,220 @@
+package io.pinlog.benchmarks.throughput;
+
+import static io.pinlog.client.Futures.await;
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
+import com.google.protobuf.UnsafeByteOperations;
+import io.pinlog.api.v1.Payload;
+import io.pinlog.benchmarks.ScenarioRun;
+import io.pinlog.client.ProjectionClient;
+import io.pinlog.client.WorkflowClient;
+import io.pinlog.harness.cluster.Polling;
+import io.pinlog.harness.load.Acknowledgement;
+import io.pinlog.harness.load.RandomBytes;
+import io.pinlog.harness.load.Violations;
+import io.pinlog.harness.load.Workload;
+import io.pinlog.harness.load.ZipfSampler;
+import java.time.Duration;
+import java.util.Base64;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicLongArray;
+import java.util.concurrent.atomic.LongAdder;
+
+/**
+ * A realistic mix of signals and queries to the workflows of {@link MixRelease}. Every second
+ * signal is sent together with a query to another workflow, and counts as answered once both are.
+ * docs/benchmarks.md has the distributions.
+ */
+final class MixWorkload implements Workload {
+  static final int SHORT_LIVED_SIGNAL_COUNT = 4;
+  static final int ITEM_LENGTH = 64;
+
+  /** One in this many signals goes to a short-lived workflow. */
+  private static final int SHORT_LIVED_INTERVAL = 5;
+
+  private static final int OPEN_SHORT_LIVED_COUNT = 1_024;
+  private static final int MIN_PAYLOAD_BYTES = 100;
+  private static final int MAX_PAYLOAD_BYTES = 100_000;
+  private static final int MIN_ITEM_COUNT = 15;
+  private static final int MAX_ITEM_COUNT = 955;
+  private static final Duration DRAIN_TIMEOUT = Duration.ofMinutes(2);
+
+  private final WorkflowClient workflows;
+  private final ProjectionClient projections;
+  private final Violations violations;
+  private final long seed;
+  private final String streamType;
+  private final int longLivedCount;
+  private final ZipfSampler querySampler;
+  private final AtomicLong drawCount = new AtomicLong();
+  private final LongAdder acknowledgedAmount = new LongAdder();
+
+  /** For each long-lived workflow, the record count that a later query must include. */
+  private final AtomicLongArray confirmedRecordCounts;
+
+  private final Map<String, Queue<MixChecker.QueryResult>> queryResults = new ConcurrentHashMap<>();
+
+  MixWorkload(ScenarioRun run, String streamType, int longLivedCount) {
+    this.workflows = new WorkflowClient(run.client());
+    this.projections = new ProjectionClient(run.client());
+    this.violations = run.violations();
+    this.seed = run.seed();
+    this.streamType = streamType;
+    this.longLivedCount = longLivedCount;
+    this.querySampler = new ZipfSampler(longLivedCount);
+    this.confirmedRecordCounts = new AtomicLongArray(longLivedCount);
+  }
+
+  /** Grows as short-lived workflows start. Their indexes follow those of the long-lived ones. */
+  @Override
+  public int getStreamCount() {
+    long cohortDrawCount =
+        (long) SHORT_LIVED_INTERVAL * SHORT_LIVED_SIGNAL_COUNT * OPEN_SHORT_LIVED_COUNT;
+    return longLivedCount
+        + (int) Math.ceilDiv(drawCount.get(), cohortDrawCount) * OPEN_SHORT_LIVED_COUNT;
+  }
+
+  @Override
+  public int selectStream(int drawnIndex) {
+    long drawNumber = drawCount.getAndIncrement();
+    if (drawNumber % SHORT_LIVED_INTERVAL != 0) {
+      return drawnIndex;
+    }
+    int signalNumber = (int) (drawNumber / SHORT_LIVED_INTERVAL);
+    int cohortIndex = signalNumber / (SHORT_LIVED_SIGNAL_COUNT * OPEN_SHORT_LIVED_COUNT);
+    return longLivedCount
+        + cohortIndex * OPEN_SHORT_LIVED_COUNT
+        + signalNumber % OPEN_SHORT_LIVED_COUNT;
+  }
+
+  @Override
+  public String getStreamId(int streamIndex) {
+    // Independent of the seed, so that the busiest workflows have the same sizes in every run.
+    int itemCount = drawSize(new SplittableRandom(streamIndex), MIN_ITEM_COUNT, MAX_ITEM_COUNT);
+    return streamType
+        + "/"
+        + streamIndex
+        + (streamIndex < longLivedCount ? "-long-" : "-short-")
+        + itemCount;
+  }
+
+  @Override
+  public Payload createPayload(long requestNumber) {
+    SplittableRandom random = createRandom(requestNumber).split();
+    int noteLength = drawSize(random, MIN_PAYLOAD_BYTES, MAX_PAYLOAD_BYTES) - MIN_PAYLOAD_BYTES;
+    String json =
+        "{\"amount\":"
+            + getAmount(requestNumber)
+            + ",\"item\":\""
+            + createItem(requestNumber)
+            + "\",\"note\":\""
+            + createText(random.nextLong(), noteLength)
+            + "\"}";
+    return Payload.newBuilder()
+        .setType("Update")
+        .setSchemaVersion(1)
+        .setData(UnsafeByteOperations.unsafeWrap(json.getBytes(US_ASCII)))
+        .build();
+  }
+
+  @Override
+  public CompletableFuture<Acknowledgement> sendWrite(
+      int streamIndex, String requestId, Payload payload) {
+    long requestNumber = Long.parseLong(requestId);
+    CompletableFuture<Acknowledgement> signal =
+        workflows
+            .sendSignal(getStreamId(streamIndex), requestId, payload)
+            .thenApply(
+                response -> {
+                  acknowledgedAmount.add(getAmount(requestNumber));
+                  if (streamIndex < longLivedCount) {
+                    confirmedRecordCounts.accumulateAndGet(
+                        streamIndex, response.getPosition() + 1, Math::max);
+                  }
+                  return new Acknowledgement(
+                      response.getPosition(), response.getEpoch(), response.getDigest());
+                });
+    if (requestNumber % 2 != 0) {
+      return signal;
+    }
+    int queriedIndex = querySampler.drawIndex(createRandom(~requestNumber));
+    return signal.thenCombine(sendQuery(queriedIndex), (acknowledgement, _) -> acknowledgement);
+  }
+
+  @Override
+  public StreamChecker createChecker(String streamId, Violations auditViolations) {
+    Queue<MixChecker.QueryResult> results = queryResults.get(streamId);
+    return new MixChecker(
+        this, workflows, streamId, results == null ? List.of() : results, auditViolations);
+  }
+
+  /** Waits until the projection has every signal, and shows no pending timer or effect. */
+  void waitUntilDrained() {
+    List<String> expected =
+        List.of("{\"amount\":" + acknowledgedAmount.sum() + ",\"taskCount\":0}");
+    if (!Polling.waitUntil(() -> readTotals().equals(expected), DRAIN_TIMEOUT)) {
+      violations.addViolation(
+          Violations.Kind.WRONG_STATE,
+          "Projection %s: expected %s, found %s".formatted(streamType, expected, readTotals()));
+    }
+  }
+
+  long getAmount(long requestNumber) {
+    return createRandom(requestNumber).nextLong(100, 1_000);
+  }
+
+  String createItem(long requestNumber) {
+    return createText(seed + requestNumber, ITEM_LENGTH);
+  }
+
+  private List<String> readTotals() {
+    return await(projections.getRow(streamType, "all")).getRowsList().stream()
+        .map(row -> row.getValue().toStringUtf8())
+        .toList();
+  }
+
+  private CompletableFuture<?> sendQuery(int streamIndex) {
+    long minRecordCount = confirmedRecordCounts.get(streamIndex);
+    if (minRecordCount == 0) {
+      return CompletableFuture.allOf();
+    }
+    String streamId = getStreamId(streamIndex);
+    return workflows
+        .getWorkflow(streamId)
+        .thenAccept(
+            response -> {
+              MixChecker.QueryResult result = MixChecker.QueryResult.fromResponse(response);
+              if (result.recordCount() < minRecordCount) {
+                violations.addViolation(
+                    Violations.Kind.WRONG_STATE,
+                    "Stream %s: a query returned %d records after %d were confirmed"
+                        .formatted(streamId, result.recordCount(), minRecordCount));
+              }
+              confirmedRecordCounts.accumulateAndGet(streamIndex, result.recordCount(), Math::max);
+              queryResults
+                  .computeIfAbsent(streamId, _ -> new ConcurrentLinkedQueue<>())
+                  .add(result);
+            });
+  }
+
+  private SplittableRandom createRandom(long requestNumber) {
+    return new SplittableRandom(seed + requestNumber);
+  }
+
+  /** Draws from a bounded Pareto distribution with shape 1. */
+  private static int drawSize(SplittableRandom random, int minSize, int maxSize) {
+    return (int) (1 / random.nextDouble(1.0 / maxSize, 1.0 / minSize));
+  }
+
+  /** Rounds {@code length} down to a multiple of 4. */
+  private static String createText(long textSeed, int length) {
+    return Base64.getUrlEncoder().encodeToString(RandomBytes.createBytes(textSeed, length / 4 * 3));
+  }
+}
