@@ -35,6 +35,7 @@ PostgreSQL 15, on a machine with other load.
 
 | Run | Result |
 |---|---|
+| `scripts/bench import-crashes --parallel 5 --heap 2g` | 200 crashes, 34,997 reused IDs, 1,576,026 rows and changes, no violation |
 | `scripts/bench import-crashes --no-verification` | 200 crashes, 66,612 reused IDs, 515,394 rows and changes, no violation |
 | 20 crashes without verification, the flush and the mark's transaction ID check | 53 rows and changes lost |
 | The simulator without the flush | 10 of 200 seeds fail; with it, none |
@@ -46,6 +47,6 @@ PostgreSQL 15, on a machine with other load.
 - A chunk could be stored before the first checkpoint, whose checksum says that the mark is in use. A
   session now stores its progress first. The feed's earlier start then exposed a race in a test, which
   assumed that the copy opens its slices before the feed reaches them. It now forces both orders.
-- The first run with verification hung in its fifth import, after five others had passed. The harness
+- The first run with verification hung in one of its imports. The harness
   queried the server between pausing its processes and killing them, and no new connection could
   start, presumably because a paused process held a lock. It now sends no query in that interval.
