@@ -22,6 +22,7 @@ import io.pinlog.worker.extension.OwnedApplication;
 import io.pinlog.worker.extension.WorkerContext;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.EnumMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -47,6 +48,12 @@ import org.jspecify.annotations.Nullable;
 final class RowProjectionRunner extends ProjectionRunner {
   private static final int TARGET_COMMIT_BYTES = 1 << 20;
 
+  /** Each has its own interval: the inherited rows may be needed until the switch. */
+  private enum Poll {
+    SWITCH,
+    INHERITED_ROWS
+  }
+
   private final ProjectionTables tables;
   private final ReentrantLock lock = new ReentrantLock();
 
@@ -56,7 +63,7 @@ final class RowProjectionRunner extends ProjectionRunner {
   private @Nullable ProjectionCheckpoint storedCheckpoint;
 
   private int pageRecordCount = MAX_PAGE_RECORD_COUNT;
-  private long nextReadinessCheckNanos;
+  private final Map<Poll, Long> nextPollNanos = new EnumMap<>(Poll.class);
   private int replacedPollCount;
 
   /** A checkpoint that was stored, with cursors advanced over entries that had no records. */
@@ -72,7 +79,6 @@ final class RowProjectionRunner extends ProjectionRunner {
       WorkerContext context, OwnedApplication ownership, ProjectionManifest manifest) {
     super(context, ownership, manifest);
     tables = new ProjectionTables(store, context.getOwner(), ownership, manifest.getName());
-    nextReadinessCheckNanos = context.getEnvironment().getNanoTime();
     loop.start();
   }
 
@@ -240,27 +246,32 @@ final class RowProjectionRunner extends ProjectionRunner {
       return true;
     } else if (firstSlot == 0) {
       return pollPartitions(
+          Poll.SWITCH,
           Slots.ALL,
           partition -> partition.getVersion() == version || partition.getReadyVersion() == version);
     }
     int parentSlot = firstSlot - Integer.lowestOneBit(firstSlot);
     return pollPartitions(
-        Slots.createRange(parentSlot, parentSlot + 1), parent -> parent.getVersion() == version);
+        Poll.SWITCH,
+        Slots.createRange(parentSlot, parentSlot + 1),
+        parent -> parent.getVersion() == version);
   }
 
   /** Waits for a second poll, so that a read that saw a half still behind gets the old rows. */
   private boolean canDiscardInheritedBuilds() {
     SlotRange slots = checkpoint.getInherited().getCursor().getSlots();
-    return pollPartitions(slots, partition -> !partition.hasInherited()) && ++replacedPollCount > 1;
+    return pollPartitions(Poll.INHERITED_ROWS, slots, partition -> !partition.hasInherited())
+        && ++replacedPollCount > 1;
   }
 
   /** Returns whether a poll was due, and found that the partitions in {@code slots} are ready. */
-  private boolean pollPartitions(SlotRange slots, Predicate<ProjectionResponse> isReady) {
+  private boolean pollPartitions(
+      Poll poll, SlotRange slots, Predicate<ProjectionResponse> isReady) {
     long nowNanos = context.getEnvironment().getNanoTime();
-    if (nowNanos - nextReadinessCheckNanos < 0) {
+    if (nowNanos - nextPollNanos.getOrDefault(poll, nowNanos) < 0) {
       return false;
     }
-    nextReadinessCheckNanos = nowNanos + MAX_POLL_INTERVAL.toNanos();
+    nextPollNanos.put(poll, nowNanos + MAX_POLL_INTERVAL.toNanos());
     // The wait is bounded, because this runner's own answer may need the lock.
     CompletableFuture<ProjectionView> status =
         new ProjectionClient(context.getExecutor()).getStatus(manifest.getName(), slots);
