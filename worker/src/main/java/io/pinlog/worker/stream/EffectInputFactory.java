@@ -3,8 +3,11 @@ package io.pinlog.worker.stream;
 import io.pinlog.api.v1.StreamRecord;
 import java.util.function.LongFunction;
 
-/** Creates the result of an effect whose handler was chosen for {@code logicVersion}. */
-public record EffectInputFactory(int logicVersion, LongFunction<StreamRecord> delegate)
+/**
+ * Creates the result of an effect whose handler was chosen for the given version and generation.
+ */
+public record EffectInputFactory(
+    int logicVersion, long generation, LongFunction<StreamRecord> delegate)
     implements LongFunction<StreamRecord> {
   @Override
   public StreamRecord apply(long timeMs) {

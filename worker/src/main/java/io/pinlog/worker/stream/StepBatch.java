@@ -316,8 +316,9 @@ final class StepBatch {
     StepResult result = execution.executeInput(step.inputFactory().apply(session.getTimeMs()));
     if (step.task() != null && result instanceof StepResult.Refused(Failure failure)) {
       if (step.inputFactory() instanceof EffectInputFactory effect
-          && effect.logicVersion() != execution.getInstance().getPin().getLogicVersion()) {
-        // The stream migrated during the attempt. The next one has a handler for its new version.
+          && (effect.logicVersion() != execution.getInstance().getPin().getLogicVersion()
+              || effect.generation() != session.getDeployment().getGeneration())) {
+        // A migration or a rollout overtook the attempt. The next one chooses its handler again.
         return result;
       }
       throw new ParkingRequiredException(failure, false);

@@ -105,7 +105,9 @@ final class TaskRunner {
       return outcome instanceof TaskOutcome.Finished finished
           ? new TaskOutcome.Finished(
               new EffectInputFactory(
-                  context.assignment().getLogicVersion(), finished.inputFactory()))
+                  context.assignment().getLogicVersion(),
+                  context.deployment().getGeneration(),
+                  finished.inputFactory()))
           : outcome;
     } catch (PinlogException e) {
       if (!HistoryReplayer.isReplayFailure(e)) {
