@@ -100,7 +100,11 @@ final class RowProjectionRunner extends ProjectionRunner {
           .addAllRows(mergeRows(merger, request.getMergeRows().getRowsList()))
           .build();
     }
-    ProjectionBuild build = selectBuild(current, request.getVersion());
+    // A rebuild may have replaced the pending build since the reader saw it ready.
+    ProjectionBuild build =
+        selectBuild(
+            isPendingReady(current) ? current : current.toBuilder().clearPending().build(),
+            request.getVersion());
     ProjectionResponse.Builder response =
         describeProgress(current, build, scannedBuilds.getOrDefault(build, build))
             .addAllReachedCursors(current.getReachedCursorsList());
