@@ -82,7 +82,14 @@ final class ProjectionReader {
 
   /** Reads the rows, and describes an account of {@code ledger} that is above its watermark. */
   Optional<String> findLag(Ledger ledger) {
-    Read read = readRows();
+    Read read;
+    try {
+      read = readRows();
+    } catch (PinlogException e) {
+      context.checkFailure(name, e.getFailure(), false);
+      return Optional.of(
+          e.getMessage() + ": " + await(projections.getStatus(name)).getPartitionsList());
+    }
     return listAccounts(ledger).stream()
         .filter(
             account ->
