@@ -37,7 +37,11 @@ public final class Deliveries {
             .setDecisionIndex(Tasks.parseDecisionIndex(task.getTaskId()))
             .build();
     Decision decision = task.getDecision();
-    return createDelivery(id, decision.getName(), decision.getPayload(), task.getDueTimeMs());
+    Delivery delivery =
+        createDelivery(id, decision.getName(), decision.getPayload(), task.getDueTimeMs());
+    return task.hasAttempts()
+        ? delivery.toBuilder().setFailure(task.getAttempts().getLastFailure()).build()
+        : delivery;
   }
 
   public static Delivery createDelivery(

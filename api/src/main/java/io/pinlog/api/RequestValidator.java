@@ -36,6 +36,7 @@ public final class RequestValidator {
   private static final int MAX_COMMAND_BYTES = Protocol.MAX_MESSAGE_BYTES - (1 << 20);
   private static final int MAX_DEPLOYMENT_BYTES = 4 << 20;
   private static final int MAX_VALUE_KEY_BYTES = 8 << 10;
+  private static final int MAX_ATTEMPTS_BYTES = 32 << 10;
   private static final int MAX_PARKING_REASON_LENGTH = 64 << 10;
 
   private RequestValidator() {}
@@ -93,6 +94,12 @@ public final class RequestValidator {
               .forEach(
                   key -> validateStream(key.getStreamId()).checkHash("release", key.getRelease()));
       case REFUSE_DELIVERY -> validateDelivery(command.getRefuseDelivery());
+      case RECORD_ATTEMPTS ->
+          validateStream(command.getRecordAttempts().getStreamId())
+              .checkLimit(
+                  "bytes in record_attempts",
+                  command.getRecordAttempts().getSerializedSize(),
+                  MAX_ATTEMPTS_BYTES);
       case WRITE_VALUES -> validateWriteValues(command.getWriteValues());
       case OPERATION_NOT_SET -> throw checker.createException("a known operation", "none");
     }

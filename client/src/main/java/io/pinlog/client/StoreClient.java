@@ -43,6 +43,7 @@ import io.pinlog.api.v1.ReadStreamRequest;
 import io.pinlog.api.v1.ReadStreamResponse;
 import io.pinlog.api.v1.ReadValuesRequest;
 import io.pinlog.api.v1.ReadValuesResponse;
+import io.pinlog.api.v1.RecordAttemptsRequest;
 import io.pinlog.api.v1.Request;
 import io.pinlog.api.v1.SetParkingRequest;
 import io.pinlog.api.v1.SlotRange;
@@ -136,6 +137,11 @@ public final class StoreClient {
   public CompletableFuture<Empty> setParking(SetParkingRequest request) {
     return executeCommand(
         targetStream(request.getStreamId()), StoreCommand.newBuilder().setSetParking(request));
+  }
+
+  public CompletableFuture<Empty> recordAttempts(RecordAttemptsRequest request) {
+    return executeCommand(
+        targetStream(request.getStreamId()), StoreCommand.newBuilder().setRecordAttempts(request));
   }
 
   public CompletableFuture<Delivery> refuseDelivery(Delivery delivery) {

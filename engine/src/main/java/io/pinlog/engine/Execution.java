@@ -24,10 +24,8 @@ import io.pinlog.engine.json.PayloadCodec;
 import io.pinlog.sdk.ImportLogic;
 import io.pinlog.sdk.Logic;
 import java.util.Collections;
-import java.util.HashMap;
 import java.util.IdentityHashMap;
 import java.util.List;
-import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -44,12 +42,11 @@ final class Execution implements Tasks.Listener {
   private Pin pin;
   private StreamStatus status;
   private boolean importing;
-  private Map<String, PendingTask> tasks;
+  private TaskSet tasks;
   private @Nullable WorkflowDefinition definition;
   private @Nullable Object state;
 
-  // Tasks and state are shared with the original instance until their first modification.
-  private boolean ownsTasks;
+  // The state is shared with the original instance until its first modification.
   private boolean ownsState;
   private long stateBytes;
   private @Nullable Completion completion;
@@ -69,8 +66,7 @@ final class Execution implements Tasks.Listener {
 
   WorkflowInstance createInstance() {
     return new WorkflowInstance(
-        new StreamProgress(
-            streamId, position, digest, pin, status, importing, tasks.isEmpty() ? Map.of() : tasks),
+        new StreamProgress(streamId, position, digest, pin, status, importing, tasks),
         definition,
         state,
         stateBytes);
@@ -89,7 +85,8 @@ final class Execution implements Tasks.Listener {
           case SIGNAL -> !importing;
           case IMPORT_COMPLETED -> importing;
           case IMPORTED -> importing || position == 0;
-          case TIMER_FIRED, EFFECT_FINISHED, SIGNAL_SENT -> tasks.containsKey(input.getTaskId());
+          case TIMER_FIRED, EFFECT_FINISHED, SIGNAL_SENT ->
+              tasks.findTask(input.getTaskId()) != null;
           case CANCELLED -> true;
           case EVENT, MIGRATED, UNRECOGNIZED -> false;
         };
@@ -122,7 +119,7 @@ final class Execution implements Tasks.Listener {
       WorkflowDefinition target, Pin targetPin, String requestId, long timeMs)
       throws ReflectiveOperationException {
     checkAdmissible(RecordKind.MIGRATED);
-    tasks.values().forEach(target::checkTaskSupported);
+    tasks.listTasks().forEach(target::checkTaskSupported);
     ByteString oldState = requireDefinition(definition, pin).getStateCodec().encodeJson(state);
     StreamRecord.Builder record =
         StreamRecord.newBuilder()
@@ -346,15 +343,14 @@ final class Execution implements Tasks.Listener {
 
   @Override
   public void putTask(Task task) {
-    acquireTasks().put(task.getTaskId(), describeTask(task).build());
+    tasks = tasks.putTask(describeTask(task).build());
   }
 
   @Override
   public void putTask(Task task, int decisionIndex) {
     if (task.getDecision().getKind() == DecisionKind.START_TIMER) {
-      acquireTasks()
-          .put(
-              task.getTaskId(),
+      tasks =
+          tasks.putTask(
               describeTask(task)
                   .setDueTimeMs(task.getDueTimeMs())
                   .setDecisionIndex(decisionIndex)
@@ -377,19 +373,11 @@ final class Execution implements Tasks.Listener {
 
   @Override
   public void deleteTask(String taskId) {
-    acquireTasks().remove(taskId);
+    tasks = tasks.removeTask(taskId);
   }
 
   @Override
   public void deleteTimers() {
-    acquireTasks().keySet().removeIf(taskId -> taskId.startsWith(Tasks.TIMER_ID_PREFIX));
-  }
-
-  private Map<String, PendingTask> acquireTasks() {
-    if (!ownsTasks) {
-      tasks = new HashMap<>(tasks);
-      ownsTasks = true;
-    }
-    return tasks;
+    tasks = tasks.removeTimers();
   }
 }

@@ -11,9 +11,6 @@ import io.pinlog.api.v1.Snapshot;
 import io.pinlog.api.v1.StreamStatus;
 import io.pinlog.api.v1.WorkflowSnapshot;
 import io.pinlog.engine.json.Codec;
-import java.util.Map;
-import java.util.TreeMap;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Encodes and restores snapshots. */
@@ -38,7 +35,7 @@ final class Snapshots {
             .setPin(progress.pin())
             .setStatus(progress.status())
             .setImporting(progress.importing())
-            .addAllTasks(new TreeMap<>(progress.tasks()).values())
+            .addAllTasks(progress.tasks().listTasks())
             .setStateJson(json)
             .build()
             .toByteString();
@@ -71,17 +68,14 @@ final class Snapshots {
       WorkflowDefinition definition =
           release.getWorkflow(StreamIds.getType(streamId), content.getPin().getLogicVersion());
       definition.checkPin(streamId, content.getPin());
-      Map<String, PendingTask> tasks =
-          content.getTasksList().stream()
-              .collect(
-                  Collectors.toUnmodifiableMap(
-                      PendingTask::getTaskId,
-                      task -> task,
-                      (task, duplicate) -> {
-                        throw new PinlogException(
-                            ErrorCode.INVALID_ARGUMENT,
-                            "malformed snapshot: duplicate task " + duplicate.getTaskId());
-                      }));
+      TaskSet tasks = TaskSet.EMPTY;
+      for (PendingTask task : content.getTasksList()) {
+        if (tasks.findTask(task.getTaskId()) != null) {
+          throw new PinlogException(
+              ErrorCode.INVALID_ARGUMENT, "malformed snapshot: duplicate task " + task.getTaskId());
+        }
+        tasks = tasks.putTask(task);
+      }
       StreamProgress progress =
           new StreamProgress(
               streamId,

@@ -1,16 +1,13 @@
 package io.pinlog.engine;
 
 import com.google.protobuf.ByteString;
-import io.pinlog.api.v1.PendingTask;
 import io.pinlog.api.v1.Pin;
 import io.pinlog.api.v1.StreamStatus;
-import java.util.Map;
 
 /**
  * What follows from a stream's records without running logic.
  *
  * @param importing whether there are imported records but no {@code IMPORT_COMPLETED} record
- * @param tasks the pending tasks by ID; never modified
  */
 record StreamProgress(
     String streamId,
@@ -19,9 +16,9 @@ record StreamProgress(
     Pin pin,
     StreamStatus status,
     boolean importing,
-    Map<String, PendingTask> tasks) {
+    TaskSet tasks) {
   static StreamProgress createEmpty(String streamId, Pin pin) {
     return new StreamProgress(
-        streamId, 0, ByteString.EMPTY, pin, StreamStatus.STREAM_OPEN, false, Map.of());
+        streamId, 0, ByteString.EMPTY, pin, StreamStatus.STREAM_OPEN, false, TaskSet.EMPTY);
   }
 }

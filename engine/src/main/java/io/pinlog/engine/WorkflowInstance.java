@@ -2,8 +2,6 @@ package io.pinlog.engine;
 
 import com.google.protobuf.ByteString;
 import io.pinlog.api.PinlogException;
-import io.pinlog.api.Tasks;
-import io.pinlog.api.v1.DecisionKind;
 import io.pinlog.api.v1.PendingTask;
 import io.pinlog.api.v1.Pin;
 import io.pinlog.api.v1.Snapshot;
@@ -11,9 +9,7 @@ import io.pinlog.api.v1.StreamRecord;
 import io.pinlog.api.v1.StreamStatus;
 import io.pinlog.api.v1.Task;
 import io.pinlog.engine.json.JsonException;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -107,31 +103,25 @@ public final class WorkflowInstance {
 
   /** Returns false if the task has finished, or its timer was cancelled or restarted. */
   public boolean isTaskPending(Task task) {
-    PendingTask pending = progress.tasks().get(task.getTaskId());
+    PendingTask pending = progress.tasks().findTask(task.getTaskId());
     return pending != null && pending.getPosition() == task.getPosition();
   }
 
-  /** Returns whether an earlier signal to the receiver of this signal task is still pending. */
+  /**
+   * Returns whether an earlier signal to the receiver of the pending {@code task} is pending too.
+   */
   public boolean hasEarlierSignal(Task task) {
-    int index = Tasks.parseDecisionIndex(task.getTaskId());
-    return progress.tasks().values().stream()
-        .filter(other -> other.getKind() == DecisionKind.SEND_SIGNAL)
-        .filter(other -> other.getName().equals(task.getDecision().getName()))
-        .anyMatch(
-            other ->
-                other.getPosition() < task.getPosition()
-                    || (other.getPosition() == task.getPosition()
-                        && Tasks.parseDecisionIndex(other.getTaskId()) < index));
+    return progress.tasks().hasEarlierSignal(task.getTaskId());
   }
 
   /** Returns whether another timer must fire before the pending timer {@code task}. */
   public boolean hasEarlierTimer(Task task) {
-    return TimerOrder.hasEarlierTimer(progress.tasks(), task.getTaskId());
+    return progress.tasks().hasEarlierTimer(task.getTaskId());
   }
 
   /** Returns the first {@code maxCount} timers that are due at {@code timeMs}, in firing order. */
   public List<PendingTask> listDueTimers(long timeMs, int maxCount) {
-    return TimerOrder.listDueTimers(progress.tasks(), timeMs, maxCount);
+    return progress.tasks().listDueTimers(timeMs, maxCount);
   }
 
   /**
@@ -139,12 +129,14 @@ public final class WorkflowInstance {
    * lacks due times, so they come from the records that {@code recordReader} returns by position.
    */
   public WorkflowInstance restoreTimerOrder(LongFunction<StreamRecord> recordReader) {
-    List<Long> positions = TimerOrder.listUnorderedPositions(progress.tasks());
+    List<Long> positions = progress.tasks().listUnorderedPositions();
     if (positions.isEmpty()) {
       return this;
     }
-    Map<String, PendingTask> tasks = new HashMap<>(progress.tasks());
-    positions.forEach(position -> TimerOrder.restoreOrder(tasks, recordReader.apply(position)));
+    TaskSet tasks = progress.tasks();
+    for (long position : positions) {
+      tasks = tasks.restoreTimerOrder(recordReader.apply(position));
+    }
     return new WorkflowInstance(
         new StreamProgress(
             getStreamId(),

@@ -7,11 +7,14 @@ import static io.pinlog.worker.TestPartition.assignVersion;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.pinlog.api.v1.ErrorCode;
+import io.pinlog.api.v1.ListDueTasksRequest;
 import io.pinlog.api.v1.RecordKind;
 import io.pinlog.api.v1.SignalResponse;
 import io.pinlog.api.v1.StreamRecord;
 import io.pinlog.api.v1.StreamTypeDeployment;
+import io.pinlog.api.v1.Task;
 import io.pinlog.client.Futures;
+import io.pinlog.client.StoreClient;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -19,6 +22,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -66,6 +70,88 @@ class TaskTest extends WorkerTestBase {
     String key = readLog("fail-twice").getFirst().substring(0, 32);
     assertThat(readLog("fail-twice"))
         .containsExactly(key + " 1 handler-v1", key + " 2 handler-v1", key + " 3 handler-v1");
+  }
+
+  @Test
+  void attemptCountLastErrorAndBackoffSurviveFailover() throws IOException {
+    Futures.await(startCall(STREAM, "hourly", "fail"));
+    waitUntil(() -> listTasks().getFirst().hasAttempts());
+
+    restartWorker();
+    startTimer(STREAM, "t", 1500, 5);
+    waitForBalance(STREAM, 5);
+
+    assertThat(readLog("fail")).hasSize(1);
+    assertThat(listTasks().getFirst().getAttempts().getFailedCount()).isEqualTo(1);
+    assertThat(listTasks().getFirst().getAttempts().getLastFailure().getMessage())
+        .contains("Exception");
+  }
+
+  @Test
+  void newOwnerContinuesTheAttemptCount() throws IOException {
+    // The first owner stores its first failure, and never learns that it has.
+    worker.interceptNext(
+        request -> request.getStoreCommand().hasRecordAttempts(),
+        request -> partition.execute(request).thenCompose(_ -> new CompletableFuture<>()));
+    Futures.await(startCall(STREAM, "retried", "fail"));
+    waitUntil(() -> listTasks().getFirst().hasAttempts());
+
+    restartWorker();
+    waitForBalance(STREAM, 1);
+
+    assertThat(readLog("fail")).map(line -> line.substring(33, 34)).containsExactly("1", "2", "3");
+  }
+
+  @Test
+  void otherScansSkipABacklogOfTimersAndAllOfThemFire() {
+    int streamCount = 4000;
+    IntStream.range(0, streamCount)
+        .mapToObj(index -> worker.startDeposit("account/" + index, "start", 0))
+        .toList()
+        .forEach(Futures::await);
+    CompletableFuture<Boolean> firing = new CompletableFuture<>();
+    AtomicInteger skippingScanCount = new AtomicInteger();
+    worker.network =
+        request -> {
+          if (request.getStoreQuery().getListDueTasks().getSkippedTimerTypesCount() > 0) {
+            return partition
+                .execute(request)
+                .thenApply(
+                    response -> {
+                      skippingScanCount.addAndGet(
+                          response.getStore().getListDueTasks().getTasksCount() == 0 ? 1 : 0);
+                      return response;
+                    });
+          }
+          boolean firesTimer =
+              request.getStoreCommand().getAppend().getRecordsList().stream()
+                  .anyMatch(record -> record.getKind() == RecordKind.TIMER_FIRED);
+          return firesTimer
+              ? firing.thenCompose(_ -> partition.execute(request))
+              : partition.execute(request);
+        };
+    IntStream.range(0, streamCount)
+        .forEach(
+            index ->
+                worker.startSignal(
+                    "account/" + index,
+                    "timer",
+                    "StartTimer",
+                    "{'name':'t','delayMs':1000,'amount':1}"));
+
+    waitUntil(() -> skippingScanCount.get() > 0);
+    firing.complete(true);
+
+    waitUntil(
+        () ->
+            IntStream.range(0, streamCount)
+                .allMatch(index -> partition.getHead("account/" + index).getNextPosition() == 3));
+  }
+
+  private List<Task> listTasks() {
+    var request = ListDueTasksRequest.newBuilder().setMaxDueTimeMs(Long.MAX_VALUE).build();
+    return Futures.await(new StoreClient(partition).listDueTasks(TestPartition.GROUP_ID, request))
+        .getTasksList();
   }
 
   @Test

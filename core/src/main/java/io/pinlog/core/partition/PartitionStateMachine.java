@@ -213,7 +213,8 @@ public final class PartitionStateMachine extends HistoryStateMachine {
   }
 
   private Response applyRequest(CommandContext context, Request request) {
-    if (request.getStoreCommand().hasRefuseDelivery()
+    if ((request.getStoreCommand().hasRefuseDelivery()
+            || request.getStoreCommand().hasRecordAttempts())
         && context.featureLevel < FeatureLevels.SECOND_LEVEL) {
       // An older build parses it as a command without an operation.
       request = request.toBuilder().setStoreCommand(StoreCommand.getDefaultInstance()).build();
@@ -273,6 +274,11 @@ public final class PartitionStateMachine extends HistoryStateMachine {
         StreamKey receiver = resolveStream(slots, request, delivery.getReceiverId());
         response.setDelivery(DeliveryOutcomes.refuseDelivery(context, receiver, delivery));
       }
+      case RECORD_ATTEMPTS ->
+          PendingTasks.recordAttempts(
+              context.transaction,
+              resolveStream(slots, request, command.getRecordAttempts().getStreamId()),
+              command.getRecordAttempts());
       case WRITE_VALUES -> Values.writeValues(context, command.getWriteValues());
       case OPERATION_NOT_SET ->
           throw new IllegalStateException("A command without an operation passed validation");

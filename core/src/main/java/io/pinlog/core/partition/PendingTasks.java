@@ -2,9 +2,11 @@ package io.pinlog.core.partition;
 
 import com.google.protobuf.ByteString;
 import io.pinlog.api.Hashes;
+import io.pinlog.api.StreamIds;
 import io.pinlog.api.Tasks;
 import io.pinlog.api.v1.ListDueTasksRequest;
 import io.pinlog.api.v1.ListDueTasksResponse;
+import io.pinlog.api.v1.RecordAttemptsRequest;
 import io.pinlog.api.v1.Task;
 import io.pinlog.core.history.HistoryTransaction;
 import io.pinlog.core.history.HistoryView;
@@ -12,6 +14,8 @@ import io.pinlog.core.history.Keys;
 import io.pinlog.core.history.StoredMessages;
 import io.pinlog.core.history.StreamKey;
 import io.pinlog.core.replica.CorruptDataException;
+import java.util.Set;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 
 /**
@@ -20,6 +24,7 @@ import java.util.function.Consumer;
  */
 final class PendingTasks implements Tasks.Listener {
   private static final long LOOKAHEAD_MS = 10_000;
+  private static final int MAX_SKIPPED_COUNT = 20_000;
 
   private final HistoryTransaction transaction;
   private final StreamKey stream;
@@ -38,6 +43,8 @@ final class PendingTasks implements Tasks.Listener {
         request.getCursor().isEmpty() && request.hasMinDueTimeMs()
             ? Keys.encodeLong(request.getMinDueTimeMs())
             : request.getCursor();
+    Set<String> skippedTypes = Set.copyOf(request.getSkippedTimerTypesList());
+    AtomicInteger skippedCount = new AtomicInteger();
     view.scanRange(
         Tables.DUE_TASKS,
         startKey,
@@ -45,6 +52,13 @@ final class PendingTasks implements Tasks.Listener {
             Keys.encodeLong(
                 Math.min(request.getMaxDueTimeMs(), Long.MAX_VALUE - LOOKAHEAD_MS) + LOOKAHEAD_MS)),
         (dueKey, empty) -> {
+          if (!skippedTypes.isEmpty() && isTimerOfTypes(dueKey, skippedTypes)) {
+            if (skippedCount.incrementAndGet() <= MAX_SKIPPED_COUNT) {
+              return true;
+            }
+            response.setCursor(dueKey);
+            return false;
+          }
           Task task = view.getMessage(Tables.TASKS, dueKey.substring(Long.BYTES), Task.parser());
           if (task == null) {
             throw new CorruptDataException(
@@ -64,6 +78,27 @@ final class PendingTasks implements Tasks.Listener {
           return true;
         });
     return response.build();
+  }
+
+  /** Reads only the key, which costs far less than a lookup of the task. */
+  private static boolean isTimerOfTypes(ByteString dueKey, Set<String> streamTypes) {
+    // The stream ID, a zero byte and the task ID follow the due time and the slot.
+    String ids = dueKey.substring(Long.BYTES + Short.BYTES).toStringUtf8();
+    return streamTypes.contains(StreamIds.getType(ids))
+        && ids.startsWith(Tasks.TIMER_ID_PREFIX, ids.indexOf('\0') + 1);
+  }
+
+  static void recordAttempts(
+      HistoryTransaction transaction, StreamKey stream, RecordAttemptsRequest request) {
+    ByteString key = createTaskKey(stream, request.getTaskId());
+    Task task = transaction.getMessage(Tables.TASKS, key, Task.parser());
+    if (task != null
+        && task.getAttempts().getFailedCount() < request.getAttempts().getFailedCount()) {
+      transaction.putValue(
+          Tables.TASKS,
+          key,
+          task.toBuilder().setAttempts(request.getAttempts()).build().toByteString());
+    }
   }
 
   long getTaskCount() {
@@ -130,6 +165,10 @@ final class PendingTasks implements Tasks.Listener {
   }
 
   private ByteString createTaskKey(String taskId) {
+    return createTaskKey(stream, taskId);
+  }
+
+  private static ByteString createTaskKey(StreamKey stream, String taskId) {
     return stream.toBytes().concat(ByteString.copyFromUtf8(taskId));
   }
 

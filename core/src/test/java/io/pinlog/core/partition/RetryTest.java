@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import io.pinlog.api.Slots;
+import io.pinlog.api.v1.DecisionKind;
 import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.api.v1.KeyValue;
 import io.pinlog.api.v1.Request;
@@ -90,6 +91,22 @@ class RetryTest extends PartitionFixture {
         yield createRequest(command);
       }
       case REFUSE_DELIVERY -> DeliveryOutcomesTest.createRefusal(CLAIM, 1, "reason");
+      case RECORD_ATTEMPTS -> {
+        StreamRecord.Builder step = createStep("b");
+        step.addDecisionsBuilder()
+            .setKind(DecisionKind.SCHEDULE_EFFECT)
+            .setName("call")
+            .setPayload(step.getPayload());
+        applySuccessfully(createAppend(CLAIM, epoch, 1, step));
+        StoreCommand.Builder command = StoreCommand.newBuilder();
+        command
+            .getRecordAttemptsBuilder()
+            .setStreamId(CLAIM)
+            .setTaskId("effect:1:0")
+            .getAttemptsBuilder()
+            .setFailedCount(1);
+        yield createRequest(command);
+      }
       case WRITE_VALUES ->
           createRequest(
               StoreCommand.newBuilder()

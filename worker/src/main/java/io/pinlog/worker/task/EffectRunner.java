@@ -5,6 +5,8 @@ import static java.util.Objects.requireNonNull;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.github.benmanes.caffeine.cache.LoadingCache;
 import com.google.protobuf.ByteString;
+import io.pinlog.api.Failures;
+import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.api.v1.Payload;
 import io.pinlog.api.v1.Task;
 import io.pinlog.engine.EffectDefinition;
@@ -137,14 +139,17 @@ public final class EffectRunner {
         effect.getMaxAttempts(),
         effect.getName(),
         NodeSecrets.redactText(error.toString()));
-    if (attempt < effect.getMaxAttempts() && !(error instanceof NonRetryableException)) {
-      return new TaskOutcome.Failed(effect.computeBackoff(attempt));
-    }
+
     String message =
         "%.2000s"
             .formatted(
                 NodeSecrets.redactText(
                     Objects.requireNonNullElseGet(error.getMessage(), error::toString)));
+    if (attempt < effect.getMaxAttempts() && !(error instanceof NonRetryableException)) {
+      return new TaskOutcome.Failed(
+          Failures.createFailure(ErrorCode.LOGIC_FAILED, NodeSecrets.redactText(error.toString())),
+          effect.computeBackoff(attempt));
+    }
     return finishEffect(
         task,
         watchdog.runLogic(() -> Optional.ofNullable(effect.createFailureEvent(task, message))));

@@ -8,6 +8,7 @@ import io.pinlog.api.Tasks;
 import io.pinlog.api.v1.DecisionKind;
 import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.api.v1.Task;
+import io.pinlog.api.v1.TaskAttempts;
 import io.pinlog.worker.environment.WorkerEnvironment;
 import io.pinlog.worker.ownership.OwnedPartition;
 import java.time.Duration;
@@ -19,6 +20,7 @@ import java.util.NavigableSet;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -59,7 +61,7 @@ final class TaskDispatcher {
   private final WorkerEnvironment environment;
   private final TaskRunner runner;
   private final TimerRunner timers;
-  private final Runnable scanRequester;
+  private final Consumer<Task> scanRequester;
 
   // Guarded by this.
   private final Set<TaskKey> runningTasks = new HashSet<>();
@@ -72,9 +74,15 @@ final class TaskDispatcher {
   private long successorBytes;
   private long delayedBytes;
 
-  /** Calls {@code scanRequester} when there is room for tasks that were left in the store. */
+  /**
+   * Passes a finished task to {@code scanRequester} when its quota has room for tasks that were
+   * left in the store.
+   */
   TaskDispatcher(
-      OwnedPartition partition, TaskRunner runner, TimerRunner timers, Runnable scanRequester) {
+      OwnedPartition partition,
+      TaskRunner runner,
+      TimerRunner timers,
+      Consumer<Task> scanRequester) {
     this.partition = partition;
     this.environment = partition.getEnvironment();
     this.runner = runner;
@@ -83,15 +91,16 @@ final class TaskDispatcher {
   }
 
   /**
-   * Starts {@code task}, unless it is running, in its backoff or over its quota. It does not block.
+   * Starts {@code task}, unless it is running, in its backoff or over its quota. Returns false if
+   * it is over its quota. It does not block.
    */
-  synchronized void offerTask(Task task) {
+  synchronized boolean offerTask(Task task) {
     TaskKey key = createKey(task);
-    RetryState retry = retryStates.getIfPresent(key);
+    RetryState retry = findRetryState(key, task);
     if (runningTasks.contains(key)
         || (retry != null && retry.dueNanos() - environment.getNanoTime() > 0)
         || (task.getDecision().getKind() == DecisionKind.START_TIMER && timers.offerTimer(task))) {
-      return;
+      return true;
     }
     NavigableSet<Task> queue = isSignal(task) ? successors.get(createRoute(task)) : null;
     QuotaKey quota = createQuotaKey(task);
@@ -100,6 +109,7 @@ final class TaskDispatcher {
     } else if (usedBytes.getOrDefault(quota, 0L)
         >= (retry == null ? QUOTA_BYTES : QUOTA_BYTES / 2)) {
       backloggedQuotas.add(quota);
+      return false;
     } else {
       partition.startThread(() -> runAttempt(task, retry == null ? 0 : retry.failureCount()));
       runningTasks.add(key);
@@ -108,11 +118,42 @@ final class TaskDispatcher {
         successors.put(createRoute(task), new TreeSet<>(DECISION_ORDER));
       }
     }
+    return true;
+  }
+
+  /** Ends the backoff of {@code task}, and offers it. */
+  synchronized void retryTask(Task task) {
+    TaskKey key = createKey(task);
+    RetryState retry = findRetryState(key, task);
+    if (retry != null) {
+      retryStates.put(key, createRetryState(retry.failureCount(), Duration.ZERO));
+    }
+    offerTask(task);
+  }
+
+  /** Continues from the attempts that an earlier owner has stored. */
+  private @Nullable RetryState findRetryState(TaskKey key, Task task) {
+    RetryState retry = retryStates.getIfPresent(key);
+    TaskAttempts stored = task.getAttempts();
+    if (stored.getFailedCount() > (retry == null ? 0 : retry.failureCount())) {
+      // The earlier owner's clock may be ahead. A signal is retried after every handoff.
+      long elapsedMs = Math.max(0, environment.getTimeMs() - stored.getFailureTimeMs());
+      long backoffMs = isSignal(task) ? 0 : Math.max(0, stored.getBackoffMs() - elapsedMs);
+      retry = createRetryState(stored.getFailedCount(), Duration.ofMillis(backoffMs));
+      retryStates.put(key, retry);
+    }
+    return retry;
   }
 
   /** Ends the backoff of every signal, so that the next scan starts it. */
   synchronized void resetSignalBackoffs() {
-    retryStates.asMap().keySet().removeIf(key -> key.taskId().startsWith(Tasks.SIGNAL_ID_PREFIX));
+    retryStates
+        .asMap()
+        .replaceAll(
+            (key, retry) ->
+                key.taskId().startsWith(Tasks.SIGNAL_ID_PREFIX)
+                    ? createRetryState(retry.failureCount(), Duration.ZERO)
+                    : retry);
   }
 
   /** Keeps the earliest signals, in whatever order the scan lists them. */
@@ -130,7 +171,7 @@ final class TaskDispatcher {
     try {
       TaskOutcome outcome = runner.runAttempt(task, failureCount + 1);
       finished = outcome instanceof TaskOutcome.Finished || outcome instanceof TaskOutcome.Fired;
-      if (outcome instanceof TaskOutcome.Failed(Duration backoff)) {
+      if (outcome instanceof TaskOutcome.Failed(_, Duration backoff)) {
         retry = createRetryState(failureCount + 1, backoff);
       }
     } catch (PinlogException e) {
@@ -153,11 +194,11 @@ final class TaskDispatcher {
         && !hasSuccessor
         && remainingBytes < QUOTA_BYTES / 2
         && backloggedQuotas.remove(quota)) {
-      scanRequester.run();
+      scanRequester.accept(task);
     }
-    if (retry == null) {
+    if (finished) {
       retryStates.invalidate(key);
-    } else {
+    } else if (retry != null) {
       retryStates.put(key, retry);
       scheduleRetry(task, retry);
     }

@@ -1,5 +1,6 @@
 package io.pinlog.worker.task;
 
+import io.pinlog.api.v1.Failure;
 import io.pinlog.api.v1.StreamRecord;
 import java.time.Duration;
 import java.util.function.LongFunction;
@@ -13,7 +14,7 @@ sealed interface TaskOutcome {
   record Fired() implements TaskOutcome {}
 
   /** The attempt failed, and the next one is due after {@code backoff}. */
-  record Failed(Duration backoff) implements TaskOutcome {}
+  record Failed(Failure failure, Duration backoff) implements TaskOutcome {}
 
   /** The task did not run. If it is still pending, a later scan finds it. */
   record Skipped() implements TaskOutcome {}

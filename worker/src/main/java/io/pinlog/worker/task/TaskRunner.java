@@ -4,6 +4,8 @@ import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import io.pinlog.api.Deliveries;
 import io.pinlog.api.Deployments;
+import io.pinlog.api.Failures;
+import io.pinlog.api.FeatureLevels;
 import io.pinlog.api.PinlogException;
 import io.pinlog.api.StreamIds;
 import io.pinlog.api.Tasks;
@@ -11,9 +13,12 @@ import io.pinlog.api.v1.DeliveryId;
 import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.api.v1.Failure;
 import io.pinlog.api.v1.Payload;
+import io.pinlog.api.v1.RecordAttemptsRequest;
 import io.pinlog.api.v1.SignalRequest;
 import io.pinlog.api.v1.Task;
+import io.pinlog.api.v1.TaskAttempts;
 import io.pinlog.client.Futures;
+import io.pinlog.client.StoreClient;
 import io.pinlog.client.WorkflowClient;
 import io.pinlog.engine.Inputs;
 import io.pinlog.worker.logic.HistoryReplayer;
@@ -24,6 +29,8 @@ import io.pinlog.worker.stream.StreamService;
 import io.pinlog.worker.stream.TaskContext;
 import java.time.Duration;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -44,6 +51,7 @@ final class TaskRunner {
   private final EffectRunner effects;
   private final TimerRunner timers;
   private final WorkflowClient workflows;
+  private final StoreClient store;
   private final Cache<DeliveryId, Failure> lastFailures =
       Caffeine.newBuilder()
           .maximumWeight(MAX_FAILURE_BYTES)
@@ -52,18 +60,26 @@ final class TaskRunner {
                   id.getSerializedSize() + failure.getSerializedSize())
           .executor(Runnable::run)
           .build();
+  private volatile long handoffNanos;
 
   TaskRunner(
       OwnedPartition partition,
       StreamService streams,
       EffectRunner effects,
       TimerRunner timers,
-      WorkflowClient workflows) {
+      WorkflowClient workflows,
+      StoreClient store) {
+    this.store = store;
     this.partition = partition;
     this.streams = streams;
     this.effects = effects;
     this.timers = timers;
     this.workflows = workflows;
+    handoffNanos = partition.getEnvironment().getNanoTime();
+  }
+
+  void recordHandoff() {
+    handoffNanos = partition.getEnvironment().getNanoTime();
   }
 
   Optional<Failure> findLastFailure(DeliveryId id) {
@@ -84,6 +100,8 @@ final class TaskRunner {
         };
     if (outcome instanceof TaskOutcome.Finished finished) {
       recordOutcome(task, finished);
+    } else if (outcome instanceof TaskOutcome.Failed failed) {
+      recordFailure(task, attempt, failed);
     }
     return outcome;
   }
@@ -175,9 +193,18 @@ final class TaskRunner {
         return parkStream(task, context, e);
       }
       return new TaskOutcome.Failed(
-          Duration.ofMillis(
-              Math.min(MIN_SIGNAL_BACKOFF_MS << Math.min(attempt - 1, 16), MAX_SIGNAL_BACKOFF_MS)));
+          e.getFailure(), Duration.ofMillis(computeSignalBackoffMs(attempt)));
     }
+  }
+
+  /**
+   * Soon after a handoff the backoff is short again, because the receiver's may be about to follow.
+   */
+  private long computeSignalBackoffMs(int attempt) {
+    long handoffAgeMs = (partition.getEnvironment().getNanoTime() - handoffNanos) / 1_000_000;
+    return Math.min(
+        MIN_SIGNAL_BACKOFF_MS << Math.min(attempt - 1, 16),
+        Math.clamp(handoffAgeMs, MIN_SIGNAL_BACKOFF_MS, MAX_SIGNAL_BACKOFF_MS));
   }
 
   private static void logFailure(
@@ -192,11 +219,47 @@ final class TaskRunner {
         error.getMessage());
   }
 
-  /** Retries the append, so that a transient failure does not run an effect again. */
   private void recordOutcome(Task task, TaskOutcome.Finished outcome) throws InterruptedException {
+    retryWrite(() -> streams.finishTask(partition, task, outcome.inputFactory()));
+  }
+
+  private void recordFailure(Task task, int attempt, TaskOutcome.Failed outcome)
+      throws InterruptedException {
+    if (partition.getFeatureLevel() < FeatureLevels.SECOND_LEVEL) {
+      return;
+    }
+    Failure failure = outcome.failure();
+    RecordAttemptsRequest request =
+        RecordAttemptsRequest.newBuilder()
+            .setStreamId(task.getStreamId())
+            .setTaskId(task.getTaskId())
+            .setAttempts(
+                TaskAttempts.newBuilder()
+                    .setFailedCount(attempt)
+                    .setLastFailure(
+                        Failures.createFailure(
+                            failure.getCode(), "%.2000s".formatted(failure.getMessage())))
+                    .setFailureTimeMs(partition.getEnvironment().getTimeMs())
+                    .setBackoffMs(outcome.backoff().toMillis()))
+            .build();
+    try {
+      retryWrite(() -> store.recordAttempts(request));
+    } catch (PinlogException e) {
+      // This owner still counts the attempt, and its next write includes it.
+      LOG.debug(
+          "Stream {}: cannot store attempt {} of {}",
+          task.getStreamId(),
+          attempt,
+          task.getTaskId(),
+          e);
+    }
+  }
+
+  /** Retries {@code write}, so that a transient failure does not run an effect again. */
+  private void retryWrite(Supplier<CompletableFuture<?>> write) throws InterruptedException {
     while (true) {
       try {
-        Futures.await(streams.finishTask(partition, task, outcome.inputFactory()));
+        Futures.await(write.get());
         return;
       } catch (PinlogException e) {
         if (!e.isRetryable() || partition.isRevoked()) {

@@ -1,9 +1,10 @@
 package io.pinlog.worker.task;
 
-import com.google.protobuf.ByteString;
 import io.pinlog.api.PinlogException;
 import io.pinlog.api.RequestExecutor;
+import io.pinlog.api.StreamIds;
 import io.pinlog.api.Tasks;
+import io.pinlog.api.v1.DecisionKind;
 import io.pinlog.api.v1.DeliveryId;
 import io.pinlog.api.v1.Failure;
 import io.pinlog.api.v1.ListDueTasksRequest;
@@ -18,8 +19,11 @@ import io.pinlog.worker.environment.WorkerEnvironment;
 import io.pinlog.worker.ownership.OwnedPartition;
 import io.pinlog.worker.stream.StreamService;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -29,7 +33,9 @@ import org.slf4j.LoggerFactory;
  *
  * <p>A task that is due when its step commits is offered at once. One thread reads the tasks that
  * have just become due, so timers are punctual behind any backlog; it sleeps until the next known
- * due time. Another reads all overdue tasks, which alone guarantees that every task runs.
+ * due time. Another reads all overdue tasks, which alone guarantees that every task runs. A stream
+ * type with a backlog of timers gets a third thread, which reads them as fast as they fire. The
+ * other scans skip them meanwhile.
  */
 public final class TaskScanner {
   private static final Logger LOG = LoggerFactory.getLogger(TaskScanner.class);
@@ -41,6 +47,8 @@ public final class TaskScanner {
 
   private static final long MIN_FULL_SCAN_INTERVAL_NANOS = Duration.ofMillis(10).toNanos();
 
+  private static final int BACKLOG_TIMER_COUNT = 1000;
+
   private final OwnedPartition partition;
   private final StoreClient store;
   private final TaskRunner runner;
@@ -49,6 +57,8 @@ public final class TaskScanner {
   private final WakeupSignal scanRequests;
   private final WakeupSignal dueTimeChanges;
   private final AtomicLong nextDueTimeMs = new AtomicLong(Long.MAX_VALUE);
+  // By stream type. Each signal wakes the thread that reads the type's timers.
+  private final Map<String, WakeupSignal> timerBacklogs = new ConcurrentHashMap<>();
 
   public TaskScanner(
       OwnedPartition partition,
@@ -61,8 +71,9 @@ public final class TaskScanner {
     this.dueTimeChanges = new WakeupSignal(environment);
     this.store = new StoreClient(executor);
     TimerRunner timers = new TimerRunner(partition, streams, store);
-    this.runner = new TaskRunner(partition, streams, effects, timers, new WorkflowClient(executor));
-    this.dispatcher = new TaskDispatcher(partition, runner, timers, scanRequests::wakeUp);
+    this.runner =
+        new TaskRunner(partition, streams, effects, timers, new WorkflowClient(executor), store);
+    this.dispatcher = new TaskDispatcher(partition, runner, timers, this::resumeScan);
   }
 
   /** Scans until the partition is revoked. */
@@ -79,8 +90,14 @@ public final class TaskScanner {
    * Requests a full scan that also starts the signals in backoff, which a deploy may have fixed.
    */
   public void retryPendingSignals() {
+    runner.recordHandoff();
     dispatcher.resetSignalBackoffs();
     requestFullScan();
+  }
+
+  /** Starts a pending effect or signal without waiting for its backoff. It does not block. */
+  public void retryTask(Task task) {
+    dispatcher.retryTask(task);
   }
 
   /** Returns why this worker's last attempt at a pending delivery failed. */
@@ -154,8 +171,77 @@ public final class TaskScanner {
     }
   }
 
+  private void resumeScan(Task finished) {
+    WakeupSignal backlog = isTimer(finished) ? timerBacklogs.get(getStreamType(finished)) : null;
+    (backlog == null ? scanRequests : backlog).wakeUp();
+  }
+
   /** Returns false if no task is due in the range, and true if one is or the scan fails. */
-  private boolean scanTasks(long minDueTimeMs, long maxDueTimeMs) {
+  private boolean scanTasks(long minDueTimeMs, long maxDueTimeMs) throws InterruptedException {
+    Map<String, Integer> timerCounts = new HashMap<>();
+    return readTasks(
+        minDueTimeMs,
+        maxDueTimeMs,
+        "",
+        task -> {
+          boolean admitted = dispatcher.offerTask(task);
+          if (isTimer(task)
+              && (!admitted
+                  || timerCounts.merge(getStreamType(task), 1, Integer::sum)
+                      >= BACKLOG_TIMER_COUNT)) {
+            startBacklogScan(getStreamType(task));
+          }
+        });
+  }
+
+  private void startBacklogScan(String streamType) {
+    WakeupSignal quotaReleases = new WakeupSignal(environment);
+    if (timerBacklogs.putIfAbsent(streamType, quotaReleases) == null) {
+      partition.startThread(() -> scanBacklog(streamType, quotaReleases));
+    }
+  }
+
+  private void scanBacklog(String streamType, WakeupSignal quotaReleases)
+      throws InterruptedException {
+    try {
+      readTasks(
+          Long.MIN_VALUE,
+          environment.getTimeMs(),
+          streamType,
+          task -> {
+            while (isTimer(task)
+                && getStreamType(task).equals(streamType)
+                && !dispatcher.offerTask(task)) {
+              quotaReleases.awaitWakeup(RECENT_SCAN_INTERVAL);
+            }
+          });
+      // The timers of a few streams never fill the quota, so nothing else paces their scans.
+      environment.sleepFor(RECENT_SCAN_INTERVAL);
+    } finally {
+      timerBacklogs.remove(streamType);
+      requestFullScan();
+    }
+  }
+
+  private static boolean isTimer(Task task) {
+    return task.getDecision().getKind() == DecisionKind.START_TIMER;
+  }
+
+  private static String getStreamType(Task task) {
+    return StreamIds.getType(task.getStreamId());
+  }
+
+  private interface TaskVisitor {
+    void visitTask(Task task) throws InterruptedException;
+  }
+
+  /**
+   * Skips every backlog of timers except that of {@code backlogType}. Returns what {@link
+   * #scanTasks} does.
+   */
+  private boolean readTasks(
+      long minDueTimeMs, long maxDueTimeMs, String backlogType, TaskVisitor visitor)
+      throws InterruptedException {
     if (partition.getApplications().isEmpty()) {
       return false;
     }
@@ -166,14 +252,20 @@ public final class TaskScanner {
               .setMinDueTimeMs(minDueTimeMs)
               .setMaxDueTimeMs(maxDueTimeMs);
       do {
+        request.clearSkippedTimerTypes();
+        timerBacklogs.keySet().stream()
+            .filter(type -> !type.equals(backlogType))
+            .forEach(request::addSkippedTimerTypes);
         ListDueTasksResponse page =
             Futures.await(store.listDueTasks(partition.getGroupId(), request.build()));
-        page.getTasksList().forEach(dispatcher::offerTask);
+        for (Task task : page.getTasksList()) {
+          visitor.visitTask(task);
+        }
         found |= page.getTasksCount() > 0;
         if (page.hasNextDueTimeMs()) {
           recordDueTime(page.getNextDueTimeMs());
         }
-        request.setCursor(page.getTasksCount() == 0 ? ByteString.EMPTY : page.getCursor());
+        request.setCursor(page.getCursor());
       } while (!request.getCursor().isEmpty());
       return found;
     } catch (PinlogException | OutOfMemoryError e) {

@@ -1,0 +1,137 @@
+package io.pinlog.engine;
+
+import io.pinlog.api.Tasks;
+import io.pinlog.api.v1.Decision;
+import io.pinlog.api.v1.DecisionKind;
+import io.pinlog.api.v1.PendingTask;
+import io.pinlog.api.v1.StreamRecord;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.pcollections.TreePMap;
+import org.pcollections.TreePSet;
+
+/**
+ * One stream's pending tasks. Immutable: a change takes O(log n), and shares the rest of the trees.
+ */
+final class TaskSet {
+  /** The firing order. Timers whose snapshot has omitted their due times come first. */
+  private static final Comparator<PendingTask> TIMER_ORDER =
+      Comparator.comparing(PendingTask::hasDueTimeMs)
+          .thenComparingLong(PendingTask::getDueTimeMs)
+          .thenComparingLong(PendingTask::getPosition)
+          .thenComparingInt(PendingTask::getDecisionIndex)
+          .thenComparing(PendingTask::getTaskId);
+
+  /** By receiver, then by decision. One record's IDs differ only in a trailing decimal index. */
+  private static final Comparator<PendingTask> SIGNAL_ORDER =
+      Comparator.comparing(PendingTask::getName)
+          .thenComparingLong(PendingTask::getPosition)
+          .thenComparingInt(task -> task.getTaskId().length())
+          .thenComparing(PendingTask::getTaskId);
+
+  static final TaskSet EMPTY =
+      new TaskSet(TreePMap.empty(), TreePSet.empty(TIMER_ORDER), TreePSet.empty(SIGNAL_ORDER));
+
+  private final TreePMap<String, PendingTask> tasksById;
+  private final TreePSet<PendingTask> timers;
+  private final TreePSet<PendingTask> signals;
+
+  private TaskSet(
+      TreePMap<String, PendingTask> tasksById,
+      TreePSet<PendingTask> timers,
+      TreePSet<PendingTask> signals) {
+    this.tasksById = tasksById;
+    this.timers = timers;
+    this.signals = signals;
+  }
+
+  @Nullable PendingTask findTask(String taskId) {
+    return tasksById.get(taskId);
+  }
+
+  /** Returns the tasks in the order of their IDs. */
+  Collection<PendingTask> listTasks() {
+    return tasksById.values();
+  }
+
+  /** Adds {@code task}, or replaces the one with its ID. */
+  TaskSet putTask(PendingTask task) {
+    TaskSet others = removeTask(task.getTaskId());
+    return new TaskSet(
+        others.tasksById.plus(task.getTaskId(), task),
+        task.getKind() == DecisionKind.START_TIMER ? others.timers.plus(task) : others.timers,
+        task.getKind() == DecisionKind.SEND_SIGNAL ? others.signals.plus(task) : others.signals);
+  }
+
+  TaskSet removeTask(String taskId) {
+    PendingTask task = findTask(taskId);
+    if (task == null) {
+      return this;
+    }
+    return tasksById.size() == 1
+        ? EMPTY
+        : new TaskSet(
+            tasksById.minus(taskId),
+            task.getKind() == DecisionKind.START_TIMER ? timers.minus(task) : timers,
+            task.getKind() == DecisionKind.SEND_SIGNAL ? signals.minus(task) : signals);
+  }
+
+  TaskSet removeTimers() {
+    TaskSet remaining = this;
+    for (PendingTask timer : timers) {
+      remaining = remaining.removeTask(timer.getTaskId());
+    }
+    return remaining;
+  }
+
+  boolean hasEarlierSignal(String taskId) {
+    PendingTask signal = findTask(taskId);
+    if (signal == null) {
+      return false;
+    }
+    PendingTask previous = signals.lower(signal);
+    return previous != null && previous.getName().equals(signal.getName());
+  }
+
+  boolean hasEarlierTimer(String taskId) {
+    return !timers.isEmpty() && !timers.first().getTaskId().equals(taskId);
+  }
+
+  List<PendingTask> listDueTimers(long maxDueTimeMs, int maxCount) {
+    return timers.stream()
+        .takeWhile(timer -> timer.getDueTimeMs() <= maxDueTimeMs)
+        .limit(maxCount)
+        .toList();
+  }
+
+  /** Returns the positions of the timers whose snapshot has omitted their due times. */
+  List<Long> listUnorderedPositions() {
+    return timers.stream()
+        .takeWhile(timer -> !timer.hasDueTimeMs())
+        .map(PendingTask::getPosition)
+        .distinct()
+        .toList();
+  }
+
+  /** Completes the timers that {@code record} has started. */
+  TaskSet restoreTimerOrder(StreamRecord record) {
+    TaskSet restored = this;
+    for (int index = 0; index < record.getDecisionsCount(); index++) {
+      Decision decision = record.getDecisions(index);
+      PendingTask timer = findTask(Tasks.TIMER_ID_PREFIX + decision.getName());
+      if (decision.getKind() == DecisionKind.START_TIMER
+          && timer != null
+          && timer.getPosition() == record.getPosition()) {
+        restored =
+            restored.putTask(
+                timer.toBuilder()
+                    .setDueTimeMs(decision.getDueTimeMs())
+                    .setDecisionIndex(index)
+                    .build());
+      }
+    }
+    return restored;
+  }
+}
