@@ -6,6 +6,7 @@ import io.pinlog.benchmarks.deploy.ReplayScenario;
 import io.pinlog.benchmarks.deploy.VersionsScenario;
 import io.pinlog.benchmarks.faults.FailoverScenario;
 import io.pinlog.benchmarks.faults.FaultsScenario;
+import io.pinlog.benchmarks.faults.RestartScenario;
 import io.pinlog.benchmarks.imports.ImportCrashesScenario;
 import io.pinlog.benchmarks.imports.ImportScenario;
 import io.pinlog.benchmarks.interfaces.InterfacesScenario;
@@ -45,6 +46,7 @@ import picocli.CommandLine.ScopeType;
       OverloadScenario.class,
       ReplayScenario.class,
       ResizeScenario.class,
+      RestartScenario.class,
       StepsScenario.class,
       UpgradeScenario.class,
       VersionsScenario.class,

@@ -155,7 +155,7 @@ public final class FailoverScenario extends Scenario {
     return new Failover(name, Math.round(measurement.finish().maxMs()));
   }
 
-  private static ScheduledExecutorService startProgressLog(LoadGenerator load) {
+  static ScheduledExecutorService startProgressLog(LoadGenerator load) {
     ScheduledExecutorService timer = Executors.newSingleThreadScheduledExecutor();
     AtomicReference<LoadGenerator.Measurement> current =
         new AtomicReference<>(load.startMeasurement());
