@@ -27,6 +27,13 @@
     </dependency>
   </dependencies>
   <build>
+    <resources>
+      <resource>
+        <directory>../scripts/lib</directory>
+        <includes><include>*.options</include></includes>
+        <targetPath>io/pinlog/api</targetPath>
+      </resource>
+    </resources>
     <plugins>
       <plugin>
         <groupId>io.github.ascopes</groupId>

@@ -8,7 +8,7 @@ build_if_needed() (
   flock 9
   if [ -f target/build.stamp ] && [ -d cli/target/lib ] && [ -z "$(find . \
     \( -name target -o -name .git -o -name dist \) -prune -o \
-    \( -path '*/src/*' -o -name pom.xml \) -newer target/build.stamp -print -quit)" ]; then
+    \( -path '*/src/*' -o -name pom.xml -o -name '*.options' \) -newer target/build.stamp -print -quit)" ]; then
     return
   fi
   echo "Building Pinlog..." >&2

@@ -1,11 +1,16 @@
 # Sourced by the launchers, after find-jdk.sh.
 
-# get_aot_cache_file LIBRARY_DIRECTORY prints the path of the cache that `pinlog optimize` creates.
-# A cache fits only one set of JARs and one JDK, so its name includes a checksum of both.
+# get_aot_cache_file LIBRARY_DIRECTORY prints the path of the JVM cache: beside that directory or, for
+# a read-only installation, in the user's cache directory. A cache fits only one set of JARs and one
+# JDK, so its name includes a checksum of both.
 get_aot_cache_file() {
-  local checksum
+  local checksum name directory=${1%/*}
   checksum=$(stat -L -c '%n %s %Y' "$1"/*.jar "$JAVA_HOME/lib/modules" 2>/dev/null | cksum) || true
-  echo "${1%/*}/pinlog-${checksum%% *}.aot"
+  name=pinlog-${checksum%% *}.aot
+  if [ ! -r "$directory/$name" ] && [ ! -w "$directory" ]; then
+    directory=${XDG_CACHE_HOME:-${HOME:-}/.cache}/pinlog
+  fi
+  echo "$directory/$name"
 }
 
 # run_java CLASS_PATH EXAMPLES_DIRECTORY MAIN_CLASS [ARGUMENT...]
@@ -13,15 +18,13 @@ get_aot_cache_file() {
 # PINLOG_JAVA_OPTIONS comes last, so it overrides the heap limit.
 run_java() {
   local class_path=$1 examples_directory=$2 java_options
-  local node_class_path=${class_path##*:} aot_cache_file
+  local node_class_path=${class_path##*:} options_directory=${BASH_SOURCE[0]%/*} aot_cache_file
   aot_cache_file=$(get_aot_cache_file "${node_class_path%/*}")
   shift 2
   read -r -a java_options <<<"${PINLOG_JAVA_OPTIONS:-}"
   # Most commands end before the optimizing compiler pays off.
   case "$1 ${2:-} ${3:-}" in
-    *" node "*) # See Processes.NODE_COMPILER_OPTIONS and HUGE_PAGES_OPTION.
-      java_options=(-XX:FreqInlineSize=70 -XX:InlineSmallCode=700 -XX:+UseTransparentHugePages "${java_options[@]}")
-      ;;
+    *" node "*) java_options=("@$options_directory/node.options" "${java_options[@]}") ;;
     *" import start" | *" import verify" | *" stream export" | *" backup "*) ;;
     io.pinlog.cli.Main*) java_options=(-XX:TieredStopAtLevel=1 "${java_options[@]}") ;;
   esac
@@ -30,8 +33,7 @@ run_java() {
   fi
   # The JVM decodes arguments and paths with the locale's charset.
   [[ $(locale charmap 2>/dev/null) == UTF-8 ]] || export LC_ALL=C.UTF-8
-  exec "$JAVA_HOME/bin/java" -Xmx2g -XX:-OmitStackTraceInFastThrow --enable-native-access=ALL-UNNAMED \
-    --sun-misc-unsafe-memory-access=allow -Dpinlog.examples="$examples_directory" \
+  exec "$JAVA_HOME/bin/java" -Xmx2g "@$options_directory/common.options" -Dpinlog.examples="$examples_directory" \
     -Dpinlog.class.path="$node_class_path" -Dpinlog.aot.cache="$aot_cache_file" \
     "${java_options[@]}" -cp "$class_path" "$@"
 }

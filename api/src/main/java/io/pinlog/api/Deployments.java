@@ -1,8 +1,10 @@
 package io.pinlog.api;
 
 import com.google.protobuf.ByteString;
+import io.pinlog.api.v1.ApplicationOwnership;
 import io.pinlog.api.v1.ApplicationState;
 import io.pinlog.api.v1.Deployment;
+import io.pinlog.api.v1.HandoffRequest;
 import io.pinlog.api.v1.SnapshotKey;
 import io.pinlog.api.v1.StreamTypeDeployment;
 import io.pinlog.api.v1.VersionAssignment;
@@ -131,5 +133,18 @@ public final class Deployments {
         .setParkedCount(left.getParkedCount() + right.getParkedCount())
         .setMigratedCount(left.getMigratedCount() + right.getMigratedCount())
         .build();
+  }
+
+  /** Returns the handoff of a whole partition to its target deployment, without a request ID. */
+  public static HandoffRequest.Builder createHandoff(ApplicationOwnership stored, String newOwner) {
+    return HandoffRequest.newBuilder()
+        .setApplication(stored.getApplication())
+        .setExpectedEpoch(
+            stored.getRangesList().stream()
+                .mapToLong(range -> range.getOwnership().getEpoch())
+                .max()
+                .orElse(0))
+        .setNewOwner(newOwner)
+        .setGeneration(stored.getDeployments(stored.getDeploymentsCount() - 1).getGeneration());
   }
 }

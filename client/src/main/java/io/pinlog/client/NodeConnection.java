@@ -114,6 +114,12 @@ final class NodeConnection {
     batcher.addItem(call);
   }
 
+  /** Spares a former leader the backlog of {@code route}, which would wait here for credit. */
+  void rerouteUnsentCalls(GroupRoute route) {
+    loop.execute(
+        () -> removeUnsentCalls(call -> route.equals(call.route)).forEach(router::routeCall));
+  }
+
   /** Checks, at most once per tick, whether an unresponsive node has come back. */
   void requestProbe() {
     loop.execute(

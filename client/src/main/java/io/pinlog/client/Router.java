@@ -258,6 +258,7 @@ final class Router {
     }
     if (fromLeader) {
       route.leader = hint;
+      node.rerouteUnsentCalls(route);
     }
     if (hint != null) {
       hint.sendCall(call);

@@ -13,7 +13,6 @@ import org.jspecify.annotations.Nullable;
 
 /** The leader of one term: replication, commitment, reads, membership and leadership transfer. */
 public final class Leader implements Requester {
-  private static final long SUCCESSOR_DELAY_MILLIS = 1_000;
 
   private final RaftContext context;
   private final RaftOptions options;
@@ -27,7 +26,6 @@ public final class Leader implements Requester {
   private long transferTargetId;
   private long transferDeadlineMillis;
   private boolean timeoutNowDue;
-  private boolean avoidedSinceElection = true;
 
   /** A follower is caught up if it has applied this index, a commit index of the recent past. */
   private long catchUpIndex;
@@ -174,7 +172,6 @@ public final class Leader implements Requester {
       return;
     }
     heartbeatPeriod = period;
-    avoidedSinceElection &= context.isLeadershipAvoided();
     quorumContactMillis =
         Math.max(
             quorumContactMillis,
@@ -242,9 +239,6 @@ public final class Leader implements Requester {
     follower.healthy |= message.health() == Health.HEALTHY;
     follower.appliedIndex = response.appliedIndex();
     follower.leadershipAvoided = response.leadershipAvoided();
-    if (follower.leadershipAvoided) {
-      follower.avoidanceMillis = context.getTimeMillis();
-    }
     follower.stateRequired = response.requiredStateIndex() > 0;
     if (!follower.healthy) {
       maybeAppendRecovered(follower, message.nonce());
@@ -420,10 +414,12 @@ public final class Leader implements Requester {
    */
   private boolean isSuccessor(Progress follower) {
     return canLead(follower)
-        && (!isLeadershipAvoided(follower)
+        && (!follower.leadershipAvoided
             || (context.requiredStateIndex > 0
                 && !follower.stateRequired
-                && followers.stream().filter(this::canLead).allMatch(this::isLeadershipAvoided)));
+                && followers.stream()
+                    .filter(this::canLead)
+                    .allMatch(other -> other.leadershipAvoided)));
   }
 
   private boolean canLead(Progress follower) {
@@ -432,16 +428,6 @@ public final class Leader implements Requester {
         && (context.requiredStateIndex > 0
             ? isResponsive(follower) && !follower.probing
             : isCaughtUp(follower.peerId));
-  }
-
-  /**
-   * After a power failure, all nodes avoid leadership until their workers have started. Without the
-   * delay, the first to finish would get every group and its whole backlog.
-   */
-  private boolean isLeadershipAvoided(Progress follower) {
-    return follower.leadershipAvoided
-        || (avoidedSinceElection
-            && context.getTimeMillis() < follower.avoidanceMillis + SUCCESSOR_DELAY_MILLIS);
   }
 
   private boolean isReplicating(Progress follower) {

@@ -23,9 +23,6 @@ final class Progress {
   boolean stateRequired;
   boolean leadershipAvoided;
 
-  /** The time of the last response with {@link #leadershipAvoided}. */
-  long avoidanceMillis = Long.MIN_VALUE;
-
   /** While true, only empty requests are sent, until the follower accepts one. */
   boolean probing;
 

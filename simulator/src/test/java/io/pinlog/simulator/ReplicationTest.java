@@ -15,6 +15,7 @@ import io.pinlog.core.replica.CorruptDataException;
 import io.pinlog.core.replica.ReplicaException.Reason;
 import io.pinlog.core.replica.ReplicaOptions;
 import io.pinlog.core.replica.ReplicaStatus;
+import io.pinlog.core.replica.StateMachine;
 import io.pinlog.raft.Checkpoint;
 import io.pinlog.raft.Entry;
 import io.pinlog.raft.Message;
@@ -139,20 +140,12 @@ class ReplicationTest {
   }
 
   @Test
-  void leaderElectedDuringAStartOfAllNodesWaitsBeforeItYields() {
-    List<Long> nodeIds = List.of(A, B, C);
-    for (long nodeId : nodeIds) {
-      scenario.restartNode(nodeId);
-      scenario.getProcess(nodeId).host.setLeadershipAvoided(true);
-    }
-    scenario.waitUntil(() -> scenario.getStatus(A).leaderId() != 0);
-    scenario.runFor(2_000);
-    long leaderId = scenario.getStatus(A).leaderId();
-    long successorId = leaderId == A ? B : A;
-    scenario.getProcess(successorId).host.setLeadershipAvoided(false);
-    scenario.assertNever(() -> !scenario.getStatus(leaderId).isLeader(), 800);
-    scenario.runFor(600);
-    assertThat(scenario.getStatus(successorId).leaderReady()).isTrue();
+  void restartReplaysOnlyRecentEntries() {
+    scenario.awaitSuccess(scenario.sendRequest(A, createPaddedWrite(600 << 10)));
+    scenario.commitWrite(A);
+    long index = scenario.getStatus(A).commitIndex();
+    StateMachine<?> state = scenario.cluster.getNode(B).findReplica(0).stateMachine();
+    scenario.waitUntil(() -> state.getDurableIndex() >= index);
   }
 
   @Test

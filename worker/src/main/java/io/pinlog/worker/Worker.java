@@ -36,29 +36,20 @@ public final class Worker implements AutoCloseable {
             WorkerExtensions.FACTORIES);
     runtime.setRouteUpdater(
         group -> client.suggestLeader(group.getGroupId(), config.nodeAddress()));
-    preloader =
-        ReleasePreloader.createLoop(client.withTimeout(WorkerWarmup.TIMEOUT), runtime.getContext());
+    preloader = ReleasePreloader.createLoop(client, runtime.getContext());
   }
 
   /** Returns once it has connected. The worker becomes available in the background. */
   public static Worker start(WorkerConfig config, Path linkSocket, Credentials credentials)
       throws IOException {
     Worker worker = new Worker(config, linkSocket, credentials);
-    CompletableFuture<Boolean> admission =
-        CompletableFuture.supplyAsync(
-            new RuntimeCheck(worker.client, worker.runtime.getContext())::admitsWorker,
-            Thread::startVirtualThread);
-    WorkerWarmup.startWarmup(
-            worker.client.withTimeout(WorkerWarmup.TIMEOUT), worker.runtime.getContext())
-        .handle((_, _) -> true)
-        .thenAcceptBoth(
-            admission,
-            (_, admitted) -> {
-              if (admitted) {
-                worker.socket.startThreads(worker.runtime.getLink());
-                worker.preloader.start();
-              }
-            });
+    Thread.startVirtualThread(
+        () -> {
+          if (new RuntimeCheck(worker.client, worker.runtime.getContext()).admitsWorker()) {
+            worker.socket.startThreads(worker.runtime.getLink());
+          }
+        });
+    worker.preloader.start();
     return worker;
   }
 

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.pinlog.api.Failures;
 import io.pinlog.api.PinlogException;
+import io.pinlog.api.v1.Acquisition;
 import io.pinlog.api.v1.Assignment;
 import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.api.v1.LedGroup;
@@ -235,9 +236,22 @@ public final class WorkerRuntime implements AutoCloseable {
   }
 
   private final class LinkEvents implements StoreLink.Listener {
+    private boolean ownerSent;
+
     @Override
     public void onAssignment(Assignment assignment) {
+      if (!ownerSent) {
+        ownerSent = true;
+        link.sendOwner(owner);
+      }
       applyAssignment(assignment);
+    }
+
+    @Override
+    public void onAcquisition(Acquisition acquisition) {
+      partitions
+          .findEntry(acquisition.getGroupId())
+          .ifPresent(entry -> entry.partition().adoptAcquisition(acquisition));
     }
 
     @Override

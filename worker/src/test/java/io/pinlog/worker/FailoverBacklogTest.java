@@ -135,7 +135,7 @@ class FailoverBacklogTest extends WorkerTestBase {
     CompletableFuture<Void> backlogReleased = new CompletableFuture<>();
     worker.network =
         request ->
-            request.getStoreCommand().getAppend().getStreamId().startsWith(STREAM + "-")
+            request.getStoreQuery().getLoadStream().getStreamId().startsWith(STREAM + "-")
                 ? backlogReleased.thenCompose(_ -> partition.execute(request))
                 : partition.execute(request);
     var backlog =

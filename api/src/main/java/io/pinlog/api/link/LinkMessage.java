@@ -6,6 +6,8 @@ import java.util.List;
 public enum LinkMessage {
   /** To the worker: an {@code Assignment}, before the requests that depend on it. */
   ASSIGNMENT,
+  /** To the worker: an {@code Acquisition}, for each partition that an assignment adds. */
+  ACQUISITION,
   /** To the worker: a call ID, the slot and a validated {@code WorkflowRequest}. */
   WORKFLOW_REQUEST,
   /** To the worker: a call ID and any other {@code Request}. */
@@ -14,6 +16,8 @@ public enum LinkMessage {
   COMMITTED,
   /** To the worker: the ID and the {@code Response} of a store request, or of any other append. */
   STORE_RESPONSE,
+  /** To the store: a {@code StringValue} with the owner name, after the first assignment. */
+  OWNER,
   /** To the store: a call ID and its {@code Response}. */
   RESPONSE,
   /** To the store: a call ID, and its {@code SignalResponse} if the next append is a new commit. */

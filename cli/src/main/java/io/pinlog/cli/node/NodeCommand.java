@@ -1,10 +1,13 @@
 package io.pinlog.cli.node;
 
 import com.google.auto.service.AutoService;
+import io.pinlog.api.JvmOptions;
 import io.pinlog.api.PinlogException;
 import io.pinlog.api.Protocol;
 import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.cli.TopLevelCommand;
+import io.pinlog.cli.warmup.OptimizeCommand;
+import io.pinlog.cli.warmup.ScratchWarmUp;
 import io.pinlog.client.Addresses;
 import io.pinlog.client.Credentials;
 import io.pinlog.importer.cutover.FenceWatchdog;
@@ -33,6 +36,7 @@ import picocli.CommandLine.Option;
 @Command(name = "node", description = "Run a node: a store process and its worker.")
 public final class NodeCommand implements TopLevelCommand, Callable<Integer> {
   private static final int MIN_STEP_TIMEOUT_MS = 1000;
+  private static final long DEFAULT_WARM_UP_SECONDS = 30;
 
   @Option(
       names = "--data-dir",
@@ -126,7 +130,8 @@ public final class NodeCommand implements TopLevelCommand, Callable<Integer> {
             zone,
             securityDirectory == null ? null : new NodeSecurity(securityDirectory),
             insecure,
-            allowedHosts);
+            allowedHosts,
+            Runtime.getRuntime().maxMemory());
     NodeServer server = startServer(config);
     server.addResource(
         FenceWatchdog.start(server.getClient(), server.getClusterNode()::getLedGroups));
@@ -136,6 +141,7 @@ public final class NodeCommand implements TopLevelCommand, Callable<Integer> {
             server.getClusterNode().getNodeId(),
             server.getClusterNode()::getConfigurationIndexes));
     Runtime.getRuntime().addShutdownHook(new Thread(server::close, "node-shutdown"));
+    OptimizeCommand.scheduleIfMissing();
     Thread.currentThread().join();
     return 0;
   }
@@ -143,7 +149,10 @@ public final class NodeCommand implements TopLevelCommand, Callable<Integer> {
   private NodeServer startServer(NodeConfig config) {
     try {
       return new NodeServer(
-          config, this::startWorker, new RegistryImportMonitor(), NodeCommand::haltProcess);
+          config,
+          (address, credentials, link) -> startWorker(config, address, credentials, link),
+          new RegistryImportMonitor(),
+          NodeCommand::haltProcess);
     } catch (IOException e) {
       // The message of a FileSystemException is often only a path.
       String cause = e instanceof FileSystemException ? e.toString() : e.getMessage();
@@ -151,13 +160,12 @@ public final class NodeCommand implements TopLevelCommand, Callable<Integer> {
     }
   }
 
-  private AutoCloseable startWorker(String localAddress, Credentials credentials, WorkerLink link)
+  private AutoCloseable startWorker(
+      NodeConfig config, String localAddress, Credentials credentials, WorkerLink link)
       throws IOException {
     if (inProcessWorker) {
-      return Worker.start(
-          WorkerConfig.createForProcess(localAddress, Duration.ofMillis(stepTimeoutMs)),
-          link.openSocket(),
-          credentials);
+      configureWarmUp(config, link, this::startInProcessWorker);
+      return startInProcessWorker(localAddress, credentials, link);
     }
     WorkerSupervisor supervisor =
         new WorkerSupervisor(
@@ -167,7 +175,37 @@ public final class NodeCommand implements TopLevelCommand, Callable<Integer> {
             link::isAvailable,
             WorkerSupervisor.DEFAULT_SILENCE_TIMEOUT);
     link.setCpuTimeSupplier(supervisor::readCpuNanos);
+    configureWarmUp(
+        config,
+        link,
+        (scratchAddress, _, scratchLink) -> {
+          scratchLink.setCpuTimeSupplier(supervisor::readCpuNanos);
+          supervisor.sendLine(scratchAddress + " " + scratchLink.openSocket());
+          // A scratch worker stops when its link closes.
+          return () -> {};
+        });
     return supervisor;
+  }
+
+  private Worker startInProcessWorker(String localAddress, Credentials credentials, WorkerLink link)
+      throws IOException {
+    return Worker.start(
+        WorkerConfig.createForProcess(localAddress, Duration.ofMillis(stepTimeoutMs)),
+        link.openSocket(),
+        credentials);
+  }
+
+  private static void configureWarmUp(
+      NodeConfig config, WorkerLink link, NodeServer.WorkerLauncher scratchLauncher) {
+    long maxSeconds = Long.getLong(JvmOptions.WARM_UP_SECONDS_PROPERTY, DEFAULT_WARM_UP_SECONDS);
+    if (maxSeconds > 0) {
+      link.setWarmUp(
+          new ScratchWarmUp(
+              config.dataDirectory().resolve("warm-up"),
+              config.security(),
+              scratchLauncher,
+              Duration.ofSeconds(maxSeconds)));
+    }
   }
 
   /** Skips the shutdown hook, because after a failed fsync nothing more may be written. */

@@ -1,49 +1,57 @@
 package io.pinlog.core.placement;
 
-import io.pinlog.api.Protocol;
-import io.pinlog.api.v1.ClusterMap;
-import io.pinlog.api.v1.GroupInfo;
+import io.pinlog.api.v1.LeadershipState;
+import io.pinlog.api.v1.LedPartitionLoad;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.Collectors;
 
-/**
- * Plans which replica replaces each partition's preferred leader, so that the failure of one node
- * leaves its peers with even shares. The plan depends only on the map, so all nodes agree on it.
- */
-public final class LeaderSuccessors {
+/** Chooses the replica that campaigns first if this leader fails, for each of its partitions. */
+final class LeaderSuccessors {
+  /** Added to each partition's load, so that idle partitions spread by their count. */
+  private static final long IDLE_BYTES_PER_SECOND = 16 << 10;
+
   private LeaderSuccessors() {}
 
-  /** Returns the node ID of the successor by group ID, for partitions with several replicas. */
-  public static Map<Integer, Long> planSuccessors(ClusterMap map) {
-    Map<Long, List<GroupInfo>> partitionsByLeader =
-        map.getGroupsList().stream()
-            .filter(group -> group.getGroupId() != Protocol.METADATA_GROUP_ID)
-            .collect(Collectors.groupingBy(group -> group.getReplicaNodeIds(0)));
-    Map<Integer, Long> successorIds = new HashMap<>();
-    for (List<GroupInfo> partitions : partitionsByLeader.values()) {
-      Map<Long, Integer> addedCounts = new HashMap<>();
-      Comparator<Long> byLeaderCount =
-          Comparator.comparingInt(
-              nodeId ->
-                  partitionsByLeader.getOrDefault(nodeId, List.of()).size()
-                      + addedCounts.getOrDefault(nodeId, 0));
-      // An added partition costs more than another one, because its streams are not cached.
-      Comparator<Long> byLoad =
-          byLeaderCount.thenComparingInt(nodeId -> addedCounts.getOrDefault(nodeId, 0));
-      for (GroupInfo partition : partitions) {
-        partition.getReplicaNodeIdsList().stream()
-            .skip(1)
-            .min(byLoad)
-            .ifPresent(
-                nodeId -> {
-                  successorIds.put(partition.getGroupId(), nodeId);
-                  addedCounts.merge(nodeId, 1, Integer::sum);
-                });
-      }
+  /** Gives each partition, the busiest first, to the warm voter that would have the least load. */
+  static List<LedPartitionLoad> planSuccessors(NodeObservation node) {
+    Map<Long, Long> loads = new HashMap<>();
+    node.peers()
+        .forEach(
+            (peerId, report) ->
+                report.getLedPartitionsList().forEach(load -> addLoad(loads, peerId, load)));
+    List<NodeObservation.HostedGroup> partitions =
+        node.listLedGroups().stream()
+            .filter(NodeObservation.HostedGroup::isPartition)
+            .sorted(
+                Comparator.comparingLong(NodeObservation.HostedGroup::bytesPerSecond).reversed())
+            .toList();
+    List<LedPartitionLoad> plan = new ArrayList<>();
+    for (NodeObservation.HostedGroup partition : partitions) {
+      long successorId =
+          partition.status().configuration().voters().stream()
+              .filter(node::isWarm)
+              .min(
+                  Comparator.comparing(
+                          (Long id) ->
+                              node.getReport(id).getState() == LeadershipState.LEADERSHIP_SATURATED)
+                      .thenComparing(id -> loads.getOrDefault(id, 0L)))
+              .orElse(0L);
+      plan.add(
+          LedPartitionLoad.newBuilder()
+              .setGroupId(partition.getId())
+              .setBytesPerSecond(partition.bytesPerSecond())
+              .setSuccessorNodeId(successorId)
+              .build());
+      addLoad(loads, successorId, plan.getLast());
     }
-    return successorIds;
+    plan.sort(Comparator.comparingInt(LedPartitionLoad::getGroupId));
+    return plan;
+  }
+
+  private static void addLoad(Map<Long, Long> loads, long nodeId, LedPartitionLoad partition) {
+    loads.merge(nodeId, partition.getBytesPerSecond() + IDLE_BYTES_PER_SECOND, Long::sum);
   }
 }

@@ -21,6 +21,11 @@ final class Applier<R> {
 
   private static final int SMALL_BATCH_DIVISOR = 16;
 
+  /** A restart applies at most two such intervals of entries, or twice the minimum size, again. */
+  private static final long FLUSH_INTERVAL_MILLIS = 10_000;
+
+  private static final long MIN_FLUSH_BYTES = 512 << 10;
+
   private final Group group;
   private final RaftNode node;
   private final StateMachine<R> stateMachine;
@@ -30,6 +35,11 @@ final class Applier<R> {
   private boolean compacting;
   private long batchStartMillis;
 
+  // The start of the current flush interval, and the size of the entries dispatched since.
+  private long intervalStartMillis;
+  private long intervalStartIndex;
+  private long intervalBytes;
+
   /** The time at which the next batch was deferred, or 0. */
   private long deferralMillis;
 
@@ -38,6 +48,7 @@ final class Applier<R> {
     this.stateMachine = stateMachine;
     this.requests = requests;
     node = group.node;
+    intervalStartIndex = group.dispatchedIndex;
   }
 
   void applyCommittedEntries() {
@@ -96,6 +107,28 @@ final class Applier<R> {
         });
   }
 
+  /**
+   * Bounds the log that a restart replays. A busy state machine flushes by itself in each interval,
+   * so this adds no writes at a high rate.
+   */
+  void flushOldEntries() {
+    if (intervalBytes < MIN_FLUSH_BYTES
+        || group.host.timeMillis - intervalStartMillis < FLUSH_INTERVAL_MILLIS
+        || !isStateUsable()) {
+      return;
+    }
+    long startIndex = intervalStartIndex;
+    intervalStartMillis = group.host.timeMillis;
+    intervalStartIndex = group.dispatchedIndex;
+    intervalBytes = 0;
+    group.runOnExecutor(
+        () -> {
+          if (stateMachine.getDurableIndex() <= startIndex) {
+            stateMachine.requestFlush();
+          }
+        });
+  }
+
   private void discardEntries(long durableIndex) {
     if (isStateUsable() && durableIndex > group.log.getCheckpoint().index()) {
       node.compactLog(durableIndex);
@@ -129,6 +162,7 @@ final class Applier<R> {
     for (Entry entry : entries) {
       Checkpoint checkpoint =
           entry.type() == EntryType.COMMAND ? null : group.log.createCheckpoint(entry.index());
+      intervalBytes += entry.data().length;
       steps.add(new Step<>(entry, checkpoint, requests.takeProposal(entry)));
     }
     applying = true;

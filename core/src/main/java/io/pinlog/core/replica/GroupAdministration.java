@@ -57,7 +57,7 @@ final class GroupAdministration {
     return changeConfiguration(leader, group.log.getConfiguration().withoutMember(nodeId));
   }
 
-  CompletableFuture<ReplicaStatus> transferLeadership(long nodeId) {
+  CompletableFuture<ReplicaStatus> transferLeadership(long nodeId, String reason) {
     if (pendingTransfer != null && pendingTransfer.targetId() == nodeId) {
       return pendingTransfer.future();
     }
@@ -76,7 +76,7 @@ final class GroupAdministration {
         throw group.createException(
             Reason.NOT_READY, "node " + nodeId + " is not healthy and caught up");
       }
-      leader.startTransfer(nodeId, "placement prefers it");
+      leader.startTransfer(nodeId, reason);
     }
     pendingTransfer =
         new PendingTransfer(

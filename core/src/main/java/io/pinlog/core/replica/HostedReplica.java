@@ -75,8 +75,8 @@ final class HostedReplica<R> implements Replica<R> {
   }
 
   @Override
-  public CompletableFuture<ReplicaStatus> transferLeadership(long nodeId) {
-    return submitOperation(() -> administration.transferLeadership(nodeId));
+  public CompletableFuture<ReplicaStatus> transferLeadership(long nodeId, String reason) {
+    return submitOperation(() -> administration.transferLeadership(nodeId, reason));
   }
 
   @Override
@@ -126,6 +126,10 @@ final class HostedReplica<R> implements Replica<R> {
 
   void compactLog(long targetIndex) {
     applier.compactLog(Math.min(targetIndex, transfers.getCompactionLimit()));
+  }
+
+  void flushOldEntries() {
+    applier.flushOldEntries();
   }
 
   void abortTransfers() {

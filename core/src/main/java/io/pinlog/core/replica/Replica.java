@@ -43,8 +43,12 @@ public interface Replica<R> {
   /** Sets the voter that campaigns first when the leader fails. All voters should agree on it. */
   void setPreferredSuccessor(long nodeId);
 
-  /** Completes once the voter {@code nodeId} leads. */
-  CompletableFuture<ReplicaStatus> transferLeadership(long nodeId);
+  /** Completes once the voter {@code nodeId} leads. The log gets {@code reason}. */
+  CompletableFuture<ReplicaStatus> transferLeadership(long nodeId, String reason);
+
+  default CompletableFuture<ReplicaStatus> transferLeadership(long nodeId) {
+    return transferLeadership(nodeId, "placement prefers it");
+  }
 
   /**
    * Adds a learner, whose node must open an empty replica. Like the other membership changes, it is

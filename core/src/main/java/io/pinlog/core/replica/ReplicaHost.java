@@ -302,6 +302,7 @@ public final class ReplicaHost {
   private void maybeCompactLogs() {
     if (!stopped && context.timeMillis - compactionMillis >= options.compactionIntervalMillis()) {
       compactionMillis = context.timeMillis;
+      replicas.values().forEach(HostedReplica::flushOldEntries);
       new TreeMap<>(log.getCompactionTargets())
           .forEach(
               (groupId, index) -> {

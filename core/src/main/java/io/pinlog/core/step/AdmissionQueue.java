@@ -144,8 +144,8 @@ final class AdmissionQueue {
   }
 
   /**
-   * Returns how long the next request has waited for the window, or the oldest in it for its
-   * answer. One stream's own backlog does not count.
+   * Returns how long the next request has waited for the window and in its client, or the oldest in
+   * it for its answer. One stream's own backlog does not count.
    */
   long getDelayNanos(long nowNanos) {
     expireWindow(nowNanos);
@@ -153,7 +153,7 @@ final class AdmissionQueue {
     for (Share share : sharesByApplication.values()) {
       Flow flow = share.readyFlows.peek();
       if (flow != null && !flow.waitingCalls.isEmpty()) {
-        delayNanos = Math.max(delayNanos, nowNanos - flow.waitingCalls.getFirst().arrivalNanos);
+        delayNanos = Math.max(delayNanos, nowNanos - flow.waitingCalls.getFirst().originNanos);
       }
     }
     return delayNanos;

@@ -1,6 +1,7 @@
 package io.pinlog.core.step;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.StringValue;
 import io.pinlog.api.Failures;
 import io.pinlog.api.Slots;
 import io.pinlog.api.StreamIds;
@@ -66,6 +67,7 @@ public final class StepDriver {
 
   private final StepHost host;
   private final AdmissionQueue queue;
+  private final PartitionAcquirer acquirer;
   private final Consumer<WorkerCall> refusalHandler;
   private final LinkWriter output = new LinkWriter();
   private final Map<Long, WorkerCall> dispatchedCalls = new HashMap<>();
@@ -86,6 +88,13 @@ public final class StepDriver {
    */
   public StepDriver(StepHost host, long capacityBytes, long windowBytes) {
     this.host = host;
+    acquirer =
+        new PartitionAcquirer(
+            host,
+            acquisition -> {
+              output.addMessage(LinkMessage.ACQUISITION, 0, 0, acquisition);
+              host.requestFlush(true);
+            });
     queue = new AdmissionQueue(capacityBytes, windowBytes);
     Response overloaded =
         Failures.createResponse(
@@ -120,6 +129,7 @@ public final class StepDriver {
   public void replaceWorker() {
     setWorkerAvailable(false);
     workerNumber++;
+    acquirer.forgetWorker();
     output.truncateTo(0);
     assignmentChanged = true;
   }
@@ -182,6 +192,7 @@ public final class StepDriver {
     if (assignmentChanged) {
       assignmentChanged = false;
       output.addMessage(LinkMessage.ASSIGNMENT, 0, 0, assignment);
+      acquirer.setAssignment(assignment);
     }
     for (WorkerCall call : extensionCalls) {
       dispatchedCalls.put(++lastCallId, call);
@@ -216,6 +227,7 @@ public final class StepDriver {
     for (LinkReader reader = new LinkReader(batch); reader.hasNext(); ) {
       LinkMessage kind = reader.readMessage();
       switch (kind) {
+        case OWNER -> acquirer.setOwner(reader.parseBody(StringValue.parser()).getValue());
         case RESPONSE -> finishCall(reader.getId(), reader.parseBody(Response.parser()));
         case ANSWER ->
             answers.add(new Answer(reader.getId(), reader.parseBody(SignalResponse.parser())));

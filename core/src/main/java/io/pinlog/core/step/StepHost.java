@@ -28,6 +28,11 @@ public interface StepHost {
   /** Executes partition commands and queries on the local replica, if that is the leader. */
   List<CompletableFuture<Response>> executeRequests(int groupId, List<Request> requests);
 
+  /** Answers a query from a state that may be outdated if another node has become leader. */
+  default CompletableFuture<Response> executeWithoutBarrier(int groupId, Request query) {
+    return executeRequests(groupId, List.of(query)).getFirst();
+  }
+
   /** Returns {@code NOT_LEADER}, with the leader's address if that is known. */
   Response createNotLeaderResponse(int slot);
 

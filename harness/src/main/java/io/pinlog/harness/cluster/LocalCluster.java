@@ -4,6 +4,7 @@ import static io.pinlog.client.Futures.await;
 
 import com.google.common.collect.Iterables;
 import io.pinlog.api.ClusterMaps;
+import io.pinlog.api.JvmOptions;
 import io.pinlog.api.PinlogException;
 import io.pinlog.api.v1.ClusterStatus;
 import io.pinlog.api.v1.ErrorCode;
@@ -275,10 +276,7 @@ public final class LocalCluster implements AutoCloseable {
             .toList();
     List<String> advertisedAddresses =
         addresses.stream().map(options.advertisedAddressMapper).toList();
-    List<String> javaOptions = new ArrayList<>(Processes.NODE_COMPILER_OPTIONS);
-    if (!options.smallJvms) {
-      javaOptions.add(Processes.HUGE_PAGES_OPTION);
-    }
+    List<String> javaOptions = new ArrayList<>(JvmOptions.readNodeOptions());
     List<String> commandPrefix = new ArrayList<>(options.commandPrefix);
     if (options.smallJvms) {
       List<String> smallOptions = SmallJvms.createNodeOptions(options.nodeCount);

@@ -1,5 +1,6 @@
 package io.pinlog.harness.cluster;
 
+import io.pinlog.api.JvmOptions;
 import java.io.File;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -13,30 +14,11 @@ import java.util.stream.Collectors;
 
 /** Starts and signals Pinlog processes. */
 public final class Processes {
-  /**
-   * The JIT options of stores and workers, also in scripts/lib/run-java.sh. A failover takes
-   * branches that have never run. Each discards its compiled method, so less inlining means less to
-   * compile again (journal/failover.md). Compiled code must keep the messages of exceptions, which
-   * logic can read.
-   */
-  public static final List<String> NODE_COMPILER_OPTIONS =
-      List.of("-XX:FreqInlineSize=70", "-XX:InlineSmallCode=700", "-XX:-OmitStackTraceInFastThrow");
-
-  /**
-   * An option of stores and workers, also in run-java.sh. It saves about 8% of a store's CPU time
-   * (journal/append-path.md).
-   */
-  public static final String HUGE_PAGES_OPTION = "-XX:+UseTransparentHugePages";
-
   private Processes() {}
 
   /** Returns the command that runs {@code pinlog} with this process's JVM and class path. */
   public static List<String> createPinlogCommand(List<String> javaOptions, List<String> arguments) {
-    List<String> command = new ArrayList<>();
-    command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
-    command.add("--enable-native-access=ALL-UNNAMED");
-    command.add("--sun-misc-unsafe-memory-access=allow");
-    command.addAll(AotCache.createJavaOptions());
+    List<String> command = new ArrayList<>(JvmOptions.createJavaCommand());
     command.addAll(javaOptions);
     command.add("-cp");
     command.add(getClassPath());

@@ -1,5 +1,6 @@
 package io.pinlog.harness.cluster;
 
+import io.pinlog.api.JvmOptions;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -35,6 +36,8 @@ public final class SmallJvms {
     // Class loading would otherwise trigger several collections during startup.
     options.add("-XX:MetaspaceSize=128m");
     options.add("-XX:-UseTransparentHugePages");
+    // A warm-up would take its CPU time from the nodes that are serving.
+    options.add("-D" + JvmOptions.WARM_UP_SECONDS_PROPERTY + "=0");
     if (isOversubscribed(nodeCount)) {
       options.add("-XX:+UseSerialGC");
     }

@@ -59,10 +59,19 @@ public interface ClusterNode extends AutoCloseable {
   /** An ineligible node transfers its leaderships to eligible peers. Initially eligible. */
   void setLeadershipEligible(boolean eligible);
 
-  /** {@code ageMillis} returns how long the oldest request has waited for the worker. */
-  void setBacklogAgeSupplier(LongSupplier ageMillis);
+  /** {@code delayMillis} returns how long workflow requests currently wait on this node. */
+  void setQueueDelaySupplier(LongSupplier delayMillis);
 
-  /** Returns whether every assigned replica is a recovered voter that knows its leader. */
+  /**
+   * Makes the node avoid leadership, and report that it is not ready, until {@code warmUp} has run
+   * or is unnecessary. Cancels an earlier one.
+   */
+  void requireWarmUp(WarmUp warmUp);
+
+  /**
+   * Returns whether the node is warm, and every assigned replica is a recovered voter with a
+   * leader.
+   */
   boolean isReady();
 
   /** Returns the state of each replica and, if the node is not ready, the reason. */

@@ -12,6 +12,7 @@ import java.util.function.Consumer;
  * @param seedAddresses the nodes with which to initialize a cluster, or through which to join one
  * @param zone the failure domain; may be empty
  * @param credentials with which the node connects to its peers
+ * @param memoryBytes the heap from which the limits of the stores are derived
  * @param fatalErrorHandler must stop the process; called after a failed fsync or a violated
  *     invariant
  */
@@ -21,6 +22,7 @@ public record ClusterNodeConfig(
     List<String> seedAddresses,
     String zone,
     Credentials credentials,
+    long memoryBytes,
     Consumer<Throwable> fatalErrorHandler) {
   /** Creates the settings of a node that is not secured. */
   public ClusterNodeConfig(
@@ -29,6 +31,13 @@ public record ClusterNodeConfig(
       List<String> seedAddresses,
       String zone,
       Consumer<Throwable> fatalErrorHandler) {
-    this(dataDirectory, address, seedAddresses, zone, Credentials.NONE, fatalErrorHandler);
+    this(
+        dataDirectory,
+        address,
+        seedAddresses,
+        zone,
+        Credentials.NONE,
+        Runtime.getRuntime().maxMemory(),
+        fatalErrorHandler);
   }
 }

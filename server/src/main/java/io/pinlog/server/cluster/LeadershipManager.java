@@ -2,37 +2,36 @@ package io.pinlog.server.cluster;
 
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.pinlog.api.Protocol;
-import io.pinlog.api.v1.ClusterMap;
 import io.pinlog.api.v1.GroupInfo;
+import io.pinlog.api.v1.LeadershipReport;
+import io.pinlog.api.v1.LeadershipState;
 import io.pinlog.api.v1.PeerHeartbeat;
-import io.pinlog.core.placement.InitialPlacement;
-import io.pinlog.core.placement.LeaderBalancer;
-import io.pinlog.core.placement.LeaderSuccessors;
-import io.pinlog.core.placement.PartitionSplits;
+import io.pinlog.core.placement.LeadershipPolicy;
+import io.pinlog.core.placement.NodeObservation;
+import io.pinlog.core.placement.WarmUpPolicy;
+import io.pinlog.core.replica.ReplicaHost;
 import io.pinlog.core.replica.ReplicaStatus;
 import io.pinlog.server.transport.PeerTransport;
+import io.pinlog.storage.runs.RunEnvironment;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
 
-/** Moves each group's leadership to its preferred leader, and away from a node that stops. */
+/**
+ * Feeds the {@link LeadershipPolicy} and the {@link WarmUpPolicy}, and executes their decisions.
+ */
 final class LeadershipManager {
-  private static final long MIN_BACKLOG_AGE_MILLIS = 300;
-  private static final long BACKLOG_EXPIRY_MILLIS = 1_000;
-  private static final long OVERLOAD_MILLIS = 1_000;
-
-  /** At a lower rate per group, cold code causes a backlog, which a transfer would only prolong. */
-  private static final long MIN_OVERLOAD_COMMANDS_PER_SECOND = 1_000;
-
-  private static final long COLD_START_MILLIS = 30_000;
-
   /** Lets the preferred leaders win after a power failure, which spreads the backlog evenly. */
   private static final long START_ELECTION_DELAY_MILLIS = 2_000;
 
-  /** A worker notices a first partition within 2 s, and then loads and exercises its releases. */
-  private static final long WARM_UP_MILLIS = 5_000;
+  /** Below the delay at which a node sheds partitions, because a replica under repair lags too. */
+  private static final long MAX_APPLY_LAG_MILLIS = 500;
 
   private static final Duration RETURN_TIMEOUT = Duration.ofSeconds(10);
   private static final Duration HANDOFF_TIMEOUT = Duration.ofSeconds(3);
@@ -41,44 +40,54 @@ final class LeadershipManager {
   private final Membership membership;
   private final GroupTable groups;
   private final PeerTransport transport;
-  private final GroupLoadSampler load;
-  private final LeaderBalancer balancer = new LeaderBalancer();
+  private final ReplicaHost host;
+  private final RunEnvironment stores;
+  private final NodeThreads threads;
+  private final LeadershipPolicy policy;
+  private final Map<Integer, GroupLoadSampler> samplers = new HashMap<>();
+  // Each requirement is a distinct object, which its thread compares to detect a cancellation.
+  private final AtomicReference<@Nullable WarmUp> requiredWarmUp = new AtomicReference<>();
+  private @Nullable WarmUp startedWarmUp;
   private long startMillis = Long.MAX_VALUE;
-  private long plannedMapVersion;
-  private Map<Integer, Long> successorIds = Map.of();
-  private long backlogExpiryMillis = Long.MIN_VALUE;
-  private volatile LongSupplier backlogAgeMillis = () -> 0;
-  private long workerBacklogMillis;
-  private volatile long backlogMillis;
-  private long warmUpEndMillis = Long.MIN_VALUE;
-  private volatile boolean warmingUp;
+  private volatile LongSupplier queueDelayMillis = () -> 0;
+  private volatile LeadershipReport report =
+      LeadershipReport.newBuilder().setState(LeadershipState.LEADERSHIP_INELIGIBLE).build();
 
-  LeadershipManager(Membership membership, GroupTable groups, PeerTransport transport) {
+  LeadershipManager(
+      Membership membership,
+      GroupTable groups,
+      PeerTransport transport,
+      ReplicaHost host,
+      RunEnvironment stores,
+      NodeThreads threads,
+      long nowMillis) {
     this.membership = membership;
     this.groups = groups;
     this.transport = transport;
-    this.load = new GroupLoadSampler(groups, membership.getNodeId());
+    this.host = host;
+    this.stores = stores;
+    this.threads = threads;
+    policy = new LeadershipPolicy(nowMillis);
   }
 
-  void setBacklogAgeSupplier(LongSupplier ageMillis) {
-    backlogAgeMillis = ageMillis;
+  void setQueueDelaySupplier(LongSupplier delayMillis) {
+    queueDelayMillis = delayMillis;
   }
 
-  long getBacklogMillis() {
-    return backlogMillis;
+  void requireWarmUp(WarmUp warmUp) {
+    requiredWarmUp.set((rate, cancelled) -> warmUp.runWarmUp(rate, cancelled));
   }
 
-  /**
-   * Returns whether the node has just started and is already behind. After a power failure, the
-   * first worker to attach would otherwise get the groups of all slower nodes.
-   */
-  boolean hasColdBacklog(long nowMillis) {
-    return nowMillis - startMillis < COLD_START_MILLIS
-        && backlogAgeMillis.getAsLong() >= MIN_BACKLOG_AGE_MILLIS;
-  }
-
+  /** A node without partitions warms up when it gets its first. */
   boolean isWarmingUp() {
-    return warmingUp;
+    return requiredWarmUp.get() != null
+        && membership.isLeadershipEligible()
+        && membership.getHostedGroups().stream()
+            .anyMatch(group -> group.getGroupId() != Protocol.METADATA_GROUP_ID);
+  }
+
+  LeadershipReport getReport() {
+    return report;
   }
 
   /** Returns whether a planned transfer of {@code group} to the peer must wait. */
@@ -88,42 +97,55 @@ final class LeadershipManager {
   }
 
   /** Runs on the event loop. */
-  void balanceLeaders(long nowMillis) {
+  void applyPolicy(long nowMillis) {
+    NodeObservation node = observeNode(nowMillis);
+    advanceWarmUp(node);
+    boolean warmingUp = isWarmingUp();
+    LeadershipPolicy.Decision decision = policy.decideMoves(node, warmingUp, nowMillis);
+    LeadershipReport previous = report;
+    report = decision.report();
+    if (LeadershipReports.isUrgentChange(previous, report)) {
+      transport.announceChange();
+    }
+    stores.setWorkDeferred(decision.defersStoreWork());
+    host.setSuccessionAvoided(warmingUp || !node.eligible());
+    host.setLeadershipAvoided(decision.yieldsGroups() || membership.isStopping());
+    for (NodeObservation.HostedGroup group : node.groups()) {
+      GroupRuntime runtime = groups.findGroup(group.getId());
+      LeadershipReport leader =
+          group.status().isLeader() ? report : node.peers().get(group.status().leaderId());
+      if (runtime == null || leader == null) {
+        continue;
+      }
+      runtime
+          .getReplica()
+          .setPreferredSuccessor(LeadershipReports.findSuccessorId(leader, group.getId()));
+      Long targetId = decision.transferTargetIds().get(group.getId());
+      if (targetId != null) {
+        runtime
+            .getReplica()
+            .transferLeadership(
+                targetId,
+                targetId == group.info().getReplicaNodeIds(0)
+                    ? "it is the preferred leader"
+                    : "work waits for %d ms on this node".formatted(node.delayMillis()));
+      }
+    }
+  }
+
+  /**
+   * Lets the preferred leader of a new or restarted group campaign first. Runs on the event loop.
+   */
+  void startElections(long nowMillis) {
     startMillis = Math.min(startMillis, nowMillis);
-    load.sampleGroups(nowMillis);
-    updateWarmUp(nowMillis);
-    updateSuccessors();
-    updateBacklog(nowMillis);
-    Map<Long, PeerHeartbeat> heartbeats = transport.getHeartbeats();
     for (GroupInfo group : membership.getHostedGroups()) {
       GroupRuntime runtime = groups.findGroup(group.getGroupId());
       if (runtime == null) {
         continue;
       }
-      runtime.getReplica().setPreferredSuccessor(successorIds.getOrDefault(group.getGroupId(), 0L));
       ReplicaStatus status = runtime.getStatus();
       long preferredId = group.getReplicaNodeIds(0);
-      // A transfer during a split would leave the child without a leader until its election
-      // timeout.
-      boolean eligible =
-          status.leaderReady()
-              && !PartitionSplits.isSplitting(group)
-              && status.configuration().isVoter(preferredId)
-              && isEligible(heartbeats, preferredId)
-              && !isPeerWarmingUp(group, preferredId);
-      if (balancer.pollTransfer(
-          group.getGroupId(),
-          eligible,
-          status.caughtUpMembers().contains(preferredId),
-          getHeartbeat(heartbeats, preferredId).getBacklogMs()
-              > (isOverloaded() ? backlogMillis / 2 : 0),
-          eligible
-              ? LeaderBalancer.computePacingMillis(
-                  computeRank(group), load.getGroupCommandsPerSecond())
-              : 0,
-          nowMillis)) {
-        runtime.getReplica().transferLeadership(preferredId);
-      } else if (status.leaderId() == 0
+      if (status.leaderId() == 0
           && (status.term() == 0 || status.recovering())
           && status.configuration().isVoter(preferredId)) {
         if (preferredId == membership.getNodeId()) {
@@ -158,10 +180,12 @@ final class LeadershipManager {
     }
     ReplicaStatus status = runtime.getStatus();
     long preferredId = group.getReplicaNodeIds(0);
+    PeerHeartbeat preferred = getHeartbeat(transport.getHeartbeats(), preferredId);
     return status.leaderId() != 0
         && status.leaderId() != preferredId
         && status.configuration().isVoter(preferredId)
-        && isEligible(transport.getHeartbeats(), preferredId);
+        && preferred.getLeadershipEligible()
+        && preferred.getLeadership().getState() != LeadershipState.LEADERSHIP_SATURATED;
   }
 
   private static void waitWhile(BooleanSupplier condition, Duration timeout) {
@@ -171,63 +195,55 @@ final class LeadershipManager {
     }
   }
 
-  /** A node of the first map has its partitions before any release exists. */
-  private void updateWarmUp(long nowMillis) {
-    if (membership.getMap().getVersion() > InitialPlacement.MAP_VERSION
-        && groups.getGroups().stream()
-            .noneMatch(
-                group ->
-                    group.getGroupId() != Protocol.METADATA_GROUP_ID
-                        && group.getStatus().configuration().isMember(membership.getNodeId()))) {
-      warmUpEndMillis = nowMillis + WARM_UP_MILLIS;
+  private NodeObservation observeNode(long nowMillis) {
+    List<GroupInfo> infos = membership.getHostedGroups();
+    List<NodeObservation.HostedGroup> hostedGroups = new ArrayList<>();
+    long delayMillis = queueDelayMillis.getAsLong();
+    for (GroupInfo info : infos) {
+      GroupRuntime runtime = groups.findGroup(info.getGroupId());
+      if (runtime == null) {
+        continue;
+      }
+      ReplicaStatus status = runtime.getStatus();
+      GroupLoadSampler sampler =
+          samplers.computeIfAbsent(info.getGroupId(), _ -> new GroupLoadSampler());
+      hostedGroups.add(sampler.sampleGroup(info, status, runtime.getAcceptedBytes(), nowMillis));
+      // A node that is catching up in any group has no CPU time to lead another.
+      if (status.configuration().isVoter(membership.getNodeId())) {
+        delayMillis =
+            Math.max(
+                delayMillis,
+                Math.min(sampler.sampleApplyLagMillis(status, nowMillis), MAX_APPLY_LAG_MILLIS));
+      }
     }
-    warmingUp = nowMillis < warmUpEndMillis;
+    samplers.keySet().removeIf(groupId -> groups.findGroup(groupId) == null);
+    return new NodeObservation(
+        membership.getNodeId(),
+        membership.isLeadershipEligible(),
+        delayMillis,
+        hostedGroups,
+        LeadershipReports.readReports(transport.getHeartbeats(), infos));
   }
 
-  /** A node that is catching up in any group has no CPU time to lead another. */
-  private void updateBacklog(long nowMillis) {
-    long ageMillis = backlogAgeMillis.getAsLong();
-    if (ageMillis >= MIN_BACKLOG_AGE_MILLIS) {
-      workerBacklogMillis = ageMillis;
-      backlogExpiryMillis = nowMillis + BACKLOG_EXPIRY_MILLIS;
-    } else if (nowMillis >= backlogExpiryMillis) {
-      workerBacklogMillis = 0;
+  private void advanceWarmUp(NodeObservation node) {
+    WarmUp warmUp = requiredWarmUp.get();
+    if (warmUp == null) {
+      return;
     }
-    backlogMillis = Math.max(workerBacklogMillis, load.isApplyLagging() ? OVERLOAD_MILLIS : 0);
-  }
-
-  /** An overloaded node needs its peer's capacity even while that peer has a smaller backlog. */
-  private boolean isOverloaded() {
-    return workerBacklogMillis >= OVERLOAD_MILLIS
-        && load.getGroupCommandsPerSecond() >= MIN_OVERLOAD_COMMANDS_PER_SECOND;
-  }
-
-  private void updateSuccessors() {
-    ClusterMap map = membership.getMap();
-    if (map.getVersion() != plannedMapVersion) {
-      plannedMapVersion = map.getVersion();
-      successorIds = LeaderSuccessors.planSuccessors(map);
+    boolean running = warmUp.equals(startedWarmUp);
+    WarmUpPolicy.Action action = WarmUpPolicy.decideAction(node, running);
+    if (action == WarmUpPolicy.Action.CANCEL) {
+      requiredWarmUp.compareAndSet(warmUp, null);
+    } else if (action == WarmUpPolicy.Action.RUN && !running) {
+      startedWarmUp = warmUp;
+      threads.runInBackground(
+          () -> {
+            warmUp.runWarmUp(
+                WarmUpPolicy.estimateBytesPerSecond(node),
+                () -> membership.isStopping() || !warmUp.equals(requiredWarmUp.get()));
+            requiredWarmUp.compareAndSet(warmUp, null);
+          });
     }
-  }
-
-  /**
-   * A hot group returns after the others, whose load has by then warmed the node's code. If this
-   * node cannot keep up, the first group returns at once.
-   */
-  private long computeRank(GroupInfo group) {
-    List<GroupInfo> partitions =
-        membership.getMap().getGroupsList().stream()
-            .filter(
-                other ->
-                    other.getGroupId() != Protocol.METADATA_GROUP_ID
-                        && other.getReplicaNodeIds(0) == group.getReplicaNodeIds(0))
-            .toList();
-    long rank =
-        partitions.stream().filter(other -> other.getGroupId() <= group.getGroupId()).count();
-    if (isOverloaded()) {
-      return Math.max(0, rank - 1);
-    }
-    return load.isHot(group.getGroupId()) ? rank + partitions.size() : rank;
   }
 
   private boolean isHandoffPending(ReplicaStatus status) {

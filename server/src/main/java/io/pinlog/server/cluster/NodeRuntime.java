@@ -94,7 +94,7 @@ final class NodeRuntime implements ClusterNode, PeerListener {
     closer.register(storeThreads::close);
     stores =
         new RunEnvironment(
-            StoreOptions.createForHeap(Runtime.getRuntime().maxMemory()),
+            StoreOptions.createForHeap(config.memoryBytes()),
             storeThreads,
             random.split(),
             config.fatalErrorHandler());
@@ -142,11 +142,13 @@ final class NodeRuntime implements ClusterNode, PeerListener {
     ScrubService scrubs = closer.register(disk.getScrubService());
     scrubs.addTarget(new LogScrubTarget(log.getScrubber()));
     scrubs.addTarget((_, report) -> report.addAllRepairs(directory.repairNodeFiles()));
-    leadership = new LeadershipManager(membership, groups, transport);
+    leadership =
+        new LeadershipManager(
+            membership, groups, transport, host, stores, threads, getClockMillis());
     gossip =
         new GossipService(
             membership, groups, disk, leadership, transport, NodeRuntime::getClockMillis);
-    statuses = new StatusReporter(membership, groups, control, disk);
+    statuses = new StatusReporter(membership, groups, control, disk, leadership);
     controlPlane =
         new ControlPlane(membership, control, maps, statuses, scrubs, threads.getControlExecutor());
     closer.register(threads::stopControlThreads);
@@ -215,8 +217,13 @@ final class NodeRuntime implements ClusterNode, PeerListener {
   }
 
   @Override
-  public void setBacklogAgeSupplier(LongSupplier ageMillis) {
-    leadership.setBacklogAgeSupplier(ageMillis);
+  public void setQueueDelaySupplier(LongSupplier delayMillis) {
+    leadership.setQueueDelaySupplier(delayMillis);
+  }
+
+  @Override
+  public void requireWarmUp(WarmUp warmUp) {
+    leadership.requireWarmUp(warmUp);
   }
 
   @Override
@@ -280,11 +287,9 @@ final class NodeRuntime implements ClusterNode, PeerListener {
 
   @Override
   public PeerHeartbeat createHeartbeat() {
-    return membership.createHeartbeat().toBuilder()
-        .setDisk(disk.getDiskStatus())
-        .setWarmingUp(leadership.isWarmingUp())
-        .setBacklogMs(leadership.getBacklogMillis())
-        .build();
+    return LeadershipReports.addReport(
+        membership.createHeartbeat().toBuilder().setDisk(disk.getDiskStatus()),
+        leadership.getReport());
   }
 
   @Override
@@ -325,8 +330,8 @@ final class NodeRuntime implements ClusterNode, PeerListener {
         CONTROL_INTERVAL,
         IDLE_CONTROL_INTERVAL,
         () -> {
-          leadership.balanceLeaders(getClockMillis());
-          host.setSuccessionAvoided(leadership.hasColdBacklog(getClockMillis()));
+          leadership.applyPolicy(getClockMillis());
+          leadership.startElections(getClockMillis());
         });
     threads.repeatWhileActive("Opening replicas", CONTROL_INTERVAL, replicas::openHostedReplicas);
     threads.repeatWhileActive(
@@ -368,7 +373,7 @@ final class NodeRuntime implements ClusterNode, PeerListener {
   private void onMembershipChange() {
     threads.reportActivity();
     host.setLostNodes(membership.getLostPeerIds());
-    host.setLeadershipAvoided(!membership.isLeadershipEligible());
+    leadership.applyPolicy(getClockMillis());
     host.setMoveRate(
         (long) ClusterMaps.resolveSettings(membership.getMap()).getMoveMibPerSecond() << 20);
     groups.publishLedGroups();

@@ -32,13 +32,19 @@ final class StatusReporter {
   private final GroupTable groups;
   private final ControlClient control;
   private final DiskSupervisor disk;
+  private final LeadershipManager leadership;
 
   StatusReporter(
-      Membership membership, GroupTable groups, ControlClient control, DiskSupervisor disk) {
+      Membership membership,
+      GroupTable groups,
+      ControlClient control,
+      DiskSupervisor disk,
+      LeadershipManager leadership) {
     this.membership = membership;
     this.groups = groups;
     this.control = control;
     this.disk = disk;
+    this.leadership = leadership;
   }
 
   ClusterMap createMapWithLeaders() {
@@ -71,7 +77,8 @@ final class StatusReporter {
                 findReplicaProblem(group)
                     .map(problem -> "group " + group.getGroupId() + " " + problem)
                     .stream())
-        .findFirst();
+        .findFirst()
+        .or(() -> leadership.isWarmingUp() ? Optional.of("warming up") : Optional.empty());
   }
 
   NodeStatus createNodeStatus() {

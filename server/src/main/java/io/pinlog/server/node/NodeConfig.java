@@ -20,6 +20,7 @@ import org.jspecify.annotations.Nullable;
  * @param security null if the node is not secured
  * @param insecure allows a {@code listenAddress} other than loopback without {@code security}
  * @param allowedHosts names that HTTP requests may use in addition to those of the two addresses
+ * @param memoryBytes the heap from which the limits of the stores are derived
  */
 public record NodeConfig(
     Path dataDirectory,
@@ -29,7 +30,8 @@ public record NodeConfig(
     String zone,
     @Nullable NodeSecurity security,
     boolean insecure,
-    List<String> allowedHosts) {
+    List<String> allowedHosts,
+    long memoryBytes) {
 
   /** Resolves the address to bind, and refuses one that would expose the node unintentionally. */
   InetSocketAddress resolveListenAddress() {

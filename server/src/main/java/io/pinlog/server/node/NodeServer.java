@@ -88,10 +88,11 @@ public final class NodeServer implements AutoCloseable {
                       config.seedAddresses(),
                       config.zone(),
                       credentials,
+                      config.memoryBytes(),
                       fatalErrorHandler)));
       workerLink = addResource(new WorkerLink(node, listener.getNextLoop()));
       node.addLedGroupsListener(workerLink::updateAssignment);
-      node.setBacklogAgeSupplier(workerLink::getQueueDelayMillis);
+      node.setQueueDelaySupplier(workerLink::getQueueDelayMillis);
       client =
           addResource(
               PinlogClient.newBuilder(localAddress)

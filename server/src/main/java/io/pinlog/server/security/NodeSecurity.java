@@ -17,6 +17,7 @@ import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.security.SecureRandom;
 import java.security.cert.CertificateParsingException;
 import java.security.cert.X509Certificate;
 import java.util.Collection;
@@ -79,6 +80,19 @@ public final class NodeSecurity {
                   Throwables.getRootCause(e)),
           e);
     }
+  }
+
+  private NodeSecurity(NodeSecurity source, TokenKey tokenKey) {
+    serverContext = source.serverContext;
+    credentials = source.credentials;
+    this.tokenKey = tokenKey;
+  }
+
+  /** Returns a copy with a random token key, which therefore accepts only node certificates. */
+  public NodeSecurity withoutTokens() {
+    byte[] key = new byte[TokenKey.KEY_BYTES];
+    new SecureRandom().nextBytes(key);
+    return new NodeSecurity(this, new TokenKey(key));
   }
 
   /** Returns the credentials of a node and its worker; {@code security} is null if not secured. */

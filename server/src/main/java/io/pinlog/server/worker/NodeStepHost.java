@@ -28,6 +28,7 @@ import java.util.EnumMap;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Locale;
+import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -59,6 +60,7 @@ final class NodeStepHost implements StepHost {
   private volatile long admittedBytes;
   private @Nullable Channel channel;
   private long lingerEndNanos = System.nanoTime();
+  private final Map<Stage, LongSummaryStatistics> recentStages = new EnumMap<>(Stage.class);
   private boolean flushQueued;
   private boolean timerScheduled;
 
@@ -79,6 +81,19 @@ final class NodeStepHost implements StepHost {
   /** Thread-safe. */
   long getAdmittedBytes() {
     return admittedBytes;
+  }
+
+  /**
+   * Returns the delay of the admission queue or, if it is longer, the mean time that steps took in
+   * the worker and in their commit since the previous call. The queue stops timing a dispatched
+   * request after 500 ms, so it alone would not reveal a slow node.
+   */
+  long sampleDelayNanos() {
+    recentStages.remove(Stage.QUEUE);
+    double stepNanos =
+        recentStages.values().stream().mapToDouble(LongSummaryStatistics::getAverage).sum();
+    recentStages.clear();
+    return Math.max(driver.getDelayNanos(), (long) stepNanos);
   }
 
   void publishAdmittedBytes() {
@@ -190,6 +205,14 @@ final class NodeStepHost implements StepHost {
   }
 
   @Override
+  public CompletableFuture<Response> executeWithoutBarrier(int groupId, Request query) {
+    LocalGroup group = node.findGroup(groupId);
+    return group == null
+        ? CompletableFuture.completedFuture(createNotLeaderResponse(-1))
+        : group.executeQueriesWithoutBarrier(List.of(query)).thenApply(List::getFirst);
+  }
+
+  @Override
   public Response createNotLeaderResponse(int slot) {
     LocalGroup group = node.findGroupBySlot(slot);
     return group != null
@@ -206,6 +229,7 @@ final class NodeStepHost implements StepHost {
 
   @Override
   public void recordStage(Stage stage, long durationNanos) {
+    recentStages.computeIfAbsent(stage, _ -> new LongSummaryStatistics()).accept(durationNanos);
     Timer timer = stageTimers.get(stage);
     if (timer != null) {
       timer.record(durationNanos, NANOSECONDS);

@@ -18,11 +18,13 @@ import io.pinlog.api.v1.LedGroup;
 import io.pinlog.core.step.StepDriver;
 import io.pinlog.core.step.WorkerCall;
 import io.pinlog.server.cluster.ClusterNode;
+import io.pinlog.server.cluster.WarmUp;
 import io.pinlog.server.transport.EventLoops;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
@@ -54,6 +56,7 @@ public final class WorkerLink implements AutoCloseable {
   private volatile long delayNanos;
   private volatile LongSupplier workerCpuNanos = () -> 0;
   private volatile @Nullable Channel listener;
+  private volatile @Nullable WarmUp warmUp;
   private @Nullable Session session;
 
   /** Creates a link whose worker is not yet available. */
@@ -112,6 +115,11 @@ public final class WorkerLink implements AutoCloseable {
     workerCpuNanos = cpuNanos;
   }
 
+  /** Sets the warm-up that the node requires after each start of a worker. */
+  public void setWarmUp(WarmUp warmUp) {
+    this.warmUp = warmUp;
+  }
+
   public void bindMetrics(MeterRegistry registry) {
     host.bindMetrics(registry);
   }
@@ -126,7 +134,7 @@ public final class WorkerLink implements AutoCloseable {
     return outageCount.sum();
   }
 
-  /** Returns {@link StepDriver#getDelayNanos} as of the last tick. */
+  /** Returns {@link NodeStepHost#sampleDelayNanos} as of the last tick. */
   public long getQueueDelayMillis() {
     return delayNanos / 1_000_000;
   }
@@ -187,6 +195,7 @@ public final class WorkerLink implements AutoCloseable {
       if (equals(session)) {
         if (probe == null) {
           probe = new ColdWorkerProbe(() -> workerCpuNanos.getAsLong(), System.nanoTime());
+          Optional.ofNullable(warmUp).ifPresent(node::requireWarmUp);
         }
         silentTicks = 0;
         setAvailable(true);
@@ -235,7 +244,7 @@ public final class WorkerLink implements AutoCloseable {
       scheduleTick();
       driver.expireCalls();
       host.publishAdmittedBytes();
-      delayNanos = driver.getDelayNanos();
+      delayNanos = host.sampleDelayNanos();
       boolean running = probe != null && probe.pollProgress(silentTicks, System.nanoTime());
       if (silentTicks >= MAX_SILENT_TICKS && !running) {
         setAvailable(false);

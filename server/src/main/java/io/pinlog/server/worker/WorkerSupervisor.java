@@ -1,9 +1,12 @@
 package io.pinlog.server.worker;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.lang.ProcessBuilder.Redirect;
 import java.time.Duration;
 import java.util.List;
@@ -15,8 +18,8 @@ import org.slf4j.LoggerFactory;
 /**
  * Keeps one worker process running, and replaces it when it exits or stays unavailable.
  *
- * <p>The worker's standard input is a pipe to which nothing is written. The kernel closes it when
- * this process ends, even by SIGKILL, and the worker then exits.
+ * <p>The worker's standard input is a pipe. The kernel closes it when this process ends, even by
+ * SIGKILL, and the worker then exits.
  */
 public final class WorkerSupervisor implements AutoCloseable {
   public static final Duration DEFAULT_SILENCE_TIMEOUT = Duration.ofSeconds(30);
@@ -51,6 +54,13 @@ public final class WorkerSupervisor implements AutoCloseable {
   public long readCpuNanos() {
     Process process = latestProcess;
     return process == null ? 0 : process.info().totalCpuDuration().orElse(Duration.ZERO).toNanos();
+  }
+
+  /** Writes a line to the standard input of the current worker process. */
+  public void sendLine(String line) throws IOException {
+    OutputStream input = requireNonNull(latestProcess).getOutputStream();
+    input.write((line + "\n").getBytes(UTF_8));
+    input.flush();
   }
 
   /** Stops the worker and waits for it to exit. */

@@ -45,7 +45,7 @@ class NodeConfigTest {
   private static InetSocketAddress resolveAddress(
       String listen, String advertised, boolean insecure) {
     return new NodeConfig(
-            Path.of("unused"), listen, advertised, List.of(), "", null, insecure, List.of())
+            Path.of("unused"), listen, advertised, List.of(), "", null, insecure, List.of(), 0)
         .resolveListenAddress();
   }
 }

@@ -5,12 +5,14 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.util.concurrent.MoreExecutors;
 import com.google.protobuf.MessageLite;
 import com.google.protobuf.Parser;
+import com.google.protobuf.StringValue;
 import io.pinlog.api.PinlogException;
 import io.pinlog.api.RequestExecutor;
 import io.pinlog.api.RequestValidator;
 import io.pinlog.api.link.LinkMessage;
 import io.pinlog.api.link.LinkReader;
 import io.pinlog.api.link.LinkWriter;
+import io.pinlog.api.v1.Acquisition;
 import io.pinlog.api.v1.AppendRequest;
 import io.pinlog.api.v1.Assignment;
 import io.pinlog.api.v1.ErrorCode;
@@ -43,6 +45,8 @@ public final class StoreLink {
   /** Gets the store's messages in order. No method may block. */
   public interface Listener {
     void onAssignment(Assignment assignment);
+
+    void onAcquisition(Acquisition acquisition);
 
     void onWorkflowRequest(long callId, int slot, WorkflowRequest request);
 
@@ -101,6 +105,11 @@ public final class StoreLink {
 
   public void receiveBatch(byte[] batch) {
     inputExecutor.execute(() -> runGuarded(() -> readBatch(new LinkReader(batch))));
+  }
+
+  /** Lets the store acquire partitions for this worker. It also counts as a heartbeat. */
+  public void sendOwner(String owner) {
+    addMessage(LinkMessage.OWNER, 0, StringValue.of(owner));
   }
 
   public void sendResponse(long callId, Response response) {
@@ -202,6 +211,7 @@ public final class StoreLink {
       long id = reader.getId();
       switch (kind) {
         case ASSIGNMENT -> listener.onAssignment(parseBody(reader, Assignment.parser()));
+        case ACQUISITION -> listener.onAcquisition(parseBody(reader, Acquisition.parser()));
         case WORKFLOW_REQUEST ->
             listener.onWorkflowRequest(
                 id, (int) reader.getArgument(), parseBody(reader, WorkflowRequest.parser()));

@@ -1,7 +1,9 @@
 package io.pinlog.worker.ownership;
 
 import com.google.common.base.Suppliers;
+import io.pinlog.api.Deployments;
 import io.pinlog.api.PinlogException;
+import io.pinlog.api.v1.Acquisition;
 import io.pinlog.api.v1.ApplicationOwnership;
 import io.pinlog.api.v1.Deployment;
 import io.pinlog.api.v1.ErrorCode;
@@ -30,8 +32,9 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * One partition during one term of its leadership by the worker's node. Its thread hands every
- * application off to this worker, at the highest installed generation. Thread-safe.
+ * One partition during one term of its leadership by the worker's node. The store first hands every
+ * application off to this worker. Its thread repeats that for each newly installed generation.
+ * Thread-safe.
  *
  * <p>The state is read from, and the handoff is sent to, the worker's own node only. A deposed node
  * refuses both, so an outdated assignment cannot take the partition back from its new owner.
@@ -57,6 +60,7 @@ public final class OwnedPartition {
 
   private volatile Map<String, OwnedApplication> applicationsByType = Map.of();
   private volatile List<OwnedApplication> applications = List.of();
+  private final CompletableFuture<Acquisition> acquisition = new CompletableFuture<>();
   private volatile boolean revoked;
   // A round reflects everything that was committed before it was requested.
   private long requestedRound = 1;
@@ -94,6 +98,11 @@ public final class OwnedPartition {
 
   public void startReconciling() {
     startThread(this::runRounds);
+  }
+
+  /** Completes the first round with the handoffs that the store has proposed. */
+  public void adoptAcquisition(Acquisition result) {
+    acquisition.complete(result);
   }
 
   public int getGroupId() {
@@ -260,8 +269,24 @@ public final class OwnedPartition {
 
   private void runRounds() throws InterruptedException {
     long retryDelayMs = MIN_RETRY_DELAY_MS;
+    environment.awaitCompletion(acquisition, WAIT_TIMEOUT);
+    boolean adopts = acquisition.isDone() && !acquisition.resultNow().getFailed();
     while (!revoked) {
       try {
+        if (adopts) {
+          adopts = false;
+          completeRound(
+              1,
+              acquisition.resultNow().getApplicationsList().stream()
+                  .map(
+                      acquired ->
+                          new OwnedApplication(
+                              getGroupId(),
+                              getSlots(),
+                              acquired.getEpoch(),
+                              acquired.getDeployment()))
+                  .toList());
+        }
         reconcileOwnership(awaitRoundRequest());
         retryDelayMs = MIN_RETRY_DELAY_MS;
       } catch (RuntimeException | OutOfMemoryError e) {
@@ -290,7 +315,10 @@ public final class OwnedPartition {
     PartitionState state = Futures.await(localStore.getPartitionState(getGroupId()));
     List<CompletableFuture<OwnedApplication>> handoffs =
         state.getApplicationsList().stream().map(this::acquireApplication).toList();
-    List<OwnedApplication> current = handoffs.stream().map(Futures::await).toList();
+    completeRound(round, handoffs.stream().map(Futures::await).toList());
+  }
+
+  private void completeRound(long round, List<OwnedApplication> current) {
     List<OwnedApplication> acquired =
         current.stream().filter(application -> !applications.contains(application)).toList();
     Map<String, OwnedApplication> currentByType = new HashMap<>();
@@ -329,25 +357,15 @@ public final class OwnedPartition {
    */
   private CompletableFuture<OwnedApplication> acquireApplication(ApplicationOwnership stored) {
     Deployment target = stored.getDeploymentsList().getLast();
-    long epoch =
-        stored.getRangesList().stream()
-            .mapToLong(range -> range.getOwnership().getEpoch())
-            .max()
-            .orElse(0);
+    HandoffRequest.Builder request = Deployments.createHandoff(stored, owner);
+    long epoch = request.getExpectedEpoch();
     int index = applications.indexOf(new OwnedApplication(getGroupId(), getSlots(), epoch, target));
     if (index >= 0 && !fenceRequests.contains(applications.get(index))) {
       return CompletableFuture.completedFuture(applications.get(index));
     }
-    HandoffRequest request =
-        HandoffRequest.newBuilder()
-            .setRequestId(environment.createUniqueId().toString())
-            .setApplication(stored.getApplication())
-            .setExpectedEpoch(epoch)
-            .setNewOwner(owner)
-            .setGeneration(target.getGeneration())
-            .build();
     return localStore
-        .handOff(getGroupId(), request)
+        .handOff(
+            getGroupId(), request.setRequestId(environment.createUniqueId().toString()).build())
         .thenApply(
             response ->
                 new OwnedApplication(getGroupId(), getSlots(), response.getEpoch(), target));

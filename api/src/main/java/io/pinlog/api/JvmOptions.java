@@ -1,0 +1,72 @@
+package io.pinlog.api;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.io.Resources;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * The JVM options of the processes that Pinlog starts. The launcher reads the same files,
+ * scripts/lib/*.options, which the build copies beside this class.
+ */
+public final class JvmOptions {
+  /** The system property that limits a node's warm-up. 0 disables it. */
+  public static final String WARM_UP_SECONDS_PROPERTY = "pinlog.warmUp.maxSeconds";
+
+  /**
+   * The system property with the path of the JVM's ahead-of-time cache. The launcher names that
+   * file after the JARs and the JDK, so an outdated cache is never used.
+   */
+  public static final String CACHE_FILE_PROPERTY = "pinlog.aot.cache";
+
+  private JvmOptions() {}
+
+  /** Returns the {@code java} executable of this process, with the options of every process. */
+  public static List<String> createJavaCommand() {
+    List<String> command = new ArrayList<>();
+    command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
+    command.addAll(readOptions("common"));
+    findCacheFile()
+        .filter(Files::exists)
+        .ifPresent(
+            file ->
+                command.addAll(
+                    List.of(
+                        "-XX:AOTCache=" + file,
+                        "-Xlog:aot=off",
+                        "-D" + CACHE_FILE_PROPERTY + "=" + file)));
+    return command;
+  }
+
+  /** Returns the additional options of stores and workers. */
+  public static List<String> readNodeOptions() {
+    return readOptions("node");
+  }
+
+  /** Returns the options that workers have in addition to {@link #readNodeOptions}. */
+  public static List<String> readWorkerOptions() {
+    return readOptions("worker");
+  }
+
+  /** Returns the path of the cache, which may not exist yet, if the launcher has set one. */
+  public static Optional<Path> findCacheFile() {
+    return Optional.ofNullable(System.getProperty(CACHE_FILE_PROPERTY)).map(Path::of);
+  }
+
+  private static List<String> readOptions(String name) {
+    try {
+      return Resources.readLines(Resources.getResource(JvmOptions.class, name + ".options"), UTF_8)
+          .stream()
+          .filter(line -> line.startsWith("-"))
+          .toList();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+}

@@ -1,0 +1,97 @@
+package io.pinlog.cli.warmup;
+
+import io.pinlog.server.cluster.WarmUp;
+import io.pinlog.server.node.NodeServer;
+import io.pinlog.server.security.NodeSecurity;
+import java.io.IOException;
+import java.lang.management.CompilationMXBean;
+import java.lang.management.ManagementFactory;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Leads a {@link ScratchCluster} under load, in the node's own store and worker processes, until it
+ * serves several times its coming load, or the store's compilers are nearly idle
+ * (journal/warm-up.md). Thread-safe.
+ */
+public final class ScratchWarmUp implements WarmUp {
+  private static final Logger LOG = LoggerFactory.getLogger(ScratchWarmUp.class);
+
+  /** Methods that run once per step reach the optimizing compiler before this count. */
+  private static final long MIN_STEP_COUNT = 10_000;
+
+  private static final long MAX_COMPILATION_PERCENT = 25;
+
+  /** Leaves room for bursts, and for the partitions of a peer that fails. */
+  private static final long LOAD_FACTOR = 5;
+
+  private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(30);
+
+  private final Path directory;
+  private final @Nullable NodeSecurity security;
+  private final NodeServer.WorkerLauncher launcher;
+  private final Duration timeout;
+
+  /** {@code launcher} must start each scratch worker in the process of the node's own worker. */
+  public ScratchWarmUp(
+      Path directory,
+      @Nullable NodeSecurity security,
+      NodeServer.WorkerLauncher launcher,
+      Duration timeout) {
+    this.directory = directory;
+    this.security = security;
+    this.launcher = launcher;
+    this.timeout = timeout;
+  }
+
+  /** A failure only leaves the node colder. */
+  @Override
+  public synchronized void runWarmUp(long bytesPerSecond, BooleanSupplier cancelled) {
+    LOG.info("Warming up for at most {} s", timeout.toSeconds());
+    long startNanos = System.nanoTime();
+    try {
+      long stepCount =
+          runLoad(
+              bytesPerSecond,
+              () ->
+                  cancelled.getAsBoolean() || System.nanoTime() - startNanos >= timeout.toNanos());
+      LOG.info(
+          "The warm-up {} after {} steps and {} ms",
+          cancelled.getAsBoolean() ? "was cancelled" : "finished",
+          stepCount,
+          (System.nanoTime() - startNanos) / 1_000_000);
+    } catch (IOException | RuntimeException e) {
+      if (!cancelled.getAsBoolean()) {
+        LOG.warn("The warm-up failed", e);
+      }
+    }
+  }
+
+  private long runLoad(long bytesPerSecond, BooleanSupplier ended) throws IOException {
+    CompilationMXBean compilers = ManagementFactory.getCompilationMXBean();
+    try (ScratchLogFilter _ = new ScratchLogFilter();
+        ScratchCluster cluster =
+            new ScratchCluster(directory, security, launcher, REQUEST_TIMEOUT)) {
+      cluster.startNodes();
+      ScratchLoad load = new ScratchLoad(cluster);
+      load.deployRelease(directory.resolve("release.jar"));
+      boolean settled = false;
+      while (!settled && !ended.getAsBoolean()) {
+        long startNanos = System.nanoTime();
+        long initialCompilationMillis = compilers.getTotalCompilationTime();
+        long sentBytes = load.runRound();
+        long roundMillis = (System.nanoTime() - startNanos) / 1_000_000;
+        long compilationMillis = compilers.getTotalCompilationTime() - initialCompilationMillis;
+        settled =
+            load.getStepCount() >= MIN_STEP_COUNT
+                && (100 * compilationMillis <= MAX_COMPILATION_PERCENT * roundMillis
+                    || sentBytes * 1_000 >= LOAD_FACTOR * bytesPerSecond * roundMillis);
+      }
+      return load.getStepCount();
+    }
+  }
+}

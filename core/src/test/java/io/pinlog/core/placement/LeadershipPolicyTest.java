@@ -1,0 +1,265 @@
+package io.pinlog.core.placement;
+
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.pinlog.api.v1.GroupInfo;
+import io.pinlog.api.v1.LeadershipReport;
+import io.pinlog.api.v1.LedPartitionLoad;
+import io.pinlog.core.placement.NodeObservation.HostedGroup;
+import io.pinlog.core.replica.ReplicaStatus;
+import io.pinlog.raft.Configuration;
+import io.pinlog.raft.Role;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/**
+ * Runs the policies of three nodes against each other. Partition {@code i} prefers node {@code 1 +
+ * i % 3}.
+ */
+final class LeadershipPolicyTest {
+  private static final long A = 1;
+  private static final long B = 2;
+  private static final long C = 3;
+  private static final List<Long> NODE_IDS = List.of(A, B, C);
+  private static final int PARTITION_COUNT = 9;
+  private static final long TICK_MILLIS = 100;
+
+  private record Move(int groupId, long targetId, long timeMillis) {}
+
+  private final Map<Long, LeadershipPolicy> policies = new HashMap<>();
+  private final Map<Long, LeadershipPolicy.Decision> decisions = new HashMap<>();
+  private final Map<Integer, Long> leaderIds = new TreeMap<>();
+  private final Map<Integer, Long> loads = new HashMap<>();
+  private final Map<Long, Long> delays = new HashMap<>();
+  private final Set<Long> ineligibleIds = new HashSet<>();
+  private final Set<Long> warmingIds = new HashSet<>();
+  private final Set<Integer> laggingGroupIds = new HashSet<>();
+  private final List<Move> moves = new ArrayList<>();
+  private long entriesPerSecond = 100;
+  private long nowMillis = -50_000;
+
+  LeadershipPolicyTest() {
+    for (int groupId = 1; groupId <= PARTITION_COUNT; groupId++) {
+      leaderIds.put(groupId, getPreferredId(groupId));
+    }
+  }
+
+  @Test
+  void busyPartitionsOfSeveralLeadersReturnOneAtATimeAndLightestFirst() {
+    leaderIds.putAll(Map.of(3, B, 6, C, 9, B));
+    loads.putAll(Map.of(3, 3_000L, 6, 2_000L, 9, 1_000L));
+    runFor(5_000);
+    assertThat(moves).extracting(Move::groupId).containsExactly(9, 6, 3);
+    for (int index = 1; index < moves.size(); index++) {
+      assertThat(moves.get(index).timeMillis() - moves.get(index - 1).timeMillis())
+          .isGreaterThanOrEqualTo(LeadershipPolicy.READY_MILLIS);
+    }
+  }
+
+  @Test
+  void idlePartitionsReturnAtOnce() {
+    entriesPerSecond = 0;
+    leaderIds.putAll(Map.of(3, B, 6, C, 9, B));
+    runFor(2 * TICK_MILLIS);
+    assertThat(moves).hasSize(3);
+  }
+
+  @Test
+  void nothingReturnsToANodeThatIsColdIneligibleOrOverloaded() {
+    leaderIds.putAll(Map.of(3, B, 6, B, 9, B));
+    warmingIds.add(A);
+    runFor(60_000);
+    warmingIds.clear();
+    ineligibleIds.add(A);
+    runFor(60_000);
+    ineligibleIds.clear();
+    delays.put(A, 1_000L);
+    runFor(60_000);
+    assertThat(moves).isEmpty();
+  }
+
+  @Test
+  void saturatedClusterIsStillBalancedAndThenStable() {
+    leaderIds.put(3, B);
+    delays.putAll(Map.of(A, 1_000L, B, 3_000L, C, 1_000L));
+    runFor(120_000);
+    assertThat(moves).extracting(Move::targetId).containsExactly(A);
+  }
+
+  @Test
+  void partitionThatCannotMoveDoesNotBlockTheOthers() {
+    leaderIds.putAll(Map.of(3, B, 6, C));
+    laggingGroupIds.add(3);
+    runFor(10_000);
+    assertThat(moves).extracting(Move::groupId).containsExactly(6);
+  }
+
+  @Test
+  void returnThatOverloadsItsTargetIsUndoneWithAGrowingBackoff() {
+    leaderIds.put(3, C);
+    while (moves.size() < 7) {
+      delays.put(A, Objects.equals(leaderIds.get(3), A) ? 1_000L : 0L);
+      runFor(TICK_MILLIS);
+      assertThat(nowMillis).isNegative();
+    }
+    assertThat(moves).extracting(Move::groupId).containsOnly(3);
+    assertThat(moves).extracting(Move::targetId).containsExactly(A, C, A, C, A, C, A);
+    assertThat(getIntervalMillis(0)).isLessThan(1_000);
+    assertThat(getIntervalMillis(1)).isBetween(5_000L, 6_000L);
+    assertThat(getIntervalMillis(3)).isBetween(10_000L, 11_000L);
+    assertThat(getIntervalMillis(5)).isBetween(20_000L, 21_000L);
+  }
+
+  @Test
+  void slowNodeShedsEveryPartitionWithinSecondsButNoneToAStoppingPeer() {
+    ineligibleIds.add(B);
+    runFor(2_000);
+    delays.put(A, 1_000L);
+    runFor(7_000);
+    assertThat(moves).extracting(Move::groupId).containsExactlyInAnyOrder(3, 6, 9);
+    assertThat(moves).extracting(Move::targetId).containsOnly(C);
+  }
+
+  @Test
+  void drainingBacklogOrOneBlockedStreamMovesNothing() {
+    for (long delayMillis = 3_000; delayMillis >= 500; delayMillis -= 10) {
+      delays.put(A, delayMillis);
+      runFor(TICK_MILLIS);
+    }
+    runFor(60_000);
+    assertThat(moves).isEmpty();
+  }
+
+  @Test
+  void successorsBalanceTheMeasuredLoadAndExcludeColdNodes() {
+    loads.putAll(Map.of(3, 5_000_000L, 6, 1_000_000L, 9, 1_000_000L, 1, 2_000_000L));
+    runFor(6_000);
+    assertThat(listSuccessorIds(A)).containsExactly(C, B, B);
+    warmingIds.add(C);
+    runFor(2 * TICK_MILLIS);
+    assertThat(listSuccessorIds(A)).containsOnly(B);
+  }
+
+  @Test
+  void nodeWhoseWorkerDiesYieldsAtOnceAlthoughEveryPeerHasABacklog() {
+    delays.putAll(Map.of(B, 5_000L, C, 5_000L));
+    runFor(2_000);
+    ineligibleIds.add(A);
+    runFor(TICK_MILLIS);
+    assertThat(getDecision(A).yieldsGroups()).isTrue();
+  }
+
+  @Test
+  void nodeElectedBeforeItsWorkerStartedWaitsForAPeersBacklogForALimitedTime() {
+    ineligibleIds.addAll(NODE_IDS);
+    runFor(10_000);
+    ineligibleIds.remove(B);
+    delays.put(B, 5_000L);
+    runFor(4_000);
+    assertThat(getDecision(A).yieldsGroups()).isFalse();
+    runFor(2_000);
+    assertThat(getDecision(A).yieldsGroups()).isTrue();
+  }
+
+  @Test
+  void warmUpRunsOnlyWhileWarmPeersLeadUnderLoad() {
+    runFor(TICK_MILLIS);
+    assertThat(decideWarmUp(true)).as("leads").isEqualTo(WarmUpPolicy.Action.CANCEL);
+    leaderIds.putAll(Map.of(3, B, 6, C, 9, B));
+    assertThat(decideWarmUp(false)).isEqualTo(WarmUpPolicy.Action.RUN);
+    entriesPerSecond = NodeObservation.UNKNOWN_RATE;
+    assertThat(decideWarmUp(false)).as("recovers").isEqualTo(WarmUpPolicy.Action.WAIT);
+    entriesPerSecond = 1;
+    assertThat(decideWarmUp(false)).as("idle").isEqualTo(WarmUpPolicy.Action.CANCEL);
+    assertThat(decideWarmUp(true)).isEqualTo(WarmUpPolicy.Action.RUN);
+    ineligibleIds.add(B);
+    warmingIds.add(C);
+    runFor(TICK_MILLIS);
+    assertThat(decideWarmUp(true)).as("no warm peer").isEqualTo(WarmUpPolicy.Action.CANCEL);
+  }
+
+  private WarmUpPolicy.Action decideWarmUp(boolean running) {
+    return WarmUpPolicy.decideAction(observeNode(A), running);
+  }
+
+  private long getIntervalMillis(int moveIndex) {
+    return moves.get(moveIndex + 1).timeMillis() - moves.get(moveIndex).timeMillis();
+  }
+
+  private List<Long> listSuccessorIds(long nodeId) {
+    return getDecision(nodeId).report().getLedPartitionsList().stream()
+        .map(LedPartitionLoad::getSuccessorNodeId)
+        .toList();
+  }
+
+  private LeadershipPolicy.Decision getDecision(long nodeId) {
+    return requireNonNull(decisions.get(nodeId));
+  }
+
+  private void runFor(long durationMillis) {
+    for (long endMillis = nowMillis + durationMillis;
+        nowMillis < endMillis;
+        nowMillis += TICK_MILLIS) {
+      for (long nodeId : NODE_IDS) {
+        LeadershipPolicy.Decision decision =
+            policies
+                .computeIfAbsent(nodeId, _ -> new LeadershipPolicy(nowMillis))
+                .decideMoves(observeNode(nodeId), warmingIds.contains(nodeId), nowMillis);
+        decisions.put(nodeId, decision);
+        leaderIds.putAll(decision.transferTargetIds());
+        decision
+            .transferTargetIds()
+            .forEach((groupId, targetId) -> moves.add(new Move(groupId, targetId, nowMillis)));
+      }
+    }
+  }
+
+  private NodeObservation observeNode(long nodeId) {
+    Map<Long, LeadershipReport> peers = new HashMap<>();
+    decisions.forEach((peerId, decision) -> peers.put(peerId, decision.report()));
+    peers.remove(nodeId);
+    List<HostedGroup> groups = new ArrayList<>();
+    leaderIds.forEach((groupId, leaderId) -> groups.add(observeGroup(nodeId, groupId, leaderId)));
+    return new NodeObservation(
+        nodeId, !ineligibleIds.contains(nodeId), delays.getOrDefault(nodeId, 0L), groups, peers);
+  }
+
+  private HostedGroup observeGroup(long nodeId, int groupId, long leaderId) {
+    GroupInfo.Builder info = GroupInfo.newBuilder().setGroupId(groupId);
+    IntStream.range(0, NODE_IDS.size())
+        .forEach(index -> info.addReplicaNodeIds(getPreferredId(groupId + index)));
+    boolean leads = leaderId == nodeId;
+    List<Long> caughtUpIds = laggingGroupIds.contains(groupId) ? List.of(nodeId) : NODE_IDS;
+    return new HostedGroup(
+        info.build(),
+        new ReplicaStatus(
+            groupId,
+            leads ? Role.LEADER : Role.FOLLOWER,
+            leaderId,
+            1,
+            false,
+            leads,
+            Configuration.ofVoters(NODE_IDS),
+            true,
+            1,
+            1,
+            1,
+            List.of(),
+            leads ? caughtUpIds : List.of()),
+        entriesPerSecond,
+        loads.getOrDefault(groupId, 0L));
+  }
+
+  private static long getPreferredId(int groupId) {
+    return NODE_IDS.get(groupId % NODE_IDS.size());
+  }
+}
