@@ -2,7 +2,6 @@ package io.pinlog.worker.link;
 
 import static java.util.Objects.requireNonNull;
 
-import com.google.common.util.concurrent.MoreExecutors;
 import com.google.protobuf.MessageLite;
 import com.google.protobuf.Parser;
 import com.google.protobuf.StringValue;
@@ -27,9 +26,11 @@ import io.pinlog.worker.logic.StepExecutor;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.Executor;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -64,7 +65,8 @@ public final class StoreLink {
   private final Consumer<ByteBuffer> sender;
   private final RequestExecutor cluster;
   private final StepExecutor executor;
-  private final Executor inputExecutor;
+  private final Queue<byte[]> inputBatches = new ConcurrentLinkedQueue<>();
+  private final AtomicInteger inputBatchCount = new AtomicInteger();
   private final Listener listener;
   private final CompletableFuture<Throwable> failure = new CompletableFuture<>();
   private final Map<Long, PendingAppend> pendingAppends = new ConcurrentHashMap<>(8192);
@@ -94,7 +96,7 @@ public final class StoreLink {
     this.cluster = cluster;
     this.executor = executor;
     this.listener = listener;
-    inputExecutor = MoreExecutors.newSequentialExecutor(executor::executeFirst);
+
     var _ = failure.thenRun(this::failPendingRequests);
   }
 
@@ -104,7 +106,10 @@ public final class StoreLink {
   }
 
   public void receiveBatch(byte[] batch) {
-    inputExecutor.execute(() -> runGuarded(() -> readBatch(new LinkReader(batch))));
+    inputBatches.add(batch);
+    if (inputBatchCount.getAndIncrement() == 0) {
+      executor.execute(this::readNextBatch);
+    }
   }
 
   /** Lets the store acquire partitions for this worker. It also counts as a heartbeat. */
@@ -203,6 +208,19 @@ public final class StoreLink {
         runGuarded(() -> sender.accept(spareOutput.takeBatch()));
       }
     }
+  }
+
+  /**
+   * The next batch follows this one's steps, which therefore find their inputs in the CPU cache.
+   */
+  private void readNextBatch() {
+    runGuarded(
+        () -> {
+          readBatch(new LinkReader(inputBatches.remove()));
+          if (inputBatchCount.decrementAndGet() > 0) {
+            executor.execute(this::readNextBatch);
+          }
+        });
   }
 
   private void readBatch(LinkReader reader) {
