@@ -43,6 +43,10 @@ final class Client {
   /** Sends one request to one replica, as the server would. */
   static CompletableFuture<Response> executeRequest(
       Cluster cluster, GroupHistory history, LocalReplica local, Request request) {
+    if (request.getStoreQuery().getLoadStream().getSpeculative()) {
+      return CompletableFuture.completedFuture(request)
+          .thenApply(query -> executeQuery(local, query));
+    }
     if (request.hasStoreQuery() || request.hasImportQuery() || request.hasMetadataQuery()) {
       return local.replica().awaitReadBarrier().thenApply(_ -> executeQuery(local, request));
     }

@@ -42,6 +42,7 @@ public final class StepDriver {
   /** A longer batch would only delay the worker's start. */
   private static final int MAX_BATCH_BYTES = 128 << 10;
 
+  private static final long MIN_CREDIT_BYTES = 64 << 10;
   private static final int MAX_PROPOSAL_BYTES = 1 << 20;
   private static final Response GROUP_REVOKED =
       Failures.createResponse(
@@ -102,6 +103,11 @@ public final class StepDriver {
             "The node's admission queue has reached its limit of %d bytes"
                 .formatted(capacityBytes));
     refusalHandler = call -> call.callback.accept(overloaded);
+  }
+
+  /** Each client gets half of the free space, so that any number of them together leave some. */
+  public static long computeCreditBytes(long freeBytes) {
+    return Math.max(MIN_CREDIT_BYTES, freeBytes / 2);
   }
 
   public long getAdmittedBytes() {

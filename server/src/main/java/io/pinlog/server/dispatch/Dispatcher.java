@@ -11,6 +11,7 @@ import io.pinlog.api.v1.Request;
 import io.pinlog.api.v1.RequestBatch;
 import io.pinlog.api.v1.Response;
 import io.pinlog.client.MessageBatcher;
+import io.pinlog.core.step.StepDriver;
 import io.pinlog.core.step.WorkerCall;
 import io.pinlog.server.cluster.ClusterNode;
 import io.pinlog.server.cluster.LocalGroup;
@@ -36,7 +37,6 @@ import java.util.function.Function;
  */
 public final class Dispatcher {
 
-  private static final long MIN_CREDIT_BYTES = 64 << 10;
   private static final Response REQUESTS_OVERLOADED =
       Failures.createResponse(ErrorCode.OVERLOADED, "The node's request buffer is full");
   private static final Response RESPONSES_OVERLOADED =
@@ -77,10 +77,9 @@ public final class Dispatcher {
     return node.getClusterMap().getClusterId();
   }
 
-  /** Each client gets half of the free space, so that any number of them together leave some. */
   public long computeCreditBytes() {
-    return Math.max(
-        MIN_CREDIT_BYTES, Math.min(workerLink.getFreeBytes(), appendAdmission.getFreeBytes()) / 2);
+    return StepDriver.computeCreditBytes(
+        Math.min(workerLink.getFreeBytes(), appendAdmission.getFreeBytes()));
   }
 
   /** Sends exactly one response for each request of {@code batch}. Does not block. */
