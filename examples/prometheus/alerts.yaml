@@ -119,6 +119,20 @@ groups:
         annotations:
           summary: "Streams are parked. Run pinlog workflow list --status parked."
 
+      - alert: PinlogTasksFailing
+        expr: sum by (kind) (pinlog_tasks_failing) > 0 and max by (kind) (pinlog_task_overdue_seconds) > 300
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "Tasks of kind {{ $labels.kind }} keep failing. Run pinlog workflow list --failing."
+
+      - alert: PinlogTasksOverdue
+        expr: max by (kind) (pinlog_task_overdue_seconds{kind="timer"}) > 60 or max by (kind) (pinlog_task_overdue_seconds) > 3600
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "A task of kind {{ $labels.kind }} is overdue."
+
       - alert: PinlogRolloutSlow
         expr: max by (application) (pinlog_rollout_age_seconds) > 3600
         labels: {severity: warning}

@@ -2,6 +2,7 @@ package io.pinlog.api;
 
 import io.pinlog.api.v1.BuildInfo;
 import io.pinlog.api.v1.ClusterMap;
+import io.pinlog.api.v1.ErrorCode;
 import java.util.Objects;
 import java.util.Optional;
 
@@ -54,6 +55,16 @@ public final class FeatureLevels {
   public static String describeBuild(BuildInfo build) {
     return "Pinlog %s (feature levels %d to %d)"
         .formatted(build.getVersion(), build.getMinFeatureLevel(), build.getMaxFeatureLevel());
+  }
+
+  /** Throws {@code CONFLICT} if {@code level} is too low for {@code operation}. */
+  public static void requireSecondLevel(int level, String operation) {
+    if (level < SECOND_LEVEL) {
+      throw new PinlogException(
+          ErrorCode.CONFLICT,
+          "%s: expected feature level %d, found %d; run `pinlog cluster finalize-upgrade`"
+              .formatted(operation, SECOND_LEVEL, level));
+    }
   }
 
   private static String readVersion() {

@@ -150,6 +150,7 @@ public final class RequestValidator {
           checker.checkSlots(cursor.getSlots());
         }
       }
+      case LIST_TASKS -> StreamIds.validateStreamId(query.getListTasks().getStreamId());
       case GET_DELIVERY -> validateDelivery(query.getGetDelivery());
       case LIST_DELIVERIES -> Deliveries.validateListing(query.getListDeliveries());
       case LIST_DUE_TASKS, LIST_UNUSED_SNAPSHOTS, GET_PARTITION_STATE -> {}
@@ -184,9 +185,9 @@ public final class RequestValidator {
         throw checker.createException("distinct request IDs", record.getRequestId() + " twice");
       }
       validateRecord(append.getStreamId(), record);
-      migrationCount += record.getKind() == RecordKind.MIGRATED ? 1 : 0;
+      migrationCount += Tasks.replacesState(record.getKind()) ? 1 : 0;
     }
-    checker.checkRange("a count of MIGRATED records", migrationCount, 0, 1);
+    checker.checkRange("a count of MIGRATED or RESET records", migrationCount, 0, 1);
     checker.checkLimit(
         "bytes in one append", append.getSerializedSize(), Protocol.MAX_APPEND_BYTES);
   }
@@ -209,7 +210,7 @@ public final class RequestValidator {
         checker,
         record.getPayload(),
         switch (kind) {
-          case MIGRATED -> Protocol.MAX_APPEND_BYTES;
+          case MIGRATED, RESET -> Protocol.MAX_APPEND_BYTES;
           case IMPORTED -> Imports.MAX_PAYLOAD_BYTES;
           default -> Protocol.MAX_EVENT_BYTES;
         });
@@ -218,6 +219,9 @@ public final class RequestValidator {
       if (decision.getKind() == DecisionKind.UNRECOGNIZED
           || decision.getKind() == DecisionKind.DECISION_KIND_UNSPECIFIED) {
         throw checker.createException("a known decision kind", decision.getKindValue());
+      }
+      if (decision.getKind() == DecisionKind.CANCEL_TASK && kind != RecordKind.RESET) {
+        throw checker.createException("CANCEL_TASK only in a RESET record", kind);
       }
       checker.checkLimit(
           "characters in a decision name",

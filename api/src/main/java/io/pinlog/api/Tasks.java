@@ -55,7 +55,10 @@ public final class Tasks {
 
   public static void deriveChanges(
       String streamId, long position, StreamRecordOrBuilder record, Listener listener) {
-    if (!record.getTaskId().isEmpty()) {
+    boolean isReset = record.getKind() == RecordKind.RESET;
+    if (isReset) {
+      listener.deleteTimers();
+    } else if (!record.getTaskId().isEmpty()) {
       listener.deleteTask(record.getTaskId());
     }
     for (int index = 0; index < record.getDecisionsCount(); index++) {
@@ -64,6 +67,8 @@ public final class Tasks {
         listener.putTask(createTask(streamId, position, index, decision), index);
       } else if (decision.getKind() == DecisionKind.CANCEL_TIMER) {
         listener.deleteTask(TIMER_ID_PREFIX + decision.getName());
+      } else if (isReset && decision.getKind() == DecisionKind.CANCEL_TASK) {
+        listener.deleteTask(decision.getName());
       }
     }
     if (deriveStatus(StreamStatus.STREAM_OPEN, record) != StreamStatus.STREAM_OPEN) {
@@ -83,9 +88,11 @@ public final class Tasks {
     return false;
   }
 
-  /** Returns the status after {@code record}. A closed stream never changes its status. */
+  /** Returns the status after {@code record}. Only a reset changes that of a closed stream. */
   public static StreamStatus deriveStatus(StreamStatus status, StreamRecordOrBuilder record) {
-    if (status != StreamStatus.STREAM_OPEN) {
+    if (record.getKind() == RecordKind.RESET) {
+      status = StreamStatus.STREAM_OPEN;
+    } else if (status != StreamStatus.STREAM_OPEN) {
       return status;
     }
     if (record.getKind() == RecordKind.CANCELLED) {
@@ -99,9 +106,21 @@ public final class Tasks {
     return status;
   }
 
-  /** Returns whether a closed stream accepts a record of this kind. */
+  /** Returns whether a stream accepts a record of this kind and stays closed. */
   public static boolean isAllowedAfterClose(RecordKind kind) {
-    return kind == RecordKind.EFFECT_FINISHED || kind == RecordKind.SIGNAL_SENT;
+    return kind == RecordKind.EFFECT_FINISHED
+        || kind == RecordKind.SIGNAL_SENT
+        || kind == RecordKind.TASK_CANCELLED;
+  }
+
+  /** Returns whether a record of this kind starts a segment, with a pin and the whole state. */
+  public static boolean replacesState(RecordKind kind) {
+    return kind == RecordKind.MIGRATED || kind == RecordKind.RESET;
+  }
+
+  /** Returns whether a parked stream accepts a record of this kind, which unparks it. */
+  public static boolean isAllowedWhileParked(RecordKind kind) {
+    return replacesState(kind) || kind == RecordKind.CANCELLED || kind == RecordKind.TASK_CANCELLED;
   }
 
   /** Returns the request ID of the record that finishes {@code task}. */

@@ -1,11 +1,15 @@
 package io.pinlog.api;
 
 import io.pinlog.api.v1.Payload;
+import io.pinlog.api.v1.ResetWorkflowRequest;
 import io.pinlog.api.v1.SignalRequest;
 import io.pinlog.api.v1.WorkflowRequest;
 
 /** The checks of a workflow request that need no state. */
 public final class WorkflowRequests {
+  /** The reason with which a reset is rejected if no record matches its target. */
+  public static final String NOTHING_TO_UNDO = "NOTHING_TO_UNDO";
+
   static final int MAX_REASON_LENGTH = 4096;
 
   private WorkflowRequests() {}
@@ -20,6 +24,9 @@ public final class WorkflowRequests {
           case GET -> request.getGet().getStreamId();
           case CANCEL -> request.getCancel().getStreamId();
           case UNPARK -> request.getUnpark().getStreamId();
+          case RESET -> request.getReset().getStreamId();
+          case RETRY_TASK -> request.getRetryTask().getStreamId();
+          case CANCEL_TASK -> request.getCancelTask().getStreamId();
           case OPERATION_NOT_SET ->
               throw new FieldChecker("Workflow", "request")
                   .createException("a known operation", "none");
@@ -37,10 +44,38 @@ public final class WorkflowRequests {
       }
     } else if (request.hasCancel()) {
       checkRequestId(checker, request.getCancel().getRequestId());
-      checker.checkLimit(
-          "characters in reason", request.getCancel().getReason().length(), MAX_REASON_LENGTH);
+      checkReason(checker, request.getCancel().getReason());
+    } else if (request.hasReset()) {
+      validateReset(checker, request.getReset());
+    } else if (request.hasRetryTask()) {
+      checker.checkText("task_id", request.getRetryTask().getTaskId(), Protocol.MAX_KEY_LENGTH);
+    } else if (request.hasCancelTask()) {
+      checkRequestId(checker, request.getCancelTask().getRequestId());
+      checker.checkText("task_id", request.getCancelTask().getTaskId(), Protocol.MAX_KEY_LENGTH);
+      checkReason(checker, request.getCancelTask().getReason());
     }
     return streamId;
+  }
+
+  private static void validateReset(FieldChecker checker, ResetWorkflowRequest reset) {
+    checkRequestId(checker, reset.getRequestId());
+    checkReason(checker, reset.getReason());
+    checker.checkNotNegative("to_position", reset.getToPosition());
+    if (!reset.hasToPosition()
+        && reset.getUndoSignal().isEmpty()
+        && !reset.getUndoMigration()
+        && !reset.getUndoClose()) {
+      throw checker.createException(
+          "one of to_position, undo_signal, undo_migration and undo_close", "none");
+    }
+    if (reset.hasToPosition() && reset.hasSinceTimeMs()) {
+      throw checker.createException(
+          "since_time_ms only with an undo target", "it with to_position");
+    }
+  }
+
+  private static void checkReason(FieldChecker checker, String reason) {
+    checker.checkLimit("characters in reason", reason.length(), MAX_REASON_LENGTH);
   }
 
   private static void validateDelivery(SignalRequest signal) {

@@ -100,7 +100,10 @@ final class Call implements SendWindow.Item {
   private synchronized boolean isInconclusive(Failure refusal) {
     return (outcomeUnknown && refusal.getCode() == ErrorCode.DISK_FULL)
         || (abandonedAttemptCount > 0
-            && (request.getWorkflow().hasSignal() || request.getWorkflow().hasCancel()));
+            && (request.getWorkflow().hasSignal()
+                || request.getWorkflow().hasCancel()
+                || request.getWorkflow().hasReset()
+                || request.getWorkflow().hasCancelTask()));
   }
 
   /** Fails with {@code OVERLOADED} only if no attempt can have executed. */

@@ -1,6 +1,7 @@
 package io.pinlog.client;
 
 import com.google.protobuf.ByteString;
+import io.pinlog.api.FeatureLevels;
 import io.pinlog.api.PinlogException;
 import io.pinlog.api.Protocol;
 import io.pinlog.api.Slots;
@@ -249,6 +250,7 @@ public final class DeployClient {
     String streamId = job.getReplay().getStreamId();
     return runOnThread(
         () -> {
+          checkFilterSupported(job.getMigration());
           List<GroupInfo> partitions =
               Futures.await(new ClusterClient(client).listPartitions()).stream()
                   .filter(
@@ -266,6 +268,18 @@ public final class DeployClient {
           } while (!progress.getFinished());
           return progress;
         });
+  }
+
+  /** A node of release 0.1.0 would ignore the filter, and migrate every stream. */
+  private void checkFilterSupported(MigrationJob job) {
+    if (job.getStreamIdsCount() > 0
+        || !job.getStreamIdPrefix().isEmpty()
+        || job.getParkedOnly()
+        || job.getFailingOnly()) {
+      FeatureLevels.requireSecondLevel(
+          FeatureLevels.getActiveLevel(Futures.await(new ClusterClient(client).getClusterMap())),
+          "Migration with a filter");
+    }
   }
 
   private CompletableFuture<DeployResponse> callCoordinator(DeployRequest.Builder request) {

@@ -30,6 +30,7 @@ import io.pinlog.api.v1.ListDueTasksRequest;
 import io.pinlog.api.v1.ListDueTasksResponse;
 import io.pinlog.api.v1.ListStreamsRequest;
 import io.pinlog.api.v1.ListStreamsResponse;
+import io.pinlog.api.v1.ListTasksRequest;
 import io.pinlog.api.v1.ListUnusedSnapshotsRequest;
 import io.pinlog.api.v1.ListUnusedSnapshotsResponse;
 import io.pinlog.api.v1.LoadStreamRequest;
@@ -54,6 +55,8 @@ import io.pinlog.api.v1.StoreQuery;
 import io.pinlog.api.v1.StoreResponse;
 import io.pinlog.api.v1.StreamHead;
 import io.pinlog.api.v1.StreamRecord;
+import io.pinlog.api.v1.Task;
+import io.pinlog.api.v1.TaskPage;
 import io.pinlog.api.v1.WriteValuesRequest;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -163,6 +166,36 @@ public final class StoreClient {
         targetSlot(Deliveries.computeStartSlot(request)),
         StoreQuery.newBuilder().setListDeliveries(request),
         StoreResponse::getListDeliveries);
+  }
+
+  /** Lists a stream's pending tasks in the order of their IDs, from {@code firstTaskId} on. */
+  public CompletableFuture<TaskPage> listTasks(
+      String streamId, String firstTaskId, int maxTaskCount) {
+    return executeQuery(
+        targetStream(streamId),
+        StoreQuery.newBuilder()
+            .setListTasks(
+                ListTasksRequest.newBuilder()
+                    .setStreamId(streamId)
+                    .setFirstTaskId(firstTaskId)
+                    .setMaxTaskCount(maxTaskCount)),
+        StoreResponse::getListTasks);
+  }
+
+  /** Fails with {@code NOT_FOUND} unless the task is pending. */
+  public CompletableFuture<Task> getTask(String streamId, String taskId) {
+    return listTasks(streamId, taskId, 1)
+        .thenApply(
+            page ->
+                page.getTasksList().stream()
+                    .filter(task -> task.getTaskId().equals(taskId))
+                    .findAny()
+                    .orElseThrow(
+                        () ->
+                            new PinlogException(
+                                ErrorCode.NOT_FOUND,
+                                "Stream %s: expected the pending task %s, found none"
+                                    .formatted(streamId, taskId))));
   }
 
   /** Stores snapshots whose streams all lie in one partition. */

@@ -2,12 +2,16 @@ package io.pinlog.client;
 
 import io.pinlog.api.RequestExecutor;
 import io.pinlog.api.Slots;
+import io.pinlog.api.v1.CancelTaskRequest;
 import io.pinlog.api.v1.CancelWorkflowRequest;
 import io.pinlog.api.v1.GetWorkflowRequest;
 import io.pinlog.api.v1.GetWorkflowResponse;
 import io.pinlog.api.v1.Payload;
 import io.pinlog.api.v1.Request;
+import io.pinlog.api.v1.ResetWorkflowRequest;
+import io.pinlog.api.v1.ResetWorkflowResponse;
 import io.pinlog.api.v1.Response;
+import io.pinlog.api.v1.RetryTaskRequest;
 import io.pinlog.api.v1.SignalRequest;
 import io.pinlog.api.v1.SignalResponse;
 import io.pinlog.api.v1.UnparkWorkflowRequest;
@@ -15,7 +19,7 @@ import io.pinlog.api.v1.WorkflowRequest;
 import io.pinlog.api.v1.WorkflowResponse;
 import java.util.concurrent.CompletableFuture;
 
-/** Signals, queries, cancels and unparks workflows. It is thread-safe and does not block. */
+/** Signals, queries and repairs workflows. It is thread-safe and does not block. */
 public final class WorkflowClient {
   private final RequestExecutor executor;
 
@@ -44,8 +48,12 @@ public final class WorkflowClient {
 
   /** Returns the head and state of a workflow. The read is linearizable. */
   public CompletableFuture<GetWorkflowResponse> getWorkflow(String streamId) {
-    var request = GetWorkflowRequest.newBuilder().setStreamId(streamId);
-    return execute(streamId, WorkflowRequest.newBuilder().setGet(request))
+    return getWorkflow(GetWorkflowRequest.newBuilder().setStreamId(streamId).build());
+  }
+
+  /** With {@code include_tasks}, also returns the pending tasks and their failed attempts. */
+  public CompletableFuture<GetWorkflowResponse> getWorkflow(GetWorkflowRequest request) {
+    return execute(request.getStreamId(), WorkflowRequest.newBuilder().setGet(request))
         .thenApply(WorkflowResponse::getWorkflow);
   }
 
@@ -65,6 +73,24 @@ public final class WorkflowClient {
   public CompletableFuture<GetWorkflowResponse> unparkWorkflow(String streamId) {
     var request = UnparkWorkflowRequest.newBuilder().setStreamId(streamId);
     return execute(streamId, WorkflowRequest.newBuilder().setUnpark(request))
+        .thenApply(WorkflowResponse::getWorkflow);
+  }
+
+  /** Appends a record that restores an earlier state of an open, parked or closed workflow. */
+  public CompletableFuture<ResetWorkflowResponse> resetWorkflow(ResetWorkflowRequest request) {
+    return execute(request.getStreamId(), WorkflowRequest.newBuilder().setReset(request))
+        .thenApply(WorkflowResponse::getReset);
+  }
+
+  /** Starts the next attempt at a pending effect or signal now. It does not await the attempt. */
+  public CompletableFuture<GetWorkflowResponse> retryTask(RetryTaskRequest request) {
+    return execute(request.getStreamId(), WorkflowRequest.newBuilder().setRetryTask(request))
+        .thenApply(WorkflowResponse::getWorkflow);
+  }
+
+  /** Ends a pending timer, effect or signal. */
+  public CompletableFuture<GetWorkflowResponse> cancelTask(CancelTaskRequest request) {
+    return execute(request.getStreamId(), WorkflowRequest.newBuilder().setCancelTask(request))
         .thenApply(WorkflowResponse::getWorkflow);
   }
 

@@ -50,6 +50,7 @@ final class Execution implements Tasks.Listener {
   private boolean ownsState;
   private long stateBytes;
   private @Nullable Completion completion;
+  private List<LogMessage> logMessages = List.of();
 
   Execution(
       StreamProgress progress, @Nullable WorkflowDefinition definition, @Nullable Object state) {
@@ -88,7 +89,7 @@ final class Execution implements Tasks.Listener {
           case TIMER_FIRED, EFFECT_FINISHED, SIGNAL_SENT ->
               tasks.findTask(input.getTaskId()) != null;
           case CANCELLED -> true;
-          case EVENT, MIGRATED, UNRECOGNIZED -> false;
+          case EVENT, MIGRATED, RESET, TASK_CANCELLED, UNRECOGNIZED -> false;
         };
     if (!isExpected) {
       throw new PinlogException(
@@ -131,6 +132,15 @@ final class Execution implements Tasks.Listener {
     startSegment(record, target);
     Snapshots.checkRoundTrip(target.getStateCodec(), record.getPayload().getData());
     return finishRecord(record);
+  }
+
+  StreamRecord reapplyInput(StreamRecord record) throws ReflectiveOperationException {
+    position = record.getPosition();
+    return record.toBuilder().clearDecisions().addAllDecisions(applyEvents(record, false)).build();
+  }
+
+  List<LogMessage> getLogMessages() {
+    return logMessages;
   }
 
   private void checkState(WorkflowDefinition workflow) {
@@ -218,7 +228,7 @@ final class Execution implements Tasks.Listener {
     state = null;
     if (next != null) {
       next.checkPin(streamId, pin);
-      if (record.getKind() == RecordKind.MIGRATED) {
+      if (Tasks.replacesState(record.getKind())) {
         setState(next, next.readMigratedState(record.getPayload()));
       }
     }
@@ -245,7 +255,8 @@ final class Execution implements Tasks.Listener {
               ? applyEvents(record, false)
               : List.of();
       case IMPORTED, IMPORT_COMPLETED -> applyImport(record);
-      case SIGNAL_SENT, MIGRATED, CANCELLED -> List.of();
+      case SIGNAL_SENT, MIGRATED, CANCELLED, TASK_CANCELLED -> List.of();
+      case RESET -> record.getDecisionsList();
       case EVENT, UNRECOGNIZED ->
           throw new PinlogException(
               ErrorCode.UNKNOWN_VERSION,
@@ -283,7 +294,7 @@ final class Execution implements Tasks.Listener {
                 .build();
       }
     }
-    return context.finishDecisions();
+    return finishStep(context);
   }
 
   private List<Decision> applyImport(StreamRecord record) throws ReflectiveOperationException {
@@ -304,6 +315,11 @@ final class Execution implements Tasks.Listener {
     }
     StepContext context = new StepContext(workflow, streamId, position, record.getTimeMs());
     setState(workflow, logic.completeImport(acquireState(workflow, logic), context));
+    return finishStep(context);
+  }
+
+  private List<Decision> finishStep(StepContext context) {
+    logMessages = context.getLogMessages();
     return context.finishDecisions();
   }
 

@@ -1,6 +1,7 @@
 package io.pinlog.engine;
 
 import io.pinlog.api.Tasks;
+import io.pinlog.api.v1.CancelTaskRequest;
 import io.pinlog.api.v1.Failure;
 import io.pinlog.api.v1.Payload;
 import io.pinlog.api.v1.RecordKind;
@@ -72,6 +73,15 @@ public final class Inputs {
   public static StreamRecord createCancellation(String requestId, String reason, long timeMs) {
     return createInput(RecordKind.CANCELLED, requestId, timeMs)
         .setPayload(createPayload("Cancelled", Map.of("reason", JsonValue.of(reason))))
+        .build();
+  }
+
+  /** Creates a record that is appended without being executed. */
+  public static StreamRecord createTaskCancellation(CancelTaskRequest request, long timeMs) {
+    return createInput(RecordKind.TASK_CANCELLED, request.getRequestId(), timeMs)
+        .setTaskId(request.getTaskId())
+        .setPayload(
+            createPayload("TaskCancelled", Map.of("reason", JsonValue.of(request.getReason()))))
         .build();
   }
 

@@ -23,6 +23,7 @@ import io.pinlog.sdk.RecordInfo;
 import io.pinlog.sdk.RowChange;
 import io.pinlog.sdk.Rows;
 import io.pinlog.sdk.SqlBatch;
+import io.pinlog.sdk.StateReset;
 import io.pinlog.sdk.Upcaster;
 import java.lang.reflect.Constructor;
 import java.time.Instant;
@@ -53,6 +54,8 @@ public final class ProjectionDefinition {
   /** False if the projector keeps the empty default of applyRowChange, so rows need no parsing. */
   private final boolean receivesRowChanges;
 
+  private final boolean receivesResets;
+
   /** Reads with the upcasters of the projector's class and those of {@code workflow}. */
   ProjectionDefinition(
       Codecs codecs, Class<?> type, Projection annotation, @Nullable WorkflowDefinition workflow) {
@@ -75,12 +78,8 @@ public final class ProjectionDefinition {
             .build();
     constructor = UserCode.findConstructor(type);
     Class<?> sdkInterface = isJdbc ? JdbcProjector.class : Projector.class;
-    receivesRowChanges =
-        Stream.of(type.getMethods())
-            .anyMatch(
-                method ->
-                    method.getName().equals("applyRowChange")
-                        && method.getDeclaringClass() != sdkInterface);
+    receivesRowChanges = overridesMethod(type, sdkInterface, "applyRowChange");
+    receivesResets = overridesMethod(type, sdkInterface, "applyReset");
     eventType = codecs.resolveTypeArgument(type, sdkInterface, 0);
     // A JDBC projector has no row class.
     rowType =
@@ -202,7 +201,8 @@ public final class ProjectionDefinition {
               deliverRecord(
                   step,
                   event -> projector.applyEvent(event, info, sql),
-                  change -> projector.applyRowChange(change, info, sql)));
+                  change -> projector.applyRowChange(change, info, sql),
+                  reset -> projector.applyReset(reset, info, sql)));
     } catch (PinlogException e) {
       throw UserCode.addLocation(streamId, record.getPosition(), e);
     }
@@ -227,8 +227,15 @@ public final class ProjectionDefinition {
     deliverRecord(
         step,
         event -> projector.applyEvent(event, info, rows),
-        change -> projector.applyRowChange(change, info, rows));
+        change -> projector.applyRowChange(change, info, rows),
+        reset -> projector.applyReset(reset, info, rows));
     return rows;
+  }
+
+  private static boolean overridesMethod(Class<?> type, Class<?> sdkInterface, String name) {
+    return Stream.of(type.getMethods())
+        .anyMatch(
+            method -> method.getName().equals(name) && method.getDeclaringClass() != sdkInterface);
   }
 
   private static RecordInfo describeRecord(String streamId, StreamRecord record) {
@@ -236,7 +243,10 @@ public final class ProjectionDefinition {
   }
 
   private void deliverRecord(
-      ProjectionStep step, Consumer<Object> applyEvent, Consumer<RowChange> applyRowChange)
+      ProjectionStep step,
+      Consumer<Object> applyEvent,
+      Consumer<RowChange> applyRowChange,
+      Consumer<StateReset> applyReset)
       throws ReflectiveOperationException {
     StreamRecord record = step.record();
     if (record.getKind() == RecordKind.UNRECOGNIZED) {
@@ -244,6 +254,8 @@ public final class ProjectionDefinition {
           ErrorCode.UNKNOWN_VERSION, "unknown record kind " + record.getKindValue());
     } else if (record.getKind() == RecordKind.IMPORTED && receivesRowChanges) {
       RowChanges.applyPayload(record.getPayload(), applyRowChange);
+    } else if (record.getKind() == RecordKind.RESET && receivesResets) {
+      applyReset.accept(ResetPlanner.describeReset(record));
     }
     for (Payload payload : step.events()) {
       // A subscribed name with an unknown schema version fails in the reader; it is not skipped.

@@ -18,11 +18,15 @@ import org.jspecify.annotations.Nullable;
 
 /** The context of one step. Each event is encoded at once, so later mutation cannot affect it. */
 final class StepContext implements Context {
+  private static final int MAX_LOG_MESSAGE_COUNT = 100;
+  private static final int MAX_LOG_MESSAGE_LENGTH = 4096;
+
   private final WorkflowDefinition definition;
   private final String streamId;
   private final long position;
   private final long timeMs;
   private final List<Decision> decisions = new ArrayList<>();
+  private List<LogMessage> logMessages = List.of();
   private long decisionBytes;
   private boolean completed;
   private @Nullable StepRandom idGenerator;
@@ -64,6 +68,34 @@ final class StepContext implements Context {
       random = new StepRandom(StepRandom.RANDOM_DOMAIN, streamId, position, timeMs);
     }
     return random;
+  }
+
+  @Override
+  public void logInfo(String message) {
+    addLogMessage(/* warning= */ false, message);
+  }
+
+  @Override
+  public void logWarning(String message) {
+    addLogMessage(/* warning= */ true, message);
+  }
+
+  private void addLogMessage(boolean warning, @Nullable String message) {
+    if (logMessages.isEmpty()) {
+      logMessages = new ArrayList<>();
+    }
+    if (logMessages.size() < MAX_LOG_MESSAGE_COUNT) {
+      String text = String.valueOf(message);
+      logMessages.add(
+          new LogMessage(
+              position,
+              warning,
+              text.substring(0, Math.min(text.length(), MAX_LOG_MESSAGE_LENGTH))));
+    }
+  }
+
+  List<LogMessage> getLogMessages() {
+    return logMessages;
   }
 
   @Override

@@ -27,6 +27,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** One logic version of a stream type, as one release implements it. Thread-safe. */
 public final class WorkflowDefinition {
@@ -289,6 +290,15 @@ public final class WorkflowDefinition {
         ErrorCode.UNKNOWN_VERSION,
         "expected a @Migration from version %s in version %s of %s, found none"
             .formatted(fromVersion, pin.getLogicVersion(), streamType));
+  }
+
+  /** {@code state} is null if the upcasters have dropped every event so far. */
+  Payload encodeState(@Nullable Object state) throws ReflectiveOperationException {
+    Payload payload =
+        stateCodec.encodePayload(
+            state == null ? requireNonNull(createLogic().createInitialState()) : state);
+    Snapshots.checkRoundTrip(getStateCodec(), payload.getData());
+    return payload;
   }
 
   Object readMigratedState(Payload payload) throws ReflectiveOperationException {

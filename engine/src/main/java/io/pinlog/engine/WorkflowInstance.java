@@ -2,6 +2,7 @@ package io.pinlog.engine;
 
 import com.google.protobuf.ByteString;
 import io.pinlog.api.PinlogException;
+import io.pinlog.api.v1.Payload;
 import io.pinlog.api.v1.PendingTask;
 import io.pinlog.api.v1.Pin;
 import io.pinlog.api.v1.Snapshot;
@@ -64,6 +65,19 @@ public final class WorkflowInstance {
     return executeStep(execution -> execution.executeMigration(target, pin, requestId, timeMs));
   }
 
+  /**
+   * Applies the event of a later record to this state, at that record's position and time, so that
+   * the logic gets the same IDs and random numbers. Only {@link ResetPlanner} can use the result.
+   */
+  public StepResult reapplyInput(StreamRecord record) {
+    return executeStep(execution -> execution.reapplyInput(record));
+  }
+
+  /** Returns the whole state, as a migration or a reset stores it. */
+  public Payload encodeState() {
+    return UserCode.callLogic(() -> getDefinition().encodeState(state));
+  }
+
   private interface Step {
     StreamRecord createRecord(Execution execution) throws ReflectiveOperationException;
   }
@@ -72,7 +86,8 @@ public final class WorkflowInstance {
     Execution execution = new Execution(progress, definition, state);
     try {
       StreamRecord record = UserCode.callLogic(() -> step.createRecord(execution));
-      return new StepResult.Accepted(record, execution.createInstance());
+      return new StepResult.Accepted(
+          record, execution.createInstance(), execution.getLogMessages());
     } catch (PinlogException e) {
       return new StepResult.Refused(
           UserCode.addLocation(getStreamId(), getNextPosition(), e).getFailure().toBuilder()

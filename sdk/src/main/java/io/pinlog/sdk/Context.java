@@ -22,6 +22,15 @@ public interface Context {
 
   SeededRandom getRandom();
 
+  /**
+   * Logs {@code message} on the worker once this step has committed. A replay, a shadow and a
+   * rejected signal log nothing. The message is not a decision, so changing it changes no digest.
+   */
+  default void logInfo(String message) {}
+
+  /** Like {@link #logInfo}, at the warning level. */
+  default void logWarning(String message) {}
+
   /** Publishes an event to projections and subscriptions. */
   void emitEvent(Object event);
 

@@ -16,4 +16,7 @@ public interface JdbcProjector<E> {
   void applyEvent(E event, RecordInfo record, SqlBatch sql);
 
   default void applyRowChange(RowChange change, RecordInfo record, SqlBatch sql) {}
+
+  /** Corrects the rows that mirror the state of a workflow, after an operator has reset it. */
+  default void applyReset(StateReset reset, RecordInfo record, SqlBatch sql) {}
 }

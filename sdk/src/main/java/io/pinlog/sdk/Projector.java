@@ -13,6 +13,9 @@ public interface Projector<E, R> {
 
   default void applyRowChange(RowChange change, RecordInfo record, Rows<R> rows) {}
 
+  /** Corrects the rows that mirror the state of a workflow, after an operator has reset it. */
+  default void applyReset(StateReset reset, RecordInfo record, Rows<R> rows) {}
+
   /** Combines two rows with the same key. It must be associative and commutative. */
   R mergeRows(R left, R right);
 }

@@ -7,6 +7,7 @@ import io.pinlog.api.Deliveries;
 import io.pinlog.api.PinlogException;
 import io.pinlog.api.StreamIds;
 import io.pinlog.api.Tasks;
+import io.pinlog.api.WorkflowRequests;
 import io.pinlog.api.v1.Decision;
 import io.pinlog.api.v1.DecisionKind;
 import io.pinlog.api.v1.Delivery;
@@ -15,14 +16,19 @@ import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.api.v1.Failure;
 import io.pinlog.api.v1.LogicManifest;
 import io.pinlog.api.v1.Payload;
+import io.pinlog.api.v1.ResetWorkflowRequest;
 import io.pinlog.api.v1.StreamRecord;
 import io.pinlog.api.v1.StreamStatus;
 import io.pinlog.api.v1.Task;
+import io.pinlog.api.v1.WorkflowRequest;
 import io.pinlog.engine.EffectDefinition;
 import io.pinlog.engine.EventConverter;
 import io.pinlog.engine.Inputs;
+import io.pinlog.engine.LogMessage;
 import io.pinlog.engine.ProjectionDefinition;
 import io.pinlog.engine.Release;
+import io.pinlog.engine.ResetPlanner;
+import io.pinlog.engine.ResetTarget;
 import io.pinlog.engine.RowStore;
 import io.pinlog.engine.StepResult;
 import io.pinlog.engine.WorkflowDefinition;
@@ -39,6 +45,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -74,6 +81,7 @@ public final class WorkflowTester implements AutoCloseable {
   private final Map<String, WorkflowInstance> instances = new HashMap<>();
   private final Map<String, List<StreamRecord>> histories = new HashMap<>();
   private final Map<String, Function<Payload, @Nullable Object>> effectStubs = new HashMap<>();
+  private final Map<String, List<LogMessage>> logMessages = new HashMap<>();
   private final Map<String, String> secrets = new HashMap<>();
   private final TaskQueue tasks = new TaskQueue();
   private final Map<Task, Delivery> pendingSignals = new LinkedHashMap<>();
@@ -98,7 +106,10 @@ public final class WorkflowTester implements AutoCloseable {
     releases.addFirst(release);
   }
 
-  /** Replaces an effect handler with a function that returns the result event, or null. */
+  /**
+   * Replaces an effect handler with a function that returns the result event, or null. If it
+   * throws, the handler's retry policy and failure event apply.
+   */
   public <Q> void stubEffect(
       String name, Class<Q> requestType, Function<Q, @Nullable Object> stub) {
     effectStubs.put(name, payload -> stub.apply(decodeEvent(payload, requestType)));
@@ -143,6 +154,62 @@ public final class WorkflowTester implements AutoCloseable {
   public void cancelWorkflow(String streamId, String reason) {
     commitStep(
         executeInput(streamId, Inputs.createCancellation(createRequestId(), reason, timeMs)));
+  }
+
+  /**
+   * Restores the state after the record at {@code position}, as {@code pinlog workflow reset} does.
+   */
+  public StreamRecord resetWorkflow(String streamId, long position) {
+    return resetWorkflow(
+        ResetWorkflowRequest.newBuilder()
+            .setStreamId(streamId)
+            .setRequestId(createRequestId())
+            .setToPosition(position)
+            .build());
+  }
+
+  /** Returns the {@code RESET} record. */
+  public StreamRecord resetWorkflow(ResetWorkflowRequest request) {
+    String streamId =
+        WorkflowRequests.validateRequest(WorkflowRequest.newBuilder().setReset(request).build());
+    WorkflowInstance current = getInstance(streamId);
+    List<StreamRecord> history = getHistory(streamId);
+    ResetTarget target = ResetTarget.findTarget(request, history.iterator());
+    ByteString releaseId = history.get((int) target.position()).getRelease();
+    Release[] writers =
+        releases.stream()
+            .filter(release -> releaseId.isEmpty() || release.getId().equals(releaseId))
+            .toArray(Release[]::new);
+    WorkflowDefinition definition =
+        HistoryReplayer.findWorkflow(StreamIds.getType(streamId), target.pin(), writers);
+    WorkflowInstance restored =
+        WorkflowInstance.createEmpty(streamId)
+            .replayRecords(history.subList(0, (int) target.pinPosition()), pin -> null)
+            .replayRecords(
+                history.subList((int) target.pinPosition(), (int) target.position() + 1),
+                pin -> definition);
+    ResetPlanner planner =
+        new ResetPlanner(
+            request,
+            target,
+            restored,
+            (instance, input) ->
+                instance.reapplyInput(
+                    createConverter(streamId).convertInput(input, definition::canReadPayload)));
+    history.forEach(planner::addRecord);
+    StreamRecord record = planner.createRecord(current, timeMs);
+    if (!request.getDryRun()) {
+      commitStep(
+          new StepResult.Accepted(
+              record, current.replayRecords(List.of(record), pin -> definition), List.of()));
+      planner.listDiscardedTasks().forEach(pendingSignals::remove);
+    }
+    return record;
+  }
+
+  /** Returns what the logic has logged in the workflow's committed steps. */
+  public List<LogMessage> getLogMessages(String streamId) {
+    return List.copyOf(logMessages.getOrDefault(streamId, List.of()));
   }
 
   public Instant getTime() {
@@ -276,23 +343,38 @@ public final class WorkflowTester implements AutoCloseable {
   private void runEffect(Task task, int attempt) {
     Function<Payload, @Nullable Object> stub = effectStubs.get(task.getDecision().getName());
     Payload result;
-    if (stub != null) {
-      Object event = stub.apply(task.getDecision().getPayload());
-      result = event == null ? null : codecs.encodeEvent(event);
-    } else {
-      EffectDefinition effect = findEffect(task);
-      try {
-        result = effect.runEffect(task, attempt, name -> Optional.ofNullable(secrets.get(name)));
-      } catch (Exception e) {
-        if (!(e instanceof NonRetryableException) && attempt < effect.getMaxAttempts()) {
-          tasks.scheduleAttempt(
-              task, attempt + 1, timeMs + effect.computeBackoff(attempt).toMillis());
-          return;
-        }
-        result = effect.createFailureEvent(task, e.toString());
+    try {
+      result =
+          stub == null
+              ? findEffect(task)
+                  .runEffect(task, attempt, name -> Optional.ofNullable(secrets.get(name)))
+              : Optional.ofNullable(stub.apply(task.getDecision().getPayload()))
+                  .map(codecs::encodeEvent)
+                  .orElse(null);
+    } catch (Exception e) {
+      EffectDefinition effect = stub == null ? findEffect(task) : findStubbedEffect(task, e);
+      if (!(e instanceof NonRetryableException) && attempt < effect.getMaxAttempts()) {
+        tasks.scheduleAttempt(
+            task, attempt + 1, timeMs + effect.computeBackoff(attempt).toMillis());
+        return;
       }
+      result =
+          effect.createFailureEvent(
+              task, Objects.requireNonNullElseGet(e.getMessage(), e::toString));
     }
     commitStep(executeInput(task.getStreamId(), Inputs.createEffectFinished(task, result, timeMs)));
+  }
+
+  private EffectDefinition findStubbedEffect(Task task, Exception stubFailure) {
+    try {
+      return findEffect(task);
+    } catch (IllegalStateException e) {
+      stubFailure.addSuppressed(e);
+      throw new IllegalStateException(
+          "The stub of effect %s has thrown: expected its handler class in the tester, for the retry policy and the failure event, found none"
+              .formatted(task.getDecision().getName()),
+          stubFailure);
+    }
   }
 
   private EffectDefinition findEffect(Task task) {
@@ -395,6 +477,7 @@ public final class WorkflowTester implements AutoCloseable {
     }
     instances.put(streamId, step.instance());
     histories.computeIfAbsent(streamId, unused -> new ArrayList<>()).add(step.record());
+    logMessages.computeIfAbsent(streamId, unused -> new ArrayList<>()).addAll(step.logMessages());
     tasks.addTasks(streamId, step.record());
     return step.record();
   }

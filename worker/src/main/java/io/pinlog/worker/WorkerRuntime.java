@@ -12,6 +12,7 @@ import io.pinlog.api.v1.Request;
 import io.pinlog.api.v1.Response;
 import io.pinlog.api.v1.StreamRecord;
 import io.pinlog.api.v1.WorkflowRequest;
+import io.pinlog.client.DeliveryClient;
 import io.pinlog.client.StoreClient;
 import io.pinlog.worker.environment.WorkerEnvironment;
 import io.pinlog.worker.extension.OwnedApplication;
@@ -30,6 +31,7 @@ import io.pinlog.worker.stream.StreamService;
 import io.pinlog.worker.task.DeliveryReceiver;
 import io.pinlog.worker.task.EffectRunner;
 import io.pinlog.worker.task.StreamSweeper;
+import io.pinlog.worker.task.TaskRepair;
 import io.pinlog.worker.task.TaskScanner;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -119,7 +121,17 @@ public final class WorkerRuntime implements AutoCloseable {
             partitions,
             streams,
             new DeliveryReceiver(streams, store),
-            new ImportedStreamQuery(context));
+            new ImportedStreamQuery(context),
+            new TaskRepair(
+                streams,
+                releases,
+                watchdog,
+                linkedStore,
+                new DeliveryClient(cluster.executor()),
+                partition ->
+                    partitions
+                        .findEntry(partition.getGroupId())
+                        .map(AssignedPartitions.Entry::scanner)));
   }
 
   /** Starts a runtime without partitions. */

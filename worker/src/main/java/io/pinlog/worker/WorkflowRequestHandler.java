@@ -10,6 +10,7 @@ import io.pinlog.worker.imports.ImportedStreamQuery;
 import io.pinlog.worker.ownership.OwnedPartition;
 import io.pinlog.worker.stream.StreamService;
 import io.pinlog.worker.task.DeliveryReceiver;
+import io.pinlog.worker.task.TaskRepair;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -20,12 +21,15 @@ final class WorkflowRequestHandler {
   private final StreamService streams;
   private final DeliveryReceiver deliveries;
   private final ImportedStreamQuery importedStreams;
+  private final TaskRepair tasks;
 
   WorkflowRequestHandler(
       AssignedPartitions partitions,
       StreamService streams,
       DeliveryReceiver deliveries,
-      ImportedStreamQuery importedStreams) {
+      ImportedStreamQuery importedStreams,
+      TaskRepair tasks) {
+    this.tasks = tasks;
     this.partitions = partitions;
     this.streams = streams;
     this.deliveries = deliveries;
@@ -72,10 +76,29 @@ final class WorkflowRequestHandler {
               .thenApply(WorkflowRequestHandler::wrapSignal);
       case GET -> {
         String streamId = workflow.getGet().getStreamId();
-        yield importedStreams
-            .recoverQuery(streamId, streams.getWorkflow(partition, streamId))
-            .thenApply(WorkflowRequestHandler::wrapWorkflow);
+        CompletableFuture<GetWorkflowResponse> query =
+            importedStreams.recoverQuery(streamId, streams.getWorkflow(partition, streamId));
+        if (workflow.getGet().getIncludeTasks()) {
+          query = tasks.addTasks(query, streamId, workflow.getGet().getFirstTaskId());
+        }
+        yield query.thenApply(WorkflowRequestHandler::wrapWorkflow);
       }
+      case RESET ->
+          streams
+              .resetWorkflow(partition, workflow.getReset())
+              .thenApply(
+                  reset ->
+                      Response.newBuilder()
+                          .setWorkflow(WorkflowResponse.newBuilder().setReset(reset))
+                          .build());
+      case RETRY_TASK ->
+          tasks
+              .retryTask(partition, workflow.getRetryTask())
+              .thenApply(WorkflowRequestHandler::wrapWorkflow);
+      case CANCEL_TASK ->
+          tasks
+              .cancelTask(partition, workflow.getCancelTask())
+              .thenApply(WorkflowRequestHandler::wrapWorkflow);
       case UNPARK ->
           streams
               .unparkWorkflow(partition, workflow.getUnpark().getStreamId())

@@ -14,7 +14,7 @@ import java.util.concurrent.ConcurrentHashMap;
 /** Variants of the account workflow, each compiled once. */
 final class AccountReleases {
   private static final Map<ByteString, byte[]> JARS = new ConcurrentHashMap<>();
-  private static final String SOURCE = readSource();
+  static final String SOURCE = readSource();
 
   static final ByteString ORIGINAL = compileRelease(SOURCE);
 

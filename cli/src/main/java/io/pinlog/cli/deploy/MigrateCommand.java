@@ -4,18 +4,23 @@ import static io.pinlog.client.Futures.await;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.pinlog.api.PinlogException;
+import io.pinlog.api.StreamIds;
 import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.api.v1.JobProgress;
 import io.pinlog.api.v1.MigrationJob;
+import io.pinlog.cli.StreamIdFile;
 import io.pinlog.client.DeployClient;
 import io.pinlog.client.PinlogClient;
 import io.pinlog.server.http.ApiJson;
+import java.io.IOException;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -26,6 +31,8 @@ import picocli.CommandLine.Parameters;
     description = "Move open workflows to another logic version. Repeat it to resume.")
 public final class MigrateCommand extends ProgressCommand {
   private static final Pattern VERSION_RANGE = Pattern.compile("(\\d{1,9})(?:\\.\\.(\\d{1,9}))?");
+
+  private static final int MAX_ID_COUNT = 100_000;
 
   record Result(
       long migratedCount,
@@ -58,11 +65,28 @@ public final class MigrateCommand extends ProgressCommand {
       description = "Let the migration discard this field of the old state, such as items.note.")
   private List<String> droppedFields = new ArrayList<>();
 
+  @Option(names = "--ids-from", paramLabel = "FILE", description = StreamIdFile.OPTION_DESCRIPTION)
+  private @Nullable Path idFile;
+
+  @Option(
+      names = "--prefix",
+      paramLabel = "TYPE/KEY",
+      description = "Only the IDs that start with this text.")
+  private String prefix = "";
+
+  @Option(names = "--parked", description = "Only parked workflows.")
+  private boolean parked;
+
+  @Option(
+      names = "--failing",
+      description = "Only workflows with a pending effect or signal that has failed.")
+  private boolean failing;
+
   @Option(names = "--dry-run", description = "Show what the migration changes, but store nothing.")
   private boolean dryRun;
 
   @Override
-  protected void runCommand(PinlogClient client) {
+  protected void runCommand(PinlogClient client) throws IOException {
     Matcher range = VERSION_RANGE.matcher(sourceVersions);
     if (!range.matches()) {
       throw new PinlogException(
@@ -77,6 +101,10 @@ public final class MigrateCommand extends ProgressCommand {
                 Integer.parseInt(Objects.requireNonNullElse(range.group(2), range.group(1))))
             .setTargetVersion(targetVersion)
             .addAllDroppedFields(droppedFields)
+            .addAllStreamIds(idFile == null ? List.of() : readStreamIds(idFile))
+            .setStreamIdPrefix(prefix)
+            .setParkedOnly(parked)
+            .setFailingOnly(failing)
             .setDryRun(dryRun)
             .build();
     JobProgress result =
@@ -97,6 +125,29 @@ public final class MigrateCommand extends ProgressCommand {
             + result.getFieldChangesList().stream()
                 .map(change -> "\n  " + RolloutText.formatFieldChange("State", change))
                 .collect(Collectors.joining()));
+    if (job.getStreamIdsCount() > result.getStreamCount()) {
+      printProgress(
+          "%,d of the listed workflows do not exist, are closed, or do not match --from and the filters."
+              .formatted(job.getStreamIdsCount() - result.getStreamCount()));
+    }
     requireNoFailures(result);
+  }
+
+  private List<String> readStreamIds(Path file) throws IOException {
+    List<String> streamIds = StreamIdFile.readStreamIds(file);
+    if (streamIds.size() > MAX_ID_COUNT) {
+      throw new PinlogException(
+          ErrorCode.LIMIT_EXCEEDED,
+          "%s: expected at most %,d IDs, found %,d"
+              .formatted(file, MAX_ID_COUNT, streamIds.size()));
+    }
+    for (String streamId : streamIds) {
+      if (!StreamIds.getType(streamId).equals(streamType)) {
+        throw new PinlogException(
+            ErrorCode.INVALID_ARGUMENT,
+            "%s: expected workflows of type %s, found %s".formatted(file, streamType, streamId));
+      }
+    }
+    return streamIds;
   }
 }

@@ -1,28 +1,23 @@
 package io.pinlog.cli.workflow;
 
+import io.pinlog.api.PinlogException;
+import io.pinlog.api.v1.ReadStreamRequest;
 import io.pinlog.api.v1.SignalResponse;
-import io.pinlog.cli.ClientCommand;
+import io.pinlog.api.v1.StreamHead;
+import io.pinlog.api.v1.StreamStatus;
+import io.pinlog.client.Futures;
 import io.pinlog.client.PinlogClient;
+import io.pinlog.client.StoreClient;
 import io.pinlog.client.WorkflowClient;
 import io.pinlog.server.http.ApiJson;
 import java.util.UUID;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
-import picocli.CommandLine.Parameters;
 
 @Command(
     name = "cancel",
-    description = "Close a workflow without running its logic. Its timers are deleted.")
-final class CancelCommand extends ClientCommand {
-  @Parameters(paramLabel = "STREAM", description = "The workflow, as TYPE/KEY.")
-  private String streamId = "";
-
-  @Option(
-      names = "--reason",
-      paramLabel = "TEXT",
-      description = "A reason to store in the history.")
-  private String reason = "";
-
+    description = "Close workflows without running their logic. Their timers are deleted.")
+final class CancelCommand extends BulkCommand {
   @Option(
       names = "--request-id",
       paramLabel = "ID",
@@ -31,12 +26,61 @@ final class CancelCommand extends ClientCommand {
   private String requestId = UUID.randomUUID().toString();
 
   @Override
-  protected void runCommand(PinlogClient client) {
+  void runForOne(PinlogClient client, String workflowId) {
+    if (dryRun) {
+      StreamHead head = readHead(client, workflowId);
+      printResult(
+          ApiJson.formatHead(head),
+          head.getStatus() == StreamStatus.STREAM_OPEN
+              ? "Would cancel " + workflowId
+              : workflowId + " is already closed");
+      return;
+    }
     SignalResponse response =
         WorkflowOutput.awaitStep(
-            new WorkflowClient(client).cancelWorkflow(streamId, requestId, reason), requestId);
+            new WorkflowClient(client).cancelWorkflow(workflowId, requestId, reason), requestId);
     printResult(
         ApiJson.formatSignal(response),
-        WorkflowOutput.formatStep("Cancelled " + streamId, response));
+        WorkflowOutput.formatStep("Cancelled " + workflowId, response));
+  }
+
+  @Override
+  Outcome changeWorkflow(PinlogClient client, String workflowId) {
+    if (dryRun) {
+      StreamHead head = readHead(client, workflowId);
+      return head.getStatus() == StreamStatus.STREAM_OPEN
+          ? createOutcome(head.getNextPosition())
+          : Outcome.SKIPPED;
+    }
+    try {
+      return createOutcome(
+          Futures.await(new WorkflowClient(client).cancelWorkflow(workflowId, requestId, reason))
+              .getPosition());
+    } catch (PinlogException e) {
+      if (e.getFailure().getReason().equals("WORKFLOW_CLOSED")) {
+        return Outcome.SKIPPED;
+      }
+      throw e;
+    }
+  }
+
+  @Override
+  String describeAction() {
+    return dryRun ? "Would cancel" : "Cancelled";
+  }
+
+  private static Outcome createOutcome(long position) {
+    return new Outcome("cancellation at position " + position, /* needsReview= */ false);
+  }
+
+  private static StreamHead readHead(PinlogClient client, String workflowId) {
+    return Futures.await(
+            new StoreClient(client)
+                .readStream(
+                    ReadStreamRequest.newBuilder()
+                        .setStreamId(workflowId)
+                        .setMaxRecordCount(1)
+                        .build()))
+        .getHead();
   }
 }

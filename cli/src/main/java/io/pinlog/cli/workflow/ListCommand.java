@@ -5,7 +5,6 @@ import com.google.protobuf.ByteString;
 import io.pinlog.api.v1.ListStreamsRequest;
 import io.pinlog.api.v1.ListStreamsResponse;
 import io.pinlog.api.v1.StreamHead;
-import io.pinlog.api.v1.StreamStatus;
 import io.pinlog.cli.ClientCommand;
 import io.pinlog.cli.TextTable;
 import io.pinlog.client.Futures;
@@ -17,33 +16,10 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
-import picocli.CommandLine.Option;
 
 @Command(name = "list", description = "List workflows, in slot order.")
 final class ListCommand extends ClientCommand {
-  private enum Status {
-    OPEN,
-    PARKED,
-    COMPLETED,
-    CANCELLED
-  }
-
-  @Option(names = "--type", paramLabel = "TYPE", description = "Only this workflow type.")
-  private String streamType = "";
-
-  @Option(
-      names = "--status",
-      paramLabel = "STATUS",
-      description = "Only this status: ${COMPLETION-CANDIDATES}.")
-  private @Nullable Status status;
-
-  @Option(
-      names = "--logic-version",
-      paramLabel = "N",
-      split = ",",
-      description = "Only these logic versions.")
-  private List<Integer> logicVersions = new ArrayList<>();
-
+  @Mixin private WorkflowFilter filter = new WorkflowFilter();
   @Mixin private PageOptions paging = new PageOptions();
 
   @Override
@@ -52,10 +28,11 @@ final class ListCommand extends ClientCommand {
     StreamPager pager = new StreamPager(client, Futures::await);
     List<StreamHead> heads = new ArrayList<>();
     ByteString cursor = paging.parseCursor();
+    ListStreamsRequest.Builder request = filter.createRequest(client);
     do {
       ListStreamsResponse page =
-          pager.readPage(createFilter().setCursor(cursor).build(), limit - heads.size());
-      page.getHeadsList().stream().filter(this::matchesWorkflow).forEach(heads::add);
+          pager.readPage(request.setCursor(cursor).build(), limit - heads.size());
+      page.getHeadsList().stream().filter(filter::matchesWorkflow).forEach(heads::add);
       cursor = page.getCursor();
     } while (!cursor.isEmpty() && heads.size() < limit);
     boolean truncated = !cursor.isEmpty();
@@ -77,25 +54,6 @@ final class ListCommand extends ClientCommand {
     if (truncated) {
       printProgress("More workflows may match. Continue with --cursor " + nextCursor);
     }
-  }
-
-  private ListStreamsRequest.Builder createFilter() {
-    var filter =
-        ListStreamsRequest.newBuilder()
-            .setStreamType(streamType)
-            .addAllLogicVersions(logicVersions);
-    if (status == Status.PARKED) {
-      filter.setParkedOnly(true);
-    } else if (status != null) {
-      filter.addStatuses(StreamStatus.valueOf("STREAM_" + status.name()));
-    }
-    return filter;
-  }
-
-  /** A stream that is used without the workflow SDK has no engine version. */
-  private boolean matchesWorkflow(StreamHead head) {
-    return head.getPin().getEngineVersion() != 0
-        && (status == null || ApiJson.formatStatus(head).equals(status.name()));
   }
 
   record Listing(JsonNode workflows, boolean truncated, @Nullable String cursor) {}

@@ -17,6 +17,9 @@ import picocli.CommandLine.Command;
       ListCommand.class,
       DeliveriesCommand.class,
       FailDeliveryCommand.class,
+      RetryTaskCommand.class,
+      CancelTaskCommand.class,
+      ResetCommand.class,
       CancelCommand.class,
       UnparkCommand.class
     })

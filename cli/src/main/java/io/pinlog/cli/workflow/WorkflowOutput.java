@@ -1,13 +1,19 @@
 package io.pinlog.cli.workflow;
 
+import com.google.common.base.CharMatcher;
+import com.google.protobuf.ByteString;
 import io.pinlog.api.PinlogException;
 import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.api.v1.GetWorkflowResponse;
 import io.pinlog.api.v1.SignalResponse;
 import io.pinlog.api.v1.StreamHead;
+import io.pinlog.api.v1.Task;
+import io.pinlog.api.v1.TaskAttempts;
+import io.pinlog.api.v1.TaskPage;
 import io.pinlog.cli.TextTable;
 import io.pinlog.client.Futures;
 import io.pinlog.server.http.ApiJson;
+import java.time.Instant;
 import java.util.concurrent.Future;
 
 /** The text forms of the workflow commands' results. */
@@ -15,7 +21,7 @@ final class WorkflowOutput {
   private WorkflowOutput() {}
 
   /** Waits for a step. If its outcome is unknown, the error says how to retry safely. */
-  static SignalResponse awaitStep(Future<SignalResponse> step, String requestId) {
+  static <T> T awaitStep(Future<T> step, String requestId) {
     try {
       return Futures.await(step);
     } catch (PinlogException e) {
@@ -47,11 +53,41 @@ final class WorkflowOutput {
     table.addRow("Position:", head.getNextPosition() - 1);
     table.addRow("Logic version:", head.getPin().getLogicVersion());
     table.addRow("Schema version:", head.getPin().getSchemaVersion());
-    table.addRow(
-        "State:",
-        workflow.getState().isEmpty()
-            ? "(the history cannot be replayed)"
-            : workflow.getState().toStringUtf8());
-    return table.toString();
+    table.addRow("State:", formatState(workflow.getState()));
+    if (workflow.hasTasks()) {
+      table.addRow("Pending tasks:", workflow.getTasks().getTaskCount());
+    }
+    return table + formatTasks(workflow.getTasks());
+  }
+
+  static String formatState(ByteString state) {
+    return state.isEmpty() ? "(the history cannot be replayed)" : state.toStringUtf8();
+  }
+
+  private static String formatTasks(TaskPage page) {
+    if (page.getTasksCount() == 0) {
+      return "";
+    }
+    TextTable table =
+        new TextTable(
+            "TASK", "NAME", "EVENT", "DUE", "FAILED ATTEMPTS", "NEXT ATTEMPT", "LAST ERROR");
+    for (Task task : page.getTasksList()) {
+      TaskAttempts attempts = task.getAttempts();
+      table.addRow(
+          task.getTaskId(),
+          task.getDecision().getName(),
+          task.getDecision().getPayload().getType(),
+          Instant.ofEpochMilli(task.getDueTimeMs()),
+          attempts.getFailedCount(),
+          task.hasAttempts()
+              ? Instant.ofEpochMilli(attempts.getFailureTimeMs() + attempts.getBackoffMs())
+              : "",
+          CharMatcher.javaIsoControl().replaceFrom(attempts.getLastFailure().getMessage(), ' '));
+    }
+    return "\n\n"
+        + table
+        + (page.getNextTaskId().isEmpty()
+            ? ""
+            : "\nFor more tasks, add --first-task " + page.getNextTaskId());
   }
 }

@@ -59,7 +59,8 @@ public final class StreamStates {
             .setNextPosition(state.getNextPosition())
             .setDigest(state.getDigest())
             .setStatus(state.getStatus())
-            .setMigrated(state.getMigrated());
+            .setMigrated(state.getMigrated())
+            .setPinPosition(state.getPinPosition());
     if (state.hasPin()) {
       head.setPin(state.getPin());
     }

@@ -318,6 +318,12 @@ public final class PartitionStateMachine extends HistoryStateMachine {
           response.setListStreams(new StreamListing(query.getListStreams()).readPage(view));
       case LIST_DUE_TASKS ->
           response.setListDueTasks(PendingTasks.listDueTasks(view, query.getListDueTasks()));
+      case LIST_TASKS ->
+          response.setListTasks(
+              TaskListing.readPage(
+                  view,
+                  resolveStream(slots, request, query.getListTasks().getStreamId()),
+                  query.getListTasks()));
       case GET_DELIVERY -> {
         StreamKey receiver = resolveStream(slots, request, query.getGetDelivery().getReceiverId());
         yield response.setDelivery(

@@ -168,7 +168,7 @@ final class PendingTasks implements Tasks.Listener {
     return createTaskKey(stream, taskId);
   }
 
-  private static ByteString createTaskKey(StreamKey stream, String taskId) {
+  static ByteString createTaskKey(StreamKey stream, String taskId) {
     return stream.toBytes().concat(ByteString.copyFromUtf8(taskId));
   }
 

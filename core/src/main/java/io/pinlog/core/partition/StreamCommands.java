@@ -65,8 +65,7 @@ final class StreamCommands {
     }
     checkPosition(request.expectedPosition());
     if (writer.getHead().hasParking()) {
-      if (first.header().getKind() != RecordKind.CANCELLED
-          && first.header().getKind() != RecordKind.MIGRATED) {
+      if (!Tasks.isAllowedWhileParked(first.header().getKind())) {
         throw createRefusal(
             ErrorCode.STREAM_PARKED,
             "Stream %s is parked: %s",
@@ -158,6 +157,7 @@ final class StreamCommands {
     }
     StreamStatus status = writer.getHead().getStatus();
     if (status != StreamStatus.STREAM_OPEN
+        && kind != RecordKind.RESET
         && !(Tasks.isAllowedAfterClose(kind) && record.header().getDecisionsCount() == 0)) {
       throw createRefusal(
           ErrorCode.CONFLICT, "Stream %s: expected status STREAM_OPEN, found %s", stream, status);
@@ -169,7 +169,8 @@ final class StreamCommands {
       DeliveryOutcomes.checkApplicable(
           context.transaction, stream, record.header().getDeliveryId());
     }
-    if (kind == RecordKind.MIGRATED) {
+    if (Tasks.replacesState(kind)) {
+      writer.checkFeatureLevel(kind);
       context.raiseStreamEpoch(stream, epoch);
       epoch = context.logIndex;
     }
@@ -198,7 +199,7 @@ final class StreamCommands {
           generation);
     }
     if (assignment.getRetiring()
-        && (record.getKind() == RecordKind.MIGRATED || writer.getHead().getNextPosition() == 0)) {
+        && (Tasks.replacesState(record.getKind()) || writer.getHead().getNextPosition() == 0)) {
       throw createRefusal(
           ErrorCode.UNKNOWN_VERSION,
           "Stream %s: expected a logic version that accepts streams, found the retiring version %d",

@@ -42,13 +42,16 @@ final class StreamListing {
         Collections.max(
             List.of(Keys.encodeSlot(slots.getStart()), request.getCursor()),
             ByteString.unsignedLexicographicalComparator());
-    view.scanStreams(startKey, Keys.encodeSlot(slots.getEnd()), this::visitStream);
+    view.scanStreams(
+        startKey, Keys.encodeSlot(slots.getEnd()), stream -> visitStream(view, stream));
     return response.build();
   }
 
-  private boolean visitStream(StoredStream stream) {
+  private boolean visitStream(HistoryView view, StoredStream stream) {
     StreamHead head = stream.getHead();
-    boolean matching = matchesFilter(stream);
+    boolean matching =
+        matchesFilter(stream)
+            && (!request.getFailingOnly() || TaskListing.hasFailingTask(view, stream));
     if (examinedCount++ == MAX_EXAMINED_COUNT || (matching && !limit.tryAdd(head))) {
       response.setCursor(new StreamKey(head.getStreamId()).toBytes());
       return false;

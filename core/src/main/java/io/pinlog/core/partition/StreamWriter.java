@@ -102,7 +102,8 @@ final class StreamWriter {
     StreamRecordOrBuilder record = encoded.header();
     long position = state.getNextPosition();
     RecordKind kind = record.getKind();
-    if (position == 0 && (kind == RecordKind.MIGRATED || kind == RecordKind.CANCELLED)) {
+    checkFeatureLevel(kind);
+    if (position == 0 && (Tasks.replacesState(kind) || kind == RecordKind.CANCELLED)) {
       throw createRefusal(ErrorCode.NOT_FOUND, "Stream %s does not exist", stream);
     }
     if (!record.getTaskId().isEmpty() && !tasks.containsTask(record.getTaskId())) {
@@ -113,7 +114,7 @@ final class StreamWriter {
           record.getTaskId());
     }
     Pin pin = resolvePin(encoded);
-    if (kind == RecordKind.MIGRATED) {
+    if (Tasks.replacesState(kind)) {
       context.transaction.putValue(
           Tables.PREVIOUS_PINS,
           stream.startKey().addLong(position).build(),
@@ -162,7 +163,19 @@ final class StreamWriter {
 
   /** Returns whether {@code record}, if appended next, is stored with its pin. */
   boolean startsSegment(StreamRecordOrBuilder record) {
-    return state.getNextPosition() == 0 || record.getKind() == RecordKind.MIGRATED;
+    return state.getNextPosition() == 0 || Tasks.replacesState(record.getKind());
+  }
+
+  /** Refuses the record kinds that release 0.1.0 refuses as unknown, while it may still run. */
+  void checkFeatureLevel(RecordKind kind) {
+    if ((kind == RecordKind.RESET || kind == RecordKind.TASK_CANCELLED)
+        && context.featureLevel < FeatureLevels.SECOND_LEVEL) {
+      throw createRefusal(
+          ErrorCode.INVALID_ARGUMENT,
+          "Stream %s: expected a known record kind, found %d",
+          stream,
+          kind.getNumber());
+    }
   }
 
   /** Returns whether {@link DeliveryOutcomes} governs {@code record}. */

@@ -9,12 +9,14 @@ import io.pinlog.api.v1.AppendRequest;
 import io.pinlog.api.v1.AppendResponse;
 import io.pinlog.api.v1.ApplicationList;
 import io.pinlog.api.v1.ApplicationState;
+import io.pinlog.api.v1.CancelTaskRequest;
 import io.pinlog.api.v1.CancelWorkflowRequest;
 import io.pinlog.api.v1.ClusterStatus;
 import io.pinlog.api.v1.Delivery;
 import io.pinlog.api.v1.FailDeliveryRequest;
 import io.pinlog.api.v1.GenerationList;
 import io.pinlog.api.v1.GetProjectionRequest;
+import io.pinlog.api.v1.GetWorkflowRequest;
 import io.pinlog.api.v1.GetWorkflowResponse;
 import io.pinlog.api.v1.HandoffRequest;
 import io.pinlog.api.v1.HandoffResponse;
@@ -26,6 +28,9 @@ import io.pinlog.api.v1.ListStreamsResponse;
 import io.pinlog.api.v1.ProjectionView;
 import io.pinlog.api.v1.ReadStreamRequest;
 import io.pinlog.api.v1.ReadStreamResponse;
+import io.pinlog.api.v1.ResetWorkflowRequest;
+import io.pinlog.api.v1.ResetWorkflowResponse;
+import io.pinlog.api.v1.RetryTaskRequest;
 import io.pinlog.api.v1.Rollout;
 import io.pinlog.api.v1.RolloutRequest;
 import io.pinlog.api.v1.SignalRequest;
@@ -94,8 +99,20 @@ public final class Forwarder {
     return awaitResponse(workflows.sendSignal(request));
   }
 
-  public GetWorkflowResponse getWorkflow(String streamId) {
-    return awaitResponse(workflows.getWorkflow(streamId));
+  public GetWorkflowResponse getWorkflow(GetWorkflowRequest request) {
+    return awaitResponse(workflows.getWorkflow(request));
+  }
+
+  public ResetWorkflowResponse resetWorkflow(ResetWorkflowRequest request) {
+    return awaitResponse(workflows.resetWorkflow(request));
+  }
+
+  public GetWorkflowResponse retryTask(RetryTaskRequest request) {
+    return awaitResponse(workflows.retryTask(request));
+  }
+
+  public GetWorkflowResponse cancelTask(CancelTaskRequest request) {
+    return awaitResponse(workflows.cancelTask(request));
   }
 
   public SignalResponse cancelWorkflow(CancelWorkflowRequest request) {

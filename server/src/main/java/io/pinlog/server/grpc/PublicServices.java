@@ -62,8 +62,14 @@ public final class PublicServices {
                 WorkflowServiceGrpc.getFailDeliveryMethod(), createHandler(Forwarder::failDelivery))
             .addMethod(WorkflowServiceGrpc.getSignalMethod(), createHandler(Forwarder::sendSignal))
             .addMethod(
-                WorkflowServiceGrpc.getGetWorkflowMethod(),
-                createHandler((forwarder, request) -> forwarder.getWorkflow(request.getStreamId())))
+                WorkflowServiceGrpc.getGetWorkflowMethod(), createHandler(Forwarder::getWorkflow))
+            .addMethod(
+                WorkflowServiceGrpc.getResetWorkflowMethod(),
+                createHandler(Forwarder::resetWorkflow))
+            .addMethod(
+                WorkflowServiceGrpc.getRetryTaskMethod(), createHandler(Forwarder::retryTask))
+            .addMethod(
+                WorkflowServiceGrpc.getCancelTaskMethod(), createHandler(Forwarder::cancelTask))
             .addMethod(
                 WorkflowServiceGrpc.getCancelWorkflowMethod(),
                 createHandler(Forwarder::cancelWorkflow))

@@ -48,6 +48,9 @@ public final class ApiJson {
     if (response.getImporting()) {
       json.put("importing", true);
     }
+    if (response.hasTasks()) {
+      json.setAll(RepairJson.formatTasks(response.getTasks()));
+    }
     return response.getState().isEmpty()
         ? json.putNull("state")
         : putData(json, "state", response.getState());
@@ -113,6 +116,9 @@ public final class ApiJson {
     }
     if (record.hasDeliveryId()) {
       json.setAll(DeliveryJson.formatId(record.getDeliveryId()));
+    }
+    if (record.hasReset()) {
+      json.set("reset", RepairJson.formatSummary(record.getReset()));
     }
     if (record.hasPin()) {
       json.set("pin", formatMessage(record.getPin()));
@@ -204,7 +210,7 @@ public final class ApiJson {
     };
   }
 
-  private static ObjectNode formatDecision(Decision decision) {
+  static ObjectNode formatDecision(Decision decision) {
     ObjectNode json = NODES.objectNode().put("kind", decision.getKind().name());
     if (!decision.getName().isEmpty()) {
       json.put("name", decision.getName());
@@ -219,7 +225,7 @@ public final class ApiJson {
     return hash.isEmpty() ? NODES.nullNode() : NODES.textNode(Hashes.formatHex(hash));
   }
 
-  private static ObjectNode putData(ObjectNode json, String name, ByteString data) {
+  static ObjectNode putData(ObjectNode json, String name, ByteString data) {
     try {
       // In valid JSON a line break is whitespace. Replacing it keeps each record on one line.
       String text = JsonText.parseDocument(data, JsonText::readRawValue).toString();

@@ -49,6 +49,8 @@ final class StreamRoutes {
           "type",
           "logicVersion",
           "status",
+          "failing",
+          "prefix",
           "cursor",
           "limit");
     }
@@ -116,6 +118,9 @@ final class StreamRoutes {
         ListStreamsRequest.newBuilder()
             .setStreamType(query.getString("type", ""))
             .setMaxStreamCount(query.getInt("limit", 0));
+    request
+        .setFailingOnly(query.getFlag("failing"))
+        .setStreamIdPrefix(query.getString("prefix", ""));
     if (query.hasField("logicVersion")) {
       request.addLogicVersions(query.getInt("logicVersion"));
     }

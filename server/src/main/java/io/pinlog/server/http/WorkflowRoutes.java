@@ -8,6 +8,7 @@ import io.pinlog.api.Deliveries;
 import io.pinlog.api.v1.CancelWorkflowRequest;
 import io.pinlog.api.v1.FailDeliveryRequest;
 import io.pinlog.api.v1.GetProjectionRequest;
+import io.pinlog.api.v1.GetWorkflowRequest;
 import io.pinlog.api.v1.ListDeliveriesRequest;
 import io.pinlog.api.v1.ListRowsRequest;
 import io.pinlog.api.v1.ReadStreamRequest;
@@ -25,7 +26,9 @@ final class WorkflowRoutes {
     routes.addJsonRoute(POST, "/v1/workflows/{type}/{key}/signals", WorkflowRoutes::sendSignal);
     routes.addJsonRoute(POST, "/v1/workflows/{type}/{key}/cancel", WorkflowRoutes::cancelWorkflow);
     routes.addJsonRoute(POST, "/v1/workflows/{type}/{key}/unpark", WorkflowRoutes::unparkWorkflow);
-    routes.addJsonRoute(GET, "/v1/workflows/{type}/{key}", WorkflowRoutes::getWorkflow);
+    routes.addJsonRoute(
+        GET, "/v1/workflows/{type}/{key}", WorkflowRoutes::getWorkflow, "firstTaskId");
+    RepairRoutes.addRoutes(routes);
     routes.addJsonRoute(
         POST, "/v1/workflows/{type}/{key}/fail-delivery", WorkflowRoutes::failDelivery);
     routes.addJsonRoute(
@@ -79,7 +82,12 @@ final class WorkflowRoutes {
   }
 
   private static JsonNode getWorkflow(HttpCall call) {
-    return ApiJson.formatWorkflow(call.forwarder().getWorkflow(call.getPathValue(1)));
+    var request =
+        GetWorkflowRequest.newBuilder()
+            .setStreamId(call.getPathValue(1))
+            .setIncludeTasks(true)
+            .setFirstTaskId(call.query().getString("firstTaskId", ""));
+    return ApiJson.formatWorkflow(call.forwarder().getWorkflow(request.build()));
   }
 
   private static JsonNode listDeliveries(HttpCall call) {

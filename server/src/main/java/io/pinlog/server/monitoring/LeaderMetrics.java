@@ -49,10 +49,17 @@ public final class LeaderMetrics {
   public MultiCollector createCollector() {
     return new CachingCollector(
         Map.of(
-            "streams", this::collectStreams,
-            "projections", this::collectProjections,
-            "rollouts", this::collectRollouts,
-            "imports", this::collectImports),
+            "streams",
+            this::collectStreams,
+            "tasks",
+            samples ->
+                TaskMetrics.collectSamples(new StoreClient(client), listLedPartitionIds(), samples),
+            "projections",
+            this::collectProjections,
+            "rollouts",
+            this::collectRollouts,
+            "imports",
+            this::collectImports),
         COLLECTION_TIMEOUT,
         CACHE_DURATION);
   }

@@ -144,6 +144,10 @@ final class AccessPolicy {
               ? NODE_ONLY
               : forStream(ROLE_WRITE, request.getSignal().getStreamId());
       case CANCEL -> forStream(ROLE_WRITE, request.getCancel().getStreamId());
+      // Like a migration, a reset changes a state in a way that no signal can.
+      case RESET -> forStream(ROLE_DEPLOY, request.getReset().getStreamId());
+      case RETRY_TASK -> forStream(ROLE_WRITE, request.getRetryTask().getStreamId());
+      case CANCEL_TASK -> forStream(ROLE_WRITE, request.getCancelTask().getStreamId());
       case UNPARK -> forStream(ROLE_WRITE, request.getUnpark().getStreamId());
       default -> NODE_ONLY;
     };

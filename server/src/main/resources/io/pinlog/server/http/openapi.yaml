@@ -30,9 +30,10 @@ paths:
   /v1/workflows/{type}/{key}:
     get:
       operationId: getWorkflow
-      summary: Read a workflow's head and state.
+      summary: Read a workflow's head, state and pending tasks.
       x-role: read
       parameters:
+        - $ref: "#/components/parameters/firstTaskId"
         - $ref: "#/components/parameters/type"
         - $ref: "#/components/parameters/key"
       responses:
@@ -85,6 +86,54 @@ paths:
           description: Success.
           content: {application/json: {schema: {$ref: "#/components/schemas/Delivery"}}}
         default: {$ref: "#/components/responses/Error"}
+  /v1/workflows/{type}/{key}/reset:
+    post:
+      operationId: resetWorkflow
+      summary: Append a record that restores an earlier state.
+      x-role: deploy
+      parameters:
+        - $ref: "#/components/parameters/type"
+        - $ref: "#/components/parameters/key"
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/Reset"}}}
+      responses:
+        "200":
+          description: Success.
+          content: {application/json: {schema: {$ref: "#/components/schemas/ResetResult"}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/workflows/{type}/{key}/retry-task:
+    post:
+      operationId: retryTask
+      summary: Start the next attempt at a pending effect or signal now.
+      x-role: write
+      parameters:
+        - $ref: "#/components/parameters/type"
+        - $ref: "#/components/parameters/key"
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/TaskRetry"}}}
+      responses:
+        "200":
+          description: Success.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Workflow"}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/workflows/{type}/{key}/cancel-task:
+    post:
+      operationId: cancelTask
+      summary: End a pending timer, effect or signal.
+      x-role: write
+      parameters:
+        - $ref: "#/components/parameters/type"
+        - $ref: "#/components/parameters/key"
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/TaskCancellation"}}}
+      responses:
+        "200":
+          description: Success.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Workflow"}}}
+        default: {$ref: "#/components/responses/Error"}
   /v1/deliveries:
     get:
       operationId: listDeliveries
@@ -110,6 +159,8 @@ paths:
         - $ref: "#/components/parameters/typeFilter"
         - $ref: "#/components/parameters/logicVersion"
         - $ref: "#/components/parameters/status"
+        - $ref: "#/components/parameters/failing"
+        - $ref: "#/components/parameters/prefix"
         - $ref: "#/components/parameters/cursor"
         - $ref: "#/components/parameters/limit"
       responses:
@@ -174,6 +225,8 @@ paths:
         - $ref: "#/components/parameters/typeFilter"
         - $ref: "#/components/parameters/logicVersion"
         - $ref: "#/components/parameters/status"
+        - $ref: "#/components/parameters/failing"
+        - $ref: "#/components/parameters/prefix"
         - $ref: "#/components/parameters/cursor"
         - $ref: "#/components/parameters/limit"
       responses:
@@ -409,6 +462,9 @@ components:
     types: {name: types, in: query, description: Comma-separated stream types., schema: {type: string}}
     logicVersion: {name: logicVersion, in: query, schema: {type: integer, format: int32}}
     status: {name: status, in: query, schema: {$ref: "#/components/schemas/Status"}}
+    failing: {name: failing, in: query, description: Only workflows with a pending effect or signal that has failed., schema: {type: boolean}}
+    prefix: {name: prefix, in: query, description: The start of TYPE/KEY., schema: {type: string}}
+    firstTaskId: {name: firstTaskId, in: query, description: The nextTaskId of the previous response., schema: {type: string}}
     refused: {name: refused, in: query, description: List the refused deliveries instead of the pending ones., schema: {type: boolean}}
     sender: {name: sender, in: query, description: TYPE or TYPE/KEY., schema: {type: string}}
     receiver: {name: receiver, in: query, description: TYPE or TYPE/KEY., schema: {type: string}}
@@ -450,6 +506,61 @@ components:
       properties:
         requestId: {type: string}
         reason: {type: string}
+    Reset:
+      type: object
+      description: Needs exactly one of toPosition, undoSignal, undoMigration and undoClose.
+      required: [requestId]
+      properties:
+        requestId: {type: string}
+        toPosition: {type: integer, format: int64}
+        undoSignal: {type: string, description: A signal type.}
+        undoMigration: {type: boolean}
+        undoClose: {type: boolean}
+        sinceTimeMs: {type: integer, format: int64}
+        exact: {type: boolean}
+        reason: {type: string}
+        dryRun: {type: boolean}
+    ResetSummary:
+      type: object
+      required: [targetPosition, reason, previousState, reappliedCount, rejectedPositions, irreversibleTaskIds]
+      properties:
+        targetPosition: {type: integer, format: int64}
+        reason: {type: string}
+        previousState: {description: Any JSON value. Null if it could not be replayed.}
+        reappliedCount: {type: integer, format: int64}
+        rejectedPositions: {type: array, items: {type: integer, format: int64}}
+        irreversibleTaskIds: {type: array, items: {type: string}}
+    ResetResult:
+      type: object
+      description: The RESET record, whose data is the restored state.
+      allOf: [{$ref: "#/components/schemas/Record"}]
+      required: [status, duplicate]
+      properties:
+        status: {$ref: "#/components/schemas/Status"}
+        duplicate: {type: boolean}
+    TaskRetry:
+      type: object
+      required: [taskId]
+      properties:
+        taskId: {type: string}
+    TaskCancellation:
+      type: object
+      required: [requestId, taskId]
+      properties:
+        requestId: {type: string}
+        taskId: {type: string}
+        reason: {type: string}
+    Task:
+      type: object
+      allOf: [{$ref: "#/components/schemas/Decision"}]
+      required: [taskId, position, failedAttemptCount]
+      properties:
+        taskId: {type: string}
+        position: {type: integer, format: int64}
+        failedAttemptCount: {type: integer, format: int32}
+        lastFailure: {$ref: "#/components/schemas/Error"}
+        lastFailureTimeMs: {type: integer, format: int64}
+        nextAttemptTimeMs: {type: integer, format: int64}
     DeliveryFailure:
       type: object
       required: [deliveryId]
@@ -507,6 +618,9 @@ components:
       properties:
         state: {description: Any JSON value.}
         importing: {type: boolean, description: Present while an import owns the stream.}
+        tasks: {type: array, description: At most 100., items: {$ref: "#/components/schemas/Task"}}
+        taskCount: {type: integer, format: int64}
+        nextTaskId: {type: [string, "null"]}
     WorkflowPage:
       type: object
       required: [workflows, cursor]
@@ -560,6 +674,7 @@ components:
         decisions: {type: array, items: {$ref: "#/components/schemas/Decision"}}
         digest: {type: [string, "null"]}
         pin: {$ref: "#/components/schemas/Pin"}
+        reset: {$ref: "#/components/schemas/ResetSummary"}
         taskId: {type: string}
         sender: {type: string}
         deliveryId: {type: string}

@@ -48,6 +48,8 @@ class EnvelopeAuthorizationTest {
       WRITE APPLICATION store_command.append store_command.declare_stream_type
       WRITE APPLICATION store_command.handoff.stream_id store_command.handoff.stream_type
       WRITE APPLICATION workflow.signal workflow.cancel workflow.unpark
+      WRITE APPLICATION workflow.retry_task workflow.cancel_task
+      DEPLOY APPLICATION workflow.reset
       DEPLOY ANY blob.get_status blob.write_chunk blob.read_chunk blob.fetch deploy.inspect_release
       DEPLOY APPLICATION deploy.rollout.deploy deploy.rollout.rollback deploy.rollout.patch
       DEPLOY APPLICATION deploy.rollout.finalize_takeover deploy.job.replay deploy.job.migration

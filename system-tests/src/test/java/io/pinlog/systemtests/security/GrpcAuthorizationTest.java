@@ -146,9 +146,9 @@ class GrpcAuthorizationTest {
       case "AcquireStream", "Handoff", "Append", "Signal", "CancelWorkflow", "UnparkWorkflow" ->
           new Access(ROLE_WRITE, Scope.APPLICATION);
       case "ListDeliveries" -> new Access(ROLE_READ, Scope.APPLICATION);
-      case "FailDelivery" -> new Access(ROLE_WRITE, Scope.APPLICATION);
+      case "FailDelivery", "RetryTask", "CancelTask" -> new Access(ROLE_WRITE, Scope.APPLICATION);
       case "UploadRelease" -> new Access(ROLE_DEPLOY, Scope.ANY);
-      case "RunRollout" -> new Access(ROLE_DEPLOY, Scope.APPLICATION);
+      case "RunRollout", "ResetWorkflow" -> new Access(ROLE_DEPLOY, Scope.APPLICATION);
       default -> new Access(ROLE_NODE, Scope.CLUSTER);
     };
   }

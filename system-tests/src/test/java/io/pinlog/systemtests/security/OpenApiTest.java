@@ -63,14 +63,25 @@ class OpenApiTest {
   private static final Map<String, String> BODIES =
       Map.of(
           "sendSignal",
-              "{requestId: r1, type: Filed, schemaVersion: 1, data: {shipmentId: s, claimant: c, amountCents: 5}}",
-          "cancelWorkflow", "{requestId: r2}",
-          "failDelivery", "{deliveryId: '0:0'}",
-          "handOffStream", "{owner: test}",
+          "{requestId: r1, type: Filed, schemaVersion: 1, data: {shipmentId: s, claimant: c, amountCents: 5}}",
+          "resetWorkflow",
+          "{requestId: r4, toPosition: 0}",
+          "retryTask",
+          "{taskId: 'signal:0:0'}",
+          "cancelTask",
+          "{requestId: r5, taskId: 'signal:0:0'}",
+          "cancelWorkflow",
+          "{requestId: r2}",
+          "failDelivery",
+          "{deliveryId: '0:0'}",
+          "handOffStream",
+          "{owner: test}",
           "appendRecords",
-              "{epoch: 1, expectedPosition: 0, records: [{requestId: r3, type: T, schemaVersion: 1, data: 1}]}",
-          "rollBackApplication", "{dryRun: true}",
-          "finalizeTakeover", "{}");
+          "{epoch: 1, expectedPosition: 0, records: [{requestId: r3, type: T, schemaVersion: 1, data: 1}]}",
+          "rollBackApplication",
+          "{dryRun: true}",
+          "finalizeTakeover",
+          "{}");
 
   private static AccessMatrix matrix;
   private static JsonNode description;
@@ -126,7 +137,9 @@ class OpenApiTest {
   @Test
   void bodiesOfEveryOperationMatchTheirSchemas(@TempDir Path directory) throws Exception {
     createPendingDelivery(directory);
-    callOperation("failDelivery", "relay");
+    for (String operationId : List.of("retryTask", "failDelivery", "cancelTask")) {
+      callOperation(operationId, "relay");
+    }
     CLUSTER.deployExample("counter-v1");
     await(
         new DeployClient(EXTENSION.getClient())

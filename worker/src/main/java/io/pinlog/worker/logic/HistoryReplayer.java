@@ -145,7 +145,7 @@ public final class HistoryReplayer {
 
   /**
    * Restores the snapshot of {@code page} and replays its records. Segments under an earlier pin
-   * are skipped, because a migration record holds the whole state.
+   * are skipped, because a migration or reset record holds the whole state.
    */
   public Replay startRehydration(FirstPage page, ByteString release, LogicRunner runner) {
     StreamHead head = page.head();
@@ -165,7 +165,10 @@ public final class HistoryReplayer {
     return new Replay(
         head,
         state,
-        start -> start.getPin().equals(head.getPin()) ? state.getRelease() : ByteString.EMPTY);
+        start ->
+            start.getPin().equals(head.getPin()) && start.getPosition() >= head.getPinPosition()
+                ? state.getRelease()
+                : ByteString.EMPTY);
   }
 
   /** Like {@link #resumeRehydration}, but skips the segments of later migrations. */
@@ -221,6 +224,7 @@ public final class HistoryReplayer {
           runner.runLogic(
               new CallKey(CallKind.RESTORE, releaseId), () -> release.restoreSnapshot(snapshot));
       return instance.getPin().equals(head.getPin())
+              && snapshot.getPosition() >= head.getPinPosition()
           ? new HydratedState(release.getId(), instance, snapshot.getState().size())
           : null;
     } catch (PinlogException e) {

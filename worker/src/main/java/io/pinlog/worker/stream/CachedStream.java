@@ -3,7 +3,6 @@ package io.pinlog.worker.stream;
 import com.google.protobuf.ByteString;
 import io.pinlog.api.Slots;
 import io.pinlog.api.Tasks;
-import io.pinlog.api.v1.RecordKind;
 import io.pinlog.api.v1.StreamHead;
 import io.pinlog.api.v1.StreamRecord;
 import io.pinlog.worker.logic.HydratedState;
@@ -87,10 +86,13 @@ final class CachedStream {
             .clearParking()
             .setNextPosition(head.getNextPosition() + records.size())
             .setDigest(records.getLast().getDigest());
-    for (StreamRecord record : records) {
+    for (int index = 0; index < records.size(); index++) {
+      StreamRecord record = records.get(index);
       next.setStatus(Tasks.deriveStatus(next.getStatus(), record));
       if (record.hasPin()) {
-        next.setPin(record.getPin()).setMigrated(record.getKind() == RecordKind.MIGRATED);
+        next.setPin(record.getPin())
+            .setPinPosition(head.getNextPosition() + index)
+            .setMigrated(Tasks.replacesState(record.getKind()));
       }
     }
     return next.build();

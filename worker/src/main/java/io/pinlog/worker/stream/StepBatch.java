@@ -252,7 +252,7 @@ final class StepBatch {
       }
       try {
         switch (executeStep(execution, step)) {
-          case StepResult.Accepted(StreamRecord record, WorkflowInstance instance) -> {
+          case StepResult.Accepted(StreamRecord record, WorkflowInstance instance, _) -> {
             SignalResponse response =
                 createResponse(
                     instance.getNextPosition() - 1,

@@ -13,6 +13,7 @@ import io.pinlog.api.v1.StreamStatus;
 import io.pinlog.api.v1.VersionAssignment;
 import io.pinlog.client.Futures;
 import io.pinlog.engine.Inputs;
+import io.pinlog.engine.LogMessage;
 import io.pinlog.engine.StepResult;
 import io.pinlog.engine.WorkflowDefinition;
 import io.pinlog.engine.WorkflowInstance;
@@ -39,6 +40,7 @@ final class StepExecution {
   private final @Nullable HydratedState shadowState;
   private final List<StreamRecord> records = new ArrayList<>(2);
   private final List<StateUpdate> updates = new ArrayList<>(2);
+  private final List<LogMessage> logMessages = new ArrayList<>();
   private WorkflowInstance instance;
   private @Nullable WorkflowInstance shadowInstance;
   private long byteCount;
@@ -212,6 +214,7 @@ final class StepExecution {
     if (result instanceof StepResult.Accepted accepted) {
       instance = accepted.instance();
       records.add(addRelease(accepted.record()));
+      accepted.logMessages().forEach(logMessages::add);
       byteCount += accepted.record().getSerializedSize();
     }
     return result;
@@ -245,6 +248,7 @@ final class StepExecution {
     if (!session.finishAppend(this::advanceStates)) {
       return false;
     }
+    LogicLog.writeMessages(session.streamId, logMessages);
     for (StateUpdate update : updates) {
       if (update.snapshot() != null) {
         session.services.snapshots().writeSnapshot(update.state(), update.snapshot());

@@ -5,6 +5,7 @@ import io.pinlog.api.Deployments;
 import io.pinlog.api.Digests;
 import io.pinlog.api.PinlogException;
 import io.pinlog.api.Retries;
+import io.pinlog.api.v1.CancelTaskRequest;
 import io.pinlog.api.v1.CancelWorkflowRequest;
 import io.pinlog.api.v1.DecisionKind;
 import io.pinlog.api.v1.ErrorCode;
@@ -13,10 +14,12 @@ import io.pinlog.api.v1.FindRequestsResponse;
 import io.pinlog.api.v1.GetWorkflowResponse;
 import io.pinlog.api.v1.PendingTask;
 import io.pinlog.api.v1.SignalResponse;
+import io.pinlog.api.v1.StoredRequest;
 import io.pinlog.api.v1.StreamHead;
 import io.pinlog.api.v1.StreamRecord;
 import io.pinlog.api.v1.Task;
 import io.pinlog.api.v1.VersionAssignment;
+import io.pinlog.client.Futures;
 import io.pinlog.engine.Inputs;
 import io.pinlog.engine.WorkflowInstance;
 import io.pinlog.worker.logic.HistoryReplayer;
@@ -26,6 +29,7 @@ import io.pinlog.worker.logic.LogicRunner.CallKind;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
 /** The operations other than steps and migrations. Each may run more than once. */
 final class StreamActions {
@@ -47,25 +51,56 @@ final class StreamActions {
   /** Needs no release, so that a stream that cannot be replayed can still be closed. */
   static SignalResponse cancelWorkflow(StreamSession session, CancelWorkflowRequest request) {
     requireRecords(session);
-    FindRequestsResponse found = session.findRequests(List.of(request.getRequestId()));
     StreamRecord input =
         Inputs.createCancellation(request.getRequestId(), request.getReason(), session.getTimeMs());
-    if (found.getRequestsCount() > 0) {
-      Optional<PinlogException> conflict =
-          Retries.findConflict(session.streamId, input, found.getRequests(0));
-      if (conflict.isPresent()) {
-        throw conflict.get();
-      }
-      return StepBatch.createOriginalResponse(found.getRequests(0));
+    StoredRequest original = findOriginalRequest(session, input);
+    if (original != null) {
+      return StepBatch.createOriginalResponse(original);
     }
-    session.checkHead(found.getOwnership(), found.getNextPosition());
-    StreamHead head = session.getHead();
     if (!session.isOpen()) {
       throw new PinlogException(
-          ErrorCode.CONFLICT,
-          "Stream %s: expected an open workflow to cancel, found %s"
-              .formatted(session.streamId, head.getStatus()));
+          Failure.newBuilder()
+              .setCode(ErrorCode.CONFLICT)
+              .setReason("WORKFLOW_CLOSED")
+              .setMessage(
+                  "Stream %s: expected an open workflow to cancel, found %s"
+                      .formatted(session.streamId, session.getHead().getStatus()))
+              .build());
     }
+    return appendWithoutLogic(session, input);
+  }
+
+  /** Deletes a pending timer or effect, and unparks the stream. The logic receives no event. */
+  static SignalResponse deleteTask(StreamSession session, CancelTaskRequest request) {
+    requireRecords(session);
+    StreamRecord input = Inputs.createTaskCancellation(request, session.getTimeMs());
+    StoredRequest original = findOriginalRequest(session, input);
+    if (original != null) {
+      return StepBatch.createOriginalResponse(original);
+    }
+    requireNoQuarantine(session);
+    Futures.await(session.services.store().getTask(session.streamId, request.getTaskId()));
+    return appendWithoutLogic(session, input);
+  }
+
+  /** Returns null if the request ID of {@code input} is new, and throws if it has another use. */
+  private static @Nullable StoredRequest findOriginalRequest(
+      StreamSession session, StreamRecord input) {
+    FindRequestsResponse found = session.findRequests(List.of(input.getRequestId()));
+    if (found.getRequestsCount() == 0) {
+      session.checkHead(found.getOwnership(), found.getNextPosition());
+      return null;
+    }
+    Optional<PinlogException> conflict =
+        Retries.findConflict(session.streamId, input, found.getRequests(0));
+    if (conflict.isPresent()) {
+      throw conflict.get();
+    }
+    return found.getRequests(0);
+  }
+
+  private static SignalResponse appendWithoutLogic(StreamSession session, StreamRecord input) {
+    StreamHead head = session.getHead();
     VersionAssignment assignment = session.findAssignment();
     StreamRecord.Builder record =
         input.toBuilder()
@@ -77,6 +112,13 @@ final class StreamActions {
     }
     return StepBatch.createResponse(
         head.getNextPosition(), session.getEpoch(), head.getPin(), record.getDigest());
+  }
+
+  /** Only an explicit unpark may end an import's quarantine of the stream. */
+  static void requireNoQuarantine(StreamSession session) {
+    if (session.getHead().getParking().getGeneration() > session.getDeployment().getGeneration()) {
+      throw new PinlogException(session.createParkedFailure());
+    }
   }
 
   static GetWorkflowResponse unparkWorkflow(StreamSession session) {

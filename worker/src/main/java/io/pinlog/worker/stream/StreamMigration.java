@@ -50,10 +50,7 @@ final class StreamMigration {
 
       return false;
     }
-    if (session.getHead().getParking().getGeneration() > session.getDeployment().getGeneration()) {
-      // An import has quarantined the stream, which only an explicit unpark may end.
-      throw new PinlogException(session.createParkedFailure());
-    }
+    StreamActions.requireNoQuarantine(session);
     VersionAssignment target =
         Deployments.findAssignment(session.getDeployment(), session.streamType, targetVersion);
     if (target == null || target.getRetiring()) {

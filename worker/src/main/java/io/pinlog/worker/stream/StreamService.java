@@ -3,10 +3,12 @@ package io.pinlog.worker.stream;
 import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
 import io.pinlog.api.Deployments;
+import io.pinlog.api.FeatureLevels;
 import io.pinlog.api.PinlogException;
 import io.pinlog.api.Slots;
 import io.pinlog.api.StreamIds;
 import io.pinlog.api.Tasks;
+import io.pinlog.api.v1.CancelTaskRequest;
 import io.pinlog.api.v1.CancelWorkflowRequest;
 import io.pinlog.api.v1.Deployment;
 import io.pinlog.api.v1.Failure;
@@ -15,6 +17,8 @@ import io.pinlog.api.v1.GetWorkflowResponse;
 import io.pinlog.api.v1.Parking;
 import io.pinlog.api.v1.PendingTask;
 import io.pinlog.api.v1.Pin;
+import io.pinlog.api.v1.ResetWorkflowRequest;
+import io.pinlog.api.v1.ResetWorkflowResponse;
 import io.pinlog.api.v1.SignalRequest;
 import io.pinlog.api.v1.SignalResponse;
 import io.pinlog.api.v1.StreamHead;
@@ -140,6 +144,23 @@ public final class StreamService {
         partition,
         request.getStreamId(),
         session -> StreamActions.cancelWorkflow(session, request));
+  }
+
+  public CompletableFuture<ResetWorkflowResponse> resetWorkflow(
+      OwnedPartition partition, ResetWorkflowRequest request) {
+    FeatureLevels.requireSecondLevel(
+        partition.getFeatureLevel(), "Reset of " + request.getStreamId());
+    return submitAction(
+        partition,
+        request.getStreamId(),
+        session -> new StreamReset(session, request).resetStream());
+  }
+
+  /** Deletes a pending timer or effect without an event for the logic. */
+  public CompletableFuture<SignalResponse> deleteTask(
+      OwnedPartition partition, CancelTaskRequest request) {
+    return submitAction(
+        partition, request.getStreamId(), session -> StreamActions.deleteTask(session, request));
   }
 
   public CompletableFuture<GetWorkflowResponse> unparkWorkflow(

@@ -16,7 +16,6 @@ import io.pinlog.api.v1.FindRequestsResponse;
 import io.pinlog.api.v1.LoadStreamResponse;
 import io.pinlog.api.v1.Ownership;
 import io.pinlog.api.v1.Parking;
-import io.pinlog.api.v1.RecordKind;
 import io.pinlog.api.v1.SetParkingRequest;
 import io.pinlog.api.v1.Snapshot;
 import io.pinlog.api.v1.StreamHead;
@@ -346,7 +345,7 @@ final class StreamSession {
         new PendingAppend(
             records,
             stream.computeNextHead(records),
-            records.getLast().getKind() == RecordKind.MIGRATED,
+            Tasks.replacesState(records.getLast().getKind()),
             getHead().hasParking(),
             Tasks.createsTasks(records),
             startWrite(() -> services.link().appendRecords(stream.slot, request, answers)));

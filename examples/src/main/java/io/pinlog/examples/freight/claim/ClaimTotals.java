@@ -1,9 +1,11 @@
 package io.pinlog.examples.freight.claim;
 
+import io.pinlog.sdk.JsonValue;
 import io.pinlog.sdk.Projection;
 import io.pinlog.sdk.Projector;
 import io.pinlog.sdk.RecordInfo;
 import io.pinlog.sdk.Rows;
+import io.pinlog.sdk.StateReset;
 
 /** The number of claims and the amount claimed, in one row per currency and status. */
 @Projection(type = "claim", name = "claim-totals")
@@ -17,6 +19,23 @@ public final class ClaimTotals implements Projector<ClaimStatusChanged, ClaimTot
           change.currency() + ":" + change.from().name(), new Total(-1, -change.amountCents()));
     }
     rows.mergeRow(change.currency() + ":" + change.to().name(), new Total(1, change.amountCents()));
+  }
+
+  @Override
+  public void applyReset(StateReset reset, RecordInfo record, Rows<Total> rows) {
+    reset
+        .previousState()
+        .ifPresent(
+            previous -> {
+              addClaim(previous, -1, rows);
+              addClaim(reset.state(), 1, rows);
+            });
+  }
+
+  private static void addClaim(JsonValue claim, int claimCount, Rows<Total> rows) {
+    rows.mergeRow(
+        claim.getField("currency").asString() + ":" + claim.getField("status").asString(),
+        new Total(claimCount, claimCount * claim.getField("amountCents").asLong()));
   }
 
   @Override

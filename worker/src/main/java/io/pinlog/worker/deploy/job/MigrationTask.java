@@ -30,6 +30,7 @@ import java.util.concurrent.atomic.AtomicReference;
 final class MigrationTask implements StreamTask {
   private final WorkerContext context;
   private final MigrationJob job;
+  private final Set<String> streamIds;
   private final Set<Integer> sourceVersions = new HashSet<>();
 
   /** The same after a failover, so that the job recognizes the streams that it has migrated. */
@@ -42,6 +43,7 @@ final class MigrationTask implements StreamTask {
             + UUID.nameUUIDFromBytes(jobId.getBytes(UTF_8));
     this.context = context;
     this.job = job;
+    streamIds = Set.copyOf(job.getStreamIdsList());
   }
 
   void migrateStreams(StreamScan scan) {
@@ -81,6 +83,9 @@ final class MigrationTask implements StreamTask {
     scan.processStreams(
         ListStreamsRequest.newBuilder()
             .setStreamType(job.getStreamType())
+            .setStreamIdPrefix(job.getStreamIdPrefix())
+            .setParkedOnly(job.getParkedOnly())
+            .setFailingOnly(job.getFailingOnly())
             .addAllLogicVersions(sourceVersions)
             .addLogicVersions(job.getTargetVersion())
             .build(),
@@ -89,6 +94,9 @@ final class MigrationTask implements StreamTask {
 
   @Override
   public boolean selectsStream(StreamHead head) {
+    if (!streamIds.isEmpty() && !streamIds.contains(head.getStreamId())) {
+      return false;
+    }
     return isOnTargetVersion(head)
         ? head.getMigrated()
         : head.getStatus() == StreamStatus.STREAM_OPEN;

@@ -212,8 +212,11 @@ final class ReplayTask implements StreamTask {
 
   @Override
   public boolean isUnreplayable(StreamHead head, PinlogException failure) {
+    // A stream that runs again after a reset fails only in a segment that it no longer depends on.
+    boolean dependsOnFailure =
+        head.getStatus() == StreamStatus.STREAM_OPEN && (!head.getMigrated() || head.hasParking());
     if (!previousTargets.getStreamTypes().contains(StreamIds.getType(head.getStreamId()))
-        || head.getStatus() == StreamStatus.STREAM_OPEN
+        || dependsOnFailure
         || !HistoryReplayer.isReplayFailure(failure)) {
       return false;
     }

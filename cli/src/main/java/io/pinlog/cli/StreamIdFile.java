@@ -1,0 +1,56 @@
+package io.pinlog.cli;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.base.CharMatcher;
+import com.google.common.base.Utf8;
+import io.pinlog.api.PinlogException;
+import io.pinlog.api.StreamIds;
+import io.pinlog.api.v1.ErrorCode;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+
+/** A UTF-8 file with one stream ID on each line. */
+public final class StreamIdFile {
+  public static final String OPTION_DESCRIPTION =
+      "A file with one TYPE/KEY on each line, or - for standard input.";
+
+  private StreamIdFile() {}
+
+  /** Returns the distinct IDs, of which there is at least one. Ignores blank lines. */
+  public static List<String> readStreamIds(Path file) throws IOException {
+    byte[] bytes =
+        file.toString().equals("-") ? System.in.readAllBytes() : Files.readAllBytes(file);
+    if (!Utf8.isWellFormed(bytes)) {
+      throw new PinlogException(
+          ErrorCode.INVALID_ARGUMENT, file + ": expected UTF-8, found another encoding");
+    }
+    List<String> lines =
+        CharMatcher.is('\uFEFF')
+            .trimLeadingFrom(new String(bytes, UTF_8))
+            .lines()
+            .map(String::strip)
+            .toList();
+    Set<String> streamIds = new LinkedHashSet<>();
+    for (int index = 0; index < lines.size(); index++) {
+      String line = lines.get(index);
+      try {
+        if (!line.isEmpty() && streamIds.add(line)) {
+          StreamIds.validateStreamId(line);
+        }
+      } catch (PinlogException e) {
+        throw new PinlogException(
+            e.getCode(), "%s, line %d: %s".formatted(file, index + 1, e.getMessage()), e);
+      }
+    }
+    if (streamIds.isEmpty()) {
+      throw new PinlogException(
+          ErrorCode.INVALID_ARGUMENT, file + ": expected a stream ID, found none");
+    }
+    return List.copyOf(streamIds);
+  }
+}

@@ -1,0 +1,49 @@
+package io.pinlog.cli.workflow;
+
+import io.pinlog.api.v1.CancelTaskRequest;
+import io.pinlog.api.v1.GetWorkflowResponse;
+import io.pinlog.cli.ClientCommand;
+import io.pinlog.client.Futures;
+import io.pinlog.client.PinlogClient;
+import io.pinlog.client.WorkflowClient;
+import io.pinlog.server.http.ApiJson;
+import java.util.UUID;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(
+    name = "cancel-task",
+    description =
+        "End a pending task: delete a timer, fail an effect with its failure event, or refuse a signal.")
+final class CancelTaskCommand extends ClientCommand {
+  @Parameters(index = "0", paramLabel = "STREAM", description = "The workflow, as TYPE/KEY.")
+  private String streamId = "";
+
+  @Parameters(
+      index = "1",
+      paramLabel = "TASK",
+      description = "The task's ID, as `pinlog workflow query` shows it.")
+  private String taskId = "";
+
+  @Option(
+      names = "--reason",
+      paramLabel = "TEXT",
+      description = "A reason to store in the history.")
+  private String reason = "";
+
+  @Override
+  protected void runCommand(PinlogClient client) {
+    GetWorkflowResponse workflow =
+        Futures.await(
+            new WorkflowClient(client)
+                .cancelTask(
+                    CancelTaskRequest.newBuilder()
+                        .setStreamId(streamId)
+                        .setRequestId(UUID.randomUUID().toString())
+                        .setTaskId(taskId.strip())
+                        .setReason(reason)
+                        .build()));
+    printResult(ApiJson.formatWorkflow(workflow), WorkflowOutput.formatWorkflow(workflow));
+  }
+}

@@ -1,0 +1,183 @@
+package io.pinlog.cli.workflow;
+
+import io.pinlog.api.PinlogException;
+import io.pinlog.api.WorkflowRequests;
+import io.pinlog.api.v1.Decision;
+import io.pinlog.api.v1.DecisionKind;
+import io.pinlog.api.v1.ResetSummary;
+import io.pinlog.api.v1.ResetWorkflowRequest;
+import io.pinlog.api.v1.ResetWorkflowResponse;
+import io.pinlog.api.v1.StreamRecord;
+import io.pinlog.cli.TextTable;
+import io.pinlog.client.Futures;
+import io.pinlog.client.PinlogClient;
+import io.pinlog.client.WorkflowClient;
+import io.pinlog.server.http.RepairJson;
+import java.time.Instant;
+import java.time.OffsetDateTime;
+import java.util.Objects;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.ArgGroup;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+@Command(
+    name = "reset",
+    description =
+        "Restore an earlier state of open, parked or closed workflows, by appending a record. No finished effect runs again.",
+    footer =
+        "Example: pinlog workflow reset --type claim --undo-signal Rejected --since 2030-01-31T14:00Z --dry-run")
+final class ResetCommand extends BulkCommand {
+  static final class TargetOptions {
+    @Option(
+        names = "--to",
+        paramLabel = "POSITION",
+        description = "Restore the state after this record. Later signals are discarded.")
+    @Nullable Long position;
+
+    @Option(
+        names = "--undo-signal",
+        paramLabel = "SIGNAL",
+        description = "Discard the last signal of this type. Later signals are applied again.")
+    @Nullable String signalType;
+
+    @Option(
+        names = "--undo-migration",
+        description = "Discard the last migration. Later signals are applied again.")
+    boolean migration;
+
+    @Option(
+        names = "--undo-close",
+        description = "Discard the record that completed or cancelled the workflow.")
+    boolean close;
+  }
+
+  @ArgGroup(multiplicity = "1")
+  private TargetOptions target = new TargetOptions();
+
+  @Option(
+      names = "--since",
+      paramLabel = "TIME",
+      description =
+          "Undo every match from this time on, such as 2030-01-31T14:00Z, and no earlier one.")
+  private @Nullable OffsetDateTime sinceTime;
+
+  @Option(
+      names = "--exact",
+      description =
+          "Apply no later record again, not even the result of an effect that the restored state waits for.")
+  private boolean exact;
+
+  @Option(
+      names = "--request-id",
+      paramLabel = "ID",
+      description =
+          "A workflow is reset once per ID. Default: random, but reset-to-POSITION for several workflows with --to.")
+  private @Nullable String requestId;
+
+  private final String randomRequestId = UUID.randomUUID().toString();
+
+  @Override
+  void runForOne(PinlogClient client, String workflowId) {
+    ResetWorkflowRequest request = createRequest(workflowId, randomRequestId);
+    ResetWorkflowResponse response =
+        WorkflowOutput.awaitStep(
+            new WorkflowClient(client).resetWorkflow(request), request.getRequestId());
+    StreamRecord record = response.getRecord();
+    TextTable table = new TextTable("State:", record.getPayload().getData().toStringUtf8());
+    table.addRow(
+        "Previous state:", WorkflowOutput.formatState(record.getReset().getPreviousState()));
+    for (Decision decision : record.getDecisionsList()) {
+      table.addRow(
+          "Decision:",
+          decision.getKind()
+              + " "
+              + decision.getName()
+              + (decision.getKind() == DecisionKind.START_TIMER
+                  ? ", due " + Instant.ofEpochMilli(decision.getDueTimeMs())
+                  : ""));
+    }
+    printResult(
+        RepairJson.formatReset(response),
+        "%s %s %s\n%s"
+            .formatted(
+                response.getDuplicate() ? "Already reset" : describeAction(),
+                workflowId,
+                describeReset(record),
+                table));
+  }
+
+  @Override
+  Outcome changeWorkflow(PinlogClient client, String workflowId) {
+    // Unlike an undo, a repeated --to would discard what has happened since the first run.
+    String defaultId = target.position == null ? randomRequestId : "reset-to-" + target.position;
+    ResetWorkflowResponse response;
+    try {
+      response =
+          Futures.await(
+              new WorkflowClient(client).resetWorkflow(createRequest(workflowId, defaultId)));
+    } catch (PinlogException e) {
+      if (e.getFailure().getReason().equals(WorkflowRequests.NOTHING_TO_UNDO)) {
+        return Outcome.SKIPPED;
+      }
+      throw e;
+    }
+    StreamRecord record = response.getRecord();
+    if (response.getDuplicate() && !record.getRequestId().equals(randomRequestId)) {
+      return Outcome.SKIPPED;
+    }
+    return new Outcome(
+        "%s; state %.200s"
+            .formatted(describeReset(record), record.getPayload().getData().toStringUtf8()),
+        record.getReset().getRejectedPositionsCount()
+                + record.getReset().getIrreversibleTaskIdsCount()
+            > 0);
+  }
+
+  @Override
+  String describeAction() {
+    return dryRun ? "Would reset" : "Reset";
+  }
+
+  private ResetWorkflowRequest createRequest(String workflowId, String defaultRequestId) {
+    var request =
+        ResetWorkflowRequest.newBuilder()
+            .setStreamId(workflowId)
+            .setRequestId(Objects.requireNonNullElse(requestId, defaultRequestId))
+            .setExact(exact)
+            .setReason(reason)
+            .setDryRun(dryRun);
+    if (target.position != null) {
+      request.setToPosition(target.position);
+    } else if (target.signalType != null) {
+      request.setUndoSignal(target.signalType);
+    } else if (target.migration) {
+      request.setUndoMigration(true);
+    } else {
+      request.setUndoClose(target.close);
+    }
+    if (sinceTime != null) {
+      request.setSinceTimeMs(sinceTime.toInstant().toEpochMilli());
+    }
+    return request.build();
+  }
+
+  private static String describeReset(StreamRecord record) {
+    ResetSummary reset = record.getReset();
+    return "to position %d, at position %d: %s on logic version %d; later records applied again: %d"
+            .formatted(
+                reset.getTargetPosition(),
+                record.getPosition(),
+                RepairJson.formatStatusAfter(record),
+                record.getPin().getLogicVersion(),
+                reset.getReappliedCount())
+        + (reset.getRejectedPositionsCount() == 0
+            ? ""
+            : "; the restored state rejects the signals at positions "
+                + reset.getRejectedPositionsList())
+        + (reset.getIrreversibleTaskIdsCount() == 0
+            ? ""
+            : "; already finished, and not undone: " + reset.getIrreversibleTaskIdsList());
+  }
+}

@@ -1,0 +1,173 @@
+package io.pinlog.systemtests.worker;
+
+import static io.pinlog.systemtests.worker.AccountClient.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.pinlog.api.v1.ListStreamsRequest;
+import io.pinlog.api.v1.StreamStatus;
+import io.pinlog.client.DeployClient;
+import io.pinlog.client.Futures;
+import io.pinlog.harness.cluster.CliProcess;
+import io.pinlog.harness.cluster.Examples;
+import io.pinlog.systemtests.ClusterExtension;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Follows the procedures of docs/repair.md with the command line, on three nodes. */
+class RepairTest {
+  private static final int WORKFLOW_COUNT = 5000;
+
+  @RegisterExtension
+  static final ClusterExtension CLUSTER =
+      new ClusterExtension(options -> options.setNodeCount(3).setPartitionCount(4));
+
+  @TempDir static Path directory;
+  private static AccountClient accounts;
+
+  @BeforeAll
+  static void deployAccounts() throws IOException {
+    accounts = new AccountClient(CLUSTER.getClient());
+    accounts.deployVersion(1, directory);
+  }
+
+  @AfterEach
+  void checkThatEveryHistoryReplays() {
+    JsonNode replay = runForJson("replay");
+    assertThat(replay.get("streamCount").asLong()).isPositive();
+    assertThat(replay.get("mismatchCount").asLong()).isZero();
+  }
+
+  @Test
+  void findsRetriesAndCancelsAFailingEffect() {
+    accounts.sendDeposit("account/stuck", 0);
+    accounts.sendSignal(
+        "account/stuck",
+        "Call",
+        "{'effect':'hourly','mode':'fail','logFile':'%s'}".formatted(directory.resolve("log")));
+    waitUntil(
+        () ->
+            runForJson("workflow list --failing")
+                .findValuesAsText("streamId")
+                .contains("account/stuck"));
+    assertThat(runCommand("workflow query account/stuck").requireSuccess().output())
+        .contains("effect:1:0", "hourly", "IOException: requested failure");
+
+    runForJson("workflow retry-task account/stuck effect:1:0");
+    waitUntil(
+        () ->
+            runForJson("workflow query account/stuck").at("/tasks/0/failedAttemptCount").asInt()
+                == 2);
+    JsonNode workflow = runForJson("workflow cancel-task account/stuck effect:1:0");
+
+    assertThat(workflow.get("tasks")).isEmpty();
+    assertThat(workflow.at("/state/balance").asLong()).isEqualTo(1);
+  }
+
+  @Test
+  void reopensTheWorkflowsThatASignalClosed() {
+    signalAll("Deposit", "{'amount':3}");
+    signalAll("StartTimer", "{'name':'review','delayMs':86400000,'amount':1}");
+    signalAll("Close", "{}");
+    String reset = "workflow reset --type account --undo-signal Close";
+
+    assertThat(countChanges(reset + " --dry-run")).isEqualTo(WORKFLOW_COUNT);
+    // As after an interruption, some of the workflows are already reset.
+    assertThat(countChanges(reset + " --prefix account/closed-1")).isEqualTo(1111);
+    assertThat(countChanges(reset)).isEqualTo(WORKFLOW_COUNT - 1111);
+
+    assertThat(
+            accounts.store.scanStreams(
+                ListStreamsRequest.newBuilder().setStreamIdPrefix("account/closed-").build()))
+        .hasSize(WORKFLOW_COUNT)
+        .allMatch(
+            head -> head.getStatus() == StreamStatus.STREAM_OPEN && head.getNextPosition() == 4);
+    assertThat(runForJson("workflow query account/closed-7").findValuesAsText("taskId"))
+        .containsExactly("timer:review");
+    signalAll("Withdraw", "{'amount':3}");
+  }
+
+  @Test
+  void undoesAMigrationOfTheWorkflowsInAFile() throws IOException {
+    deployExample("counter-v1");
+    for (String key : List.of("a", "b", "c")) {
+      accounts.sendSignal("counter/" + key, "Add", "{'amount':2}");
+    }
+    Futures.await(
+        new DeployClient(CLUSTER.getClient()).deployTakeover(Examples.getReleaseJar("counter-v2")));
+    Path file =
+        Files.writeString(
+            directory.resolve("ids"), "\uFEFFcounter/a \r\n\r\ncounter/b\r\ncounter/a");
+    assertThat(
+            runForJson("workflow migrate counter --from 1 --to 2 --ids-from " + file)
+                .get("migratedCount")
+                .asInt())
+        .isEqualTo(2);
+    accounts.sendSignal("counter/a", "Add", "{'amount':5}");
+    runForJson("finalize counter");
+
+    assertThat(countChanges("workflow reset --type counter --undo-migration")).isEqualTo(2);
+
+    JsonNode workflow = runForJson("workflow query counter/a");
+    assertThat(workflow.get("logicVersion").asInt()).isEqualTo(1);
+    assertThat(workflow.at("/state/total").asInt()).isEqualTo(7);
+    for (String command : List.of("workflow reset --to 0", "workflow cancel")) {
+      assertThat(countChanges(command + " --dry-run --ids-from " + file)).isEqualTo(2);
+      assertThat(countChanges(command + " --ids-from " + file)).isEqualTo(2);
+      assertThat(countChanges(command + " --ids-from " + file)).isZero();
+    }
+    assertThat(accounts.getHead("counter/c").getNextPosition()).isEqualTo(1);
+    assertThat(runCommand("workflow cancel --status open").errorOutput())
+        .contains("INVALID_ARGUMENT", "--type");
+  }
+
+  @Test
+  void resetRefusesPendingSignalsInEveryPartition() {
+    accounts.sendDeposit("account/sender", 0);
+    IntStream.range(0, 12)
+        .forEach(
+            key ->
+                accounts.sendSignal(
+                    "account/sender",
+                    "Transfer",
+                    "{'target':'undeployed/%d','count':1}".formatted(key)));
+
+    runForJson("workflow reset account/sender --to 0");
+
+    assertThat(runForJson("workflow deliveries --sender account/sender").get("deliveries"))
+        .isEmpty();
+    assertThat(runForJson("workflow deliveries --refused").get("deliveries")).hasSize(12);
+  }
+
+  private static void deployExample(String name) {
+    Futures.await(
+        new DeployClient(CLUSTER.getClient()).deployRelease(Examples.getReleaseJar(name)));
+  }
+
+  private static void signalAll(String type, String json) {
+    IntStream.range(0, WORKFLOW_COUNT)
+        .mapToObj(key -> accounts.startSignal("account/closed-" + key, type, type, json))
+        .toList()
+        .forEach(Futures::await);
+  }
+
+  private static int countChanges(String command) {
+    return runForJson(command).get("changedCount").asInt();
+  }
+
+  private static JsonNode runForJson(String command) {
+    return runCommand(command + " --json").requireSuccess().parseJson();
+  }
+
+  private static CliProcess.Result runCommand(String command) {
+    return CLUSTER.runCommand(command.split(" ", -1));
+  }
+}

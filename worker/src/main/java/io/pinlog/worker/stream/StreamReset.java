@@ -1,0 +1,208 @@
+package io.pinlog.worker.stream;
+
+import com.google.protobuf.ByteString;
+import io.pinlog.api.Deliveries;
+import io.pinlog.api.Deployments;
+import io.pinlog.api.PinlogException;
+import io.pinlog.api.RequestValidator;
+import io.pinlog.api.v1.DecisionKind;
+import io.pinlog.api.v1.Delivery;
+import io.pinlog.api.v1.DeliveryStatus;
+import io.pinlog.api.v1.ErrorCode;
+import io.pinlog.api.v1.FindRecordRequest;
+import io.pinlog.api.v1.FindRecordResponse;
+import io.pinlog.api.v1.RecordKind;
+import io.pinlog.api.v1.ResetWorkflowRequest;
+import io.pinlog.api.v1.ResetWorkflowResponse;
+import io.pinlog.api.v1.StreamHead;
+import io.pinlog.api.v1.StreamRecord;
+import io.pinlog.api.v1.Task;
+import io.pinlog.api.v1.VersionAssignment;
+import io.pinlog.client.Futures;
+import io.pinlog.client.StoreClient;
+import io.pinlog.engine.ResetPlanner;
+import io.pinlog.engine.ResetTarget;
+import io.pinlog.engine.StepResult;
+import io.pinlog.engine.WorkflowInstance;
+import io.pinlog.worker.logic.HistoryReplayer;
+import io.pinlog.worker.logic.HydratedState;
+import io.pinlog.worker.logic.InputConversion;
+import io.pinlog.worker.logic.LogicWatchdog;
+import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Appends the {@code RESET} record of one stream, which may be closed or parked. Blocks. */
+final class StreamReset {
+  private static final Logger LOG = LoggerFactory.getLogger(StreamReset.class);
+
+  private final StreamSession session;
+  private final ResetWorkflowRequest request;
+  private final StoreClient store;
+  private final LogicWatchdog watchdog;
+
+  StreamReset(StreamSession session, ResetWorkflowRequest request) {
+    this.session = session;
+    this.request = request;
+    store = session.services.store();
+    watchdog = session.services.watchdog();
+  }
+
+  ResetWorkflowResponse resetStream() {
+    StreamActions.requireRecords(session);
+    FindRecordResponse found =
+        Futures.await(
+            store.findRecord(
+                FindRecordRequest.newBuilder()
+                    .setStreamId(session.streamId)
+                    .setRequestId(request.getRequestId())
+                    .build()));
+    if (found.hasRecord()) {
+      return createOriginalResponse(found.getRecord());
+    }
+    session.checkHead(found.getOwnership(), found.getNextPosition());
+    StreamActions.requireNoQuarantine(session);
+
+    ResetTarget target = ResetTarget.findTarget(request, scanHistory().iterator());
+    int version = target.pin().getLogicVersion();
+    VersionAssignment assignment =
+        Deployments.findAssignment(session.getDeployment(), session.streamType, version);
+    if (assignment == null || assignment.getRetiring()) {
+      throw new PinlogException(session.createUnservedFailure("logic version " + version));
+    }
+    WorkflowInstance previous = findPreviousInstance();
+    long timeMs = session.getTimeMs();
+    ResetPlanner plan = planReset(target, assignment.getRelease());
+    StreamRecord record = watchdog.runLogic(() -> plan.createRecord(previous, timeMs));
+    if (!assignment.getShadowRelease().isEmpty()) {
+      checkShadow(target, assignment, record);
+    }
+    return ResetWorkflowResponse.newBuilder()
+        .setRecord(request.getDryRun() ? record : commitRecord(record, plan.listDiscardedTasks()))
+        .build();
+  }
+
+  private ResetWorkflowResponse createOriginalResponse(StreamRecord stored) {
+    if (stored.getKind() != RecordKind.RESET
+        || (request.hasToPosition()
+            && request.getToPosition() != stored.getReset().getTargetPosition())) {
+      throw new PinlogException(
+          ErrorCode.CONFLICT,
+          "Stream %s: expected request ID %s to repeat the %s record at position %d, found another operation; use a new request ID"
+              .formatted(
+                  session.streamId,
+                  request.getRequestId(),
+                  stored.getKind(),
+                  stored.getPosition()));
+    }
+    return ResetWorkflowResponse.newBuilder().setRecord(stored).setDuplicate(true).build();
+  }
+
+  private Stream<StreamRecord> scanHistory() {
+    return store.scanRecords(session.streamId, 0).limit(session.getHead().getNextPosition());
+  }
+
+  private @Nullable WorkflowInstance findPreviousInstance() {
+    try {
+      WorkflowInstance instance = StreamActions.replayInstance(session);
+      // A state that cannot be encoded may be the reason for the reset.
+      watchdog.runLogic(instance::encodeState);
+      return instance;
+    } catch (PinlogException e) {
+      if (HistoryReplayer.isReplayFailure(e)) {
+        return null;
+      }
+      throw e;
+    }
+  }
+
+  private ResetPlanner planReset(ResetTarget target, ByteString release) {
+    StreamHead targetHead =
+        StreamHead.newBuilder()
+            .setStreamId(session.streamId)
+            .setNextPosition(target.position() + 1)
+            .setPin(target.pin())
+            .setPinPosition(target.pinPosition())
+            .build();
+    HydratedState empty =
+        new HydratedState(release, WorkflowInstance.createEmpty(session.streamId), 0);
+    WorkflowInstance restored =
+        session
+            .services
+            .replayer()
+            .resumeRehydration(empty, targetHead)
+            .replayToHead()
+            .getInstance();
+    ResetPlanner planner = new ResetPlanner(request, target, restored, this::reapplyInput);
+    scanHistory().forEach(planner::addRecord);
+    return planner;
+  }
+
+  private StepResult reapplyInput(WorkflowInstance instance, StreamRecord stored) {
+    try {
+      StreamRecord input =
+          stored.hasDeliveredPayload()
+              ? stored
+              : InputConversion.convertInput(
+                  stored,
+                  instance,
+                  null,
+                  session.getDeployment(),
+                  session.services.releases(),
+                  session.runner);
+      return watchdog.runLogic(() -> instance.reapplyInput(input));
+    } catch (PinlogException e) {
+      if (e.isRetryable()) {
+        throw e;
+      }
+      return new StepResult.Refused(e.getFailure());
+    }
+  }
+
+  /**
+   * No replay recomputes the record, so a rollback could not undo a difference between releases.
+   */
+  private void checkShadow(ResetTarget target, VersionAssignment assignment, StreamRecord record) {
+    ResetPlanner plan = planReset(target, assignment.getShadowRelease());
+    if (!watchdog
+        .runLogic(() -> plan.createRecord(null, record.getTimeMs()))
+        .getDigest()
+        .equals(record.getDigest())) {
+      throw new PinlogException(
+          ErrorCode.CONFLICT,
+          "Stream %s: the two releases of the takeover restore different states or tasks; run `pinlog finalize` or `pinlog rollback` first"
+              .formatted(session.streamId));
+    }
+  }
+
+  private StreamRecord commitRecord(StreamRecord planned, List<Task> discardedTasks) {
+    StreamRecord.Builder record = planned.toBuilder();
+    RequestValidator.validateRecord(session.streamId, planned);
+    for (Task task : discardedTasks) {
+      if (task.getDecision().getKind() == DecisionKind.SEND_SIGNAL && !tryRefuseDelivery(task)) {
+        record.getResetBuilder().addIrreversibleTaskIds(task.getTaskId());
+      }
+    }
+    if (!session.appendRecords(List.of(record.build()))) {
+      throw session.createOutdatedException();
+    }
+    LOG.info(
+        "Stream {} was reset to position {}",
+        session.streamId,
+        record.getReset().getTargetPosition());
+    return record.setEpoch(session.getEpoch()).setLogIndex(session.getEpoch()).build();
+  }
+
+  /** The receiver's log decides, so that an attempt in flight cannot be applied after the reset. */
+  private boolean tryRefuseDelivery(Task task) {
+    Delivery refusal =
+        Deliveries.fromTask(task).toBuilder()
+            .setTimeMs(session.getTimeMs())
+            .setFailure(Deliveries.createOperatorRefusal("its sender was reset"))
+            .build();
+    return Futures.await(store.refuseDelivery(refusal)).getStatus()
+        != DeliveryStatus.DELIVERY_APPLIED;
+  }
+}

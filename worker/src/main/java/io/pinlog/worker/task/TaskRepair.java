@@ -1,0 +1,149 @@
+package io.pinlog.worker.task;
+
+import io.pinlog.api.Deliveries;
+import io.pinlog.api.FeatureLevels;
+import io.pinlog.api.PinlogException;
+import io.pinlog.api.Tasks;
+import io.pinlog.api.v1.CancelTaskRequest;
+import io.pinlog.api.v1.DecisionKind;
+import io.pinlog.api.v1.ErrorCode;
+import io.pinlog.api.v1.FindRecordRequest;
+import io.pinlog.api.v1.GetWorkflowResponse;
+import io.pinlog.api.v1.Payload;
+import io.pinlog.api.v1.RetryTaskRequest;
+import io.pinlog.api.v1.StreamRecord;
+import io.pinlog.api.v1.Task;
+import io.pinlog.client.DeliveryClient;
+import io.pinlog.client.Futures;
+import io.pinlog.client.StoreClient;
+import io.pinlog.engine.EffectDefinition;
+import io.pinlog.engine.Inputs;
+import io.pinlog.worker.logic.LogicWatchdog;
+import io.pinlog.worker.logic.ReleaseCache;
+import io.pinlog.worker.ownership.OwnedPartition;
+import io.pinlog.worker.stream.StreamService;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+
+/** Lists, retries and cancels the pending tasks of one workflow for an operator. Does not block. */
+public final class TaskRepair {
+  private static final int PAGE_TASK_COUNT = 100;
+
+  private final StreamService streams;
+  private final ReleaseCache releases;
+  private final LogicWatchdog watchdog;
+  private final StoreClient store;
+  private final DeliveryClient deliveries;
+  private final Function<OwnedPartition, Optional<TaskScanner>> scannerFinder;
+
+  public TaskRepair(
+      StreamService streams,
+      ReleaseCache releases,
+      LogicWatchdog watchdog,
+      StoreClient store,
+      DeliveryClient deliveries,
+      Function<OwnedPartition, Optional<TaskScanner>> scannerFinder) {
+    this.streams = streams;
+    this.releases = releases;
+    this.watchdog = watchdog;
+    this.store = store;
+    this.deliveries = deliveries;
+    this.scannerFinder = scannerFinder;
+  }
+
+  /** Adds the page of tasks that starts at {@code firstTaskId} to the result of {@code query}. */
+  public CompletableFuture<GetWorkflowResponse> addTasks(
+      CompletableFuture<GetWorkflowResponse> query, String streamId, String firstTaskId) {
+    return query.thenCombine(
+        store.listTasks(streamId, firstTaskId, PAGE_TASK_COUNT),
+        (workflow, tasks) -> workflow.toBuilder().setTasks(tasks).build());
+  }
+
+  public CompletableFuture<GetWorkflowResponse> retryTask(
+      OwnedPartition partition, RetryTaskRequest request) {
+    return runAndQuery(partition, request.getStreamId(), () -> startAttempt(partition, request));
+  }
+
+  public CompletableFuture<GetWorkflowResponse> cancelTask(
+      OwnedPartition partition, CancelTaskRequest request) {
+    FeatureLevels.requireSecondLevel(
+        partition.getFeatureLevel(), "Cancellation of " + request.getTaskId());
+    return runAndQuery(partition, request.getStreamId(), () -> endTask(partition, request));
+  }
+
+  private CompletableFuture<GetWorkflowResponse> runAndQuery(
+      OwnedPartition partition, String streamId, Runnable action) {
+    return CompletableFuture.runAsync(action, Thread::startVirtualThread)
+        .thenCompose(_ -> addTasks(streams.getWorkflow(partition, streamId), streamId, ""));
+  }
+
+  private void startAttempt(OwnedPartition partition, RetryTaskRequest request) {
+    Task task = Futures.await(store.getTask(request.getStreamId(), request.getTaskId()));
+    if (task.getDecision().getKind() == DecisionKind.START_TIMER) {
+      throw new PinlogException(
+          ErrorCode.INVALID_ARGUMENT,
+          "Stream %s: expected an effect or a signal to retry, found %s"
+              .formatted(task.getStreamId(), task.getTaskId()));
+    }
+    if (Futures.await(streams.prepareTask(partition, task)).isEmpty()) {
+      throw new PinlogException(
+          ErrorCode.CONFLICT,
+          "Stream %s: %s cannot run now: the workflow is parked, or an earlier signal to the same receiver is pending"
+              .formatted(task.getStreamId(), task.getTaskId()));
+    }
+    scannerFinder.apply(partition).ifPresent(scanner -> scanner.retryTask(task));
+    partition.checkNotRevoked();
+  }
+
+  private void endTask(OwnedPartition partition, CancelTaskRequest request) {
+    String taskId = request.getTaskId();
+    if (taskId.startsWith(Tasks.SIGNAL_ID_PREFIX)) {
+      Futures.await(
+          deliveries.failDelivery(
+              Deliveries.parseId(
+                  request.getStreamId(), taskId.substring(Tasks.SIGNAL_ID_PREFIX.length())),
+              request.getReason()));
+    } else if (taskId.startsWith(Tasks.TIMER_ID_PREFIX) || !tryFailEffect(partition, request)) {
+      Futures.await(streams.deleteTask(partition, request));
+    }
+  }
+
+  /** Returns false if the stream is parked, or no handler can create the failure event. */
+  private boolean tryFailEffect(OwnedPartition partition, CancelTaskRequest request) {
+    Task task = Futures.await(store.getTask(request.getStreamId(), request.getTaskId()));
+    EffectDefinition effect =
+        Futures.await(streams.prepareTask(partition, task))
+            .flatMap(context -> HandlerSelection.findHandler(releases, context, task))
+            .map(handler -> handler.definition())
+            .orElse(null);
+    if (effect == null) {
+      return false;
+    }
+    String message =
+        "An operator cancelled the effect"
+            + (request.getReason().isEmpty() ? "" : ": " + request.getReason());
+    Optional<Payload> event =
+        watchdog.runLogic(() -> Optional.ofNullable(effect.createFailureEvent(task, message)));
+    Futures.await(
+        streams.finishTask(
+            partition,
+            task,
+            timeMs -> Inputs.createEffectFinished(task, event.orElse(null), timeMs)));
+    StreamRecord outcome =
+        Futures.await(
+                store.findRecord(
+                    FindRecordRequest.newBuilder()
+                        .setStreamId(task.getStreamId())
+                        .setRequestId(Tasks.createRequestId(task))
+                        .build()))
+            .getRecord();
+    if (!outcome.getPayload().equals(event.orElse(Payload.getDefaultInstance()))) {
+      throw new PinlogException(
+          ErrorCode.CONFLICT,
+          "Stream %s: %s ended before it could be cancelled"
+              .formatted(task.getStreamId(), task.getTaskId()));
+    }
+    return true;
+  }
+}

@@ -1,0 +1,293 @@
+package io.pinlog.worker;
+
+import static io.pinlog.worker.TestPartition.assignVersion;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import io.pinlog.api.FeatureLevels;
+import io.pinlog.api.v1.CancelTaskRequest;
+import io.pinlog.api.v1.ErrorCode;
+import io.pinlog.api.v1.GetWorkflowRequest;
+import io.pinlog.api.v1.GetWorkflowResponse;
+import io.pinlog.api.v1.ResetSummary;
+import io.pinlog.api.v1.ResetWorkflowRequest;
+import io.pinlog.api.v1.ResetWorkflowResponse;
+import io.pinlog.api.v1.RetryTaskRequest;
+import io.pinlog.api.v1.StreamRecord;
+import io.pinlog.api.v1.Task;
+import io.pinlog.client.Futures;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Set;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestInfo;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Resets, and the retry and cancellation of tasks. */
+class ResetTest extends WorkerTestBase {
+  /** Its first effect's result schedules a second effect. */
+  private static final ByteString CHAINED =
+      AccountReleases.compileRelease(
+          AccountReleases.SOURCE
+              .replace(
+                  "State(long balance) {}",
+                  "State(long balance, String logFile) { State(long balance) { this(balance, \"\"); } }")
+              .replace(
+                  "context.scheduleEffect(call.effect(), call);",
+                  "context.scheduleEffect(call.effect(), call); return new State(state.balance(), call.logFile());")
+              .replace(
+                  "context.emitEvent(",
+                  "if (!state.logFile().isEmpty()) context.scheduleEffect(\"retried\", new Call(\"\", context.createId().toString(), state.logFile())); context.emitEvent("));
+
+  @TempDir Path directory;
+
+  ResetTest() {
+    partition.featureLevel = FeatureLevels.FIRST_LEVEL;
+  }
+
+  @BeforeEach
+  void raiseFeatureLevel(TestInfo test) {
+    if (test.getTags().isEmpty()) {
+      partition.featureLevel = FeatureLevels.SECOND_LEVEL;
+      partition.sendAssignment();
+    }
+  }
+
+  @Test
+  @Tag("first-level")
+  void resetNeedsTheSecondFeatureLevel() {
+    worker.sendDeposit(STREAM, 1);
+    assertThat(
+            assertFailure(startReset(createRequest().setToPosition(0)), ErrorCode.CONFLICT)
+                .getMessage())
+        .contains("finalize-upgrade");
+  }
+
+  @Test
+  void reopensAClosedWorkflowWithItsTimersAndChangesNoRecord() {
+    worker.sendDeposit(STREAM, 5);
+    startTimer("kept", 3_600_000);
+    startTimer("discarded", 3_600_000);
+    worker.sendDeposit(STREAM, 7);
+    worker.sendSignal(STREAM, "Close", "{}");
+    List<StreamRecord> before = partition.readRecords(STREAM);
+    ResetWorkflowRequest.Builder request = createRequest().setToPosition(1);
+
+    resetStream(request.clone().setDryRun(true));
+    assertThat(partition.readRecords(STREAM)).isEqualTo(before);
+    StreamRecord reset = resetStream(request);
+
+    assertThat(resetStream(request)).isEqualTo(reset);
+    assertThat(partition.readRecords(STREAM)).hasSize(6).containsSequence(before).endsWith(reset);
+    assertThat(reset.getEpoch()).isGreaterThan(before.getLast().getEpoch());
+    assertThat(listTasks()).map(Task::getDecision).containsExactly(before.get(1).getDecisions(0));
+    assertThat(partition.getState().getVersionCounts(0).getOpenCount()).isEqualTo(1);
+    assertThat(partition.getState().getVersionCounts(0).getClosedCount()).isZero();
+    worker.sendDeposit(STREAM, 1);
+    restartWorker();
+    assertThat(worker.getBalance(STREAM)).isEqualTo(6);
+    assertFailure(startReset(request.setToPosition(0)), ErrorCode.CONFLICT);
+    assertFailure(startReset(createRequest().setToPosition(4)), ErrorCode.CONFLICT);
+    assertFailure(startReset(createRequest().setToPosition(7)), ErrorCode.INVALID_ARGUMENT);
+  }
+
+  @Test
+  void restoredTimerFiresOnceAcrossResets() {
+    worker.sendDeposit(STREAM, 0);
+    startTimer("timer", 1000);
+    worker.sendSignal(STREAM, "Close", "{}");
+    resetStream(createRequest().setUndoClose(true));
+    waitForBalance(STREAM, 10);
+
+    resetStream(createRequest().setToPosition(1));
+
+    assertThat(listTasks()).isEmpty();
+    assertThat(worker.getBalance(STREAM)).isEqualTo(10);
+  }
+
+  @Test
+  void finishedEffectsAndTheirSuccessorsDoNotRunAgain() throws IOException {
+    partition.deployVersions(assignVersion(1, CHAINED));
+    worker.sendDeposit(STREAM, 0);
+    callEffect("retried", "succeed");
+    waitUntil(() -> partition.getHead(STREAM).getNextPosition() == 4);
+    worker.sendDeposit(STREAM, 7);
+
+    assertThat(resetStream(createRequest().setToPosition(1)).getDecisionsList()).isEmpty();
+    assertThat(worker.getBalance(STREAM)).isEqualTo(200);
+    assertThat(
+            resetStream(createRequest().setToPosition(1).setExact(true))
+                .getPayload()
+                .getData()
+                .toStringUtf8())
+        .startsWith("{\"balance\":0,");
+    assertThat(
+            resetStream(createRequest().setToPosition(0)).getReset().getIrreversibleTaskIdsList())
+        .containsExactly("effect:1:0", "effect:2:0");
+    assertThat(listTasks()).isEmpty();
+    assertThat(Files.readAllLines(directory.resolve("log"))).hasSize(2);
+  }
+
+  @Test
+  void discardedRecordsLoseTheirPendingTasksAndEarlierOnesKeepThem() {
+    worker.sendDeposit(STREAM, 0);
+    callEffect("hourly", "fail");
+    waitForFailedAttempts(1);
+    callEffect("hourly", "fail");
+    worker.sendSignal(STREAM, "Transfer", "{'target':'undeployed/b','count':1}");
+
+    resetStream(createRequest().setToPosition(1));
+
+    assertThat(listTasks()).map(Task::getTaskId).containsExactly("effect:1:0");
+    assertThat(listTasks().getFirst().getAttempts().getFailedCount()).isEqualTo(1);
+    assertThat(partition.getState().getRefusedDeliveryCount()).isEqualTo(1);
+  }
+
+  @Test
+  void undoneSignalKeepsLaterSignalsAndIsNotRepeated() {
+    for (int amount : List.of(1, 2, 500)) {
+      worker.sendDeposit(STREAM, amount);
+    }
+    worker.sendSignal(STREAM, "Withdraw", "{'amount':400}");
+    worker.sendSignal(STREAM, "Withdraw", "{'amount':1}");
+
+    ResetSummary summary = resetStream(createRequest().setUndoSignal("Deposit")).getReset();
+
+    assertThat(summary.getRejectedPositionsList()).containsExactly(3L);
+    assertThat(worker.getBalance(STREAM)).isEqualTo(2);
+    assertFailure(startReset(createRequest().setUndoSignal("Deposit")), ErrorCode.REJECTED);
+  }
+
+  @Test
+  void undoneMigrationReturnsToTheOldVersion() {
+    worker.sendDeposit(STREAM, 3);
+    partition.deployVersions(
+        assignVersion(1, AccountReleases.ORIGINAL),
+        assignVersion(2, AccountReleases.SECOND_VERSION));
+    worker.runtime.getContext().migrateStream(STREAM, "migration", Set.of(1), 2, false, _ -> {});
+    worker.sendDeposit(STREAM, 4);
+    assertThat(worker.getBalance(STREAM)).isEqualTo(304);
+
+    resetStream(createRequest().setUndoMigration(true));
+
+    assertThat(worker.sendDeposit(STREAM, 1).getLogicVersion()).isEqualTo(1);
+    assertThat(worker.getBalance(STREAM)).isEqualTo(8);
+    assertThat(partition.getState().getVersionCountsList())
+        .map(count -> List.of(count.getOpenCount(), count.getMigratedCount()))
+        .containsExactly(List.of(1L, 1L), List.of(0L, 1L));
+  }
+
+  @Test
+  void resetUnparksAStreamWhoseDiscardedRecordsDoNotReplay() {
+    worker.sendDeposit(STREAM, 1);
+    worker.sendSignal(STREAM, "Annotate", "{'text':'" + "x".repeat(100_000) + "'}");
+    waitUntil(() -> partition.loadStream(STREAM, AccountReleases.ORIGINAL).hasSnapshot());
+    partition.deployVersions(assignVersion(1, AccountReleases.DIVERGENT));
+    worker.sendDeposit(STREAM, 13);
+    partition.deployVersions(assignVersion(1, AccountReleases.ORIGINAL));
+    assertFailure(worker.startDeposit(STREAM, "refused", 1), ErrorCode.STREAM_PARKED);
+
+    resetStream(createRequest().setToPosition(1));
+
+    worker.sendDeposit(STREAM, 1);
+    assertThat(worker.getBalance(STREAM)).isEqualTo(2);
+  }
+
+  @Test
+  void shadowMustRestoreTheSameState() {
+    worker.sendDeposit(STREAM, 1);
+    worker.sendDeposit(STREAM, 50);
+    worker.sendSignal(STREAM, "Withdraw", "{'amount':20}");
+    partition.deployVersions(
+        assignVersion(1, AccountReleases.DIVERGENT).setShadowRelease(AccountReleases.ORIGINAL));
+
+    assertFailure(startReset(createRequest().setUndoSignal("Deposit")), ErrorCode.CONFLICT);
+    resetStream(createRequest().setToPosition(1));
+
+    assertThat(worker.getBalance(STREAM)).isEqualTo(51);
+  }
+
+  @Test
+  void effectIsRetriedDuringItsBackoffAndCancelledWithItsFailureEvent() {
+    worker.sendDeposit(STREAM, 0);
+    callEffect("hourly", "fail");
+    waitForFailedAttempts(1);
+
+    Futures.await(
+        worker.client.retryTask(
+            RetryTaskRequest.newBuilder().setStreamId(STREAM).setTaskId("effect:1:0").build()));
+    waitForFailedAttempts(2);
+
+    assertThat(TestWorker.parseBalance(Futures.await(cancelTask("effect:1:0")))).isEqualTo(1);
+    assertFailure(cancelTask("effect:1:0"), ErrorCode.NOT_FOUND);
+  }
+
+  @Test
+  void cancellingAFailingTimerUnparksItsStream() {
+    worker.sendDeposit(STREAM, 0);
+    worker.sendSignal(STREAM, "StartFailingTimer", "{'mode':'throw'}");
+    waitUntil(() -> partition.getHead(STREAM).hasParking());
+
+    assertFailure(cancelTask("timer:other"), ErrorCode.NOT_FOUND);
+    Futures.await(cancelTask("timer:failing"));
+
+    restartWorker();
+    assertThat(worker.sendDeposit(STREAM, 1).getPosition()).isEqualTo(3);
+    assertThat(listTasks()).isEmpty();
+  }
+
+  private static ResetWorkflowRequest.Builder createRequest() {
+    return ResetWorkflowRequest.newBuilder()
+        .setStreamId(STREAM)
+        .setRequestId(UUID.randomUUID().toString());
+  }
+
+  private CompletableFuture<ResetWorkflowResponse> startReset(
+      ResetWorkflowRequest.Builder request) {
+    return worker.client.resetWorkflow(request.build());
+  }
+
+  private StreamRecord resetStream(ResetWorkflowRequest.Builder request) {
+    return Futures.await(startReset(request)).getRecord();
+  }
+
+  private CompletableFuture<GetWorkflowResponse> cancelTask(String taskId) {
+    return worker.client.cancelTask(
+        CancelTaskRequest.newBuilder()
+            .setStreamId(STREAM)
+            .setRequestId(UUID.randomUUID().toString())
+            .setTaskId(taskId)
+            .build());
+  }
+
+  private void startTimer(String name, long delayMs) {
+    worker.sendSignal(
+        STREAM, "StartTimer", "{'name':'%s','delayMs':%d,'amount':10}".formatted(name, delayMs));
+  }
+
+  private void callEffect(String effect, String mode) {
+    worker.sendSignal(
+        STREAM,
+        "Call",
+        "{'effect':'%s','mode':'%s','logFile':'%s'}"
+            .formatted(effect, mode, directory.resolve("log")));
+  }
+
+  private void waitForFailedAttempts(int count) {
+    waitUntil(() -> listTasks().getFirst().getAttempts().getFailedCount() == count);
+  }
+
+  private List<Task> listTasks() {
+    return Futures.await(
+            worker.client.getWorkflow(
+                GetWorkflowRequest.newBuilder().setStreamId(STREAM).setIncludeTasks(true).build()))
+        .getTasks()
+        .getTasksList();
+  }
+}
