@@ -2,11 +2,13 @@ package io.pinlog.audit.clients;
 
 import static io.pinlog.client.Futures.await;
 
+import io.pinlog.api.Deployments;
 import io.pinlog.audit.record.AuditRecord;
 import io.pinlog.audit.record.Check;
 import io.pinlog.audit.record.Probe;
 import io.pinlog.client.DeployClient;
 import io.pinlog.client.PinlogClient;
+import io.pinlog.client.ReleaseClient;
 import io.pinlog.harness.cluster.Polling;
 import io.pinlog.transfers.AccountReleases;
 import io.pinlog.transfers.TransferEnvironment;
@@ -40,8 +42,7 @@ final class TransferLoad implements TransferEnvironment {
   }
 
   void deployApplications() {
-    DeployClient deploys = new DeployClient(client);
-    releases.listJars().forEach(jar -> await(deploys.uploadRelease(jar::asReadOnlyByteBuffer)));
+    uploadReleases(client);
     workload.deployApplications();
   }
 
@@ -61,6 +62,12 @@ final class TransferLoad implements TransferEnvironment {
 
   /** Lets a cluster that was restored in the middle of the run drain, and checks it likewise. */
   void finishRestoredRun(PinlogClient restoredClient) {
+    // A backup must hold the retained JARs. The repairs may also deploy others.
+    ReleaseClient jars = new ReleaseClient(restoredClient);
+    await(new DeployClient(restoredClient).listApplications()).stream()
+        .flatMap(state -> Deployments.getRetainedReleases(state).stream())
+        .forEach(release -> await(jars.downloadRelease(release)));
+    uploadReleases(restoredClient);
     probeCompletion("restored transfers", workload.createRestoredRun(restoredClient));
   }
 
@@ -87,6 +94,11 @@ final class TransferLoad implements TransferEnvironment {
   @Override
   public void writeTrace(Supplier<String> line) {
     LOG.atDebug().log(line);
+  }
+
+  private void uploadReleases(PinlogClient target) {
+    DeployClient deploys = new DeployClient(target);
+    releases.listJars().forEach(jar -> await(deploys.uploadRelease(jar::asReadOnlyByteBuffer)));
   }
 
   private void probeCompletion(String name, TransferWorkload run) {
