@@ -70,6 +70,7 @@ public final class LeadershipPolicy {
 
   private final MoveBackoff sheddingBackoff = new MoveBackoff(TRIAL_MILLIS);
   private final Map<Integer, MoveBackoff> returnBackoffs = new HashMap<>();
+  private final Map<Long, Long> readySinceMillis = new HashMap<>();
   // In the order in which the node became their leader.
   private final List<Integer> ledGroupIds = new ArrayList<>();
   private List<LedPartitionLoad> ledPartitions = List.of();
@@ -229,7 +230,10 @@ public final class LeadershipPolicy {
     }
   }
 
+  /** A peer that has only just drained its own backlog has no capacity to spare. */
   private void shedPartition(NodeObservation node, long nowMillis, Map<Integer, Long> targetIds) {
+    readySinceMillis.keySet().removeIf(id -> node.getReport(id).getState() != LEADERSHIP_READY);
+    node.peers().keySet().forEach(id -> readySinceMillis.putIfAbsent(id, nowMillis));
     if (node.delayMillis() < DELAY_BUDGET_MILLIS) {
       // The delay is sampled, so a dip just below the budget does not end an overload.
       overload = node.delayMillis() < MAX_READY_DELAY_MILLIS ? null : overload;
@@ -258,7 +262,9 @@ public final class LeadershipPolicy {
       Optional<Long> targetId =
           group.info().getReplicaNodeIdsList().stream()
               .filter(
-                  id -> node.getReport(id).getState() == LEADERSHIP_READY && canTransfer(group, id))
+                  id ->
+                      nowMillis - readySinceMillis.getOrDefault(id, nowMillis) >= TRIAL_MILLIS
+                          && canTransfer(group, id))
               .min(
                   Comparator.comparing((Long id) -> id != previousLeaderId)
                       .thenComparingLong(id -> node.getReport(id).getDelayMs()));

@@ -105,6 +105,7 @@ final class LeadershipPolicyTest {
 
   @Test
   void returnThatOverloadsItsTargetIsUndoneWithAGrowingBackoff() {
+    runFor(7_000);
     leaderIds.put(3, C);
     while (moves.size() < 7) {
       delays.put(A, Objects.equals(leaderIds.get(3), A) ? 1_000L : 0L);
@@ -122,7 +123,7 @@ final class LeadershipPolicyTest {
   @Test
   void slowNodeShedsEveryPartitionWithinSecondsButNoneToAStoppingPeer() {
     ineligibleIds.add(B);
-    runFor(2_000);
+    runFor(7_000);
     delays.put(A, 1_000L);
     runFor(7_000);
     assertThat(moves).extracting(Move::groupId).containsExactlyInAnyOrder(3, 6, 9);
