@@ -26,6 +26,9 @@ final class AdmissionQueue {
   /** An older request is probably blocked, so it stops counting against other streams. */
   static final long WINDOW_TIMEOUT_NANOS = 500_000_000;
 
+  /** Smaller differences in age are ignored, which bounds how often a request is updated. */
+  private static final long MIN_INVERSION_NANOS = 100_000_000;
+
   /** One stream's waiting and dispatched requests. It exists while it has any. */
   static final class Flow {
     private final Share share;
@@ -78,6 +81,7 @@ final class AdmissionQueue {
     }
     Share share = flow.share;
     call.flow = flow;
+    inheritPriority(flow, call.originNanos);
     flow.waitingCalls.add(call);
     flow.waitingBytes += call.costBytes;
     share.admittedBytes += call.costBytes;
@@ -192,6 +196,27 @@ final class AdmissionQueue {
       return largest.readyFlows.isEmpty() ? newest : largest.readyFlows.element();
     }
     return victim;
+  }
+
+  /**
+   * After a failover, a retry arrives behind newer requests of its stream. Those take its priority,
+   * or it would wait for the whole backlog a second time.
+   */
+  private static void inheritPriority(Flow flow, long originNanos) {
+    WorkerCall last = flow.waitingCalls.peekLast();
+    if (last == null || last.originNanos - originNanos < MIN_INVERSION_NANOS) {
+      return;
+    }
+    for (WorkerCall call : flow.waitingCalls.reversed()) {
+      if (call.originNanos - originNanos < MIN_INVERSION_NANOS) {
+        return;
+      }
+      call.originNanos = originNanos;
+    }
+    if (flow.scheduled) {
+      flow.share.readyFlows.remove(flow);
+      flow.scheduled = false;
+    }
   }
 
   private void scheduleFlow(Flow flow) {

@@ -28,8 +28,11 @@ public final class WorkerCall {
   final int costBytes;
   final long arrivalNanos;
 
-  /** The time, on this node's clock, at which the client began its first attempt. */
-  final long originNanos;
+  /**
+   * The time, on this node's clock, at which the client began its first attempt. The queue may
+   * lower it.
+   */
+  long originNanos;
 
   final long deadlineNanos;
   final Consumer<Response> callback;

@@ -30,6 +30,14 @@ class AdmissionQueueTest {
   }
 
   @Test
+  void retryDoesNotWaitForTheBacklogBehindANewerCallOfItsStream() {
+    WorkerCall backlog = addCall("a/0002", 500_000_000);
+    WorkerCall newer = addCall("a/0001", 1_000_000_000);
+    WorkerCall retry = addCall("a/0001", 0);
+    assertThat(pollCalls(0)).containsExactly(newer, retry, backlog);
+  }
+
+  @Test
   void floodOfOneStreamDisplacesOnlyItsOwnNewestCalls() {
     List<WorkerCall> flood =
         IntStream.range(0, 300).mapToObj(index -> addCall("a/0001", index)).toList();

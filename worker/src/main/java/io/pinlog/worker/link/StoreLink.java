@@ -30,6 +30,7 @@ import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
@@ -42,6 +43,9 @@ import org.jspecify.annotations.Nullable;
 public final class StoreLink {
   /** With this much output, the store can start on it while the worker executes the rest. */
   private static final int EARLY_FLUSH_BYTES = Integer.getInteger("x.flush", 128 << 10);
+
+  /** A deposed leader's backlog would only load its successor, which refuses it as stale. */
+  private static final int MAX_REROUTED_REQUESTS = 64;
 
   /** Gets the store's messages in order. No method may block. */
   public interface Listener {
@@ -71,6 +75,7 @@ public final class StoreLink {
   private final CompletableFuture<Throwable> failure = new CompletableFuture<>();
   private final Map<Long, PendingAppend> pendingAppends = new ConcurrentHashMap<>(8192);
   private final Map<Long, CompletableFuture<Response>> pendingRequests = new ConcurrentHashMap<>();
+  private final Semaphore reroutePermits = new Semaphore(MAX_REROUTED_REQUESTS);
   private final AtomicLong lastRequestId = new AtomicLong();
 
   // Guarded by this.
@@ -269,9 +274,13 @@ public final class StoreLink {
   /** A command with an unknown outcome is not repeated. Its caller ends the epoch instead. */
   private CompletableFuture<Response> rerouteRequest(Request request, PinlogException error) {
     boolean repeatable =
-        error.getCode() == ErrorCode.NOT_LEADER
-            || error.getCode() == ErrorCode.OVERLOADED
+        error.getCode() == ErrorCode.OVERLOADED
             || (error.getCode() == ErrorCode.UNAVAILABLE && request.hasStoreQuery());
+    if (error.getCode() == ErrorCode.NOT_LEADER) {
+      return reroutePermits.tryAcquire()
+          ? cluster.execute(request).whenComplete((_, _) -> reroutePermits.release())
+          : CompletableFuture.failedFuture(error);
+    }
     return repeatable ? cluster.execute(request) : CompletableFuture.failedFuture(error);
   }
 
