@@ -6,8 +6,10 @@ import static io.pinlog.worker.AccountReleases.SECOND_VERSION;
 import static io.pinlog.worker.TestPartition.assignVersion;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.pinlog.api.Slots;
 import io.pinlog.api.v1.Assignment;
 import io.pinlog.api.v1.ErrorCode;
+import io.pinlog.api.v1.LedGroup;
 import io.pinlog.api.v1.SignalResponse;
 import io.pinlog.api.v1.StreamRecord;
 import io.pinlog.client.Futures;
@@ -29,6 +31,42 @@ class OwnershipTest extends WorkerTestBase {
 
     assertThat(successor.sendDeposit(STREAM, 2).getEpoch()).isEqualTo(epoch);
     assertThat(successor.getBalance(STREAM)).isEqualTo(3);
+  }
+
+  @Test
+  void storeAcquiresWhileTheWorkerReadsNothing() {
+    long oldEpoch = worker.sendDeposit(STREAM, 1).getEpoch();
+    var group =
+        LedGroup.newBuilder().setGroupId(TestPartition.GROUP_ID).setSlots(Slots.ALL).setTerm(2);
+    // The worker needs this lock to apply an assignment.
+    synchronized (worker.runtime) {
+      worker.host.runOnDriver(
+          () -> worker.host.driver.setAssignment(Assignment.newBuilder().addGroups(group).build()));
+      waitUntil(() -> getStoredEpoch() > oldEpoch);
+    }
+    long acquiredEpoch = getStoredEpoch();
+
+    assertThat(worker.sendDeposit(STREAM, 1).getEpoch()).isEqualTo(acquiredEpoch);
+  }
+
+  @Test
+  void workerHandsOffByItselfIfTheOutcomeOfTheStoresHandoffIsUnknown() {
+    long oldEpoch = worker.sendDeposit(STREAM, 1).getEpoch();
+    worker.interceptNext(
+        request -> request.getStoreCommand().hasHandoff(),
+        request ->
+            partition
+                .execute(request)
+                .thenCompose(_ -> TestWorker.createFailure(ErrorCode.UNAVAILABLE)));
+    partition.electLeader(worker);
+
+    assertThat(worker.sendDeposit(STREAM, 1).getEpoch())
+        .isGreaterThan(oldEpoch)
+        .isEqualTo(getStoredEpoch());
+  }
+
+  private long getStoredEpoch() {
+    return partition.getState().getApplications(0).getRanges(0).getOwnership().getEpoch();
   }
 
   @Test
