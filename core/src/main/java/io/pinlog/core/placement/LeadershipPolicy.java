@@ -262,9 +262,12 @@ public final class LeadershipPolicy {
       Optional<Long> targetId =
           group.info().getReplicaNodeIdsList().stream()
               .filter(
+                  id -> node.getReport(id).getState() == LEADERSHIP_READY && canTransfer(group, id))
+              .filter(
                   id ->
-                      nowMillis - readySinceMillis.getOrDefault(id, nowMillis) >= TRIAL_MILLIS
-                          && canTransfer(group, id))
+                      id == previousLeaderId
+                          || nowMillis - readySinceMillis.getOrDefault(id, nowMillis)
+                              >= TRIAL_MILLIS)
               .min(
                   Comparator.comparing((Long id) -> id != previousLeaderId)
                       .thenComparingLong(id -> node.getReport(id).getDelayMs()));

@@ -24,7 +24,7 @@ final class Applier<R> {
   /** A restart applies at most two such intervals of entries, or twice the minimum size, again. */
   private static final long FLUSH_INTERVAL_MILLIS = 10_000;
 
-  private static final long MIN_FLUSH_BYTES = 512 << 10;
+  private static final long MIN_FLUSH_BYTES = 128 << 10;
 
   private final Group group;
   private final RaftNode node;

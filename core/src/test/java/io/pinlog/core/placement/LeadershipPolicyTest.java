@@ -45,7 +45,7 @@ final class LeadershipPolicyTest {
   private final Set<Integer> laggingGroupIds = new HashSet<>();
   private final List<Move> moves = new ArrayList<>();
   private long entriesPerSecond = 100;
-  private long nowMillis = -50_000;
+  private long nowMillis = -100_000;
 
   LeadershipPolicyTest() {
     for (int groupId = 1; groupId <= PARTITION_COUNT; groupId++) {
@@ -121,11 +121,13 @@ final class LeadershipPolicyTest {
   }
 
   @Test
-  void slowNodeShedsEveryPartitionWithinSecondsButNoneToAStoppingPeer() {
+  void slowNodeShedsItsPartitionsButNoneToAStoppingPeer() {
     ineligibleIds.add(B);
     runFor(7_000);
     delays.put(A, 1_000L);
-    runFor(7_000);
+    runFor(2_500);
+    assertThat(moves).hasSize(1);
+    runFor(20_000);
     assertThat(moves).extracting(Move::groupId).containsExactlyInAnyOrder(3, 6, 9);
     assertThat(moves).extracting(Move::targetId).containsOnly(C);
   }
