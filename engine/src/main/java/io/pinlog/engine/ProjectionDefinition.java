@@ -41,6 +41,7 @@ import org.jspecify.annotations.Nullable;
 
 /** A projection, as one release implements it. Thread-safe. */
 public final class ProjectionDefinition {
+  private final ByteString releaseId;
   private final Codecs codecs;
   private final ProjectionManifest manifest;
   private final Constructor<?> constructor;
@@ -58,7 +59,12 @@ public final class ProjectionDefinition {
 
   /** Reads with the upcasters of the projector's class and those of {@code workflow}. */
   ProjectionDefinition(
-      Codecs codecs, Class<?> type, Projection annotation, @Nullable WorkflowDefinition workflow) {
+      ByteString releaseId,
+      Codecs codecs,
+      Class<?> type,
+      Projection annotation,
+      @Nullable WorkflowDefinition workflow) {
+    this.releaseId = releaseId;
     this.codecs = codecs;
     StreamIds.validateName("projection name", annotation.name());
     StreamIds.validateName("stream type", annotation.type());
@@ -132,6 +138,10 @@ public final class ProjectionDefinition {
   private boolean isOtherVersion(Class<?> eventClass) {
     return !eventType.getRawClass().isAssignableFrom(eventClass)
         && eventNames.contains(codecs.getEventCodec(eventClass).name());
+  }
+
+  public ByteString getReleaseId() {
+    return releaseId;
   }
 
   public ProjectionManifest getManifest() {

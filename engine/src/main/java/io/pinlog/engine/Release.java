@@ -124,7 +124,8 @@ public final class Release implements AutoCloseable {
         getVersions(annotation.type()).values().stream().findFirst().orElse(null);
     UserCode.checkDeclaration(
         projections.put(
-                annotation.name(), new ProjectionDefinition(codecs, type, annotation, newest))
+                annotation.name(),
+                new ProjectionDefinition(getId(), codecs, type, annotation, newest))
             == null,
         "another class also declares projection " + annotation.name());
   }

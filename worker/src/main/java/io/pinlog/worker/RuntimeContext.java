@@ -19,6 +19,8 @@ import io.pinlog.worker.environment.WorkerEnvironment;
 import io.pinlog.worker.extension.OwnedApplication;
 import io.pinlog.worker.extension.ReplaySummary;
 import io.pinlog.worker.extension.WorkerContext;
+import io.pinlog.worker.handler.HandlerExecutor;
+import io.pinlog.worker.handler.HandlerExecutors;
 import io.pinlog.worker.logic.ComparingReplayer;
 import io.pinlog.worker.logic.FirstPage;
 import io.pinlog.worker.logic.HistoryReplayer;
@@ -47,6 +49,7 @@ final class RuntimeContext implements WorkerContext {
   private final AssignedPartitions partitions;
   private final ReleaseCache releases;
   private final LogicWatchdog watchdog;
+  private final HandlerExecutors handlers;
   private final StreamService streams;
   // Has permits of its own, so rehydration for a waiting request never queues behind it.
   private final HistoryReplayer replayer;
@@ -58,6 +61,7 @@ final class RuntimeContext implements WorkerContext {
       AssignedPartitions partitions,
       ReleaseCache releases,
       LogicWatchdog watchdog,
+      HandlerExecutors handlers,
       StreamService streams,
       HistoryReplayer replayer) {
     this.environment = environment;
@@ -66,6 +70,7 @@ final class RuntimeContext implements WorkerContext {
     this.partitions = partitions;
     this.releases = releases;
     this.watchdog = watchdog;
+    this.handlers = handlers;
     this.streams = streams;
     this.replayer = replayer;
   }
@@ -89,6 +94,11 @@ final class RuntimeContext implements WorkerContext {
   @Override
   public WorkerEnvironment getEnvironment() {
     return environment;
+  }
+
+  @Override
+  public HandlerExecutor getHandlerExecutor(String application) {
+    return handlers.getExecutor(application);
   }
 
   @Override

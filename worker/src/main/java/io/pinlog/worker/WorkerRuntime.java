@@ -19,6 +19,10 @@ import io.pinlog.worker.extension.OwnedApplication;
 import io.pinlog.worker.extension.ShadowMismatch;
 import io.pinlog.worker.extension.WorkerContext;
 import io.pinlog.worker.extension.WorkerExtension;
+import io.pinlog.worker.handler.HandlerExecutor;
+import io.pinlog.worker.handler.HandlerExecutors;
+import io.pinlog.worker.handler.HandlerProcesses;
+import io.pinlog.worker.handler.LocalHandlerExecutor;
 import io.pinlog.worker.imports.ImportedStreamQuery;
 import io.pinlog.worker.link.StoreLink;
 import io.pinlog.worker.logic.HistoryReplayer;
@@ -57,6 +61,7 @@ public final class WorkerRuntime implements AutoCloseable {
   private final WorkerEnvironment environment;
   private final LogicWatchdog watchdog;
   private final ReleaseCache releases;
+  private final HandlerExecutors handlers;
   private final EffectRunner effects;
   private final StreamService streams;
   private final WorkflowRequestHandler workflowHandler;
@@ -83,7 +88,12 @@ public final class WorkerRuntime implements AutoCloseable {
             watchdog,
             environment,
             Math.max(MIN_RELEASE_CACHE_BYTES, config.memoryBytes() / 3));
-    effects = new EffectRunner(releases, watchdog, environment);
+    HandlerExecutor localExecutor = new LocalHandlerExecutor(releases, watchdog);
+    handlers =
+        config.startsHandlerProcesses()
+            ? new HandlerProcesses(cluster.releaseDownloader(), config.stepTimeout())
+            : _ -> localExecutor;
+    effects = new EffectRunner(releases, handlers, environment);
     link =
         new StoreLink(
             cluster.linkSender(), cluster.executor(), watchdog.getStepExecutor(), new LinkEvents());
@@ -113,6 +123,7 @@ public final class WorkerRuntime implements AutoCloseable {
             partitions,
             releases,
             watchdog,
+            handlers,
             streams,
             new HistoryReplayer(
                 store, releases, watchdog, maxPageCount, backgroundCoreCount, throttle::awaitTurn));
@@ -124,8 +135,7 @@ public final class WorkerRuntime implements AutoCloseable {
             new ImportedStreamQuery(context),
             new TaskRepair(
                 streams,
-                releases,
-                watchdog,
+                effects,
                 linkedStore,
                 new DeliveryClient(cluster.executor()),
                 partition ->
@@ -186,6 +196,7 @@ public final class WorkerRuntime implements AutoCloseable {
     link.getFailure().complete(new IllegalStateException("The worker is closed"));
     extensions.forEach(WorkerExtension::close);
     extensions.clear();
+    handlers.close();
     releases.close();
     watchdog.close();
   }

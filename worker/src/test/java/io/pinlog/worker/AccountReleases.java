@@ -93,6 +93,14 @@ final class AccountReleases {
               "context.sendSignal(transfer.target(),",
               "context.startTimer(\"t\" + (9999 - amount), Duration.ofSeconds(1),"));
 
+  /** Its handlers exit in mode {@code exit}, and loop in mode {@code spin}. */
+  static final ByteString FAULTY_HANDLER =
+      compileRelease(
+          SOURCE.replace(
+              "if (call.mode().equals(\"refuse\"))",
+              "if (call.mode().equals(\"exit\")) System.exit(3);"
+                  + " while (call.mode().equals(\"spin\")) {} if (false)"));
+
   private AccountReleases() {}
 
   static byte[] getJar(ByteString release) {

@@ -4,15 +4,19 @@ import static io.pinlog.worker.TestPartition.assignVersion;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.pinlog.api.PinlogException;
 import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.api.v1.SignalResponse;
 import io.pinlog.client.Futures;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
 class LogicIsolationTest extends WorkerTestBase {
+  private static final String LOOPING_INPUT = "{'mode':'loop'}";
   private static final String BLOCKING_INPUT = "{'mode':'block:step'}";
 
   private final CompletableFuture<Boolean> monitorRelease = new CompletableFuture<>();
@@ -53,6 +57,48 @@ class LogicIsolationTest extends WorkerTestBase {
     releaseMonitor();
     assertThat(worker.sendDeposit(STREAM, 4).getPosition()).isEqualTo(2);
     assertThat(worker.getBalance(STREAM)).isEqualTo(7);
+  }
+
+  @Test
+  void inputThatTimedOutIsNotExecutedAgainUntilItsReleaseChanges() {
+    worker.sendDeposit(STREAM, 1);
+    shortenStepTimeout();
+    assertFailure(worker.startSignal(STREAM, "r", "Fail", LOOPING_INPUT), ErrorCode.LOGIC_FAILED);
+
+    assertThat(
+            assertFailure(
+                    worker.startSignal(STREAM, "r", "Fail", LOOPING_INPUT), ErrorCode.LOGIC_FAILED)
+                .getMessage())
+        .contains(STREAM, "an earlier attempt");
+
+    partition.deployVersions(assignVersion(1, AccountReleases.FIXED));
+    Futures.await(worker.startSignal(STREAM, "r", "Fail", LOOPING_INPUT));
+    assertThat(worker.getBalance(STREAM)).isEqualTo(8);
+  }
+
+  @Test
+  void loopsBeyondTheApplicationsShareAreRefusedAndParkNothing() {
+    int coreCount = Runtime.getRuntime().availableProcessors();
+    List<String> streamIds =
+        IntStream.range(0, 2 * coreCount + 4).mapToObj(index -> "account/" + index).toList();
+    streamIds.forEach(streamId -> worker.sendDeposit(streamId, 1));
+    shortenStepTimeout();
+
+    List<ErrorCode> codes =
+        Futures.await(
+            Futures.collectResults(
+                streamIds.stream()
+                    .map(
+                        streamId ->
+                            worker
+                                .startSignal(streamId, "r", "Fail", LOOPING_INPUT)
+                                .handle((_, error) -> PinlogException.from(error).getCode()))
+                    .toList()));
+
+    assertThat(codes).containsOnly(ErrorCode.LOGIC_FAILED, ErrorCode.OVERLOADED);
+    assertThat(streamIds)
+        .allSatisfy(
+            streamId -> assertThat(worker.sendDeposit(streamId, 1).getPosition()).isEqualTo(1));
   }
 
   @Test
@@ -115,6 +161,10 @@ class LogicIsolationTest extends WorkerTestBase {
               }
             });
     acquisition.join();
+    shortenStepTimeout();
+  }
+
+  private void shortenStepTimeout() {
     worker.runtime.close();
     worker = partition.startWorker(Duration.ofSeconds(2), 256 << 20);
   }

@@ -191,8 +191,9 @@ class SignalTest extends WorkerTestBase {
   @Test
   void overloadRefusesTheHotStreamOnly() {
     Runnable deliverAppend = worker.holdAppend(() -> worker.startDeposit(STREAM, "first", 1));
+    // The admission queue holds about 62,000.
     var results =
-        IntStream.range(0, 10_000)
+        IntStream.range(0, 70_000)
             .mapToObj(index -> worker.startDeposit(STREAM, "r" + index, 1))
             .toList();
 

@@ -66,8 +66,11 @@ final class TestPartition implements RequestExecutor, AutoCloseable {
   }
 
   TestWorker startWorker(Duration stepTimeout, long memoryBytes) {
-    TestWorker worker =
-        new TestWorker(this, new WorkerConfig("node" + workers.size(), stepTimeout, memoryBytes));
+    return startWorker(new WorkerConfig("node" + workers.size(), stepTimeout, memoryBytes));
+  }
+
+  TestWorker startWorker(WorkerConfig config) {
+    TestWorker worker = new TestWorker(this, config);
     workers.add(worker);
     electLeader(worker);
     return worker;

@@ -9,6 +9,7 @@ import io.pinlog.api.v1.StreamHead;
 import io.pinlog.api.v1.StreamRecord;
 import io.pinlog.engine.Release;
 import io.pinlog.worker.environment.WorkerEnvironment;
+import io.pinlog.worker.handler.HandlerExecutor;
 import io.pinlog.worker.logic.HydratedState;
 import java.util.List;
 import java.util.Set;
@@ -30,6 +31,9 @@ public interface WorkerContext {
   String getOwner();
 
   WorkerEnvironment getEnvironment();
+
+  /** Returns what runs the effect handlers and JDBC projectors of {@code application}. */
+  HandlerExecutor getHandlerExecutor(String application);
 
   /** Blocks background work, for a few seconds at most, while a new partition has a backlog. */
   void yieldToFailoverBacklog();

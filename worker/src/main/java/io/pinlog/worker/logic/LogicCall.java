@@ -4,6 +4,7 @@ import com.sun.management.ThreadMXBean;
 import io.pinlog.api.PinlogException;
 import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.api.v1.Failure;
+import io.pinlog.worker.environment.WorkerEnvironment;
 import java.lang.management.ManagementFactory;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -14,6 +15,12 @@ final class LogicCall {
   static final long TICK_MS = 10;
   static final int BUSY_TICK_COUNT = 2;
 
+  /** A call that has computed for this long needs a long-call permit of its {@link CpuShare}. */
+  static final int LONG_TICK_COUNT = 10;
+
+  /** A call is expensive if it continues for this long after a tick has found it. */
+  private static final long EXPENSIVE_NANOS = 200_000;
+
   /** The time after its deadline that a call has to react to the interrupt. */
   static final int GRACE_TICK_COUNT = 100;
 
@@ -22,11 +29,18 @@ final class LogicCall {
   /** The heap grew during a call on a virtual thread, whose allocations the JVM does not count. */
   static final class HeapGrowthException extends RuntimeException {}
 
+  /** The call was interrupted because its application had no free long-call permit. */
+  static final class PreemptionException extends RuntimeException {}
+
   private final Thread caller = Thread.currentThread();
   private final long maxTickCount;
   private final long maxHeapGrowthBytes;
   private final @Nullable Consumer<PinlogException> abandonmentHandler;
 
+  private final @Nullable CpuShare share;
+  private CpuShare.@Nullable Permits heldPermit;
+  private long firstTickNanos;
+  private boolean preempted;
   private long tickCount;
   private long runnableTickCount;
   private long abandonedTickCount;
@@ -35,18 +49,25 @@ final class LogicCall {
   private boolean heapExceeded;
   private boolean finished;
 
-  /** Without an {@code abandonmentHandler}, the call is only interrupted. */
+  /**
+   * Without an {@code abandonmentHandler}, the call is only interrupted. It releases {@code
+   * heldPermit}.
+   */
   LogicCall(
       long maxTickCount,
       long maxHeapGrowthBytes,
-      @Nullable Consumer<PinlogException> abandonmentHandler) {
+      @Nullable Consumer<PinlogException> abandonmentHandler,
+      @Nullable CpuShare share,
+      CpuShare.@Nullable Permits heldPermit) {
+    this.share = share;
+    this.heldPermit = heldPermit;
     this.maxTickCount = maxTickCount;
     this.maxHeapGrowthBytes = maxHeapGrowthBytes;
     this.abandonmentHandler = abandonmentHandler;
   }
 
   /** Returns whether the call has occupied a carrier thread for several ticks. */
-  synchronized boolean countTick(Supplier<Long> usedHeapBytes) {
+  synchronized boolean countTick(Supplier<Long> usedHeapBytes, long nowNanos) {
     if (finished) {
       return false;
     }
@@ -77,7 +98,42 @@ final class LogicCall {
                   .build()));
     }
     runnableTickCount = caller.getState() == Thread.State.RUNNABLE ? runnableTickCount + 1 : 0;
+    if (tickCount == 1) {
+      firstTickNanos = nowNanos;
+    }
+    if (share != null && Math.min(tickCount, runnableTickCount) >= BUSY_TICK_COUNT) {
+      enforceShare(share);
+    }
     return caller.isVirtual() && runnableTickCount >= BUSY_TICK_COUNT;
+  }
+
+  private void enforceShare(CpuShare owner) {
+    owner.recordExpensiveSample();
+    if (Math.min(tickCount, runnableTickCount) < LONG_TICK_COUNT
+        || interrupted
+        || owner.longCallPermits.equals(heldPermit)) {
+      return;
+    }
+    if (owner.longCallPermits.tryAcquirePermit()) {
+      releasePermit();
+      heldPermit = owner.longCallPermits;
+    } else {
+      owner.recordPreemption();
+      preempted = true;
+      interrupted = true;
+      caller.interrupt();
+    }
+  }
+
+  private void releasePermit() {
+    if (heldPermit != null) {
+      heldPermit.releasePermit();
+    }
+  }
+
+  /** Only the caller may ask, after {@link #finishCall}. */
+  boolean hasTimedOut() {
+    return tickCount > maxTickCount;
   }
 
   /** Returns whether the call has kept running for {@code delayTickCount} after its abandonment. */
@@ -92,13 +148,23 @@ final class LogicCall {
   }
 
   /** Clears the interrupt, and throws if the outcome of the call must be discarded. */
-  synchronized void finishCall() {
+  synchronized void finishCall(WorkerEnvironment environment) {
     finished = true;
+    releasePermit();
+    if (tickCount > 0
+        && runnableTickCount > 0
+        && share != null
+        && environment.getNanoTime() - firstTickNanos > EXPENSIVE_NANOS) {
+      share.recordExpensiveSample();
+    }
     if (interrupted) {
       Thread.interrupted();
     }
     if (abandonedTickCount > 0) {
       throw new CallAbandonedError();
+    }
+    if (preempted && !hasTimedOut()) {
+      throw new PreemptionException();
     }
     if (heapExceeded) {
       throw caller.isVirtual()

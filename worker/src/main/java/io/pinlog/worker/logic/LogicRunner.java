@@ -2,10 +2,16 @@ package io.pinlog.worker.logic;
 
 import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
+import io.pinlog.api.Hashes;
 import io.pinlog.api.PinlogException;
+import io.pinlog.api.v1.Failure;
+import io.pinlog.api.v1.StreamRecord;
+import io.pinlog.engine.StepResult;
+import io.pinlog.engine.WorkflowInstance;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -35,14 +41,66 @@ public final class LogicRunner {
   }
 
   private final LogicWatchdog watchdog;
+  private final @Nullable CpuShare share;
   private final Consumer<PinlogException> abandonmentHandler;
   // The watchdog's thread writes it between the old and the new thread.
   private @Nullable Map<CallKey, PinlogException> abandonedCalls;
 
+  // Of the last call within the share.
+  private @Nullable Failure timeout;
+
   /** {@code abandonmentHandler} runs on the watchdog's thread, and must not block. */
   public LogicRunner(LogicWatchdog watchdog, Consumer<PinlogException> abandonmentHandler) {
+    this(watchdog, null, abandonmentHandler);
+  }
+
+  /** With a {@code share}, a call may wait for it, and fail with {@code OVERLOADED}. */
+  public LogicRunner(
+      LogicWatchdog watchdog,
+      @Nullable CpuShare share,
+      Consumer<PinlogException> abandonmentHandler) {
+    this.share = share;
     this.watchdog = watchdog;
     this.abandonmentHandler = abandonmentHandler;
+  }
+
+  /** Returns whether calls may wait for their application's share. */
+  public boolean isThrottled() {
+    return share != null && share.isThrottled();
+  }
+
+  /** Executes {@code input}. One that has timed out on this release and state fails at once. */
+  public StepResult runStep(ByteString release, WorkflowInstance instance, StreamRecord input) {
+    CallKey key = new CallKey(CallKind.STEP, release, input.getRequestId());
+    Function<LogicCall, StepResult> code = _ -> instance.executeInput(input);
+    if (share == null) {
+      return runCall(key, code);
+    }
+    StepResult result;
+    try {
+      result =
+          runAttempt(
+              key,
+              code,
+              share.hasLongInputs() && share.checkInput(createInputKey(release, instance, input)));
+    } catch (LogicCall.PreemptionException e) {
+      share.recordLongInput(createInputKey(release, instance, input), Optional.empty());
+      result = runAttempt(key, code, true);
+    }
+    if (timeout != null && result instanceof StepResult.Refused) {
+      share.recordLongInput(createInputKey(release, instance, input), Optional.of(timeout));
+    }
+    return result;
+  }
+
+  private static CpuShare.InputKey createInputKey(
+      ByteString release, WorkflowInstance instance, StreamRecord input) {
+    return new CpuShare.InputKey(
+        release,
+        instance.getStreamId(),
+        instance.getNextPosition(),
+        input.getRequestId(),
+        Hashes.computeCrc32c(input.getPayload().toByteString()));
   }
 
   /**
@@ -67,18 +125,32 @@ public final class LogicRunner {
   }
 
   private <T> T runCall(CallKey key, Function<LogicCall, T> code) {
+    try {
+      return runAttempt(key, code, false);
+    } catch (LogicCall.PreemptionException e) {
+      return runAttempt(key, code, true);
+    }
+  }
+
+  private <T> T runAttempt(CallKey key, Function<LogicCall, T> code, boolean isLong) {
     PinlogException abandonment = abandonedCalls == null ? null : abandonedCalls.get(key);
     if (abandonment != null) {
       throw abandonment;
     }
-    return watchdog.runRepeatable(
-        code,
+    Consumer<PinlogException> handler =
         error -> {
           if (abandonedCalls == null) {
             abandonedCalls = new HashMap<>();
           }
           abandonedCalls.put(key, error);
           abandonmentHandler.accept(error);
-        });
+        };
+    if (share == null) {
+      return watchdog.runRepeatable(code, handler);
+    }
+    timeout = null;
+    CpuShare.Permits permits =
+        isLong ? share.longCallPermits : share.isThrottled() ? share.shortCallPermits : null;
+    return watchdog.runInShare(code, handler, share, permits, failure -> timeout = failure);
   }
 }

@@ -4,16 +4,20 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Suppliers;
 import com.google.common.base.Throwables;
+import io.pinlog.api.Failures;
 import io.pinlog.api.PinlogException;
 import io.pinlog.api.v1.ErrorCode;
+import io.pinlog.api.v1.Failure;
 import io.pinlog.worker.environment.WorkerEnvironment;
 import java.lang.management.ManagementFactory;
 import java.time.Duration;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -53,6 +57,8 @@ public final class LogicWatchdog implements AutoCloseable {
   private final Set<LogicCall> calls = ConcurrentHashMap.newKeySet(64);
   private final CompletableFuture<Boolean> restartRequest = new CompletableFuture<>();
   private final CompletableFuture<Boolean> closeRequest = new CompletableFuture<>();
+  private final Map<String, CpuShare> sharesByApplication = new ConcurrentHashMap<>();
+  private final WorkerEnvironment environment;
   private final long stepTickCount;
   private final HeapLimit heapLimit;
   private final Executor platformThreads;
@@ -60,6 +66,9 @@ public final class LogicWatchdog implements AutoCloseable {
   private final CompletableFuture<?> tickerEnd;
   private volatile CompletableFuture<Boolean> tickerWakeup =
       CompletableFuture.completedFuture(true);
+
+  private volatile int maxAddedCarrierCount = MAX_ADDED_CARRIERS;
+  private final AtomicInteger tickNumber = new AtomicInteger();
 
   // Used only by the ticker, and after it has ended.
   private int addedCarrierCount;
@@ -70,6 +79,7 @@ public final class LogicWatchdog implements AutoCloseable {
   }
 
   LogicWatchdog(Duration stepTimeout, HeapLimit heapLimit, WorkerEnvironment environment) {
+    this.environment = environment;
     this.heapLimit = heapLimit;
     stepTickCount = Math.max(LogicCall.BUSY_TICK_COUNT, stepTimeout.toMillis() / LogicCall.TICK_MS);
     platformThreads = task -> environment.startPlatformThread("user-code", task);
@@ -93,6 +103,27 @@ public final class LogicWatchdog implements AutoCloseable {
   public <T> T runCalls(Function<LogicRunner, T> caller) {
     return runOnThread(
         Thread::startVirtualThread, handler -> caller.apply(new LogicRunner(this, handler)));
+  }
+
+  public CpuShare getCpuShare(String application) {
+    CpuShare share = sharesByApplication.get(application);
+    return share != null
+        ? share
+        : sharesByApplication.computeIfAbsent(application, name -> new CpuShare(name, environment));
+  }
+
+  /** Returns a coarse clock for {@link #hasRunLong}, which costs less than the environment's. */
+  public int getTickNumber() {
+    return tickNumber.get();
+  }
+
+  public boolean hasRunLong(int startTickNumber) {
+    return tickNumber.get() - startTickNumber >= LogicCall.LONG_TICK_COUNT;
+  }
+
+  /** Bounds the carrier threads, and so the CPU time, that busy calls get. */
+  public void setMaxAddedCarrierCount(int count) {
+    maxAddedCarrierCount = count;
   }
 
   public StepExecutor getStepExecutor() {
@@ -160,14 +191,54 @@ public final class LogicWatchdog implements AutoCloseable {
       long maxTickCount,
       Function<LogicCall, T> code,
       @Nullable Consumer<PinlogException> abandonmentHandler) {
-    LogicCall call = new LogicCall(maxTickCount, heapLimit.maxGrowthBytes(), abandonmentHandler);
+    return runCall(
+        new LogicCall(maxTickCount, heapLimit.maxGrowthBytes(), abandonmentHandler, null, null),
+        code);
+  }
+
+  /**
+   * Like {@link #runRepeatable}, within {@code share}. Passes the failure of a timeout to {@code
+   * timeoutListener}.
+   *
+   * @param permits the permits of which the call must hold one; null if it needs none
+   * @throws LogicCall.PreemptionException if the call must be repeated with a long-call permit
+   */
+  <T> T runInShare(
+      Function<LogicCall, T> code,
+      Consumer<PinlogException> abandonmentHandler,
+      CpuShare share,
+      CpuShare.@Nullable Permits permits,
+      Consumer<Failure> timeoutListener) {
+    if (permits != null) {
+      permits.acquirePermit();
+    }
+    LogicCall call =
+        new LogicCall(
+            stepTickCount, heapLimit.maxGrowthBytes(), abandonmentHandler, share, permits);
+    try {
+      T result = runCall(call, code);
+      if (call.hasTimedOut()) {
+        timeoutListener.accept(
+            Failures.createFailure(
+                ErrorCode.LOGIC_FAILED,
+                "the deadline was exceeded: an earlier attempt with this input ran for over %d ms"
+                    .formatted(stepTickCount * LogicCall.TICK_MS)));
+      }
+      return result;
+    } catch (LogicCall.HeapGrowthException e) {
+      return runOnThread(
+          platformThreads, handler -> runInShare(code, handler, share, permits, timeoutListener));
+    }
+  }
+
+  private <T> T runCall(LogicCall call, Function<LogicCall, T> code) {
     try {
       calls.add(call);
       wakeTicker();
       return code.apply(call);
     } finally {
       calls.remove(call);
-      call.finishCall();
+      call.finishCall(environment);
     }
   }
 
@@ -193,17 +264,25 @@ public final class LogicWatchdog implements AutoCloseable {
   private void countTick() {
     try {
       int busyCallCount = 0;
+      tickNumber.incrementAndGet();
       stepExecutor.checkBacklog();
       Supplier<Long> heapBytes = Suppliers.memoize(heapLimit.usedBytes()::getAsLong)::get;
       for (LogicCall call : calls) {
-        busyCallCount += call.countTick(heapBytes) ? 1 : 0;
+        busyCallCount += call.countTick(heapBytes, environment.getNanoTime()) ? 1 : 0;
         if (call.needsRestart(RESTART_DELAY_FACTOR * (stepTickCount + LogicCall.GRACE_TICK_COUNT))
             && !restartRequest.isDone()) {
           LOG.error("A call of user code cannot be interrupted; only a worker restart can end it");
           restartRequest.complete(true);
         }
       }
-      setAddedCarrierCount(Math.min(busyCallCount, MAX_ADDED_CARRIERS));
+      boolean sharesNeedTicks = false;
+      for (CpuShare share : sharesByApplication.values()) {
+        sharesNeedTicks |= share.countTick(sharesByApplication.size() == 1);
+        // Its short calls follow each other without releasing their carriers.
+        busyCallCount += share.isThrottled() ? CpuShare.PERMIT_COUNT : 0;
+      }
+      idleTickCount = sharesNeedTicks ? 0 : idleTickCount;
+      setAddedCarrierCount(Math.min(busyCallCount, maxAddedCarrierCount));
       if (busyCallCount > 0) {
         startMissingCarrier();
       }

@@ -91,6 +91,11 @@ public final class ReleaseCache implements AutoCloseable {
     evictionListener = listener;
   }
 
+  /** Blocks until the effect handlers of the loaded releases are closed. */
+  public void closeHandlers() {
+    releases.synchronous().asMap().values().forEach(Release::close);
+  }
+
   @Override
   public void close() {
     closeRequest.complete(true);

@@ -13,12 +13,10 @@ import io.pinlog.api.v1.ProjectionRequest;
 import io.pinlog.api.v1.ProjectionResponse;
 import io.pinlog.api.v1.SubscriptionCursor;
 import io.pinlog.client.ClusterClient;
-import io.pinlog.engine.ProjectionDefinition;
-import io.pinlog.engine.ProjectionStep;
 import io.pinlog.engine.SqlStatement;
 import io.pinlog.worker.extension.OwnedApplication;
 import io.pinlog.worker.extension.WorkerContext;
-import java.util.ArrayList;
+import io.pinlog.worker.handler.JdbcProjectorClient;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
@@ -34,6 +32,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class JdbcProjectionRunner extends ProjectionRunner {
   private final JdbcCatalog catalog;
+  private final JdbcProjectorClient projector;
   private final Supplier<ClusterLineage> lineage;
   private final IdleDetector idleDetector;
   private final ReportedWatermark reportedWatermark;
@@ -56,6 +55,9 @@ final class JdbcProjectionRunner extends ProjectionRunner {
       JdbcSession session) {
     super(context, ownership, manifest);
     catalog = new JdbcCatalog(session, ownership, manifest);
+    projector =
+        new JdbcProjectorClient(
+            context, ownership.deployment().getApplication(), manifest.getName());
     lineage = Suppliers.memoize(() -> new ClusterLineage(context))::get;
     idleDetector = new IdleDetector(context.getEnvironment());
     reportedWatermark =
@@ -223,10 +225,8 @@ final class JdbcProjectionRunner extends ProjectionRunner {
   private Page applyPage(ProjectionBuild stored, Optional<ProjectionBuild> pending) {
     ProjectionBuild.Builder next = adoptRelease(stored).toBuilder();
     Page page = readPage(next, pending, MAX_PAGE_RECORD_COUNT);
-    List<SqlStatement> statements = new ArrayList<>();
-    for (ProjectionStep step : createSteps(next.build(), page.changes())) {
-      statements.addAll(context.runLogic(step::createStatements));
-    }
+    List<SqlStatement> statements =
+        projector.createStatements(createSteps(next.build(), page.changes()));
     catalog.commitPage(stored, next.build(), statements);
     refreshBuilds();
     return page;
@@ -243,9 +243,9 @@ final class JdbcProjectionRunner extends ProjectionRunner {
   }
 
   private JdbcCatalog.BuildPlan planBuild() {
-    ProjectionDefinition definition = getDefinition(createBuild(ownership.slots()).build());
+
     return new JdbcCatalog.BuildPlan(
-        context.runLogic(definition::createSchemaStatements),
+        projector.createSchemaStatements(createBuild(ownership.slots()).getRelease()),
         await(new ClusterClient(context.getExecutor()).listPartitions()).stream()
             .collect(
                 Collectors.toMap(

@@ -19,6 +19,7 @@ import io.pinlog.client.Futures;
 import io.pinlog.engine.StepResult;
 import io.pinlog.engine.WorkflowInstance;
 import io.pinlog.worker.link.StoreLink;
+import io.pinlog.worker.logic.LogicWatchdog;
 import io.pinlog.worker.stream.Operation.Step;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -232,8 +233,13 @@ final class StepBatch {
     List<Acceptance> acceptances = new ArrayList<>(pending.size());
     List<Refusal> refusals = new ArrayList<>();
     Map<String, Acceptance> acceptancesById = new HashMap<>();
+    LogicWatchdog watchdog = session.services.watchdog();
+    int startTickNumber = watchdog.getTickNumber();
     for (Step step : pending) {
-      if (acceptances.size() == maxStepCount || execution.getByteCount() >= MAX_BYTES) {
+      // A round of slow steps ends early, so that they are answered and a new release takes effect.
+      if (acceptances.size() == maxStepCount
+          || execution.getByteCount() >= MAX_BYTES
+          || (acceptances.size() + refusals.size() > 0 && watchdog.hasRunLong(startTickNumber))) {
         break;
       }
       Acceptance original = acceptancesById.get(step.requestId());

@@ -301,10 +301,11 @@ final class StepExecution {
 
   private StepResult runStep(ByteString release, WorkflowInstance current, StreamRecord input) {
     try {
-      return session.runner.runLogic(
-          new CallKey(CallKind.STEP, release, input.getRequestId()),
-          () -> current.executeInput(input));
+      return session.runner.runStep(release, current, input);
     } catch (PinlogException e) {
+      if (e.isRetryable()) {
+        throw e;
+      }
       String message =
           "Stream %s at position %d: %s"
               .formatted(session.streamId, current.getNextPosition(), e.getMessage());

@@ -26,6 +26,7 @@ import org.jspecify.annotations.Nullable;
  * EXECUTING  the steps have run, and their append is sent                           APPENDING
  *            the batch has only queries, which are answered from the confirmed head ENDED
  *            a replay, a download, parking or a refusal's confirmation must wait    BLOCKING
+ *            the application must wait for its share of CPU time                    BLOCKING
  * APPENDING  the append is a new commit, which confirms the head for the queries    ENDED
  *            any other outcome: the uncommitted state is discarded                  BLOCKING
  * BLOCKING   a thread of its own has completed the remaining operations             ENDED
@@ -163,7 +164,7 @@ final class StreamMachine implements HandoffWaiters.Waiter, Runnable {
 
   private void executeBatch(StreamSession opened, StepBatch batch) {
     state = State.EXECUTING;
-    if (!opened.prepareSteps(batch.hasPendingTask())) {
+    if (!opened.prepareSteps(batch.hasPendingTask()) || opened.runner.isThrottled()) {
       startBlocking();
       return;
     }
@@ -258,7 +259,11 @@ final class StreamMachine implements HandoffWaiters.Waiter, Runnable {
 
   private StreamSession openSession(String streamType, OwnedApplication application) {
     if (runner == null) {
-      runner = new LogicRunner(services.watchdog(), _ -> restartBatch());
+      runner =
+          new LogicRunner(
+              services.watchdog(),
+              services.watchdog().getCpuShare(application.deployment().getApplication()),
+              _ -> restartBatch());
     }
     session =
         new StreamSession(

@@ -60,6 +60,7 @@ public final class StreamService {
   private static final int MAX_CATCH_UP_ROUND_COUNT = 8;
   private static final int MAX_UNSELECTIVE_WARMING_COUNT = 1024;
 
+  private static final Duration WARMING_TIMEOUT = Duration.ofSeconds(2);
   private static final Duration BACKLOG_POLL_INTERVAL = Duration.ofMillis(250);
 
   private final StreamListener listener;
@@ -298,8 +299,15 @@ public final class StreamService {
                 replay.getHead().getStreamId(),
                 session -> StreamActions.addWarmState(session, state)));
       }
-      additions.forEach(Futures::await);
+      // The code that the deploy replaces may occupy a stream's queue indefinitely.
+      CompletableFuture<?> allAdded = Futures.collectResults(additions);
+      if (partition.getEnvironment().awaitCompletion(allAdded, WARMING_TIMEOUT)) {
+        Futures.await(allAdded);
+      }
       return true;
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      return false;
     } catch (PinlogException e) {
       LOG.debug("Cannot warm {} streams before a handoff: {}", batch.size(), e.getMessage());
       return false;

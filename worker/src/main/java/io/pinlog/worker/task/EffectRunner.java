@@ -1,58 +1,78 @@
 package io.pinlog.worker.task;
 
-import static java.util.Objects.requireNonNull;
-
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.github.benmanes.caffeine.cache.LoadingCache;
 import com.google.protobuf.ByteString;
 import io.pinlog.api.Failures;
+import io.pinlog.api.PinlogException;
 import io.pinlog.api.v1.ErrorCode;
+import io.pinlog.api.v1.HandlerRequest;
+import io.pinlog.api.v1.HandlerResponse;
 import io.pinlog.api.v1.Payload;
 import io.pinlog.api.v1.Task;
 import io.pinlog.engine.EffectDefinition;
 import io.pinlog.engine.Inputs;
-import io.pinlog.sdk.NonRetryableException;
-import io.pinlog.worker.environment.NodeSecrets;
 import io.pinlog.worker.environment.WorkerEnvironment;
-import io.pinlog.worker.logic.LogicWatchdog;
+import io.pinlog.worker.handler.HandlerExecutor;
+import io.pinlog.worker.handler.HandlerExecutors;
+import io.pinlog.worker.handler.LocalHandlerExecutor;
+import io.pinlog.worker.handler.ProcessExitException;
 import io.pinlog.worker.logic.ReleaseCache;
 import io.pinlog.worker.stream.TaskContext;
 import java.time.Duration;
-import java.util.Objects;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
 import java.util.Optional;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
-import java.util.concurrent.ExecutionException;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * Runs effect handlers under their timeouts, retry policies and concurrency limits. Thread-safe.
+ *
+ * <p>The effects that were running when their process ended are quarantined: they continue one at a
+ * time in a second process. Only an effect that ends a process while it runs alone loses an
+ * attempt.
  */
 public final class EffectRunner {
   private static final Logger LOG = LoggerFactory.getLogger(EffectRunner.class);
   private static final long KEEP_ALIVE_INTERVAL_NANOS = ReleaseCache.IDLE_TIMEOUT.toNanos() / 4;
+  private static final int MAX_QUARANTINED_COUNT = 100_000;
 
   /** An effect handler and the release that contains it. */
   record Handler(ByteString release, EffectDefinition definition) {}
 
+  private record TaskKey(String streamId, String taskId) {}
+
   private final ReleaseCache releases;
-  private final LogicWatchdog watchdog;
+  private final HandlerExecutors executors;
   private final WorkerEnvironment environment;
   private final LoadingCache<EffectDefinition, Semaphore> permits =
       Caffeine.newBuilder()
           .weakKeys()
           .executor(Runnable::run)
           .build(effect -> new Semaphore(effect.getMaxConcurrency(), true));
+  private final Set<TaskKey> quarantinedTasks =
+      Collections.newSetFromMap(
+          Caffeine.newBuilder()
+              .maximumSize(MAX_QUARANTINED_COUNT)
+              .executor(Runnable::run)
+              .<TaskKey, Boolean>build()
+              .asMap());
+  private final Map<String, Semaphore> quarantinePermitsByApplication = new ConcurrentHashMap<>();
 
   public EffectRunner(
-      ReleaseCache releases, LogicWatchdog watchdog, WorkerEnvironment environment) {
+      ReleaseCache releases, HandlerExecutors executors, WorkerEnvironment environment) {
     this.releases = releases;
-    this.watchdog = watchdog;
+    this.executors = executors;
     this.environment = environment;
   }
 
@@ -67,96 +87,161 @@ public final class EffectRunner {
    */
   TaskOutcome runAttempt(Handler handler, Task task, int attempt, BooleanSupplier isRunnable)
       throws InterruptedException {
-    EffectDefinition effect = handler.definition();
-    Semaphore effectPermits = permits.get(effect);
-    boolean hasWaited = !effectPermits.tryAcquire(0, TimeUnit.NANOSECONDS);
-    if (hasWaited) {
-      effectPermits.acquire();
-    }
-    CompletableFuture<Optional<Payload>> result = new CompletableFuture<>();
-    // A handler that ignores its interrupt keeps the permit, so the limit also holds after a
-    // timeout.
-    result.whenComplete((payload, error) -> effectPermits.release());
-    Thread thread = null;
-    try {
-      if (hasWaited && !isRunnable.getAsBoolean()) {
+    HandlerRequest request =
+        HandlerRequest.newBuilder()
+            .setRelease(handler.release())
+            .setRunEffect(HandlerRequest.Attempt.newBuilder().setTask(task).setNumber(attempt))
+            .build();
+    HandlerResponse.Thrown error;
+    try (Invocation invocation = new Invocation(handler, task)) {
+      invocation.acquirePermit(permits.get(handler.definition()));
+      invocation.selectProcess();
+      if (invocation.hasWaited && !isRunnable.getAsBoolean()) {
         return new TaskOutcome.Skipped();
       }
-      thread =
-          Thread.startVirtualThread(
-              () -> watchdog.runWithoutDeadline(() -> callHandler(effect, task, attempt, result)));
-      return finishEffect(task, awaitResult(handler, result));
-    } catch (ExecutionException e) {
-      return handleFailure(effect, task, attempt, requireNonNull(e.getCause()));
-    } catch (TimeoutException e) {
-      return handleFailure(effect, task, attempt, e);
-    } finally {
-      if (thread == null) {
-        result.cancel(false);
-      } else if (!result.isDone()) {
-        thread.interrupt();
+      HandlerResponse response = invocation.runCall(request, handler.definition().getTimeout());
+      if (!response.hasThrown()) {
+        return finishEffect(task, findEvent(response));
       }
+      error = response.getThrown();
+    } catch (ProcessExitException | TimeoutException e) {
+      error = LocalHandlerExecutor.describeError(e);
     }
-  }
-
-  private static boolean callHandler(
-      EffectDefinition effect,
-      Task task,
-      int attempt,
-      CompletableFuture<Optional<Payload>> result) {
-    try {
-      return result.complete(
-          Optional.ofNullable(effect.runEffect(task, attempt, NodeSecrets::findSecret)));
-    } catch (Throwable e) {
-      // Wrapped, so that a CancellationException of the handler is an ordinary failure.
-      return result.completeExceptionally(new CompletionException(e));
-    }
-  }
-
-  private Optional<Payload> awaitResult(
-      Handler handler, CompletableFuture<Optional<Payload>> result)
-      throws InterruptedException, ExecutionException, TimeoutException {
-    Duration timeout = handler.definition().getTimeout();
-    for (long remainingNanos = TimeUnit.NANOSECONDS.convert(timeout);
-        remainingNanos > 0;
-        remainingNanos -= KEEP_ALIVE_INTERVAL_NANOS) {
-      if (environment.awaitCompletion(
-          result, Duration.ofNanos(Math.min(remainingNanos, KEEP_ALIVE_INTERVAL_NANOS)))) {
-        return result.get();
-      }
-      // Keeps the release from being closed as idle while its handler runs.
-      releases.getRelease(handler.release());
-    }
-    throw new TimeoutException("The handler exceeded its timeout of " + timeout.toMillis() + " ms");
+    return handleFailure(handler, task, attempt, error);
   }
 
   private TaskOutcome handleFailure(
-      EffectDefinition effect, Task task, int attempt, Throwable error) {
+      Handler handler, Task task, int attempt, HandlerResponse.Thrown error)
+      throws InterruptedException {
+    EffectDefinition effect = handler.definition();
     LOG.warn(
         "Stream {}: attempt {} of {} of effect {} failed: {}",
         task.getStreamId(),
         attempt,
         effect.getMaxAttempts(),
         effect.getName(),
-        NodeSecrets.redactText(error.toString()));
-
-    String message =
-        "%.2000s"
-            .formatted(
-                NodeSecrets.redactText(
-                    Objects.requireNonNullElseGet(error.getMessage(), error::toString)));
-    if (attempt < effect.getMaxAttempts() && !(error instanceof NonRetryableException)) {
+        error.getDescription());
+    if (attempt < effect.getMaxAttempts() && !error.getNonRetryable()) {
       return new TaskOutcome.Failed(
-          Failures.createFailure(ErrorCode.LOGIC_FAILED, NodeSecrets.redactText(error.toString())),
+          Failures.createFailure(ErrorCode.LOGIC_FAILED, error.getDescription()),
           effect.computeBackoff(attempt));
     }
-    return finishEffect(
-        task,
-        watchdog.runLogic(() -> Optional.ofNullable(effect.createFailureEvent(task, message))));
+    return finishEffect(task, createFailureEvent(handler, task, error.getMessage()));
+  }
+
+  /** Blocks. The result is empty if the handler has no failure event. */
+  Optional<Payload> createFailureEvent(Handler handler, Task task, String message)
+      throws InterruptedException {
+    HandlerRequest request =
+        HandlerRequest.newBuilder()
+            .setRelease(handler.release())
+            .setCreateFailureEvent(
+                HandlerRequest.FailedEffect.newBuilder().setTask(task).setMessage(message))
+            .build();
+    try (Invocation invocation = new Invocation(handler, task)) {
+      invocation.selectProcess();
+      return findEvent(invocation.runCall(request, HandlerExecutor.CALL_TIMEOUT));
+    } catch (ProcessExitException | TimeoutException e) {
+      throw new PinlogException(
+          ErrorCode.LOGIC_FAILED,
+          "Stream %s: createFailureEvent of effect %s failed: %s"
+              .formatted(task.getStreamId(), handler.definition().getName(), e.getMessage()),
+          e);
+    }
+  }
+
+  private static Optional<Payload> findEvent(HandlerResponse response) {
+    return response.hasEvent() ? Optional.of(response.getEvent()) : Optional.empty();
   }
 
   private static TaskOutcome finishEffect(Task task, Optional<Payload> event) {
     return new TaskOutcome.Finished(
         timeMs -> Inputs.createEffectFinished(task, event.orElse(null), timeMs));
+  }
+
+  /** One call of a handler, and the permits that it holds. */
+  private final class Invocation implements AutoCloseable {
+    private final Handler handler;
+    private final TaskKey key;
+    private final List<Semaphore> heldPermits = new ArrayList<>(2);
+    private String processName;
+    private HandlerExecutor.@Nullable Call call;
+    private boolean hasWaited;
+
+    Invocation(Handler handler, Task task) {
+      this.handler = handler;
+      key = new TaskKey(task.getStreamId(), task.getTaskId());
+      processName = releases.getRelease(handler.release()).getManifest().getApplication();
+    }
+
+    void acquirePermit(Semaphore semaphore) throws InterruptedException {
+      if (!semaphore.tryAcquire(0, TimeUnit.NANOSECONDS)) {
+        hasWaited = true;
+        semaphore.acquire();
+      }
+      heldPermits.add(semaphore);
+    }
+
+    void selectProcess() throws InterruptedException {
+      if (quarantinedTasks.contains(key)) {
+        acquirePermit(
+            quarantinePermitsByApplication.computeIfAbsent(
+                processName, _ -> new Semaphore(1, true)));
+        processName += " (quarantine)";
+      }
+    }
+
+    /** Fails with {@code UNAVAILABLE} if another call may have ended the process. */
+    HandlerResponse runCall(HandlerRequest request, Duration timeout)
+        throws InterruptedException, ProcessExitException, TimeoutException {
+      HandlerExecutor executor = executors.getExecutor(processName);
+      // The timeout excludes the start of the process.
+      executor.loadRelease(handler.release());
+      HandlerExecutor.Call started = executor.startCall(request);
+      call = started;
+      for (long remainingNanos = TimeUnit.NANOSECONDS.convert(timeout);
+          remainingNanos > 0;
+          remainingNanos -= KEEP_ALIVE_INTERVAL_NANOS) {
+        if (environment.awaitCompletion(
+            started.result(),
+            Duration.ofNanos(Math.min(remainingNanos, KEEP_ALIVE_INTERVAL_NANOS)))) {
+          return readResponse(started);
+        }
+        if (remainingNanos > KEEP_ALIVE_INTERVAL_NANOS) {
+          // Keeps the release from being closed as idle while its handler runs.
+          releases.getRelease(handler.release());
+          executor.loadRelease(handler.release());
+        }
+      }
+      throw new TimeoutException(
+          "The handler exceeded its timeout of " + timeout.toMillis() + " ms");
+    }
+
+    private HandlerResponse readResponse(HandlerExecutor.Call completed)
+        throws ProcessExitException {
+      try {
+        quarantinedTasks.remove(key);
+        return completed.getResponse();
+      } catch (ProcessExitException e) {
+        quarantinedTasks.add(key);
+        if (e.wasOnlyCall()) {
+          throw e;
+        }
+        throw e.toFailure(ErrorCode.UNAVAILABLE);
+      }
+    }
+
+    /**
+     * A handler that ignores its interrupt keeps the permits, so the limits hold after a timeout.
+     */
+    @Override
+    public void close() {
+      if (call == null) {
+        heldPermits.forEach(Semaphore::release);
+      } else {
+        var _ = call.result().whenComplete((_, _) -> heldPermits.forEach(Semaphore::release));
+        call.interruptIfRunning();
+      }
+    }
   }
 }

@@ -16,10 +16,8 @@ import io.pinlog.api.v1.Task;
 import io.pinlog.client.DeliveryClient;
 import io.pinlog.client.Futures;
 import io.pinlog.client.StoreClient;
-import io.pinlog.engine.EffectDefinition;
 import io.pinlog.engine.Inputs;
-import io.pinlog.worker.logic.LogicWatchdog;
-import io.pinlog.worker.logic.ReleaseCache;
+import io.pinlog.worker.deploy.job.Waits;
 import io.pinlog.worker.ownership.OwnedPartition;
 import io.pinlog.worker.stream.StreamService;
 import java.util.Optional;
@@ -31,22 +29,19 @@ public final class TaskRepair {
   private static final int PAGE_TASK_COUNT = 100;
 
   private final StreamService streams;
-  private final ReleaseCache releases;
-  private final LogicWatchdog watchdog;
+  private final EffectRunner effects;
   private final StoreClient store;
   private final DeliveryClient deliveries;
   private final Function<OwnedPartition, Optional<TaskScanner>> scannerFinder;
 
   public TaskRepair(
       StreamService streams,
-      ReleaseCache releases,
-      LogicWatchdog watchdog,
+      EffectRunner effects,
       StoreClient store,
       DeliveryClient deliveries,
       Function<OwnedPartition, Optional<TaskScanner>> scannerFinder) {
     this.streams = streams;
-    this.releases = releases;
-    this.watchdog = watchdog;
+    this.effects = effects;
     this.store = store;
     this.deliveries = deliveries;
     this.scannerFinder = scannerFinder;
@@ -112,19 +107,22 @@ public final class TaskRepair {
   /** Returns false if the stream is parked, or no handler can create the failure event. */
   private boolean tryFailEffect(OwnedPartition partition, CancelTaskRequest request) {
     Task task = Futures.await(store.getTask(request.getStreamId(), request.getTaskId()));
-    EffectDefinition effect =
+    EffectRunner.Handler handler =
         Futures.await(streams.prepareTask(partition, task))
-            .flatMap(context -> HandlerSelection.findHandler(releases, context, task))
-            .map(handler -> handler.definition())
+            .flatMap(context -> effects.findHandler(context, task))
             .orElse(null);
-    if (effect == null) {
+    if (handler == null) {
       return false;
     }
     String message =
         "An operator cancelled the effect"
             + (request.getReason().isEmpty() ? "" : ": " + request.getReason());
-    Optional<Payload> event =
-        watchdog.runLogic(() -> Optional.ofNullable(effect.createFailureEvent(task, message)));
+    Optional<Payload> event;
+    try {
+      event = effects.createFailureEvent(handler, task, message);
+    } catch (InterruptedException e) {
+      throw Waits.translateInterrupt(e);
+    }
     Futures.await(
         streams.finishTask(
             partition,

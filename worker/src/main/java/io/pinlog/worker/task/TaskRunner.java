@@ -118,8 +118,10 @@ final class TaskRunner {
     try {
       EffectRunner.Handler handler =
           effects.findHandler(context, task).orElseThrow(() -> createMissingHandlerException(task));
+      // A deploy during the wait may have replaced the handler.
       TaskOutcome outcome =
-          effects.runAttempt(handler, task, attempt, () -> prepareTask(task).isPresent());
+          effects.runAttempt(
+              handler, task, attempt, () -> prepareTask(task).filter(context::equals).isPresent());
       return outcome instanceof TaskOutcome.Finished finished
           ? new TaskOutcome.Finished(
               new EffectInputFactory(

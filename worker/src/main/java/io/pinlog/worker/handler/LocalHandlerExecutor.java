@@ -1,0 +1,136 @@
+package io.pinlog.worker.handler;
+
+import com.google.protobuf.ByteString;
+import io.pinlog.api.PinlogException;
+import io.pinlog.api.v1.HandlerRequest;
+import io.pinlog.api.v1.HandlerResponse;
+import io.pinlog.api.v1.Payload;
+import io.pinlog.api.v1.Task;
+import io.pinlog.engine.EffectDefinition;
+import io.pinlog.engine.ProjectionStep;
+import io.pinlog.engine.Release;
+import io.pinlog.engine.SqlStatement;
+import io.pinlog.sdk.NonRetryableException;
+import io.pinlog.worker.environment.NodeSecrets;
+import io.pinlog.worker.logic.LogicRunner;
+import io.pinlog.worker.logic.LogicWatchdog;
+import io.pinlog.worker.logic.ReleaseCache;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** Runs each call on a virtual thread of this process. */
+public final class LocalHandlerExecutor implements HandlerExecutor {
+  private final ReleaseCache releases;
+  private final LogicWatchdog watchdog;
+
+  public LocalHandlerExecutor(ReleaseCache releases, LogicWatchdog watchdog) {
+    this.releases = releases;
+    this.watchdog = watchdog;
+  }
+
+  public static HandlerResponse.Thrown describeError(Throwable error) {
+    return HandlerResponse.Thrown.newBuilder()
+        .setDescription("%.2000s".formatted(NodeSecrets.redactText(error.toString())))
+        .setMessage(
+            "%.2000s"
+                .formatted(
+                    NodeSecrets.redactText(
+                        Objects.requireNonNullElseGet(error.getMessage(), error::toString))))
+        .setNonRetryable(error instanceof NonRetryableException)
+        .build();
+  }
+
+  static HandlerResponse createFailureResponse(Throwable error) {
+    return HandlerResponse.newBuilder()
+        .setFailure(PinlogException.from(error).getFailure())
+        .build();
+  }
+
+  @Override
+  public Call startCall(HandlerRequest request) {
+    CompletableFuture<HandlerResponse> result = new CompletableFuture<>();
+    Thread thread =
+        Thread.startVirtualThread(
+            () -> {
+              try {
+                result.complete(executeRequest(request));
+              } catch (RuntimeException | Error e) {
+                result.complete(createFailureResponse(e));
+              }
+            });
+    return new Call(result, thread::interrupt);
+  }
+
+  @Override
+  public void loadRelease(ByteString release) {
+    releases.getRelease(release);
+  }
+
+  private HandlerResponse executeRequest(HandlerRequest request) {
+    Release release = releases.getRelease(request.getRelease());
+    return switch (request.getOperationCase()) {
+      case LOAD_RELEASE, OPERATION_NOT_SET -> HandlerResponse.getDefaultInstance();
+      case RUN_EFFECT ->
+          watchdog.runWithoutDeadline(() -> runEffect(release, request.getRunEffect()));
+      case CREATE_FAILURE_EVENT -> {
+        HandlerRequest.FailedEffect failed = request.getCreateFailureEvent();
+        yield watchdog.runLogic(
+            () ->
+                wrapEvent(
+                    getEffect(release, failed.getTask())
+                        .createFailureEvent(failed.getTask(), failed.getMessage())));
+      }
+      case CREATE_TABLES ->
+          SqlStatements.encodeStatements(
+              watchdog.runLogic(
+                  release.findProjection(request.getCreateTables()).orElseThrow()
+                      ::createSchemaStatements));
+      case PROJECT_PAGE ->
+          SqlStatements.encodeStatements(
+              watchdog.runCalls(runner -> projectPage(request.getProjectPage(), runner)));
+    };
+  }
+
+  private static HandlerResponse runEffect(Release release, HandlerRequest.Attempt attempt) {
+    EffectDefinition effect = getEffect(release, attempt.getTask());
+    try {
+      return wrapEvent(
+          effect.runEffect(attempt.getTask(), attempt.getNumber(), NodeSecrets::findSecret));
+    } catch (Throwable e) {
+      return HandlerResponse.newBuilder().setThrown(describeError(e)).build();
+    }
+  }
+
+  private List<SqlStatement> projectPage(HandlerRequest.ProjectedPage page, LogicRunner runner) {
+    List<SqlStatement> statements = new ArrayList<>();
+    for (HandlerRequest.ProjectedRecord record : page.getRecordsList()) {
+      ProjectionStep step =
+          new ProjectionStep(
+              releases
+                  .getRelease(record.getRelease())
+                  .findProjection(page.getProjection())
+                  .orElseThrow(),
+              record.getStreamId(),
+              record.getRecord(),
+              record.getEventsList());
+      statements.addAll(
+          runner.runLogic(
+              new LogicRunner.CallKey(LogicRunner.CallKind.STEP, record.getRelease()),
+              step::createStatements));
+    }
+    return statements;
+  }
+
+  private static EffectDefinition getEffect(Release release, Task task) {
+    return release.findEffect(task.getDecision().getName()).orElseThrow();
+  }
+
+  private static HandlerResponse wrapEvent(@Nullable Payload event) {
+    return event == null
+        ? HandlerResponse.getDefaultInstance()
+        : HandlerResponse.newBuilder().setEvent(event).build();
+  }
+}
