@@ -17,5 +17,10 @@
       <groupId>io.pinlog</groupId>
       <artifactId>pinlog-engine</artifactId>
     </dependency>
+    <dependency>
+      <groupId>org.slf4j</groupId>
+      <artifactId>slf4j-api</artifactId>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 </project>

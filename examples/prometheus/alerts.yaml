@@ -133,6 +133,12 @@ groups:
         annotations:
           summary: "A task of kind {{ $labels.kind }} is overdue."
 
+      - alert: PinlogCertificateExpiring
+        expr: pinlog_certificate_expiry_time_seconds - time() < 30 * 86400
+        labels: {severity: warning}
+        annotations:
+          summary: "A certificate of {{ $labels.instance }} expires within 30 days."
+
       - alert: PinlogRolloutSlow
         expr: max by (application) (pinlog_rollout_age_seconds) > 3600
         labels: {severity: warning}

@@ -128,6 +128,38 @@ testPage("history pages and epochs", async (page) => {
   assert.match(rows[2][1], /New epoch/);
 });
 
+testPage("search by a pasted key", async (page) => {
+  await openConsole(page, "streams");
+  await page.getByLabel("Stream ID").fill(" S-1042 ");
+  await clickButton(page, "Show history");
+  await page.getByRole("button", { name: "Next", disabled: true }).waitFor();
+  const rows = await readRows(getCard(page, "Matching streams"));
+  assert.deepEqual(
+    rows.map(([streamId]) => streamId),
+    ["shipment/S-1042"],
+  );
+  await page.getByLabel("Stream ID").fill(" shipment/S-1042 ");
+  await clickButton(page, "Show history");
+  await getCard(page, "State").waitFor();
+});
+
+testPage("link from another site", async (page) => {
+  await page.route("http://chat.invalid/", (route) =>
+    route.fulfill({
+      contentType: "text/html",
+      body: `<main><a href="${CONSOLE_URL}v1/cluster">API</a>
+        <a href="${CONSOLE_URL}#history?streamId=counter/0">Workflow</a></main>`,
+    }),
+  );
+  await page.goto("http://chat.invalid/");
+  await clickLink(page, "API");
+  await waitForText(page, "Cross-origin request refused");
+  await page.goto("http://chat.invalid/");
+  await clickLink(page, "Workflow");
+  await submitToken(page, READ_TOKEN);
+  await waitForText(getCard(page, "State"), '"total": 28');
+});
+
 testPage("history decisions", async (page) => {
   await openConsole(page, "history?streamId=shipment/S-1042");
   const [[, , input, decisions]] = await readRows(getCard(page, "History"));
@@ -140,9 +172,10 @@ testPage("markup and large numbers stay text", async (page) => {
   await openConsole(page, "parked");
   const rows = await readRows(getCard(page, "Matching streams"));
   assert.deepEqual(
-    rows.map((row) => [row[0], row.at(-1)]),
+    rows.map((row) => [row[0], row.at(-2)]),
     [[streamId, `Reason ${MARKUP}`]],
   );
+  assert.match(rows[0].at(-1), /pinlog deploy/);
   await assertNoInjectedElement(page);
 
   await clickLink(page, streamId);
@@ -150,7 +183,7 @@ testPage("markup and large numbers stay text", async (page) => {
   await waitForText(page.locator("pre"), '"id": 9007199254740993');
   assert.equal(JSON.parse(await page.locator("pre").innerText()).note, MARKUP);
   assert.equal(await page.locator("h1").innerText(), streamId);
-  assert.ok((await page.getByRole("note").innerText()).endsWith(`Reason ${MARKUP}`));
+  assert.ok((await page.getByRole("note").innerText()).includes(`Reason ${MARKUP}`));
   await waitForText(page, `Request ${MARKUP}`);
   await assertNoInjectedElement(page);
 });

@@ -14,10 +14,10 @@ const TIME_MS = Date.UTC(2027, 0, 4, 9, 30);
 
 const createArray = (length, createItem) => Array.from({ length }, (_, index) => createItem(index));
 const createNodeId = (index) => (1 + (index % NODE_COUNT)).toString(16).padStart(16, "0");
-const createRelease = (index) =>
+export const createRelease = (index) =>
   (Math.imul(index + 1, 0x9e3779b1) >>> 0).toString(16).padStart(8, "0").repeat(8);
 
-function createNodeStatus(index) {
+function createNodeStatus(index, groups) {
   const node = {
     nodeId: createNodeId(index),
     address: `node${index}:7400`,
@@ -25,7 +25,13 @@ function createNodeStatus(index) {
   };
   if (index === UNREACHABLE_INDEX)
     return { node, reachable: false, problem: "Connection refused", replicas: [] };
-  const replicas = createArray(6, (replicaIndex) => ({ serving: replicaIndex < 2 }));
+  const replicas = groups
+    .filter(({ group }) => group.replicaNodeIds.includes(node.nodeId))
+    .map(({ group }) => ({
+      groupId: group.groupId,
+      serving: group.leaderNodeId === node.nodeId,
+      voterNodeIds: group.replicaNodeIds,
+    }));
   return {
     node,
     reachable: true,
@@ -92,14 +98,16 @@ function createApplication() {
 }
 
 function createResponses() {
+  const groups = createArray(PARTITION_COUNT + 1, createGroupStatus);
   return {
     "/v1/cluster": {
       clusterId: "mock",
       available: true,
-      nodes: createArray(NODE_COUNT, createNodeStatus),
-      groups: createArray(PARTITION_COUNT + 1, createGroupStatus),
+      nodes: createArray(NODE_COUNT, (index) => createNodeStatus(index, groups)),
+      groups,
     },
     "/v1/applications": { applications: [createApplication()] },
+    "/v1/applications/freight/generations": { generations: [], failedRollouts: [] },
     "/v1/version-counts": {
       counts: createArray(VERSION_COUNT, (index) => ({
         streamType: "claim",

@@ -2,7 +2,7 @@
 
 import assert from "node:assert/strict";
 import { clickButton, getCard, readRows, testPage, waitForText } from "./browser.js";
-import { openMockConsole } from "./mock-api.js";
+import { createRelease, openMockConsole } from "./mock-api.js";
 
 testPage("1000 nodes", async (page) => {
   await openMockConsole(page, "cluster");
@@ -11,6 +11,7 @@ testPage("1000 nodes", async (page) => {
   assert.match(rows[0].join(" "), /node777:7400.*Unreachable.*Connection refused/s);
   assert.equal((await readRows(getCard(page, "Groups")))[0][2], "Degraded");
   await waitForText(page, "999 of 1,000");
+  await waitForText(page, "One more failure stops 6 of 2,048 partitions");
   assert.ok((await page.locator("*").count()) < 1000);
 });
 
@@ -39,11 +40,18 @@ testPage("failed refresh marks the data as stale", async (page) => {
   await page.getByRole("alert").waitFor({ state: "detached" });
 });
 
+testPage("unanswered refresh marks the data as stale", async (page) => {
+  await openMockConsole(page, "cluster");
+  await getCard(page, "Nodes").waitFor();
+  await page.route("**/v1/cluster", () => {});
+  await waitForText(page, "out of date. The node has not answered yet");
+});
+
 testPage("1040 versions", async (page) => {
   await openMockConsole(page, "releases");
   const card = getCard(page, "Logic versions");
   await waitForText(card, "1–25 of 1,040");
-  await waitForText(page, "1,040,000");
+  await waitForText(page, "1,039,996");
   assert.deepEqual(
     (await readRows(card)).slice(0, 3).map((row) => row[6]),
     ["10% of new streams", "90% of new streams", "Existing streams"],
@@ -55,12 +63,14 @@ testPage("1040 versions", async (page) => {
 testPage("rollout progress", async (page) => {
   const responses = await openMockConsole(page, "rollouts");
   const card = getCard(page, "Takeover of freight");
-  await waitForText(card, "40,000 streams, 2,000,000 records, 1.5 min left");
+  await waitForText(card, "40,000 of 100,000 streams, 2,000,000 records, 1.5 min left");
   Object.assign(responses["/v1/applications"].applications[0].rollout.preparation, {
     streamCount: 75_000,
     scannedCount: 75_000,
   });
-  await waitForText(card, "75,000 streams");
+  await waitForText(card, "75,000 of 100,000 streams");
+  const [application] = await readRows(getCard(page, "Applications"));
+  assert.equal(application[4], createRelease(1039).slice(0, 12));
   assert.equal(await card.getByRole("progressbar").evaluate((bar) => bar.position), 0.75);
 });
 
@@ -76,4 +86,5 @@ testPage("2048 watermarks", async (page) => {
   await openMockConsole(page, "projections");
   const [firstRow] = await readRows(getCard(page, "Watermarks of totals"));
   assert.deepEqual(firstRow, ["1501", "Failed\n<b>Projector threw</b>", "1", "81,000", "1.6 min"]);
+  assert.equal((await readRows(getCard(page, "Deployed projections")))[0][1], firstRow[1]);
 });

@@ -2,9 +2,11 @@ package io.pinlog.api;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.protobuf.InvalidProtocolBufferException;
 import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.api.v1.StreamChange;
 import java.io.BufferedInputStream;
+import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
@@ -16,6 +18,7 @@ import java.util.UUID;
 import java.util.function.Consumer;
 import java.util.zip.GZIPInputStream;
 import java.util.zip.GZIPOutputStream;
+import java.util.zip.ZipException;
 
 /**
  * The file that {@code pinlog stream export} writes: a header, then length-delimited {@link
@@ -74,6 +77,11 @@ public final class HistoryFile {
           change = StreamChange.parseDelimitedFrom(input)) {
         consumer.accept(change);
       }
+    } catch (EOFException | ZipException | InvalidProtocolBufferException e) {
+      throw new IOException(
+          file
+              + ": expected a complete file from `pinlog stream export --output`, found a truncated, damaged or different one",
+          e);
     }
   }
 }

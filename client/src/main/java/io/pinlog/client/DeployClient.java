@@ -11,6 +11,7 @@ import io.pinlog.api.v1.DeployRequest;
 import io.pinlog.api.v1.DeployResponse;
 import io.pinlog.api.v1.Empty;
 import io.pinlog.api.v1.ErrorCode;
+import io.pinlog.api.v1.GenerationList;
 import io.pinlog.api.v1.GenerationRecord;
 import io.pinlog.api.v1.GroupInfo;
 import io.pinlog.api.v1.JobProgress;
@@ -220,8 +221,13 @@ public final class DeployClient {
 
   /** Returns the application's generations, oldest first. */
   public CompletableFuture<List<GenerationRecord>> listGenerations(String application) {
+    return getHistory(application).thenApply(GenerationList::getGenerationsList);
+  }
+
+  /** Returns the application's generations, and its latest refused and failed rollouts. */
+  public CompletableFuture<GenerationList> getHistory(String application) {
     return callCoordinator(DeployRequest.newBuilder().setListGenerations(application))
-        .thenApply(response -> response.getGenerations().getGenerationsList());
+        .thenApply(DeployResponse::getGenerations);
   }
 
   public CompletableFuture<ReleaseManifest> getManifest(ByteString release) {

@@ -27,6 +27,7 @@ import io.pinlog.examples.freight.shipment.ShipmentLogicV1;
 import io.pinlog.examples.freight.shipment.ShipmentLogicV2;
 import io.pinlog.examples.freight.shipment.ShipmentUpdate.Booked;
 import io.pinlog.sdk.JsonValue;
+import io.pinlog.sdk.NonRetryableException;
 import io.pinlog.sdk.RowChange;
 import io.pinlog.testkit.WorkflowTester;
 import java.io.IOException;
@@ -90,6 +91,34 @@ class FreightTest {
     assertThat(tester.readProjection("claim-totals", Total.class))
         .containsEntry("USD:OPEN", new Total(1, 70))
         .containsEntry("USD:PAID", new Total(1, 500));
+  }
+
+  @Test
+  void throwingStubEndsWithTheFailureEventOfItsHandler() {
+    tester.stubEffect(
+        "payout",
+        Pay.class,
+        pay -> {
+          throw new NonRetryableException("The account is closed");
+        });
+    tester.sendSignal("claim/1", new FiledV1("1", "Acme", 500));
+    tester.sendSignal("claim/1", new Approved(500, "ann"));
+    tester.runDueTasks();
+    assertThat(getClaim().status).isEqualTo(ClaimStatus.MANUAL_REVIEW);
+  }
+
+  @Test
+  void resetReopensAnExpiredClaimAndCorrectsTheTotals() {
+    tester.sendSignal("claim/1", new FiledV1("1", "Acme", 500));
+    tester.advanceTime(Duration.ofDays(240));
+
+    tester.resetWorkflow("claim/1", 0);
+    tester.runDueTasks();
+
+    assertThat(tester.getStatus("claim/1")).isEqualTo(StreamStatus.STREAM_OPEN);
+    assertThat(tester.readProjection("claim-totals", Total.class))
+        .containsEntry("USD:OPEN", new Total(1, 500))
+        .containsEntry("USD:EXPIRED", new Total(0, 0));
   }
 
   @Test

@@ -33,6 +33,7 @@ import io.pinlog.engine.RowStore;
 import io.pinlog.engine.StepResult;
 import io.pinlog.engine.WorkflowDefinition;
 import io.pinlog.engine.WorkflowInstance;
+import io.pinlog.engine.check.ReleaseChecks;
 import io.pinlog.engine.json.Codecs;
 import io.pinlog.sdk.NonRetryableException;
 import io.pinlog.sdk.RowChange;
@@ -94,7 +95,9 @@ public final class WorkflowTester implements AutoCloseable {
 
   /** Creates a tester from workflow, effect handler and projection classes. */
   public static WorkflowTester fromClasses(Class<?>... components) {
-    return new WorkflowTester(Release.fromClasses(components));
+    Release release = Release.fromClasses(components);
+    ReleaseChecks.checkLogging(release);
+    return new WorkflowTester(release);
   }
 
   public static WorkflowTester fromRelease(Release release) {

@@ -2,11 +2,13 @@ package io.pinlog.cli.deploy;
 
 import static io.pinlog.client.Futures.await;
 
+import com.google.common.base.CharMatcher;
 import io.pinlog.api.PinlogException;
 import io.pinlog.api.v1.Deployment;
 import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.api.v1.GenerationList;
 import io.pinlog.api.v1.GenerationRecord;
+import io.pinlog.api.v1.Rollout;
 import io.pinlog.api.v1.RolloutRequest;
 import io.pinlog.cli.ClientCommand;
 import io.pinlog.cli.TextTable;
@@ -18,22 +20,23 @@ import java.util.List;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Parameters;
 
-@Command(name = "history", description = "List an application's generations.")
+@Command(
+    name = "history",
+    description = "List an application's generations, and its refused and failed rollouts.")
 final class ReleaseHistoryCommand extends ClientCommand {
   @Parameters(paramLabel = "APP", description = "The application.")
   private String application = "";
 
   @Override
   protected void runCommand(PinlogClient client) {
-    List<GenerationRecord> generations =
-        await(new DeployClient(client).listGenerations(application));
-    if (generations.isEmpty()) {
+    GenerationList history = await(new DeployClient(client).getHistory(application));
+    if (history.getGenerationsCount() + history.getFailedRolloutsCount() == 0) {
       throw new PinlogException(
           ErrorCode.NOT_FOUND, "Application " + application + " is not deployed");
     }
     TextTable table =
         new TextTable("GENERATION", "TIME", "CURRENT RELEASE", "REQUESTED BY", "CAUSE");
-    for (GenerationRecord generation : generations) {
+    for (GenerationRecord generation : history.getGenerationsList()) {
       Deployment deployment = generation.getDeployment();
       table.addRow(
           deployment.getGeneration(),
@@ -43,8 +46,21 @@ final class ReleaseHistoryCommand extends ClientCommand {
           formatCause(generation.getRequest()));
     }
     printResult(
-        ApiJson.formatMessage(GenerationList.newBuilder().addAllGenerations(generations).build()),
-        table.toString());
+        ApiJson.formatMessage(history), table + formatFailures(history.getFailedRolloutsList()));
+  }
+
+  private static String formatFailures(List<Rollout> rollouts) {
+    TextTable table = new TextTable("FAILED AT", "REQUESTED BY", "OPERATION", "ERROR");
+    for (Rollout rollout : rollouts.reversed()) {
+      table.addRow(
+          rollout.getStartTimeMs() == 0 ? "" : Instant.ofEpochMilli(rollout.getStartTimeMs()),
+          rollout.getRequest().getRequestedBy(),
+          formatCause(rollout.getRequest()),
+          "%.200s"
+              .formatted(
+                  CharMatcher.whitespace().collapseFrom(rollout.getFailure().getMessage(), ' ')));
+    }
+    return rollouts.isEmpty() ? "" : "\n\n" + table;
   }
 
   private static String formatCause(RolloutRequest request) {

@@ -61,6 +61,12 @@ public final class ReplayCommand extends ProgressCommand implements TopLevelComm
             jar == null
                 ? deploys.replayStreams(job, listener)
                 : deploys.replayStreams(job, jar, listener));
+    if (jar != null && result.getStreamCount() == 0) {
+      throw new PinlogException(
+          ErrorCode.NOT_FOUND,
+          "Nothing was verified: expected a stream on a logic version that %s implements, found none"
+              .formatted(jar));
+    }
     printResult(
         new Result(
             result.getStreamCount(),

@@ -14,6 +14,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.objectweb.asm.ClassReader;
@@ -29,8 +31,8 @@ final class ClassHierarchy {
   /** A method that the release declares. */
   record MethodBody(ClassNode owner, MethodNode node) {}
 
-  private final ReleaseArchive archive;
-  private final boolean includesLibraries;
+  private final Function<String, byte @Nullable []> fileReader;
+  private final Predicate<String> isOwnFile;
   private final Map<String, Optional<ClassNode>> classes = new HashMap<>();
   private final Map<String, Set<String>> supertypes = new HashMap<>();
 
@@ -40,8 +42,18 @@ final class ClassHierarchy {
 
   /** Without {@code includesLibraries}, the classes of nested libraries are external too. */
   ClassHierarchy(ReleaseArchive archive, boolean includesLibraries) {
-    this.archive = archive;
-    this.includesLibraries = includesLibraries;
+    this(
+        file ->
+            includesLibraries || archive.containsEntryOutsideLibraries(file)
+                ? archive.readEntry(file)
+                : null,
+        archive::containsEntryOutsideLibraries);
+  }
+
+  /** {@code fileReader} returns null for the class file of an external class. */
+  ClassHierarchy(Function<String, byte @Nullable []> fileReader, Predicate<String> isOwnFile) {
+    this.fileReader = fileReader;
+    this.isOwnFile = isOwnFile;
   }
 
   /** Returns the class with an internal name, or null if it is external. */
@@ -96,7 +108,7 @@ final class ClassHierarchy {
   }
 
   boolean isLibraryClass(String name) {
-    return !archive.containsEntryOutsideLibraries(name + ".class");
+    return !isOwnFile.test(name + ".class");
   }
 
   private List<ClassNode> listInternalSupertypes(String name) {
@@ -121,11 +133,9 @@ final class ClassHierarchy {
 
   private Optional<ClassNode> parseClass(String name) {
     byte[] bytes =
-        name.startsWith("java/")
-                || name.startsWith("io/pinlog/sdk/")
-                || (!includesLibraries && isLibraryClass(name))
+        name.startsWith("java/") || name.startsWith("io/pinlog/sdk/")
             ? null
-            : archive.readEntry(name + ".class");
+            : fileReader.apply(name + ".class");
     if (bytes == null) {
       return Optional.empty();
     }

@@ -77,6 +77,10 @@ final class DeterminismScan {
 
   /** Returns one description, with a call path, for each violating instruction. */
   List<String> findViolations() {
+    List<String> loggingCalls = LoggingScan.findViolations(paths, isTrusted);
+    if (!loggingCalls.isEmpty()) {
+      return loggingCalls;
+    }
     Map<AbstractInsnNode, String> violations = new LinkedHashMap<>();
     for (CallPath path : paths) {
       for (AbstractInsnNode instruction : path.method().node().instructions) {

@@ -5,6 +5,7 @@ enum Hazard {
   CLOCK("reads the clock; use Context.getTime"),
   RANDOMNESS("is random; use Context.getRandom or Context.createId"),
   INPUT_OUTPUT("does I/O; use an effect"),
+  LOGGING("would log again on every replay; use Context.logInfo or Context.logWarning"),
   ENVIRONMENT("depends on the process or its host; put the value in an event"),
   THREADS("uses threads; a step runs on one thread"),
   REFLECTION("uses reflection or native code, which the scan cannot follow"),

@@ -1,6 +1,7 @@
 package io.pinlog.engine.check;
 
 import io.pinlog.engine.check.ClassHierarchy.MethodBody;
+import java.util.Currency;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -49,7 +50,11 @@ final class IdentityHashes {
     if (node == null) {
       return ClassHierarchy.loadExternalClass(type.getInternalName())
           .filter(
-              external -> external.isEnum() || external == Enum.class || external == Class.class)
+              external ->
+                  external.isEnum()
+                      || external == Enum.class
+                      || external == Class.class
+                      || external == Currency.class)
           .isPresent();
     } else if ((node.access & Opcodes.ACC_ENUM) != 0) {
       return true;

@@ -11,11 +11,15 @@ import io.pinlog.api.v1.ProjectionManifest;
 import io.pinlog.api.v1.ProjectorManifest;
 import io.pinlog.api.v1.ReleaseManifest;
 import io.pinlog.engine.Release;
-import io.pinlog.engine.ReleaseArchive;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
+import java.net.URL;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /** The checks that need only one release. They read its bytecode and execute none of it. */
 public final class ReleaseChecks {
@@ -58,6 +62,32 @@ public final class ReleaseChecks {
 
   /** Throws {@code RELEASE_REFUSED}, with call paths, if logic can reach nondeterministic code. */
   public static void checkDeterminism(Release release) {
+    List<Class<?>> roots = listRootClasses(release);
+    ClassHierarchy hierarchy = new ClassHierarchy(release.getArchive());
+    DeterminismScan scan =
+        new DeterminismScan(
+            hierarchy,
+            roots,
+            parseTrustedClasses(release.getArchive().readEntry(TRUSTED_CLASSES_RESOURCE)));
+    refuseNondeterminism(scan.findViolations());
+  }
+
+  /**
+   * Refuses the calls of logging libraries that a deploy would refuse, in a release without a JAR.
+   * It reads the classes in directories of the class path, which are a project's own.
+   */
+  public static void checkLogging(Release release) {
+    List<Class<?>> roots = listRootClasses(release);
+    ClassLoader loader = roots.get(0).getClassLoader();
+    ClassHierarchy hierarchy =
+        new ClassHierarchy(file -> readProjectFile(loader, file), file -> true);
+    refuseNondeterminism(
+        LoggingScan.findViolations(
+            new Reachability(hierarchy, roots).getPaths(),
+            parseTrustedClasses(readProjectFile(loader, TRUSTED_CLASSES_RESOURCE))));
+  }
+
+  private static List<Class<?>> listRootClasses(Release release) {
     List<Class<?>> roots = new ArrayList<>();
     for (LogicManifest logic : release.getManifest().getLogicList()) {
       roots.addAll(
@@ -66,10 +96,22 @@ public final class ReleaseChecks {
     for (ProjectionManifest projection : release.getManifest().getProjectionsList()) {
       roots.addAll(release.findProjection(projection.getName()).orElseThrow().getRootClasses());
     }
-    ClassHierarchy hierarchy = new ClassHierarchy(release.getArchive());
-    DeterminismScan scan =
-        new DeterminismScan(hierarchy, roots, readTrustedClasses(release.getArchive()));
-    List<String> violations = scan.findViolations();
+    return roots;
+  }
+
+  private static byte @Nullable [] readProjectFile(ClassLoader loader, String name) {
+    URL location = loader.getResource(name);
+    if (location == null || !location.getProtocol().equals("file")) {
+      return null;
+    }
+    try (InputStream input = location.openStream()) {
+      return input.readAllBytes();
+    } catch (IOException e) {
+      throw new UncheckedIOException("Cannot read " + location, e);
+    }
+  }
+
+  private static void refuseNondeterminism(List<String> violations) {
     if (!violations.isEmpty()) {
       throw new PinlogException(
           ErrorCode.RELEASE_REFUSED,
@@ -101,8 +143,7 @@ public final class ReleaseChecks {
     return message.toString();
   }
 
-  private static Predicate<String> readTrustedClasses(ReleaseArchive archive) {
-    byte[] resource = archive.readEntry(TRUSTED_CLASSES_RESOURCE);
+  private static Predicate<String> parseTrustedClasses(byte @Nullable [] resource) {
     List<String> names =
         resource == null
             ? List.of()

@@ -26,7 +26,7 @@ import java.util.stream.Stream;
 public final class Codecs {
   private static final String SUPPORTED_TYPES =
       "a record, a plain class, a sealed interface, an enum, List, Set, Map, Optional, String, a"
-          + " number, boolean, byte[], UUID, a java.time value or JsonValue";
+          + " number, boolean, byte[], UUID, Currency, a java.time value or JsonValue";
 
   private record Key(JavaType type, boolean allowsNull) {}
 

@@ -15,6 +15,8 @@ import java.time.LocalDateTime;
 import java.time.LocalTime;
 import java.time.OffsetDateTime;
 import java.time.Period;
+import java.time.ZonedDateTime;
+import java.util.Currency;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -119,6 +121,15 @@ final class ScalarCodec extends Codec {
     codecs.put(LocalTime.class, createTimeCodec("time", LocalTime::parse));
     codecs.put(LocalDateTime.class, createTimeCodec("local date-time", LocalDateTime::parse));
     codecs.put(OffsetDateTime.class, createTimeCodec("offset date-time", OffsetDateTime::parse));
+    codecs.put(
+        ZonedDateTime.class,
+        new ScalarCodec(
+            "ISO 8601 zoned date-time",
+            Syntax.STRING,
+            text -> requireFixedZone(ZonedDateTime.parse(text)),
+            value -> requireFixedZone((ZonedDateTime) value).toString()));
+    codecs.put(
+        Currency.class, new ScalarCodec("ISO 4217 currency", Syntax.STRING, Currency::getInstance));
     return Map.copyOf(codecs);
   }
 
@@ -146,6 +157,16 @@ final class ScalarCodec extends Codec {
       }
       return value;
     };
+  }
+
+  /** Arithmetic in a region's zone would follow the JDK's rules, which change with its updates. */
+  private static ZonedDateTime requireFixedZone(ZonedDateTime time) {
+    if (!time.getZone().getRules().isFixedOffset()) {
+      throw new JsonException(
+          "expected a time with a fixed offset, found the zone %s, whose rules change with the JDK; store the zone ID as a String, and use TimeZones.getRules"
+              .formatted(time.getZone()));
+    }
+    return time;
   }
 
   private static UUID parseUuid(String text) {
@@ -220,7 +241,8 @@ final class ScalarCodec extends Codec {
   @Override
   void writeValue(@Nullable Object value, JsonWriter writer) {
     // Only these formatters can fail.
-    boolean hasRange = syntax == Syntax.NUMBER || value instanceof BigInteger;
+    boolean hasRange =
+        syntax == Syntax.NUMBER || value instanceof BigInteger || value instanceof ZonedDateTime;
     if (writer.isDiscarding() && !hasRange) {
       writer.discardScalar(requireValue(value));
     } else if (syntax == Syntax.STRING) {
@@ -232,10 +254,13 @@ final class ScalarCodec extends Codec {
 
   /** Enums sort by name, so that reordering their constants changes nothing. */
   @Override
-  @SuppressWarnings("unchecked") // Every scalar type is comparable to itself.
+  @SuppressWarnings("unchecked") // Every other scalar type is comparable to itself.
   int compareValues(Object left, Object right) {
     if (left instanceof Enum<?> constant) {
       return constant.name().compareTo(((Enum<?>) right).name());
+    }
+    if (left instanceof Currency currency) {
+      return currency.getCurrencyCode().compareTo(((Currency) right).getCurrencyCode());
     }
     int order = ((Comparable<Object>) left).compareTo(right);
     // 1.0 and 1.00 are not equal, so a set must keep both.

@@ -46,6 +46,9 @@ final class RequestMetrics {
   }
 
   private Counter createCounter(ErrorCode code) {
-    return registry.counter("pinlog.request.failures", "code", code.name());
+    return Counter.builder("pinlog.request.failures")
+        .description("Failed attempts, including those that a client then retried")
+        .tag("code", code.name())
+        .register(registry);
   }
 }

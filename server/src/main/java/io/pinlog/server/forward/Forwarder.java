@@ -152,9 +152,7 @@ public final class Forwarder {
   }
 
   public GenerationList listGenerations(String application) {
-    return GenerationList.newBuilder()
-        .addAllGenerations(Futures.await(deploys.listGenerations(application)))
-        .build();
+    return Futures.await(deploys.getHistory(application));
   }
 
   DeployClient getDeployClient() {

@@ -17,11 +17,13 @@ final class ConsoleRoutes {
           "icon.svg",
           "imports.js",
           "main.js",
+          "payload.js",
           "projections.js",
           "releases.js",
           "rollouts.js",
           "streams.js",
-          "table.js");
+          "table.js",
+          "workflow.js");
 
   private ConsoleRoutes() {}
 

@@ -42,6 +42,7 @@ public final class HttpApi {
             new HttpDecoderConfig()
                 .setMaxInitialLineLength(MAX_REQUEST_LINE_BYTES)
                 .setMaxHeaderSize(MAX_HEADER_BYTES)),
+        new HalfCloseHandler(),
         new FlowControlHandler(),
         new HttpConnection(routes, guard, budget));
   }

@@ -17,6 +17,8 @@ import io.pinlog.server.forward.ReleaseUpload;
 import io.pinlog.server.security.AccessControl;
 import java.util.List;
 import java.util.Set;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import javax.net.ssl.SSLSession;
 import org.jspecify.annotations.Nullable;
 
@@ -31,6 +33,9 @@ final class RequestGuard {
   /** Load balancers and service managers probe these without credentials. */
   private static final Set<String> PUBLIC_PATHS = Set.of("/health/live", "/health/ready");
 
+  private static final Pattern ABSOLUTE_TARGET =
+      Pattern.compile("(?i)https?://([\\w.:%\\[\\]-]+)(?:/|$|(?=\\?))(.*)");
+
   private final List<String> allowedHosts;
   private final AccessControl access;
   private final ForwarderFactory forwarders;
@@ -43,7 +48,8 @@ final class RequestGuard {
 
   /** {@code session} is null on a plaintext connection. */
   AdmittedRequest admitRequest(HttpRequest head, @Nullable SSLSession session) {
-    checkOrigin(head.headers(), session == null ? "http://" : "https://");
+    convertAbsoluteForm(head);
+    checkOrigin(head, session == null ? "http://" : "https://");
     String path =
         CharMatcher.is('/').trimTrailingFrom(new QueryStringDecoder(head.uri()).rawPath());
     // The default identity has no role.
@@ -65,7 +71,25 @@ final class RequestGuard {
     return new AdmittedRequest(head, forwarders.getForwarder(caller), upload);
   }
 
-  private void checkOrigin(HttpHeaders headers, String scheme) {
+  /** The authority of an absolute target replaces the Host header (RFC 9112, section 3.2.2). */
+  private static void convertAbsoluteForm(HttpRequest head) {
+    Matcher target = ABSOLUTE_TARGET.matcher(head.uri());
+    if (target.matches()) {
+      head.headers().set(HttpHeaderNames.HOST, target.group(1));
+      head.setUri("/" + target.group(2));
+    }
+  }
+
+  /** The linking page cannot read the console that it opens, and the console changes nothing. */
+  private static boolean isLinkToConsole(HttpRequest head) {
+    return head.method().equals(HttpMethod.GET)
+        && new QueryStringDecoder(head.uri()).rawPath().equals("/")
+        && "navigate".equals(head.headers().get("sec-fetch-mode"))
+        && "document".equals(head.headers().get("sec-fetch-dest"));
+  }
+
+  private void checkOrigin(HttpRequest head, String scheme) {
+    HttpHeaders headers = head.headers();
     for (String host : headers.getAll(HttpHeaderNames.HOST)) {
       if (!isAllowedHost(host)) {
         throw createRefusal(
@@ -79,7 +103,7 @@ final class RequestGuard {
       }
     }
     for (String site : headers.getAll("sec-fetch-site")) {
-      if (!site.equals("same-origin") && !site.equals("none")) {
+      if (!site.equals("same-origin") && !site.equals("none") && !isLinkToConsole(head)) {
         throw createRefusal("Sec-Fetch-Site", "same-origin or none", site);
       }
     }

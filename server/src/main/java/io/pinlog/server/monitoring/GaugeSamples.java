@@ -35,7 +35,8 @@ public final class GaugeSamples {
     MetricSnapshots.Builder snapshots = MetricSnapshots.builder();
     seriesByMetric.forEach(
         (name, series) -> {
-          GaugeSnapshot.Builder gauge = GaugeSnapshot.builder().name(name);
+          GaugeSnapshot.Builder gauge =
+              GaugeSnapshot.builder().name(name).help(MetricDescriptions.getDescription(name));
           series.forEach(
               (labels, value) ->
                   gauge.dataPoint(

@@ -14,6 +14,7 @@ import io.pinlog.api.v1.ReplicaReport;
 import io.pinlog.api.v1.ScrubStatus;
 import io.pinlog.server.cluster.ClusterNode;
 import io.pinlog.server.dispatch.MemoryBudget;
+import io.pinlog.server.security.NodeSecurity;
 import io.pinlog.server.worker.WorkerLink;
 import io.pinlog.storage.runs.StoreStatistics;
 import io.prometheus.metrics.model.registry.MultiCollector;
@@ -37,21 +38,40 @@ final class NodeMetrics implements AutoCloseable {
     new ProcessorMetrics().bindTo(registry);
     new FileDescriptorMetrics().bindTo(registry);
     new UptimeMetrics().bindTo(registry);
-    addGauge("pinlog.ready", () -> node.isReady() && workerLink.isAvailable() ? 1 : 0);
-    addGauge("pinlog.worker.available", () -> workerLink.isAvailable() ? 1 : 0);
+    addGauge(
+        "pinlog.ready",
+        "1 if the replicas and the worker are ready",
+        () -> node.isReady() && workerLink.isAvailable() ? 1 : 0);
+    addGauge(
+        "pinlog.worker.available",
+        "1 if the worker is connected",
+        () -> workerLink.isAvailable() ? 1 : 0);
     FunctionCounter.builder(
             "pinlog.worker.outages", workerLink, link -> (double) link.getOutageCount())
+        .description("How often the worker exited or stopped responding")
         .register(registry);
     workerLink.bindMetrics(registry);
-    addGauge("pinlog.queue.delay.seconds", () -> workerLink.getQueueDelayMillis() / 1000.0);
+    addGauge(
+        "pinlog.queue.delay.seconds",
+        "How long steps wait for the worker",
+        () -> workerLink.getQueueDelayMillis() / 1000.0);
     addBufferGauge("worker_requests", workerLink::getAdmittedBytes);
-    addGauge("pinlog.replicas.leading", () -> node.getLedGroups().size());
-    addReplicaGauge("pinlog.replicas", replica -> 1);
-    addReplicaGauge("pinlog.replicas.recovering", replica -> replica.getRecovering() ? 1 : 0);
+    addGauge(
+        "pinlog.replicas.leading",
+        "Replicas that lead their group",
+        () -> node.getLedGroups().size());
+    addReplicaGauge("pinlog.replicas", "Replicas on this node", replica -> 1);
     addReplicaGauge(
-        "pinlog.replicas.leaderless", replica -> replica.getLeaderNodeId() == 0 ? 1 : 0);
+        "pinlog.replicas.recovering",
+        "Replicas that have not recovered since a restart",
+        replica -> replica.getRecovering() ? 1 : 0);
+    addReplicaGauge(
+        "pinlog.replicas.leaderless",
+        "Replicas that know no leader",
+        replica -> replica.getLeaderNodeId() == 0 ? 1 : 0);
     addReplicaGauge(
         "pinlog.unapplied.entries",
+        "Committed log entries that are not applied yet",
         replica -> Math.max(0, replica.getCommitIndex() - replica.getAppliedIndex()));
     addDiskMetrics();
     addStoreMetrics();
@@ -59,6 +79,13 @@ final class NodeMetrics implements AutoCloseable {
 
   PrometheusMeterRegistry getRegistry() {
     return registry;
+  }
+
+  void addCertificateExpiry(NodeSecurity security) {
+    addGauge(
+        "pinlog.certificate.expiry.time.seconds",
+        "When the node's certificate or its authority's expires",
+        () -> security.getExpiryTime().getEpochSecond());
   }
 
   void addCollector(MultiCollector collector) {
@@ -80,53 +107,100 @@ final class NodeMetrics implements AutoCloseable {
   }
 
   private void addBufferGauge(String name, Supplier<Number> usedBytes) {
-    Gauge.builder("pinlog.buffer.bytes", usedBytes).tag("buffer", name).register(registry);
+    Gauge.builder("pinlog.buffer.bytes", usedBytes)
+        .description("The use of a memory budget")
+        .tag("buffer", name)
+        .register(registry);
   }
 
   private void addDiskMetrics() {
     Supplier<DiskStatus> disk = () -> node.getNodeStatus().getDisk();
-    addGauge("pinlog.disk.free.bytes", () -> disk.get().getFreeBytes());
-    addGauge("pinlog.disk.reserve.bytes", () -> disk.get().getReserveBytes());
-    addGauge("pinlog.disk.full", () -> disk.get().getFull() ? 1 : 0);
-    addGauge("pinlog.disk.sync.seconds", () -> disk.get().getSyncLatencyMs() / 1000.0);
-    addGauge("pinlog.disk.slow", () -> disk.get().getSlow() ? 1 : 0);
+    addGauge(
+        "pinlog.disk.free.bytes",
+        "Free space of the data directory",
+        () -> disk.get().getFreeBytes());
+    addGauge(
+        "pinlog.disk.reserve.bytes",
+        "The free space below which writes are refused",
+        () -> disk.get().getReserveBytes());
+    addGauge("pinlog.disk.full", "1 if the disk is full", () -> disk.get().getFull() ? 1 : 0);
+    addGauge(
+        "pinlog.disk.sync.seconds",
+        "The median fsync time of the last 2 s",
+        () -> disk.get().getSyncLatencyMs() / 1000.0);
+    addGauge("pinlog.disk.slow", "1 if the disk is slow", () -> disk.get().getSlow() ? 1 : 0);
     Supplier<ScrubStatus> scrub = () -> node.getNodeStatus().getScrub();
     addGauge(
         "pinlog.scrub.completion.time.seconds",
+        "When a scrub last ended",
         () -> scrub.get().getLastCompletionTimeMs() / 1000.0);
-    addGauge("pinlog.scrub.unrepaired", () -> scrub.get().getUnrepairedProblemsCount());
-    addScrubCounter("pinlog.scrub.bytes", ScrubStatus::getScrubbedBytes);
-    addScrubCounter("pinlog.scrub.corruptions", ScrubStatus::getCorruptionCount);
-    addScrubCounter("pinlog.scrub.divergences", ScrubStatus::getDivergenceCount);
+    addGauge(
+        "pinlog.scrub.unrepaired",
+        "Problems that need an operator",
+        () -> scrub.get().getUnrepairedProblemsCount());
+    addScrubCounter(
+        "pinlog.scrub.bytes", "Bytes that scrubs have verified", ScrubStatus::getScrubbedBytes);
+    addScrubCounter(
+        "pinlog.scrub.corruptions",
+        "Repairs started for a bad checksum",
+        ScrubStatus::getCorruptionCount);
+    addScrubCounter(
+        "pinlog.scrub.divergences",
+        "Repairs started for a different state hash",
+        ScrubStatus::getDivergenceCount);
   }
 
   private void addStoreMetrics() {
-    addGauge("pinlog.store.bytes", () -> node.getStoreStatistics().storedBytes());
-    addGauge("pinlog.store.runs", () -> node.getStoreStatistics().runCount());
-    addGauge("pinlog.store.memtable.bytes", () -> node.getStoreStatistics().memtableBytes());
     addGauge(
-        "pinlog.store.merge.backlog.bytes", () -> node.getStoreStatistics().mergeBacklogBytes());
-    addStoreCounter("pinlog.store.flushed.bytes", store -> (double) store.flushedBytes());
-    addStoreCounter("pinlog.store.merged.bytes", store -> (double) store.mergedBytes());
-    addStoreCounter("pinlog.store.throttled.seconds", store -> store.throttledNanos() / 1e9);
+        "pinlog.store.bytes",
+        "The size of all runs",
+        () -> node.getStoreStatistics().storedBytes());
+    addGauge("pinlog.store.runs", "The number of runs", () -> node.getStoreStatistics().runCount());
+    addGauge(
+        "pinlog.store.memtable.bytes",
+        "Writes that have not been flushed",
+        () -> node.getStoreStatistics().memtableBytes());
+    addGauge(
+        "pinlog.store.merge.backlog.bytes",
+        "The runs whose merge is due or running",
+        () -> node.getStoreStatistics().mergeBacklogBytes());
+    addStoreCounter(
+        "pinlog.store.flushed.bytes",
+        "Bytes written by flushes",
+        store -> (double) store.flushedBytes());
+    addStoreCounter(
+        "pinlog.store.merged.bytes",
+        "Bytes written by merges",
+        store -> (double) store.mergedBytes());
+    addStoreCounter(
+        "pinlog.store.throttled.seconds",
+        "Time for which applying has waited for the disk",
+        store -> store.throttledNanos() / 1e9);
   }
 
-  private void addStoreCounter(String name, ToDoubleFunction<StoreStatistics> value) {
+  private void addStoreCounter(
+      String name, String description, ToDoubleFunction<StoreStatistics> value) {
     FunctionCounter.builder(name, node, source -> value.applyAsDouble(source.getStoreStatistics()))
+        .description(description)
         .register(registry);
   }
 
-  private void addScrubCounter(String name, ToLongFunction<ScrubStatus> value) {
+  private void addScrubCounter(String name, String description, ToLongFunction<ScrubStatus> value) {
     FunctionCounter.builder(
             name, node, source -> (double) value.applyAsLong(source.getNodeStatus().getScrub()))
+        .description(description)
         .register(registry);
   }
 
-  private void addReplicaGauge(String name, ToLongFunction<ReplicaReport> value) {
-    addGauge(name, () -> node.getNodeStatus().getReplicasList().stream().mapToLong(value).sum());
+  private void addReplicaGauge(
+      String name, String description, ToLongFunction<ReplicaReport> value) {
+    addGauge(
+        name,
+        description,
+        () -> node.getNodeStatus().getReplicasList().stream().mapToLong(value).sum());
   }
 
-  private void addGauge(String name, Supplier<Number> value) {
-    Gauge.builder(name, value).register(registry);
+  private void addGauge(String name, String description, Supplier<Number> value) {
+    Gauge.builder(name, value).description(description).register(registry);
   }
 }

@@ -140,6 +140,7 @@ public final class NodeServer implements AutoCloseable {
   private void startServices(
       NodeConfig config, ImportMonitor imports, InetSocketAddress bindAddress) throws IOException {
     NodeMetrics metrics = addResource(new NodeMetrics(node, workerLink));
+    Optional.ofNullable(config.security()).ifPresent(metrics::addCertificateExpiry);
     metrics.addCollector(new LeaderMetrics(client, node::getLedGroups, imports).createCollector());
     ReleaseStore releases =
         addResource(

@@ -197,6 +197,7 @@ final class PortListener implements AutoCloseable {
       boolean startsTls =
           session == null && input.getByte(input.readerIndex()) == TLS_HANDSHAKE_RECORD;
       if (startsTls && security != null) {
+        security.logExpiryIfDue();
         ProtocolDetector next = new ProtocolDetector(negotiator, grpcHandler);
         next.negotiation = negotiation;
         pipeline.addAfter(context.name(), null, next);

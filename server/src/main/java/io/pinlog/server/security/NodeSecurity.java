@@ -1,6 +1,7 @@
 package io.pinlog.server.security;
 
 import com.google.common.base.Throwables;
+import com.google.common.collect.Lists;
 import io.netty.channel.ChannelPipeline;
 import io.netty.handler.ssl.ApplicationProtocolConfig;
 import io.netty.handler.ssl.ApplicationProtocolConfig.SelectedListenerFailureBehavior;
@@ -20,7 +21,9 @@ import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.security.cert.CertificateParsingException;
 import java.security.cert.X509Certificate;
+import java.time.Instant;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.HexFormat;
 import java.util.List;
 import javax.net.ssl.SSLPeerUnverifiedException;
@@ -38,6 +41,7 @@ public final class NodeSecurity {
   private final SslContext serverContext;
   private final Credentials credentials;
   private final TokenKey tokenKey;
+  private final List<CertificateExpiry> expiries;
 
   /** Reads the files. */
   public NodeSecurity(Path directory) {
@@ -67,6 +71,11 @@ public final class NodeSecurity {
       tokenKey =
           new TokenKey(
               HexFormat.of().parseHex(Files.readString(directory.resolve(TOKEN_KEY_FILE)).strip()));
+      expiries =
+          List.of(
+              new CertificateExpiry(certificate.toPath()),
+              new CertificateExpiry(authority.toPath()));
+      expiries.forEach(CertificateExpiry::logIfDue);
     } catch (IOException | IllegalArgumentException e) {
       throw new PinlogException(
           ErrorCode.INVALID_ARGUMENT,
@@ -85,6 +94,7 @@ public final class NodeSecurity {
   private NodeSecurity(NodeSecurity source, TokenKey tokenKey) {
     serverContext = source.serverContext;
     credentials = source.credentials;
+    expiries = source.expiries;
     this.tokenKey = tokenKey;
   }
 
@@ -115,6 +125,16 @@ public final class NodeSecurity {
     } catch (SSLPeerUnverifiedException | CertificateParsingException e) {
       return false;
     }
+  }
+
+  /** Returns when the node's certificate or its authority's expires, whichever is first. */
+  public Instant getExpiryTime() {
+    return Collections.min(Lists.transform(expiries, CertificateExpiry::getExpiryTime));
+  }
+
+  /** Logs, at a limited rate, that a certificate is about to expire or has expired. */
+  public void logExpiryIfDue() {
+    expiries.forEach(CertificateExpiry::logIfDue);
   }
 
   public SslContext getServerContext() {

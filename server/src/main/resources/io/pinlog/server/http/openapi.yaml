@@ -820,6 +820,7 @@ components:
       required: [generations]
       properties:
         generations: {type: array, items: {$ref: "#/components/schemas/Generation"}}
+        failedRollouts: {type: array, items: {$ref: "#/components/schemas/Rollout"}}
     Application:
       type: object
       required: [deployment, installedGeneration]

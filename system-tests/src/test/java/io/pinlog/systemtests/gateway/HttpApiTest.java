@@ -38,6 +38,21 @@ class HttpApiTest {
   }
 
   @Test
+  void answersAbsoluteTargetsAndHalfClosedConnections() throws Exception {
+    String request = "GET %s HTTP/1.1\r\nHost: localhost\r\n\r\n";
+    String responses =
+        http.sendRawText(
+            request.formatted("http://localhost/v1/cluster")
+                + request.formatted("/v1/cluster")
+                + "GET /incomplete",
+            /* halfClose= */ true);
+
+    assertThat(responses.lines()).filteredOn(line -> line.startsWith("HTTP/1.1 200")).hasSize(2);
+    assertThat(http.sendRawText(request.formatted("http://other.invalid/v1/cluster")))
+        .startsWith("HTTP/1.1 403");
+  }
+
+  @Test
   void everyNodeSignalsQueriesAndReadsAWorkflow() throws Exception {
     int position = 0;
     for (LocalNode node : CLUSTER.getCluster().getNodes()) {

@@ -63,10 +63,17 @@ record HttpTester(String address) {
 
   /** Writes {@code text} to a new connection, and returns everything until the node closes it. */
   String sendRawText(String text) throws IOException {
+    return sendRawText(text, /* halfClose= */ false);
+  }
+
+  String sendRawText(String text, boolean halfClose) throws IOException {
     HostAndPort node = HostAndPort.fromString(address);
     try (Socket socket = new Socket(node.getHost(), node.getPort())) {
       socket.setSoTimeout((int) TIMEOUT.toMillis());
       socket.getOutputStream().write(text.getBytes(UTF_8));
+      if (halfClose) {
+        socket.shutdownOutput();
+      }
       return new String(socket.getInputStream().readAllBytes(), UTF_8);
     }
   }

@@ -21,7 +21,6 @@ import io.pinlog.client.WorkflowClient;
 import io.pinlog.harness.cluster.Examples;
 import io.pinlog.harness.cluster.LocalNode;
 import io.pinlog.systemtests.ClusterExtension;
-import io.pinlog.systemtests.docs.MarkdownScript;
 import io.pinlog.systemtests.security.SecuredCluster;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -82,9 +81,8 @@ class MonitoringTest {
 
   @Test
   void consolePassesItsBrowserTests() throws Exception {
-    MarkdownScript.runScript(
-        "npm ci --no-audit --no-fund; node --test --test-concurrency=1 --test-reporter=spec *.test.js",
-        ROOT.resolve("system-tests/src/test/console"),
+    BrowserTests.runFiles(
+        "cluster.test.js scale.test.js",
         Map.of(
             "CONSOLE_URL",
             "https://" + EXTENSION.getCluster().getNode(1).getAddress() + "/",
@@ -143,6 +141,20 @@ class MonitoringTest {
             assertThat(findMetricNames(String.join(" ", sumSeries().keySet())))
                 .containsAll(alertMetrics)
                 .containsAll(documentedMetrics));
+  }
+
+  @Test
+  void everyMetricHasHelp() throws Exception {
+    for (LocalNode node : EXTENSION.getCluster().getNodes()) {
+      String scrape = CLUSTER.scrapeMetrics(node);
+      assertThat(
+              Pattern.compile("(?m)^# TYPE (\\S+)")
+                  .matcher(scrape)
+                  .results()
+                  .map(type -> type.group(1)))
+          .isNotEmpty()
+          .allMatch(name -> Pattern.compile("# HELP " + name + " +\\S").matcher(scrape).find());
+    }
   }
 
   @Test

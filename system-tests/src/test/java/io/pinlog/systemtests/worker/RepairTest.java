@@ -1,20 +1,27 @@
 package io.pinlog.systemtests.worker;
 
 import static io.pinlog.systemtests.worker.AccountClient.waitUntil;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.io.Resources;
 import io.pinlog.api.v1.ListStreamsRequest;
 import io.pinlog.api.v1.StreamStatus;
 import io.pinlog.client.DeployClient;
 import io.pinlog.client.Futures;
 import io.pinlog.harness.cluster.CliProcess;
 import io.pinlog.harness.cluster.Examples;
+import io.pinlog.harness.cluster.LocalNode;
 import io.pinlog.systemtests.ClusterExtension;
+import io.pinlog.systemtests.monitoring.BrowserTests;
+import io.pinlog.testkit.ReleaseCompiler;
 import java.io.IOException;
+import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
@@ -48,11 +55,7 @@ class RepairTest {
 
   @Test
   void findsRetriesAndCancelsAFailingEffect() {
-    accounts.sendDeposit("account/stuck", 0);
-    accounts.sendSignal(
-        "account/stuck",
-        "Call",
-        "{'effect':'hourly','mode':'fail','logFile':'%s'}".formatted(directory.resolve("log")));
+    startFailingEffect("account/stuck");
     waitUntil(
         () ->
             runForJson("workflow list --failing")
@@ -70,6 +73,53 @@ class RepairTest {
 
     assertThat(workflow.get("tasks")).isEmpty();
     assertThat(workflow.at("/state/balance").asLong()).isEqualTo(1);
+  }
+
+  @Test
+  void consoleMetricsAndLogsShowWhatWorkflowsDo() throws Exception {
+    startFailingEffect("account/observed");
+    accounts.sendSignal(
+        "account/observed", "StartTimer", "{'name':'review','delayMs':86400000,'amount':1}");
+    waitUntil(
+        () ->
+            readFromNodes(
+                    node ->
+                        Resources.toString(
+                            URI.create("http://" + node.getAddress() + "/metrics").toURL(), UTF_8))
+                .lines()
+                .anyMatch(line -> line.matches("pinlog_tasks_failing\\{kind=\"effect\"} [1-9].*")));
+    Futures.await(new DeployClient(CLUSTER.getClient()).deployRelease(writeSlowRelease("")));
+    IntStream.range(0, 201 * 50)
+        .mapToObj(
+            index ->
+                accounts.startSignal(
+                    "slow/" + index % 201, "r" + index, "Tick", "{'index':" + index + "}"))
+        .toList()
+        .forEach(Futures::await);
+    Path delayFile = Files.createFile(directory.resolve("delay"));
+    Path slowJar =
+        writeSlowRelease(
+            "if (new java.io.File(\"%s\").exists()) java.util.concurrent.locks.LockSupport.parkNanos(10_000_000);"
+                .formatted(delayFile));
+
+    BrowserTests.runFiles(
+        "repair.test.js",
+        Map.of(
+            "CONSOLE_URL",
+            "http://" + CLUSTER.getCluster().getNode(0).getAddress() + "/",
+            "SLOW_JAR",
+            slowJar.toString()));
+
+    Files.delete(delayFile);
+    // The takeover has replayed the first tick, and its shadow executes the second as well.
+    accounts.sendSignal("slow/0", "Tick", "{'index':0}");
+    waitUntil(
+        () ->
+            readFromNodes(node -> Files.readString(node.getLogFile()))
+                .contains("Stream slow/0 at position 50: Tick zero"));
+    assertThat(readFromNodes(node -> Files.readString(node.getLogFile())).lines())
+        .filteredOn(line -> line.contains("Tick zero"))
+        .hasSize(2);
   }
 
   @Test
@@ -98,6 +148,8 @@ class RepairTest {
   @Test
   void undoesAMigrationOfTheWorkflowsInAFile() throws IOException {
     deployExample("counter-v1");
+    assertThat(runCommand("replay --jar " + Examples.getReleaseJar("counter-v2")).errorOutput())
+        .contains("Nothing was verified");
     for (String key : List.of("a", "b", "c")) {
       accounts.sendSignal("counter/" + key, "Add", "{'amount':2}");
     }
@@ -145,6 +197,46 @@ class RepairTest {
     assertThat(runForJson("workflow deliveries --sender account/sender").get("deliveries"))
         .isEmpty();
     assertThat(runForJson("workflow deliveries --refused").get("deliveries")).hasSize(12);
+  }
+
+  private static void startFailingEffect(String streamId) {
+    accounts.sendDeposit(streamId, 0);
+    accounts.sendSignal(
+        streamId,
+        "Call",
+        "{'effect':'hourly','mode':'fail','logFile':'%s'}".formatted(directory.resolve("log")));
+  }
+
+  private static Path writeSlowRelease(String delayStatement) throws IOException {
+    Map<String, byte[]> entries =
+        ReleaseCompiler.compileClasses(
+            """
+            import io.pinlog.sdk.*;
+            @Workflow(type = "slow", version = 1, startsOn = Slow.Tick.class)
+            public final class Slow implements Logic<Slow.Tick, Slow.Tick> {
+              public record Tick(int index) {}
+              public Tick applyEvent(Tick state, Tick tick, Context context) {
+                %s
+                if (tick.index() == 0) context.logInfo("Tick zero");
+                return tick;
+              }
+            }
+            """
+                .formatted(delayStatement));
+    entries.put("META-INF/pinlog/deterministic-classes", "Slow".getBytes(UTF_8));
+    return Files.write(directory.resolve("slow.jar"), ReleaseCompiler.createJar(entries));
+  }
+
+  private interface NodeReader {
+    String readText(LocalNode node) throws IOException;
+  }
+
+  private static String readFromNodes(NodeReader reader) throws IOException {
+    StringBuilder text = new StringBuilder();
+    for (LocalNode node : CLUSTER.getCluster().getNodes()) {
+      text.append(reader.readText(node));
+    }
+    return text.toString();
   }
 
   private static void deployExample(String name) {

@@ -42,6 +42,7 @@ final class ApplicationRepository {
   /** An application's state and its revision, which is 0 before the first deploy. */
   record StoredState(ApplicationState state, long revision) {}
 
+  private static final int MAX_LISTED_FAILURE_COUNT = 50;
   private static final String STATE_PREFIX = Protocol.APPLICATION_STATE_KEY_PREFIX;
   private static final String GENERATION_PREFIX = "application/generation/";
   private static final String ROLLOUT_PREFIX = "application/rollout/";
@@ -74,6 +75,24 @@ final class ApplicationRepository {
   List<GenerationRecord> listGenerations(String application) {
     return await(metadata.listEntries(GENERATION_PREFIX + application + "/")).stream()
         .map(entry -> parseEntry(entry, GenerationRecord.parser()))
+        .toList();
+  }
+
+  /** Returns the latest refused and failed rollouts, newest first. */
+  List<Rollout> listFailedRollouts(String application) {
+    return await(metadata.listEntries(ROLLOUT_PREFIX + application + "/")).stream()
+        .sorted(Comparator.comparingLong(MetadataEntry::getRevision).reversed())
+        .map(entry -> parseEntry(entry, Rollout.parser()))
+        .filter(Rollout::hasFailure)
+        .limit(MAX_LISTED_FAILURE_COUNT)
+        .map(
+            rollout ->
+                Rollout.newBuilder()
+                    .setRequest(rollout.getRequest())
+                    .setPhase(rollout.getPhase())
+                    .setFailure(rollout.getFailure())
+                    .setStartTimeMs(rollout.getStartTimeMs())
+                    .build())
         .toList();
   }
 

@@ -76,6 +76,7 @@ public final class DeployExtension implements WorkerExtension {
         StreamIds.validateName("application", request.getListGenerations());
         response
             .getGenerationsBuilder()
+            .addAllFailedRollouts(repository.listFailedRollouts(request.getListGenerations()))
             .addAllGenerations(repository.listGenerations(request.getListGenerations()));
       }
       case OPERATION_NOT_SET ->

@@ -82,7 +82,8 @@ final class RolloutStarter {
       if (e.isRetryable()) {
         throw e;
       }
-      return RolloutTransitions.refuseRequest(state, request, e.getFailure());
+      return RolloutTransitions.refuseRequest(
+          state, request, e.getFailure(), environment.getTimeMs());
     }
   }
 

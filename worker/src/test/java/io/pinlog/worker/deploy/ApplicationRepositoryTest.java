@@ -70,7 +70,7 @@ class ApplicationRepositoryTest {
     ApplicationRepository.StoredState stored = repository.readState(application);
     repository.writeTransition(
         stored,
-        RolloutTransitions.refuseRequest(stored.state(), request, Failure.getDefaultInstance()));
+        RolloutTransitions.refuseRequest(stored.state(), request, Failure.getDefaultInstance(), 0));
     return request;
   }
 

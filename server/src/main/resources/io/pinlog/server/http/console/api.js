@@ -44,7 +44,9 @@ export async function fetchJson(path, parameters, reviver) {
   if (response.status === 401 && token === getToken()) {
     dispatchEvent(new CustomEvent("unauthenticated", { detail: body.message }));
   }
-  if (!response.ok) throw new Error(`${body.code}: ${body.message}`);
+  if (!response.ok) {
+    throw Object.assign(new Error(`${body.code}: ${body.message}`), { code: body.code });
+  }
   return body;
 }
 

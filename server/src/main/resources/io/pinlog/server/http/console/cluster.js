@@ -7,6 +7,9 @@ import { createIdColumn, createNumberColumn, PagedTable } from "./table.js";
 
 const SEVERITY_ORDER = ["error", "warning", "success"];
 
+// A hanging node makes the query slow, which must not delay the next one.
+const MAX_REFRESH_DELAY_MS = 3000;
+
 const STATE_COLUMN = {
   title: "State",
   className: "wrapping",
@@ -81,6 +84,39 @@ function getNodeState({ node, reachable, ready, problem, disk, scrub }) {
   return { severity: "success", label: "Ready" };
 }
 
+/** A replica counts towards a quorum only if it is reachable, has recovered and has disk space. */
+function renderWriteRisk({ nodes, groups }) {
+  const votersByGroup = Map.groupBy(
+    nodes
+      .filter(({ reachable, disk }) => reachable && !disk?.full)
+      .flatMap(({ node, replicas }) =>
+        replicas.filter(
+          (replica) => !replica.recovering && replica.voterNodeIds.includes(node.nodeId),
+        ),
+      ),
+    (replica) => replica.groupId,
+  );
+  const spareCounts = groups
+    .filter(({ group }) => group.groupId !== 0)
+    .map(({ available, group }) => {
+      const replicas = votersByGroup.get(group.groupId);
+      if (!available || !replicas) return -1;
+      return replicas.length - Math.floor(replicas[0].voterNodeIds.length / 2) - 1;
+    });
+  const stoppedCount = spareCounts.filter((count) => count < 0).length;
+  const exposedCount = spareCounts.filter((count) => count === 0).length;
+  const describeCount = (count) => `${formatFraction(count, spareCounts.length)} partitions`;
+  if (stoppedCount > 0 || spareCounts.length === 0) {
+    return [createBadge("error", "Stopped"), createCaption(`In ${describeCount(stoppedCount)}`)];
+  }
+  return exposedCount > 0
+    ? [
+        createBadge("warning", "At risk"),
+        createCaption(`One more failure stops ${describeCount(exposedCount)}`),
+      ]
+    : [createBadge("success", "Safe"), createCaption("Any one node can fail")];
+}
+
 function sortBySeverity(rows) {
   const getRank = ({ state }) => SEVERITY_ORDER.indexOf(state.severity);
   return rows.sort((left, right) => getRank(left) - getRank(right));
@@ -111,6 +147,7 @@ export function createClusterPage(parameters, refreshSignal) {
   );
   return createPanel({
     refreshSignal,
+    maxRefreshDelayMs: MAX_REFRESH_DELAY_MS,
     persistentContent: [nodeTable.element, groupTable.element],
     loadData: () => fetchJson("cluster"),
     renderData(cluster) {
@@ -124,6 +161,7 @@ export function createClusterPage(parameters, refreshSignal) {
         : { severity: "warning", label: "Not initialized" };
       return createStatistics({
         Health: createBadge(state.severity, state.label),
+        Writes: renderWriteRisk(cluster),
         "Ready nodes": formatFraction(countWithFlag(nodes, "ready"), nodes.length),
         "Available groups": formatFraction(countWithFlag(groups, "available"), groups.length),
         "Healthy groups": formatFraction(countWithFlag(groups, "healthy"), groups.length),

@@ -1,12 +1,13 @@
 // The elements that pages share. Values enter the document only as text nodes and properties.
 
 import { appendQuery } from "./api.js";
-import { formatNumber } from "./format.js";
+import { formatNumber, formatTime } from "./format.js";
 
 const MIN_REFRESH_DELAY_MS = 3000;
 const MAX_REFRESH_DELAY_MS = 60_000;
 // A slow query is repeated less often, so that an open tab adds little load to a large cluster.
 const REFRESH_DELAY_PER_LOAD_TIME = 10;
+const STALE_LOAD_TIME_MS = 3000;
 const SHORT_HASH_LENGTH = 12;
 
 function flattenContent(content) {
@@ -112,14 +113,28 @@ export function createForm(submitLabel, onSubmit, ...fields) {
 
 /**
  * Shows the content that `renderData` returns for the result of `loadData`. With `refreshSignal`,
- * reloads until that is aborted. After a failure, the last content stays and is marked as stale.
+ * reloads until that is aborted. After a failure and during a slow reload, the last content stays
+ * and is marked as stale.
  * `persistentContent` follows the rendered content and is never replaced, so it keeps the focus.
  */
-export function createPanel({ loadData, renderData, refreshSignal, persistentContent }) {
+export function createPanel({
+  loadData,
+  renderData,
+  refreshSignal,
+  persistentContent,
+  maxRefreshDelayMs = MAX_REFRESH_DELAY_MS,
+}) {
   const status = createElement("div", {}, createPlaceholder("Loading…"));
   const rendered = createElement("div", {});
-  const body = createElement("div", { hidden: true }, rendered, persistentContent);
+  const updateTime = createCaption();
+  const body = createElement("div", { hidden: true }, updateTime, rendered, persistentContent);
   let renderedJson;
+
+  function markStale(severity, cause) {
+    const prefix = body.hidden ? "" : "The data below is out of date. ";
+    replaceContent(status, createNotice(severity, prefix + cause));
+    body.className = "stale";
+  }
 
   async function refreshPanel() {
     if (refreshSignal?.aborted) return;
@@ -129,6 +144,10 @@ export function createPanel({ loadData, renderData, refreshSignal, persistentCon
     }
     const startTimeMs = performance.now();
     let delayMs = MIN_REFRESH_DELAY_MS;
+    const staleTimer = setTimeout(
+      () => body.hidden || markStale("warning", "The node has not answered yet."),
+      STALE_LOAD_TIME_MS,
+    );
     try {
       const data = await loadData();
       delayMs = Math.max(delayMs, REFRESH_DELAY_PER_LOAD_TIME * (performance.now() - startTimeMs));
@@ -136,13 +155,13 @@ export function createPanel({ loadData, renderData, refreshSignal, persistentCon
       if (json !== renderedJson) replaceContent(rendered, renderData(data));
       renderedJson = json;
       replaceContent(status);
+      updateTime.textContent = `As of ${formatTime(Date.now())} UTC`;
       Object.assign(body, { hidden: false, className: "" });
     } catch (error) {
-      const prefix = body.hidden ? "" : "The data below is out of date. ";
-      replaceContent(status, createNotice("error", prefix + error.message));
-      body.className = "stale";
+      markStale("error", error.message);
     }
-    if (refreshSignal) setTimeout(refreshPanel, Math.min(delayMs, MAX_REFRESH_DELAY_MS));
+    clearTimeout(staleTimer);
+    if (refreshSignal) setTimeout(refreshPanel, Math.min(delayMs, maxRefreshDelayMs));
   }
 
   refreshPanel();

@@ -8,17 +8,17 @@ import {
   createCard,
   createElement,
   createHash,
-  createLink,
   createNotice,
   createPanel,
   createStatistics,
   openPage,
+  replaceContent,
 } from "./dom.js";
 import { formatEnum, formatTime } from "./format.js";
-import { createStatusBadge } from "./streams.js";
+import { renderDecision, renderPayload } from "./payload.js";
+import { createStatusBadge, describeRemedy } from "./streams.js";
 import { createTable, PAGE_SIZE } from "./table.js";
-
-const MAX_INLINE_DATA_LENGTH = 120;
+import { createWorkflowPanel } from "./workflow.js";
 
 const COLUMNS = [
   {
@@ -47,6 +47,9 @@ const COLUMNS = [
           createBadge("neutral", "Delivered as"),
           renderPayload(record.delivered),
         ),
+      record.reset &&
+        createCaption(`Returns to position ${record.reset.targetPosition}. ${record.reset.reason}`),
+      record.taskId && createCaption(`Ends ${record.taskId}`),
       record.pin &&
         createCaption(
           `Pins logic version ${record.pin.logicVersion}, schema version ${record.pin.schemaVersion}`,
@@ -65,97 +68,71 @@ const COLUMNS = [
   },
 ];
 
-function renderData({ data, dataBase64 }) {
-  const formatData = (indent) =>
-    dataBase64 === undefined ? JSON.stringify(data, null, indent) : `Base64: ${dataBase64}`;
-  const text = formatData(0);
-  if (text.length <= MAX_INLINE_DATA_LENGTH) {
-    // The spaces let the line wrap between fields.
-    return createCaption(createElement("code", {}, formatData(1).replace(/\n */g, " ")));
-  }
-  const summary = createElement(
-    "summary",
-    {},
-    createElement("code", {}, `${text.slice(0, MAX_INLINE_DATA_LENGTH)}…`),
-  );
-  const fullText = createElement("pre", {});
-  return createElement(
-    "details",
-    { ontoggle: () => (fullText.textContent ||= formatData(2)) },
-    summary,
-    fullText,
-  );
-}
-
-function renderPayload(payload) {
-  return (
-    payload.type && [
-      " ",
-      createElement("strong", {}, payload.type),
-      ` v${payload.schemaVersion}`,
-      renderData(payload),
-    ]
-  );
-}
-
-function renderDecision(decision) {
-  const { kind, name, dueTimeMs } = decision;
-  return createElement(
-    "div",
-    {},
-    createBadge("neutral", formatEnum(kind)),
-    " ",
-    kind === "SEND_SIGNAL" ? createLink("history", { streamId: name }, name) : name,
-    renderPayload(decision),
-    dueTimeMs && createCaption(`Due ${formatTime(dueTimeMs)} UTC`),
-  );
-}
-
-function renderHistory({ head, records, next }, fromPosition) {
-  const createPageButton = (label, position, enabled) =>
-    createButton(
-      label,
-      () => openPage("history", { streamId: head.streamId, from: Math.max(0, position) }),
-      enabled,
-    );
-  const rows = records.map((record, index) => ({
-    ...record,
-    epochChanged: index > 0 && record.epoch !== records[index - 1].epoch,
-  }));
+function renderHead(head) {
   return [
     head.parking &&
-      createNotice(
-        "warning",
+      createNotice("warning", [
         `Parked since ${formatTime(head.parking.timeMs)} UTC: ${head.parking.reason}`,
-      ),
+        createElement("br", {}),
+        createElement("strong", {}, describeRemedy(head)),
+      ]),
     createStatistics({
       Status: createStatusBadge(head),
       Records: head.position + 1,
       "Logic version": String(head.logicVersion),
       "Schema version": String(head.schemaVersion),
     }),
-    createCard(
-      "History",
-      [
-        createPageButton("First", 0, fromPosition > 0),
-        createPageButton("Previous", fromPosition - PAGE_SIZE, fromPosition > 0),
-        createPageButton("Next", next, next !== null),
-        createPageButton("Latest", head.position + 1 - PAGE_SIZE, true),
-      ],
-      createTable(COLUMNS, rows, `The stream has no record at position ${fromPosition}.`),
-    ),
   ];
 }
 
-export function createHistoryPage({ streamId, from = "0" }) {
+function renderHistory({ head, records, next, fromPosition }) {
+  const createPageButton = (label, from, enabled) =>
+    createButton(label, () => openPage("history", { streamId: head.streamId, from }), enabled);
+  const rows = records.map((record, index) => ({
+    ...record,
+    epochChanged: index > 0 && record.epoch !== records[index - 1].epoch,
+  }));
+  return createCard(
+    "History",
+    [
+      createPageButton("First", 0, fromPosition > 0),
+      createPageButton("Previous", Math.max(0, fromPosition - PAGE_SIZE), fromPosition > 0),
+      createPageButton("Next", next, next !== null),
+      createPageButton("Latest", "latest", true),
+    ],
+    createTable(COLUMNS, rows, `The stream has no record at position ${fromPosition}.`),
+  );
+}
+
+/** With `from` "latest", returns the last page as of this call. */
+async function fetchHistory(streamId, from) {
+  const fetchPage = (fromPosition, limit) =>
+    fetchJson(
+      `streams/${encodeURIComponent(streamId)}`,
+      { from: fromPosition, limit },
+      preserveNumbers,
+    );
+  const fromPosition =
+    from === "latest" ? Math.max(0, (await fetchPage(0, 1)).head.position + 1 - PAGE_SIZE) : from;
+  return { ...(await fetchPage(fromPosition, PAGE_SIZE)), fromPosition: Number(fromPosition) };
+}
+
+export function createHistoryPage({ streamId, from = "0" }, refreshSignal) {
   if (!streamId) return createNotice("error", "Expected the parameter streamId in the URL.");
+  // The state has its own panel, because the history is readable without a worker.
+  const workflow = createElement("div", {});
+  const history = createElement("div", {});
   return createPanel({
-    loadData: () =>
-      fetchJson(
-        `streams/${encodeURIComponent(streamId)}`,
-        { from, limit: PAGE_SIZE },
-        preserveNumbers,
-      ),
-    renderData: (page) => renderHistory(page, Number(from)),
+    refreshSignal,
+    persistentContent: [workflow, history],
+    loadData: () => fetchHistory(streamId, from),
+    renderData(page) {
+      // A stream without workflow code has no digest.
+      if (page.head.digest && !workflow.hasChildNodes()) {
+        workflow.append(createWorkflowPanel(streamId, refreshSignal));
+      }
+      replaceContent(history, renderHistory(page));
+      return renderHead(page.head);
+    },
   });
 }

@@ -52,7 +52,10 @@ function renderImport(status) {
           `Quarantined changes: ${formatNumber(quarantinedChangeCount)}. To list them, run: pinlog import verify`,
         ),
       createStatistics({
-        Lag: formatDuration(status.lagMs),
+        Lag:
+          status.importerRunning || status.phase in SEVERITIES_BY_FINAL_PHASE
+            ? formatDuration(status.lagMs)
+            : "Unknown",
         "Applied changes": status.appliedChangeCount,
         "Spooled changes": status.spooledChangeCount,
         "Retained source log":

@@ -7,9 +7,20 @@ import { createIdColumn, createNumberColumn, PagedTable } from "./table.js";
 
 const SEVERITIES_BY_STATE = {
   Failed: "error",
+  Unknown: "warning",
   Rebuilding: "info",
   "Catching up": "info",
   Current: "success",
+};
+
+const STATE_COLUMN = {
+  title: "State",
+  className: "wrapping",
+  getValue: ({ state, error }) => `${state} ${error}`,
+  renderCell: ({ state, error }) => [
+    createBadge(SEVERITIES_BY_STATE[state], state),
+    createCaption(error),
+  ],
 };
 
 const PROJECTION_COLUMNS = [
@@ -18,6 +29,7 @@ const PROJECTION_COLUMNS = [
     getValue: ({ name }) => name,
     renderCell: ({ name }) => createLink("projections", { name }, name),
   },
+  STATE_COLUMN,
   { title: "Application", getValue: (row) => row.application },
   { title: "Stream type", getValue: (row) => row.streamType },
   createIdColumn("Version", (row) => row.version),
@@ -25,15 +37,7 @@ const PROJECTION_COLUMNS = [
 
 const PARTITION_COLUMNS = [
   createIdColumn("Partition", (row) => row.groupId),
-  {
-    title: "State",
-    className: "wrapping",
-    getValue: ({ state, error }) => `${state} ${error}`,
-    renderCell: ({ state, error }) => [
-      createBadge(SEVERITIES_BY_STATE[state], state),
-      createCaption(error),
-    ],
-  },
+  STATE_COLUMN,
   createIdColumn("Version", (row) => row.version),
   createNumberColumn("Watermark (log index)", (row) => row.watermark),
   createNumberColumn(
@@ -47,6 +51,26 @@ function getPartitionState({ error, rebuilding, lagMs }) {
   if (error) return "Failed";
   if (rebuilding) return "Rebuilding";
   return lagMs > 0 ? "Catching up" : "Current";
+}
+
+/** Returns the state of the projection's worst partition. */
+async function fetchState(name) {
+  try {
+    const { partitions, lagMs } = await fetchJson(`projections/${encodeURIComponent(name)}`);
+    const error = partitions.find((partition) => partition.error)?.error ?? "";
+    const rebuilding = partitions.some((partition) => partition.rebuilding);
+    return { state: getPartitionState({ error, rebuilding, lagMs }), error };
+  } catch (error) {
+    return { state: "Unknown", error: error.message };
+  }
+}
+
+async function fetchProjections() {
+  return Promise.all(
+    (await fetchApplications()).flatMap(({ deployment: { application, projections } }) =>
+      projections.map(async (row) => ({ ...row, application, ...(await fetchState(row.name)) })),
+    ),
+  );
 }
 
 function createWatermarkPanel(name, refreshSignal) {
@@ -84,11 +108,8 @@ export function createProjectionsPage({ name }, refreshSignal) {
   const listPanel = createPanel({
     refreshSignal,
     persistentContent: table.element,
-    loadData: fetchApplications,
-    renderData(applications) {
-      const rows = applications.flatMap(({ deployment: { application, projections } }) =>
-        projections.map((projection) => ({ ...projection, application })),
-      );
+    loadData: fetchProjections,
+    renderData(rows) {
       table.setRows(rows);
       if (!name && rows.length > 0) {
         name = rows[0].name;

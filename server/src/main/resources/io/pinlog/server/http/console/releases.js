@@ -51,6 +51,15 @@ function sumField(rows, fieldName) {
   return rows.reduce((sum, row) => sum + row[fieldName], 0);
 }
 
+/** The store also counts a parked stream as open or, rarely, as closed. */
+function excludeParked({ openCount, closedCount, parkedCount } = ZERO_COUNTS) {
+  return {
+    openCount: Math.max(0, openCount - parkedCount),
+    closedCount: closedCount - Math.max(0, parkedCount - openCount),
+    parkedCount,
+  };
+}
+
 function getVersionState(type, version) {
   if (type.suspendedVersions.includes(version)) return { severity: "warning", label: "Suspended" };
   if (version.retiring) return { severity: "warning", label: "Retiring" };
@@ -73,7 +82,7 @@ function createVersionRows(applications, counts) {
         .sort((left, right) => right.logicVersion - left.logicVersion)
         .map((version) => ({
           ...version,
-          ...(countsByVersion.get(`${type.streamType}/${version.logicVersion}`) ?? ZERO_COUNTS),
+          ...excludeParked(countsByVersion.get(`${type.streamType}/${version.logicVersion}`)),
           application: deployment.application,
           type: type.streamType,
           state: getVersionState(type, version),

@@ -12,7 +12,7 @@ import {
   createProgressBar,
   createStatistics,
 } from "./dom.js";
-import { formatDuration, formatEnum, formatNumber, formatTime } from "./format.js";
+import { formatDuration, formatEnum, formatFraction, formatNumber, formatTime } from "./format.js";
 import { createHashColumn, createIdColumn, PagedTable } from "./table.js";
 
 const OPERATION_LABELS = {
@@ -35,6 +35,7 @@ const APPLICATION_COLUMNS = [
   createIdColumn("Generation", ({ deployment }) => deployment.generation),
   createIdColumn("In every partition", (state) => state.installedGeneration),
   createHashColumn("Current release", ({ deployment }) => deployment.currentRelease),
+  createHashColumn("Ramping release", ({ deployment }) => findRamp(deployment)?.release),
   {
     title: "State",
     getValue: describeState,
@@ -55,19 +56,44 @@ const GENERATION_COLUMNS = [
     getValue: ({ request }) =>
       [describeOperation(request), request.shadowMismatch?.description].filter(Boolean).join(": "),
   },
-  createHashColumn("Release", ({ deployment }) => deployment.currentRelease),
+  createHashColumn(
+    "Release",
+    ({ request, deployment }) => request.deploy?.release ?? deployment.currentRelease,
+  ),
   { title: "Requested by", getValue: ({ request }) => request.requestedBy },
 ];
 
-function describeState({ rollout, takeoverGeneration, takeoverTimeMs }) {
+const FAILURE_COLUMNS = [
+  {
+    title: "Time (UTC)",
+    getValue: ({ startTimeMs }) => (startTimeMs ? formatTime(startTimeMs) : ""),
+  },
+  { title: "Operation", getValue: ({ request }) => describeOperation(request) },
+  createHashColumn("Release", ({ request }) => request.deploy?.release),
+  { title: "Requested by", getValue: ({ request }) => request.requestedBy },
+  {
+    title: "Cause",
+    className: "wrapping",
+    getValue: ({ failure }) => `${failure.code}: ${failure.message}`,
+  },
+];
+
+function findRamp({ streamTypes }) {
+  const type = streamTypes.find(({ rampVersion }) => rampVersion > 0);
+  const version = type?.versions.find(({ logicVersion }) => logicVersion === type.rampVersion);
+  return version && { percent: type.rampPercent, release: version.release };
+}
+
+function describeState({ deployment, rollout, takeoverGeneration, takeoverTimeMs }) {
   if (rollout) return formatEnum(rollout.phase, "ROLLOUT_");
-  return takeoverGeneration
-    ? `Shadow execution since ${formatTime(takeoverTimeMs)} UTC`
-    : "Deployed";
+  if (takeoverGeneration) return `Shadow execution since ${formatTime(takeoverTimeMs)} UTC`;
+  const ramp = findRamp(deployment);
+  return ramp ? `Ramping at ${ramp.percent}%` : "Deployed";
 }
 
 function describeOperation(request) {
   if (request.deploy?.takeover) return "Takeover";
+  if (request.deploy?.rampPercent < 100) return `Ramp to ${request.deploy.rampPercent}%`;
   return (
     Object.entries(OPERATION_LABELS).find(([fieldName]) => fieldName in request)?.[1] ?? "Rollout"
   );
@@ -75,7 +101,11 @@ function describeOperation(request) {
 
 function renderJob(label, job) {
   if (!job) return null;
-  const counts = `${formatNumber(job.streamCount)} streams, ${formatNumber(job.recordCount)} records`;
+  const streamCount =
+    job.finished || job.estimatedScanCount === 0
+      ? formatNumber(job.streamCount)
+      : formatFraction(job.scannedCount, job.estimatedScanCount);
+  const counts = `${streamCount} streams, ${formatNumber(job.recordCount)} records`;
   const estimate =
     job.estimatedRemainingMs > 0 ? `, ${formatDuration(job.estimatedRemainingMs)} left` : "";
   return [
@@ -118,11 +148,19 @@ function createGenerationPanel(application, refreshSignal) {
     GENERATION_COLUMNS,
     "No generation is committed.",
   );
+  const failureTable = new PagedTable(
+    `Refused and failed rollouts of ${application}`,
+    FAILURE_COLUMNS,
+    "No recent rollout has failed.",
+  );
   return createPanel({
     refreshSignal,
-    persistentContent: table.element,
+    persistentContent: [failureTable.element, table.element],
     loadData: () => fetchJson(`applications/${encodeURIComponent(application)}/generations`),
-    renderData: ({ generations }) => table.setRows(generations.toReversed()),
+    renderData({ generations, failedRollouts }) {
+      table.setRows(generations.toReversed());
+      failureTable.setRows(failedRollouts);
+    },
   });
 }
 
@@ -134,6 +172,10 @@ export function createRolloutsPage({ application }, refreshSignal) {
     loadData: fetchApplications,
     renderData(applications) {
       table.setRows(applications);
+      if (!application && applications.length > 0) {
+        application = applications[0].deployment.application;
+        applicationPanel.after(createGenerationPanel(application, refreshSignal));
+      }
       const cards = applications.filter((state) => state.rollout).map(renderRollout);
       return cards.length > 0
         ? cards

@@ -50,10 +50,27 @@ const PARKED_COLUMNS = [
   { title: "Since (UTC)", getValue: ({ parking }) => formatTime(parking.timeMs) },
   createIdColumn("Generation", ({ parking }) => parking.generation),
   { title: "Reason", className: "wrapping", getValue: ({ parking }) => parking.reason },
+  { title: "Remedy", className: "wrapping", getValue: describeRemedy },
 ];
 
 export function createStatusBadge({ status }) {
   return createBadge(SEVERITIES_BY_STATUS[status], formatEnum(status));
+}
+
+export function describeRemedy({ parking, logicVersion }) {
+  if (parking.shadowMismatch) {
+    return "The takeover rolls back by itself, and the workflow then resumes.";
+  }
+  if (/quarantine/i.test(parking.reason)) {
+    return "Review the changes with pinlog import verify, then run pinlog workflow unpark.";
+  }
+  if (parking.reason.includes("which a rollback withdrew")) {
+    return "Run pinlog workflow reset, migrate or cancel.";
+  }
+  if (parking.reason.startsWith("UNKNOWN_VERSION")) {
+    return `Deploy a release that supports it on logic version ${logicVersion}, or run pinlog workflow migrate.`;
+  }
+  return "Deploy a fix with pinlog deploy --takeover, or run pinlog workflow cancel-task, reset or cancel.";
 }
 
 /** A response may be short or empty although more streams match, so this follows its cursor. */
@@ -73,9 +90,30 @@ async function fetchFullPage(parameters, signal) {
   return { streams, cursor };
 }
 
+/** Looks up `key` in every stream type. */
+async function fetchStreamsByKey(key) {
+  const { counts } = await fetchJson("version-counts");
+  const pages = await Promise.all(
+    [...new Set(counts.map((count) => count.streamType))].map((type) =>
+      fetchJson(`streams/${encodeURIComponent(`${type}/${key}`)}`, { limit: 1 }).catch((error) => {
+        if (error.code !== "NOT_FOUND") throw error;
+      }),
+    ),
+  );
+  return { streams: pages.filter(Boolean).map((page) => page.head) };
+}
+
+function openStream({ streamId }) {
+  const text = streamId.trim();
+  if (text.includes("/")) openPage("history", { streamId: text });
+  else openPage("streams", { key: text });
+}
+
 function createListPanel(page, columns, parameters, signal) {
   return createPanel({
-    loadData: () => fetchFullPage(parameters, signal),
+    refreshSignal: signal,
+    loadData: () =>
+      parameters.key ? fetchStreamsByKey(parameters.key) : fetchFullPage(parameters, signal),
     renderData: ({ streams, cursor }) =>
       createCard(
         "Matching streams",
@@ -125,17 +163,23 @@ export function createStreamsPage(parameters, signal) {
     "Status",
     createElement("select", { name: "status" }, new Option("Any", ""), options),
   );
+  const failingField = createField("Failing tasks", {
+    name: "failing",
+    type: "checkbox",
+    value: "true",
+    checked: Boolean(parameters.failing),
+  });
   const idField = createField("Stream ID", {
     name: "streamId",
-    placeholder: "TYPE/KEY",
+    placeholder: "TYPE/KEY or KEY",
     required: true,
   });
   return [
     createElement(
       "div",
       { className: "toolbar" },
-      createFilterForm("streams", parameters, statusField),
-      createForm("Show history", (values) => openPage("history", values), idField),
+      createFilterForm("streams", parameters, statusField, failingField),
+      createForm("Show history", openStream, idField),
     ),
     createListPanel("streams", STREAM_COLUMNS, parameters, signal),
   ];

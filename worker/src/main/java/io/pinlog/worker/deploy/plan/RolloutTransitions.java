@@ -113,7 +113,7 @@ public final class RolloutTransitions {
 
   /** Records a refusal, so that a delayed copy of the request cannot succeed later. */
   public static Transition refuseRequest(
-      ApplicationState state, RolloutRequest request, Failure failure) {
+      ApplicationState state, RolloutRequest request, Failure failure, long timeMs) {
     return new Transition(
         state,
         List.of(
@@ -121,6 +121,7 @@ public final class RolloutTransitions {
                 .setRequest(request)
                 .setPhase(RolloutPhase.ROLLOUT_FAILED)
                 .setFailure(failure)
+                .setStartTimeMs(timeMs)
                 .build()),
         null);
   }

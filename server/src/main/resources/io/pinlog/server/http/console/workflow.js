@@ -1,0 +1,57 @@
+// One workflow's current state and pending tasks.
+
+import { fetchJson, preserveNumbers } from "./api.js";
+import {
+  createBadge,
+  createCaption,
+  createCard,
+  createCardBody,
+  createElement,
+  createPanel,
+  createPlaceholder,
+} from "./dom.js";
+import { formatFraction, formatTime } from "./format.js";
+import { renderData, renderDecision } from "./payload.js";
+import { createTable } from "./table.js";
+
+const TASK_COLUMNS = [
+  { title: "Task", renderCell: ({ taskId }) => createElement("code", {}, taskId) },
+  { title: "Decision", className: "wrapping", renderCell: renderDecision },
+  { title: "Failed attempts", className: "wrapping", renderCell: renderAttempts },
+];
+
+function renderAttempts({ failedAttemptCount, lastFailure, nextAttemptTimeMs }) {
+  if (!lastFailure) return "None";
+  return [
+    createBadge("error", failedAttemptCount),
+    ` ${lastFailure.message}`,
+    createCaption(
+      `Next attempt at ${formatTime(nextAttemptTimeMs)} UTC. `,
+      "To act now, run pinlog workflow retry-task or cancel-task.",
+    ),
+  ];
+}
+
+export function createWorkflowPanel(streamId, refreshSignal) {
+  return createPanel({
+    refreshSignal,
+    loadData: () => fetchJson(`workflows/${encodeURIComponent(streamId)}`, {}, preserveNumbers),
+    renderData: ({ state, tasks, taskCount }) => [
+      createCard(
+        "State",
+        null,
+        createCardBody(
+          state === null
+            ? createPlaceholder("No state can be computed from the history.")
+            : renderData({ data: state }),
+        ),
+      ),
+      tasks &&
+        createCard(
+          "Pending tasks",
+          taskCount > tasks.length && `The first ${formatFraction(tasks.length, taskCount)}`,
+          createTable(TASK_COLUMNS, tasks, "No timer, effect or signal is pending."),
+        ),
+    ],
+  });
+}
