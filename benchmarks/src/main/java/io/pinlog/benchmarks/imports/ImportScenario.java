@@ -8,6 +8,7 @@ import io.pinlog.benchmarks.ScenarioRun;
 import io.pinlog.benchmarks.system.Profiler;
 import io.pinlog.cli.demo.ImporterProcess;
 import io.pinlog.client.DeployClient;
+import io.pinlog.harness.cluster.LocalClusterOptions;
 import io.pinlog.harness.cluster.Processes;
 import io.pinlog.harness.legacy.CutoverProbe;
 import io.pinlog.harness.legacy.LegacyAuditResult;
@@ -86,7 +87,15 @@ public final class ImportScenario extends Scenario {
   @Option(names = "--no-comparisons", description = "Omit Debezium and the fence trigger's cost.")
   private boolean omitsComparisons;
 
+  @Option(names = "--partitions", description = "0 selects the cluster's default.")
+  private int partitionCount;
+
   @Mixin private Profiler profiler = new Profiler();
+
+  @Override
+  protected void configureCluster(LocalClusterOptions options) {
+    options.setPartitionCount(partitionCount);
+  }
 
   @Override
   protected long runScenario(ScenarioRun run) throws Exception {
