@@ -20,6 +20,7 @@ import io.pinlog.importer.environment.SystemImportEnvironment;
 import io.pinlog.importer.source.ChangeSource;
 import io.pinlog.importer.source.Fence;
 import io.pinlog.importer.state.BucketClient;
+import io.pinlog.importer.state.BucketPlacement;
 import io.pinlog.importer.state.ImportRegistry;
 import io.pinlog.importer.state.VerificationStore;
 import java.time.Duration;
@@ -110,7 +111,10 @@ public final class ImportAdministrator {
         throw new PinlogException(
             status.failure().code(), "The importer has stopped: " + status.failure().message());
       }
-      environment.sleepFor(POLL_INTERVAL);
+      // Each poll queries every partition.
+      environment.sleepFor(
+          POLL_INTERVAL.multipliedBy(
+              BucketPlacement.computeScaleFactor(namespace.getBucketCount())));
     }
   }
 

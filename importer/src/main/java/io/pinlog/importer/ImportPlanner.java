@@ -36,13 +36,20 @@ import io.pinlog.importer.source.CheckReport;
 import io.pinlog.importer.source.Fence;
 import io.pinlog.importer.source.SourceSetup;
 import io.pinlog.importer.state.BucketClient;
+import io.pinlog.importer.state.BucketPlacement;
 import io.pinlog.importer.state.ImportRegistry;
 import java.util.ArrayList;
 import java.util.List;
 
 /** Checks a configuration against the cluster and the source, and creates its import. */
 public final class ImportPlanner {
-  private static final int MIN_BUCKET_COUNT = 256;
+  /**
+   * A slice costs two commands whatever its size, so the default chunk grows with the bucket count.
+   */
+  private static final int MIN_DEFAULT_CHUNK_ROW_COUNT = 50_000;
+
+  /** Limits that growth, because each connection holds a chunk in memory. */
+  private static final int MAX_BUFFERED_ROW_COUNT = 1_600_000;
 
   private final ImportEnvironment environment;
   private final RequestExecutor executor;
@@ -95,11 +102,7 @@ public final class ImportPlanner {
     ImportDefinition previous = registry.getDefinition(mapping.name());
     ImportNamespace previousNamespace = previous.getNamespace();
     requireResynchronizable(previous, registry.getProgress(mapping.name()).getPhase());
-    SourceSetup setup =
-        new SourceSetup(
-            createSetup().clusterId(),
-            previousNamespace.getBucketCount(),
-            configuration.copy().chunkRowCount());
+    SourceSetup setup = createSetup(createSetup().clusterId(), previousNamespace.getBucketCount());
     ImportNamespace namespace =
         createNamespace(setup).toBuilder()
             .setGeneration(previousNamespace.getGeneration() + 1)
@@ -222,8 +225,20 @@ public final class ImportPlanner {
             .map(GroupInfo::getSlots)
             .map(slots -> Splits.isDivisible(slots) ? Splits.getUpperHalf(slots) : slots)
             .mapToInt(Imports::computeMinBucketCount)
-            .reduce(MIN_BUCKET_COUNT, Math::max);
-    return new SourceSetup(map.getClusterId(), bucketCount, configuration.copy().chunkRowCount());
+            .reduce(BucketPlacement.MIN_BUCKET_COUNT, Math::max);
+    return createSetup(map.getClusterId(), bucketCount);
+  }
+
+  private SourceSetup createSetup(String clusterId, int bucketCount) {
+    int chunkRowCount = configuration.copy().chunkRowCount();
+    if (chunkRowCount == 0) {
+      chunkRowCount =
+          Math.clamp(
+              MAX_BUFFERED_ROW_COUNT / configuration.copy().connectionCount(),
+              MIN_DEFAULT_CHUNK_ROW_COUNT,
+              MIN_DEFAULT_CHUNK_ROW_COUNT * BucketPlacement.computeScaleFactor(bucketCount));
+    }
+    return new SourceSetup(clusterId, bucketCount, chunkRowCount);
   }
 
   private ImportNamespace createNamespace(SourceSetup setup) {

@@ -89,7 +89,7 @@ public final class ImportFaults implements AutoCloseable {
       injectFaults(ImportStatus.Phase.CUTTING_OVER, ImportStatus::liveBucketCount, 8);
       awaitStatus(status -> status.phase() == ImportStatus.Phase.COMPLETED);
       Futures.await(deploy);
-      ImportScenario.reportProbe(run, probe);
+      run.putResult("maxUnwritableMs", ImportScenario.auditProbe(run, probe).maxUnwritableMs());
     }
     return ImportScenario.auditImport(run, legacy);
   }

@@ -40,7 +40,8 @@ public final class ImportScenario extends Scenario {
   private static final int WORKFLOW_COUNT = 100_000;
   private static final Duration BASELINE_DURATION = Duration.ofSeconds(5);
   private static final long CUTOVER_LAG_MS = 10_000;
-  private static final long CAUGHT_UP_LAG_MS = 1_000;
+  private static final long MAX_UNWRITABLE_MS = 2_000;
+private static final long CAUGHT_UP_LAG_MS = 1_000;
   private static final Map<String, String> POSTGRES_SETTINGS =
       Map.of(
           "max_connections",
@@ -299,13 +300,22 @@ public final class ImportScenario extends Scenario {
   }
 
   private static void reportProbe(ScenarioRun run, CutoverProbe probe, String resultName) {
-    CutoverProbe.Result result = probe.awaitResult();
-    run.putResult(resultName, result.maxUnwritableMs());
+long unwritableMs = auditProbe(run, probe).maxUnwritableMs();
+run.putResult(resultName, unwritableMs);
+if (unwritableMs > MAX_UNWRITABLE_MS) {
+run.violations().addViolation(Violations.Kind.LATE, "Expected every claim to be unwritable for at most %d ms, found %d ms".formatted(MAX_UNWRITABLE_MS, unwritableMs));
+}
+}
+
+/** Does not limit the unwritable time, which a fault of the source may prolong. */
+static CutoverProbe.Result auditProbe(ScenarioRun run, CutoverProbe probe) {
+CutoverProbe.Result result = probe.awaitResult();
     run.violations()
         .addViolations(
             Violations.Kind.FENCING,
             result.dualWriteCount(),
             "The legacy database committed a write to a claim that had accepted a signal");
+return result;
   }
 
   /** Returns the count of imported rows and changes. */

@@ -93,7 +93,7 @@ public final class ConfigurationParser {
         parseMapping(root, file),
         new ImportConfiguration.Copy(
             copy.getInteger("connections", 4, 1, 64),
-            copy.getInteger("chunkRows", 50_000, 1, 10_000_000),
+            copy.getInteger("chunkRows", 0, 1, 10_000_000),
             copyRate),
         new ImportConfiguration.Feed(
             feed.getInteger("maxChangesPerSecond", 0, 0, Integer.MAX_VALUE),

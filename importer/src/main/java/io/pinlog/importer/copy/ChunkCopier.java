@@ -8,6 +8,7 @@ import io.pinlog.api.v1.Baseline;
 import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.api.v1.ImportCommand;
 import io.pinlog.api.v1.ImportDefinition;
+import io.pinlog.api.v1.ImportNamespace;
 import io.pinlog.api.v1.ImportResponse;
 import io.pinlog.api.v1.LoadSliceRequest;
 import io.pinlog.api.v1.OpenSliceRequest;
@@ -19,11 +20,11 @@ import io.pinlog.importer.source.ChangeSource;
 import io.pinlog.importer.source.ChunkReader;
 import io.pinlog.importer.source.LegacyPayloads;
 import io.pinlog.importer.state.BucketClient;
+import io.pinlog.importer.state.BucketPlacement;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.BitSet;
-import java.util.Comparator;
 import java.util.Deque;
 import java.util.List;
 import java.util.Map;
@@ -33,16 +34,15 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Collectors;
-import java.util.stream.Gatherers;
-import java.util.stream.IntStream;
 
 /** Copies the chunks that are not yet loaded. Several threads may call {@link #copyChunks}. */
 public final class ChunkCopier {
   private static final int MAX_PART_BYTES = 1 << 20;
-  private static final int MAX_IN_FLIGHT_SLICE_COUNT = 32;
 
-  /** A chunk's slices are opened in this many steps, so that workflow steps pass in between. */
-  private static final int OPEN_WINDOW_COUNT = 4;
+  /**
+   * Each connection may have this many slices in flight, or two batches per node if that is more.
+   */
+  private static final int MIN_WINDOW_SLICE_COUNT = 32;
 
   private static final long MAX_SNAPSHOT_RETRY_DELAY_MS = 500;
 
@@ -51,7 +51,6 @@ public final class ChunkCopier {
   private final ImportDefinition definition;
   private final BucketClient buckets;
   private final RateLimiter rateLimiter;
-  private final List<List<Integer>> bucketWindows;
   private final int chunkCount;
   private final int firstChunk;
   private final long startTimeNanos;
@@ -72,16 +71,6 @@ public final class ChunkCopier {
     this.buckets = buckets;
     this.rateLimiter = new RateLimiter(environment, maxRowsPerSecond);
     this.chunkCount = definition.getNamespace().getChunkCount();
-    int bucketCount = definition.getNamespace().getBucketCount();
-    // Reversing the bits alternates between partitions, whose buckets are adjacent.
-    this.bucketWindows =
-        IntStream.range(0, bucketCount)
-            .boxed()
-            .sorted(Comparator.comparingInt(Integer::reverse))
-            .gather(
-                Gatherers.windowFixed(
-                    Math.max(MAX_IN_FLIGHT_SLICE_COUNT, bucketCount / OPEN_WINDOW_COUNT)))
-            .toList();
     this.firstChunk = firstChunk;
     this.startTimeNanos = environment.getNanoTime();
     this.nextChunk = new AtomicInteger(firstChunk);
@@ -94,13 +83,10 @@ public final class ChunkCopier {
       return;
     }
     try (ChunkReader reader = source.openChunkReader(definition)) {
-      for (int chunk = nextChunk.getAndIncrement();
-          chunk < chunkCount;
-          chunk = nextChunk.getAndIncrement()) {
-        copyChunk(reader, chunk);
-        synchronized (this) {
-          copiedChunks.set(chunk);
-        }
+      ClaimedChunk chunk = new ClaimedChunk();
+      buckets.readPlacement().listBatches().forEach(chunk::openSlices);
+      while (chunk.index < chunkCount) {
+        chunk = copyChunk(reader, chunk);
       }
     }
   }
@@ -135,52 +121,37 @@ public final class ChunkCopier {
                 + " (see pg_stat_activity and pg_prepared_xacts)");
   }
 
-  private void copyChunk(ChunkReader reader, int chunkIndex) throws InterruptedException {
-    List<Integer> openBuckets = new ArrayList<>();
+  /** Returns the thread's next chunk, whose slices open in the messages that load this one's. */
+  private ClaimedChunk copyChunk(ChunkReader reader, ClaimedChunk claimed)
+      throws InterruptedException {
+    BitSet openBuckets = new BitSet();
     long floor = definition.getSource().getInitialFloor();
-    ImportCommand.Builder open =
-        ImportCommand.newBuilder().setOpenSlice(OpenSliceRequest.newBuilder().setChunk(chunkIndex));
-    for (List<Integer> window : bucketWindows) {
-      for (ImportResponse response :
-          BucketClient.awaitAll(window.stream().map(bucket -> buckets.sendCommand(bucket, open)))) {
-        floor = Math.max(floor, response.getSlice().getFloor());
-        if (response.getSlice().getPhase() == SlicePhase.SLICE_OPEN) {
-          openBuckets.add(response.getBuckets(0).getBucket());
-        }
-      }
+    for (ImportResponse response : BucketClient.awaitAll(claimed.openResponses.stream())) {
+      floor = Math.max(floor, response.getSlice().getFloor());
+      openBuckets.set(
+          response.getBuckets(0).getBucket(),
+          response.getSlice().getPhase() == SlicePhase.SLICE_OPEN);
     }
-    if (openBuckets.isEmpty()) {
-      return;
-    }
-    ChunkReader.Chunk chunk = readAboveFloor(reader, chunkIndex, floor);
-    Map<Integer, List<String>> keysByBucket =
-        chunk.rowsByKey().keySet().stream()
-            .collect(
-                Collectors.groupingBy(
-                    key -> Imports.computeBucket(definition.getNamespace(), key)));
-    LoadSliceRequest emptyPart =
-        LoadSliceRequest.newBuilder()
-            .setChunk(chunkIndex)
-            .setSnapshot(chunk.snapshot())
-            .setTimeMs(chunk.timeMs())
-            .setReadId(environment.drawRandomId())
-            .build();
-    Deque<CompletableFuture<ImportResponse>> inFlightSlices = new ArrayDeque<>();
-    for (int bucket : openBuckets) {
-      if (inFlightSlices.size() == MAX_IN_FLIGHT_SLICE_COUNT) {
-        awaitPart(inFlightSlices.removeFirst());
+    BucketPlacement placement = buckets.readPlacement();
+    SliceLoader loader =
+        openBuckets.isEmpty()
+            ? null
+            : new SliceLoader(
+                claimed.index, readAboveFloor(reader, claimed.index, floor), placement);
+    ClaimedChunk next = new ClaimedChunk();
+    for (List<Integer> batch : placement.listBatches()) {
+      if (loader != null) {
+        loader.loadSlices(batch.stream().filter(openBuckets::get).toList());
       }
-      List<Baseline> baselines = new ArrayList<>();
-      for (String key : keysByBucket.getOrDefault(bucket, List.of())) {
-        baselines.addAll(
-            LegacyPayloads.encodeBaselines(
-                definition.getNamespace().getStreamPrefix(),
-                key,
-                requireNonNull(chunk.rowsByKey().remove(key))));
-      }
-      inFlightSlices.addLast(loadSlice(bucket, emptyPart, baselines));
+      next.openSlices(batch);
     }
-    inFlightSlices.forEach(ChunkCopier::awaitPart);
+    if (loader != null) {
+      loader.inFlightSlices.forEach(ChunkCopier::awaitPart);
+    }
+    synchronized (this) {
+      copiedChunks.set(claimed.index);
+    }
+    return next;
   }
 
   private ChunkReader.Chunk readAboveFloor(ChunkReader reader, int chunkIndex, long floor)
@@ -197,25 +168,6 @@ public final class ChunkCopier {
     }
   }
 
-  private CompletableFuture<ImportResponse> loadSlice(
-      int bucket, LoadSliceRequest emptyPart, List<Baseline> baselines)
-      throws InterruptedException {
-    rateLimiter.acquireUnits(baselines.stream().mapToLong(Baseline::getRowCount).sum());
-    LoadSliceRequest.Builder part = emptyPart.toBuilder();
-    long partBytes = 0;
-    for (Baseline baseline : baselines) {
-      if (partBytes >= MAX_PART_BYTES) {
-        awaitPart(buckets.sendCommand(bucket, ImportCommand.newBuilder().setLoadSlice(part)));
-        part.clearBaselines().setPartIndex(part.getPartIndex() + 1);
-        partBytes = 0;
-      }
-      part.addBaselines(baseline);
-      partBytes += baseline.getSerializedSize();
-    }
-    return buckets.sendCommand(
-        bucket, ImportCommand.newBuilder().setLoadSlice(part.setLastPart(true)));
-  }
-
   private static void awaitPart(CompletableFuture<ImportResponse> response) {
     try {
       Futures.await(response);
@@ -225,6 +177,91 @@ public final class ChunkCopier {
       throw e.getCode() == ErrorCode.CONFLICT
           ? new PinlogException(ErrorCode.UNAVAILABLE, e.getFailure().getMessage(), e)
           : e;
+    }
+  }
+
+  /**
+   * The next chunk that no thread has started. Its index is at least the chunk count at the end.
+   */
+  private final class ClaimedChunk {
+    final int index = nextChunk.getAndIncrement();
+    final List<CompletableFuture<ImportResponse>> openResponses = new ArrayList<>();
+
+    void openSlices(List<Integer> batch) {
+      if (index < chunkCount) {
+        ImportCommand.Builder open =
+            ImportCommand.newBuilder().setOpenSlice(OpenSliceRequest.newBuilder().setChunk(index));
+        batch.forEach(bucket -> openResponses.add(buckets.sendCommand(bucket, open)));
+      }
+    }
+  }
+
+  /** Sends one read of a chunk, and releases its rows as they are sent. */
+  private final class SliceLoader {
+    final Deque<CompletableFuture<ImportResponse>> inFlightSlices = new ArrayDeque<>();
+    private final ImportNamespace namespace = definition.getNamespace();
+    private final Map<String, List<ChunkReader.Row>> rowsByKey;
+    private final Map<Integer, List<String>> keysByBucket;
+    private final LoadSliceRequest emptyPart;
+    private final int windowSliceCount;
+
+    SliceLoader(int chunkIndex, ChunkReader.Chunk chunk, BucketPlacement placement) {
+      this.rowsByKey = chunk.rowsByKey();
+      this.keysByBucket =
+          rowsByKey.keySet().stream()
+              .collect(Collectors.groupingBy(key -> Imports.computeBucket(namespace, key)));
+      this.emptyPart =
+          LoadSliceRequest.newBuilder()
+              .setChunk(chunkIndex)
+              .setSnapshot(chunk.snapshot())
+              .setTimeMs(chunk.timeMs())
+              .setReadId(environment.drawRandomId())
+              .build();
+      this.windowSliceCount =
+          Math.max(
+              MIN_WINDOW_SLICE_COUNT,
+              2
+                  * placement.getNodeCount()
+                  * BucketPlacement.computeScaleFactor(namespace.getBucketCount()));
+    }
+
+    /** Encodes and waits first, so that nothing separates the commands of {@code batch}. */
+    void loadSlices(List<Integer> batch) throws InterruptedException {
+      List<List<Baseline>> slices = batch.stream().map(this::encodeSlice).toList();
+      while (inFlightSlices.size() + batch.size() > windowSliceCount) {
+        awaitPart(inFlightSlices.removeFirst());
+      }
+      rateLimiter.acquireUnits(
+          slices.stream().flatMap(List::stream).mapToLong(Baseline::getRowCount).sum());
+      for (int index = 0; index < batch.size(); index++) {
+        inFlightSlices.addLast(sendParts(batch.get(index), slices.get(index)));
+      }
+    }
+
+    private List<Baseline> encodeSlice(int bucket) {
+      List<Baseline> baselines = new ArrayList<>();
+      for (String key : keysByBucket.getOrDefault(bucket, List.of())) {
+        baselines.addAll(
+            LegacyPayloads.encodeBaselines(
+                namespace.getStreamPrefix(), key, requireNonNull(rowsByKey.remove(key))));
+      }
+      return baselines;
+    }
+
+    private CompletableFuture<ImportResponse> sendParts(int bucket, List<Baseline> baselines) {
+      LoadSliceRequest.Builder part = emptyPart.toBuilder();
+      long partBytes = 0;
+      for (Baseline baseline : baselines) {
+        if (partBytes >= MAX_PART_BYTES) {
+          awaitPart(buckets.sendCommand(bucket, ImportCommand.newBuilder().setLoadSlice(part)));
+          part.clearBaselines().setPartIndex(part.getPartIndex() + 1);
+          partBytes = 0;
+        }
+        part.addBaselines(baseline);
+        partBytes += baseline.getSerializedSize();
+      }
+      return buckets.sendCommand(
+          bucket, ImportCommand.newBuilder().setLoadSlice(part.setLastPart(true)));
     }
   }
 }

@@ -63,6 +63,12 @@ public final class BucketClient {
     return namespace;
   }
 
+  /** Blocks. */
+  public BucketPlacement readPlacement() {
+    return new BucketPlacement(
+        Futures.await(new ClusterClient(executor).getClusterMap()), namespace.getBucketCount());
+  }
+
   public CompletableFuture<ImportResponse> sendCommand(int bucket, ImportCommand.Builder command) {
     command
         .setImportName(namespace.getImportName())

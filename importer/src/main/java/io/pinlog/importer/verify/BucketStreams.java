@@ -28,11 +28,9 @@ import io.pinlog.client.Futures;
 import io.pinlog.client.StoreClient;
 import io.pinlog.importer.environment.ParallelTasks;
 import io.pinlog.importer.state.BucketClient;
-import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.stream.Stream;
 
 /**
  * Reads the streams of a bucket that is not completed. Such a bucket lies in one partition, so
@@ -56,11 +54,6 @@ final class BucketStreams {
     this.executor = buckets.getExecutor();
     this.store = new StoreClient(executor);
     this.namespace = buckets.getNamespace();
-  }
-
-  /** Reversing the bits alternates between partitions, whose buckets are adjacent. */
-  static List<Integer> interleavePartitions(Stream<Integer> buckets) {
-    return buckets.sorted(Comparator.comparingInt(Integer::reverse)).toList();
   }
 
   Response sendRequest(int bucket, Request.Builder request) {
@@ -103,12 +96,18 @@ final class BucketStreams {
     }
   }
 
-  /** The result covers at least the records that were stored before this call. */
-  ChangedStreams listChangedStreams(int bucket, long lowIndex) {
+  /**
+   * Covers at least the records that the adjacent buckets in {@code run} stored before this call.
+   * Throws {@code WRONG_PARTITION} unless they are in one partition.
+   */
+  ChangedStreams listChangedStreams(List<Integer> run, long lowIndex) {
+    int bucket = run.getFirst();
     ReadChangesRequest.Builder request =
         ReadChangesRequest.newBuilder()
             .setCursor(
-                SubscriptionCursor.newBuilder().setSlots(getSlots(bucket)).setLowIndex(lowIndex))
+                SubscriptionCursor.newBuilder()
+                    .setSlots(getSlots(bucket).toBuilder().setEnd(getSlots(run.getLast()).getEnd()))
+                    .setLowIndex(lowIndex))
             .addStreamTypes(StreamIds.getType(namespace.getStreamPrefix()))
             .setSerialized(true);
     Set<String> streamIds = new LinkedHashSet<>();

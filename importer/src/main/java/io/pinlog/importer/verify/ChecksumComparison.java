@@ -21,6 +21,7 @@ import io.pinlog.importer.feed.RateLimiter;
 import io.pinlog.importer.source.ChangeSource;
 import io.pinlog.importer.source.ChunkReader;
 import io.pinlog.importer.state.BucketClient;
+import io.pinlog.importer.state.BucketPlacement;
 import io.pinlog.importer.state.VerificationStore;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -45,7 +46,7 @@ import org.jspecify.annotations.Nullable;
  * chunk. A stream contributes the rows that it held as of its chunk's snapshot.
  */
 public final class ChecksumComparison {
-  private static final int CONCURRENT_BUCKET_COUNT = 8;
+  private static final int MIN_THREAD_COUNT = 8;
   private static final int MAX_REPORTED_STREAM_COUNT = 5;
 
   private final ImportEnvironment environment;
@@ -103,8 +104,8 @@ public final class ChecksumComparison {
       List<TransactionSnapshot> snapshots = store.listSnapshots();
       ParallelTasks.processItems(
           environment,
-          BucketStreams.interleavePartitions(statesByBucket.keySet().stream()),
-          CONCURRENT_BUCKET_COUNT,
+          BucketPlacement.interleavePartitions(statesByBucket.keySet().stream()),
+          buckets.readPlacement().computeThreadCount(MIN_THREAD_COUNT),
           bucket -> {
             BucketRows rows =
                 new BucketRows(

@@ -17,14 +17,17 @@ import io.pinlog.importer.environment.ImportEnvironment;
 import io.pinlog.importer.environment.ParallelTasks;
 import io.pinlog.importer.feed.RateLimiter;
 import io.pinlog.importer.state.BucketClient;
+import io.pinlog.importer.state.BucketPlacement;
 import io.pinlog.importer.state.VerificationStore;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.IntFunction;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,7 +35,7 @@ import org.jspecify.annotations.Nullable;
  * per release; later checks fold only the streams that have changed. Blocking and thread-safe.
  */
 public final class MappingCheck {
-  private static final int CONCURRENT_BUCKET_COUNT = 16;
+  private static final int MIN_THREAD_COUNT = 16;
   private static final int MAX_BATCH_STREAM_COUNT = 500;
 
   /** A worker holds the states of a batch in memory. */
@@ -46,6 +49,8 @@ public final class MappingCheck {
   private final VerificationStore store;
   private final IntFunction<BucketState> latestStateByBucket;
   private final RateLimiter rateLimiter;
+  private final BucketPlacement placement;
+  private final int threadCount;
   private volatile int batchStreamCount = 8;
   private volatile @Nullable String waitDescription;
 
@@ -59,6 +64,8 @@ public final class MappingCheck {
     this.namespace = buckets.getNamespace();
     this.streams = new BucketStreams(buckets);
     this.store = store;
+    this.placement = buckets.readPlacement();
+    this.threadCount = placement.computeThreadCount(MIN_THREAD_COUNT);
     this.latestStateByBucket = latestStateByBucket;
     this.rateLimiter = new RateLimiter(environment, maxRowsPerSecond);
   }
@@ -70,28 +77,41 @@ public final class MappingCheck {
   public long checkBuckets(List<BucketState> states, Runnable bucketListener) {
     Map<Integer, BucketState> statesByBucket = Maps.uniqueIndex(states, BucketState::getBucket);
     LongAdder streamCount = new LongAdder();
+    Set<Integer> checked =
+        Maps.filterValues(statesByBucket, state -> findCheckpoint(state).isPresent()).keySet();
     ParallelTasks.processItems(
         environment,
-        BucketStreams.interleavePartitions(statesByBucket.keySet().stream()),
-        CONCURRENT_BUCKET_COUNT,
+        placement.groupIntoRuns(checked),
+        threadCount,
+        run -> {
+          streamCount.add(foldChangedStreams(run));
+          bucketListener.run();
+        });
+    ParallelTasks.processItems(
+        environment,
+        BucketPlacement.interleavePartitions(
+            states.stream()
+                .filter(state -> findCheckpoint(state).isEmpty())
+                .map(BucketState::getBucket)),
+        threadCount,
         bucket -> {
-          streamCount.add(checkBucket(Objects.requireNonNull(statesByBucket.get(bucket))));
+          streamCount.add(foldAllStreams(Objects.requireNonNull(statesByBucket.get(bucket))));
           bucketListener.run();
         });
     return streamCount.sum();
   }
 
-  /** Returns the buckets that have applied a feed record since their last check. */
+  /**
+   * Returns the buckets that have applied a feed record since their last check, with the others of
+   * their runs. A run is read from its oldest checkpoint, so none of its buckets may fall behind.
+   */
   public List<BucketState> selectChangedBuckets(List<BucketState> states) {
-    return states.stream()
-        .filter(
-            state ->
-                store
-                    .findMappingCheckpoint(state.getBucket())
-                    .filter(
-                        checkpoint -> checkpoint.getSequence() == getSequence(state.getBucket()))
-                    .isEmpty())
-        .toList();
+    Set<Integer> selected =
+        placement.groupIntoRuns(Lists.transform(states, BucketState::getBucket)).stream()
+            .filter(run -> run.stream().anyMatch(this::hasChanged))
+            .flatMap(List::stream)
+            .collect(Collectors.toSet());
+    return states.stream().filter(state -> selected.contains(state.getBucket())).toList();
   }
 
   /** Returns the deployment generation that serves the bucket; 0 without a workflow. */
@@ -112,27 +132,52 @@ public final class MappingCheck {
     return latestStateByBucket.apply(bucket).getLastSequence();
   }
 
-  private long checkBucket(BucketState state) throws InterruptedException {
+  private boolean hasChanged(int bucket) {
+    return store
+        .findMappingCheckpoint(bucket)
+        .filter(checkpoint -> checkpoint.getSequence() == getSequence(bucket))
+        .isEmpty();
+  }
+
+  private Optional<MappingCheckpoint> findCheckpoint(BucketState state) {
+    return store
+        .findMappingCheckpoint(state.getBucket())
+        .filter(checkpoint -> checkpoint.getLogIndex() >= state.getRetractionLogIndex());
+  }
+
+  private long foldAllStreams(BucketState state) throws InterruptedException {
     while (true) {
-      BucketFold fold = new BucketFold(state.getBucket());
+      RunFold fold = new RunFold(List.of(state.getBucket()));
       if (hasWorkflow()) {
-        Optional<MappingCheckpoint> previous =
-            store
-                .findMappingCheckpoint(state.getBucket())
-                .filter(checkpoint -> checkpoint.getLogIndex() >= state.getRetractionLogIndex());
-        if (previous.isPresent()) {
-          fold.foldChangedStreams(previous.get());
-        } else {
-          rateLimiter.acquireUnits(state.getCopiedRowCount() + state.getAppendedChangeCount());
-          fold.foldAllStreams();
-        }
+        rateLimiter.acquireUnits(state.getCopiedRowCount() + state.getAppendedChangeCount());
+        fold.checkpoint.setLogIndex(streams.readLogIndex(state.getBucket()));
+        streams.scanHeads(
+            state.getBucket(),
+            heads -> fold.foldStreams(Lists.transform(heads, StreamHead::getStreamId)));
       }
-      if (!fold.releaseChanged) {
-        store.setMappingCheckpoint(state.getBucket(), fold.checkpoint.build());
+      fold.updateCheckpoints();
+      if (!fold.invalidated) {
         return fold.streamCount;
       }
-      store.clearMappingCheckpoint(state.getBucket());
     }
+  }
+
+  /** Clears the checkpoints of {@code run} if its releases have changed. */
+  private long foldChangedStreams(List<Integer> run) throws InterruptedException {
+    RunFold fold = new RunFold(run);
+    try {
+      if (hasWorkflow()) {
+        fold.foldSinceCheckpoints();
+      }
+    } catch (PinlogException e) {
+      if (e.getCode() != ErrorCode.WRONG_PARTITION || run.size() == 1) {
+        throw e;
+      }
+      return foldChangedStreams(run.subList(0, run.size() / 2))
+          + foldChangedStreams(run.subList(run.size() / 2, run.size()));
+    }
+    fold.updateCheckpoints();
+    return fold.streamCount;
   }
 
   private CheckMappingRequest.Builder createRequest() {
@@ -165,37 +210,56 @@ public final class MappingCheck {
     }
   }
 
-  /** One pass over a bucket. It is void if a release changes meanwhile. */
-  private final class BucketFold {
-    private final int bucket;
-    private final MappingCheckpoint.Builder checkpoint;
-    private boolean releaseChanged;
+  /** One pass over adjacent buckets of a partition. A change of a release invalidates it. */
+  private final class RunFold {
+    private final List<Integer> run;
+    private final Map<Integer, Long> sequencesByBucket;
+    private final MappingCheckpoint.Builder checkpoint = MappingCheckpoint.newBuilder();
+    private boolean invalidated;
     private long streamCount;
 
-    BucketFold(int bucket) {
-      this.bucket = bucket;
-      this.checkpoint = MappingCheckpoint.newBuilder().setSequence(getSequence(bucket));
+    RunFold(List<Integer> run) {
+      this.run = run;
+      this.sequencesByBucket = Maps.toMap(run, MappingCheck.this::getSequence);
     }
 
-    void foldAllStreams() throws InterruptedException {
-      checkpoint.setLogIndex(streams.readLogIndex(bucket));
-      streams.scanHeads(
-          bucket, heads -> foldStreams(Lists.transform(heads, StreamHead::getStreamId)));
-    }
-
-    void foldChangedStreams(MappingCheckpoint previous) throws InterruptedException {
-      BucketStreams.ChangedStreams changed =
-          streams.listChangedStreams(bucket, previous.getLogIndex());
-      checkpoint
-          .setLogIndex(changed.logIndex())
-          .putAllReleaseChecksums(previous.getReleaseChecksumsMap());
+    void foldSinceCheckpoints() throws InterruptedException {
+      long lowIndex = Long.MAX_VALUE;
+      for (int bucket : run) {
+        // Without a checkpoint, every record counts as changed.
+        MappingCheckpoint previous =
+            store.findMappingCheckpoint(bucket).orElse(MappingCheckpoint.getDefaultInstance());
+        lowIndex = Math.min(lowIndex, previous.getLogIndex());
+        addReleases(previous.getReleaseChecksumsMap());
+      }
+      BucketStreams.ChangedStreams changed = streams.listChangedStreams(run, lowIndex);
+      checkpoint.setLogIndex(changed.logIndex());
       foldStreams(List.copyOf(changed.streamIds()));
+    }
+
+    void updateCheckpoints() {
+      sequencesByBucket.forEach(
+          (bucket, sequence) -> {
+            if (invalidated) {
+              store.clearMappingCheckpoint(bucket);
+            } else {
+              store.setMappingCheckpoint(bucket, checkpoint.setSequence(sequence).build());
+            }
+          });
+    }
+
+    private void addReleases(Map<Integer, Integer> checksumsByVersion) {
+      checksumsByVersion.forEach(
+          (version, checksum) -> {
+            invalidated |= checkpoint.getReleaseChecksumsOrDefault(version, checksum) != checksum;
+            checkpoint.putReleaseChecksums(version, checksum);
+          });
     }
 
     /** Sends a request even for an empty list, to learn the releases. */
     private void foldStreams(List<String> streamIds) throws InterruptedException {
       int start = 0;
-      while (!releaseChanged) {
+      while (!invalidated) {
         int end = Math.min(streamIds.size(), start + batchStreamCount);
         foldBatch(streamIds.subList(start, end));
         if (end == streamIds.size()) {
@@ -208,22 +272,15 @@ public final class MappingCheck {
     private void foldBatch(List<String> streamIds) throws InterruptedException {
       CheckMappingResponse response =
           sendCheck(
-              bucket,
+              run.getFirst(),
               createRequest()
                   .addAllLogicVersions(checkpoint.getReleaseChecksumsMap().keySet())
                   .addAllStreamIds(streamIds));
       if (response.hasFailure()) {
-        store.clearMappingCheckpoint(bucket);
-        throw new MappingException(bucket, response);
+        run.forEach(store::clearMappingCheckpoint);
+        throw new MappingException(run.getFirst(), response);
       }
-      response
-          .getReleaseChecksumsMap()
-          .forEach(
-              (version, checksum) -> {
-                releaseChanged |=
-                    checkpoint.getReleaseChecksumsOrDefault(version, checksum) != checksum;
-                checkpoint.putReleaseChecksums(version, checksum);
-              });
+      addReleases(response.getReleaseChecksumsMap());
       streamCount += streamIds.size();
       if (response.getFoldedBytes() > 0) {
         batchStreamCount =
