@@ -51,6 +51,7 @@ public final class CutoverCoordinator {
   private final AttemptResolver resolver;
   private final WatchdogGate watchdogGate;
   private int waveSize;
+  private boolean wasRequested;
   private volatile @Nullable String waitDescription;
 
   public CutoverCoordinator(
@@ -83,8 +84,12 @@ public final class CutoverCoordinator {
     while (true) {
       int requestedCount = readRequestedBucketCount();
       spool.setManualFenceAllowed(requestedCount > 0);
+      wasRequested |= requestedCount > 0;
       if (requestedCount == 0) {
         stopWaiting();
+        if (wasRequested) {
+          discardHeldMarker();
+        }
       }
       try {
         if (requestedCount > verifiedRequestCount || verifier.hasDeploymentChanged()) {
@@ -104,10 +109,7 @@ public final class CutoverCoordinator {
         if (requestedCount > 0) {
           context.refuseCutover(e.getFailure());
         }
-        if (gate.isHoldingManualMarker()) {
-          // The legacy writers may resume, so the source must look for a later marker again.
-          throw new PinlogException(ErrorCode.UNAVAILABLE, "The fence marker was not applied", e);
-        }
+        discardHeldMarker();
       }
     }
   }
@@ -151,6 +153,13 @@ public final class CutoverCoordinator {
     waitDescription = null;
     if (fence instanceof Fence.Manual manual) {
       manual.setMarkerRequested(false);
+    }
+  }
+
+  /** The legacy writers may resume, so a new session must look for a later marker. */
+  private void discardHeldMarker() {
+    if (gate.isHoldingManualMarker()) {
+      throw new PinlogException(ErrorCode.UNAVAILABLE, "The fence marker was not applied");
     }
   }
 
@@ -239,8 +248,11 @@ public final class CutoverCoordinator {
     }
     if (gate.isHoldingManualMarker() && awaitAppliedChanges(pending, GATE_TIMEOUT)) {
       verifier.checkRecentChanges(pending);
-      gate.approveManualMarker();
-      waitUntil(() -> pending.stream().allMatch(this::isActivated), GATE_TIMEOUT);
+      // The check can fold whole buckets, during which the operator may have aborted.
+      if (readRequestedBucketCount() > 0) {
+        gate.approveManualMarker();
+        waitUntil(() -> pending.stream().allMatch(this::isActivated), GATE_TIMEOUT);
+      }
     }
   }
 

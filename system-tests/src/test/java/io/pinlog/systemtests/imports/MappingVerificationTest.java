@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
 import io.pinlog.api.Imports;
 import io.pinlog.api.RequestExecutor;
 import io.pinlog.api.Slots;
@@ -18,6 +19,10 @@ import io.pinlog.importer.config.ConfigurationParser;
 import io.pinlog.systemtests.ClusterExtension;
 import io.pinlog.testkit.ReleaseCompiler;
 import java.io.IOException;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
@@ -26,8 +31,10 @@ import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
@@ -95,6 +102,15 @@ final class MappingVerificationTest {
             .parseJson();
     assertThat(workflow.get("importing").asBoolean()).isTrue();
     assertThat(workflow.at("/state/amount").asLong()).isEqualTo(70);
+    try (HttpClient http = HttpClient.newBuilder().proxy(HttpClient.Builder.NO_PROXY).build()) {
+      URI base =
+          URI.create("http://" + CLUSTER.getCluster().getNode(0).getAddress() + "/v1/workflows/");
+      assertThat(new ObjectMapper().readTree(sendGet(http, base.resolve("broken/row:7")).body()))
+          .isEqualTo(workflow);
+      assertThat(sendGet(http, base.resolve("broken/row:0")).statusCode()).isEqualTo(404);
+    }
+    // The importer still groups the buckets of both halves into one request.
+    CLUSTER.runCommand("cluster", "split", "1").requireSuccess();
     assertThat(administrator.cutOverImport(_ -> {}).verified()).isTrue();
   }
 
@@ -150,6 +166,49 @@ final class MappingVerificationTest {
     assertThat(status.liveBucketCount()).isZero();
     assertThat(status.mappingFailure().message()).contains("logged/row:2");
     assertThat(directory.resolve("request")).doesNotExist();
+  }
+
+  @Test
+  void abortDuringTheLastFoldOfAChangeLogActivatesNothing() throws Exception {
+    name = "aborted";
+    deployMapping(NEVER, NEVER);
+    String lines =
+        """
+        {"op":"c","after":{"id":%d,"amount":1},"source":{"table":"aborted"}}
+        {"pinlog":"fence"}
+        """;
+    Path logFile = Files.writeString(directory.resolve("log"), "");
+    writeConfiguration("{type: changelog, path: log, fenceRequestPath: request}");
+    CompletableFuture<Boolean> foldStarted = new CompletableFuture<>();
+    CompletableFuture<Boolean> aborted = new CompletableFuture<>();
+    AtomicBoolean markerAppended = new AtomicBoolean();
+    ImportAdministrator administrator =
+        startImporter(
+            request -> {
+              if (markerAppended.get() && request.getStoreQuery().hasReadChanges()) {
+                foldStarted.complete(true);
+                return aborted.thenCompose(_ -> CLUSTER.getClient().execute(request));
+              }
+              return CLUSTER.getClient().execute(request);
+            });
+    administrator.requestCutover(256);
+    await().forever().until(() -> Files.exists(directory.resolve("request")));
+    markerAppended.set(true);
+    Files.writeString(logFile, "{\"pinlog\":\"fence\"}\n", StandardOpenOption.APPEND);
+    foldStarted.get();
+    administrator.abortCutover();
+    aborted.complete(true);
+    await().forever().until(() -> Files.notExists(directory.resolve("request")));
+    assertThat(administrator.getStatus().liveBucketCount()).isZero();
+
+    Files.writeString(logFile, lines.formatted(1), StandardOpenOption.APPEND);
+    assertThat(administrator.cutOverImport(_ -> {}).requireNoQuarantine().appliedChangeCount())
+        .isEqualTo(1);
+  }
+
+  private static HttpResponse<String> sendGet(HttpClient http, URI uri)
+      throws IOException, InterruptedException {
+    return http.send(HttpRequest.newBuilder(uri).build(), HttpResponse.BodyHandlers.ofString());
   }
 
   private static void assertRefused(ImportAdministrator administrator, String... messageParts) {
