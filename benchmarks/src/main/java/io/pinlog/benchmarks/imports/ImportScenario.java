@@ -41,7 +41,7 @@ public final class ImportScenario extends Scenario {
   private static final Duration BASELINE_DURATION = Duration.ofSeconds(5);
   private static final long CUTOVER_LAG_MS = 10_000;
   private static final long MAX_UNWRITABLE_MS = 2_000;
-private static final long CAUGHT_UP_LAG_MS = 1_000;
+  private static final long CAUGHT_UP_LAG_MS = 1_000;
   private static final Map<String, String> POSTGRES_SETTINGS =
       Map.of(
           "max_connections",
@@ -300,22 +300,27 @@ private static final long CAUGHT_UP_LAG_MS = 1_000;
   }
 
   private static void reportProbe(ScenarioRun run, CutoverProbe probe, String resultName) {
-long unwritableMs = auditProbe(run, probe).maxUnwritableMs();
-run.putResult(resultName, unwritableMs);
-if (unwritableMs > MAX_UNWRITABLE_MS) {
-run.violations().addViolation(Violations.Kind.LATE, "Expected every claim to be unwritable for at most %d ms, found %d ms".formatted(MAX_UNWRITABLE_MS, unwritableMs));
-}
-}
+    long unwritableMs = auditProbe(run, probe).maxUnwritableMs();
+    run.putResult(resultName, unwritableMs);
+    if (unwritableMs > MAX_UNWRITABLE_MS) {
+      run.violations()
+          .addViolation(
+              Violations.Kind.LATE,
+              "Expected every claim to be unwritable for at most %d ms, found %d ms"
+                  .formatted(MAX_UNWRITABLE_MS, unwritableMs));
+    }
+  }
 
-/** Does not limit the unwritable time, which a fault of the source may prolong. */
-static CutoverProbe.Result auditProbe(ScenarioRun run, CutoverProbe probe) {
-CutoverProbe.Result result = probe.awaitResult();
+  /** Does not limit the unwritable time, which a fault of the source may prolong. */
+  static CutoverProbe.Result auditProbe(ScenarioRun run, CutoverProbe probe) {
+    CutoverProbe.Result result = probe.awaitResult();
+    LOG.info("Slowest write during the cutover: {}", result.slowestWrite());
     run.violations()
         .addViolations(
             Violations.Kind.FENCING,
             result.dualWriteCount(),
             "The legacy database committed a write to a claim that had accepted a signal");
-return result;
+    return result;
   }
 
   /** Returns the count of imported rows and changes. */

@@ -1,5 +1,6 @@
 package io.pinlog.harness.legacy;
 
+import com.google.common.base.Stopwatch;
 import com.google.protobuf.ByteString;
 import io.pinlog.api.Imports;
 import io.pinlog.api.PinlogException;
@@ -11,6 +12,7 @@ import io.pinlog.client.Futures;
 import io.pinlog.client.WorkflowClient;
 import java.io.IOException;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -22,7 +24,6 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
-import java.util.concurrent.TimeUnit;
 
 /**
  * Observes a cutover as callers do. For one open claim in each bucket, it alternates between a
@@ -44,10 +45,26 @@ public final class CutoverProbe implements AutoCloseable {
    * What the probe observed.
    *
    * @param dualWriteCount the legacy commits to a claim that had already accepted a signal
-   * @param maxUnwritableMs the longest time from a write's first attempt until either system
-   *     accepted it
    */
-  public record Result(long dualWriteCount, long maxUnwritableMs) {}
+  public record Result(long dualWriteCount, Write slowestWrite) {
+    public long maxUnwritableMs() {
+      return slowestWrite.durationMs();
+    }
+  }
+
+  /**
+   * One write, from its first attempt until either system accepted it.
+   *
+   * @param signalMs the part of {@code durationMs} that was spent waiting for Pinlog
+   */
+  public record Write(
+      Instant startTime, long durationMs, int signalCount, long signalMs, boolean signalled) {
+    static final Write NONE = new Write(Instant.EPOCH, 0, 0, 0, false);
+
+    Write selectSlower(Write other) {
+      return other.durationMs > durationMs ? other : this;
+    }
+  }
 
   private final ClaimModel model;
   private final WorkflowClient workflows;
@@ -75,11 +92,11 @@ public final class CutoverProbe implements AutoCloseable {
     return results.stream()
         .map(Futures::await)
         .reduce(
-            new Result(0, 0),
+            new Result(0, Write.NONE),
             (left, right) ->
                 new Result(
                     left.dualWriteCount() + right.dualWriteCount(),
-                    Math.max(left.maxUnwritableMs(), right.maxUnwritableMs())));
+                    left.slowestWrite().selectSlower(right.slowestWrite())));
   }
 
   @Override
@@ -109,26 +126,39 @@ public final class CutoverProbe implements AutoCloseable {
   private Result probeClaim(int claimId, Duration initialDelay)
       throws IOException, InterruptedException {
     Thread.sleep(initialDelay);
-    long maxNanos = 0;
-    boolean signalled = false;
-    while (!signalled) {
-      long startNanos = System.nanoTime();
-      signalled = trySignal(claimId);
-      while (!signalled && !tryLegacyWrite(claimId)) {
-        Thread.sleep(RETRY_INTERVAL);
-        signalled = trySignal(claimId);
-      }
-      maxNanos = Math.max(maxNanos, System.nanoTime() - startNanos);
-      if (!signalled) {
-        Thread.sleep(WRITE_INTERVAL);
-      }
+    Write write = writeClaim(claimId);
+    Write slowest = write;
+    while (!write.signalled()) {
+      Thread.sleep(WRITE_INTERVAL);
+      write = writeClaim(claimId);
+      slowest = slowest.selectSlower(write);
     }
     long dualWriteCount = 0;
     for (boolean lastAttempt = false; !lastAttempt; Thread.sleep(WRITE_INTERVAL)) {
       lastAttempt = finishing;
       dualWriteCount += tryLegacyWrite(claimId) ? 1 : 0;
     }
-    return new Result(dualWriteCount, TimeUnit.NANOSECONDS.toMillis(maxNanos));
+    return new Result(dualWriteCount, slowest);
+  }
+
+  private Write writeClaim(int claimId) throws IOException, InterruptedException {
+    Instant startTime = Instant.now();
+    Stopwatch total = Stopwatch.createStarted();
+    Stopwatch signals = Stopwatch.createUnstarted();
+    for (int signalCount = 1; ; signalCount++) {
+      signals.start();
+      boolean signalled = trySignal(claimId);
+      signals.stop();
+      if (signalled || tryLegacyWrite(claimId)) {
+        return new Write(
+            startTime,
+            total.elapsed().toMillis(),
+            signalCount,
+            signals.elapsed().toMillis(),
+            signalled);
+      }
+      Thread.sleep(RETRY_INTERVAL);
+    }
   }
 
   private boolean trySignal(int claimId) {

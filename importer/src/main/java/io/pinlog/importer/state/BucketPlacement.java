@@ -26,6 +26,7 @@ public final class BucketPlacement {
   /** The bucket count of a small cluster. */
   public static final int MIN_BUCKET_COUNT = 256;
 
+  private static final int MIN_THREAD_COUNT = 16;
   private static final int MAX_THREAD_COUNT = 128;
 
   private final Map<Long, List<Integer>> bucketsByNodeId = new LinkedHashMap<>();
@@ -56,8 +57,8 @@ public final class BucketPlacement {
   }
 
   /** Returns the number of threads with one blocking request each that keeps every node busy. */
-  public int computeThreadCount(int minThreadCount) {
-    return Math.clamp(2L * getNodeCount(), minThreadCount, MAX_THREAD_COUNT);
+  public int computeThreadCount() {
+    return Math.clamp(2L * getNodeCount(), MIN_THREAD_COUNT, MAX_THREAD_COUNT);
   }
 
   /**

@@ -46,7 +46,7 @@ import org.jspecify.annotations.Nullable;
  * chunk. A stream contributes the rows that it held as of its chunk's snapshot.
  */
 public final class ChecksumComparison {
-  private static final int MIN_THREAD_COUNT = 8;
+
   private static final int MAX_REPORTED_STREAM_COUNT = 5;
 
   private final ImportEnvironment environment;
@@ -105,7 +105,7 @@ public final class ChecksumComparison {
       ParallelTasks.processItems(
           environment,
           BucketPlacement.interleavePartitions(statesByBucket.keySet().stream()),
-          buckets.readPlacement().computeThreadCount(MIN_THREAD_COUNT),
+          buckets.readPlacement().computeThreadCount(),
           bucket -> {
             BucketRows rows =
                 new BucketRows(

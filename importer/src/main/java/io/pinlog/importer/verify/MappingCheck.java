@@ -35,7 +35,7 @@ import org.jspecify.annotations.Nullable;
  * per release; later checks fold only the streams that have changed. Blocking and thread-safe.
  */
 public final class MappingCheck {
-  private static final int MIN_THREAD_COUNT = 16;
+
   private static final int MAX_BATCH_STREAM_COUNT = 500;
 
   /** A worker holds the states of a batch in memory. */
@@ -65,7 +65,7 @@ public final class MappingCheck {
     this.streams = new BucketStreams(buckets);
     this.store = store;
     this.placement = buckets.readPlacement();
-    this.threadCount = placement.computeThreadCount(MIN_THREAD_COUNT);
+    this.threadCount = placement.computeThreadCount();
     this.latestStateByBucket = latestStateByBucket;
     this.rateLimiter = new RateLimiter(environment, maxRowsPerSecond);
   }

@@ -40,7 +40,7 @@ final class ConfigurationParserTest {
             YAML.replace("type: postgres", "type: PostgreSQL"),
             YAML.replace("streamKey: id", "streamKey: [id]"),
             YAML + "copy:\nfeed: {}\n",
-            YAML + "copy: {chunkRows: 50_000}")) {
+            YAML + "copy: {maxRowsPerSecond: 100_000}")) {
       assertThat(parseText(variant)).as(variant).isEqualTo(expected);
     }
   }
