@@ -64,3 +64,12 @@ A model that had not written `6639d33` reviewed its changes to the simulator and
 | The wallet's query shows a view instead of its scaled state | Accepted. Takeovers now compare queries, and a foreign snapshot still gives a wrong balance |
 | A takeover may be refused for a changed query result | Too broad: it accepted a false refusal of any refactoring. It now needs a migrated stream, the only kind whose results differ. The transfer model accepts no such refusal |
 | The audit accepts changes of `foldedBy` and `viewedBy` | Accepted. Those fields name the release on purpose, and P7 still checks them |
+
+## Two changed import fault tests
+
+Read by a model that wrote neither change.
+
+| Change | Verdict |
+|---|---|
+| `PostgresCrash` (b9780ff) sends no query between the pause and the kill | As strict. The paused processes, the stall, the rollback rate and the audits are unchanged. The removed query only fed the reported count of reused IDs, which is still a lower bound. The added `pg_current_xact_id()` flushes nothing, because its transaction rolls back, and it makes a fenced write consume an ID too |
+| `commitThatIsInTheFeedBeforeItIsVisibleIsNotLost` (323af12) forces both orders | Stricter. With the copy first it keeps every old assertion: the change is applied while still invisible, after a baseline without it. With the feed first, the old expectation was wrong, since the slice has discarded the change. The test now requires that copy to wait for the commit and to contain it |

@@ -42,6 +42,38 @@ final class ChangeLogIdentityTest extends ChangeLogTestBase {
         ErrorCode.INVALID_ARGUMENT, "cannot be told from redeliveries", this::startImporter);
   }
 
+  @ParameterizedTest
+  @CsvSource({"1ab 1ba, 1ab 1ba, 5000", "1ab 1ba, 1ab 1ba 1ac, -1", "1ab 1bc 1cb, 1bc 1cb, 5000"})
+  void cancellingChangesThatRecurAfterARestartAreRefused(
+      String first, String second, long elapsedMs) throws Exception {
+    appendText(formatChanges("0-a " + first, 10_000) + formatChanges(second, 10_000 + elapsedMs));
+    assertFails(
+        ErrorCode.INVALID_ARGUMENT, "cannot be told from redeliveries", this::startImporter);
+  }
+
+  @Test
+  void repeatedChangeAfterAConnectorPauseIsStored() throws Exception {
+    appendText(formatChanges("0-a 1ab 1ba", 10_000) + formatChanges("1ab 1bc", 15_000) + MARKER);
+    completeImport();
+    assertThat(readNotes()).isEqualTo("ababc");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"id", "claim_id"})
+  void updateWithoutBeforeImageNeedsADeclaredPrimaryKey(String column) throws Exception {
+    editConfiguration("streamKey: id", "streamKey: " + column);
+    appendText(
+        (formatEvent("c", 1, null, "a") + formatEvent("u", 2, null, "b"))
+                .replace("\"id\"", '"' + column + '"')
+            + MARKER);
+    assertFails(ErrorCode.INVALID_ARGUMENT, "source.primaryKeys", this::startImporter);
+    editConfiguration("type: changelog", "type: changelog, primaryKeys: {public.claims: [amount]}");
+    assertFails(ErrorCode.INVALID_ARGUMENT, "source.primaryKeys", this::startImporter);
+    editConfiguration("[amount]", "[amount, " + column + "]");
+    completeImport();
+    assertThat(readNotes()).isEqualTo("ab");
+  }
+
   @Test
   void importerResumesWithinASharedPosition() throws Exception {
     String padding = "{\"ts_ms\":1}\n".repeat(10_000);
@@ -87,6 +119,10 @@ final class ChangeLogIdentityTest extends ChangeLogTestBase {
     return readField("1", "/after/note").stream()
         .map(note -> note.isEmpty() ? "-" : note)
         .collect(joining());
+  }
+
+  private static String formatChanges(String changes, long processingTimeMs) {
+    return formatChanges(changes).replace("\"op\"", "\"ts_ms\":" + processingTimeMs + ",\"op\"");
   }
 
   /** All lines have one binlog position, so only their GTIDs differ. */

@@ -39,7 +39,7 @@ final class RowFingerprints {
             "expected a before-image that the earlier events produce, so a change is missing. If the source logs partial rows, "
                 + (StoredFeatureLevel.readLevel(transaction) < FeatureLevels.SECOND_LEVEL
                     ? ""
-                    : "make it log full rows (REPLICA IDENTITY FULL) and resynchronize; only where the stream key is part of the primary key is it enough to ")
+                    : "make it log full rows (REPLICA IDENTITY FULL) and resynchronize; only where the stream key is part of the primary key is it enough to declare that key in source.primaryKeys and ")
                 + "set source.checkBeforeImages to false");
       }
       transaction.deleteValue(ImportTables.ROW_FINGERPRINTS, key);

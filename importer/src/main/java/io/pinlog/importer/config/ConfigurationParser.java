@@ -7,6 +7,7 @@ import com.fasterxml.jackson.core.StreamReadFeature;
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.dataformat.yaml.YAMLMapper;
+import com.google.common.collect.Maps;
 import io.pinlog.api.PinlogException;
 import io.pinlog.api.StreamIds;
 import io.pinlog.api.v1.ErrorCode;
@@ -16,6 +17,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.regex.Pattern;
 import org.postgresql.Driver;
 
@@ -74,8 +76,9 @@ public final class ConfigurationParser {
           "expected TYPE/PREFIX, such as \"claim/legacy:\", found \"" + streamPrefix + "\"");
     }
     StreamIds.validateStreamId(streamPrefix);
+    List<ImportMapping.Table> tables = parseTables(root);
     return new ImportMapping(
-        name, streamPrefix, parseSource(root.getSection("source"), file), parseTables(root));
+        name, streamPrefix, parseSource(root.getSection("source"), file, tables), tables);
   }
 
   private static ImportConfiguration parseConfiguration(Section root, Path file) {
@@ -108,7 +111,8 @@ public final class ConfigurationParser {
             verification.getInteger("maxRowsPerSecond", verificationRate, 0, Integer.MAX_VALUE)));
   }
 
-  private static ImportMapping.Source parseSource(Section source, Path file) {
+  private static ImportMapping.Source parseSource(
+      Section source, Path file, List<ImportMapping.Table> tables) {
     String type = source.getText("type");
     return switch (type.toLowerCase(Locale.ROOT)) {
       case "postgres", "postgresql" ->
@@ -116,14 +120,23 @@ public final class ConfigurationParser {
               source.allowSettings(
                   "type", "url", "user", "passwordVariable", "allowAllTablesPublication"));
       case "changelog" -> {
-        source.allowSettings("type", "path", "fenceRequestPath", "checkBeforeImages");
+        source.allowSettings(
+            "type", "path", "fenceRequestPath", "checkBeforeImages", "primaryKeys");
         yield new ImportMapping.ChangeLog(
             resolvePath(file, source.getText("path")),
             source.findText("fenceRequestPath").map(path -> resolvePath(file, path)).orElse(null),
-            source.getBoolean("checkBeforeImages", true));
+            source.getBoolean("checkBeforeImages", true),
+            parsePrimaryKeys(source.getSection("primaryKeys"), tables));
       }
       default -> throw source.createError("type", "expected postgres or changelog, found " + type);
     };
+  }
+
+  private static Map<String, List<String>> parsePrimaryKeys(
+      Section keys, List<ImportMapping.Table> tables) {
+    List<String> names = tables.stream().map(ImportMapping.Table::name).toList();
+    keys.allowSettings(names.toArray(String[]::new));
+    return Maps.toMap(names.stream().filter(keys::hasSetting).toList(), keys::getTexts);
   }
 
   private static ImportMapping.Postgres parsePostgres(Section source) {

@@ -1,9 +1,11 @@
 package io.pinlog.importer.config;
 
 import com.fasterxml.jackson.annotation.JsonIgnore;
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import com.fasterxml.jackson.annotation.JsonTypeName;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** Which tables of which source become which streams. It holds no credentials. */
@@ -26,8 +28,15 @@ public record ImportMapping(String name, String streamPrefix, Source source, Lis
       @JsonIgnore boolean allowAllTablesPublication)
       implements Source {}
 
-  /** Both paths are absolute. */
+  /**
+   * Both paths are absolute. {@code primaryKeys} has the columns of each declared key, by table
+   * name.
+   */
   @JsonTypeName("changelog")
-  public record ChangeLog(String path, @Nullable String fenceRequestPath, boolean checkBeforeImages)
+  public record ChangeLog(
+      String path,
+      @Nullable String fenceRequestPath,
+      boolean checkBeforeImages,
+      @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<String, List<String>> primaryKeys)
       implements Source {}
 }

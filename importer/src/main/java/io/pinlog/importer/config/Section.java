@@ -45,12 +45,16 @@ final class Section {
         .toList();
   }
 
+  boolean hasSetting(String name) {
+    return !isAbsent(node.path(name));
+  }
+
   String getText(String name) {
     return convertToText(name, node.path(name));
   }
 
   Optional<String> findText(String name) {
-    return isAbsent(node.path(name)) ? Optional.empty() : Optional.of(getText(name));
+    return hasSetting(name) ? Optional.of(getText(name)) : Optional.empty();
   }
 
   /** Accepts one value or a list. */

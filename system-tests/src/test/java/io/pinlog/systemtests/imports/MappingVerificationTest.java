@@ -174,7 +174,7 @@ final class MappingVerificationTest {
     deployMapping(NEVER, NEVER);
     String lines =
         """
-        {"op":"c","after":{"id":%d,"amount":1},"source":{"table":"aborted"}}
+        {"op":"c","after":{"id":1,"amount":1},"source":{"table":"aborted"}}
         {"pinlog":"fence"}
         """;
     Path logFile = Files.writeString(directory.resolve("log"), "");
@@ -201,7 +201,7 @@ final class MappingVerificationTest {
     await().forever().until(() -> Files.notExists(directory.resolve("request")));
     assertThat(administrator.getStatus().liveBucketCount()).isZero();
 
-    Files.writeString(logFile, lines.formatted(1), StandardOpenOption.APPEND);
+    Files.writeString(logFile, lines, StandardOpenOption.APPEND);
     assertThat(administrator.cutOverImport(_ -> {}).requireNoQuarantine().appliedChangeCount())
         .isEqualTo(1);
   }

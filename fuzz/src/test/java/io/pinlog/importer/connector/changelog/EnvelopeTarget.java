@@ -11,6 +11,7 @@ import io.pinlog.importer.config.ImportMapping;
 import io.pinlog.importer.source.LegacyPayloads;
 import java.io.IOException;
 import java.util.List;
+import java.util.Map;
 
 /** The row image of an accepted change has exactly the values in the log. */
 public final class EnvelopeTarget implements FuzzTarget {
@@ -18,7 +19,7 @@ public final class EnvelopeTarget implements FuzzTarget {
       new ImportMapping(
           "fuzz",
           "claim/legacy:",
-          new ImportMapping.ChangeLog("", null, true),
+          new ImportMapping.ChangeLog("", null, true, Map.of("claims", List.of("id"))),
           List.of(new ImportMapping.Table("claims", List.of("id"))));
 
   @Override

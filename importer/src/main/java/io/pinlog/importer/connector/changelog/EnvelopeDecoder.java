@@ -22,6 +22,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.StringJoiner;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
@@ -51,9 +52,9 @@ final class EnvelopeDecoder {
   EnvelopeDecoder(ImportMapping mapping, LogFormat format) {
     this.tables = mapping.tables();
     this.format = format;
-    this.rowDecoder = new RowDecoder(format);
-    this.gapChecks =
-        new GapChecks(format, ((ImportMapping.ChangeLog) mapping.source()).checkBeforeImages());
+    ImportMapping.ChangeLog settings = (ImportMapping.ChangeLog) mapping.source();
+    this.rowDecoder = new RowDecoder(format, settings);
+    this.gapChecks = new GapChecks(format, settings.checkBeforeImages());
   }
 
   LogEvent decodeEvent(LogFile.Line line) {
@@ -160,7 +161,7 @@ final class EnvelopeDecoder {
         && !requireNonNull(after).isKeyedByPrimaryKey()) {
       throw RowDecoder.createError(
           table,
-          "expected a before-image, because the update may have changed the stream key %s; the source must log full row images (REPLICA IDENTITY FULL)"
+          "expected a before-image, because the update may have changed the stream key %s; the source must log full row images (REPLICA IDENTITY FULL), unless that key is part of the primary key in source.primaryKeys"
               .formatted(table.streamKey()));
     }
     RowChange change =
@@ -189,6 +190,7 @@ final class EnvelopeDecoder {
         source.path("txId").asLong(),
         snapshotRow ? "" : getTransactionKey(event),
         getTimeMs(event),
+        getProcessingTimeMicros(event),
         computeRequestId(change, source, offset),
         snapshotRow ? "" : getPositionGroup(source));
   }
@@ -272,6 +274,10 @@ final class EnvelopeDecoder {
         .path("source")
         .path("ts_ms")
         .asLong(event.path("ts_ms").asLong(System.currentTimeMillis()));
+  }
+
+  private static long getProcessingTimeMicros(JsonNode event) {
+    return event.path("ts_us").asLong(TimeUnit.MILLISECONDS.toMicros(event.path("ts_ms").asLong()));
   }
 
   private static PinlogException createError(String message) {

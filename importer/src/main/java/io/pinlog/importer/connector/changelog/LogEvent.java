@@ -22,6 +22,7 @@ sealed interface LogEvent {
    *
    * @param parts one per affected stream
    * @param transactionKey equal for the changes of one source transaction; empty if unknown
+   * @param processingTimeMicros when the connector produced the event; 0 if unknown
    * @param requestId equal for a change and its redelivery
    */
   record Change(
@@ -31,6 +32,7 @@ sealed interface LogEvent {
       long transactionId,
       String transactionKey,
       long timeMs,
+      long processingTimeMicros,
       String requestId,
       String positionGroup)
       implements LogEvent {}

@@ -14,8 +14,11 @@ import org.jspecify.annotations.Nullable;
  * A decoded row image.
  *
  * @param keyColumns the stream key's columns, as {@code values} spells them
+ * @param isKeyedByPrimaryKey the stream key is part of the primary key, so even a partial image has
+ *     it
  */
-record LoggedRow(ObjectNode values, List<String> keyColumns, RowSchema schema) {
+record LoggedRow(
+    ObjectNode values, List<String> keyColumns, RowSchema schema, boolean isKeyedByPrimaryKey) {
   static final String ID_COLUMN = "id";
 
   /** Returns the column's name as {@code row} spells it, or null if {@code row} lacks it. */
@@ -39,21 +42,6 @@ record LoggedRow(ObjectNode values, List<String> keyColumns, RowSchema schema) {
 
   RowChange.Image encodeImage() {
     return new RowChange.Image(StreamKeys.formatKey(listKeyValues()), JsonBytes.encodeJson(values));
-  }
-
-  /**
-   * Events do not name the primary key. It is taken to be the column {@code id}, or else to start
-   * with the first columns.
-   */
-  boolean isKeyedByPrimaryKey() {
-    String idColumn = findColumn(values, ID_COLUMN);
-    return idColumn != null
-        ? keyColumns.contains(idColumn)
-        : values
-            .propertyStream()
-            .limit(keyColumns.size())
-            .map(Map.Entry::getKey)
-            .allMatch(keyColumns::contains);
   }
 
   /** Debezium fills the columns that the source did not log with their default, 0 or "". */

@@ -1,19 +1,13 @@
 package io.pinlog.importer.connector.changelog;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.joining;
 
 import io.pinlog.api.PinlogException;
 import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.importer.config.ImportMapping;
-import java.io.IOException;
-import java.io.InputStream;
-import java.io.UncheckedIOException;
+import io.pinlog.importer.source.Templates;
 import java.util.List;
 import java.util.Map;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 
 /**
  * Generates the SQL that prints a fence marker with the totals that {@link TableTotals} defines.
@@ -24,8 +18,6 @@ public final class MarkerSql {
     /** Also MariaDB. */
     MYSQL
   }
-
-  private static final Pattern PLACEHOLDER = Pattern.compile("\\$\\{(\\w+)}");
 
   private MarkerSql() {}
 
@@ -39,7 +31,8 @@ public final class MarkerSql {
     }
     return switch (dialect) {
       case POSTGRES ->
-          fillTemplate(
+          Templates.renderResource(
+              MarkerSql.class,
               "marker-postgres.sql",
               Map.of(
                   "tables",
@@ -54,7 +47,8 @@ public final class MarkerSql {
                                           .collect(joining(", "))))
                       .collect(joining(", "))));
       case MYSQL ->
-          fillTemplate(
+          Templates.renderResource(
+              MarkerSql.class,
               "marker-mysql.sql",
               Map.of(
                   "tables",
@@ -66,7 +60,8 @@ public final class MarkerSql {
 
   private static String generateMysqlTable(ImportMapping.Table table) {
     List<String> parts = List.of(TableNames.removeQuotes(table.name()).split("\\.", 2));
-    return fillTemplate(
+    return Templates.renderResource(
+        MarkerSql.class,
         "marker-mysql-table.sql",
         Map.of(
             "name", quoteLiteral(table.name()),
@@ -94,16 +89,5 @@ public final class MarkerSql {
   /** Each script first turns backslash escapes off. */
   private static String quoteLiteral(String text) {
     return "'" + text.replace("'", "''") + "'";
-  }
-
-  private static String fillTemplate(String resource, Map<String, String> values) {
-    try (InputStream input = requireNonNull(MarkerSql.class.getResourceAsStream(resource))) {
-      return PLACEHOLDER
-          .matcher(new String(input.readAllBytes(), UTF_8))
-          .replaceAll(
-              match -> Matcher.quoteReplacement(requireNonNull(values.get(match.group(1)))));
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
   }
 }

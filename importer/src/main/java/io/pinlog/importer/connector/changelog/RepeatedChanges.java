@@ -9,6 +9,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * Tells a repeated change from a redelivery among the consecutive events of one position group,
@@ -17,6 +19,9 @@ import java.util.Objects;
  * order.
  */
 final class RepeatedChanges {
+  /** A connector needs longer than this to reconnect and to recover its schema history. */
+  private static final long MIN_RESTART_MICROS = 100_000;
+
   /** One row, from its first change in the group to its deletion. */
   private static final class Row {
     boolean deleted;
@@ -35,6 +40,12 @@ final class RepeatedChanges {
 
   private record Delivery(Occurrences change, int occurrence) {}
 
+  /**
+   * The lines since a possible restart equal the deliveries below {@code nextIndex}. If they reach
+   * {@code endIndex}, they fit a redelivery.
+   */
+  private record PossibleRedelivery(int nextIndex, int endIndex) {}
+
   private final List<Delivery> deliveries = new ArrayList<>();
   private final Map<Long, Occurrences> occurrencesByRequestId = new HashMap<>();
   private final Map<Long, Row> rowsByImage = new HashMap<>();
@@ -48,9 +59,13 @@ final class RepeatedChanges {
   private boolean droppedPossibleRepeat;
 
   private boolean lastLineRepeated;
+  private long lastProcessingTimeMicros;
+  private List<PossibleRedelivery> possibleRedeliveries = List.of();
 
   /** Returns the number of earlier changes in the group that are equal to {@code event}. */
   int countEarlierOccurrences(LogEvent.Change event) {
+    long elapsedMicros = event.processingTimeMicros() - lastProcessingTimeMicros;
+    lastProcessingTimeMicros = event.processingTimeMicros();
     RowChange change = event.change();
     Occurrences occurrences =
         occurrencesByRequestId.computeIfAbsent(
@@ -74,6 +89,9 @@ final class RepeatedChanges {
       return 0;
     }
     lastLineRepeated = occurrences.count > 0;
+    requireNoCancellingRedelivery(
+        occurrences,
+        lastLineRepeated && (elapsedMicros < 0 || elapsedMicros >= MIN_RESTART_MICROS));
     occurrences.lastRow = applyChange(change);
     deliveries.add(new Delivery(occurrences, occurrences.count));
     nextIndex = deliveries.size();
@@ -93,6 +111,31 @@ final class RepeatedChanges {
   private void requireRedeliveryStart(Occurrences first) {
     if (first.firstIndex > 0
         && deliveries.get(first.firstIndex - 1).change().equals(deliveries.getLast().change())) {
+      throw createAmbiguityError();
+    }
+  }
+
+  /**
+   * Changes that cancel out can recur, so only the connector's clock shows their redelivery: it
+   * jumps forward if the connector restarts, and backward if its consumer does.
+   */
+  private void requireNoCancellingRedelivery(Occurrences change, boolean followsRestart) {
+    if (!followsRestart && possibleRedeliveries.isEmpty()) {
+      return;
+    }
+    int endIndex = deliveries.size();
+    possibleRedeliveries =
+        Stream.concat(
+                possibleRedeliveries.stream(),
+                IntStream.range(followsRestart ? change.firstIndex : endIndex, endIndex)
+                    .mapToObj(index -> new PossibleRedelivery(index, endIndex)))
+            .filter(redelivery -> deliveries.get(redelivery.nextIndex()).change().equals(change))
+            .map(
+                redelivery ->
+                    new PossibleRedelivery(redelivery.nextIndex() + 1, redelivery.endIndex()))
+            .toList();
+    if (possibleRedeliveries.stream()
+        .anyMatch(redelivery -> redelivery.nextIndex() == redelivery.endIndex())) {
       throw createAmbiguityError();
     }
   }

@@ -25,8 +25,10 @@ final class RowDecoder {
   private static final Pattern PADDED_BASE64 = Pattern.compile("[A-Za-z0-9+/]+={1,2}");
 
   private final LogFormat format;
+  private final ImportMapping.ChangeLog settings;
 
-  RowDecoder(LogFormat format) {
+  RowDecoder(LogFormat format, ImportMapping.ChangeLog settings) {
+    this.settings = settings;
     this.format = format;
   }
 
@@ -64,7 +66,7 @@ final class RowDecoder {
       }
       keyColumns.add(column);
     }
-    LoggedRow row = new LoggedRow(values, keyColumns, schema);
+    LoggedRow row = new LoggedRow(values, keyColumns, schema, isKeyedByPrimaryKey(table));
     for (Map.Entry<String, JsonNode> column : values.properties()) {
       if (isUnavailable(column.getValue())) {
         JsonNode previousValue = event.path("before").path(column.getKey());
@@ -83,6 +85,22 @@ final class RowDecoder {
 
   static PinlogException createError(ImportMapping.Table table, String detail) {
     return new PinlogException(ErrorCode.INVALID_ARGUMENT, "table " + table.name() + ": " + detail);
+  }
+
+  /**
+   * Events do not name the primary key. It defaults to {@code id} only in a log that is declared to
+   * have partial images.
+   */
+  private boolean isKeyedByPrimaryKey(ImportMapping.Table table) {
+    List<String> primaryKey =
+        settings
+            .primaryKeys()
+            .getOrDefault(
+                table.name(),
+                settings.checkBeforeImages() ? List.of() : List.of(LoggedRow.ID_COLUMN));
+    return !primaryKey.isEmpty()
+        && table.streamKey().stream()
+            .allMatch(column -> primaryKey.stream().anyMatch(column::equalsIgnoreCase));
   }
 
   private @Nullable String findKeyProblem(JsonNode type, JsonNode value) {
