@@ -179,7 +179,6 @@ abstract class PartitionFixture {
   static byte[] encodeEntry(List<Request> requests) {
     return RequestBatch.newBuilder()
         .setFormatVersion(Protocol.FORMAT_VERSION)
-        .setFeatureLevel(FeatureLevels.SECOND_LEVEL)
         .addAllRequests(requests)
         .build()
         .toByteArray();

@@ -102,6 +102,8 @@ class RestoreTest extends PartitionFixture {
     applySuccessfully(createAppend("log/1", acquireEventType(), 0, createEvent("a")));
     RestoredPartition first = new RestoredPartition(this);
     RestoredPartition second = new RestoredPartition(this);
+    first.raiseFeatureLevel();
+    second.raiseFeatureLevel();
     first.activateAndCompare(1L << 49);
     second.activateAndCompare((1L << 49) + 1_000_000);
 
