@@ -6,6 +6,7 @@ import io.pinlog.api.FeatureLevels;
 import io.pinlog.api.PinlogException;
 import io.pinlog.api.v1.BuildInfo;
 import io.pinlog.api.v1.ErrorCode;
+import io.pinlog.api.v1.RecordKind;
 import io.pinlog.api.v1.Request;
 import io.pinlog.api.v1.RequestBatchOrBuilder;
 import io.pinlog.api.v1.Response;
@@ -116,6 +117,10 @@ public abstract class HistoryStateMachine implements GroupStateMachine {
     for (Command command : entry.commands()) {
       if (command instanceof Command.Append append) {
         current.announceAppend(append.stream(), append.records().getFirst().requestId());
+      }
+      if (!(command instanceof Command.Append append
+          && append.records().getFirst().header().getKind() == RecordKind.EVENT)) {
+        current.announceReplay();
       }
     }
     List<Supplier<Response>> responses = new ArrayList<>(entry.commands().size());

@@ -8,6 +8,7 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.ExtensionRegistryLite;
 import io.pinlog.api.v1.Decision;
+import io.pinlog.api.v1.DecisionKind;
 import io.pinlog.api.v1.DeliveryId;
 import io.pinlog.api.v1.Pin;
 import io.pinlog.api.v1.StreamRecord;
@@ -17,12 +18,16 @@ import java.io.IOException;
 /**
  * A {@link StreamRecord} that stays serialized from the log entry to the store.
  *
- * @param header only the kind, release, digest, pin, task ID, delivery ID and decisions
+ * @param header only the kind, release, digest, pin, task ID, delivery ID and decisions; of an
+ *     emitted event, only its kind
  * @param requestId in UTF-8
  * @param body the record without the fields that the store assigns: position, epoch, log index and
  *     pin
  */
 public record EncodedRecord(StreamRecordOrBuilder header, ByteString requestId, ByteString body) {
+  private static final Decision EMITTED_EVENT =
+      Decision.newBuilder().setKind(DecisionKind.EMIT_EVENT).build();
+
   public static EncodedRecord fromMessage(StreamRecord record) {
     try {
       return readRecord(new FieldReader(record.toByteArray()));
@@ -46,7 +51,7 @@ public record EncodedRecord(StreamRecordOrBuilder header, ByteString requestId, 
         case StreamRecord.PAYLOAD_FIELD_NUMBER << TYPE_BITS | DELIMITED -> input.skipField(tag);
         default -> {
           header = header == null ? StreamRecord.newBuilder() : header;
-          readHeaderField(input, tag, header);
+          readHeaderField(reader, tag, header);
         }
       }
       if (isAssignedField(tag)) {
@@ -60,8 +65,9 @@ public record EncodedRecord(StreamRecordOrBuilder header, ByteString requestId, 
         body.concat(reader.getSlice(keptOffset, reader.getOffset())));
   }
 
-  private static void readHeaderField(CodedInputStream input, int tag, StreamRecord.Builder header)
+  private static void readHeaderField(FieldReader reader, int tag, StreamRecord.Builder header)
       throws IOException {
+    CodedInputStream input = reader.input;
     switch (tag) {
       case StreamRecord.KIND_FIELD_NUMBER << TYPE_BITS | VARINT ->
           header.setKindValue(input.readEnum());
@@ -74,13 +80,30 @@ public record EncodedRecord(StreamRecordOrBuilder header, ByteString requestId, 
       case StreamRecord.PIN_FIELD_NUMBER << TYPE_BITS | DELIMITED ->
           header.setPin(input.readMessage(Pin.parser(), ExtensionRegistryLite.getEmptyRegistry()));
       case StreamRecord.DECISIONS_FIELD_NUMBER << TYPE_BITS | DELIMITED ->
-          header.addDecisions(
-              input.readMessage(Decision.parser(), ExtensionRegistryLite.getEmptyRegistry()));
+          header.addDecisions(readDecision(reader));
       case StreamRecord.DELIVERY_ID_FIELD_NUMBER << TYPE_BITS | DELIMITED ->
           header.setDeliveryId(
               input.readMessage(DeliveryId.parser(), ExtensionRegistryLite.getEmptyRegistry()));
       default -> input.skipField(tag);
     }
+  }
+
+  /** Does not parse an emitted event, which changes no state. */
+  private static Decision readDecision(FieldReader reader) throws IOException {
+    int outerLimit = reader.enterMessage();
+    int startOffset = reader.getOffset();
+    int kind = 0;
+    for (int tag = reader.input.readTag(); tag != 0; tag = reader.input.readTag()) {
+      if (tag == (Decision.KIND_FIELD_NUMBER << TYPE_BITS | VARINT)) {
+        kind = reader.input.readEnum();
+      } else {
+        reader.input.skipField(tag);
+      }
+    }
+    reader.exitMessage(outerLimit);
+    return kind == DecisionKind.EMIT_EVENT_VALUE
+        ? EMITTED_EVENT
+        : Decision.parseFrom(reader.getSlice(startOffset, reader.getOffset()));
   }
 
   private static boolean isAssignedField(int tag) {

@@ -54,6 +54,9 @@ public interface HistoryTransaction extends HistoryReader {
    */
   default void announceAppend(StreamKey stream, ByteString requestId) {}
 
+  /** Announces that a failover may replay this transaction's records, so that they stay cached. */
+  default void announceReplay() {}
+
   /** Must precede {@link #appendRecord} if an earlier commit may have used {@code logIndex}. */
   void resumeLogEntry(long logIndex);
 

@@ -26,6 +26,7 @@ final class LogEntryTest {
         position: 1 epoch: 2 log_index: 3 release: "r" request_id: "id" kind: TIMER_FIRED
         payload { data: "p" } delivered_payload { data: "d" } time_ms: 4 digest: "g"
         decisions { name: "a" } decisions { name: "b" } pin { logic_version: 5 } task_id: "t"
+        completion {} delivery_id {} refused_signal {} reset {}
         """,
             StreamRecord.class);
     assertThat(record.getAllFields().keySet())
@@ -51,7 +52,28 @@ final class LogEntryTest {
                 .clearPayload()
                 .clearDeliveredPayload()
                 .clearTimeMs()
+                .clearCompletion()
+                .clearRefusedSignal()
+                .clearReset()
                 .getAllFields());
+  }
+
+  @Test
+  void emittedEventKeepsItsIndexAmongTheDecisions() throws IOException {
+    StreamRecord record =
+        TextFormat.parse(
+            """
+        decisions { kind: EMIT_EVENT payload { data: "e" } }
+        decisions { kind: SCHEDULE_EFFECT name: "pay" payload { data: "p" } }
+        """,
+            StreamRecord.class);
+
+    EncodedRecord encoded = EncodedRecord.fromMessage(record);
+
+    assertThat(encoded.body()).isEqualTo(record.toByteString());
+    assertThat(encoded.header().getDecisionsList())
+        .containsExactly(
+            record.getDecisions(0).toBuilder().clearPayload().build(), record.getDecisions(1));
   }
 
   @Test

@@ -39,7 +39,7 @@ public final class RunFileTarget implements FuzzTarget {
             .setDigest(ByteString.copyFrom(new byte[600]))
             .build());
     transaction.commit(99, ByteString.EMPTY);
-    RunWriter compressing = new RunWriter(store.files, RunKind.RECORDS, 0, /* merged= */ true);
+    RunWriter compressing = new RunWriter(store.files, RunKind.RECORDS, 0, RunOrigin.MERGE);
     try (RunView view = (RunView) store.openView()) {
       compressing.copyEntries(
           view.openChunks(RecordRange.ALL, RunKeys.createSlotKey(Slots.COUNT)),

@@ -44,11 +44,13 @@ final class Flusher {
   private void flushMemtable(Layout layout, Layout.Frozen frozen) throws IOException {
     Memtable.Snapshot content = frozen.content();
     EntryFilter filter = new EntryFilter(List.of(layout.runs.state), layout.hashSeed, null);
+    RunOrigin origin =
+        content.memtable().recordReadExpected ? RunOrigin.FLUSH : RunOrigin.UNREAD_FLUSH;
     List<RunFile> runs = new ArrayList<>();
     try {
       // The request IDs read the rows sequentially, which loads them for the records.
       for (RunKind kind : RunKind.ALL.reversed()) {
-        RunWriter writer = new RunWriter(store.files, kind, layout.hashSeed, /* merged= */ false);
+        RunWriter writer = new RunWriter(store.files, kind, layout.hashSeed, origin);
         try {
           writer.copyEntries(openCursor(kind, content), filter, Long.MAX_VALUE);
           runs.addAll(

@@ -69,6 +69,9 @@ final class Memtable {
   /** Set by the flush. The runs stay open with the memtable, so that an export can send them. */
   volatile @Nullable List<RunFile> flushedRuns;
 
+  /** Whether a replay was announced, or records were scanned, while this memtable was active. */
+  volatile boolean recordReadExpected;
+
   private final List<PagedBuffer> buffers = new ArrayList<>();
 
   Memtable(PagePool pool, int maxChunkBytes) {
@@ -97,6 +100,12 @@ final class Memtable {
       sizeBytes += buffer.getSizeBytes();
     }
     return sizeBytes;
+  }
+
+  void expectRecordRead() {
+    if (!recordReadExpected) {
+      recordReadExpected = true;
+    }
   }
 
   private PagedBuffer addBuffer(PagePool pool) {

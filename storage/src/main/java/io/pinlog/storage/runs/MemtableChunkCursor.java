@@ -90,6 +90,10 @@ final class MemtableChunkCursor extends Cursor {
           records.getContentLength(orderedRows[rowIndex])
               + records.getLogIndex(orderedRows[rowIndex]);
     }
+    // With one load per record, the misses of the address translation cache overlap too.
+    for (int rowIndex = copiedCount; rowIndex < prefetchedCount; rowIndex++) {
+      sum += records.prefetchContentStart(orderedRows[rowIndex]);
+    }
     for (int rowIndex = copiedCount; rowIndex < prefetchedCount; rowIndex++) {
       sum += records.prefetchContent(orderedRows[rowIndex]);
     }

@@ -211,6 +211,10 @@ final class MemtableRecords {
     return rows.getInt(row + CONTENT_LENGTH);
   }
 
+  int prefetchContentStart(int row) {
+    return contents.getInt(rows.getInt(row + CONTENT_ADDRESS));
+  }
+
   long prefetchContent(int row) {
     return contents.prefetchBytes(rows.getInt(row + CONTENT_ADDRESS), getContentLength(row));
   }

@@ -115,7 +115,7 @@ final class Merge {
               manifest.slots(),
               entries,
               filter,
-              new RunWriter(store.files, kind, manifest.hashSeed(), /* merged= */ true));
+              new RunWriter(store.files, kind, manifest.hashSeed(), RunOrigin.MERGE));
       return work;
     }
   }

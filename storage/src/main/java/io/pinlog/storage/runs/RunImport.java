@@ -123,7 +123,7 @@ final class RunImport implements StateImport {
       start = 0;
     }
     RunOutput target =
-        output == null ? store.files.createRun(info.kind(), /* flushed= */ false) : output;
+        output == null ? store.files.createRun(info.kind(), RunOrigin.TRANSFER) : output;
     output = target;
     while (Frames.getFrameBytes(bytes, start) <= bytes.length - start) {
       int frameBytes =

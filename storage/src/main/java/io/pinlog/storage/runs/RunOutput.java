@@ -7,9 +7,9 @@ import java.nio.ByteBuffer;
 /**
  * A run file that is being written. No manifest lists it yet, so a restart deletes it.
  *
- * <p>A large run of merged or imported records bypasses the page cache, because allocating pages
- * can cost more than the write (journal/run-store.md). Flushed records stay in it, because a
- * failover reads the newest records of all active streams at once (journal/failover.md).
+ * <p>A large run of records bypasses the page cache, because allocating pages can cost more than
+ * the write (journal/run-store.md), unless it is from a {@link RunOrigin#FLUSH}: a failover reads
+ * the newest records of all active workflows at once (journal/failover.md).
  */
 final class RunOutput {
   private static final int BUFFER_BYTES = 256 << 10;

@@ -112,6 +112,7 @@ abstract class RunReader implements HistoryReader {
   public final boolean scanRecordBytes(
       StreamKey stream, long fromPosition, Predicate<ByteString> visitor) {
     selectStream(stream);
+    layout.active.expectRecordRead();
     // A later position is usually in the last few runs.
     return new RecordScan(this, fromPosition, /* prefetching= */ fromPosition == 0)
         .scanRecords(visitor);

@@ -123,6 +123,11 @@ final class RunTransaction extends RunReader implements HistoryTransaction {
     prefetcher.announceAppend(stream, requestId);
   }
 
+  @Override
+  public void announceReplay() {
+    memtable.expectRecordRead();
+  }
+
   /** Nothing is stored per log entry. */
   @Override
   public void resumeLogEntry(long logIndex) {}

@@ -30,6 +30,7 @@ final class RunView extends RunReader implements HistoryView {
       long lastLogIndex,
       Predicate<String> streamFilter,
       BiPredicate<String, ByteString> visitor) {
+    layout.active.expectRecordRead();
     return new ChangeScan(this, cursor, lastLogIndex, streamFilter, visitor).scanWindows();
   }
 

@@ -14,7 +14,7 @@ final class RunWriter {
   private final RunKind kind;
   private final long hashSeed;
   private final int salt;
-  private final boolean merged;
+  private final RunOrigin origin;
   private final boolean compressing;
   private final int dataBlockBytes;
   private final int indexBlockBytes;
@@ -36,18 +36,13 @@ final class RunWriter {
 
   private int skippedBlockCount;
 
-  /**
-   * Starts a run.
-   *
-   * @param merged whether a merge writes it; only merged records are compressed
-   */
-  RunWriter(StoreFiles files, RunKind kind, long hashSeed, boolean merged) {
+  RunWriter(StoreFiles files, RunKind kind, long hashSeed, RunOrigin origin) {
     this.files = files;
     this.kind = kind;
     this.hashSeed = hashSeed;
     salt = (int) files.environment.drawRandomLong();
-    this.merged = merged;
-    compressing = merged && kind == RunKind.RECORDS;
+    this.origin = origin;
+    compressing = origin == RunOrigin.MERGE && kind == RunKind.RECORDS;
     int blockBytes = files.environment.options.blockBytes();
     dataBlockBytes = kind == RunKind.STATE ? blockBytes : blockBytes * (compressing ? 4 : 2);
     indexBlockBytes = 2 * blockBytes;
@@ -186,7 +181,7 @@ final class RunWriter {
   private RunOutput getOutput() throws IOException {
     RunOutput current = output;
     if (current == null) {
-      current = files.createRun(kind, /* flushed= */ !merged);
+      current = files.createRun(kind, origin);
       output = current;
       byte[] header = new byte[RunFile.HEADER_FRAME_BYTES];
       Bytes.putInt(header, Frames.HEADER_BYTES, RunFile.FORMAT_VERSION);

@@ -123,13 +123,13 @@ final class StoreFiles {
     getNames(manifest.runs().all).forEach(name -> checkPresent(names, name));
   }
 
-  RunOutput createRun(RunKind kind, boolean flushed) throws IOException {
+  RunOutput createRun(RunKind kind, RunOrigin origin) throws IOException {
     long fileNumber = lastFileNumber.incrementAndGet();
     return new RunOutput(
         this,
         fileNumber,
         getName(fileNumber, kind),
-        /* cold= */ kind == RunKind.RECORDS && !flushed);
+        /* cold= */ kind == RunKind.RECORDS && origin != RunOrigin.FLUSH);
   }
 
   RunFile linkRun(StoreFiles source, RunFile run) throws IOException {

@@ -247,7 +247,7 @@ class RunStoreTest {
     long[] pairs = new long[2 * itemCount];
     Arrays.setAll(pairs, index -> index % 2 == 0 ? index % 3 - 1L : index / 2);
     RunWriter writer =
-        new RunWriter(((RunStore) store).files, RunKind.REQUESTS, 0, /* merged= */ false);
+        new RunWriter(((RunStore) store).files, RunKind.REQUESTS, 0, RunOrigin.FLUSH);
     writer.copyEntries(
         RequestIds.sortItems(pairs, itemCount, 64),
         new EntryFilter(List.of(), 0, null),

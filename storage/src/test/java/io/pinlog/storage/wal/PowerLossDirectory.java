@@ -25,6 +25,8 @@ public final class PowerLossDirectory implements RunDirectory {
 
   public long usableBytes = Long.MAX_VALUE;
 
+  public int uncachedFileCount;
+
   int dataSyncCount;
 
   private final List<Consumer<Map<String, MemoryFile>>> unsyncedChanges = new ArrayList<>();
@@ -78,6 +80,12 @@ public final class PowerLossDirectory implements RunDirectory {
 
   @Override
   public void deleteDirectory() {}
+
+  @Override
+  public LogFile openUncachedFile(String name) throws IOException {
+    uncachedFileCount++;
+    return openFile(name);
+  }
 
   @Override
   public void renameFile(String name, String newName) throws IOException {
