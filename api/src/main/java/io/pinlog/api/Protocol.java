@@ -40,6 +40,9 @@ public final class Protocol {
   /** All records of one append, with their decisions. */
   public static final int MAX_APPEND_BYTES = 16 << 20;
 
+  /** The records of one append from a client. A partition applies nothing else meanwhile. */
+  public static final int MAX_APPEND_RECORD_COUNT = 20_000;
+
   public static final int MAX_MESSAGE_BYTES = 32 << 20;
 
   /** A worker briefly holds three copies of a JAR while it loads it, in a default heap of 1 GiB. */

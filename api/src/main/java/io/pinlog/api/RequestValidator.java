@@ -192,6 +192,18 @@ public final class RequestValidator {
         "bytes in one append", append.getSerializedSize(), Protocol.MAX_APPEND_BYTES);
   }
 
+  /**
+   * Checked before an append is proposed. A state machine must still apply longer ones from an
+   * existing log.
+   */
+  public static void checkRecordCount(AppendRequest append) {
+    if (append.getRecordsCount() > Protocol.MAX_APPEND_RECORD_COUNT) {
+      validateStream(append.getStreamId())
+          .checkLimit(
+              "records in one append", append.getRecordsCount(), Protocol.MAX_APPEND_RECORD_COUNT);
+    }
+  }
+
   /** Validates the fields of a record that is about to be stored. */
   public static void validateRecord(String streamId, StreamRecord record) {
     FieldChecker checker = new FieldChecker("Stream", streamId);

@@ -6,6 +6,7 @@ import static java.util.Objects.requireNonNull;
 import io.pinlog.audit.checks.Findings;
 import io.pinlog.audit.clients.AuditLoad;
 import io.pinlog.audit.clients.EffectSink;
+import io.pinlog.audit.clients.IsolationScript;
 import io.pinlog.audit.record.AuditRecord;
 import io.pinlog.audit.record.Promise;
 import io.pinlog.harness.cluster.LocalCluster;
@@ -131,6 +132,8 @@ public final class AuditMain implements Callable<Integer> {
       }
       LOG.info("Stopping the clients and reading the histories");
       load.finishRecord(directory);
+      IsolationScript.recordTrials(
+          cluster == null ? requireNonNull(addresses) : cluster.getAddresses(), directory, record);
     }
   }
 

@@ -6,6 +6,7 @@ import io.pinlog.benchmarks.deploy.ReplayScenario;
 import io.pinlog.benchmarks.deploy.VersionsScenario;
 import io.pinlog.benchmarks.faults.FailoverScenario;
 import io.pinlog.benchmarks.faults.FaultsScenario;
+import io.pinlog.benchmarks.faults.IsolationScenario;
 import io.pinlog.benchmarks.faults.RestartScenario;
 import io.pinlog.benchmarks.imports.ImportCrashesScenario;
 import io.pinlog.benchmarks.imports.ImportScenario;
@@ -42,6 +43,7 @@ import picocli.CommandLine.ScopeType;
       ImportCrashesScenario.class,
       ImportScenario.class,
       InterfacesScenario.class,
+      IsolationScenario.class,
       LatencyScenario.class,
       OverloadScenario.class,
       ReplayScenario.class,

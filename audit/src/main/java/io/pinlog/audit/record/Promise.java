@@ -15,6 +15,8 @@ public enum Promise {
   P11(
       "Delivery: a workflow's signal applies once in order or is refused, and timers fire in order."),
   P12("Rollback: a release that an operator has withdrawn does not serve again by itself."),
+  P13(
+      "Isolation: one application's code, backlog or clients delay another's steps by at most 2 s."),
   BACKUPS("A backup under load and faults restores every record that preceded it."),
   SUBSCRIPTIONS("A subscription delivers every record once, in each stream's order."),
   OPERATIONS(

@@ -47,6 +47,9 @@ final class ValidRecord {
   static final Set<Check> PROBED_CHECKS =
       Set.of(
           Check.REPLICAS_ARE_EQUAL,
+          Check.OTHER_STEPS_ARE_ON_TIME,
+          Check.OTHER_TIMERS_ARE_ON_TIME,
+          Check.FAULTY_CODE_IS_REPLACED,
           Check.REPLAY_HAS_NO_MISMATCH,
           Check.CHANGED_VERSION_NEEDS_TAKEOVER,
           Check.DIVERGENT_RELEASE_IS_REFUSED,

@@ -118,6 +118,7 @@ public final class Dispatcher {
       }
       try {
         checkFormatVersion(formatVersion);
+        RequestValidator.checkRecordCount(request.getStoreCommand().getAppend());
         RequestValidator.validateRequest(request);
         switch (request.getOperationCase()) {
           case STORE_COMMAND, IMPORT_COMMAND, METADATA_COMMAND, RESTORE_COMMAND ->

@@ -39,6 +39,15 @@ public final class MemoryBudget {
     return isOwnLimitReached() || (parent != null && parent.isExhausted());
   }
 
+  /** Returns whether over half of the node's budget is in use. */
+  public boolean isScarce() {
+    return parent == null ? usedBytes.get() > limitBytes / 2 : parent.isScarce();
+  }
+
+  public long getLimitBytes() {
+    return limitBytes;
+  }
+
   public boolean isOwnLimitReached() {
     long ownBytes = usedBytes.get();
     long otherBytes = parent == null ? 0 : parent.usedBytes.get() - ownBytes;

@@ -47,6 +47,10 @@ public final class ForwarderFactory {
     return forwarders.getUnchecked(caller);
   }
 
+  public boolean areUploadsScarce() {
+    return uploadPermits.availablePermits() < MAX_CONCURRENT_UPLOADS / 2;
+  }
+
   /** Does not block. The upload must be closed. */
   public ReleaseUpload startUpload(Identity caller) {
     // Storing the release is authorized too, but only after the whole JAR has been received.

@@ -5,6 +5,7 @@ import io.pinlog.api.RequestExecutor;
 import io.pinlog.api.SerializedRecords;
 import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.api.v1.ReadChangesResponse;
+import io.pinlog.api.v1.Request;
 import io.pinlog.api.v1.Response;
 import io.pinlog.api.v1.StreamChange;
 import io.pinlog.api.v1.SubscribeRequest;
@@ -13,6 +14,7 @@ import io.pinlog.client.Subscription;
 import io.pinlog.server.dispatch.MemoryBudget;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 
 /** A subscription that the node runs for a client. Prefetched pages count against a budget. */
 public final class SubscriptionReader implements AutoCloseable {
@@ -28,9 +30,11 @@ public final class SubscriptionReader implements AutoCloseable {
   private static final Duration SCAN_TIMEOUT = Duration.ofSeconds(5);
 
   private final MemoryBudget budget;
-  private final Subscription subscription;
-  private long chargedBytes;
-  private boolean closed;
+  private final RequestExecutor executor;
+  private final boolean upcast;
+  private MeteredExecutor metered = new MeteredExecutor();
+  private Subscription subscription;
+  private boolean hasPolled;
 
   /** Opens the subscription. Blocks. */
   public SubscriptionReader(
@@ -43,12 +47,13 @@ public final class SubscriptionReader implements AutoCloseable {
           "Expected the checkpoint's stream types %s, found %s".formatted(checkpointTypes, types));
     }
     this.budget = budget;
-    RequestExecutor metered = query -> executor.execute(query).thenApply(this::chargeResponse);
+    this.executor = executor;
+    upcast = request.getUpcast();
     subscription =
         request.hasCheckpoint()
             ? Subscription.resume(metered, request.getCheckpoint())
             : Subscription.open(metered, types);
-    subscription.setUpcast(request.getUpcast());
+    subscription.setUpcast(upcast);
   }
 
   /** Returns the next changes. Once caught up, waits at most {@code idleTimeout} for one. */
@@ -62,7 +67,19 @@ public final class SubscriptionReader implements AutoCloseable {
     return fillPage(idleTimeout, SINGLE_PAGE_BYTES);
   }
 
+  /** Frees the budget that a stalled client holds. The next page reads those changes again. */
+  public void dropPrefetchedPages() {
+    if (hasPolled) {
+      hasPolled = false;
+      metered.releaseCharge();
+      metered = new MeteredExecutor();
+      subscription = Subscription.resume(metered, subscription.getCheckpoint());
+      subscription.setUpcast(upcast);
+    }
+  }
+
   private SubscriptionPage fillPage(Duration idleTimeout, int targetBytes) {
+    hasPolled = true;
     SubscriptionPage.Builder page = SubscriptionPage.newBuilder();
     long startNanos = System.nanoTime();
     long pageBytes = 0;
@@ -70,7 +87,7 @@ public final class SubscriptionReader implements AutoCloseable {
     try {
       while (!complete) {
         List<StreamChange> changes = subscription.pollChanges(POLL_TIMEOUT);
-        adjustCharge(-computeSize(changes));
+        metered.adjustCharge(-computeSize(changes));
         pageBytes += computeSize(changes);
         page.addAllChanges(changes);
         long elapsedNanos = System.nanoTime() - startNanos;
@@ -96,29 +113,45 @@ public final class SubscriptionReader implements AutoCloseable {
   }
 
   @Override
-  public synchronized void close() {
-    adjustCharge(-chargedBytes);
-    closed = true;
+  public void close() {
+    metered.releaseCharge();
   }
 
-  private Response chargeResponse(Response response) {
-    if (!response.getStore().hasReadChanges()) {
-      return response;
+  /** Charges the pages of one {@link Subscription}. */
+  private final class MeteredExecutor implements RequestExecutor {
+    private long chargedBytes;
+    private boolean closed;
+
+    @Override
+    public CompletableFuture<Response> execute(Request query) {
+      return executor.execute(query).thenApply(this::chargeResponse);
     }
-    // The charge must equal the refund, which is computed from the parsed changes.
-    ReadChangesResponse page = SerializedRecords.parseChanges(response.getStore().getReadChanges());
-    long byteCount = computeSize(page.getChangesList());
-    budget.checkResponseFits(byteCount);
-    adjustCharge(byteCount);
-    return response.toBuilder()
-        .setStore(response.getStore().toBuilder().setReadChanges(page))
-        .build();
-  }
 
-  private synchronized void adjustCharge(long byteCount) {
-    if (!closed) {
-      chargedBytes += byteCount;
-      budget.chargeBytes(byteCount);
+    synchronized void releaseCharge() {
+      adjustCharge(-chargedBytes);
+      closed = true;
+    }
+
+    private Response chargeResponse(Response response) {
+      if (!response.getStore().hasReadChanges()) {
+        return response;
+      }
+      // The charge must equal the refund, which is computed from the parsed changes.
+      ReadChangesResponse page =
+          SerializedRecords.parseChanges(response.getStore().getReadChanges());
+      long byteCount = computeSize(page.getChangesList());
+      budget.checkResponseFits(byteCount);
+      adjustCharge(byteCount);
+      return response.toBuilder()
+          .setStore(response.getStore().toBuilder().setReadChanges(page))
+          .build();
+    }
+
+    private synchronized void adjustCharge(long byteCount) {
+      if (!closed) {
+        chargedBytes += byteCount;
+        budget.chargeBytes(byteCount);
+      }
     }
   }
 

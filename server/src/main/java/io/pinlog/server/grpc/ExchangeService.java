@@ -12,6 +12,7 @@ import io.pinlog.client.MessageBatcher;
 import io.pinlog.server.dispatch.Dispatcher;
 import io.pinlog.server.dispatch.MemoryBudget;
 import io.pinlog.server.dispatch.ResponseSink;
+import io.pinlog.server.dispatch.StallTimer;
 import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.function.Supplier;
@@ -54,6 +55,7 @@ public final class ExchangeService extends ExchangeServiceGrpc.ExchangeServiceIm
     private final Identity caller = CallAuthenticator.getCaller();
     private final MemoryBudget budget = responseBudget.createShare();
     private final MessageBatcher<Response> batcher;
+    private final StallTimer stallTimer;
     private String clusterId = "";
     private long pendingCount;
     private long lastWriteNanos;
@@ -69,9 +71,18 @@ public final class ExchangeService extends ExchangeServiceGrpc.ExchangeServiceIm
               Response::getSerializedSize,
               () -> closed || stream.isReady(),
               this::writeBatch);
+      stallTimer =
+          new StallTimer(
+              ClientConnections.getChannel().eventLoop(),
+              budget::isScarce,
+              error -> {
+                discardResponses();
+                stream.onError(GrpcErrors.convertError(error));
+              });
       stream.disableAutoRequest();
       stream.setOnReadyHandler(
           () -> {
+            stallTimer.stopTimer();
             batcher.scheduleFlush();
             requestNextBatch();
           });
@@ -154,6 +165,9 @@ public final class ExchangeService extends ExchangeServiceGrpc.ExchangeServiceIm
               .addAllResponses(responses)
               .setCreditBytes(dispatcher.computeCreditBytes())
               .build());
+      if (!stream.isReady()) {
+        stallTimer.startTimer();
+      }
     }
 
     /** A client that does not read its responses is not read from either. */
@@ -166,12 +180,14 @@ public final class ExchangeService extends ExchangeServiceGrpc.ExchangeServiceIm
 
     private void completeIfDrained() {
       if (inputEnded && pendingCount == 0 && !closed) {
+        stallTimer.stopTimer();
         closed = true;
         stream.onCompleted();
       }
     }
 
     private void discardResponses() {
+      stallTimer.stopTimer();
       closed = true;
       batcher.scheduleFlush();
     }

@@ -6,6 +6,7 @@ import io.grpc.ServerServiceDefinition;
 import io.grpc.stub.ServerCallStreamObserver;
 import io.grpc.stub.ServerCalls;
 import io.grpc.stub.StreamObserver;
+import io.netty.channel.Channel;
 import io.pinlog.api.PinlogException;
 import io.pinlog.api.v1.ClusterServiceGrpc;
 import io.pinlog.api.v1.DeployServiceGrpc;
@@ -17,8 +18,10 @@ import io.pinlog.api.v1.SubscribeRequest;
 import io.pinlog.api.v1.SubscriptionPage;
 import io.pinlog.api.v1.WorkflowServiceGrpc;
 import io.pinlog.server.dispatch.MemoryBudget;
+import io.pinlog.server.dispatch.StallTimer;
 import io.pinlog.server.forward.Forwarder;
 import io.pinlog.server.forward.ForwarderFactory;
+import io.pinlog.server.forward.RequestBudgets;
 import io.pinlog.server.forward.SubscriptionReader;
 import java.time.Duration;
 import java.util.List;
@@ -31,12 +34,15 @@ import java.util.function.Function;
 public final class PublicServices {
   private static final Duration WATERMARK_INTERVAL = Duration.ofSeconds(1);
 
-  private final ForwarderFactory forwarders;
-  private final MemoryBudget budget;
+  private static final int CONNECTIONS_PER_BUDGET = 2;
+  private static final int MAX_UNTIMED_RESPONSE_BYTES = 1024;
 
-  public PublicServices(ForwarderFactory forwarders, MemoryBudget budget) {
+  private final ForwarderFactory forwarders;
+  private final RequestBudgets budgets;
+
+  public PublicServices(ForwarderFactory forwarders, RequestBudgets budgets) {
     this.forwarders = forwarders;
-    this.budget = budget;
+    this.budgets = budgets;
   }
 
   public List<ServerServiceDefinition> createServices() {
@@ -121,7 +127,12 @@ public final class PublicServices {
 
   private <Q extends Message, R extends Message> void startCall(
       Q request, ServerCallStreamObserver<R> call, Function<Q, R> operation) {
-    if (budget.isExhausted()) {
+    long requestCost = MemoryBudget.computeRequestCost(request.getSerializedSize());
+    MemoryBudget budget = budgets.selectBudget(requestCost);
+    MemoryBudget connectionBudget =
+        ClientConnections.getBudget(budget.getLimitBytes() / CONNECTIONS_PER_BUDGET);
+    Channel channel = ClientConnections.getChannel();
+    if (budget.isExhausted() || connectionBudget.isExhausted()) {
       call.onError(
           GrpcErrors.convertError(
               new PinlogException(ErrorCode.OVERLOADED, "The node's forwarding buffer is full")));
@@ -130,23 +141,54 @@ public final class PublicServices {
     CompletableFuture<Boolean> ended = new CompletableFuture<>();
     call.setOnCancelHandler(() -> ended.complete(true));
     call.setOnCloseHandler(() -> ended.complete(true));
-    long requestCost = MemoryBudget.computeRequestCost(request.getSerializedSize());
     budget.chargeBytes(requestCost);
+    connectionBudget.chargeBytes(requestCost);
     Thread.startVirtualThread(
         () -> {
           try {
-            R response = operation.apply(request);
-            int responseBytes = response.getSerializedSize();
-            budget.chargeBytes(responseBytes);
-            ended.thenRun(() -> budget.releaseBytes(responseBytes));
+            R response =
+                budgets.executeRequest(request.getSerializedSize(), () -> operation.apply(request));
+            chargeResponse(response.getSerializedSize(), channel, connectionBudget, ended);
             call.onNext(response);
             call.onCompleted();
           } catch (RuntimeException e) {
             call.onError(GrpcErrors.convertError(e));
           } finally {
             budget.releaseBytes(requestCost);
+            connectionBudget.releaseBytes(requestCost);
           }
         });
+  }
+
+  /** gRPC cannot withdraw a response, so a client that does not read it loses its connection. */
+  private void chargeResponse(
+      int responseBytes,
+      Channel channel,
+      MemoryBudget connectionBudget,
+      CompletableFuture<?> ended) {
+    MemoryBudget budget = budgets.selectBudget(responseBytes);
+    budget.chargeBytes(responseBytes);
+    connectionBudget.chargeBytes(responseBytes);
+    ended.thenRun(
+        () -> {
+          budget.releaseBytes(responseBytes);
+          connectionBudget.releaseBytes(responseBytes);
+        });
+    if (connectionBudget.getUsedBytes() > StallTimer.PROGRESS_BYTES
+        && responseBytes > MAX_UNTIMED_RESPONSE_BYTES) {
+      channel
+          .eventLoop()
+          .execute(
+              () -> {
+                StallTimer timer =
+                    new StallTimer(
+                        channel.eventLoop(),
+                        budget::isScarce,
+                        _ -> channel.pipeline().firstContext().close());
+                timer.startTimer();
+                ended.thenRunAsync(timer::stopTimer, channel.eventLoop());
+              });
+    }
   }
 
   private void startSubscription(
@@ -165,8 +207,12 @@ public final class PublicServices {
       ServerCallStreamObserver<SubscriptionPage> call) {
     try (SubscriptionReader reader = forwarder.openSubscription(request)) {
       SubscriptionPage lastProgress = SubscriptionPage.getDefaultInstance();
+      long sentNanos = System.nanoTime();
       while (!call.isCancelled()) {
         if (!call.isReady()) {
+          if (System.nanoTime() - sentNanos >= WATERMARK_INTERVAL.toNanos()) {
+            reader.dropPrefetchedPages();
+          }
           LockSupport.parkNanos(WATERMARK_INTERVAL.toNanos());
           continue;
         }
@@ -175,6 +221,7 @@ public final class PublicServices {
               reader.readPage(lastProgress.getCaughtUp() ? WATERMARK_INTERVAL : Duration.ZERO);
           if (!page.equals(lastProgress)) {
             call.onNext(page);
+            sentNanos = System.nanoTime();
             lastProgress = page.toBuilder().clearChanges().build();
           }
         } catch (PinlogException e) {

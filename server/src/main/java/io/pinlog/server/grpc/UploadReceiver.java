@@ -3,9 +3,11 @@ package io.pinlog.server.grpc;
 import com.google.common.util.concurrent.MoreExecutors;
 import io.grpc.stub.ServerCallStreamObserver;
 import io.grpc.stub.StreamObserver;
+import io.netty.channel.EventLoop;
 import io.pinlog.api.PinlogException;
 import io.pinlog.api.v1.ReleaseChunk;
 import io.pinlog.api.v1.ReleaseManifest;
+import io.pinlog.server.dispatch.StallTimer;
 import io.pinlog.server.forward.ForwarderFactory;
 import io.pinlog.server.forward.ReleaseUpload;
 import java.util.Optional;
@@ -21,16 +23,31 @@ final class UploadReceiver implements StreamObserver<ReleaseChunk> {
   private final Executor tasks = MoreExecutors.newSequentialExecutor(Thread::startVirtualThread);
   private final ServerCallStreamObserver<ReleaseManifest> call;
 
+  private final EventLoop loop = ClientConnections.getChannel().eventLoop();
+  private final StallTimer stallTimer;
+
   /** Null once the call has ended. */
   private volatile @Nullable ReleaseUpload upload;
 
+  // Confined to the event loop.
+  private boolean inputEnded;
+
   UploadReceiver(ForwarderFactory forwarders, ServerCallStreamObserver<ReleaseManifest> call) {
     this.call = call;
+    stallTimer =
+        new StallTimer(
+            loop,
+            forwarders::areUploadsScarce,
+            error ->
+                runStep(
+                    _ -> {
+                      throw error;
+                    }));
     call.disableAutoRequest();
     call.setOnCancelHandler(() -> runStep(_ -> closeUpload()));
     try {
       upload = forwarders.startUpload(CallAuthenticator.getCaller());
-      call.request(1);
+      requestChunk();
     } catch (PinlogException e) {
       call.onError(GrpcErrors.convertError(e));
     }
@@ -38,10 +55,11 @@ final class UploadReceiver implements StreamObserver<ReleaseChunk> {
 
   @Override
   public void onNext(ReleaseChunk chunk) {
+    stallTimer.stopTimer();
     runStep(
         current -> {
           current.appendBytes(chunk.getData());
-          call.request(1);
+          loop.execute(this::requestChunk);
         });
   }
 
@@ -52,6 +70,8 @@ final class UploadReceiver implements StreamObserver<ReleaseChunk> {
 
   @Override
   public void onCompleted() {
+    inputEnded = true;
+    stallTimer.stopTimer();
     runStep(
         current -> {
           ReleaseManifest manifest = current.storeRelease();
@@ -59,6 +79,13 @@ final class UploadReceiver implements StreamObserver<ReleaseChunk> {
           call.onNext(manifest);
           call.onCompleted();
         });
+  }
+
+  private void requestChunk() {
+    if (!inputEnded) {
+      stallTimer.startTimer();
+      call.request(1);
+    }
   }
 
   private void runStep(Consumer<ReleaseUpload> step) {

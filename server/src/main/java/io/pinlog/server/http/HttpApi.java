@@ -5,8 +5,8 @@ import io.netty.handler.codec.http.HttpDecoderConfig;
 import io.netty.handler.codec.http.HttpServerCodec;
 import io.netty.handler.flow.FlowControlHandler;
 import io.netty.handler.timeout.IdleStateHandler;
-import io.pinlog.server.dispatch.MemoryBudget;
 import io.pinlog.server.forward.ForwarderFactory;
+import io.pinlog.server.forward.RequestBudgets;
 import io.pinlog.server.security.AccessControl;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
@@ -21,18 +21,20 @@ public final class HttpApi {
 
   private final RouteTable routes;
   private final RequestGuard guard;
-  private final MemoryBudget budget;
+  private final ForwarderFactory forwarders;
+  private final RequestBudgets budgets;
 
-  /** Creates the API. {@code budget} bounds the request and response bodies in memory. */
+  /** Creates the API. {@code budgets} bound the request and response bodies in memory. */
   public HttpApi(
       RouteTable routes,
       List<String> allowedHosts,
       AccessControl access,
       ForwarderFactory forwarders,
-      MemoryBudget budget) {
+      RequestBudgets budgets) {
     this.routes = routes;
     this.guard = new RequestGuard(allowedHosts, access, forwarders);
-    this.budget = budget;
+    this.forwarders = forwarders;
+    this.budgets = budgets;
   }
 
   public void initializePipeline(ChannelPipeline pipeline) {
@@ -44,6 +46,6 @@ public final class HttpApi {
                 .setMaxHeaderSize(MAX_HEADER_BYTES)),
         new HalfCloseHandler(),
         new FlowControlHandler(),
-        new HttpConnection(routes, guard, budget));
+        new HttpConnection(routes, guard, budgets, forwarders, pipeline.channel()));
   }
 }

@@ -1,11 +1,17 @@
 package io.pinlog.server.http;
 
 import com.google.protobuf.ByteString;
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.channel.socket.DuplexChannel;
 import io.netty.handler.codec.TooLongFrameException;
 import io.netty.handler.codec.http.DefaultFullHttpResponse;
+import io.netty.handler.codec.http.DefaultHttpContent;
+import io.netty.handler.codec.http.DefaultHttpResponse;
+import io.netty.handler.codec.http.DefaultLastHttpContent;
 import io.netty.handler.codec.http.FullHttpResponse;
 import io.netty.handler.codec.http.HttpContent;
 import io.netty.handler.codec.http.HttpHeaderNames;
@@ -20,7 +26,10 @@ import io.pinlog.api.PinlogException;
 import io.pinlog.api.Protocol;
 import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.server.dispatch.MemoryBudget;
+import io.pinlog.server.dispatch.StallTimer;
+import io.pinlog.server.forward.ForwarderFactory;
 import io.pinlog.server.forward.ReleaseUpload;
+import io.pinlog.server.forward.RequestBudgets;
 import io.pinlog.server.security.NodeSecurity;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -40,20 +49,36 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
 
   private final RouteTable routes;
   private final RequestGuard guard;
-  private final MemoryBudget budget;
+  private final RequestBudgets budgets;
+  private final StallTimer stallTimer;
 
   /** The request whose body is being read. */
   private @Nullable AdmittedRequest request;
 
   private ByteString body = ByteString.EMPTY;
   private long chargedBytes;
+  private int unreportedBytes;
   private boolean executing;
   private boolean refused;
 
-  HttpConnection(RouteTable routes, RequestGuard guard, MemoryBudget budget) {
+  HttpConnection(
+      RouteTable routes,
+      RequestGuard guard,
+      RequestBudgets budgets,
+      ForwarderFactory forwarders,
+      Channel channel) {
     this.routes = routes;
     this.guard = guard;
-    this.budget = budget;
+    this.budgets = budgets;
+    stallTimer =
+        new StallTimer(
+            channel.eventLoop(),
+            () ->
+                budgets.selectBudget(chargedBytes).isScarce()
+                    || (request != null
+                        && request.upload() != null
+                        && forwarders.areUploadsScarce()),
+            _ -> channel.close());
   }
 
   @Override
@@ -74,6 +99,15 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
     }
   }
 
+  /** A request that has arrived in one read needs no timer. */
+  @Override
+  public void channelReadComplete(ChannelHandlerContext context) {
+    if (request != null && context.channel().config().isAutoRead()) {
+      stallTimer.startTimer();
+    }
+    context.fireChannelReadComplete();
+  }
+
   @Override
   public void userEventTriggered(ChannelHandlerContext context, Object event) {
     if (event instanceof IdleStateEvent && !executing) {
@@ -83,6 +117,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
 
   @Override
   public void channelInactive(ChannelHandlerContext context) {
+    stallTimer.stopTimer();
     discardRequest();
     if (!executing) {
       setChargedBytes(0);
@@ -113,7 +148,13 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
       ChannelHandlerContext context, AdmittedRequest admitted, HttpContent content) {
     reserveBody((long) body.size() + content.content().readableBytes());
     body = body.concat(ByteString.copyFrom(content.content().nioBuffer()));
+    unreportedBytes += content.content().readableBytes();
+    if (unreportedBytes >= StallTimer.PROGRESS_BYTES) {
+      unreportedBytes = 0;
+      stallTimer.recordProgress();
+    }
     if (content instanceof LastHttpContent) {
+      stallTimer.stopTimer();
       ByteString completeBody = body;
       request = null;
       body = ByteString.EMPTY;
@@ -121,7 +162,10 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
       context.channel().config().setAutoRead(false);
       Thread.startVirtualThread(
           () -> {
-            FullHttpResponse response = routes.executeRequest(admitted, completeBody);
+            FullHttpResponse response =
+                budgets.executeRequest(
+                    admitted.upload() == null ? completeBody.size() : 0,
+                    () -> routes.executeRequest(admitted, completeBody));
             admitted.closeUpload();
             context.executor().execute(() -> writeResponse(context, admitted.head(), response));
           });
@@ -132,6 +176,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
 
   /** Stops reading until the buffered part of the body is on disk. */
   private void spoolBody(ChannelHandlerContext context, ReleaseUpload upload) {
+    stallTimer.stopTimer();
     ByteString chunk = body;
     body = ByteString.EMPTY;
     context.channel().config().setAutoRead(false);
@@ -140,6 +185,8 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
             (_, error) -> {
               if (error != null) {
                 refuseRequest(context, PinlogException.from(error));
+              } else if (request != null) {
+                stallTimer.startTimer();
               }
               context.channel().config().setAutoRead(true);
             },
@@ -159,17 +206,36 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
     boolean keepAlive = HttpUtil.isKeepAlive(head);
     HttpUtil.setKeepAlive(response.headers(), head.protocolVersion(), keepAlive);
     setChargedBytes(response.content().readableBytes());
-    context
-        .writeAndFlush(response)
-        .addListener(
-            write -> {
-              setChargedBytes(0);
-              if (keepAlive && write.isSuccess()) {
-                context.channel().config().setAutoRead(true);
-              } else {
-                context.close();
-              }
-            });
+    ChannelFuture written = writeInSlices(context, response);
+    if (!written.isDone()) {
+      stallTimer.startTimer();
+    }
+    written.addListener(
+        write -> {
+          stallTimer.stopTimer();
+          setChargedBytes(0);
+          if (keepAlive && write.isSuccess()) {
+            context.channel().config().setAutoRead(true);
+          } else {
+            context.close();
+          }
+        });
+  }
+
+  /** Each slice that the socket accepts is progress. */
+  private ChannelFuture writeInSlices(ChannelHandlerContext context, FullHttpResponse response) {
+    ByteBuf content = response.content();
+    if (content.readableBytes() <= StallTimer.PROGRESS_BYTES) {
+      return context.writeAndFlush(response);
+    }
+    context.write(
+        new DefaultHttpResponse(response.protocolVersion(), response.status(), response.headers()));
+    while (content.readableBytes() > StallTimer.PROGRESS_BYTES) {
+      context
+          .write(new DefaultHttpContent(content.readRetainedSlice(StallTimer.PROGRESS_BYTES)))
+          .addListener(_ -> stallTimer.recordProgress());
+    }
+    return context.writeAndFlush(new DefaultLastHttpContent(content));
   }
 
   /**
@@ -178,6 +244,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
    */
   private void refuseRequest(ChannelHandlerContext context, PinlogException error) {
     refused = true;
+    stallTimer.stopTimer();
     discardRequest();
     body = ByteString.EMPTY;
     setChargedBytes(0);
@@ -206,7 +273,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
       // A body is not refused for the bytes that it holds itself.
       setChargedBytes(0);
       // Requests without a body, such as health checks, are always admitted.
-      if (bodyBytes > 0 && budget.isExhausted()) {
+      if (bodyBytes > 0 && budgets.selectBudget(requiredBytes).isExhausted()) {
         throw new PinlogException(ErrorCode.OVERLOADED, "The node's forwarding buffer is full");
       }
       setChargedBytes(requiredBytes);
@@ -214,7 +281,8 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
   }
 
   private void setChargedBytes(long byteCount) {
-    budget.chargeBytes(byteCount - chargedBytes);
+    budgets.selectBudget(chargedBytes).releaseBytes(chargedBytes);
+    budgets.selectBudget(byteCount).chargeBytes(byteCount);
     chargedBytes = byteCount;
   }
 

@@ -16,7 +16,9 @@ import io.pinlog.server.dispatch.Dispatcher;
 import io.pinlog.server.dispatch.MemoryBudget;
 import io.pinlog.server.forward.FanOutRelay;
 import io.pinlog.server.forward.ForwarderFactory;
+import io.pinlog.server.forward.RequestBudgets;
 import io.pinlog.server.grpc.CallAuthenticator;
+import io.pinlog.server.grpc.ClientConnections;
 import io.pinlog.server.grpc.ExchangeService;
 import io.pinlog.server.grpc.HealthReporter;
 import io.pinlog.server.grpc.PublicServices;
@@ -182,6 +184,8 @@ public final class NodeServer implements AutoCloseable {
             .createService());
 
     MemoryBudget forwardingBudget = metrics.createBudget("forwarding");
+    RequestBudgets requestBudgets =
+        new RequestBudgets(metrics.createBudget("forwarding_small"), forwardingBudget);
     ForwarderFactory forwarders =
         new ForwarderFactory(
             client,
@@ -189,16 +193,18 @@ public final class NodeServer implements AutoCloseable {
             forwardingBudget,
             metrics.createBudget("subscriptions"),
             config.dataDirectory());
-    services.addAll(new PublicServices(forwarders, forwardingBudget).createServices());
+    services.addAll(new PublicServices(forwarders, requestBudgets).createServices());
     services.replaceAll(
-        service -> ServerInterceptors.intercept(service, new CallAuthenticator(access)));
+        service ->
+            ServerInterceptors.intercept(
+                service, new ClientConnections(), new CallAuthenticator(access)));
 
     RouteTable routes =
         RouteTable.createRoutes(this::findReadinessProblem, metrics.getRegistry(), imports);
     List<String> allowedHosts = new ArrayList<>(config.allowedHosts());
     allowedHosts.add(Addresses.parseAddress(config.listenAddress()).getHost());
     allowedHosts.add(Addresses.parseAddress(config.advertisedAddress()).getHost());
-    HttpApi http = new HttpApi(routes, allowedHosts, access, forwarders, forwardingBudget);
+    HttpApi http = new HttpApi(routes, allowedHosts, access, forwarders, requestBudgets);
 
     try {
       listener.bindPort(

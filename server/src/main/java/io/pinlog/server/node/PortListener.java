@@ -16,6 +16,7 @@ import io.grpc.netty.InternalProtocolNegotiators;
 import io.grpc.netty.NettyServerBuilder;
 import io.grpc.netty.ProtocolNegotiationEvent;
 import io.netty.buffer.ByteBuf;
+import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandler;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelPipeline;
@@ -28,6 +29,7 @@ import io.netty.util.AsciiString;
 import io.netty.util.concurrent.EventExecutor;
 import io.pinlog.api.Protocol;
 import io.pinlog.client.Addresses;
+import io.pinlog.server.grpc.ClientConnections;
 import io.pinlog.server.security.NodeSecurity;
 import io.pinlog.server.transport.EventLoops;
 import java.io.IOException;
@@ -210,7 +212,7 @@ final class PortListener implements AutoCloseable {
       } else if (prefix.equals(HTTP2_PREFIX)) {
         otherChannels.remove(context.channel());
         pipeline.addAfter(context.name(), null, negotiator.plaintext.newHandler(grpcHandler));
-        context.fireUserEventTriggered(createNegotiationEvent(session));
+        context.fireUserEventTriggered(createNegotiationEvent(context.channel(), session));
       } else {
         while (!equals(pipeline.last())) {
           pipeline.removeLast();
@@ -226,15 +228,15 @@ final class PortListener implements AutoCloseable {
       return security == null || (session != null && NodeSecurity.isNodeSession(session));
     }
 
-    private ProtocolNegotiationEvent createNegotiationEvent(@Nullable SSLSession session) {
-      if (session == null) {
-        return negotiation;
-      }
-      Attributes attributes =
+    private ProtocolNegotiationEvent createNegotiationEvent(
+        Channel channel, @Nullable SSLSession session) {
+      Attributes.Builder attributes =
           InternalProtocolNegotiationEvent.getAttributes(negotiation).toBuilder()
-              .set(Grpc.TRANSPORT_ATTR_SSL_SESSION, session)
-              .build();
-      return InternalProtocolNegotiationEvent.withAttributes(negotiation, attributes);
+              .set(ClientConnections.CHANNEL_ATTRIBUTE, channel);
+      if (session != null) {
+        attributes.set(Grpc.TRANSPORT_ATTR_SSL_SESSION, session);
+      }
+      return InternalProtocolNegotiationEvent.withAttributes(negotiation, attributes.build());
     }
   }
 }

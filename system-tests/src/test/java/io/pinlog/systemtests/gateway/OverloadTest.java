@@ -59,7 +59,8 @@ class OverloadTest {
                     .isNotEmpty()
                     // The scrape itself is one pending HTTP request.
                     .allMatch(
-                        line -> line.endsWith(line.contains("forwarding") ? " 1024.0" : " 0.0")));
+                        line ->
+                            line.endsWith(line.contains("forwarding_small") ? " 1024.0" : " 0.0")));
     assertThat(node.getLogFile()).content().doesNotContain("OutOfMemoryError");
   }
 
