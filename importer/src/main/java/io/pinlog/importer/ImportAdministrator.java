@@ -84,11 +84,13 @@ public final class ImportAdministrator {
   }
 
   private ImportStatus readStatus(Function<ChangeSource, Optional<Long>> retainedBytesReader) {
+    long nowMs = System.currentTimeMillis();
     ImportProgress progress = registry.getProgress(name);
     try (ChangeSource source = environment.createSource(namespace)) {
       return ImportStatus.create(
           namespace,
           progress,
+          nowMs,
           buckets.listBuckets(),
           source.formatOffset(progress.getCheckpoint()),
           () -> retainedBytesReader.apply(source));

@@ -71,9 +71,13 @@ public record ImportStatus(
     }
   }
 
+  /**
+   * {@code nowMs} is when {@code progress} was read, because listing the buckets can take seconds.
+   */
   static ImportStatus create(
       ImportNamespace namespace,
       ImportProgress progress,
+      long nowMs,
       List<BucketState> buckets,
       String watermark,
       Supplier<Optional<Long>> retainedBytesReader) {
@@ -105,7 +109,7 @@ public record ImportStatus(
                       .formatted(namespace.getImportName(), progress.getPhaseValue()));
         };
     boolean reporting = !ImportRegistry.hasEnded(progress) && progress.getReportTimeMs() > 0;
-    long nowMs = System.currentTimeMillis();
+
     long reportAgeMs = nowMs - progress.getReportTimeMs();
     boolean running =
         reporting

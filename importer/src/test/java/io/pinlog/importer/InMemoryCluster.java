@@ -81,6 +81,7 @@ final class InMemoryCluster implements RequestExecutor, AutoCloseable {
             group ->
                 LedGroup.newBuilder()
                     .setGroupId(group.getKey())
+                    .setFeatureLevel(map.getFeatureLevel())
                     .setConfigurationIndex(group.getValue().getConfigurationIndex())
                     .build())
         .toList();

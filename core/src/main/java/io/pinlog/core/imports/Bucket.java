@@ -8,6 +8,7 @@ import static io.pinlog.api.v1.BucketPhase.BUCKET_LIVE;
 
 import com.google.protobuf.ByteString;
 import io.pinlog.api.Digests;
+import io.pinlog.api.FeatureLevels;
 import io.pinlog.api.Imports;
 import io.pinlog.api.PinlogException;
 import io.pinlog.api.Slots;
@@ -26,6 +27,7 @@ import io.pinlog.api.v1.SettleRequest;
 import io.pinlog.api.v1.SlotRange;
 import io.pinlog.api.v1.StoredStream;
 import io.pinlog.api.v1.StreamRecord;
+import io.pinlog.core.StoredFeatureLevel;
 import io.pinlog.core.history.HistoryReader;
 import io.pinlog.core.history.HistoryTransaction;
 import io.pinlog.core.history.KeyBuilder;
@@ -182,6 +184,10 @@ final class Bucket {
           .setPhase(BUCKET_ARMED)
           .setAttempt(attempt.getAttempt())
           .setFenceStartTimeMs(attempt.getTimeMs());
+      if (StoredFeatureLevel.readLevel(context.getTransaction()) >= FeatureLevels.SECOND_LEVEL) {
+        // Notifies the leader's fence watchdog, which does not poll between attempts.
+        context.raiseConfigurationIndex();
+      }
     }
   }
 

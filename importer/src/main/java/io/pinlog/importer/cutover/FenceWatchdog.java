@@ -1,5 +1,6 @@
 package io.pinlog.importer.cutover;
 
+import io.pinlog.api.FeatureLevels;
 import io.pinlog.api.PinlogException;
 import io.pinlog.api.Protocol;
 import io.pinlog.api.RequestExecutor;
@@ -55,7 +56,10 @@ public final class FenceWatchdog implements AutoCloseable {
     this.ledGroups = ledGroups;
   }
 
-  /** Starts a watchdog. It polls only the partitions that have an import in progress. */
+  /**
+   * Starts a watchdog. It polls only the partitions with an unsettled attempt or, below feature
+   * level 2, with an import in progress.
+   */
   public static FenceWatchdog start(RequestExecutor executor, Supplier<List<LedGroup>> ledGroups) {
     FenceWatchdog watchdog = new FenceWatchdog(executor, ledGroups);
     watchdog.timer.scheduleWithFixedDelay(
@@ -95,14 +99,19 @@ public final class FenceWatchdog implements AutoCloseable {
     private String lastWarning = "";
     private boolean firstCheck = true;
 
+    /** Stays false after an upgrade, because a command of the lower level may be uncommitted. */
+    private boolean attemptsRaiseIndex = true;
+
     void startCheck(LedGroup partition) {
-      // A new namespace raises the configuration index, so the LedGroup differs.
+      // A new namespace, and from feature level 2 a new attempt, raises the configuration index, so
+      // the LedGroup differs.
       if (check.isDone() && !partition.equals(idlePartition)) {
         check = checkers.submit(() -> logFailure(partition, () -> checkPartition(partition)));
       }
     }
 
     private void checkPartition(LedGroup partition) {
+      attemptsRaiseIndex &= partition.getFeatureLevel() >= FeatureLevels.SECOND_LEVEL;
       ImportResponse response =
           BucketClient.listNamespaces(executor, partition.getGroupId())
               .handle((result, _) -> Optional.ofNullable(result))
@@ -113,8 +122,9 @@ public final class FenceWatchdog implements AutoCloseable {
       }
       boolean idle =
           response.getBucketsCount() == 0
-              && response.getNamespacesList().stream()
-                  .allMatch(namespace -> namespace.getCompleted() || namespace.getAbandoned());
+              && (attemptsRaiseIndex
+                  || response.getNamespacesList().stream()
+                      .allMatch(namespace -> namespace.getCompleted() || namespace.getAbandoned()));
       idlePartition = idle ? partition : null;
       firstSeenTimesNanos
           .keySet()

@@ -17,6 +17,7 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
@@ -47,6 +48,7 @@ public final class SourceProber implements AutoCloseable {
 
   // Only the timer's thread uses these.
   private final Map<Integer, Long> idleConfigurationIndexes = new HashMap<>();
+  private final Map<Integer, Long> reportedConfigurationIndexes = new HashMap<>();
   private final Map<String, ProbeResult> resultsByConfiguration = new HashMap<>();
 
   private SourceProber(
@@ -76,16 +78,20 @@ public final class SourceProber implements AutoCloseable {
 
   private void checkPartitions() {
     try {
-      resultsByConfiguration
+      if (resultsByConfiguration
           .values()
-          .removeIf(result -> result.expiryNanos() - System.nanoTime() < 0);
+          .removeIf(result -> result.expiryNanos() - System.nanoTime() < 0)) {
+        reportedConfigurationIndexes.clear();
+      }
       // A new or changed namespace raises the configuration index.
       Map<Integer, Long> indexes = configurationIndexes.get();
       idleConfigurationIndexes.entrySet().retainAll(indexes.entrySet());
+      reportedConfigurationIndexes.entrySet().retainAll(indexes.entrySet());
       Map<Integer, CompletableFuture<Optional<ImportResponse>>> queries = new HashMap<>();
       for (int groupId : indexes.keySet()) {
         if (groupId != Protocol.METADATA_GROUP_ID
-            && !idleConfigurationIndexes.containsKey(groupId)) {
+            && !idleConfigurationIndexes.containsKey(groupId)
+            && !reportedConfigurationIndexes.containsKey(groupId)) {
           queries.put(groupId, ignoreFailure(BucketClient.listNamespaces(executor, groupId)));
         }
       }
@@ -94,11 +100,9 @@ public final class SourceProber implements AutoCloseable {
               query
                   .join()
                   .ifPresent(
-                      response -> {
-                        if (!reportProbes(groupId, response)) {
-                          idleConfigurationIndexes.put(groupId, indexes.get(groupId));
-                        }
-                      }));
+                      response ->
+                          reportProbes(
+                              groupId, Objects.requireNonNull(indexes.get(groupId)), response)));
     } catch (RuntimeException e) {
       // An exception would cancel the schedule.
       if (!timer.isShutdown()) {
@@ -107,16 +111,19 @@ public final class SourceProber implements AutoCloseable {
     }
   }
 
-  /** Returns whether the partition has an import that needs probes. */
-  private boolean reportProbes(int groupId, ImportResponse partition) {
+  /** A partition that has every current result is not queried again until one of them expires. */
+  private void reportProbes(int groupId, long configurationIndex, ImportResponse partition) {
     List<ImportNamespace> namespaces =
         partition.getNamespacesList().stream().filter(SourceProber::needsProbes).toList();
+    (namespaces.isEmpty() ? idleConfigurationIndexes : reportedConfigurationIndexes)
+        .put(groupId, configurationIndex);
     for (ImportNamespace namespace : namespaces) {
       SourceProbe probe =
           resultsByConfiguration
               .computeIfAbsent(namespace.getConfiguration(), _ -> probeSource(namespace))
               .probe();
       if (!partition.getProbesList().contains(probe)) {
+        reportedConfigurationIndexes.remove(groupId);
         ImportCommand.Builder command =
             ImportCommand.newBuilder()
                 .setImportName(namespace.getImportName())
@@ -127,7 +134,6 @@ public final class SourceProber implements AutoCloseable {
             .join();
       }
     }
-    return !namespaces.isEmpty();
   }
 
   private static boolean needsProbes(ImportNamespace namespace) {
