@@ -1,5 +1,6 @@
 package io.pinlog.importer;
 
+import com.google.common.collect.Comparators;
 import io.pinlog.api.PinlogException;
 import io.pinlog.api.v1.BucketState;
 import io.pinlog.api.v1.Empty;
@@ -39,6 +40,8 @@ final class ImportSession implements CutoverContext, AutoCloseable {
   private static final Duration REPORT_INTERVAL = Duration.ofMillis(500);
 
   private static final Duration SOURCE_CHECK_INTERVAL = Duration.ofSeconds(2);
+  private static final Duration COMPLETION_DELAY_PER_ROW = Duration.ofNanos(10_000);
+  private static final Duration MAX_COMPLETION_DELAY = Duration.ofSeconds(2);
 
   private final ImportEnvironment environment;
   private final ImportConfiguration configuration;
@@ -179,6 +182,7 @@ final class ImportSession implements CutoverContext, AutoCloseable {
       while (spool.getMaxLagMs() >= environment.getTimeMs() - liveTimeMs) {
         environment.sleepFor(HEARTBEAT_INTERVAL);
       }
+      environment.sleepFor(computeCompletionDelay());
       try {
         buckets.broadcastCommand(
             ImportCommand.newBuilder().setComplete(Empty.getDefaultInstance()));
@@ -190,6 +194,19 @@ final class ImportSession implements CutoverContext, AutoCloseable {
         }
       }
     }
+  }
+
+  /**
+   * Completion starts a step in every stream and deletes the row fingerprints. The writes that the
+   * last fence refused get ahead of that work, for a time in proportion to it.
+   */
+  private Duration computeCompletionDelay() {
+    long rowCount =
+        initialStates.stream()
+            .map(state -> sender.getLatestState(state.getBucket()))
+            .mapToLong(state -> state.getCopiedRowCount() + state.getAppendedChangeCount())
+            .sum();
+    return Comparators.min(MAX_COMPLETION_DELAY, COMPLETION_DELAY_PER_ROW.multipliedBy(rowCount));
   }
 
   /** The checkpoint is stored before the source learns of it and discards the changes below it. */

@@ -1,5 +1,6 @@
 package io.pinlog.importer.state;
 
+import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
 import io.pinlog.api.Imports;
 import io.pinlog.api.RequestExecutor;
@@ -21,7 +22,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -136,10 +136,10 @@ public final class BucketClient {
   /** Blocks until every bucket, which must be completed, has deleted its row fingerprints. */
   public void deleteFingerprints() {
     for (List<Integer> window :
-        IntStream.range(0, namespace.getBucketCount())
-            .boxed()
-            .gather(Gatherers.windowFixed(CONCURRENT_DELETION_COUNT))
-            .toList()) {
+        Lists.partition(
+            BucketPlacement.interleavePartitions(
+                IntStream.range(0, namespace.getBucketCount()).boxed()),
+            CONCURRENT_DELETION_COUNT)) {
       awaitAll(window.stream().map(bucket -> deleteFingerprintPages(bucket, ByteString.EMPTY)));
     }
   }

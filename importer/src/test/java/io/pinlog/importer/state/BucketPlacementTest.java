@@ -10,7 +10,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 final class BucketPlacementTest {
-  private static final int NODE_COUNT = 24;
+  private static final int LEADER_COUNT = 24;
   private static final int PARTITION_COUNT = 1024;
   private static final int BUCKET_COUNT = 2 * PARTITION_COUNT;
 
@@ -22,8 +22,8 @@ final class BucketPlacementTest {
     for (int index = 0; index < batches.size(); index++) {
       assertThat(batches.get(index))
           .hasSizeBetween(1, 8)
-          .map(bucket -> bucket / 2 % NODE_COUNT)
-          .containsOnly(index % NODE_COUNT);
+          .map(bucket -> bucket / 2 % LEADER_COUNT)
+          .containsOnly(index % LEADER_COUNT);
     }
   }
 
@@ -39,7 +39,7 @@ final class BucketPlacementTest {
       map.addGroupsBuilder()
           .setGroupId(index + 1)
           .setSlots(Imports.computeSlots(PARTITION_COUNT, index))
-          .addReplicaNodeIds(index % NODE_COUNT + 1);
+          .addReplicaNodeIds(index % LEADER_COUNT + 1);
     }
     return new BucketPlacement(map.build(), BUCKET_COUNT);
   }
