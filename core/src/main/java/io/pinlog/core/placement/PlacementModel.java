@@ -56,6 +56,9 @@ final class PlacementModel {
     long replicaWeight;
     long leaderWeight;
 
+    /** The part of {@link #replicaWeight} that does not depend on load. */
+    long baseWeight;
+
     /** The count of moves and splits in which the node takes part. */
     int operationCount;
 
@@ -66,6 +69,18 @@ final class PlacementModel {
       this.vacating = vacating;
     }
 
+    /**
+     * Returns whether load alone justifies copying a replica away. A follower only stores a busy
+     * partition's batches, so that takes twice the zone's mean weight (journal/fleet.md).
+     */
+    boolean isLoadConcentrated() {
+      return replicaWeight * zone.retainedNodeCount > 2 * zone.replicaWeight
+          || groups.stream()
+              .anyMatch(
+                  group ->
+                      group.weight > 2 * group.baseWeight && equals(group.replicas.getFirst()));
+    }
+
     boolean exceedsZoneMean(long addedWeight) {
       return (replicaWeight + addedWeight) * zone.retainedNodeCount > zone.replicaWeight;
     }
@@ -73,14 +88,16 @@ final class PlacementModel {
 
   static final class Group {
     final GroupInfo info;
+    final long baseWeight;
     final long weight;
 
     /** The first is the preferred leader. Excludes nodes that the map lacks. */
     final List<Node> replicas = new ArrayList<>();
 
-    private Group(GroupInfo info, long weight) {
+    private Group(GroupInfo info, long baseWeight) {
       this.info = info;
-      this.weight = weight;
+      this.baseWeight = baseWeight;
+      this.weight = baseWeight * (1L + info.getExtraWeight());
     }
 
     List<Long> listReplicaIds() {
@@ -114,11 +131,7 @@ final class PlacementModel {
             .min()
             .orElse(1);
     for (GroupInfo info : map.getGroupsList()) {
-      Group group =
-          new Group(
-              info,
-              Math.max(minSlotCount, Slots.countSlots(info.getSlots()))
-                  * (1L + info.getExtraWeight()));
+      Group group = new Group(info, Math.max(minSlotCount, Slots.countSlots(info.getSlots())));
       for (long id : info.getReplicaNodeIdsList()) {
         Node node = nodes.get(id);
         if (node != null) {
@@ -170,6 +183,7 @@ final class PlacementModel {
     for (Node node : group.replicas) {
       updateNode(node, () -> node.replicaWeight += weight);
       node.zone.replicaWeight += weight;
+      node.baseWeight += sign * group.baseWeight;
       if (sign > 0) {
         node.groups.add(group);
       } else {

@@ -183,6 +183,8 @@ public final class PlacementPlanner {
               .selectTarget(
                   target ->
                       source.replicaWeight - target.replicaWeight > group.weight
+                          && (source.baseWeight - target.baseWeight > group.baseWeight
+                              || source.isLoadConcentrated())
                           && selector.countReplicas(target.zone)
                               <= selector.countReplicas(source.zone)
                           && selector.countExcessPeers(target) == 0)

@@ -179,13 +179,7 @@ final class PlacementPlannerTest {
   @Test
   void nodeOfAHeavyPartitionLeadsNoOther() {
     ModelCluster cluster = new ModelCluster(24, 3, 3, 1);
-    cluster.applyUpdate(
-        ClusterMapUpdate.newBuilder()
-            .setAssignGroup(
-                GroupAssignment.newBuilder()
-                    .setGroupId(9)
-                    .addAllReplicaNodeIds(cluster.map.getGroups(9).getReplicaNodeIdsList())
-                    .setExtraWeight(3)));
+    setExtraWeight(cluster, 9, 3);
 
     cluster.runUntilSettled();
 
@@ -194,6 +188,24 @@ final class PlacementPlannerTest {
         .hasSizeLessThanOrEqualTo(6)
         .filteredOn(group -> group.getReplicaNodeIds(0) == leaderId)
         .hasSize(1);
+  }
+
+  /** Each of the 12 leaders hosts up to 8 replicas. */
+  @ParameterizedTest
+  @CsvSource({"1,0", "6,96"})
+  void busyPartitionsMoveNoMoreReplicasThanTheirLeadersHost(int extraWeight, int maxMoveCount) {
+    ModelCluster cluster = new ModelCluster(400, 3, 3, 1);
+    int[] busyGroupIds =
+        new SplittableRandom(1)
+            .ints(1, cluster.map.getGroupsCount())
+            .distinct()
+            .limit(12)
+            .toArray();
+    for (int groupId : busyGroupIds) {
+      setExtraWeight(cluster, groupId, extraWeight);
+    }
+    cluster.runUntilSettled();
+    assertThat(cluster.moveCount).isLessThanOrEqualTo(maxMoveCount);
   }
 
   @Test
@@ -232,6 +244,16 @@ final class PlacementPlannerTest {
                 new ModelCluster(3, 1, 3, 1)
                     .applyUpdate(ClusterMapUpdate.newBuilder().setChangeSettings(settings)))
         .hasMessageContaining(expectedMessage);
+  }
+
+  private static void setExtraWeight(ModelCluster cluster, int groupId, int extraWeight) {
+    cluster.applyUpdate(
+        ClusterMapUpdate.newBuilder()
+            .setAssignGroup(
+                GroupAssignment.newBuilder()
+                    .setGroupId(groupId)
+                    .addAllReplicaNodeIds(cluster.map.getGroups(groupId).getReplicaNodeIdsList())
+                    .setExtraWeight(extraWeight)));
   }
 
   private static void applyRandomChange(

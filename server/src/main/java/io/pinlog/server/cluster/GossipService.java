@@ -17,6 +17,9 @@ import java.util.function.LongSupplier;
 
 /** Connects the node's {@link ControlTree} to its transport, map and replicas. Thread-safe. */
 final class GossipService {
+  /** A busy stream commits many steps in one command, so this many bytes count as one more. */
+  private static final int BYTES_PER_COMMAND = 2048;
+
   /** A dropped delta is sent again after the node's next report. */
   private static final int MAX_PENDING_DELTAS = 64;
 
@@ -104,7 +107,8 @@ final class GossipService {
     for (GroupInfo group : membership.getHostedGroups()) {
       GroupRuntime runtime = groups.findGroup(group.getGroupId());
       if (runtime != null && runtime.getStatus().leaderReady()) {
-        long totalCount = runtime.getAcceptedCommandCount();
+        long totalCount =
+            runtime.getAcceptedCommandCount() + runtime.getAcceptedBytes() / BYTES_PER_COMMAND;
         long newCount =
             totalCount - reportedCommandCounts.getOrDefault(group.getGroupId(), totalCount);
         commandCounts.put(group.getGroupId(), totalCount);
