@@ -56,13 +56,9 @@ public final class LeadershipPolicy {
    * @param report for its peers
    * @param transferTargetIds the node to which to transfer a group, by group ID
    * @param yieldsGroups whether every led group goes to any voter that does not avoid leadership
-   * @param defersStoreWork whether flushes and merges wait, because a busy partition is new here
    */
   public record Decision(
-      LeadershipReport report,
-      Map<Integer, Long> transferTargetIds,
-      boolean yieldsGroups,
-      boolean defersStoreWork) {}
+      LeadershipReport report, Map<Integer, Long> transferTargetIds, boolean yieldsGroups) {}
 
   private record GroupRequest(int groupId, long leaderId, long timeMillis) {}
 
@@ -81,7 +77,6 @@ public final class LeadershipPolicy {
   private long nextRequestMillis;
   private long nextBusyReturnMillis;
   private long retentionEndMillis;
-  private long priorityEndMillis;
   private boolean hasServed;
   private @Nullable GroupRequest request;
   private @Nullable GroupRequest lastReturn;
@@ -93,7 +88,6 @@ public final class LeadershipPolicy {
     lowDelayStartMillis = nowMillis;
     nextRequestMillis = nowMillis;
     nextBusyReturnMillis = nowMillis;
-    priorityEndMillis = nowMillis;
     retentionEndMillis = nowMillis + TRIAL_MILLIS;
   }
 
@@ -111,8 +105,7 @@ public final class LeadershipPolicy {
             .addAllRequestedGroupIds(requestGroups(node, state, nowMillis))
             .addAllLedPartitions(planSuccessors(node, nowMillis))
             .build();
-    return new Decision(
-        report, targetIds, decideYield(node, nowMillis), nowMillis < priorityEndMillis);
+    return new Decision(report, targetIds, decideYield(node, nowMillis));
   }
 
   private void trackLedGroups(NodeObservation node, long nowMillis) {
@@ -129,7 +122,6 @@ public final class LeadershipPolicy {
       ledGroupIds.add(group.getId());
       if (group.isBusy()) {
         loadIncreaseMillis = nowMillis;
-        priorityEndMillis = nowMillis + SATURATION_MILLIS;
       }
       if (request != null && request.groupId() == group.getId()) {
         lastReturn = new GroupRequest(group.getId(), request.leaderId(), nowMillis);
@@ -197,7 +189,7 @@ public final class LeadershipPolicy {
   private boolean isRequestDue(
       NodeObservation node, LeadershipState state, LeadershipReport leader, long nowMillis) {
     boolean ready = state == LEADERSHIP_READY;
-    if (ready && leader.getDelayMs() >= DELAY_BUDGET_MILLIS) {
+    if (ready && leader.getDelayMs() >= 2 * DELAY_BUDGET_MILLIS) {
       return true;
     } else if (nowMillis < nextRequestMillis) {
       return false;

@@ -12,7 +12,6 @@ import io.pinlog.core.placement.WarmUpPolicy;
 import io.pinlog.core.replica.ReplicaHost;
 import io.pinlog.core.replica.ReplicaStatus;
 import io.pinlog.server.transport.PeerTransport;
-import io.pinlog.storage.runs.RunEnvironment;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -41,7 +40,6 @@ final class LeadershipManager {
   private final GroupTable groups;
   private final PeerTransport transport;
   private final ReplicaHost host;
-  private final RunEnvironment stores;
   private final NodeThreads threads;
   private final LeadershipPolicy policy;
   private final Map<Integer, GroupLoadSampler> samplers = new HashMap<>();
@@ -58,14 +56,12 @@ final class LeadershipManager {
       GroupTable groups,
       PeerTransport transport,
       ReplicaHost host,
-      RunEnvironment stores,
       NodeThreads threads,
       long nowMillis) {
     this.membership = membership;
     this.groups = groups;
     this.transport = transport;
     this.host = host;
-    this.stores = stores;
     this.threads = threads;
     policy = new LeadershipPolicy(nowMillis);
   }
@@ -107,7 +103,6 @@ final class LeadershipManager {
     if (LeadershipReports.isUrgentChange(previous, report)) {
       transport.announceChange();
     }
-    stores.setWorkDeferred(decision.defersStoreWork());
     host.setSuccessionAvoided(warmingUp || !node.eligible());
     host.setLeadershipAvoided(decision.yieldsGroups() || membership.isStopping());
     for (NodeObservation.HostedGroup group : node.groups()) {

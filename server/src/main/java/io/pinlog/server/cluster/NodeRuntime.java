@@ -143,8 +143,7 @@ final class NodeRuntime implements ClusterNode, PeerListener {
     scrubs.addTarget(new LogScrubTarget(log.getScrubber()));
     scrubs.addTarget((_, report) -> report.addAllRepairs(directory.repairNodeFiles()));
     leadership =
-        new LeadershipManager(
-            membership, groups, transport, host, stores, threads, getClockMillis());
+        new LeadershipManager(membership, groups, transport, host, threads, getClockMillis());
     gossip =
         new GossipService(
             membership, groups, disk, leadership, transport, NodeRuntime::getClockMillis);

@@ -13,7 +13,6 @@ final class MergeQueue {
   private static final double BASE_BYTES_PER_SECOND = 48 << 20;
 
   private static final double RATE_GROWTH = 8;
-  private static final double MAX_DEFERRED_URGENCY = 3;
 
   private final RunEnvironment environment;
   private final RunKind kind;
@@ -43,9 +42,6 @@ final class MergeQueue {
   }
 
   private void runStep() {
-    if (getMaxUrgency() < MAX_DEFERRED_URGENCY && environment.deferTask(this::runStep)) {
-      return;
-    }
     Merge merge = current == null ? selectMerge() : current;
     if (merge != null) {
       long stepBytes = merge.runStep();

@@ -55,7 +55,6 @@ public final class RunEnvironment {
   private final Deque<RunStore> flushQueue = new ArrayDeque<>();
 
   private int flushTaskCount;
-  private volatile boolean workDeferred;
 
   /**
    * Creates an environment without stores.
@@ -100,21 +99,6 @@ public final class RunEnvironment {
     } catch (IOException e) {
       throw createOpenFailure(directory, e);
     }
-  }
-
-  /** While set, flushes and merges run only if writes would otherwise slow down. */
-  public void setWorkDeferred(boolean deferred) {
-    workDeferred = deferred;
-  }
-
-  /** Schedules {@code task} again and returns true, if background work must wait. */
-  boolean deferTask(Runnable task) {
-    // The executor may be closed after the last store, and then runs tasks without their delay.
-    boolean deferred = workDeferred && !stores.isEmpty();
-    if (deferred) {
-      scheduleTask(MAX_DELAY_NANOS, task);
-    }
-    return deferred;
   }
 
   public StoreStatistics getStatistics() {
@@ -238,11 +222,6 @@ public final class RunEnvironment {
   }
 
   private void runNextFlush() {
-    // Backpressure starts at three quarters of the budget.
-    if (activeBytes.get() + frozenBytes.get() < options.memtableBytes() / 10 * 7
-        && deferTask(this::runNextFlush)) {
-      return;
-    }
     RunStore store;
     synchronized (this) {
       store = flushQueue.poll();
