@@ -23,10 +23,12 @@ import org.jspecify.annotations.Nullable;
 final class StreamCache {
   private static final int MAX_REUSE_COUNT = 3;
   private static final int MAX_SPARED_COUNT = 64;
+  private static final int MAX_SAMPLE_WEIGHT = 16 << 10;
   private static final long EXPIRY_INTERVAL_NANOS = Duration.ofMinutes(1).toNanos();
 
   private final Map<String, CachedStream> streams;
   private final long maxWeight;
+  private final EvictionSampler sampler = new EvictionSampler();
 
   private volatile long nextExpiryNanos = Long.MIN_VALUE;
 
@@ -49,7 +51,17 @@ final class StreamCache {
   CachedStream getOrCreateStream(String streamId) {
     CachedStream stream = streams.get(streamId);
     if (stream == null) {
+      sampler.recordMiss();
       return new CachedStream(streamId);
+    }
+    // A stream with two states is part of a deploy in progress.
+    if (sampler.recordHit()
+        && stream.cachedWeight <= MAX_SAMPLE_WEIGHT
+        && stream.getStates().size() == 1) {
+      removeStream(stream);
+      CachedStream replacement = new CachedStream(streamId);
+      replacement.reuseCount = stream.reuseCount;
+      return replacement;
     }
     stream.reuseCount = Math.min(stream.reuseCount + 1, MAX_REUSE_COUNT);
     return stream;
