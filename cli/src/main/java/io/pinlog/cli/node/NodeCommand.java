@@ -196,7 +196,8 @@ public final class NodeCommand implements TopLevelCommand, Callable<Integer> {
   }
 
   private static void configureWarmUp(
-      NodeConfig config, WorkerLink link, NodeServer.WorkerLauncher scratchLauncher) {
+      NodeConfig config, WorkerLink link, NodeServer.WorkerLauncher scratchLauncher)
+      throws IOException {
     long maxSeconds = Long.getLong(JvmOptions.WARM_UP_SECONDS_PROPERTY, DEFAULT_WARM_UP_SECONDS);
     if (maxSeconds > 0) {
       link.setWarmUp(

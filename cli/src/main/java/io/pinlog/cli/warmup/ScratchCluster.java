@@ -51,7 +51,7 @@ final class ScratchCluster implements AutoCloseable {
     // This cluster knows no revocations, so it must accept no token.
     this.security = security == null ? null : security.withoutTokens();
     this.launcher = launcher;
-    deleteDirectory();
+    deleteDirectory(directory);
     try (ServerSocket first = new ServerSocket(0, 1, InetAddress.getLoopbackAddress());
         ServerSocket second = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
       addresses = List.of(formatAddress(first), formatAddress(second));
@@ -99,7 +99,7 @@ final class ScratchCluster implements AutoCloseable {
     // Otherwise each node would wait for the other to take its groups.
     nodes.forEach(node -> node.getClusterNode().setLeadershipEligible(false));
     nodes.forEach(NodeServer::close);
-    deleteDirectory();
+    deleteDirectory(directory);
   }
 
   private NodeServer startNode(int index) throws IOException {
@@ -120,7 +120,7 @@ final class ScratchCluster implements AutoCloseable {
         fatalError::set);
   }
 
-  private void deleteDirectory() throws IOException {
+  static void deleteDirectory(Path directory) throws IOException {
     if (Files.exists(directory)) {
       MoreFiles.deleteRecursively(directory);
     }

@@ -41,7 +41,10 @@ public final class ScratchWarmUp implements WarmUp {
       Path directory,
       @Nullable NodeSecurity security,
       NodeServer.WorkerLauncher launcher,
-      Duration timeout) {
+      Duration timeout)
+      throws IOException {
+    // A node that was killed during a warm-up has left it behind.
+    ScratchCluster.deleteDirectory(directory);
     this.directory = directory;
     this.security = security;
     this.launcher = launcher;
