@@ -37,6 +37,7 @@ final class ScratchLoad {
   private static final List<Integer> IN_FLIGHT_COUNTS = List.of(2_048, 64, 512);
 
   private static final Duration PHASE_DURATION = Duration.ofMillis(500);
+  private static final Duration DRAIN_TIMEOUT = Duration.ofSeconds(2);
 
   private final ScratchCluster cluster;
   private final WorkflowClient workflows;
@@ -89,6 +90,11 @@ final class ScratchLoad {
       throw PinlogException.from(error);
     }
     return sentBytes;
+  }
+
+  /** Waits briefly, because gRPC logs a warning for a response whose client has closed. */
+  void awaitResponses() {
+    var _ = Uninterruptibles.tryAcquireUninterruptibly(responses, inFlightCount, DRAIN_TIMEOUT);
   }
 
   private int sendStep() {

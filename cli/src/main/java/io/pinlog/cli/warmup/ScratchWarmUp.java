@@ -94,6 +94,7 @@ public final class ScratchWarmUp implements WarmUp {
                 && (100 * compilationMillis <= MAX_COMPILATION_PERCENT * roundMillis
                     || sentBytes * 1_000 >= LOAD_FACTOR * bytesPerSecond * roundMillis);
       }
+      load.awaitResponses();
       return load.getStepCount();
     }
   }
