@@ -69,11 +69,12 @@ public final class OptimizeCommand implements TopLevelCommand, Callable<Integer>
   private static final Duration BACKGROUND_DELAY = Duration.ofMinutes(1);
 
   /**
-   * The kernel gives the command little CPU time, and kills it first if memory runs out. The shell
-   * exits at once, so that the worker remains the store's only child.
+   * The kernel gives the command only idle CPU time, and kills it first if memory runs out. The
+   * shell exits at once, so that the worker remains the store's only child.
    */
   private static final String BACKGROUND_SCRIPT =
-      "(echo 1000 >/proc/$$/oom_score_adj) 2>/dev/null; nice -n 10 \"$@\" &";
+      "(echo 1000 >/proc/$$/oom_score_adj) 2>/dev/null; "
+          + "chrt --idle --pid 0 $$ 2>/dev/null; nice -n 19 \"$@\" &";
 
   @Option(names = "--node-pid", hidden = true, description = "Stop when this process exits.")
   private long nodePid;
