@@ -36,7 +36,7 @@ import picocli.CommandLine.Option;
 @Command(name = "node", description = "Run a node: a store process and its worker.")
 public final class NodeCommand implements TopLevelCommand, Callable<Integer> {
   private static final int MIN_STEP_TIMEOUT_MS = 1000;
-  private static final long DEFAULT_WARM_UP_SECONDS = 30;
+  private static final long DEFAULT_WARM_UP_SECONDS = 60;
 
   @Option(
       names = "--data-dir",

@@ -24,6 +24,9 @@ public final class ScratchWarmUp implements WarmUp {
   /** Methods that run once per step reach the optimizing compiler before this count. */
   private static final long MIN_STEP_COUNT = 10_000;
 
+  /** More gain little, and meanwhile the peers carry this node's load. */
+  private static final long MAX_STEP_COUNT = 60_000;
+
   private static final long MAX_COMPILATION_PERCENT = 25;
 
   /** Leaves room for bursts, and for the partitions of a peer that fails. */
@@ -83,7 +86,7 @@ public final class ScratchWarmUp implements WarmUp {
       ScratchLoad load = new ScratchLoad(cluster);
       load.deployRelease(directory.resolve("release.jar"));
       boolean settled = false;
-      while (!settled && !ended.getAsBoolean()) {
+      while (!settled && load.getStepCount() < MAX_STEP_COUNT && !ended.getAsBoolean()) {
         long startNanos = System.nanoTime();
         long initialCompilationMillis = compilers.getTotalCompilationTime();
         long sentBytes = load.runRound();
