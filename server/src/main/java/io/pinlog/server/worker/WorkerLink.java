@@ -171,7 +171,7 @@ public final class WorkerLink implements AutoCloseable {
   private final class Session extends SimpleChannelInboundHandler<ByteBuf> {
     private final Channel channel;
     // Absent until the first heartbeat, which the worker sends when it may take ownership.
-    private @Nullable ColdWorkerProbe probe;
+    private @Nullable WorkerProgressProbe probe;
     private int silentTicks;
 
     Session(Channel channel) {
@@ -194,7 +194,7 @@ public final class WorkerLink implements AutoCloseable {
     protected void channelRead0(ChannelHandlerContext context, ByteBuf batch) {
       if (equals(session)) {
         if (probe == null) {
-          probe = new ColdWorkerProbe(() -> workerCpuNanos.getAsLong(), System.nanoTime());
+          probe = new WorkerProgressProbe(() -> workerCpuNanos.getAsLong());
           Optional.ofNullable(warmUp).ifPresent(node::requireWarmUp);
         }
         silentTicks = 0;
@@ -245,7 +245,7 @@ public final class WorkerLink implements AutoCloseable {
       driver.expireCalls();
       host.publishAdmittedBytes();
       delayNanos = host.sampleDelayNanos();
-      boolean running = probe != null && probe.pollProgress(silentTicks, System.nanoTime());
+      boolean running = probe != null && probe.pollProgress(silentTicks);
       if (silentTicks >= MAX_SILENT_TICKS && !running) {
         setAvailable(false);
       }
