@@ -38,3 +38,12 @@ position.
 Positions differ between workflows, so `--to` alone cannot reopen 5,000 of them; the undo targets find the position in each
 history. A first design resumed by a request ID derived from the arguments, which would have skipped a second, real incident.
 An undo now ignores the records before the last reset, which makes it idempotent without a checkpoint.
+
+## Trial with the freight example
+
+5,000 claims were rejected and reopened on three local nodes. Two defects appeared that the tests had missed:
+
+- Pausing one node ended the command. The client reports a refusal after an abandoned attempt as `UNAVAILABLE`, which the
+  command took for an outage. It now repeats that workflow once.
+- Undoing a migration stopped the example's projection: its `applyReset` read only the state of version 1, and the replaced
+  state had the shape of version 2.

@@ -4,6 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.sun.net.httpserver.HttpServer;
+import io.pinlog.api.v1.Decision;
+import io.pinlog.api.v1.DecisionKind;
+import io.pinlog.api.v1.ResetWorkflowRequest;
 import io.pinlog.api.v1.StreamRecord;
 import io.pinlog.api.v1.StreamStatus;
 import io.pinlog.engine.Release;
@@ -119,6 +122,31 @@ class FreightTest {
     assertThat(tester.readProjection("claim-totals", Total.class))
         .containsEntry("USD:OPEN", new Total(1, 500))
         .containsEntry("USD:EXPIRED", new Total(0, 0));
+  }
+
+  @Test
+  void undoneMigrationKeepsALaterPayout() {
+    tester.sendSignal("claim/1", new FiledV1("1", "Acme", 500));
+    tester.deployRelease(
+        Release.fromClasses(ClaimLogicV2.class, PayoutHandler.class, ClaimTotals.class));
+    tester.migrateWorkflow("claim/1", 2);
+    tester.sendSignal("claim/1", new Approved(500, "ann"));
+    tester.runDueTasks();
+
+    StreamRecord reset =
+        tester.resetWorkflow(
+            ResetWorkflowRequest.newBuilder()
+                .setStreamId("claim/1")
+                .setRequestId("undo")
+                .setUndoMigration(true)
+                .build());
+
+    assertThat(reset.getPin().getLogicVersion()).isEqualTo(1);
+    assertThat(reset.getDecisionsList())
+        .map(Decision::getKind)
+        .containsExactly(DecisionKind.COMPLETE_WORKFLOW);
+    assertThat(tester.readProjection("claim-totals", Total.class))
+        .containsEntry("USD:PAID", new Total(1, 500));
   }
 
   @Test

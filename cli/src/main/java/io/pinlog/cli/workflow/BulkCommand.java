@@ -117,7 +117,9 @@ abstract class BulkCommand extends ClientCommand {
     long progressNanos = System.nanoTime();
     Iterator<Attempt> attempts =
         streamIds.stream()
-            .gather(Gatherers.mapConcurrent(MAX_CONCURRENT_COUNT, id -> attemptChange(client, id)))
+            .gather(
+                Gatherers.mapConcurrent(
+                    MAX_CONCURRENT_COUNT, id -> attemptChange(client, id, /* isRetry= */ false)))
             .iterator();
     while (attempts.hasNext()) {
       Attempt attempt = attempts.next();
@@ -169,13 +171,17 @@ abstract class BulkCommand extends ClientCommand {
     }
   }
 
-  private Attempt attemptChange(PinlogClient client, String workflowId) {
+  private Attempt attemptChange(PinlogClient client, String workflowId, boolean isRetry) {
     try {
       return new Attempt(workflowId, changeWorkflow(client, workflowId), null);
     } catch (PinlogException e) {
-      // The client has already retried. During an outage, each other workflow would time out too.
       if (e.getCode() == ErrorCode.UNAVAILABLE) {
-        throw e;
+        // A failover makes one call inconclusive. In an outage, every other workflow would time out
+        // too.
+        if (isRetry) {
+          throw e;
+        }
+        return attemptChange(client, workflowId, /* isRetry= */ true);
       }
       return new Attempt(workflowId, Outcome.SKIPPED, e);
     }

@@ -4,6 +4,7 @@ import io.pinlog.api.PinlogException;
 import io.pinlog.api.WorkflowRequests;
 import io.pinlog.api.v1.Decision;
 import io.pinlog.api.v1.DecisionKind;
+import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.api.v1.ResetSummary;
 import io.pinlog.api.v1.ResetWorkflowRequest;
 import io.pinlog.api.v1.ResetWorkflowResponse;
@@ -13,6 +14,7 @@ import io.pinlog.client.Futures;
 import io.pinlog.client.PinlogClient;
 import io.pinlog.client.WorkflowClient;
 import io.pinlog.server.http.RepairJson;
+import java.time.DateTimeException;
 import java.time.Instant;
 import java.time.OffsetDateTime;
 import java.util.Objects;
@@ -61,7 +63,7 @@ final class ResetCommand extends BulkCommand {
       paramLabel = "TIME",
       description =
           "Undo every match from this time on, such as 2030-01-31T14:00Z, and no earlier one.")
-  private @Nullable OffsetDateTime sinceTime;
+  private @Nullable String sinceTime;
 
   @Option(
       names = "--exact",
@@ -158,9 +160,23 @@ final class ResetCommand extends BulkCommand {
       request.setUndoClose(target.close);
     }
     if (sinceTime != null) {
-      request.setSinceTimeMs(sinceTime.toInstant().toEpochMilli());
+      request.setSinceTimeMs(parseTimeMs(sinceTime));
     }
     return request.build();
+  }
+
+  /** Also accepts a time as the console shows it. */
+  private static long parseTimeMs(String text) {
+    try {
+      return OffsetDateTime.parse(text.strip().replaceFirst("(?i) ?UTC$", "Z").replace(' ', 'T'))
+          .toInstant()
+          .toEpochMilli();
+    } catch (DateTimeException | ArithmeticException e) {
+      throw new PinlogException(
+          ErrorCode.INVALID_ARGUMENT,
+          "--since: expected a time with an offset, such as 2030-01-31T14:00Z, found " + text,
+          e);
+    }
   }
 
   private static String describeReset(StreamRecord record) {

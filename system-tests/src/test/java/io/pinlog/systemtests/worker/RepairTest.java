@@ -127,7 +127,8 @@ class RepairTest {
     signalAll("Deposit", "{'amount':3}");
     signalAll("StartTimer", "{'name':'review','delayMs':86400000,'amount':1}");
     signalAll("Close", "{}");
-    String reset = "workflow reset --type account --undo-signal Close";
+    String reset = "workflow reset --type account --undo-signal Close --since 2020-01-01T00:00UTC";
+    assertThat(countChanges(reset.replace("2020", "2999") + " --prefix account/closed-7")).isZero();
 
     assertThat(countChanges(reset + " --dry-run")).isEqualTo(WORKFLOW_COUNT);
     // As after an interruption, some of the workflows are already reset.

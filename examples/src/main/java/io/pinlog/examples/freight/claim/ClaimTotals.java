@@ -32,7 +32,9 @@ public final class ClaimTotals implements Projector<ClaimStatusChanged, ClaimTot
             });
   }
 
-  private static void addClaim(JsonValue claim, int claimCount, Rows<Total> rows) {
+  private static void addClaim(JsonValue state, int claimCount, Rows<Total> rows) {
+    // The state of logic version 2 contains that of version 1.
+    JsonValue claim = state.findField("claim").orElse(state);
     rows.mergeRow(
         claim.getField("currency").asString() + ":" + claim.getField("status").asString(),
         new Total(claimCount, claimCount * claim.getField("amountCents").asLong()));
