@@ -13,12 +13,13 @@ import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 
 /** Samples latency by interval of acknowledgement, and plots it on a logarithmic axis as SVG. */
-final class LatencyPlot implements AutoCloseable {
+public final class LatencyPlot implements AutoCloseable {
   private static final int INTERVAL_MS = 250;
   private static final int PLOT_WIDTH = 800;
   private static final int PLOT_HEIGHT = 300;
 
-  private record Sample(double endSeconds, LatencySummary latency) {}
+  /** The latency of one interval. */
+  public record Sample(double endSeconds, LatencySummary latency) {}
 
   private final LoadGenerator load;
   private final long startNanos = System.nanoTime();
@@ -41,7 +42,12 @@ final class LatencyPlot implements AutoCloseable {
 
   synchronized String formatSvg(String title) {
     addSample();
-    double seconds = getElapsedSeconds();
+    return formatSvg(title, samples, phaseStarts, getElapsedSeconds());
+  }
+
+  /** Times are in seconds from the start of the plot. */
+  public static String formatSvg(
+      String title, List<Sample> samples, Map<String, Double> phaseStarts, double seconds) {
     double maxMs = samples.stream().mapToDouble(sample -> sample.latency().maxMs()).max().orElse(1);
     int decadeCount = Math.max(3, (int) Math.ceil(Math.log10(maxMs)));
     Formatter svg = new Formatter(Locale.ROOT);

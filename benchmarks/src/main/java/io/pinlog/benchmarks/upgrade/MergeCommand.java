@@ -37,18 +37,30 @@ final class MergeCommand implements Callable<Integer> {
   @Option(names = "--warm-up-seconds", description = "Not timed, after the last shard's start.")
   private int warmUpSeconds = 20;
 
+  @Option(names = "--plot", paramLabel = "FILE.svg", description = "Write latency over time.")
+  private @Nullable Path plotFile;
+
+  @Option(names = "--prefix", description = "Read only the runs whose names start with this.")
+  private String runNamePrefix = "";
+
   @Override
   public Integer call() throws IOException {
     MergedShards shards;
     try (Stream<Path> paths = Files.walk(inputDirectory)) {
       shards =
           new MergedShards(
-              paths.filter(path -> path.toString().endsWith(ShardFile.SUFFIX)).toList());
+              paths
+                  .filter(path -> path.toString().endsWith(ShardFile.SUFFIX))
+                  .filter(path -> String.valueOf(path.getFileName()).startsWith(runNamePrefix))
+                  .toList());
     }
     if (timelineFile != null) {
       Files.write(timelineFile, shards.formatTimeline());
     }
     List<String> phaseLines = phasesFile == null ? List.of() : Files.readAllLines(phasesFile);
+    if (plotFile != null) {
+      Files.writeString(plotFile, shards.formatPlot(parsePhases(phaseLines)));
+    }
     JsonOutput.printJson(shards.summarizeRun(warmUpSeconds, parsePhases(phaseLines)));
     return shards.countViolations() == 0 ? 0 : 1;
   }

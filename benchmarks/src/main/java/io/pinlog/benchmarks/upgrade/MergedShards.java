@@ -3,6 +3,7 @@ package io.pinlog.benchmarks.upgrade;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.base.Joiner;
+import io.pinlog.benchmarks.deploy.LatencyPlot;
 import io.pinlog.harness.load.LatencySummary;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -111,6 +112,25 @@ final class MergedShards {
               .join(second, summary.count(), summary.p50Ms(), summary.p99Ms(), summary.maxMs()));
     }
     return lines;
+  }
+
+  String formatPlot(NavigableMap<Long, String> phaseNames) {
+    long firstSecond = latenciesBySecond.firstKey();
+    Map<String, Double> phaseStarts = new LinkedHashMap<>();
+    phaseNames
+        .tailMap(firstSecond)
+        .forEach((second, name) -> phaseStarts.put(name, (double) (second - firstSecond)));
+    return LatencyPlot.formatSvg(
+        "Step latency on %d nodes".formatted(firstHeader.nodeCount()),
+        latenciesBySecond.keySet().stream()
+            .map(
+                second ->
+                    new LatencyPlot.Sample(
+                        (double) (second + 1 - firstSecond), summarizeSeconds(second, second + 1)))
+            .filter(sample -> sample.latency().count() > 0)
+            .toList(),
+        phaseStarts,
+        (double) (latenciesBySecond.lastKey() + 1 - firstSecond));
   }
 
   private void addLines(List<ShardFile.Line> lines) {

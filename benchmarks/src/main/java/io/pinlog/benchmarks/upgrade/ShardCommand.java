@@ -1,12 +1,17 @@
 package io.pinlog.benchmarks.upgrade;
 
 import static com.google.common.base.Preconditions.checkArgument;
+import static com.google.common.base.Preconditions.checkState;
 import static io.pinlog.client.Futures.await;
 import static io.pinlog.harness.cluster.Polling.sleepFor;
 
+import com.google.common.io.Closer;
+import io.pinlog.api.v1.ApplicationState;
 import io.pinlog.cli.CredentialOptions;
 import io.pinlog.cli.JsonOutput;
+import io.pinlog.client.DeployClient;
 import io.pinlog.client.PinlogClient;
+import io.pinlog.harness.cluster.Polling;
 import io.pinlog.harness.load.ClusterAudit;
 import io.pinlog.harness.load.LoadGenerator;
 import io.pinlog.harness.load.Violations;
@@ -15,6 +20,11 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import org.slf4j.Logger;
@@ -28,7 +38,7 @@ import picocli.CommandLine.Option;
     name = "shard",
     description = {
       "Generate and audit one share of the load, on streams of its own.",
-      "The counter example must be deployed. SIGTERM ends the load and starts the audit."
+      "It waits until the counter example is deployed. SIGTERM ends the load and starts the audit."
     })
 final class ShardCommand implements Callable<Integer> {
   private static final Logger LOG = LoggerFactory.getLogger(ShardCommand.class);
@@ -59,6 +69,23 @@ final class ShardCommand implements Callable<Integer> {
       description = "Instead of --rate, keep this many steps in flight, in all shards together.")
   private int inFlightCount;
 
+  @Option(names = "--end", paramLabel = "EPOCH_SECOND", description = "The latest end of the load.")
+  private long maxEndSecond = Long.MAX_VALUE;
+
+  @Option(
+      names = "--rate-at",
+      paramLabel = "EPOCH_SECOND=RATE",
+      description = "Change --rate at this time.")
+  private Map<Long, Integer> scheduledRates = new HashMap<>();
+
+  @Option(names = "--clients", description = "Send through this many independent clients.")
+  private int clientCount = 1;
+
+  @Option(
+      names = "--no-cluster-audit",
+      description = "Leave the replay of all streams to shard 0 of a concurrent run.")
+  private boolean clusterAuditSkipped;
+
   @Option(names = "--seed", description = "Seeds the load.")
   private long seed = 1;
 
@@ -80,6 +107,11 @@ final class ShardCommand implements Callable<Integer> {
         shardCount,
         loadOptions.streamCount,
         loadOptions.rate);
+    checkArgument(
+        clientCount > 0 && scheduledRates.values().stream().allMatch(rate -> rate > 0),
+        "Expected positive values of --clients and --rate-at, found %s and %s",
+        clientCount,
+        scheduledRates.values());
     Path path =
         Files.createDirectories(outputDirectory)
             .resolve(runName + "-" + shardIndex + ShardFile.SUFFIX);
@@ -92,13 +124,19 @@ final class ShardCommand implements Callable<Integer> {
                   stopRequested = true;
                   Runtime.getRuntime().halt(exitCode.join());
                 }));
-    try (PinlogClient client =
-        PinlogClient.newBuilder(address)
-            .setCredentials(credentials.loadCredentials())
-            .setRequestTimeout(UpgradeLoad.REQUEST_TIMEOUT)
-            .setIoThreadCount(Math.ceilDiv(Runtime.getRuntime().availableProcessors(), 2))
-            .build()) {
-      ShardFile.Summary summary = runShard(client, file);
+    try (Closer closer = Closer.create()) {
+      List<PinlogClient> clients = new ArrayList<>();
+      while (clients.size() < clientCount) {
+        clients.add(
+            PinlogClient.newBuilder(address)
+                .setCredentials(credentials.loadCredentials())
+                .setRequestTimeout(UpgradeLoad.REQUEST_TIMEOUT)
+                .setIoThreadCount(
+                    Math.ceilDiv(Runtime.getRuntime().availableProcessors(), 2 * clientCount))
+                .build());
+        closer.register(clients.getLast()::close);
+      }
+      ShardFile.Summary summary = runShard(clients, file);
       file.appendLine(summary);
       JsonOutput.printJson(summary);
       exitCode.complete(summary.violationCount() == 0 ? 0 : 1);
@@ -110,7 +148,11 @@ final class ShardCommand implements Callable<Integer> {
     return exitCode.join();
   }
 
-  private ShardFile.Summary runShard(PinlogClient client, ShardFile file) throws IOException {
+  private ShardFile.Summary runShard(List<PinlogClient> clients, ShardFile file)
+      throws IOException {
+    PinlogClient client = clients.getFirst();
+    waitForDeployment(client);
+    boolean auditsCluster = shardIndex == 0 && !clusterAuditSkipped;
     int streamCount = (loadOptions.streamCount + shardIndex) / shardCount;
     file.appendLine(
         new ShardFile.Header(
@@ -119,22 +161,22 @@ final class ShardCommand implements Callable<Integer> {
             shardCount,
             streamCount,
             await(client.getClusterMap()).getNodesCount()));
-    long initialStaleCount = shardIndex == 0 ? ClusterAudit.countStaleAppends(client) : 0;
+    long initialStaleCount = auditsCluster ? ClusterAudit.countStaleAppends(client) : 0;
     Violations violations = new Violations();
     LOG.info("Creating {} workflows", streamCount);
     UpgradeLoad load =
         new UpgradeLoad(
-            client,
+            clients,
             runName + "-" + shardIndex,
             streamCount,
-            loadOptions.probedStreamCount,
+            loadOptions,
             seed + ((long) shardIndex << Integer.SIZE),
             violations);
     LOG.info("The load is running");
     long staleProbeCount = recordLoad(load, file, violations);
     LOG.info("Auditing");
     CompletableFuture<Long> staleCount =
-        shardIndex > 0
+        !auditsCluster
             ? CompletableFuture.completedFuture(0L)
             : CompletableFuture.supplyAsync(
                 () -> {
@@ -152,6 +194,23 @@ final class ShardCommand implements Callable<Integer> {
         staleAppendCount);
   }
 
+  private static void waitForDeployment(PinlogClient client) {
+    DeployClient deploys = new DeployClient(client);
+    checkState(
+        Polling.waitUntil(
+            () ->
+                await(deploys.listApplications()).stream()
+                    .anyMatch(ShardCommand::isCounterDeployed),
+            UpgradeLoad.REQUEST_TIMEOUT),
+        "The application counter was not deployed within %s",
+        UpgradeLoad.REQUEST_TIMEOUT);
+  }
+
+  private static boolean isCounterDeployed(ApplicationState application) {
+    return application.getDeployment().getApplication().equals("counter")
+        && application.getInstalledGeneration() > 0;
+  }
+
   /** Runs and stops the load, and returns the count of refused stale probes. */
   private long recordLoad(UpgradeLoad load, ShardFile file, Violations violations)
       throws IOException {
@@ -164,7 +223,13 @@ final class ShardCommand implements Callable<Integer> {
     }
     long maxRequestCount = Runtime.getRuntime().maxMemory() / HEAP_BYTES_PER_REQUEST;
     long second = Instant.now().getEpochSecond();
-    for (long endSecond = second + loadSeconds; second < endSecond && !stopRequested; second++) {
+    for (long endSecond = Math.min(maxEndSecond, second + loadSeconds);
+        second < endSecond && !stopRequested;
+        second++) {
+      Map.Entry<Long, Integer> rate = new TreeMap<>(scheduledRates).floorEntry(second);
+      if (rate != null) {
+        generator.setOpenLoopRate((double) rate.getValue() / shardCount);
+      }
       sleepFor(Duration.between(Instant.now(), Instant.ofEpochSecond(second + 1)));
       ShardFile.Interval interval =
           ShardFile.Interval.fromHistogram(second, measurement.drainHistogram());

@@ -1,11 +1,14 @@
 package io.pinlog.benchmarks.upgrade;
 
+import io.pinlog.api.RequestExecutor;
 import io.pinlog.client.PinlogClient;
 import io.pinlog.harness.load.CounterWorkload;
 import io.pinlog.harness.load.LoadGenerator;
 import io.pinlog.harness.load.StoreHistoryReader;
 import io.pinlog.harness.load.Violations;
 import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.IntStream;
 import picocli.CommandLine.Option;
 
@@ -13,6 +16,11 @@ import picocli.CommandLine.Option;
 final class UpgradeLoad {
   /** Longer than any fault and its recovery, so a request that still fails is a violation. */
   static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(150);
+
+  enum Distribution {
+    ZIPF,
+    UNIFORM
+  }
 
   /** The options that the scenario and its shards share. */
   static final class Options {
@@ -26,29 +34,43 @@ final class UpgradeLoad {
         names = "--probed-streams",
         description = "Streams per process with a stale owner. Use 0 for a secured cluster.")
     int probedStreamCount = 1_000;
+
+    @Option(
+        names = "--distribution",
+        description = "Of the steps over the streams: ZIPF or UNIFORM.")
+    Distribution distribution = Distribution.ZIPF;
+
+    @Option(names = "--history", description = "The records of each stream before the load.")
+    int initialRecordCount = 1;
   }
 
   private final PinlogClient client;
   private final LoadGenerator generator;
   private final StaleOwner staleOwner;
 
-  /** Creates {@code streamCount} workflows, of which one in 100 starts with 20 records. */
+  /** Creates {@code streamCount} workflows, of which one in 100 starts with 19 more records. */
   UpgradeLoad(
-      PinlogClient client,
+      List<PinlogClient> clients,
       String keyPrefix,
       int streamCount,
-      int probedStreamCount,
+      Options options,
       long seed,
       Violations violations) {
-    this.client = client;
-    CounterWorkload workload = new CounterWorkload(client, keyPrefix, streamCount, seed);
+    client = clients.getFirst();
+    RequestExecutor executor =
+        request ->
+            clients.get(ThreadLocalRandom.current().nextInt(clients.size())).execute(request);
+    CounterWorkload workload = new CounterWorkload(executor, keyPrefix, streamCount, seed);
     generator = new LoadGenerator(workload, seed, violations);
-    generator.preloadStreams(index -> index % 100 == 99 ? 20 : 1);
+    if (options.distribution == Distribution.UNIFORM) {
+      generator.disableSkew();
+    }
+    generator.preloadStreams(index -> options.initialRecordCount + (index % 100 == 99 ? 19 : 0));
     // The least busy streams, whose position rarely changes during a probe.
     staleOwner =
         new StaleOwner(
             client,
-            IntStream.range(Math.max(0, streamCount - probedStreamCount), streamCount)
+            IntStream.range(Math.max(0, streamCount - options.probedStreamCount), streamCount)
                 .mapToObj(workload::getStreamId)
                 .toList(),
             violations);

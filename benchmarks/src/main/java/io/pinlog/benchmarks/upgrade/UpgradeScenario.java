@@ -93,10 +93,10 @@ public final class UpgradeScenario extends Scenario {
       LOG.info("Creating {} workflows", loadOptions.streamCount);
       UpgradeLoad load =
           new UpgradeLoad(
-              client,
+              List.of(client),
               run.keyPrefix(),
               loadOptions.streamCount,
-              loadOptions.probedStreamCount,
+              loadOptions,
               run.seed(),
               run.violations());
       LoadGenerator.Measurement measurement = runPhases(run, load.getGenerator());

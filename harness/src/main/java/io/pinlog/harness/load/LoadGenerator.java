@@ -40,6 +40,7 @@ public final class LoadGenerator implements AutoCloseable {
   private final List<Measurement> refusalMeasurements = new CopyOnWriteArrayList<>();
   private volatile int maxInFlightCount = 60_000;
   private int senderCount = 1;
+  private int skewedDrawCount = MAX_SKEWED_DRAW_COUNT;
   private volatile double openLoopRate;
   private volatile boolean bursty;
   private volatile boolean stopping;
@@ -78,6 +79,11 @@ public final class LoadGenerator implements AutoCloseable {
   /** Restricts open and closed loops to the first {@code streamCount} streams. */
   public void setActiveStreamCount(int streamCount) {
     sampler = new ZipfSampler(streamCount);
+  }
+
+  /** Makes later loops draw every active stream equally often. */
+  public void disableSkew() {
+    skewedDrawCount = 0;
   }
 
   /** Bounds later open loops. A write's wait for this bound counts as its latency. */
@@ -261,7 +267,7 @@ public final class LoadGenerator implements AutoCloseable {
     ZipfSampler activeSampler = sampler;
     for (long drawCount = 0; ; drawCount++) {
       int streamIndex =
-          drawCount < MAX_SKEWED_DRAW_COUNT
+          drawCount < skewedDrawCount
               ? activeSampler.drawIndex(threadRandom)
               : threadRandom.nextInt(activeSampler.getCount());
       streamIndex = workload.selectStream(streamIndex);
