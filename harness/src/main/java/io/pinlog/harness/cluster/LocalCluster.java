@@ -53,16 +53,20 @@ public final class LocalCluster implements AutoCloseable {
 
   /** Creates a cluster, or restarts the one in the directory, and returns when it is ready. */
   public static LocalCluster start(LocalClusterOptions options) {
-    List<LocalNode> nodes =
+    List<LocalNode> storedNodes =
         ClusterFile.existsIn(options.directory)
             ? loadNodes(options.directory, options.environment)
             : createNodes(options);
-    if (nodes.size() != options.nodeCount) {
+    if (storedNodes.size() != options.nodeCount) {
       throw new PinlogException(
           ErrorCode.CONFLICT,
           "Directory %s: expected a cluster of %d nodes, found one of %d"
-              .formatted(options.directory, options.nodeCount, nodes.size()));
+              .formatted(options.directory, options.nodeCount, storedNodes.size()));
     }
+    List<LocalNode> nodes =
+        IntStream.range(0, storedNodes.size())
+            .mapToObj(index -> useCurrentBuild(storedNodes.get(index), index, options))
+            .toList();
     List<LocalNode> stoppedNodes = nodes.stream().filter(node -> !node.isRunning()).toList();
     stoppedNodes.forEach(LocalCluster::checkPortIsFree);
     stoppedNodes.forEach(node -> node.setBuildDirectory(options.buildDirectory));
@@ -276,6 +280,43 @@ public final class LocalCluster implements AutoCloseable {
             .toList();
     List<String> advertisedAddresses =
         addresses.stream().map(options.advertisedAddressMapper).toList();
+    List<LocalNode> nodes = new ArrayList<>();
+    for (int index = 0; index < addresses.size(); index++) {
+      Path dataDirectory = options.directory.resolve("node-" + (index + 1));
+      List<String> arguments =
+          new ArrayList<>(List.of("node", "--data-dir", dataDirectory.toString()));
+      arguments.addAll(List.of("--listen", addresses.get(index)));
+      arguments.addAll(List.of("--advertise", advertisedAddresses.get(index)));
+      arguments.addAll(
+          List.of(
+              "--join", String.join(",", Iterables.limit(advertisedAddresses, options.seedCount))));
+      if (options.zoneCount > 0) {
+        arguments.addAll(List.of("--zone", "zone-" + index % options.zoneCount));
+      }
+      arguments.addAll(options.nodeArguments);
+      List<String> command = createCommand(options, index, arguments);
+      nodes.add(new LocalNode(addresses.get(index), dataDirectory, command, options.environment));
+    }
+    return List.copyOf(nodes);
+  }
+
+  /** A stored command names the JDK, the JARs and the JVM options of the build that wrote it. */
+  private static LocalNode useCurrentBuild(LocalNode node, int index, LocalClusterOptions options) {
+    if (node.isRunning()) {
+      return node;
+    }
+    List<String> command = node.getCommand();
+    List<String> arguments =
+        command.subList(command.indexOf(Processes.MAIN_CLASS) + 1, command.size());
+    return new LocalNode(
+        node.getAddress(),
+        node.getDataDirectory(),
+        createCommand(options, index, arguments),
+        options.environment);
+  }
+
+  private static List<String> createCommand(
+      LocalClusterOptions options, int index, List<String> arguments) {
     List<String> javaOptions = new ArrayList<>(JvmOptions.readNodeOptions());
     List<String> commandPrefix = new ArrayList<>(options.commandPrefix);
     if (options.smallJvms) {
@@ -291,25 +332,9 @@ public final class LocalCluster implements AutoCloseable {
               .formatted(WORKER_OPTIONS_VARIABLE, String.join(" ", smallOptions), workerOptions));
     }
     javaOptions.addAll(options.javaOptions);
-    List<LocalNode> nodes = new ArrayList<>();
-    for (int index = 0; index < addresses.size(); index++) {
-      Path dataDirectory = options.directory.resolve("node-" + (index + 1));
-      List<String> arguments =
-          new ArrayList<>(List.of("node", "--data-dir", dataDirectory.toString()));
-      arguments.addAll(List.of("--listen", addresses.get(index)));
-      arguments.addAll(List.of("--advertise", advertisedAddresses.get(index)));
-      arguments.addAll(
-          List.of(
-              "--join", String.join(",", Iterables.limit(advertisedAddresses, options.seedCount))));
-      if (options.zoneCount > 0) {
-        arguments.addAll(List.of("--zone", "zone-" + index % options.zoneCount));
-      }
-      arguments.addAll(options.nodeArguments);
-      List<String> command = new ArrayList<>(options.commandPrefixFactory.apply(index));
-      command.addAll(commandPrefix);
-      command.addAll(Processes.createPinlogCommand(javaOptions, arguments));
-      nodes.add(new LocalNode(addresses.get(index), dataDirectory, command, options.environment));
-    }
-    return List.copyOf(nodes);
+    List<String> command = new ArrayList<>(options.commandPrefixFactory.apply(index));
+    command.addAll(commandPrefix);
+    command.addAll(Processes.createPinlogCommand(javaOptions, arguments));
+    return command;
   }
 }

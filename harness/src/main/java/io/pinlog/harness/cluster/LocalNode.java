@@ -178,7 +178,7 @@ public final class LocalNode {
   /** Finds the store by its data directory: a recorded PID may be outdated or reused. */
   void attachToRunningStore() {
     List<String> arguments =
-        List.of("io.pinlog.cli.Main", "node", "--data-dir", dataDirectory.toString());
+        List.of(Processes.MAIN_CLASS, "node", "--data-dir", dataDirectory.toString());
     store =
         ProcessHandle.allProcesses()
             .filter(

@@ -14,6 +14,8 @@ import java.util.stream.Collectors;
 
 /** Starts and signals Pinlog processes. */
 public final class Processes {
+  static final String MAIN_CLASS = "io.pinlog.cli.Main";
+
   private Processes() {}
 
   /** Returns the command that runs {@code pinlog} with this process's JVM and class path. */
@@ -22,7 +24,7 @@ public final class Processes {
     command.addAll(javaOptions);
     command.add("-cp");
     command.add(getClassPath());
-    command.add("io.pinlog.cli.Main");
+    command.add(MAIN_CLASS);
     command.addAll(arguments);
     return command;
   }

@@ -4,6 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.pinlog.harness.cluster.CliProcess;
+import io.pinlog.harness.cluster.ClusterFile;
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Map;
@@ -43,6 +46,25 @@ class StartCommandTest {
     assertThat(status.path("groups")).as("4 partitions and the metadata group").hasSize(5);
     assertThat(runCommand("cluster", "start", directoryOption, "--nodes=3").errorOutput())
         .contains("expected a cluster of 3 nodes, found one of 1");
+  }
+
+  @Test
+  void restartUsesTheCurrentBuild() throws IOException {
+    String directoryOption = "--data-dir=" + directory;
+    runCommand("cluster", "start", directoryOption, "--nodes=1", "--base-port=0").requireSuccess();
+    runCommand("cluster", "stop", directoryOption).requireSuccess();
+    ClusterFile.Node original = ClusterFile.readFrom(directory).nodes().getFirst();
+    String classPath = original.command().get(original.command().indexOf("-cp") + 1);
+    Path clusterFile = directory.resolve("cluster.json");
+    Files.writeString(
+        clusterFile,
+        Files.readString(clusterFile).replace(classPath, directory + "/previous-build/lib/*"));
+
+    runCommand("cluster", "start", directoryOption).requireSuccess();
+
+    ClusterFile.Node restarted = ClusterFile.readFrom(directory).nodes().getFirst();
+    assertThat(restarted.id()).isEqualTo(original.id());
+    assertThat(restarted.command()).contains(classPath);
   }
 
   private CliProcess.Result runCommand(String... arguments) {
