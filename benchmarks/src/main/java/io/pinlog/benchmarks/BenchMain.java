@@ -8,6 +8,7 @@ import io.pinlog.benchmarks.faults.FailoverScenario;
 import io.pinlog.benchmarks.faults.FaultsScenario;
 import io.pinlog.benchmarks.faults.IsolationScenario;
 import io.pinlog.benchmarks.faults.RestartScenario;
+import io.pinlog.benchmarks.floor.FloorScenario;
 import io.pinlog.benchmarks.imports.ImportCrashesScenario;
 import io.pinlog.benchmarks.imports.ImportScenario;
 import io.pinlog.benchmarks.interfaces.InterfacesScenario;
@@ -39,6 +40,7 @@ import picocli.CommandLine.ScopeType;
       DeployScenario.class,
       FailoverScenario.class,
       FaultsScenario.class,
+      FloorScenario.class,
       HotStreamScenario.class,
       ImportCrashesScenario.class,
       ImportScenario.class,
