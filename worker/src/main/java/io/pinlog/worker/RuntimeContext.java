@@ -8,10 +8,10 @@ import io.pinlog.api.Slots;
 import io.pinlog.api.v1.Assignment;
 import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.api.v1.FieldChange;
-import io.pinlog.api.v1.Pin;
 import io.pinlog.api.v1.Snapshot;
 import io.pinlog.api.v1.StreamHead;
 import io.pinlog.api.v1.StreamRecord;
+import io.pinlog.api.v1.VersionRelease;
 import io.pinlog.client.Futures;
 import io.pinlog.engine.Release;
 import io.pinlog.worker.deploy.job.Waits;
@@ -31,12 +31,13 @@ import io.pinlog.worker.logic.LogicRunner.CallKey;
 import io.pinlog.worker.logic.LogicRunner.CallKind;
 import io.pinlog.worker.logic.LogicWatchdog;
 import io.pinlog.worker.logic.ReleaseCache;
+import io.pinlog.worker.logic.VersionReleases;
 import io.pinlog.worker.ownership.OwnedPartition;
+import io.pinlog.worker.stream.Standby;
 import io.pinlog.worker.stream.StreamService;
 import java.util.List;
 import java.util.Set;
 import java.util.function.BiFunction;
-import java.util.function.BiPredicate;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -236,14 +237,9 @@ final class RuntimeContext implements WorkerContext {
   }
 
   @Override
-  public void warmStreams(int groupId, ByteString release, BiPredicate<String, Pin> filter) {
-    releases.getRelease(release);
-    streams.warmStreams(partitions.getPartition(groupId), release, filter, replayer);
-  }
-
-  @Override
-  public void cancelWarming(ByteString release) {
-    partitions.listPartitions().forEach(partition -> streams.dropStates(partition, release));
+  public Standby findOrStartStandby(int groupId, List<VersionRelease> targets) {
+    return streams.findOrStartStandby(
+        partitions.getPartition(groupId), new VersionReleases(targets));
   }
 
   @Override

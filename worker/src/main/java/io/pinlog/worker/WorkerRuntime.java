@@ -103,6 +103,9 @@ public final class WorkerRuntime implements AutoCloseable {
     int backgroundCoreCount =
         Math.max(2, Runtime.getRuntime().availableProcessors() / CORES_PER_BACKGROUND_CORE);
     ReplayThrottle throttle = new ReplayThrottle(environment);
+    HistoryReplayer backgroundReplayer =
+        new HistoryReplayer(
+            store, releases, watchdog, maxPageCount, backgroundCoreCount, throttle::acquirePermit);
     streams =
         new StreamService(
             link,
@@ -111,6 +114,7 @@ public final class WorkerRuntime implements AutoCloseable {
             watchdog,
             new HistoryReplayer(
                 linkedStore, releases, watchdog, maxPageCount, maxPageCount, () -> {}),
+            backgroundReplayer,
             throttle,
             new StreamEvents(),
             config.memoryBytes());
@@ -125,8 +129,7 @@ public final class WorkerRuntime implements AutoCloseable {
             watchdog,
             handlers,
             streams,
-            new HistoryReplayer(
-                store, releases, watchdog, maxPageCount, backgroundCoreCount, throttle::awaitTurn));
+            backgroundReplayer);
     workflowHandler =
         new WorkflowRequestHandler(
             partitions,

@@ -7,14 +7,10 @@ import static io.pinlog.worker.TestPartition.assignVersion;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
 import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.client.Futures;
 import io.pinlog.worker.extension.ShadowMismatch;
-import java.time.Duration;
-import java.util.List;
-import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class ShadowTest extends WorkerTestBase {
@@ -115,49 +111,6 @@ class ShadowTest extends WorkerTestBase {
       worker.sendDeposit(STREAM, 1);
     }
     assertThat(worker.runtime.getContext().prepareStream(STREAM, 1, FIXED).snapshot()).isNotNull();
-  }
-
-  @Test
-  void warmedStreamNeedsNoRehydrationInATakeoverOrItsRollback() {
-    worker.sendDeposit(STREAM, 1);
-    // The query runs after the first batch has put the stream in the cache.
-    worker.getBalance(STREAM);
-    worker.runtime.getContext().warmStreams(TestPartition.GROUP_ID, FIXED, (_, _) -> true);
-    worker.rehydrationCount.set(0);
-    worker.sendDeposit(STREAM, 1);
-    deployTakeover(FIXED);
-    IntStream.range(0, 300).forEach(_ -> worker.sendDeposit(STREAM, 1));
-    partition.deployVersions(assignVersion(1, ORIGINAL));
-
-    assertThat(worker.getBalance(STREAM)).isEqualTo(302);
-    assertThat(worker.rehydrationCount).hasValue(0);
-    assertThat(partition.loadStream(STREAM, ORIGINAL).getSnapshot().getPosition())
-        .as("the shadow's own snapshot")
-        .isGreaterThan(100);
-  }
-
-  @Test
-  void warmingKeepsAStreamWhoseHistoryOutweighsTheCache() {
-    int recordCount = 40_000;
-    worker.runtime.close();
-    worker = partition.startWorker(Duration.ofSeconds(30), 24 << 20);
-    for (List<Integer> batch :
-        Lists.partition(IntStream.range(0, recordCount).boxed().toList(), 200)) {
-      batch.stream()
-          .map(index -> worker.startDeposit(STREAM, "deposit-" + index, 1))
-          .toList()
-          .forEach(Futures::await);
-    }
-
-    worker.runtime.getContext().warmStreams(TestPartition.GROUP_ID, FIXED, (_, _) -> true);
-
-    // This snapshot bounds the replay after an eviction.
-    waitUntil(
-        () -> partition.loadStream(STREAM, FIXED).getSnapshot().getPosition() == recordCount - 1);
-    worker.rehydrationCount.set(0);
-    deployTakeover(FIXED);
-    assertThat(worker.sendDeposit(STREAM, 1).getPosition()).isEqualTo(recordCount);
-    assertThat(worker.rehydrationCount).hasValue(0);
   }
 
   private void deployTakeover(ByteString release) {

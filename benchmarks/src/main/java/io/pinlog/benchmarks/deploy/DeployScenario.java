@@ -55,6 +55,9 @@ public final class DeployScenario extends Scenario {
       description = "Run without a shadow, so the rollback is a takeover.")
   private boolean skipShadow;
 
+  @Option(names = "--preparation-seconds", description = "Slow the preparation to at least this.")
+  private int minPreparationSeconds;
+
   @Option(names = "--plot", paramLabel = "FILE.svg", description = "Write latency over time.")
   private @Nullable Path plotFile;
 
@@ -125,10 +128,13 @@ public final class DeployScenario extends Scenario {
             .setTakeover(true)
             .setSkipPreparation(skipPreparation)
             .setSkipShadow(skipShadow)
+            .setMinPreparationMs(1_000L * minPreparationSeconds)
             .build();
     try (LatencyPlot plot = new LatencyPlot(load)) {
       plot.markPhase("Baseline");
-      runSteadyLoad("Baseline", load);
+      LatencySummary baseline = runSteadyLoad("Baseline", load);
+      run.putResult("baselineP99Ms", baseline.p99Ms());
+      run.putResult("baselineMaxMs", baseline.maxMs());
       LoadGenerator.Measurement measurement = load.startMeasurement();
       plot.markPhase("Takeover");
       run.putResult(
@@ -172,10 +178,13 @@ public final class DeployScenario extends Scenario {
     return streamNumber % 100 == 0 ? 50 : 1;
   }
 
-  private void runSteadyLoad(String phase, LoadGenerator load) throws InterruptedException {
+  private LatencySummary runSteadyLoad(String phase, LoadGenerator load)
+      throws InterruptedException {
     LoadGenerator.Measurement measurement = load.startMeasurement();
     Thread.sleep(Duration.ofSeconds(phaseSeconds));
-    LOG.info("{}: {}", phase, measurement.finish());
+    LatencySummary summary = measurement.finish();
+    LOG.info("{}: {}", phase, summary);
+    return summary;
   }
 
   private static double timeRollout(

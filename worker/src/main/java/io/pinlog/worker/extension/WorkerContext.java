@@ -7,14 +7,16 @@ import io.pinlog.api.v1.FieldChange;
 import io.pinlog.api.v1.Pin;
 import io.pinlog.api.v1.StreamHead;
 import io.pinlog.api.v1.StreamRecord;
+import io.pinlog.api.v1.VersionRelease;
 import io.pinlog.engine.Release;
 import io.pinlog.worker.environment.WorkerEnvironment;
 import io.pinlog.worker.handler.HandlerExecutor;
 import io.pinlog.worker.logic.HydratedState;
+import io.pinlog.worker.logic.VersionReleases;
+import io.pinlog.worker.stream.Standby;
 import java.util.List;
 import java.util.Set;
 import java.util.function.BiFunction;
-import java.util.function.BiPredicate;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -104,7 +106,18 @@ public interface WorkerContext {
       BiFunction<StreamHead, HydratedState, T> inspection);
 
   /** The arguments of {@link #prepareStream}. */
-  record Preparation(String streamId, int logicVersion, ByteString release) {}
+  record Preparation(String streamId, int logicVersion, ByteString release) {
+    public static List<Preparation> createAll(List<StreamHead> heads, VersionReleases targets) {
+      return heads.stream()
+          .map(
+              head ->
+                  new Preparation(
+                      head.getStreamId(),
+                      head.getPin().getLogicVersion(),
+                      targets.getRelease(head)))
+          .toList();
+    }
+  }
 
   /**
    * Like {@link #prepareStream} for several streams of one partition. Fails if any of them does.
@@ -117,15 +130,8 @@ public interface WorkerContext {
   /** Parks or unparks a stream that this worker owns, and returns whether it can run. */
   boolean resumeStream(String streamId);
 
-  /**
-   * Rehydrates under {@code release} the cached streams of the partition whose type and pin match
-   * {@code filter}, and keeps those instances current, so that a handoff to the release finds them
-   * in memory. Returns when they are loaded.
-   */
-  void warmStreams(int groupId, ByteString release, BiPredicate<String, Pin> filter);
-
-  /** Drops the instances that {@link #warmStreams} created, after an aborted takeover. */
-  void cancelWarming(ByteString release);
+  /** Returns the partition's standby of {@code targets}, which runs until it is stopped. */
+  Standby findOrStartStandby(int groupId, List<VersionRelease> targets);
 
   /**
    * Appends a {@code MIGRATED} record to an open stream that this worker owns, between its steps.

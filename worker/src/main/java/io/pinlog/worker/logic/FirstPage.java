@@ -31,8 +31,12 @@ public record FirstPage(StreamHead head, @Nullable Snapshot snapshot, List<Strea
   }
 
   public boolean reachesHead() {
-    long startPosition = snapshot == null ? 0 : snapshot.getPosition() + 1;
-    return startPosition + records.size() == head.getNextPosition();
+    return records.size() == getTailRecordCount();
+  }
+
+  /** Returns the number of records between the snapshot and the head. */
+  public long getTailRecordCount() {
+    return head.getNextPosition() - (snapshot == null ? 0 : snapshot.getPosition() + 1);
   }
 
   /** The records' payloads and digests are slices of {@code page}. */

@@ -112,6 +112,13 @@ public final class HistoryReplayer {
    * @param starter gets a stream's index in {@code starts}
    */
   public List<Replay> replayStreams(List<HistoryStart> starts, ReplayStarter starter) {
+    List<Replay> replays = startReplays(starts, starter);
+    replays.forEach(Replay::replayToHead);
+    return replays;
+  }
+
+  /** Like {@link #replayStreams}, but replays only the first page of each stream. */
+  public List<Replay> startReplays(List<HistoryStart> starts, ReplayStarter starter) {
     List<Replay> replays = new ArrayList<>();
     while (replays.size() < starts.size()) {
       List<FirstPage> pages = loadStreams(starts.subList(replays.size(), starts.size()));
@@ -124,7 +131,6 @@ public final class HistoryReplayer {
                           index -> starter.startReplay(offset + index, pages.get(index), runner))
                       .toList()));
     }
-    replays.forEach(Replay::replayToHead);
     return replays;
   }
 

@@ -16,7 +16,7 @@ public final class HydratedState {
    */
   public static final long MIN_SNAPSHOT_COST = 6 << 10;
 
-  private static final int RECORD_COST = 320;
+  public static final int RECORD_COST = 320;
   private static final int DECISION_COST = 32;
 
   private final ByteString release;

@@ -50,7 +50,7 @@ public final class ReplayThrottle {
   }
 
   /** Blocks until the next page may be replayed. */
-  public void awaitTurn() {
+  public void acquirePermit() {
     long delayNanos = reservePage(environment.getNanoTime());
     try {
       if (delayNanos > 0) {

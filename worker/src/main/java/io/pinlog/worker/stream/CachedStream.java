@@ -36,16 +36,13 @@ final class CachedStream {
   long confirmedEpoch;
 
   /** The partition's Raft term in which the store last confirmed the head. */
-  long confirmedTerm;
+  volatile long confirmedTerm;
 
   /** The head must be read again before it is used. */
   boolean invalidated = true;
 
   /** The last batch of steps held a repeated request ID, so the next one probably does too. */
   boolean expectsRetries;
-
-  /** The deployment generation during which states of releases being prepared are kept. */
-  long warmGeneration;
 
   /** The weight that the cache has for this entry; 0 if it is not in the cache. */
   volatile int cachedWeight;

@@ -9,6 +9,7 @@ import io.pinlog.worker.logic.LogicRunner;
 import io.pinlog.worker.logic.LogicRunner.CallKey;
 import io.pinlog.worker.logic.LogicRunner.CallKind;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -31,15 +32,20 @@ final class SnapshotWriter {
   }
 
   /**
+   * The tail must be as large as the last snapshot, so snapshot writes are linear in the history.
+   */
+  static boolean isDue(HydratedState state, long addedCost) {
+    return state.getReplayCost() + addedCost
+        >= Math.max(HydratedState.MIN_SNAPSHOT_COST, state.getSnapshotBytes());
+  }
+
+  /**
    * Returns a snapshot of {@code instance}, which is {@code addedCost} ahead of {@code state}, if
-   * one is due. That also requires a tail as large as the last snapshot, so snapshot writes are
-   * linear in the history.
+   * one is due.
    */
   @Nullable Snapshot createIfDue(
       HydratedState state, WorkflowInstance instance, long addedCost, LogicRunner runner) {
-
-    long cost = state.getReplayCost() + addedCost;
-    if (cost < Math.max(HydratedState.MIN_SNAPSHOT_COST, state.getSnapshotBytes())
+    if (!isDue(state, addedCost)
         || inFlightBytes.get() > MAX_IN_FLIGHT_BYTES
         || !instance.hasDefinition()) {
       return null;
@@ -50,25 +56,31 @@ final class SnapshotWriter {
     } catch (PinlogException e) {
       LOG.warn("Stream {}: cannot create a snapshot: {}", instance.getStreamId(), e.getMessage());
       // Doubles the interval between attempts.
-      state.recordSnapshot(2 * cost);
+      state.recordSnapshot(2 * (state.getReplayCost() + addedCost));
       return null;
     }
   }
 
   /** Stores a snapshot of the current instance of {@code state}. It does not block. */
   void writeSnapshot(HydratedState state, Snapshot snapshot) {
+    var _ = startWrite(state, snapshot);
+  }
+
+  /** Like {@link #writeSnapshot}. The result completes normally when the write has ended. */
+  CompletableFuture<?> startWrite(HydratedState state, Snapshot snapshot) {
     String streamId = snapshot.getStreamId();
     int byteCount = snapshot.getSerializedSize();
     state.recordSnapshot(snapshot.getState().size());
     inFlightBytes.addAndGet(byteCount);
-    store
+    return store
         .putSnapshots(List.of(snapshot))
-        .whenComplete(
+        .handle(
             (result, error) -> {
               inFlightBytes.addAndGet(-byteCount);
               if (error != null && !PinlogException.from(error).isRetryable()) {
                 LOG.warn("Stream {}: cannot store a snapshot: {}", streamId, error.getMessage());
               }
+              return error == null;
             });
   }
 }

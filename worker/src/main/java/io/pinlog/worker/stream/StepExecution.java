@@ -233,12 +233,9 @@ final class StepExecution {
     if (shadowState != null) {
       addUpdate(shadowState, requireNonNull(shadowInstance));
     }
-    if (session.stream.warmGeneration == session.getDeployment().getGeneration()) {
-      for (HydratedState state : session.stream.getStates()) {
-        if (!state.equals(servingState) && !state.equals(shadowState)) {
-          addWarmUpdate(state);
-        }
-      }
+    Standby standby = session.findStandby();
+    if (standby != null && session.hasRecords()) {
+      advanceStandby(standby);
     }
     session.startAppend(records, answers);
   }
@@ -285,8 +282,23 @@ final class StepExecution {
     updates.add(new StateUpdate(state, next, snapshot));
   }
 
+  private void advanceStandby(Standby standby) {
+    ByteString release = standby.getTargets().getRelease(session.getHead());
+    if (release.isEmpty()) {
+      return;
+    }
+    HydratedState state = session.stream.findState(release);
+    if (state == null) {
+      if (SnapshotWriter.isDue(servingState, cost)) {
+        standby.queueStream(session.getHead());
+      }
+    } else if (!state.equals(servingState) && !state.equals(shadowState)) {
+      addStandbyUpdate(state);
+    }
+  }
+
   /** A failure drops the state. It recurs, and is reported, if the release takes over. */
-  private void addWarmUpdate(HydratedState state) {
+  private void addStandbyUpdate(HydratedState state) {
     try {
       addUpdate(
           state,

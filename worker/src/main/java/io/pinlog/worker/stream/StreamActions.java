@@ -193,23 +193,6 @@ final class StreamActions {
     return session.getHead();
   }
 
-  /** Caches a state of a release that is being prepared, and returns whether it fits the head. */
-  static boolean addWarmState(StreamSession session, HydratedState state) {
-    StreamHead head = session.getHead();
-    session.stream.warmGeneration = session.getDeployment().getGeneration();
-    if (session.stream.findState(state.getRelease()) != null
-        || !state.getInstance().getPin().equals(head.getPin())) {
-      return false;
-    }
-    WorkflowInstance instance =
-        session.services.replayer().resumeRehydration(state, head).replayToHead().getInstance();
-    if (!instance.getDigest().equals(head.getDigest())) {
-      return false;
-    }
-    session.cacheState(state);
-    return true;
-  }
-
   /** Confirms the head, and fails if the stream has no records. */
   static void requireRecords(StreamSession session) {
     session.confirmHead();

@@ -1,12 +1,10 @@
 package io.pinlog.worker.stream;
 
 import com.google.protobuf.ByteString;
-import io.pinlog.api.v1.StreamHead;
 import io.pinlog.worker.logic.ReleaseCache;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.Iterator;
-import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Predicate;
@@ -43,9 +41,9 @@ final class StreamCache {
         new ConcurrentHashMap<>(Math.clamp(maxBytes / CachedStream.TYPICAL_WEIGHT, 16, 1 << 24));
   }
 
-  @Nullable StreamHead findHead(String streamId) {
-    CachedStream stream = streams.get(streamId);
-    return stream == null ? null : stream.getHead();
+  /** Does not count as a use of the stream. */
+  @Nullable CachedStream findStream(String streamId) {
+    return streams.get(streamId);
   }
 
   CachedStream getOrCreateStream(String streamId) {
@@ -87,19 +85,6 @@ final class StreamCache {
 
   void removeStreamsOfRelease(ByteString release) {
     removeStreams(stream -> stream.findState(release) != null);
-  }
-
-  List<String> listStreamIds(Predicate<CachedStream> filter) {
-    return streams.values().stream().filter(filter).map(stream -> stream.streamId).toList();
-  }
-
-  /** Omits the streams that have been used only once, unless fewer than {@code minCount} match. */
-  List<String> listReusedStreamIds(Predicate<CachedStream> filter, int minCount) {
-    List<CachedStream> matches = streams.values().stream().filter(filter).toList();
-    return matches.stream()
-        .filter(stream -> stream.reuseCount > 0 || matches.size() < minCount)
-        .map(stream -> stream.streamId)
-        .toList();
   }
 
   private void removeStreams(Predicate<CachedStream> filter) {

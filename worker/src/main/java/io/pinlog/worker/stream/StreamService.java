@@ -1,11 +1,7 @@
 package io.pinlog.worker.stream;
 
-import com.google.common.collect.Lists;
-import com.google.protobuf.ByteString;
 import io.pinlog.api.Deployments;
 import io.pinlog.api.FeatureLevels;
-import io.pinlog.api.PinlogException;
-import io.pinlog.api.Slots;
 import io.pinlog.api.StreamIds;
 import io.pinlog.api.Tasks;
 import io.pinlog.api.v1.CancelTaskRequest;
@@ -16,7 +12,6 @@ import io.pinlog.api.v1.FieldChange;
 import io.pinlog.api.v1.GetWorkflowResponse;
 import io.pinlog.api.v1.Parking;
 import io.pinlog.api.v1.PendingTask;
-import io.pinlog.api.v1.Pin;
 import io.pinlog.api.v1.ResetWorkflowRequest;
 import io.pinlog.api.v1.ResetWorkflowResponse;
 import io.pinlog.api.v1.SignalRequest;
@@ -26,46 +21,33 @@ import io.pinlog.api.v1.StreamRecord;
 import io.pinlog.api.v1.StreamStatus;
 import io.pinlog.api.v1.Task;
 import io.pinlog.api.v1.VersionAssignment;
-import io.pinlog.client.Futures;
 import io.pinlog.client.StoreClient;
 import io.pinlog.engine.Inputs;
-import io.pinlog.engine.WorkflowInstance;
 import io.pinlog.worker.extension.ShadowMismatch;
 import io.pinlog.worker.link.StoreLink;
 import io.pinlog.worker.logic.HistoryReplayer;
-import io.pinlog.worker.logic.HydratedState;
 import io.pinlog.worker.logic.LogicWatchdog;
 import io.pinlog.worker.logic.ReleaseCache;
 import io.pinlog.worker.logic.ReplayThrottle;
+import io.pinlog.worker.logic.VersionReleases;
 import io.pinlog.worker.ownership.OwnedPartition;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.BiPredicate;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** The operations on workflows. Thread-safe; a method that returns a future does not block. */
 public final class StreamService {
-  private static final Logger LOG = LoggerFactory.getLogger(StreamService.class);
-  private static final int WARMING_BATCH_SIZE = 64;
-  private static final int MAX_QUEUED_REPLAY_COUNT = 256;
-  private static final int MAX_CATCH_UP_ROUND_COUNT = 8;
-  private static final int MAX_UNSELECTIVE_WARMING_COUNT = 1024;
-
-  private static final Duration WARMING_TIMEOUT = Duration.ofSeconds(2);
   private static final Duration BACKLOG_POLL_INTERVAL = Duration.ofMillis(250);
 
   private final StreamListener listener;
-  private final HistoryReplayer foregroundReplayer;
-  private final StreamCache cache;
+  private final StandbyRegistry standbys = new StandbyRegistry();
+  private final StandbyReplayer standbyReplayer;
   private final StreamScheduler scheduler;
 
   /** Gives a third of {@code memoryBytes} to the cache. */
@@ -75,6 +57,7 @@ public final class StreamService {
       ReleaseCache releases,
       LogicWatchdog watchdog,
       HistoryReplayer replayer,
+      HistoryReplayer backgroundReplayer,
       ReplayThrottle throttle,
       StreamListener listener,
       long memoryBytes) {
@@ -87,12 +70,13 @@ public final class StreamService {
             replayer,
             throttle,
             new SnapshotWriter(store),
+            standbys,
             listener);
     this.listener = listener;
-    foregroundReplayer = replayer;
-    cache = new StreamCache(memoryBytes / 3);
+    StreamCache cache = new StreamCache(memoryBytes / 3);
     releases.setEvictionListener(cache::removeStreamsOfRelease);
     scheduler = new StreamScheduler(services, cache);
+    standbyReplayer = new StandbyReplayer(scheduler, backgroundReplayer);
   }
 
   /** Returns whether {@code deployment} is newer than any parking, and the stream can run in it. */
@@ -252,105 +236,8 @@ public final class StreamService {
     return step.result();
   }
 
-  /**
-   * Adds a state of {@code release} to the matching cached streams, and blocks until that is done.
-   * Only the last few records of each are replayed in the stream's queue.
-   */
-  public void warmStreams(
-      OwnedPartition partition,
-      ByteString release,
-      BiPredicate<String, Pin> filter,
-      HistoryReplayer replayer) {
-    List<String> streamIds =
-        cache.listReusedStreamIds(
-            stream -> {
-              StreamHead head = stream.getHead();
-              return Slots.containsSlot(partition.getSlots(), stream.slot)
-                  && head.getStatus() == StreamStatus.STREAM_OPEN
-                  && !head.hasParking()
-                  && stream.findState(release) == null
-                  && filter.test(StreamIds.getType(head.getStreamId()), head.getPin());
-            },
-            MAX_UNSELECTIVE_WARMING_COUNT);
-    for (List<String> batch : Lists.partition(streamIds, WARMING_BATCH_SIZE)) {
-      if (!tryWarmStreams(partition, release, batch, replayer)) {
-        // One stream's failure must not leave the others to be replayed after the handoff.
-        batch.forEach(streamId -> tryWarmStreams(partition, release, List.of(streamId), replayer));
-      }
-    }
-  }
-
-  private boolean tryWarmStreams(
-      OwnedPartition partition, ByteString release, List<String> batch, HistoryReplayer replayer) {
-    if (partition.isRevoked() || Thread.currentThread().isInterrupted()) {
-      return false;
-    }
-    try {
-      List<CompletableFuture<Boolean>> additions = new ArrayList<>();
-      for (HistoryReplayer.Replay replay :
-          replayer.replayStreams(
-              Lists.transform(batch, streamId -> HistoryReplayer.createStart(streamId, release)),
-              (_, page, runner) -> replayer.startRehydration(page, release, runner))) {
-        HydratedState state = replay.replayToHead();
-        approachHead(state);
-        additions.add(
-            submitAction(
-                partition,
-                replay.getHead().getStreamId(),
-                session -> StreamActions.addWarmState(session, state)));
-      }
-      // The code that the deploy replaces may occupy a stream's queue indefinitely.
-      CompletableFuture<?> allAdded = Futures.collectResults(additions);
-      if (partition.getEnvironment().awaitCompletion(allAdded, WARMING_TIMEOUT)) {
-        Futures.await(allAdded);
-      }
-      return true;
-    } catch (InterruptedException e) {
-      Thread.currentThread().interrupt();
-      return false;
-    } catch (PinlogException e) {
-      LOG.debug("Cannot warm {} streams before a handoff: {}", batch.size(), e.getMessage());
-      return false;
-    }
-  }
-
-  /** Drops the cached states of {@code release} in the background. */
-  public void dropStates(OwnedPartition partition, ByteString release) {
-    partition.startThread(
-        () -> {
-          for (String streamId :
-              cache.listStreamIds(
-                  stream ->
-                      stream.findState(release) != null
-                          && Slots.containsSlot(partition.getSlots(), stream.slot))) {
-            submitAction(
-                    partition,
-                    streamId,
-                    session -> {
-                      session.stream.removeState(release);
-                      return true;
-                    })
-                .exceptionally(error -> false)
-                .join();
-          }
-        });
-  }
-
-  /**
-   * Replays what a hot stream has appended during its warming. A throttled replay might never catch
-   * up.
-   */
-  private void approachHead(HydratedState state) {
-    for (int round = 0; round < MAX_CATCH_UP_ROUND_COUNT; round++) {
-      WorkflowInstance instance = state.getInstance();
-      StreamHead head = cache.findHead(instance.getStreamId());
-      if (head == null
-          || !head.getPin().equals(instance.getPin())
-          || head.getNextPosition() - instance.getNextPosition() <= MAX_QUEUED_REPLAY_COUNT) {
-        return;
-      }
-      foregroundReplayer.resumeRehydration(state, head).replayToHead();
-    }
+  public Standby findOrStartStandby(OwnedPartition partition, VersionReleases targets) {
+    return standbys.findOrStartStandby(partition, targets, standbyReplayer);
   }
 
   private static @Nullable VersionAssignment findAssignment(

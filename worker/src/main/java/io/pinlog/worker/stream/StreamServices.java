@@ -16,4 +16,5 @@ record StreamServices(
     HistoryReplayer replayer,
     ReplayThrottle throttle,
     SnapshotWriter snapshots,
+    StandbyRegistry standbys,
     StreamListener listener) {}

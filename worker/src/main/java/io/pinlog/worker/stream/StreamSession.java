@@ -207,6 +207,10 @@ final class StreamSession {
     return application.deployment();
   }
 
+  @Nullable Standby findStandby() {
+    return services.standbys().findStandby(partition, streamType);
+  }
+
   long getTimeMs() {
     return partition.getEnvironment().getTimeMs();
   }

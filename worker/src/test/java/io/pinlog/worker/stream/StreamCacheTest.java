@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.pinlog.api.v1.StreamHead;
 import io.pinlog.worker.logic.ReleaseCache;
 import java.time.Duration;
+import java.util.stream.IntStream;
 import org.awaitility.Awaitility;
 import org.junit.jupiter.api.Test;
 
@@ -22,9 +23,11 @@ class StreamCacheTest {
     }
 
     int totalWeight =
-        cache.listStreamIds(_ -> true).stream()
-            .mapToInt(id -> cache.getOrCreateStream(id).estimateWeight())
-            .sum();
+        reused.estimateWeight()
+            + IntStream.range(0, 10_000)
+                .mapToObj(index -> cache.findStream("type/" + index))
+                .mapToInt(stream -> stream == null ? 0 : stream.estimateWeight())
+                .sum();
     assertThat(totalWeight).isBetween(MAX_BYTES - 1_000, MAX_BYTES);
   }
 
@@ -35,8 +38,8 @@ class StreamCacheTest {
 
     Awaitility.await()
         .atMost(Duration.ofSeconds(60))
-        .untilAsserted(
-            () -> assertThat(cache.listStreamIds(_ -> true)).containsExactly("type/active"));
+        .untilAsserted(() -> assertThat(cache.findStream("type/idle")).isNull());
+    assertThat(cache.findStream("type/active")).isNotNull();
   }
 
   private CachedStream useStream(String streamId, long nowNanos) {

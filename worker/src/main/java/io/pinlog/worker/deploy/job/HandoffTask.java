@@ -21,11 +21,10 @@ import io.pinlog.api.v1.VersionRelease;
 import io.pinlog.client.StoreClient;
 import io.pinlog.worker.extension.WorkerContext;
 import io.pinlog.worker.logic.HistoryReplayer;
+import io.pinlog.worker.logic.VersionReleases;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
-import java.util.stream.Collectors;
 
 /** Moves one partition to a committed deployment, and parks the streams that cannot run in it. */
 final class HandoffTask implements StreamTask {
@@ -46,30 +45,10 @@ final class HandoffTask implements StreamTask {
   }
 
   void handOffPartition(StreamScan scan) {
-    Map<ByteString, Set<Map.Entry<String, Integer>>> versionsByRelease =
-        job.getWarmTargetsList().stream()
-            .collect(
-                Collectors.groupingBy(
-                    VersionRelease::getRelease,
-                    Collectors.mapping(
-                        target -> Map.entry(target.getStreamType(), target.getLogicVersion()),
-                        Collectors.toSet())));
-    try {
-      loadStartReleases();
-      versionsByRelease.forEach(
-          (release, versions) ->
-              context.warmStreams(
-                  groupId,
-                  release,
-                  (streamType, pin) ->
-                      versions.contains(Map.entry(streamType, pin.getLogicVersion()))));
-      Waits.retryAction(
-          context.getEnvironment(),
-          () -> await(scan.getPartitionStore().installDeployment(groupId, deployment)));
-    } catch (RuntimeException e) {
-      versionsByRelease.keySet().forEach(context::cancelWarming);
-      throw e;
-    }
+    loadReleases();
+    Waits.retryAction(
+        context.getEnvironment(),
+        () -> await(scan.getPartitionStore().installDeployment(groupId, deployment)));
     Waits.retryAction(
         context.getEnvironment(),
         () ->
@@ -118,7 +97,8 @@ final class HandoffTask implements StreamTask {
   /** The withdrawn release wrote until the handoff, so the preparation's result is outdated. */
   private List<StreamResult> replayStreams(List<StreamHead> heads) {
     return context
-        .prepareStreams(restoredTargets.createPreparations(heads), _ -> ByteString.EMPTY)
+        .prepareStreams(
+            WorkerContext.Preparation.createAll(heads, restoredTargets), _ -> ByteString.EMPTY)
         .stream()
         .map(summary -> StreamResult.createSuccess(summary.head().getNextPosition()))
         .toList();
@@ -173,8 +153,12 @@ final class HandoffTask implements StreamTask {
     return true;
   }
 
-  /** Loads the code of new streams before the handoff, so that no step waits for a download. */
-  private void loadStartReleases() {
+  /** Loads the incoming code before the handoff, so that no step waits for a download. */
+  private void loadReleases() {
+    job.getStandbyTargetsList().stream()
+        .map(VersionRelease::getRelease)
+        .distinct()
+        .forEach(context::getRelease);
     for (StreamTypeDeployment type : deployment.getStreamTypesList()) {
       VersionAssignment assignment =
           Deployments.findAssignment(type, Math.max(type.getStartVersion(), type.getRampVersion()));

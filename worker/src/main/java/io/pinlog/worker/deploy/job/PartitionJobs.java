@@ -5,20 +5,26 @@ import io.pinlog.api.Protocol;
 import io.pinlog.api.Slots;
 import io.pinlog.api.v1.ApplicationState;
 import io.pinlog.api.v1.ErrorCode;
+import io.pinlog.api.v1.HandoffJob;
 import io.pinlog.api.v1.JobProgress;
 import io.pinlog.api.v1.JobRequest;
+import io.pinlog.api.v1.ReplayJob;
 import io.pinlog.api.v1.SlotRange;
+import io.pinlog.api.v1.StreamFailure;
 import io.pinlog.client.Partitions;
 import io.pinlog.client.StoreClient;
 import io.pinlog.worker.extension.WorkerContext;
+import io.pinlog.worker.stream.Standby;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -31,6 +37,8 @@ public final class PartitionJobs {
   private static final Duration POLL_DURATION = Duration.ofMillis(200);
   private static final Duration EXPIRY_INTERVAL = Duration.ofSeconds(45);
   private static final int MAX_RUNNING_JOB_COUNT = 1024;
+
+  private static final int MAX_WRITE_CONCURRENCY = 64;
 
   /** A replay task is a batch of streams. */
   private static final int MAX_REPLAY_CONCURRENCY = 16;
@@ -47,17 +55,16 @@ public final class PartitionJobs {
 
   private final WorkerContext context;
   private final Supplier<List<ApplicationState>> applications;
-  private final BackgroundLimiter writeLimiter;
-  private final BackgroundLimiter replayLimiter;
+  private final RolloutStandbys standbys;
+  private final Semaphore writePermits = new Semaphore(MAX_WRITE_CONCURRENCY, true);
+  private final Semaphore replayPermits = new Semaphore(MAX_REPLAY_CONCURRENCY, true);
   private final Map<JobKey, RunningJob> jobs = new HashMap<>();
   private Set<Integer> ledGroupIds = Set.of();
 
   public PartitionJobs(WorkerContext context, Supplier<List<ApplicationState>> applications) {
     this.applications = applications;
     this.context = context;
-    writeLimiter =
-        new BackgroundLimiter(context.getEnvironment(), BackgroundLimiter.MAX_CONCURRENCY);
-    replayLimiter = new BackgroundLimiter(context.getEnvironment(), MAX_REPLAY_CONCURRENCY);
+    standbys = new RolloutStandbys(context, applications);
   }
 
   /** Stops the jobs of every other group, and those of a partition that has split. */
@@ -122,24 +129,15 @@ public final class PartitionJobs {
   private void runJob(JobKey key, RunningJob job, JobRequest request) {
     try {
       context.yieldToFailoverBacklog();
+      boolean replays = request.hasReplay() || request.getHandoff().getRestoredTargetsCount() > 0;
       StreamScan scan =
-          new StreamScan(
-              context.getEnvironment(),
-              new StoreClient(Partitions.requireSlots(context.getExecutor(), key.slots())),
-              key.groupId(),
-              request.hasReplay() || request.getHandoff().getRestoredTargetsCount() > 0
-                  ? replayLimiter
-                  : writeLimiter,
-              job.threads,
-              request.getCheckpoint());
+          createScan(key, job, replays ? replayPermits : writePermits, request.getCheckpoint());
       job.progress = scan::getLiveProgress;
       switch (request.getJobCase()) {
-        case REPLAY ->
-            new ReplayTask(context, key.groupId(), request.getReplay()).replayStreams(scan);
+        case REPLAY -> runReplay(key, job, request.getReplay(), scan);
         case MIGRATION ->
             new MigrationTask(context, key.jobId(), request.getMigration()).migrateStreams(scan);
-        case HANDOFF ->
-            new HandoffTask(context, key.groupId(), request.getHandoff()).handOffPartition(scan);
+        case HANDOFF -> runHandoff(key, job, request.getHandoff(), scan);
         case COLLECT_SNAPSHOTS ->
             scan.setRecordCount(
                 SnapshotCollector.collectSnapshots(
@@ -163,6 +161,56 @@ public final class PartitionJobs {
     } finally {
       job.end.complete(true);
     }
+  }
+
+  /** A preparation leaves a standby running until the handoff, and ends with the gate. */
+  private void runReplay(JobKey key, RunningJob job, ReplayJob replay, StreamScan scan) {
+    Standby standby =
+        replay.getWriteSnapshots() && !replay.getDryRun() && replay.getTargetsCount() > 0
+            ? standbys.findOrStartStandby(key.groupId(), replay.getTargetsList())
+            : null;
+    new ReplayTask(context, key.groupId(), replay).replayStreams(scan);
+    if (standby == null) {
+      return;
+    }
+    // Nothing refuses a rollback, so its handoff runs the gate.
+    if (scan.getProgress().getFailureCount() == 0 && !replay.getReportOnly()) {
+      runGate(key, job, standby).ifPresent(scan::addFailure);
+    }
+    if (scan.getProgress().getFailureCount() > 0) {
+      standby.stopFollowing();
+    }
+  }
+
+  /** The generation is committed, so the gate can delay the handoff but not refuse it. */
+  private void runHandoff(JobKey key, RunningJob job, HandoffJob handoff, StreamScan scan) {
+    HandoffTask task = new HandoffTask(context, key.groupId(), handoff);
+    if (handoff.getStandbyTargetsCount() == 0) {
+      task.handOffPartition(scan);
+      return;
+    }
+    Standby standby = standbys.findOrStartStandby(key.groupId(), handoff.getStandbyTargetsList());
+    runGate(key, job, standby)
+        .ifPresent(lag -> LOGGER.warn("Job {}: {}", key, lag.getFailure().getMessage()));
+    task.handOffPartition(scan);
+    standby.stopFollowing();
+  }
+
+  private Optional<StreamFailure> runGate(JobKey key, RunningJob job, Standby standby) {
+    standby.drainQueue();
+    return HandoffGate.measurePartition(
+        standby, createScan(key, job, replayPermits, JobProgress.getDefaultInstance()));
+  }
+
+  private StreamScan createScan(
+      JobKey key, RunningJob job, Semaphore batchPermits, JobProgress checkpoint) {
+    return new StreamScan(
+        context.getEnvironment(),
+        new StoreClient(Partitions.requireSlots(context.getExecutor(), key.slots())),
+        key.groupId(),
+        batchPermits,
+        job.threads,
+        checkpoint);
   }
 
   private void expireJob(JobKey key, RunningJob job) {

@@ -24,11 +24,12 @@ import io.pinlog.api.v1.StreamHead;
 import io.pinlog.api.v1.StreamRecord;
 import io.pinlog.api.v1.StreamStatus;
 import io.pinlog.api.v1.VersionAssignment;
-import io.pinlog.api.v1.VersionRelease;
 import io.pinlog.client.StoreClient;
 import io.pinlog.worker.extension.ReplaySummary;
 import io.pinlog.worker.extension.WorkerContext;
 import io.pinlog.worker.logic.HistoryReplayer;
+import io.pinlog.worker.logic.VersionReleases;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -88,9 +89,9 @@ final class ReplayTask implements StreamTask {
       filter.setStreamType(job.getTargets(0).getStreamType());
     }
     if (job.getWriteSnapshots()) {
-      filter.addAllLogicVersions(
-          job.getTargetsList().stream().map(VersionRelease::getLogicVersion).distinct().toList());
+      filter.addAllLogicVersions(targets.createFilter().getLogicVersionsList());
     }
+    scan.setMinDuration(Duration.ofMillis(job.getMinDurationMs()));
     scan.processStreams(filter.build(), this);
   }
 
@@ -165,7 +166,8 @@ final class ReplayTask implements StreamTask {
     }
     List<StreamResult> results = new ArrayList<>();
     for (ReplaySummary summary :
-        context.prepareStreams(targets.createPreparations(heads), baselines::getRelease)) {
+        context.prepareStreams(
+            WorkerContext.Preparation.createAll(heads, targets), baselines::getRelease)) {
       Snapshot snapshot = summary.snapshot();
       if (snapshot != null && !job.getDryRun()) {
         bufferSnapshot(snapshot);

@@ -12,17 +12,21 @@ import io.pinlog.api.v1.JobProgress;
 import io.pinlog.api.v1.ListStreamsRequest;
 import io.pinlog.api.v1.ListStreamsResponse;
 import io.pinlog.api.v1.PartitionState;
+import io.pinlog.api.v1.StreamFailure;
 import io.pinlog.api.v1.StreamHead;
 import io.pinlog.client.JobPoller;
 import io.pinlog.client.StoreClient;
 import io.pinlog.worker.environment.WorkerEnvironment;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Future;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicLong;
 
 /**
@@ -35,6 +39,9 @@ public final class StreamScan {
   private static final int MAX_PENDING_PAGE_COUNT = 16;
   private static final int MAX_MESSAGE_LENGTH = 16_000;
 
+  /** Bounds the store's load from a scan that selects few of the listed streams. */
+  private static final long MIN_NANOS_PER_STREAM = 10_000;
+
   private record Outcome(String streamId, StreamResult result, boolean unreplayable) {}
 
   private record PendingPage(
@@ -43,11 +50,12 @@ public final class StreamScan {
   private final WorkerEnvironment environment;
   private final StoreClient store;
   private final int groupId;
-  private final BackgroundLimiter limiter;
+  private final Semaphore batchPermits;
   private final ExecutorService threads;
   private final JobProgress.Builder progress;
   private final long initialScannedCount;
   private final long startNanos;
+  private Duration minDuration = Duration.ZERO;
 
   // Unlike progress, these include the streams of incomplete pages.
   private final AtomicLong processedStreamCount;
@@ -60,14 +68,14 @@ public final class StreamScan {
       WorkerEnvironment environment,
       StoreClient store,
       int groupId,
-      BackgroundLimiter limiter,
+      Semaphore batchPermits,
       ExecutorService threads,
       JobProgress checkpoint) {
     this.environment = environment;
     startNanos = environment.getNanoTime();
     this.store = store;
     this.groupId = groupId;
-    this.limiter = limiter;
+    this.batchPermits = batchPermits;
     this.threads = threads;
     progress =
         checkpoint.toBuilder()
@@ -115,6 +123,15 @@ public final class StreamScan {
     return live.setEstimatedRemainingMs(Math.round(millisPerStream * remainingCount)).build();
   }
 
+  void setMinDuration(Duration duration) {
+    minDuration = duration;
+  }
+
+  /** Adds the failure of a stream that has already been counted. */
+  void addFailure(StreamFailure failure) {
+    progress.setFailureCount(progress.getFailureCount() + 1).addFailures(failure);
+  }
+
   void setRecordCount(long recordCount) {
     progress.setRecordCount(recordCount);
   }
@@ -135,6 +152,7 @@ public final class StreamScan {
     checkpoint = progress.build();
     Deque<PendingPage> pages = new ArrayDeque<>();
     ByteString cursor = progress.getCursor();
+    long listedCount = 0;
     do {
       ListStreamsRequest request =
           filter.toBuilder().setCursor(cursor).setMaxStreamCount(PAGE_STREAM_COUNT).build();
@@ -142,6 +160,8 @@ public final class StreamScan {
           Waits.retryOperation(environment, () -> await(store.listStreams(groupId, request)));
       cursor = page.getCursor();
       pages.add(submitPage(page, task));
+      listedCount += page.getHeadsCount();
+      awaitNextPage(listedCount);
       while (!pages.isEmpty()
           && (cursor.isEmpty()
               || pages.size() >= MAX_PENDING_PAGE_COUNT
@@ -182,11 +202,41 @@ public final class StreamScan {
         batches.getLast().add(head);
       }
     }
-    var outcomes =
-        batches.stream()
-            .map(batch -> limiter.submitTask(threads, () -> processBatch(batch, task)))
-            .toList();
+    var outcomes = batches.stream().map(batch -> submitBatch(batch, task)).toList();
     return new PendingPage(page.getHeadsCount(), page.getCursor(), outcomes);
+  }
+
+  private Future<List<Outcome>> submitBatch(List<StreamHead> heads, StreamTask task) {
+    try {
+      batchPermits.acquire();
+    } catch (InterruptedException e) {
+      throw Waits.translateInterrupt(e);
+    }
+    try {
+      return threads.submit(
+          () -> {
+            try {
+              return processBatch(heads, task);
+            } finally {
+              batchPermits.release();
+            }
+          });
+    } catch (RuntimeException e) {
+      batchPermits.release();
+      throw e;
+    }
+  }
+
+  /** Waits until the page after {@code listedCount} streams is due. */
+  private void awaitNextPage(long listedCount) {
+    double fraction =
+        Math.min(1, (double) listedCount / Math.max(1, progress.getEstimatedScanCount()));
+    long dueNanos =
+        Math.max(Math.round(fraction * minDuration.toNanos()), listedCount * MIN_NANOS_PER_STREAM);
+    long delayNanos = dueNanos - (environment.getNanoTime() - startNanos);
+    if (delayNanos > 0) {
+      Waits.awaitCompletion(environment, new CompletableFuture<>(), Duration.ofNanos(delayNanos));
+    }
   }
 
   private List<Outcome> processBatch(List<StreamHead> heads, StreamTask task) {
@@ -202,7 +252,6 @@ public final class StreamScan {
   }
 
   private Outcome recordResult(StreamHead head, StreamResult result) {
-    limiter.recordProcessedStream(result.recordCount());
     if (isCounted(result)) {
       processedStreamCount.incrementAndGet();
       processedRecordCount.addAndGet(result.recordCount());

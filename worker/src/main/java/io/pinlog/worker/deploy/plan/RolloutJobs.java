@@ -35,7 +35,7 @@ public final class RolloutJobs {
       HandoffJob.Builder handoff = HandoffJob.newBuilder().setDeployment(deployment);
       if (!RolloutTransitions.isUncommitted(state)) {
         handoff
-            .addAllWarmTargets(listPreparedTargets(rollout))
+            .addAllStandbyTargets(listPreparedTargets(rollout))
             .addAllRestoredTargets(listTargets(rollout, VersionChangeKind.VERSION_RESTORED))
             .setPark(!listTargets(rollout, VersionChangeKind.VERSION_SUSPENDED).isEmpty());
       }
@@ -83,6 +83,7 @@ public final class RolloutJobs {
     // The streams of a suspended version are all parked, and are about to resume.
     return job.addAllTargets(listPreparedTargets(rollout))
         .setWriteSnapshots(true)
+        .setMinDurationMs(rollout.getRequest().getDeploy().getMinPreparationMs())
         .setReportOnly(restoresVersions(rollout))
         .setRunningOnly(listTargets(rollout, VersionChangeKind.VERSION_RESUMED).isEmpty())
         .build();
@@ -106,7 +107,8 @@ public final class RolloutJobs {
     return !listTargets(rollout, VersionChangeKind.VERSION_RESTORED).isEmpty();
   }
 
-  private static List<VersionRelease> listPreparedTargets(Rollout rollout) {
+  /** Returns the versions that {@code rollout} replays on other releases before its handoff. */
+  public static List<VersionRelease> listPreparedTargets(Rollout rollout) {
     if (restoresVersions(rollout)) {
       return listTargets(rollout, VersionChangeKind.VERSION_RESTORED);
     }

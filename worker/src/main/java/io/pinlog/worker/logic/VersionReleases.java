@@ -1,21 +1,23 @@
-package io.pinlog.worker.deploy.job;
+package io.pinlog.worker.logic;
 
 import com.google.protobuf.ByteString;
 import io.pinlog.api.StreamIds;
+import io.pinlog.api.v1.ListStreamsRequest;
 import io.pinlog.api.v1.Pin;
 import io.pinlog.api.v1.StreamHead;
 import io.pinlog.api.v1.VersionRelease;
-import io.pinlog.worker.extension.WorkerContext;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 
 /** A job's releases by stream type and logic version. */
-final class VersionReleases {
+public final class VersionReleases {
+  private final List<VersionRelease> targets;
   private final Map<String, Map<Integer, ByteString>> releasesByType = new HashMap<>();
 
-  VersionReleases(List<VersionRelease> targets) {
+  public VersionReleases(List<VersionRelease> targets) {
+    this.targets = targets;
     for (VersionRelease target : targets) {
       releasesByType
           .computeIfAbsent(target.getStreamType(), _ -> new HashMap<>())
@@ -23,25 +25,28 @@ final class VersionReleases {
     }
   }
 
-  Set<String> getStreamTypes() {
+  public Set<String> getStreamTypes() {
     return releasesByType.keySet();
   }
 
-  List<WorkerContext.Preparation> createPreparations(List<StreamHead> heads) {
-    return heads.stream()
-        .map(
-            head ->
-                new WorkerContext.Preparation(
-                    head.getStreamId(), head.getPin().getLogicVersion(), getRelease(head)))
-        .toList();
+  public List<VersionRelease> listTargets() {
+    return targets;
+  }
+
+  /** Returns a filter that matches at least the streams that are pinned to these versions. */
+  public ListStreamsRequest.Builder createFilter() {
+    return ListStreamsRequest.newBuilder()
+        .setStreamType(releasesByType.size() == 1 ? targets.getFirst().getStreamType() : "")
+        .addAllLogicVersions(
+            targets.stream().map(VersionRelease::getLogicVersion).distinct().toList());
   }
 
   /** Returns the release of the stream's current version; empty if there is none. */
-  ByteString getRelease(StreamHead head) {
+  public ByteString getRelease(StreamHead head) {
     return getRelease(head.getStreamId(), head.getPin());
   }
 
-  ByteString getRelease(String streamId, Pin pin) {
+  public ByteString getRelease(String streamId, Pin pin) {
     return releasesByType
         .getOrDefault(StreamIds.getType(streamId), Map.of())
         .getOrDefault(pin.getLogicVersion(), ByteString.EMPTY);
