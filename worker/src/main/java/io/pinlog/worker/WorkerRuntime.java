@@ -70,6 +70,7 @@ public final class WorkerRuntime implements AutoCloseable {
   private final List<WorkerExtension> extensions = new CopyOnWriteArrayList<>();
   private final Semaphore extensionPermits = new Semaphore(MAX_EXTENSION_REQUESTS);
   private final StoreLink link;
+  private final ReplayThrottle throttle;
   private Consumer<LedGroup> routeUpdater = _ -> {};
   private boolean closed;
 
@@ -102,7 +103,7 @@ public final class WorkerRuntime implements AutoCloseable {
     int maxPageCount = Math.clamp(config.memoryBytes() / HEAP_BYTES_PER_REPLAY_PAGE, 2, 64);
     int backgroundCoreCount =
         Math.max(2, Runtime.getRuntime().availableProcessors() / CORES_PER_BACKGROUND_CORE);
-    ReplayThrottle throttle = new ReplayThrottle(environment);
+    throttle = new ReplayThrottle(environment);
     HistoryReplayer backgroundReplayer =
         new HistoryReplayer(
             store, releases, watchdog, maxPageCount, backgroundCoreCount, throttle::acquirePermit);
@@ -271,6 +272,11 @@ public final class WorkerRuntime implements AutoCloseable {
         link.sendOwner(owner);
       }
       applyAssignment(assignment);
+    }
+
+    @Override
+    public void onQueueDelay(long delayNanos) {
+      throttle.setQueueDelay(delayNanos);
     }
 
     @Override

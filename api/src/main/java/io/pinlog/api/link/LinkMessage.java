@@ -10,6 +10,8 @@ public enum LinkMessage {
   ACQUISITION,
   /** To the worker: a call ID, the slot and a validated {@code WorkflowRequest}. */
   WORKFLOW_REQUEST,
+  /** To the worker: how many nanoseconds the batch's first workflow request was queued. */
+  QUEUE_DELAY,
   /** To the worker: a call ID and any other {@code Request}. */
   EXTENSION_REQUEST,
   /** To the worker: the ID and the log index of a new append, whose answers have been sent. */

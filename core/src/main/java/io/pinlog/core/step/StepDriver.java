@@ -211,7 +211,9 @@ public final class StepDriver {
         call != null;
         call = queue.pollCall(nowNanos)) {
       if (callCount++ == 0) {
-        host.recordStage(StepHost.Stage.QUEUE, nowNanos - call.arrivalNanos);
+        long delayNanos = nowNanos - call.arrivalNanos;
+        host.recordStage(StepHost.Stage.QUEUE, delayNanos);
+        output.addMessage(LinkMessage.QUEUE_DELAY, 0, delayNanos, Empty.getDefaultInstance());
       }
       dispatchedCalls.put(++lastCallId, call);
       output.addMessage(

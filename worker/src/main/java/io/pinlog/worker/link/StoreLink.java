@@ -55,6 +55,8 @@ public final class StoreLink {
 
     void onWorkflowRequest(long callId, int slot, WorkflowRequest request);
 
+    void onQueueDelay(long delayNanos);
+
     void onExtensionRequest(long callId, Request request);
   }
 
@@ -238,6 +240,7 @@ public final class StoreLink {
         case WORKFLOW_REQUEST ->
             listener.onWorkflowRequest(
                 id, (int) reader.getArgument(), parseBody(reader, WorkflowRequest.parser()));
+        case QUEUE_DELAY -> listener.onQueueDelay(reader.getArgument());
         case EXTENSION_REQUEST ->
             listener.onExtensionRequest(id, parseBody(reader, Request.parser()));
         case COMMITTED ->

@@ -10,13 +10,16 @@ import java.time.Duration;
  *
  * <p>The interval between pages doubles after each window whose mean latency is well above the
  * baseline, and otherwise shrinks. The baseline falls at any time, but rises only with next to no
- * background work.
+ * background work. While the store's admission queue has a backlog, pages run at the minimum rate.
  */
 public final class ReplayThrottle {
   static final long WINDOW_NANOS = 50_000_000;
 
   /** A page takes about 2 ms, so jobs advance on a saturated machine too. */
   static final long MAX_INTERVAL_NANOS = 20_000_000;
+
+  /** Requests wait this long in the store only if the worker has a full window. */
+  private static final long MAX_QUEUE_DELAY_NANOS = 20_000_000;
 
   private static final long INITIAL_INTERVAL_NANOS = 4_000_000;
   private static final double MIN_TOLERANCE_NANOS = 4e6;
@@ -36,6 +39,8 @@ public final class ReplayThrottle {
   private double baselineNanos;
   private long intervalNanos;
   private long nextPageNanos;
+  private volatile long queueDelayNanos;
+  private long queueDelaySumNanos;
 
   public ReplayThrottle(WorkerEnvironment environment) {
     this.environment = environment;
@@ -43,9 +48,14 @@ public final class ReplayThrottle {
     nextPageNanos = windowStartNanos - IDLE_NANOS;
   }
 
+  public void setQueueDelay(long delayNanos) {
+    queueDelayNanos = delayNanos;
+  }
+
   public synchronized void recordAppend(long startNanos, long nowNanos) {
     closeWindow(nowNanos);
     latencySumNanos += nowNanos - startNanos;
+    queueDelaySumNanos += queueDelayNanos;
     appendCount++;
   }
 
@@ -77,6 +87,7 @@ public final class ReplayThrottle {
     intervalNanos = appendCount == 0 ? 0 : computeInterval((double) latencySumNanos / appendCount);
     windowStartNanos = nowNanos;
     latencySumNanos = 0;
+    queueDelaySumNanos = 0;
     appendCount = 0;
     pageCount = 0;
   }
@@ -89,7 +100,9 @@ public final class ReplayThrottle {
     } else if (pageCount == 0 || intervalNanos == MAX_INTERVAL_NANOS) {
       baselineNanos += CONGESTED_BASELINE_WEIGHT * (meanNanos - baselineNanos);
     }
-    if (pageCount == 0) {
+    if (queueDelaySumNanos / appendCount > MAX_QUEUE_DELAY_NANOS) {
+      return MAX_INTERVAL_NANOS;
+    } else if (pageCount == 0) {
       return INITIAL_INTERVAL_NANOS;
     }
     // When something else limits the rate, doubling the configured interval would have no effect.
