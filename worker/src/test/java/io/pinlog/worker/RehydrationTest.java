@@ -17,11 +17,38 @@ import java.time.Duration;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class RehydrationTest extends WorkerTestBase {
   private static final int RECORD_COUNT = 3000;
+
+  @Test
+  void backlogOfColdStreamsNeedsNoReadBarrier() {
+    CompletableFuture<Boolean> loadsAllowed = new CompletableFuture<>();
+    AtomicInteger barrierCount = new AtomicInteger();
+    worker.sendDeposit(STREAM, 1);
+    worker.network =
+        request -> {
+          if (!request.getStoreQuery().hasLoadStream()) {
+            return partition.execute(request);
+          }
+          barrierCount.addAndGet(request.getStoreQuery().getLoadStream().getSpeculative() ? 0 : 1);
+          return loadsAllowed.thenCompose(_ -> partition.execute(request));
+        };
+    // More streams than may be loaded at once.
+    var responses =
+        IntStream.range(0, 5_000)
+            .mapToObj(index -> worker.startDeposit("account/" + index, "first", 1))
+            .toList();
+    worker.awaitLink();
+    CompletableFuture.runAsync(() -> {}, worker.runtime.getStepExecutor()).join();
+    loadsAllowed.complete(true);
+
+    responses.forEach(Futures::await);
+    assertThat(barrierCount).hasValue(0);
+  }
 
   @Test
   void snapshotsBoundTheReplayedTail() {

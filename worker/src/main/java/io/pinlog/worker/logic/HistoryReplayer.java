@@ -45,7 +45,7 @@ public final class HistoryReplayer {
   private final StoreClient store;
   private final ReleaseCache releases;
   private final LogicWatchdog watchdog;
-  private final Semaphore firstPagePermits;
+  private final RequestLimiter firstPageLimiter;
   private final Semaphore pagePermits;
   private final Semaphore corePermits;
   private final Runnable throttle;
@@ -69,7 +69,7 @@ public final class HistoryReplayer {
     // After a failover, this many streams are rehydrated per round trip.
     int maxFirstPageCount =
         Math.clamp(Runtime.getRuntime().maxMemory() / HEAP_BYTES_PER_FIRST_PAGE, 64, 4096);
-    this.firstPagePermits = new Semaphore(maxFirstPageCount, true);
+    this.firstPageLimiter = new RequestLimiter(maxFirstPageCount);
     this.pagePermits = new Semaphore(maxPageCount, true);
   }
 
@@ -82,22 +82,8 @@ public final class HistoryReplayer {
   }
 
   /** Executes {@code request}, with a bound on the number of responses in flight. */
-  public LoadStreamResponse readFirstPage(LoadStreamRequest request) {
-    firstPagePermits.acquireUninterruptibly();
-    try {
-      return Futures.await(store.loadStream(request));
-    } finally {
-      firstPagePermits.release();
-    }
-  }
-
-  /** Like {@link #readFirstPage}, but returns null instead of waiting for a permit. */
-  public @Nullable CompletableFuture<LoadStreamResponse> tryStartFirstPage(
-      LoadStreamRequest request) {
-    if (firstPagePermits.hasQueuedThreads() || !firstPagePermits.tryAcquire()) {
-      return null;
-    }
-    return store.loadStream(request).whenComplete((_, _) -> firstPagePermits.release());
+  public CompletableFuture<LoadStreamResponse> startFirstPage(LoadStreamRequest request) {
+    return firstPageLimiter.submitRequest(() -> store.loadStream(request));
   }
 
   /** Reads the head, the release's own snapshot and the first page after it. */
@@ -202,13 +188,8 @@ public final class HistoryReplayer {
   }
 
   private List<FirstPage> loadStreams(List<HistoryStart> starts) {
-    List<HistoryPage> pages;
-    firstPagePermits.acquireUninterruptibly();
-    try {
-      pages = Futures.await(store.readHistories(starts));
-    } finally {
-      firstPagePermits.release();
-    }
+    List<HistoryPage> pages =
+        Futures.await(firstPageLimiter.submitRequest(() -> store.readHistories(starts)));
     for (int index = 0; index < pages.size(); index++) {
       if (pages.get(index).getHead().getNextPosition() == 0) {
         throw new PinlogException(

@@ -33,13 +33,10 @@ final class StreamLoader {
     this.stream = stream;
   }
 
-  /** Starts the next {@link #loadStream}, or returns null if too many loads are in flight. */
-  @Nullable CompletableFuture<?> startPrefetch(Mode mode) {
+  /** Starts the next {@link #loadStream}. */
+  CompletableFuture<?> startPrefetch(Mode mode) {
     prefetchMode = mode;
-    prefetch =
-        mode == Mode.HEAD
-            ? services.store().loadStream(createRequest(mode))
-            : services.replayer().tryStartFirstPage(createRequest(mode));
+    prefetch = startLoad(mode);
     return prefetch;
   }
 
@@ -60,15 +57,9 @@ final class StreamLoader {
 
   /** Blocks, unless a prefetch has completed. */
   LoadStreamResponse loadStream(Mode mode) {
-    CompletableFuture<LoadStreamResponse> started =
-        prefetch == null && mode == Mode.HEAD
-            ? services.store().loadStream(createRequest(mode))
-            : prefetch;
+    CompletableFuture<LoadStreamResponse> started = prefetch != null ? prefetch : startLoad(mode);
     prefetch = null;
-    LoadStreamResponse response =
-        started != null
-            ? Futures.await(started)
-            : services.replayer().readFirstPage(createRequest(mode));
+    LoadStreamResponse response = Futures.await(started);
     if (response.getImporting()) {
       stream.invalidated = true;
       throw new PinlogException(
@@ -106,6 +97,12 @@ final class StreamLoader {
   FirstPage getFirstPage(ByteString release) {
     FirstPage page = pagesByRelease.get(release);
     return page != null ? page : services.replayer().loadStream(stream.streamId, release);
+  }
+
+  private CompletableFuture<LoadStreamResponse> startLoad(Mode mode) {
+    return mode == Mode.HEAD
+        ? services.store().loadStream(createRequest(mode))
+        : services.replayer().startFirstPage(createRequest(mode));
   }
 
   private LoadStreamRequest createRequest(Mode mode) {

@@ -138,17 +138,15 @@ final class StreamSession {
     suspended = true;
   }
 
-  /**
-   * Starts the load that a step would begin with. Returns null if none is needed or possible now.
-   */
+  /** Starts the load that a step would begin with. Returns null if none is needed. */
   @Nullable CompletableFuture<?> startPrefetch() {
     return needsPages() && isOpen() && !getHead().hasParking()
         ? loader.startPrefetch(StreamLoader.Mode.SPECULATIVE_PAGES)
         : null;
   }
 
-  /** Starts the linearizable load that a query would begin with, if that is possible now. */
-  @Nullable CompletableFuture<?> startConfirmation() {
+  /** Starts the linearizable load that a query would begin with. */
+  CompletableFuture<?> startConfirmation() {
     return loader.startPrefetch(needsPages() ? StreamLoader.Mode.PAGES : StreamLoader.Mode.HEAD);
   }
 

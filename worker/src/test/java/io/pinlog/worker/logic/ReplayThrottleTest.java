@@ -10,6 +10,15 @@ class ReplayThrottleTest {
   private long nowNanos = System.nanoTime();
 
   @Test
+  void backlogInTheStoreSetsTheMinimumRate() {
+    runWindows(10, 5);
+    throttle.setQueueDelay(100_000_000);
+    assertThat(runWindows(3, 5)).isEqualTo(ReplayThrottle.MAX_INTERVAL_NANOS);
+    throttle.setQueueDelay(0);
+    assertThat(runWindows(10, 5)).isLessThan(ReplayThrottle.MAX_INTERVAL_NANOS / 2);
+  }
+
+  @Test
   void slowsDownWhileAppendsAreSlowerThanBeforeAndThenRecovers() {
     runWindows(10, 40);
     assertThat(runWindows(30, 45)).isLessThan(100_000);
