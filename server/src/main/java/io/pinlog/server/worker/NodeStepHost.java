@@ -43,7 +43,16 @@ final class NodeStepHost implements StepHost {
   private static final long WINDOW_BYTES =
       Long.getLong("x.window", Math.min(CAPACITY_BYTES / 4, (6L + CORE_COUNT) << 20));
 
-  private static final long X_LINGER = Long.getLong("x.linger", 1000) * 1000;
+  /**
+   * Each round costs wakeups, messages and syncs on three nodes, so the linger between two batches
+   * grows with the calls in progress. A caller that waits for each response is never delayed. One
+   * core overlaps none of those costs, which take most of it at 300 steps/s, so it lingers far
+   * longer (journal/fleet.md).
+   */
+  private static final long LINGER_NANOS_PER_CALL =
+      CORE_COUNT == 1 ? 8_000_000 : 90_000 / CORE_COUNT;
+
+  private static final long MAX_LINGER_NANOS = CORE_COUNT == 1 ? 24_000_000 : 4_000_000;
 
   private enum Access {
     COMMAND,
@@ -54,8 +63,7 @@ final class NodeStepHost implements StepHost {
   private final ClusterNode node;
   private final EventLoop loop;
   private final StepDriver driver;
-  private final CallPacer pacer =
-      new CallPacer(CORE_COUNT, new RunDelaySampler()::sampleDelayNanos, System.nanoTime());
+
   private volatile Map<Stage, Timer> stageTimers = Map.of();
   private volatile long admittedBytes;
   private @Nullable Channel channel;
@@ -249,12 +257,10 @@ final class NodeStepHost implements StepHost {
     int callCount = driver.flushBatch();
     publishAdmittedBytes();
     if (callCount > 0) {
-      long nowNanos = System.nanoTime();
       lingerEndNanos =
-          nowNanos
-              + Math.max(
-                  driver.getDispatchedCount() >= 32 ? X_LINGER : 0,
-                  pacer.recordBatch(callCount, driver.getDispatchedCount(), nowNanos));
+          System.nanoTime()
+              + Math.min(
+                  MAX_LINGER_NANOS, (driver.getDispatchedCount() - 1) * LINGER_NANOS_PER_CALL);
     }
   }
 }
