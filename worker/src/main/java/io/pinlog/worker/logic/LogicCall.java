@@ -108,7 +108,7 @@ final class LogicCall {
   }
 
   private void enforceShare(CpuShare owner) {
-    owner.recordExpensiveSample();
+    owner.recordBusyCall();
     if (Math.min(tickCount, runnableTickCount) < LONG_TICK_COUNT
         || interrupted
         || owner.longCallPermits.equals(heldPermit)) {
