@@ -5,6 +5,7 @@ import io.pinlog.api.v1.Decision;
 import io.pinlog.api.v1.DecisionKind;
 import io.pinlog.api.v1.Delivery;
 import io.pinlog.api.v1.Deployment;
+import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.api.v1.FindRequestsRequest;
 import io.pinlog.api.v1.HandoffRequest;
 import io.pinlog.api.v1.HistoryStart;
@@ -198,9 +199,10 @@ public final class RequestValidator {
    */
   public static void checkRecordCount(AppendRequest append) {
     if (append.getRecordsCount() > Protocol.MAX_APPEND_RECORD_COUNT) {
-      validateStream(append.getStreamId())
-          .checkLimit(
-              "records in one append", append.getRecordsCount(), Protocol.MAX_APPEND_RECORD_COUNT);
+      throw new PinlogException(
+          ErrorCode.LIMIT_EXCEEDED,
+          "Stream %.1200s: expected at most %d records in one append, found more"
+              .formatted(append.getStreamId(), Protocol.MAX_APPEND_RECORD_COUNT));
     }
   }
 

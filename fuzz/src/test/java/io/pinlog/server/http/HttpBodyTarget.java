@@ -30,7 +30,8 @@ public final class HttpBodyTarget implements FuzzTarget {
       InputFields fields = InputFields.parseObject(body, List.of("epoch", "wait", "events"));
       assertThat(fields.getLong("epoch", 0)).isNotNegative();
       fields.getFlag("wait");
-      payloads = fields.getObjects("events", PAYLOAD_FIELDS, InputFields::getPayload);
+      payloads =
+          fields.getObjects("events", PAYLOAD_FIELDS, Integer.MAX_VALUE, InputFields::getPayload);
     } catch (PinlogException e) {
       assertThat(e.getCode()).isIn(ErrorCode.INVALID_ARGUMENT, ErrorCode.LIMIT_EXCEEDED);
       return false;

@@ -86,13 +86,21 @@ final class FaultyTenant {
     do {
       Stream.of("exit", "leak", "loop")
           .forEach(mode -> Futures.await(startCommand(createCommand("effect", 0, mode))));
+      evidenceCount.addAndGet(countFailedEffects());
     } while (sleepUnlessFinished(1000));
-    Polling.waitUntil(
-        () ->
-            evidenceCount.addAndGet(
-                    TenantRelease.readField(workflows, streamType + "/0", "failureCount"))
-                > 0,
-        FIRST_FAILURE_TIMEOUT);
+  }
+
+  /** Of the first three workflows, whose effects have the three modes. */
+  private long countFailedEffects() {
+    StoreClient store = new StoreClient(client);
+    return IntStream.range(0, 3)
+        .filter(
+            index ->
+                Futures.await(store.listTasks(streamType + "/" + index, "", 1))
+                    .getTasksList()
+                    .stream()
+                    .anyMatch(task -> task.hasAttempts()))
+        .count();
   }
 
   private void stallClients() throws IOException {

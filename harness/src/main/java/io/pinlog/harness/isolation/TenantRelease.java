@@ -20,7 +20,7 @@ final class TenantRelease {
       import java.util.*;
 
       record Command(String name, long value, String text) {}
-      class State { long addCount; long timerCount; long maxDelayMs; long failureCount; }
+      class State { long addCount; long timerCount; long maxDelayMs;  }
 
       @Workflow(type = "STREAM_TYPE", version = 1, startsOn = Command.class)
       class TenantLogic implements Logic<State, Command> {
@@ -39,7 +39,7 @@ final class TenantRelease {
             case "forward" -> context.sendSignal(
                 context.getStreamId() + "-receiver", new Command("compute", command.value(), ""));
             case "effect" -> context.scheduleEffect("job", command);
-            case "failed" -> state.failureCount++;
+            case "failed" -> {}
             case "timers" -> {
               for (int index = Integer.parseInt(command.text()); index > 0; index--) {
                 state.timerCount++;

@@ -120,7 +120,8 @@ final class InputFields {
     }
   }
 
-  <T> List<T> getObjects(String name, List<String> fieldNames, Function<InputFields, T> converter) {
+  <T> List<T> getObjects(
+      String name, List<String> fieldNames, int maxCount, Function<InputFields, T> converter) {
     if (getSource(name).charAt(0) != '[') {
       throw createValueError(name, "an array");
     }
@@ -129,6 +130,11 @@ final class InputFields {
         text -> {
           List<T> items = new ArrayList<>();
           while (text.getParser().nextToken() != JsonToken.END_ARRAY) {
+            if (items.size() == maxCount) {
+              throw new PinlogException(
+                  ErrorCode.LIMIT_EXCEEDED,
+                  "Field %s: expected at most %d items, found more".formatted(name, maxCount));
+            }
             items.add(converter.apply(readObject(text, fieldNames)));
           }
           return items;

@@ -7,6 +7,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.common.base.Splitter;
 import com.google.protobuf.InvalidProtocolBufferException;
+import io.pinlog.api.Protocol;
 import io.pinlog.api.v1.AcquireStreamRequest;
 import io.pinlog.api.v1.AppendRequest;
 import io.pinlog.api.v1.HandoffRequest;
@@ -79,7 +80,11 @@ final class StreamRoutes {
                     .setEpoch(body.getLong("epoch"))
                     .setExpectedPosition(body.getLong("expectedPosition"))
                     .addAllRecords(
-                        body.getObjects("records", RECORD_FIELDS, StreamRoutes::parseRecord))
+                        body.getObjects(
+                            "records",
+                            RECORD_FIELDS,
+                            Protocol.MAX_APPEND_RECORD_COUNT,
+                            StreamRoutes::parseRecord))
                     .build()));
   }
 

@@ -17,6 +17,7 @@ import io.pinlog.server.dispatch.MemoryBudget;
 import io.pinlog.server.forward.FanOutRelay;
 import io.pinlog.server.forward.ForwarderFactory;
 import io.pinlog.server.forward.RequestBudgets;
+import io.pinlog.server.grpc.AppendTruncation;
 import io.pinlog.server.grpc.CallAuthenticator;
 import io.pinlog.server.grpc.ClientConnections;
 import io.pinlog.server.grpc.ExchangeService;
@@ -197,7 +198,9 @@ public final class NodeServer implements AutoCloseable {
     services.replaceAll(
         service ->
             ServerInterceptors.intercept(
-                service, new ClientConnections(), new CallAuthenticator(access)));
+                AppendTruncation.wrapService(service),
+                new ClientConnections(),
+                new CallAuthenticator(access)));
 
     RouteTable routes =
         RouteTable.createRoutes(this::findReadinessProblem, metrics.getRegistry(), imports);

@@ -65,6 +65,8 @@ final class StreamMachine implements HandoffWaiters.Waiter, Runnable {
   private @Nullable StreamSession session;
   private @Nullable StepBatch steps;
   private long appendStartNanos;
+  private BatchWindows.@Nullable Window window;
+  private long windowEntryNanos;
 
   StreamMachine(StreamScheduler scheduler, String streamId, OwnedPartition partition) {
     this.scheduler = scheduler;
@@ -94,10 +96,40 @@ final class StreamMachine implements HandoffWaiters.Waiter, Runnable {
       if (current.isHandoffPending()) {
         scheduler.handoffWaiters.addWaiter(current, this);
       } else {
-        services.watchdog().getStepExecutor().execute(this);
+        enterWindow(current);
       }
     } catch (OutOfMemoryError e) {
       failQueuedOperations(e);
+    }
+  }
+
+  /** A partition's only application needs no window. */
+  private void enterWindow(OwnedPartition current) {
+    OwnedApplication application =
+        current.getApplications().size() > 1
+            ? current.findApplication(StreamIds.getType(streamId))
+            : null;
+    if (application == null) {
+      services.watchdog().getStepExecutor().execute(this);
+    } else {
+      BatchWindows.Window entered =
+          scheduler.windows.getWindow(
+              current.getGroupId(), application.deployment().getApplication());
+      window = entered;
+      entered.startBatch(this, services.watchdog().getStepExecutor());
+    }
+  }
+
+  /** A batch that blocks may wait for anything, so it must not keep other streams waiting. */
+  private void leaveWindow() {
+    BatchWindows.Window entered = window;
+    if (entered != null) {
+      window = null;
+      long nowNanos = partition.getEnvironment().getNanoTime();
+      entered.endBatch(
+          state == State.APPENDING ? nowNanos - windowEntryNanos : -1,
+          nowNanos,
+          services.watchdog().getStepExecutor());
     }
   }
 
@@ -136,6 +168,9 @@ final class StreamMachine implements HandoffWaiters.Waiter, Runnable {
   }
 
   private void startLoading() {
+    if (window != null) {
+      windowEntryNanos = partition.getEnvironment().getNanoTime();
+    }
     takeOperations();
     partition.checkNotRevoked();
     String streamType = StreamIds.getType(streamId);
@@ -207,6 +242,7 @@ final class StreamMachine implements HandoffWaiters.Waiter, Runnable {
   }
 
   private void startBlocking() {
+    leaveWindow();
     state = State.BLOCKING;
     Thread.startVirtualThread(this);
   }
@@ -334,6 +370,7 @@ final class StreamMachine implements HandoffWaiters.Waiter, Runnable {
 
   private void endBatch() {
     if (state != State.ENDED) {
+      leaveWindow();
       state = State.ENDED;
       operations = List.of();
       runner = null;

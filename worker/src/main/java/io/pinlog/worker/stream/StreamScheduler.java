@@ -14,6 +14,7 @@ final class StreamScheduler {
 
   final StreamServices services;
   final StreamCache cache;
+  final BatchWindows windows = new BatchWindows();
   final HandoffWaiters handoffWaiters = new HandoffWaiters();
 
   // A stream has an entry exactly while it has operations.
