@@ -9,6 +9,7 @@ import io.pinlog.api.FeatureLevels;
 import io.pinlog.api.PinlogException;
 import io.pinlog.api.StreamIds;
 import io.pinlog.api.Tasks;
+import io.pinlog.api.v1.DecisionKind;
 import io.pinlog.api.v1.DeliveryId;
 import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.api.v1.Failure;
@@ -88,7 +89,11 @@ final class TaskRunner {
 
   /** Blocks for {@code attempt}, which counts from 1, and appends the outcome if it is final. */
   TaskOutcome runAttempt(Task task, int attempt) throws InterruptedException {
-    streams.yieldToFailoverBacklog(partition);
+    // A timer must not wait for a backlog that may be another application's.
+    if (task.getDecision().getKind() != DecisionKind.START_TIMER
+        || partition.getApplications().size() == 1) {
+      streams.yieldToFailoverBacklog(partition);
+    }
     TaskOutcome outcome =
         switch (task.getDecision().getKind()) {
           case START_TIMER -> {
