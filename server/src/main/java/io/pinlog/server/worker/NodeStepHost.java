@@ -40,8 +40,7 @@ final class NodeStepHost implements StepHost {
   private static final int CORE_COUNT = Runtime.getRuntime().availableProcessors();
 
   /** Enough to saturate the node. More would only lengthen the worker's round trips. */
-  private static final long WINDOW_BYTES =
-      Long.getLong("x.window", Math.min(CAPACITY_BYTES / 4, (6L + CORE_COUNT) << 20));
+  private static final long WINDOW_BYTES = Math.min(CAPACITY_BYTES / 4, (6L + CORE_COUNT) << 20);
 
   /**
    * Each round costs wakeups, messages and syncs on three nodes, so the linger between two batches

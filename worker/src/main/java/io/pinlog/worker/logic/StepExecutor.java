@@ -20,8 +20,7 @@ public final class StepExecutor implements Executor {
   private static final int ROUNDS_PER_SLICE = 4;
   private static final int CORE_COUNT = Runtime.getRuntime().availableProcessors();
 
-  private static final int SHORT_TASK_THREAD_COUNT =
-      Integer.getInteger("x.threads", Math.max(1, CORE_COUNT / 8));
+  private static final int SHORT_TASK_THREAD_COUNT = Math.max(1, CORE_COUNT / 8);
   private static final long SLOW_TASK_NANOS = 50_000;
 
   private final WorkerEnvironment environment;
