@@ -36,6 +36,11 @@ final class ScratchLoad {
   /** Small batches run the code of each batch often, and large ones that of each step. */
   private static final List<Integer> IN_FLIGHT_COUNTS = List.of(2_048, 64, 512);
 
+  /** The limit grows with the steps sent, so that cold code does not start with a backlog. */
+  private static final int INITIAL_IN_FLIGHT_COUNT = 64;
+
+  private static final int STEPS_PER_LEADER = 4_096;
+
   private static final Duration PHASE_DURATION = Duration.ofMillis(500);
   private static final Duration DRAIN_TIMEOUT = Duration.ofSeconds(2);
 
@@ -46,6 +51,7 @@ final class ScratchLoad {
   private final Semaphore responses = new Semaphore(0);
   private int inFlightCount;
   private long stepCount;
+  private long nextSwitchStepCount;
 
   ScratchLoad(ScratchCluster cluster) {
     this.cluster = cluster;
@@ -69,16 +75,20 @@ final class ScratchLoad {
   }
 
   /**
-   * Sends requests for about 1.5 s, during which leadership moves, and returns the size of their
+   * Sends requests for about 1.5 s, during which leadership may move, and returns the size of their
    * payloads. Throws if one has failed.
    */
   long runRound() {
     long sentBytes = 0;
-    cluster.switchLeader();
+    // A slow node that failed over in every round would never finish a step.
+    if (stepCount >= nextSwitchStepCount) {
+      nextSwitchStepCount = stepCount + STEPS_PER_LEADER;
+      cluster.switchLeader();
+    }
     for (int maxInFlightCount : IN_FLIGHT_COUNTS) {
       long endNanos = System.nanoTime() + PHASE_DURATION.toNanos();
       while (System.nanoTime() - endNanos < 0) {
-        if (inFlightCount < maxInFlightCount) {
+        if (inFlightCount < Math.min(maxInFlightCount, INITIAL_IN_FLIGHT_COUNT + stepCount / 4)) {
           sentBytes += sendStep();
         } else if (Uninterruptibles.tryAcquireUninterruptibly(responses, PHASE_DURATION)) {
           inFlightCount -= 1 + responses.drainPermits();
