@@ -45,6 +45,8 @@ final class PendingTasks implements Tasks.Listener {
             : request.getCursor();
     Set<String> skippedTypes = Set.copyOf(request.getSkippedTimerTypesList());
     AtomicInteger skippedCount = new AtomicInteger();
+    // The first task that is not due ends the scan, even if it is of a skipped type.
+    ByteString maxDueKey = Keys.encodeLong(request.getMaxDueTimeMs());
     view.scanRange(
         Tables.DUE_TASKS,
         startKey,
@@ -52,7 +54,11 @@ final class PendingTasks implements Tasks.Listener {
             Keys.encodeLong(
                 Math.min(request.getMaxDueTimeMs(), Long.MAX_VALUE - LOOKAHEAD_MS) + LOOKAHEAD_MS)),
         (dueKey, empty) -> {
-          if (!skippedTypes.isEmpty() && isTimerOfTypes(dueKey, skippedTypes)) {
+          if (!skippedTypes.isEmpty()
+              && ByteString.unsignedLexicographicalComparator()
+                      .compare(dueKey.substring(0, Long.BYTES), maxDueKey)
+                  <= 0
+              && isTimerOfTypes(dueKey, skippedTypes)) {
             if (skippedCount.incrementAndGet() <= MAX_SKIPPED_COUNT) {
               return true;
             }
