@@ -50,6 +50,12 @@ public final class LeadershipPolicy {
   /** How long a node waits for a better condition, or for the effect of a move. */
   static final long TRIAL_MILLIS = 5_000;
 
+  /** Each failed return delays steps by seconds, and a slow machine stays slow. */
+  private static final int UNDO_BACKOFF_FACTOR = 16;
+
+  private static final long MAX_SHEDDING_BACKOFF_MILLIS = 20 * 60_000;
+  private static final long MAX_RETURN_BACKOFF_MILLIS = 16_000;
+
   /**
    * What the node does now.
    *
@@ -64,7 +70,8 @@ public final class LeadershipPolicy {
 
   private record Overload(long startMillis, long initialDelayMillis) {}
 
-  private final MoveBackoff sheddingBackoff = new MoveBackoff(TRIAL_MILLIS);
+  private final MoveBackoff sheddingBackoff =
+      new MoveBackoff(TRIAL_MILLIS, MAX_SHEDDING_BACKOFF_MILLIS);
   private final Map<Integer, MoveBackoff> returnBackoffs = new HashMap<>();
   private final Map<Long, Long> readySinceMillis = new HashMap<>();
   // In the order in which the node became their leader.
@@ -211,9 +218,10 @@ public final class LeadershipPolicy {
         continue;
       }
       MoveBackoff backoff =
-          returnBackoffs.computeIfAbsent(group.getId(), _ -> new MoveBackoff(READY_MILLIS));
+          returnBackoffs.computeIfAbsent(
+              group.getId(), _ -> new MoveBackoff(READY_MILLIS, MAX_RETURN_BACKOFF_MILLIS));
       if (!backoff.isActive(nowMillis)) {
-        backoff.recordMove(nowMillis);
+        backoff.recordMove(2, nowMillis);
         targetIds.put(group.getId(), preferredId);
         if (group.isBusy()) {
           nextBusyReturnMillis = nowMillis + READY_MILLIS;
@@ -265,7 +273,7 @@ public final class LeadershipPolicy {
                       .thenComparingLong(id -> node.getReport(id).getDelayMs()));
       if (targetId.isPresent()) {
         targetIds.put(group.getId(), targetId.get());
-        sheddingBackoff.recordMove(nowMillis);
+        sheddingBackoff.recordMove(trial == null ? 2 : UNDO_BACKOFF_FACTOR, nowMillis);
         lastReturn = null;
         return;
       }

@@ -1,15 +1,16 @@
 package io.pinlog.core.placement;
 
-/** A delay that doubles with each move, until a minute has passed without one. Not thread-safe. */
+/** A delay that grows with each move, until a minute has passed without one. Not thread-safe. */
 final class MoveBackoff {
   private static final long RESET_MILLIS = 60_000;
-  private static final int MAX_FACTOR = 16;
 
   private final long initialMillis;
+  private final long maxMillis;
   private long delayMillis;
   private long endMillis = Long.MIN_VALUE;
 
-  MoveBackoff(long initialMillis) {
+  MoveBackoff(long initialMillis, long maxMillis) {
+    this.maxMillis = maxMillis;
     this.initialMillis = initialMillis;
   }
 
@@ -17,11 +18,11 @@ final class MoveBackoff {
     return nowMillis < endMillis;
   }
 
-  void recordMove(long nowMillis) {
+  void recordMove(int factor, long nowMillis) {
     delayMillis =
         nowMillis - RESET_MILLIS > endMillis
             ? initialMillis
-            : Math.min(2 * delayMillis, MAX_FACTOR * initialMillis);
+            : Math.min(factor * delayMillis, maxMillis);
     endMillis = nowMillis + delayMillis;
   }
 }

@@ -45,7 +45,7 @@ final class LeadershipPolicyTest {
   private final Set<Integer> laggingGroupIds = new HashSet<>();
   private final List<Move> moves = new ArrayList<>();
   private long entriesPerSecond = 100;
-  private long nowMillis = -100_000;
+  private long nowMillis = -2_000_000;
 
   LeadershipPolicyTest() {
     for (int groupId = 1; groupId <= PARTITION_COUNT; groupId++) {
@@ -116,8 +116,8 @@ final class LeadershipPolicyTest {
     assertThat(moves).extracting(Move::targetId).containsExactly(A, C, A, C, A, C, A);
     assertThat(getIntervalMillis(0)).isLessThan(1_000);
     assertThat(getIntervalMillis(1)).isBetween(5_000L, 6_000L);
-    assertThat(getIntervalMillis(3)).isBetween(10_000L, 11_000L);
-    assertThat(getIntervalMillis(5)).isBetween(20_000L, 21_000L);
+    assertThat(getIntervalMillis(3)).isBetween(80_000L, 81_000L);
+    assertThat(getIntervalMillis(5)).isBetween(1_200_000L, 1_201_000L);
   }
 
   @Test
