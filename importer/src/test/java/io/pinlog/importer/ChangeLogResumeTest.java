@@ -2,11 +2,13 @@ package io.pinlog.importer;
 
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.pinlog.api.FeatureLevels;
 import io.pinlog.api.PinlogException;
 import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.api.v1.FeedRecord;
+import io.pinlog.importer.verify.ImportVerifier;
 import java.nio.file.Files;
 import java.time.Duration;
 import java.util.Set;
@@ -18,6 +20,20 @@ import org.junit.jupiter.api.Test;
 final class ChangeLogResumeTest extends ChangeLogTestBase {
   private static final String ONE_ROW_MARKER =
       "{\"pinlog\":\"fence\",\"tables\":{\"public.claims\":{\"rows\":1}}}\n";
+
+  @Test
+  void verificationTimesOutBehindAMarkerAndWithoutAnImporter() throws Exception {
+    appendText(formatEvent("c", 1, null, "a") + MARKER + formatEvent("u", 2, "a", "b"));
+    RunningImporter importer = startImporter();
+    administrator.awaitStatus(status -> status.appliedChangeCount() == 1);
+    assertThatThrownBy(
+            () -> ImportVerifier.verifyImport(cluster, "test", _ -> {}, Duration.ofSeconds(5)))
+        .hasMessageContaining("append a new marker");
+    importer.stopImporter();
+    assertThatThrownBy(
+            () -> ImportVerifier.verifyImport(cluster, "test", _ -> {}, Duration.ofSeconds(1)))
+        .hasMessageContaining("no importer has run");
+  }
 
   @Test
   void restoredLineBelowTheCheckpointIsImported() throws Exception {

@@ -75,9 +75,22 @@ public final class ImportVerifier {
   public static VerificationReport verifyImport(
       RequestExecutor executor, String importName, Consumer<String> progressListener)
       throws IOException, InterruptedException {
+    return verifyImport(executor, importName, progressListener, IMPORTER_TIMEOUT);
+  }
+
+  /**
+   * Throws {@code UNAVAILABLE} after waiting {@code importerTimeout} for an absent or blocked
+   * importer.
+   */
+  public static VerificationReport verifyImport(
+      RequestExecutor executor,
+      String importName,
+      Consumer<String> progressListener,
+      Duration importerTimeout)
+      throws IOException, InterruptedException {
     return new ImportVerifier(
             SystemImportEnvironment.INSTANCE, executor, importName, progressListener)
-        .verifyStreams(Slots.ALL);
+        .verifyStreams(Slots.ALL, importerTimeout);
   }
 
   static VerificationReport verifyBucket(BucketClient buckets, int bucket)
@@ -85,10 +98,10 @@ public final class ImportVerifier {
     ImportNamespace namespace = buckets.getNamespace();
     return new ImportVerifier(
             buckets.getEnvironment(), buckets.getExecutor(), namespace.getImportName(), _ -> {})
-        .verifyStreams(Imports.computeSlots(namespace.getBucketCount(), bucket));
+        .verifyStreams(Imports.computeSlots(namespace.getBucketCount(), bucket), IMPORTER_TIMEOUT);
   }
 
-  private VerificationReport verifyStreams(SlotRange slots)
+  private VerificationReport verifyStreams(SlotRange slots, Duration importerTimeout)
       throws IOException, InterruptedException {
     if (initialStates.stream()
             .filter(
@@ -108,7 +121,7 @@ public final class ImportVerifier {
               ? new LogComparison(log, definition)
               : new RowComparison(source, definition);
       progressListener.accept("Reading the source");
-      awaitCheckpoint(source, comparison.collectFingerprints(files));
+      awaitCheckpoint(source, comparison.collectFingerprints(files), importerTimeout);
       for (int range = 0; range < FingerprintFiles.RANGE_COUNT; range++) {
         progressListener.accept(
             "Comparing streams: " + 100 * range / FingerprintFiles.RANGE_COUNT + "%");
@@ -127,8 +140,10 @@ public final class ImportVerifier {
         streamCount.sum(), recordCount.sum(), mismatchCount, List.copyOf(mismatches));
   }
 
-  private void awaitCheckpoint(ChangeSource source, long offset) throws InterruptedException {
-    long startTimeMs = buckets.getEnvironment().getTimeMs();
+  private void awaitCheckpoint(ChangeSource source, long offset, Duration timeout)
+      throws InterruptedException {
+    long advanceTimeMs = 0;
+    long checkpoint = -1;
     while (true) {
       ImportProgress progress = registry.getProgress(namespace.getImportName());
       if (progress.getCheckpoint() >= offset || ImportRegistry.hasEnded(progress)) {
@@ -137,13 +152,29 @@ public final class ImportVerifier {
       if (progress.hasFailure()) {
         throw new PinlogException(progress.getFailure());
       }
+      long nowMs = buckets.getEnvironment().getTimeMs();
+      if (progress.getCheckpoint() != checkpoint) {
+        checkpoint = progress.getCheckpoint();
+        advanceTimeMs = nowMs;
+      }
       long activeTimeMs =
-          Math.max(startTimeMs, Math.max(progress.getReportTimeMs(), progress.getAliveTimeMs()));
-      if (buckets.getEnvironment().getTimeMs() - activeTimeMs > IMPORTER_TIMEOUT.toMillis()) {
+          Math.max(advanceTimeMs, Math.max(progress.getReportTimeMs(), progress.getAliveTimeMs()));
+      if (nowMs - activeTimeMs > timeout.toMillis()) {
         throw new PinlogException(
             ErrorCode.UNAVAILABLE,
             "Import %s must apply the source's latest changes first, but no importer has run for %d s; run pinlog import start"
-                .formatted(namespace.getImportName(), IMPORTER_TIMEOUT.toSeconds()));
+                .formatted(namespace.getImportName(), timeout.toSeconds()));
+      }
+      if (source instanceof ChangeLogSource
+          && progress.getSpooledChangeCount() == 0
+          && activeTimeMs - advanceTimeMs > timeout.toMillis()) {
+        throw new PinlogException(
+            ErrorCode.UNAVAILABLE,
+            "Import %s has not read past offset %s of the change log for %d s. If changes follow a fence marker there, append a new marker"
+                .formatted(
+                    namespace.getImportName(),
+                    source.formatOffset(checkpoint),
+                    timeout.toSeconds()));
       }
       progressListener.accept(
           "Waiting for the importer to advance the watermark from %s to %s"
