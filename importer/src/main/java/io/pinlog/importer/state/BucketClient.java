@@ -136,10 +136,7 @@ public final class BucketClient {
   /** Blocks until every bucket, which must be completed, has deleted its row fingerprints. */
   public void deleteFingerprints() {
     for (List<Integer> window :
-        Lists.partition(
-            BucketPlacement.interleavePartitions(
-                IntStream.range(0, namespace.getBucketCount()).boxed()),
-            CONCURRENT_DELETION_COUNT)) {
+        Lists.partition(readPlacement().listBuckets(_ -> true), CONCURRENT_DELETION_COUNT)) {
       awaitAll(window.stream().map(bucket -> deleteFingerprintPages(bucket, ByteString.EMPTY)));
     }
   }

@@ -15,8 +15,8 @@ import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 
 /**
  * The buckets that each node leads. It only orders and paces requests, which are routed by slot, so
@@ -66,10 +66,27 @@ public final class BucketPlacement {
    * commands share a message and a log sync. Consecutive batches alternate between the nodes.
    */
   public List<List<Integer>> listBatches() {
+    return listBatches(computeScaleFactor(bucketCount));
+  }
+
+  /**
+   * Returns the selected buckets in an order that alternates between the nodes. Leaders repeat with
+   * a fixed stride, so an order by index alone would load only a few at a time.
+   */
+  public List<Integer> listBuckets(Predicate<Integer> filter) {
+    return listBatches(1).stream().map(List::getFirst).filter(filter).toList();
+  }
+
+  private List<List<Integer>> listBatches(int batchSize) {
     List<List<List<Integer>>> rounds = new ArrayList<>();
     for (List<Integer> nodeBuckets : bucketsByNodeId.values()) {
-      List<List<Integer>> batches = Lists.partition(nodeBuckets, computeScaleFactor(bucketCount));
-      List<Integer> order = interleavePartitions(IntStream.range(0, batches.size()).boxed());
+      List<List<Integer>> batches = Lists.partition(nodeBuckets, batchSize);
+      // Reversing the bits alternates between partitions, whose buckets are adjacent.
+      List<Integer> order =
+          IntStream.range(0, batches.size())
+              .boxed()
+              .sorted(Comparator.comparingInt(Integer::reverse))
+              .toList();
       for (int round = 0; round < batches.size(); round++) {
         if (round == rounds.size()) {
           rounds.add(new ArrayList<>());
@@ -78,11 +95,6 @@ public final class BucketPlacement {
       }
     }
     return rounds.stream().flatMap(List::stream).toList();
-  }
-
-  /** Reversing the bits alternates between partitions, whose buckets have adjacent indexes. */
-  public static List<Integer> interleavePartitions(Stream<Integer> indexes) {
-    return indexes.sorted(Comparator.comparingInt(Integer::reverse)).toList();
   }
 
   /** Returns {@code buckets} as ascending runs of adjacent buckets, each within one partition. */

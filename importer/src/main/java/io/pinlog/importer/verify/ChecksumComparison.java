@@ -102,10 +102,11 @@ public final class ChecksumComparison {
     AtomicReference<@Nullable BucketRows> mismatch = new AtomicReference<>();
     try (ChunkReader reader = source.openChunkReader(definition)) {
       List<TransactionSnapshot> snapshots = store.listSnapshots();
+      BucketPlacement placement = buckets.readPlacement();
       ParallelTasks.processItems(
           environment,
-          BucketPlacement.interleavePartitions(statesByBucket.keySet().stream()),
-          buckets.readPlacement().computeThreadCount(),
+          placement.listBuckets(statesByBucket::containsKey),
+          placement.computeThreadCount(),
           bucket -> {
             BucketRows rows =
                 new BucketRows(

@@ -89,10 +89,9 @@ public final class MappingCheck {
         });
     ParallelTasks.processItems(
         environment,
-        BucketPlacement.interleavePartitions(
-            states.stream()
-                .filter(state -> findCheckpoint(state).isEmpty())
-                .map(BucketState::getBucket)),
+        placement.listBuckets(
+            Maps.filterValues(statesByBucket, state -> findCheckpoint(state).isEmpty())
+                ::containsKey),
         threadCount,
         bucket -> {
           streamCount.add(foldAllStreams(Objects.requireNonNull(statesByBucket.get(bucket))));
