@@ -1,0 +1,52 @@
+# An import on 1,024 partitions
+
+## Problem
+
+400 nodes copied 28,000 rows/s, and three nodes 565,000. With 2,048 buckets, a chunk of 50,000 rows has slices of
+24 rows. Each cost two commands, and 128 were in flight, so the rate was 128 slices per round trip of 110 ms.
+A claim was also unwritable for 4.3 s, with a fence of 452 ms.
+
+## The copy and the verification
+
+24 one-core virtual machines with 1,024 partitions, so 128 replicas each. PostgreSQL, the importer and the load
+shared an 8-core machine: `scripts/bench import --address ... --no-comparisons --cases UNTHROTTLED --change-rate 1000
+--rate 500 --backlog 20000 --copy-connections 4`. Each row is one run and includes the rows above it. The runs did
+not alternate, so the table does not isolate the gains.
+
+| Change | Nodes | Rows | Copy, rows/s | Verification, rows/s | Worst step in the copy |
+|---|---|---|---|---|---|
+| None | Cold | 3M | 16,000 (stopped at 56%) | | |
+| Chunks of up to 400,000 rows, batches by node, slices opened with the previous chunk's rows | After that run | 3M | 111,000 | 25,000 | 4.5 s |
+| No polling by the watchdog and the prober | Cold | 6M | About 130,000 | 91% after 136 s | At least 4.7 s |
+| Verification alternates between nodes | After two runs | 6M | **219,000** | **223,000** | 1.7 s |
+
+The goal of 300,000 rows/s is **missed** here. The last change does not touch the copy, which gained from compiled
+code. The importer used two cores, so several importers would not have helped, and were not built.
+
+- **A wrong assumption.** Reversing the bits of a bucket index alternates between partitions, but not between nodes.
+  Leaders repeat with a stride of 24, so every eighth partition is on one of three nodes.
+- Nodes with two unfinished imports and no importer were 35 to 58% busy. The watchdog read each led partition five
+  times a second, and each replica's prober once more. Arming a bucket now raises the configuration index instead.
+- An unthrottled import saturates such nodes, and steps exceeded 2 s in two of the runs. The worst was 8.2 s,
+  in the second row's verification.
+
+## The unwritable time
+
+`--cases CHANGE_LOG --log-rows 300000 --backlog 50000 --change-rate 5000 --rate 1000`, with all eight JVMs on one
+8-core virtual machine. Each pair of rows alternated on one machine.
+
+| | Fence, ms | Unwritable, ms |
+|---|---|---|
+| The last fold reads each of 256 buckets | 602, 589, 744 | 2,080, 2,641, 2,382 |
+| It reads each partition's buckets together | **231, 280, 249** | 2,193, 2,400, 2,736 |
+| Cleanup starts at once | 424, 332, 335 | 3,944, 3,844, 2,464 |
+| It starts after 2 s, and alternates between partitions | 415, 329, 418 | 2,599, 2,565, 2,920 |
+
+So the fold explained the fence, but not the rest, and **the limit of 2 s is exceeded on this machine**. The
+benchmark now fails for that, and logs the slowest write. In those seconds the run queue held 39 to 59 threads,
+and compilers took 24 to 45% of the samples. Part of the time is the load generator's: in one run, the slowest
+write spent 2.0 s in the generator's own change log and 142 ms in Pinlog. Skipping the generator's work for
+refused writes gained nothing (2,532 and 2,164 ms). One run on 32 shared cores, at 3,000 changes/s, gave 802 ms.
+
+No cutover was measured on 1,024 partitions. There the probe itself asks for 20,000 refused signals and 20,000
+legacy writes a second, on 32 connections, which may explain part of the 4.3 s.
