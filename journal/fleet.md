@@ -1,0 +1,69 @@
+# One-core machines: the linger, the moves, and what broke at each size
+
+All figures come from virtual machines with one core and 4 GiB, under `scripts/fleet`. Their tunnelled network takes
+about 28% of a core at 300 steps/s, the host steals about 15%, and machines differ by up to a factor of 2.
+So only runs on the same machines are comparable.
+
+## The problem
+
+Release 0.1.0 ran on 400 such nodes with 9M workflows at 120,000 steps/s. Nothing was lost, but the worst step took 3 s without
+a fault, 5.2 s in a takeover and 116 s in a rolling restart, and 85 replicas moved in 12 fault-free minutes. A node was
+mostly busy at 300 steps/s, with 15,000 to 20,000 context switches a second.
+
+## The linger
+
+An experimental build changed its settings every 5 or 6 s by the wall clock, on 12 nodes at once, in three rotations.
+That gives alternating trials on the same warm JVMs in two minutes. Cells are medians, with the worst p99 in parentheses.
+
+| 300 steps/s per node | CPU | Switches/s | p50 ms | p99 ms |
+|---|---|---|---|---|
+| No linger | 85% | 17,700 | 16 | 98 (112) |
+| Before: 8 ms or more by the run-queue delay, but only until batches have 4 calls | 78% | 16,000 | 15 | 101 (135) |
+| 8 ms | 79% | 16,000 | 15 | 97 (190) |
+| 16 ms | 69% | 14,100 | 19 | 82 (104) |
+| 32 ms | 61% | 10,700 | 27 | 77 (77) |
+| The smoothed commit time | 80% | 17,400 | 14 | 102 (110) |
+| 8 ms, without `ProposalPacer` | 78% | 15,800 | 15 | 122 (203) |
+| 8 ms, applying on the Raft loop | 75% | 16,000 | 14 | 96 (104) |
+| 8 ms, event loops wake only every 4 ms | 57%, see below | 15,000 | 19 | 93 (133) |
+
+| 1,500 steps/s per node | CPU | Switches/s | p50 ms | p99 ms |
+|---|---|---|---|---|
+| Before | 94% | 19,000 | 32 | 223 (635) |
+| 8 ms | 86% | 17,800 | 27 | 180 (190) |
+| **24 ms** | **68%** | 14,200 | 29 | **131 (133)** |
+| 48 ms | 62% | 12,700 | 43 | 131 (136) |
+| 24 ms, without `ProposalPacer` | 69% | 14,400 | 29 | 208 (281) |
+
+The earlier guess that batches above 4 save little was wrong: a node leads about three partitions with different
+followers, so a batch of 4 is still about one step per message.
+
+**Chosen:** 8 ms for each other call in progress, up to 24 ms. It is the rule that larger nodes use, with other constants. It replaces
+`CallPacer` and `RunDelaySampler`. It costs about 5 ms of p50 at 300 steps/s. One stream's rate did not change measurably
+(15,700/s before, 14,600 at 24 ms, with trials from 10,700 to 18,000). Not measured: several nodes that share few cores, where the deleted rule also acted.
+
+Not adopted:
+
+- **A 4 ms duty cycle** seemed to save 22 points, but saved only 6% of the context switches. The cycle was aligned to the clock, and
+  `/proc/stat` samples at the timer tick, so most of that gain is probably aliasing. It needs a trial with exact accounting.
+- **One event loop for clients and Raft** used 13 to 14% of the core, as the two loops together did, with as many wakeups.
+- **Applying on the Raft loop** gains 4 points, but a disk read would then stop heartbeats.
+- **Removing `ProposalPacer`** changed no CPU time, and the median p99 was worse at both rates. It stays.
+- **Removing short time slices** could only be tried on other machines (p99 113 against 98 ms without a linger). That decides nothing, and they stay.
+
+What remains is spread thinly: the tunnel 27%, the Raft loop 8%, client I/O 6%, the log and its kernel threads 10%, applying 4%, the worker 4%.
+
+## Moves
+
+The planner gave a busy partition's weight to all three replicas, and so emptied three nodes for each. Now load alone moves replicas only
+off its leader, or off a node with twice its zone's mean weight. In `PlacementPlannerTest`'s model of 400 nodes with 12 busy partitions:
+
+| Load factor | Moves before | Moves now |
+|---|---|---|
+| 2 | 22 | 0 |
+| 7 | 166 | 86 |
+
+Load was counted in commands, but a busy stream commits up to 1,500 steps in one, so the busiest streams looked idle. Bytes now count too.
+
+Splitting around a busy slot was not built. A node leads two to four partitions, and the leader of a busy one already gives away the others.
+A split would remove at most half of the ordinary load that is left, and partitions never merge.
