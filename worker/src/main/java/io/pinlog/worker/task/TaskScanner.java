@@ -24,6 +24,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -48,6 +49,7 @@ public final class TaskScanner {
   private static final long MIN_FULL_SCAN_INTERVAL_NANOS = Duration.ofMillis(10).toNanos();
 
   private static final int BACKLOG_TIMER_COUNT = 1000;
+  private static final int UNPACED_PAUSE_FACTOR = 4;
 
   private final OwnedPartition partition;
   private final StoreClient store;
@@ -203,6 +205,8 @@ public final class TaskScanner {
 
   private void scanBacklog(String streamType, WakeupSignal quotaReleases)
       throws InterruptedException {
+    long startNanos = environment.getNanoTime();
+    AtomicBoolean hasWaited = new AtomicBoolean();
     try {
       readTasks(
           Long.MIN_VALUE,
@@ -212,11 +216,17 @@ public final class TaskScanner {
             while (isTimer(task)
                 && getStreamType(task).equals(streamType)
                 && !dispatcher.offerTask(task)) {
+              hasWaited.set(true);
               quotaReleases.awaitWakeup(RECENT_SCAN_INTERVAL);
             }
           });
       // The timers of a few streams never fill the quota, so nothing else paces their scans.
-      environment.sleepFor(RECENT_SCAN_INTERVAL);
+      long pauseNanos =
+          hasWaited.get() ? 0 : UNPACED_PAUSE_FACTOR * (environment.getNanoTime() - startNanos);
+      environment.sleepFor(
+          Duration.ofNanos(
+              Math.clamp(
+                  pauseNanos, RECENT_SCAN_INTERVAL.toNanos(), FULL_SCAN_INTERVAL.toNanos())));
     } finally {
       timerBacklogs.remove(streamType);
       requestFullScan();

@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Fires the due timers of one partition, with one thread per stream. Only a stream's state knows
@@ -72,20 +73,30 @@ final class TimerRunner {
   }
 
   private void fireDueTimers(String streamId, long timeMs) {
+    // One record may have started all of the timers, so it is not read again for each batch.
+    StreamRecord record = null;
     while (true) {
       List<PendingTask> timers =
           Futures.await(streams.listDueTimers(partition, streamId, timeMs, MAX_BATCH_COUNT));
       if (timers.isEmpty()) {
         return;
       }
-      startSteps(streamId, timers).forEach(TimerRunner::awaitStep);
+      List<CompletableFuture<?>> steps = new ArrayList<>();
+      record = startSteps(streamId, timers, record, steps);
+      steps.forEach(TimerRunner::awaitStep);
     }
   }
 
-  /** Queues a prefix of {@code timers} in order, with the events from their starting records. */
-  private List<CompletableFuture<?>> startSteps(String streamId, List<PendingTask> timers) {
-    List<CompletableFuture<?>> steps = new ArrayList<>();
-    StreamRecord record = null;
+  /**
+   * Queues a prefix of {@code timers} in order, with the events from their starting records. Adds
+   * them to {@code steps}, and returns the last of those records.
+   */
+  private @Nullable StreamRecord startSteps(
+      String streamId,
+      List<PendingTask> timers,
+      @Nullable StreamRecord lastRecord,
+      List<CompletableFuture<?>> steps) {
+    StreamRecord record = lastRecord;
     long byteCount = 0;
     while (steps.size() < timers.size() && byteCount < MAX_BATCH_BYTES) {
       PendingTask timer = timers.get(steps.size());
@@ -98,7 +109,7 @@ final class TimerRunner {
       byteCount += task.getSerializedSize();
       steps.add(startStep(task));
     }
-    return steps;
+    return record;
   }
 
   private CompletableFuture<?> startStep(Task timer) {
