@@ -3,6 +3,7 @@ package io.pinlog.api;
 import io.pinlog.api.v1.BuildInfo;
 import io.pinlog.api.v1.ClusterMap;
 import io.pinlog.api.v1.ErrorCode;
+import io.pinlog.api.v1.RecordKind;
 import java.util.Objects;
 import java.util.Optional;
 
@@ -34,6 +35,11 @@ public final class FeatureLevels {
   /** Returns the level that every node must support. */
   public static int getRequiredLevel(ClusterMap map) {
     return Math.max(getActiveLevel(map), map.getRequiredFeatureLevel());
+  }
+
+  /** Returns whether release 0.1.0 knows {@code kind}. */
+  public static boolean isFirstLevelKind(RecordKind kind) {
+    return kind != RecordKind.UNRECOGNIZED && kind.getNumber() <= RecordKind.CANCELLED_VALUE;
   }
 
   /** Returns why {@code build} must not run in the cluster of {@code map}. */

@@ -168,7 +168,7 @@ final class StreamWriter {
 
   /** Refuses the record kinds that release 0.1.0 refuses as unknown, while it may still run. */
   void checkFeatureLevel(RecordKind kind) {
-    if ((kind == RecordKind.RESET || kind == RecordKind.TASK_CANCELLED)
+    if (!FeatureLevels.isFirstLevelKind(kind)
         && context.featureLevel < FeatureLevels.SECOND_LEVEL) {
       throw createRefusal(
           ErrorCode.INVALID_ARGUMENT,

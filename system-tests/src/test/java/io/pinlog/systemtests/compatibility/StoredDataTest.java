@@ -3,11 +3,14 @@ package io.pinlog.systemtests.compatibility;
 import static io.pinlog.client.Futures.await;
 import static io.pinlog.systemtests.worker.AccountClient.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import io.pinlog.api.FeatureLevels;
 import io.pinlog.api.Hashes;
+import io.pinlog.api.v1.AppendRequest;
+import io.pinlog.api.v1.RecordKind;
 import io.pinlog.api.v1.StreamRecord;
 import io.pinlog.client.PinlogClient;
 import io.pinlog.client.StoreClient;
@@ -54,6 +57,14 @@ class StoredDataTest {
       assertThat(FeatureLevels.getActiveLevel(await(client.getClusterMap())))
           .isEqualTo(FeatureLevels.FIRST_LEVEL);
       assertContent(cluster, client);
+
+      var reset =
+          AppendRequest.newBuilder()
+              .setStreamId("wallet/3")
+              .addRecords(
+                  StreamRecord.newBuilder().setRequestId("reset").setKind(RecordKind.RESET));
+      assertThatThrownBy(() -> await(new StoreClient(client).appendRecords(reset.build())))
+          .hasMessageContaining("needs feature level 2");
 
       runCommand(cluster, "cluster", "finalize-upgrade");
       Files.writeString(
