@@ -122,6 +122,7 @@ Three replicas times 2.1 µs is the size of the jump. That is evidence for the c
 Small direct writes lost, because each one sleeps and wakes its thread. The p99 figures show nothing: the disk was shared, and two runs that were
 both buffered by mistake gave 35 and 49 ms. The price of direct I/O is that the first read of a flushed record is cold: 2–8 ms more for a 4 MB history.
 It slowed [failovers](failover-backlog.md), so flushes are buffered again, and only merges and transfers are direct.
+[Flushes of unread events](store-stalls.md) became direct later.
 
 ## Capacity
 
