@@ -80,8 +80,7 @@ public final class RestartScenario extends Scenario {
   @Override
   protected long runScenario(ScenarioRun run) {
     await(new DeployClient(run.client()).deployRelease(Examples.getReleaseJar("counter-v1")));
-    List<GroupInfo> partitions = listPreferredPartitions(run);
-    GroupInfo hotPartition = partitions.getFirst();
+    GroupInfo hotPartition = listPreferredPartitions(run).getFirst();
     try (LoadGenerator load = run.createCounterLoad(streamCount);
         LoadGenerator hotLoad =
             new LoadGenerator(createHotWorkload(run, hotPartition), run.seed(), run.violations())) {
@@ -100,7 +99,9 @@ public final class RestartScenario extends Scenario {
         waitForNode(
             run,
             "lead its partitions",
-            node -> partitions.stream().allMatch(partition -> isServing(node, partition)));
+            node ->
+                listPreferredPartitions(run).stream()
+                    .allMatch(partition -> isServing(node, partition)));
         sleepFor(Duration.ofSeconds(settlingSeconds));
         // A write counts only once it is answered.
         hotLoad.stopLoad();
