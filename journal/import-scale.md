@@ -50,3 +50,17 @@ refused writes gained nothing (2,532 and 2,164 ms). One run on 32 shared cores, 
 
 No cutover was measured on 1,024 partitions. There the probe itself asks for 20,000 refused signals and 20,000
 legacy writes a second, on 32 connections, which may explain part of the 4.3 s.
+
+## On 32 cores
+
+`--no-comparisons --cases UNTHROTTLED,CHANGE_LOG --rows 5000000 --log-rows 400000 --backlog 50000`, with the final
+code only. A third run timed out after 170 s, while the virtual CPUs waited as long as they ran.
+
+| | Runs | Goal |
+|---|---|---|
+| Copy, rows/s | 434,000; 553,000 | |
+| Verification, rows/s | 439,000; 485,000 | 500,000: **missed** |
+| Change log: fence, ms | 411; 329 | |
+| Change log: unwritable, ms | 466; 481 | 250: **missed** |
+
+The earlier code had 315 to 403 ms, but after a PostgreSQL cutover had compiled that path, so these runs show no gain.
