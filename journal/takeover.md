@@ -106,3 +106,5 @@ systematic, and not a rare eviction.
 Warming cached the new release's state without a snapshot, and the cache guessed its size as a quarter of the replayed history. A hot stream thus outweighed the whole cache,
 and warming evicted what it had just loaded, so more passes could not help. `ShadowTest` has the case: 40,000 records and an 8 MiB cache. The state is now measured after a replay, and
 snapshotted. The extra passes had covered two real but rare misses, which have their own fixes: a failed batch is retried stream by stream, and the cache lists the streams that it has just sampled.
+
+A [standby](standby.md) has since replaced warming, and a semaphore the limit by scheduler delay.
