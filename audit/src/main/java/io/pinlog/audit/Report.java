@@ -42,6 +42,7 @@ record Report(AuditRecord record, Findings findings) {
     }
     System.out.println();
     printLongestDelay("Slowest write", record.writeDelays, stalls);
+    printLongestDelay("Slowest plain append", record.appendDelays, stalls);
     printLongestDelay("Slowest write during an import", record.importWriteDelays, stalls);
     List<Operation<?, ?>> operations = record.listOperations();
     System.out.printf(

@@ -39,6 +39,8 @@ final class OutcomeChecker {
     }
     checkDelays(Check.WRITE_IS_ANSWERED_WITHIN_LIMIT, record.writeDelays, record.faults, findings);
     checkDelays(
+        Check.APPEND_IS_ANSWERED_WITHIN_LIMIT, record.appendDelays, record.faults, findings);
+    checkDelays(
         Check.IMPORTED_ENTITY_IS_WRITABLE_WITHIN_LIMIT,
         record.importWriteDelays,
         record.faults,

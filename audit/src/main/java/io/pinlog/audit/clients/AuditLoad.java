@@ -28,6 +28,7 @@ import java.util.stream.Gatherers;
 public final class AuditLoad implements AutoCloseable {
   private static final int LEDGER_COUNT = 8;
   private static final int OWNERS_PER_LEDGER = 2;
+  private static final int TIMED_LEDGER_COUNT = 16;
 
   /** High enough that requests to one unavailable partition do not stop those to the others. */
   private static final int MAX_IN_FLIGHT_COUNT = 500;
@@ -99,6 +100,11 @@ public final class AuditLoad implements AutoCloseable {
       LedgerOwner ledger =
           new LedgerOwner(client, record, ledgerType + "/" + index % LEDGER_COUNT, owner);
       scheduler.repeatAction(owner, Duration.ofMillis(100), 1, ledger::runAction);
+    }
+    for (int index = 0; index < TIMED_LEDGER_COUNT; index++) {
+      String streamId = ledgerType + "/timed-" + index;
+      TimedAppender appender = new TimedAppender(client, record, streamId);
+      scheduler.repeatAction(streamId, Duration.ofMillis(100), 1, _ -> appender.timeAppend());
     }
     scheduler.repeatAction("upgrades", Duration.ofSeconds(1), 1, upgrades::runCycle);
     scheduler.repeatAction("parking", Duration.ofSeconds(5), 1, _ -> parking.runCycle());

@@ -54,6 +54,7 @@ public final class AuditRecord {
   public final List<Replacement> replacements = createList();
   public final List<Probe> probes = createList();
   public final List<WriteDelay> writeDelays = createList();
+  public final List<WriteDelay> appendDelays = createList();
 
   /** Until either the legacy source or Pinlog accepted a write. */
   public final List<WriteDelay> importWriteDelays = createList();

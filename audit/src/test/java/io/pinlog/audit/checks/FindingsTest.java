@@ -180,6 +180,8 @@ final class FindingsTest {
           changeRecord(ACCOUNT, 5, stored -> stored.setEpoch(10));
       case WRITE_IS_ANSWERED_WITHIN_LIMIT ->
           record.writeDelays.add(new WriteDelay(ACCOUNT, 0, 2_001_000_000L));
+      case APPEND_IS_ANSWERED_WITHIN_LIMIT ->
+          record.appendDelays.add(new WriteDelay(LEDGER, 0, 2_001_000_000L));
       case IMPORTED_ENTITY_IS_WRITABLE_WITHIN_LIMIT ->
           record.importWriteDelays.add(new WriteDelay(LEGACY, 0, 2_001_000_000L));
       case STATE_COMES_FROM_ONE_RELEASE ->

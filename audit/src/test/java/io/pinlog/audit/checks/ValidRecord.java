@@ -90,6 +90,7 @@ final class ValidRecord {
     record.replacements.add(new AuditRecord.Replacement(OTHER_RELEASE, 0, Long.MAX_VALUE));
     PROBED_CHECKS.forEach(check -> record.addProbe(check, "action", Probe.OK, Probe.OK));
     record.writeDelays.add(new WriteDelay(ACCOUNT, 0, 2_000_000_000L));
+    record.appendDelays.add(new WriteDelay(LEDGER, 0, 2_000_000_000L));
     record.importWriteDelays.add(new WriteDelay(LEGACY, 0, 2_000_000_000L));
     addAccountHistory();
     addAccountOperations();
