@@ -47,6 +47,8 @@ class FailoverBacklogTest extends WorkerTestBase {
     assertThat(Futures.await(third).getPosition()).isEqualTo(2);
     assertThat(Futures.await(fourth).getPosition()).isEqualTo(3);
     assertThat(worker.rehydrationCount).hasValue(1);
+    // The store refuses one append in each of the two batches that hold a stored request ID.
+    assertThat(worker.appendCount).hasValueLessThanOrEqualTo(3);
     assertThat(worker.getBalance(STREAM)).isEqualTo(15);
   }
 
