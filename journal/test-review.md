@@ -73,3 +73,22 @@ Read by a model that wrote neither change.
 |---|---|
 | `PostgresCrash` (b9780ff) sends no query between the pause and the kill | As strict. The paused processes, the stall, the rollback rate and the audits are unchanged. The removed query only fed the reported count of reused IDs, which is still a lower bound. The added `pg_current_xact_id()` flushes nothing, because its transaction rolls back, and it makes a fenced write consume an ID too |
 | `commitThatIsInTheFeedBeforeItIsVisibleIsNotLost` (323af12) forces both orders | Stricter. With the copy first it keeps every old assertion: the change is applied while still invisible, after a baseline without it. With the feed first, the old expectation was wrong, since the slice has discarded the change. The test now requires that copy to wait for the commit and to contain it |
+
+## The step path, conflicts and the transfer model
+
+Read by a model that wrote none of these changes.
+
+| Change | Verdict |
+|---|---|
+| `FailoverBacklogTest` (c5fc3a2) | The answers are checked as before, and retries now have their original's type. One test lost its append count of 1; it now allows at most 3, so that cost is still looser |
+| `ShadowTest` waits for the snapshot | As strict: the same position, of a write that is asynchronous |
+| `PinlogClientTest` drops `sendsBacklogOnceALeaderHasAcceptedAProbe` | Not equivalent. The old test fails now: a backlog waits for the first answer to any probe, not for an acceptance. No answer changes. The new test checks another property |
+| `NodeConnectionTest` | As strict, and it also bounds what the node receives |
+| The simulator's `WorkerProcess` | Stricter: it runs the production driver and queue. It never marks a paused worker unavailable |
+| Tests of the load shedder, recovery queue, batch limiter, sampled evictions and worker secret | Deleted with their code. `SendWindowTest` and `AdmissionQueueTest` cover order, fairness and blocked calls |
+| `SignalTest#overloadRefusesTheHotStreamOnly` | The same assertions, with a backlog that fits the larger queue |
+| `InheritedRowsTest` | Stricter. The one changed expectation forbids a watermark's fall from 20 to 10, and the old outcome is still tested |
+| `LogicIsolationTest` expects `CONFLICT` | As strict: the message must name the stored position, which needs the same lookup |
+| The audit's `CONFLICT` rule | Stricter: a conflict is required exactly when the stored type differs |
+| The transfer model waits 7 s | Accepted. The simulator delays a message by up to 6 s, and no check changed |
+| The transfer model accepts a rollout's `CONFLICT` | Looser. It accepts any conflict, without evidence of an automatic finalization. The final repairs must still complete, and the audit's own rollouts accept none |
