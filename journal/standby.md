@@ -39,7 +39,8 @@ steps spent about 380 ms in two workers, 7 ms in their commit and none in the qu
 
 Once its 384 load permits were in use, a worker moved each further cold step to a thread of its own, with a read barrier. That holds a permit longer, which sustains the backlog.
 Loads now wait in `RequestLimiter`, and stay speculative. On one node with a 256 MiB worker, and so 128 permits, three alternating pairs gave 5,853, 1,770 and 960 ms before, and 901, 604 and 227 ms after.
-The later build also has the throttle's queue delay and unrelated changes.
+The later build also has the throttle's queue delay and unrelated changes. Two full-size runs of the final build, whose generator also allocates its heap first, gave 421 and 205 ms.
+Both maxima came in the first seconds of the preparation, for a reason that is not isolated.
 
 ## Runs that measured something else
 
