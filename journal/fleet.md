@@ -77,9 +77,11 @@ docs/sizing.md has the figures. Every run's audit passed. This build was not run
 | 12 | The background creation of the JVM cache kept every core at 100% for minutes. `nice` applies to each thread, and it has many. | Now at idle priority; not measured again |
 | 24 | **Steps of 2.6 to 3.4 s without a fault**, at up to 1,000 steps/s per node. A slow node shed a partition, requested it again after its backoff, loaded all its streams cold, and shed it 2 s later. | The backoff now grows faster; not measured again. The first such return still costs seconds |
 | 24 | The first guess for those steps was full collections of the serial collector. Six minutes of logs of 24 nodes had one, of 220 ms. Young collections of a saturated worker did reach 1.3 s, above its heartbeat timeout. | Open. The young generation stays near 20 MB; a larger initial heap was not tried |
-| 24 | 31 of 32 warm-ups after a restart reached their limit of 30 s, after as few as 2,100 steps, so leaders returned to cold code. | The warm-up's own cluster failed over in a loop. Fixed; not measured again |
-| 24 | The first schedule stopped a zone every 45 s, but a node was ready only after about 50 s. | `scripts/fleet` now fails such a run |
+| 24 | 31 of 32 warm-ups after a restart reached their limit of 30 s, after as few as 2,100 steps, so leaders returned to cold code. | The warm-up's own cluster failed over in a loop. Fixed: the median warm-up now has 60,000 steps |
+| 24 | The first schedule stopped a zone every 45 s, but a node was ready only after about 50 s. Restarts then cost 16 s, and kills 48 s. At 75 s, restarts cost 3.1 s. | `scripts/fleet` now fails such a run |
 | 24 | After those restarts, a pause cost 4.2 s and a threefold burst 9.2 s. A takeover took 145 s, for six streams of about 1M records, although the load ended after 90 s. Steps meanwhile reached 3.6 s. | Open; causes not isolated |
 | 24 | An upgrade from 0.1.0 under Zipf load, with zones 50 s apart, reached 3.2 s. Release 0.1.0 had reached 3.0 s just before it. | Open |
 | 24 | At 3,000 steps/s per node this build served less than 0.1.0, whose JVMs were older and warmer. Each load process was also near its own limit of about 35,000 steps/s. | Open; one run each |
+| 24 | With the final warm-up, 6 of 9 zone restarts exceeded 2 s. The three worst, 7.8, 3.2 and 3.1 s, coincide with overloads of one slow machine, whose warm-ups had only 11,000 and 16,000 steps. It took back a partition that it had to shed again. In the worst case, the next zone then handed it two more. The other three took 2.0 to 2.1 s. | Open. A stopping node should avoid a successor that has just shed a partition |
+| 24 | The readiness check of `scripts/fleet` failed 11 of 96 restarts. It ran at the instant at which the next zone stopped. The seven whose logs were read had finished their warm-up over 30 s earlier. | Probably a race in the check |
 | 36 | Under saturation, leaderships moved 267 times in three minutes, and workers missed their heartbeats 21 times. Each move loads a partition's streams again. | Open, and the probable reason that throughput per node falls with size |
