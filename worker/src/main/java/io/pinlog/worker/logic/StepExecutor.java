@@ -10,18 +10,13 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Runs many short tasks on one virtual thread, so that a batch of signals costs one thread handoff.
- * Another thread joins for each time slice that a backlog of slow tasks lasts; short ones would
- * only contend for locks and cache lines. Expensive logic therefore uses all cores, and a task that
- * loops or blocks delays the others by one slice, or one watchdog tick on an idle worker.
- * Thread-safe. Callers bound the queues, and tasks must not throw.
+ * Another thread joins for each time slice that a backlog lasts. Expensive logic therefore uses all
+ * cores, and a task that loops or blocks delays the others by one slice, or one watchdog tick on an
+ * idle worker. Thread-safe. Callers bound the queues, and tasks must not throw.
  */
 public final class StepExecutor implements Executor {
   private static final long SLICE_NANOS = 2_000_000;
-  private static final int ROUNDS_PER_SLICE = 4;
   private static final int CORE_COUNT = Runtime.getRuntime().availableProcessors();
-
-  private static final int SHORT_TASK_THREAD_COUNT = Math.max(1, CORE_COUNT / 8);
-  private static final long SLOW_TASK_NANOS = 50_000;
 
   private final WorkerEnvironment environment;
   private final Runnable taskListener;
@@ -32,8 +27,7 @@ public final class StepExecutor implements Executor {
   private final AtomicBoolean starting = new AtomicBoolean();
   // No thread has found the queues empty since the last one started.
   private volatile boolean draining;
-  // Before this time, no further thread starts while one is draining.
-  private volatile long nextStartNanos;
+  private volatile long lastStartNanos;
 
   /** {@code taskListener} runs after each task is queued. */
   StepExecutor(WorkerEnvironment environment, Runnable taskListener) {
@@ -70,7 +64,7 @@ public final class StepExecutor implements Executor {
 
   private void startThreadIfNeeded() {
     if (!starting.get()
-        && (!draining || environment.getNanoTime() - nextStartNanos > 0)
+        && (!draining || environment.getNanoTime() - lastStartNanos > SLICE_NANOS)
         && starting.compareAndSet(false, true)) {
       try {
         Thread.startVirtualThread(this::drainQueues);
@@ -82,43 +76,27 @@ public final class StepExecutor implements Executor {
   }
 
   private void drainQueues() {
-    nextStartNanos = environment.getNanoTime() + SLICE_NANOS;
+    long sliceStartNanos = environment.getNanoTime();
+    lastStartNanos = sliceStartNanos;
     draining = true;
     starting.set(false);
     threadCount.incrementAndGet();
-    for (int roundCount = 1; ; roundCount++) {
-      int maxThreadCount = runTasks();
-      // Of the threads that exceed the limit together, one stays.
-      if (threadCount.getAndUpdate(count -> count > maxThreadCount ? count - 1 : count)
-          > maxThreadCount) {
-        if (maxThreadCount == 0) {
-          draining = false;
-          checkBacklog();
+    try {
+      for (Runnable task = pollTask(); task != null; task = pollTask()) {
+        task.run();
+        if (environment.getNanoTime() - sliceStartNanos > SLICE_NANOS) {
+          if (threadCount.get() > CORE_COUNT) {
+            return;
+          }
+          yieldCarrier();
+          sliceStartNanos = environment.getNanoTime();
         }
-        return;
       }
-      if (threadCount.get() == maxThreadCount) {
-        nextStartNanos = environment.getNanoTime() + SLICE_NANOS;
-      }
-      if (roundCount % ROUNDS_PER_SLICE == 0) {
-        yieldCarrier();
-      }
+      draining = false;
+      checkBacklog();
+    } finally {
+      threadCount.decrementAndGet();
     }
-  }
-
-  /** Runs tasks for one round, and returns how many threads they are worth; 0 if none is left. */
-  private int runTasks() {
-    long startNanos = environment.getNanoTime();
-    int taskCount = 0;
-    for (Runnable task = pollTask(); task != null; task = pollTask()) {
-      task.run();
-      taskCount++;
-      long elapsedNanos = environment.getNanoTime() - startNanos;
-      if (elapsedNanos >= SLICE_NANOS / ROUNDS_PER_SLICE) {
-        return elapsedNanos < taskCount * SLOW_TASK_NANOS ? SHORT_TASK_THREAD_COUNT : CORE_COUNT;
-      }
-    }
-    return 0;
   }
 
   @SuppressWarnings(
