@@ -76,3 +76,16 @@ No run lost a write or gave a wrong answer. Every one of them missed P6.
   `UNAVAILABLE`. It now repeats such a command, and expects the same final outcome.
 - The stall probe was meant to show an overloaded machine, but it reported only 117 ms at a load average
   of 200. It shows freezes, not a shortage of CPU.
+
+## Release 0.2.0
+
+No run found lost data or a wrong answer. The stalls on eight cores are not diagnosed; the longest followed power failures.
+
+| Setup | Seeds | Result |
+|---|---|---|
+| Five nodes on 32 cores, 25 faults | 11 | Passed |
+| Five nodes on eight virtual cores, 25 faults | 92121, 92131 | P6 violated |
+| The same on an earlier build | 72121, 72131 | P6 violated, by 12.5 and 12.8 s. In the second, a timer was 3.3 s late (P13) |
+| The same | 72101, 72111 | No verdict within 20 minutes |
+| Five nodes on eight virtual cores, 10 faults | 92141, 92151 | The first passed. The second violated P6: 10.7 s after a power failure, 2.6 s after a killed worker |
+| Nine machines for 75 s: one-way partitions, a clock jump, a pause and a power loss | 84391 | No violation. The command still fails, because `--address` takes no backup |

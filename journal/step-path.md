@@ -45,10 +45,15 @@ duplicates found in a tail, the worker's client stripes and its response pacing.
 | Linger of 0, 1 and 3 ms, at 100,000/s | Idle | p99 137, 105 and 47 ms; at 135,000/s offered, 120,000, 112,000 and 132,000 served | It grows with the work in progress |
 | A window of 2.5 MB instead of 12 | Idle | 109,000/s against 138,000 | No |
 | One thread for short tasks, instead of up to six | Idle | 138,000/s against 150,000 | |
-| The same, three alternating pairs | Shared | 117,000, 127,000 and 163,000/s against 110,000, 92,000 and 60,000 | Yes, on weak evidence |
+| The same, three alternating pairs | Shared | 117,000, 127,000 and 163,000/s against 110,000, 92,000 and 60,000 | |
+| The same, each in three runs that alternate with 0.1.0 | One cluster alone, on disk | Peak 139,000/s with it and 156,000 without; 0.1.0 had 154,000 and 153,000 | No |
 | Default inlining in the worker | Idle; shared | 166,000/s against 138,000; then 132,000, 107,000 and 156,000 against 117,000, 127,000 and 163,000 | No |
 | Worker on ZGC, Shenandoah, a 64 MiB young generation, at 100,000/s | Idle | p99 187, 461 and 61 ms against 105; all served less at 135,000/s | No |
 | Compact object headers | Idle | 129,000/s against 138,000 | No |
+
+The shared machine misled us: with one thread, the node that holds the backlog probably gets too small a share of the cores. The final
+peak equals that of 0.1.0. The rate at a p99 of 25 ms rose from 53,000 to 73,000/s, but its search changed too. The gain is on one core
+([fleet.md](fleet.md)) and under a backlog.
 
 Eight-core virtual machines were useless for this: identical builds cost 62 to 84 µs.
 
