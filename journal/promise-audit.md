@@ -89,3 +89,5 @@ No run found lost data or a wrong answer. The stalls on eight cores are not diag
 | The same | 72101, 72111 | No verdict within 20 minutes |
 | Five nodes on eight virtual cores, 10 faults | 92141, 92151 | The first passed. The second violated P6: 10.7 s after a power failure, 2.6 s after a killed worker |
 | Nine machines for 75 s: one-way partitions, a clock jump, a pause and a power loss | 84391 | No violation. The command still fails, because `--address` takes no backup |
+| Five nodes on 32 cores, final code, 25 faults | 441989085 | Stopped after 11 minutes, before its verdict |
+| The same with 6 faults, beside the demo and an upgrade benchmark | 441989085 | P6 violated: 2.9 s in a network partition |
