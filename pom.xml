@@ -23,13 +23,13 @@
     <module>harness</module>
     <module>importer</module>
     <module>cli</module>
-    <module>transfers</module>
-    <module>simulator</module>
-    <module>fuzz</module>
-    <module>benchmarks</module>
+    <module>verification/transfers</module>
+    <module>verification/simulator</module>
+    <module>verification/fuzz</module>
+    <module>verification/benchmarks</module>
     <module>experiments</module>
-    <module>audit</module>
-    <module>system-tests</module>
+    <module>verification/audit</module>
+    <module>verification/system-tests</module>
   </modules>
 
   <properties>

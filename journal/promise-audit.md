@@ -31,7 +31,7 @@ end of such an interval comes from the cluster (`healthy`), so slow startup is n
 ## Can it fail?
 
 Unit tests damage a valid record once for each check. In addition, six entries of
-`simulator/mutants.txt` were compiled in front of the class path of a real three-node cluster:
+`verification/simulator/mutants.txt` were compiled in front of the class path of a real three-node cluster:
 
 | Removed | Faults | First checks that failed (violations) |
 |---|---|---|

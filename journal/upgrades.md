@@ -15,7 +15,7 @@ stops being safe.
 | When does a state machine switch? | By the node's map: a restored replica has the new map while it still applies old entries. By each entry's level alone: a new leader with an old map would switch back. | At the highest level in any applied entry, stored in the replicated state. |
 | Where does the test's second build come from? | An earlier commit needs git history. A flag in one binary proves nothing about a binary that lacks the code. | Three patched source files, compiled by the test. |
 
-The rejected answers were reasoned about, not built. Two of them are mutants in `simulator/mutants.txt`.
+The rejected answers were reasoned about, not built. Two of them are mutants in `verification/simulator/mutants.txt`.
 
 ## Faults found in the worker's check of a new build
 

@@ -51,7 +51,7 @@ automatic reversals and 300 mismatches in verification.
 
 ## Do the checkers fail?
 
-`simulator/workflow-mutants.txt` removes 13 safeguards, one at a time. Within 1,000 seeds each, 12
+`verification/simulator/workflow-mutants.txt` removes 13 safeguards, one at a time. Within 1,000 seeds each, 12
 were detected: ten by at least 20 seeds, unconfirmed rejections by 16, and the lost mismatch report
 by only 1.
 
