@@ -80,6 +80,7 @@ final class ChangeScan {
     }
     StreamKey stream = new StreamKey(streamId);
     return !Slots.containsSlot(start.getSlots(), stream.getSlot())
+        || view.getTombstone(stream) != null
         || visitor.test(streamId, view.getRecordBytes(stream, position));
   }
 

@@ -43,6 +43,11 @@ public interface HistoryReader {
   /** Returns what {@link HistoryTransaction#putStreamState} stored last, if anything. */
   @Nullable ByteString getStreamState(StreamKey stream);
 
+  /** Returns what {@link HistoryTransaction#deleteStream} stored, or null if it was not called. */
+  default @Nullable ByteString getTombstone(StreamKey stream) {
+    return getValue(Table.TOMBSTONES, Tombstones.createKey(stream));
+  }
+
   /** Visits the {@link StreamKey#toBytes} keys and the states of the streams in a key range. */
   boolean scanStreamStates(
       ByteString startKey,

@@ -11,6 +11,25 @@ public interface HistoryTransaction extends HistoryReader {
 
   void deleteValue(Table table, ByteString key);
 
+  /** Deletes every key of {@code table} that starts with {@code prefix}. */
+  default void deletePrefix(Table table, ByteString prefix) {
+    scanPrefix(
+        table,
+        prefix,
+        (key, _) -> {
+          deleteValue(table, key);
+          return true;
+        });
+  }
+
+  /**
+   * Removes the state, the records and the request IDs of {@code stream}, which must never be
+   * written again. Entries of tables are the caller's to delete.
+   *
+   * @param tombstone at most {@link Tombstones#MAX_VALUE_BYTES} for {@link #getTombstone}
+   */
+  void deleteStream(StreamKey stream, ByteString tombstone);
+
   /**
    * Narrows the state to {@code slots} with the commit. The transaction's other writes must have
    * {@link Table#NO_SLOT}.

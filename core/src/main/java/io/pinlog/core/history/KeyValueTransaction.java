@@ -61,6 +61,26 @@ final class KeyValueTransaction extends KeyValueHistoryReader implements History
   }
 
   @Override
+  public void deleteStream(StreamKey stream, ByteString tombstone) {
+    Tombstones.putTombstone(this, stream, tombstone);
+    streamCache.removeStream(stream);
+    ByteString uncommitted = changedStreams.remove(stream);
+    if (uncommitted != null) {
+      buffer.addUndoAction(() -> changedStreams.put(stream, uncommitted));
+    }
+    for (int tableId : List.of(KeyLayout.STREAMS, KeyLayout.RECORDS, KeyLayout.REQUEST_IDS)) {
+      scanTable(
+          tableId,
+          stream.toBytes(),
+          Keys.getPrefixEnd(stream.toBytes()),
+          (key, _) -> {
+            buffer.writeValue(KeyLayout.createKey(tableId, key), null);
+            return true;
+          });
+    }
+  }
+
+  @Override
   public void restrictSlots(SlotRange slots) {
     buffer.writeValue(KeyLayout.SLOTS_KEY, slots.toByteArray());
   }

@@ -39,6 +39,11 @@ final class StreamCache {
     }
   }
 
+  void removeStream(StreamKey stream) {
+    ByteString previous = streams.remove(stream.getStreamId());
+    sizeBytes -= previous == null ? 0 : estimateBytes(previous);
+  }
+
   void clear() {
     streams.clear();
     sizeBytes = 0;

@@ -3,12 +3,12 @@ package io.pinlog.core.history;
 import com.google.protobuf.ByteString;
 
 /**
- * An ordered key-value table. The ID is part of the disk format: the keys of tables 16 to 39
+ * An ordered key-value table. The ID is part of the disk format: the keys of tables 15 to 39
  * contain a slot, and both halves of a split keep tables 40 to 63. Lower IDs are internal to the
  * store.
  */
 public record Table(int id) {
-  private static final int MIN_ID = 16;
+  private static final int MIN_ID = 15;
   private static final int MAX_ID = 63;
   private static final int MIN_SHARED_ID = 40;
   private static final int NAMED_VALUES_ID = 19;
@@ -23,7 +23,10 @@ public record Table(int id) {
    * The one table for small entries that are mostly deleted in key order. Scans of its lowest keys
    * do not slow down as deletions accumulate. A key starts with a long, which the slot follows.
    */
-  public static final Table QUEUE = new Table(MIN_ID);
+  public static final Table QUEUE = new Table(16);
+
+  /** One entry for each deleted stream, which is never removed. See {@link Tombstones}. */
+  public static final Table TOMBSTONES = new Table(15);
 
   /** The refused signals from other workflows. No record implies them, so backups copy them. */
   public static final Table REFUSED_DELIVERIES = new Table(26);

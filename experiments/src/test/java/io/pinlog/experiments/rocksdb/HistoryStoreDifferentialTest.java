@@ -56,6 +56,7 @@ class HistoryStoreDifferentialTest {
   private static final class Model {
     final Map<Table, NavigableMap<ByteString, ByteString>> tables = new HashMap<>();
     final List<StreamChange> changes = new ArrayList<>();
+    final Map<StreamKey, ByteString> tombstones = new HashMap<>();
     SlotRange slots = Slots.ALL;
 
     Model() {
@@ -65,6 +66,7 @@ class HistoryStoreDifferentialTest {
     Model(Model source) {
       source.tables.forEach((table, entries) -> tables.put(table, new TreeMap<>(entries)));
       changes.addAll(source.changes);
+      tombstones.putAll(source.tombstones);
       slots = source.slots;
     }
 
@@ -236,7 +238,14 @@ class HistoryStoreDifferentialTest {
           model.tables.get(table).remove(key);
           transactions.forEach(transaction -> transaction.deleteValue(table, key));
         }
-        case 5, 6, 7 -> appendRecord(transactions, index);
+        case 5, 6, 7 -> {
+          StreamKey stream = pickElement(model.getStreams());
+          if (model.tombstones.containsKey(stream) || random.nextInt(60) == 0) {
+            deleteStream(transactions, stream);
+          } else {
+            appendRecord(transactions, stream, index);
+          }
+        }
         case 8 -> {
           savepoint = new Model(model);
           transactions.forEach(HistoryTransaction::setSavepoint);
@@ -257,8 +266,14 @@ class HistoryStoreDifferentialTest {
     }
   }
 
-  private void appendRecord(List<HistoryTransaction> transactions, long index) {
-    StreamKey stream = pickElement(model.getStreams());
+  private void deleteStream(List<HistoryTransaction> transactions, StreamKey stream) {
+    ByteString tombstone = createBytes();
+    model.tombstones.put(stream, tombstone);
+    model.changes.removeIf(change -> change.getStreamId().equals(stream.getStreamId()));
+    transactions.forEach(transaction -> transaction.deleteStream(stream, tombstone));
+  }
+
+  private void appendRecord(List<HistoryTransaction> transactions, StreamKey stream, long index) {
     List<StreamRecord> history = model.getRecords(stream);
     int position = history.size();
     long minLogIndex = history.isEmpty() ? 1 : history.getLast().getLogIndex();
@@ -319,6 +334,7 @@ class HistoryStoreDifferentialTest {
     assertThat(records).isEqualTo(history.subList(position, history.size()));
     assertThat(reader.findRecord(stream, "r" + position))
         .isEqualTo(position == history.size() ? null : history.get(position));
+    assertThat(reader.getTombstone(stream)).isEqualTo(expected.tombstones.get(stream));
     assertThat(reader.getStream(stream)).isEqualTo(expected.getStream(stream));
     List<StoredStream> streams = new ArrayList<>();
     reader.scanStreams(stream.toBytes(), null, streams::add);

@@ -116,6 +116,10 @@ final class ChangeScan {
         streamKey = ChunkReader.copyStreamKey(chunks);
         streamId = RunKeys.decodeStreamId(streamKey);
         streamId = streamFilter.test(streamId) ? streamId : null;
+        if (streamId != null && view.isStreamDeleted(streamKey)) {
+          streamId = null;
+          examinedBytes += view.store.files.environment.options.blockBytes();
+        }
         startPosition = Arrays.equals(streamKey, window.startKey) ? window.startPosition : 0;
       }
       ChunkReader records = new ChunkReader(chunks);

@@ -87,6 +87,10 @@ final class MemtableKeys {
     return key;
   }
 
+  boolean containsTable(int tableId) {
+    return lastKeys.get(tableId) != 0;
+  }
+
   long prefetchKey(int key, int length) {
     return buffer.prefetchBytes(key, WORDS + length);
   }

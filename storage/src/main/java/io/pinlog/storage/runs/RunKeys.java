@@ -1,10 +1,12 @@
 package io.pinlog.storage.runs;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
 import io.pinlog.api.Slots;
 import io.pinlog.api.v1.SlotRange;
 import io.pinlog.core.history.Keys;
 import io.pinlog.core.history.Table;
+import io.pinlog.core.history.Tombstones;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import net.jpountz.xxhash.XXHash64;
@@ -42,6 +44,13 @@ final class RunKeys {
     byte[] bytes = Arrays.copyOf(streamKey, streamKey.length + Long.BYTES);
     Bytes.putLong(bytes, streamKey.length, position);
     return bytes;
+  }
+
+  /** Returns the state key of the tombstone of the stream with the state key {@code streamKey}. */
+  static byte[] createTombstoneKey(byte[] streamKey) {
+    return createKey(
+        Table.TOMBSTONES.id(),
+        Tombstones.createKey(UnsafeByteOperations.unsafeWrap(streamKey, 1, streamKey.length - 1)));
   }
 
   static String decodeStreamId(byte[] streamKey) {

@@ -101,6 +101,11 @@ abstract class RunReader implements HistoryReader {
   }
 
   @Override
+  public final @Nullable ByteString getTombstone(StreamKey stream) {
+    return mayHaveTombstones() ? HistoryReader.super.getTombstone(stream) : null;
+  }
+
+  @Override
   public final boolean scanStreamStates(
       ByteString startKey,
       @Nullable ByteString endKey,
@@ -114,8 +119,9 @@ abstract class RunReader implements HistoryReader {
     selectStream(stream);
     layout.active.expectRecordRead();
     // A later position is usually in the last few runs.
-    return new RecordScan(this, fromPosition, /* prefetching= */ fromPosition == 0)
-        .scanRecords(visitor);
+    return isStreamDeleted(streamKey)
+        || new RecordScan(this, fromPosition, /* prefetching= */ fromPosition == 0)
+            .scanRecords(visitor);
   }
 
   @Override
@@ -173,6 +179,11 @@ abstract class RunReader implements HistoryReader {
       }
     }
     return true;
+  }
+
+  /** Returns whether the stream with the state key {@code key} has a tombstone. */
+  final boolean isStreamDeleted(byte[] key) {
+    return mayHaveTombstones() && tables.getValue(RunKeys.createTombstoneKey(key)) != null;
   }
 
   /** Returns the visible part of each memtable, from oldest to newest. */
@@ -243,6 +254,17 @@ abstract class RunReader implements HistoryReader {
     }
   }
 
+  private boolean mayHaveTombstones() {
+    checkOpen();
+    int tableId = Table.TOMBSTONES.id();
+    for (Layout.Frozen frozen : layout.frozen) {
+      if (frozen.content().memtable().keys.containsTable(tableId)) {
+        return true;
+      }
+    }
+    return layout.active.keys.containsTable(tableId) || layout.runs.hasTombstones();
+  }
+
   private byte @Nullable [] findValue(byte[] key, long hash) {
     checkOpen();
     Memtable memtable = layout.active;
@@ -252,20 +274,9 @@ abstract class RunReader implements HistoryReader {
       memtable = content.memtable();
       version = memtable.values.findVersion(memtable.keys.findKey(key, hash), content.valueLimit());
     }
-    return version == NONE ? findStoredValue(key, hash) : memtable.values.copyContent(version);
-  }
-
-  private byte @Nullable [] findStoredValue(byte[] key, long hash) {
-    RunFile[] runs = layout.runs.state;
-    for (int index = runs.length - 1; index >= 0; index--) {
-      if (runs[index].mayContain(key, hash)) {
-        Cursor entry = new RunCursor(runs[index], key, key);
-        if (entry.advanceEntry() && entry.compareKey(key) == 0) {
-          return entry.deleted ? null : entry.copyValue();
-        }
-      }
-    }
-    return null;
+    return version == NONE
+        ? layout.runs.findValue(key, hash)
+        : memtable.values.copyContent(version);
   }
 
   private boolean scanTable(
@@ -293,6 +304,9 @@ abstract class RunReader implements HistoryReader {
   private @Nullable ByteString findRecordBytes(StreamKey stream, long position) {
     List<ByteString> found = new ArrayList<>(1);
     selectStream(stream);
+    if (isStreamDeleted(streamKey)) {
+      return null;
+    }
     new RecordScan(this, position, /* prefetching= */ false)
         .scanRecords(record -> !found.add(record));
     return found.isEmpty() ? null : found.getFirst();

@@ -6,6 +6,7 @@ import io.pinlog.core.history.HistoryTransaction;
 import io.pinlog.core.history.QueueCache;
 import io.pinlog.core.history.StreamKey;
 import io.pinlog.core.history.Table;
+import io.pinlog.core.history.Tombstones;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -83,6 +84,14 @@ final class RunTransaction extends RunReader implements HistoryTransaction {
   @Override
   public void deleteValue(Table table, ByteString key) {
     writeValue(table, key, null);
+  }
+
+  /** The tombstone hides the records and the request IDs, until a {@link Merge} omits them. */
+  @Override
+  public void deleteStream(StreamKey stream, ByteString tombstone) {
+    Tombstones.putTombstone(this, stream, tombstone);
+    memtable.values.addValue(internStream(stream), null);
+    headCache.removeState(streamHash);
   }
 
   @Override

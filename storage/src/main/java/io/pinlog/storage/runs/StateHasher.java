@@ -32,12 +32,20 @@ final class StateHasher {
         view.openChunks(
             new RecordRange(RunKeys.createSlotKey(view.getSlots().getStart()), 0), endKey);
     byte[] streamKey = Bytes.EMPTY;
+    boolean deleted = false;
     while (chunks.advanceEntry() && chunks.compareKey(endKey) < 0) {
       if (!ChunkReader.hasStreamKey(chunks, streamKey)) {
         streamKey = ChunkReader.copyStreamKey(chunks);
-        addField(streamKey, 0, streamKey.length);
+        deleted = view.isStreamDeleted(streamKey);
+        if (!deleted) {
+          addField(streamKey, 0, streamKey.length);
+        }
       }
-      addBytes(chunks.valueBytes, chunks.valueOffset, chunks.valueLength);
+      if (deleted) {
+        reportBytes(chunks.valueLength);
+      } else {
+        addBytes(chunks.valueBytes, chunks.valueOffset, chunks.valueLength);
+      }
     }
     if (unreportedBytes > 0) {
       throttle.accept(unreportedBytes);
@@ -53,6 +61,10 @@ final class StateHasher {
 
   private void addBytes(byte[] bytes, int offset, int length) {
     digest.update(bytes, offset, length);
+    reportBytes(length);
+  }
+
+  private void reportBytes(int length) {
     unreportedBytes += length;
     if (unreportedBytes >= THROTTLE_INTERVAL_BYTES) {
       throttle.accept(unreportedBytes);
