@@ -8,6 +8,7 @@ import io.pinlog.api.v1.Payload;
 import io.pinlog.api.v1.RecordKind;
 import io.pinlog.api.v1.StreamRecord;
 import io.pinlog.client.StoreClient;
+import io.pinlog.harness.load.HistoryAudit;
 import io.pinlog.harness.postgres.LocalPostgres;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -33,8 +34,6 @@ public final class LegacyDatabase implements AutoCloseable {
   public static final String IMPORT_NAME = "legacy-claims";
   public static final String STREAM_PREFIX = "claim/legacy:";
   public static final int SEEDED_ROWS_PER_CLAIM = 5;
-
-  private static final int AUDIT_CONCURRENCY = 512;
 
   private final Path directory;
   private final LegacyBackend backend;
@@ -179,7 +178,8 @@ public final class LegacyDatabase implements AutoCloseable {
     try (ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor()) {
       LegacyAuditResult total = LegacyAuditResult.EMPTY;
       for (Future<LegacyAuditResult> result :
-          threads.invokeAll(Collections.nCopies(AUDIT_CONCURRENCY, task))) {
+          threads.invokeAll(
+              Collections.nCopies(HistoryAudit.computeReaderCount(revisions.length()), task))) {
         total = total.addResult(result.get());
       }
       for (Map.Entry<Integer, Integer> claim : probedRevisions.entrySet()) {

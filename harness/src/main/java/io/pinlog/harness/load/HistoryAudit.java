@@ -24,7 +24,8 @@ import java.util.stream.Stream;
 
 /** Compares every stored record of a workload with what its clients sent and were told. */
 public final class HistoryAudit {
-  private static final int READER_COUNT = 256;
+  private static final int MIN_READER_COUNT = 256;
+  private static final int MAX_READER_COUNT = 4_096;
   private static final int SHARD_COUNT = 3;
   private static final int MAX_PENDING_PAGE_COUNT = 16;
 
@@ -126,6 +127,11 @@ public final class HistoryAudit {
     }
   }
 
+  /** Returns how many of {@code streamCount} streams an audit reads at once. */
+  public static int computeReaderCount(int streamCount) {
+    return Math.clamp(streamCount / 256, MIN_READER_COUNT, MAX_READER_COUNT);
+  }
+
   private void forEachStream(IntConsumer action) {
     AtomicInteger nextStreamIndex = new AtomicInteger();
     Runnable auditor =
@@ -136,7 +142,7 @@ public final class HistoryAudit {
           }
         };
     Stream.generate(() -> CompletableFuture.runAsync(auditor, Thread::startVirtualThread))
-        .limit(READER_COUNT)
+        .limit(computeReaderCount(workload.getStreamCount()))
         .toList()
         .forEach(CompletableFuture::join);
   }

@@ -1,5 +1,6 @@
 package io.pinlog.benchmarks.upgrade;
 
+import static com.google.common.base.Preconditions.checkState;
 import static io.pinlog.harness.cluster.Polling.sleepFor;
 
 import io.pinlog.benchmarks.Scenario;
@@ -14,11 +15,10 @@ import io.pinlog.importer.ImportAdministrator;
 import io.pinlog.importer.ImportStatus;
 import io.pinlog.importer.state.ImportRegistry;
 import java.io.IOException;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Map;
+import java.util.function.Predicate;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
@@ -26,8 +26,8 @@ import picocli.CommandLine.Option;
 @Command(
     name = "legacy-source",
     description = {
-      "Run a changing PostgreSQL database, and write its import.yaml.",
-      "Once `pinlog import start` has copied it, request the cutover and audit every row."
+      "Run a changing PostgreSQL database for `pinlog import start`.",
+      "Time the import, request its cutover, and audit every row."
     })
 final class LegacySourceCommand extends Scenario {
   private static final int MAX_PROBED_BUCKET_COUNT = 256;
@@ -52,8 +52,18 @@ final class LegacySourceCommand extends Scenario {
       description = "The importer and the nodes, which get superuser access without a password.")
   private String trustedNetwork = "127.0.0.1/32";
 
-  @Option(names = "--output-dir", required = true, description = "Receives import.yaml.")
-  private Path outputDirectory = Path.of("");
+  @Option(names = "--start", paramLabel = "EPOCH_SECOND", description = "When the changes start.")
+  private long startSecond;
+
+  @Option(names = "--cutover", paramLabel = "EPOCH_SECOND", description = "The earliest cutover.")
+  private long cutoverSecond;
+
+  @Option(
+      names = "--end",
+      required = true,
+      paramLabel = "EPOCH_SECOND",
+      description = "The earliest audit. The import may take 150 s longer.")
+  private long endSecond;
 
   @Override
   protected void configureClient(PinlogClient.Builder builder) {
@@ -90,59 +100,72 @@ final class LegacySourceCommand extends Scenario {
                 run.directory(),
                 rowCount / LegacyDatabase.SEEDED_ROWS_PER_CLAIM,
                 run.seed())) {
-      String configuration =
-          Files.readString(legacy.writeConfiguration())
-              .replace("127.0.0.1:" + server.getPort(), advertisedAddress);
-      LOG.info(
-          "Ready for `pinlog import start {}`",
-          Files.writeString(
-              Files.createDirectories(outputDirectory).resolve("import.yaml"), configuration));
+      LOG.info("Ready for `pinlog import start`");
+      sleepUntil(startSecond);
       legacy.startWriters(changeRate);
       ImportRegistry registry = new ImportRegistry(run.client());
       while (registry.findDefinition(LegacyDatabase.IMPORT_NAME).isEmpty()) {
-        sleepFor(POLL_INTERVAL);
+        awaitNextPoll("no import");
       }
       runImport(run, legacy, new ImportAdministrator(run.client(), LegacyDatabase.IMPORT_NAME));
+      legacy.stopWriters();
+      sleepUntil(endSecond);
       return ImportScenario.auditImport(run, legacy);
     }
   }
 
-  private static void runImport(
-      ScenarioRun run, LegacyDatabase legacy, ImportAdministrator administrator)
+  private void runImport(ScenarioRun run, LegacyDatabase legacy, ImportAdministrator administrator)
       throws IOException {
     long startNanos = System.nanoTime();
     long initialChangeCount = legacy.getCommittedChangeCount();
-    ImportStatus copied = awaitPhase(administrator, ImportStatus.Phase.STREAMING);
+    ImportStatus copied = awaitStatus(administrator, status -> status.copyPercent() == 100);
     run.putResult(
         "copyRowsPerSecond", ImportScenario.computeRate(copied.copiedRowCount(), startNanos));
     run.putResult(
         "sourceChangesPerSecond",
         ImportScenario.computeRate(
             legacy.getCommittedChangeCount() - initialChangeCount, startNanos));
-    run.putResult("cutoverLagMs", copied.lagMs());
+    long verificationStartNanos = System.nanoTime();
+    awaitStatus(administrator, ImportStatus::verified);
+    run.putResult(
+        "verifyRowsPerSecond",
+        ImportScenario.computeRate(copied.copiedRowCount(), verificationStartNanos));
+    sleepUntil(cutoverSecond);
     run.putResult("cutoverStartEpochSecond", Instant.now().getEpochSecond());
     try (CutoverProbe probe =
         legacy.startCutoverProbe(
             run.client(), Math.min(MAX_PROBED_BUCKET_COUNT, copied.bucketCount()))) {
       administrator.requestCutover(copied.bucketCount());
       run.putResult(
-          "maxFenceMs", awaitPhase(administrator, ImportStatus.Phase.COMPLETED).maxFenceMs());
+          "maxFenceMs",
+          awaitStatus(administrator, status -> status.phase() == ImportStatus.Phase.COMPLETED)
+              .maxFenceMs());
       run.putResult("cutoverEndEpochSecond", Instant.now().getEpochSecond());
       ImportScenario.reportProbe(run, probe);
     }
   }
 
-  private static ImportStatus awaitPhase(
-      ImportAdministrator administrator, ImportStatus.Phase phase) {
+  private ImportStatus awaitStatus(
+      ImportAdministrator administrator, Predicate<ImportStatus> condition) {
     while (true) {
       ImportStatus status = administrator.getStatus();
       LOG.info("{}", status.formatSummary());
-      if (status.phase() == ImportStatus.Phase.ABANDONED) {
-        throw new IllegalStateException("Expected phase " + phase + ", found " + status.phase());
-      } else if (status.phase().compareTo(phase) >= 0) {
+      if (condition.test(status)) {
         return status;
       }
-      sleepFor(POLL_INTERVAL);
+      awaitNextPoll(status.formatSummary());
     }
+  }
+
+  private void awaitNextPoll(String summary) {
+    checkState(
+        Instant.now().getEpochSecond() < endSecond + UpgradeLoad.REQUEST_TIMEOUT.toSeconds(),
+        "Expected a completed import after --end, found %s",
+        summary);
+    sleepFor(POLL_INTERVAL);
+  }
+
+  private static void sleepUntil(long epochSecond) {
+    sleepFor(Duration.between(Instant.now(), Instant.ofEpochSecond(epochSecond)));
   }
 }

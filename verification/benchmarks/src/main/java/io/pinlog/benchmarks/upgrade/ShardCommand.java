@@ -7,8 +7,10 @@ import static io.pinlog.harness.cluster.Polling.sleepFor;
 
 import com.google.common.io.Closer;
 import io.pinlog.api.v1.ApplicationState;
+import io.pinlog.api.v1.GroupInfo;
 import io.pinlog.cli.CredentialOptions;
 import io.pinlog.cli.JsonOutput;
+import io.pinlog.client.ClusterClient;
 import io.pinlog.client.DeployClient;
 import io.pinlog.client.PinlogClient;
 import io.pinlog.harness.cluster.Polling;
@@ -173,7 +175,8 @@ final class ShardCommand implements Callable<Integer> {
             seed + ((long) shardIndex << Integer.SIZE),
             violations);
     LOG.info("The load is running");
-    long staleProbeCount = recordLoad(load, file, violations);
+    long staleProbeCount =
+        recordLoad(load, await(new ClusterClient(client).listPartitions()), file, violations);
     LOG.info("Auditing");
     CompletableFuture<Long> staleCount =
         !auditsCluster
@@ -212,7 +215,8 @@ final class ShardCommand implements Callable<Integer> {
   }
 
   /** Runs and stops the load, and returns the count of refused stale probes. */
-  private long recordLoad(UpgradeLoad load, ShardFile file, Violations violations)
+  private long recordLoad(
+      UpgradeLoad load, List<GroupInfo> partitions, ShardFile file, Violations violations)
       throws IOException {
     LoadGenerator generator = load.getGenerator();
     LoadGenerator.Measurement measurement = generator.startMeasurement();
@@ -235,11 +239,12 @@ final class ShardCommand implements Callable<Integer> {
           ShardFile.Interval.fromHistogram(second, measurement.drainHistogram());
       file.appendLine(interval);
       LOG.info(
-          "{}/s, p99 {} ms, max {} ms, {} violations",
+          "{}/s, p99 {} ms, max {} ms, {} violations, slow partitions: {}",
           interval.count(),
           interval.p99Ms(),
           interval.maxMs(),
-          violations.getTotalCount());
+          violations.getTotalCount(),
+          load.getSlowRequests().drainMaxMillis(partitions));
       if (measurement.getCount() > maxRequestCount) {
         LOG.warn("Ending the load: the heap holds the records of {} requests", maxRequestCount);
         stopRequested = true;

@@ -47,6 +47,7 @@ final class UpgradeLoad {
   private final PinlogClient client;
   private final LoadGenerator generator;
   private final StaleOwner staleOwner;
+  private final SlowRequests slowRequests;
 
   /** Creates {@code streamCount} workflows, of which one in 100 starts with 19 more records. */
   UpgradeLoad(
@@ -60,7 +61,8 @@ final class UpgradeLoad {
     RequestExecutor executor =
         request ->
             clients.get(ThreadLocalRandom.current().nextInt(clients.size())).execute(request);
-    CounterWorkload workload = new CounterWorkload(executor, keyPrefix, streamCount, seed);
+    slowRequests = new SlowRequests(executor);
+    CounterWorkload workload = new CounterWorkload(slowRequests, keyPrefix, streamCount, seed);
     generator = new LoadGenerator(workload, seed, violations);
     if (options.distribution == Distribution.UNIFORM) {
       generator.disableSkew();
@@ -74,6 +76,10 @@ final class UpgradeLoad {
                 .mapToObj(workload::getStreamId)
                 .toList(),
             violations);
+  }
+
+  SlowRequests getSlowRequests() {
+    return slowRequests;
   }
 
   LoadGenerator getGenerator() {
