@@ -3,6 +3,8 @@ package io.pinlog.api;
 import io.pinlog.api.v1.BucketPhase;
 import io.pinlog.api.v1.BucketState;
 import io.pinlog.api.v1.ImportNamespace;
+import io.pinlog.api.v1.ImportPhase;
+import io.pinlog.api.v1.ImportProgress;
 import io.pinlog.api.v1.RowTotals;
 import io.pinlog.api.v1.SlotRange;
 import io.pinlog.api.v1.SourcePosition;
@@ -79,5 +81,10 @@ public final class Imports {
   /** Returns whether the bucket's last cutover attempt may still need an abort or a reopen. */
   public static boolean isUnsettled(BucketState bucket) {
     return bucket.getSettledAttempt() < bucket.getAttempt();
+  }
+
+  public static boolean hasEnded(ImportProgress progress) {
+    return progress.getPhase() == ImportPhase.IMPORT_PHASE_COMPLETED
+        || progress.getPhase() == ImportPhase.IMPORT_PHASE_ABANDONED;
   }
 }

@@ -28,6 +28,7 @@ import io.pinlog.api.v1.RollbackOptions;
 import io.pinlog.api.v1.Rollout;
 import io.pinlog.api.v1.RolloutPhase;
 import io.pinlog.api.v1.RolloutRequest;
+import io.pinlog.client.internal.JobPoller;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;

@@ -1,10 +1,9 @@
 package io.pinlog.client;
 
 import io.pinlog.api.PinlogException;
-import io.pinlog.api.v1.ErrorCode;
+import io.pinlog.client.internal.BlockingCalls;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
 import org.jspecify.annotations.Nullable;
 
@@ -24,13 +23,6 @@ public final class Futures {
    * @throws PinlogException if {@code future} fails or the thread is interrupted
    */
   public static <T extends @Nullable Object> T await(Future<T> future) {
-    try {
-      return future.get();
-    } catch (ExecutionException e) {
-      throw PinlogException.from(e);
-    } catch (InterruptedException e) {
-      Thread.currentThread().interrupt();
-      throw new PinlogException(ErrorCode.UNAVAILABLE, "Interrupted while awaiting a response", e);
-    }
+    return BlockingCalls.awaitResult(future);
   }
 }

@@ -12,6 +12,8 @@ import io.pinlog.api.v1.HandoffRequest;
 import io.pinlog.api.v1.HandoffResponse;
 import io.pinlog.api.v1.PartitionState;
 import io.pinlog.api.v1.RangeOwnership;
+import io.pinlog.client.internal.MetadataClient;
+import io.pinlog.client.internal.Partitions;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;

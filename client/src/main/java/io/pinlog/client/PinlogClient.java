@@ -4,7 +4,6 @@ import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.grpc.ManagedChannel;
-import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.nio.NioIoHandler;
@@ -17,6 +16,10 @@ import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.api.v1.FanOutRequest;
 import io.pinlog.api.v1.Request;
 import io.pinlog.api.v1.Response;
+import io.pinlog.client.internal.routing.Call;
+import io.pinlog.client.internal.routing.MessageBatcher;
+import io.pinlog.client.internal.routing.Router;
+import io.pinlog.client.internal.routing.TreeExecutor;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -49,7 +52,13 @@ public final class PinlogClient implements RequestExecutor, AutoCloseable {
             builder.ioThreadCount,
             new DefaultThreadFactory("pinlog-client", true),
             NioIoHandler.newFactory());
-    router = new Router(builder.addresses, loops, builder.connectTimeout, builder.credentials);
+    Credentials credentials = builder.credentials;
+    router =
+        new Router(
+            builder.addresses,
+            loops,
+            builder.connectTimeout,
+            address -> Addresses.createChannelBuilder(address, credentials));
     requestTimeout = builder.requestTimeout;
     maxInFlightRequests = builder.maxInFlightRequests;
     inFlightCount = new AtomicInteger();
@@ -125,11 +134,6 @@ public final class PinlogClient implements RequestExecutor, AutoCloseable {
     if (!closed.get()) {
       router.suggestLeader(groupId, address);
     }
-  }
-
-  /** Returns one of the client's I/O threads, for another channel of the same process to share. */
-  public EventLoop getEventLoop() {
-    return loops.next();
   }
 
   /** Fetches the cluster map from any node, and updates the routes from it. */

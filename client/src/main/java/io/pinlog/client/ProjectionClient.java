@@ -18,6 +18,7 @@ import io.pinlog.api.v1.ReadStreamRequest;
 import io.pinlog.api.v1.Request;
 import io.pinlog.api.v1.Response;
 import io.pinlog.api.v1.SlotRange;
+import io.pinlog.client.internal.Partitions;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;

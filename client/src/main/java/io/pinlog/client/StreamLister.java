@@ -8,6 +8,7 @@ import io.pinlog.api.v1.GroupInfo;
 import io.pinlog.api.v1.ListStreamsRequest;
 import io.pinlog.api.v1.ListStreamsResponse;
 import io.pinlog.api.v1.SlotRange;
+import io.pinlog.client.internal.Partitions;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;

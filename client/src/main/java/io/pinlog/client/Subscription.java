@@ -15,6 +15,7 @@ import io.pinlog.api.v1.SlotRange;
 import io.pinlog.api.v1.StreamChange;
 import io.pinlog.api.v1.SubscriptionCheckpoint;
 import io.pinlog.api.v1.SubscriptionCursor;
+import io.pinlog.client.internal.Partitions;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;

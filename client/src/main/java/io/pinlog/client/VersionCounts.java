@@ -8,6 +8,7 @@ import io.pinlog.api.v1.Request;
 import io.pinlog.api.v1.Response;
 import io.pinlog.api.v1.StoreQuery;
 import io.pinlog.api.v1.VersionCount;
+import io.pinlog.client.internal.Partitions;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;

@@ -20,20 +20,20 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
 
 /** An Exchange server on a real socket whose answers a test controls. */
-final class ScriptedNode extends ExchangeServiceGrpc.ExchangeServiceImplBase {
-  final AtomicInteger requestCount = new AtomicInteger();
+public final class ScriptedNode extends ExchangeServiceGrpc.ExchangeServiceImplBase {
+  public final AtomicInteger requestCount = new AtomicInteger();
   final AtomicInteger batchCount = new AtomicInteger();
-  final AtomicInteger openedStreamCount = new AtomicInteger();
-  final AtomicInteger cancelledStreamCount = new AtomicInteger();
-  final String address;
+  public final AtomicInteger openedStreamCount = new AtomicInteger();
+  public final AtomicInteger cancelledStreamCount = new AtomicInteger();
+  public final String address;
   volatile ClusterMap map = ClusterMap.getDefaultInstance();
-  volatile Function<Request, CompletableFuture<Response>> handler;
+  public volatile Function<Request, CompletableFuture<Response>> handler;
 
   private final int port;
   private Server server;
   private volatile CompletableFuture<Boolean> resumed = CompletableFuture.completedFuture(true);
 
-  ScriptedNode() throws IOException {
+  public ScriptedNode() throws IOException {
     server = startServer(0);
     port = server.getPort();
     address = "127.0.0.1:" + port;
@@ -48,7 +48,7 @@ final class ScriptedNode extends ExchangeServiceGrpc.ExchangeServiceImplBase {
     resumed.complete(true);
   }
 
-  void stopNode() throws InterruptedException {
+  public void stopNode() throws InterruptedException {
     server.shutdownNow().awaitTermination();
   }
 

@@ -6,6 +6,7 @@ import io.pinlog.api.v1.DecisionKind;
 import io.pinlog.api.v1.Payload;
 import io.pinlog.api.v1.RecordKind;
 import io.pinlog.api.v1.StreamRecord;
+import io.pinlog.engine.schema.Downcasters;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;

@@ -11,6 +11,7 @@ import io.pinlog.engine.json.Codec;
 import io.pinlog.engine.json.JsonException;
 import io.pinlog.engine.json.JsonField;
 import io.pinlog.engine.json.JsonValueCodec;
+import io.pinlog.engine.loading.InterruptChecks;
 import io.pinlog.sdk.JsonValue;
 import java.math.BigDecimal;
 import java.util.ArrayList;

@@ -5,6 +5,7 @@ import io.pinlog.api.PinlogException;
 import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.api.v1.Payload;
 import io.pinlog.engine.json.JsonValueCodec;
+import io.pinlog.engine.loading.UserCode;
 import io.pinlog.sdk.JsonValue;
 import io.pinlog.sdk.RowChange;
 import java.util.ArrayList;

@@ -11,6 +11,7 @@ import io.pinlog.api.v1.Snapshot;
 import io.pinlog.api.v1.StreamStatus;
 import io.pinlog.api.v1.WorkflowSnapshot;
 import io.pinlog.engine.json.Codec;
+import io.pinlog.engine.loading.UserCode;
 import org.jspecify.annotations.Nullable;
 
 /** Encodes and restores snapshots. */

@@ -6,6 +6,7 @@ import com.google.protobuf.ByteString;
 import io.pinlog.api.PinlogException;
 import io.pinlog.api.v1.FieldChange;
 import io.pinlog.engine.json.JsonField;
+import io.pinlog.engine.loading.UserCode;
 import java.util.List;
 
 /** Compares two instances of one stream field by field. Every method calls user code. */

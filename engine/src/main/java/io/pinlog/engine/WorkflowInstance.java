@@ -10,6 +10,7 @@ import io.pinlog.api.v1.StreamRecord;
 import io.pinlog.api.v1.StreamStatus;
 import io.pinlog.api.v1.Task;
 import io.pinlog.engine.json.JsonException;
+import io.pinlog.engine.loading.UserCode;
 import java.util.List;
 import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;

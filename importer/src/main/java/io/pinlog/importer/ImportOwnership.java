@@ -1,5 +1,6 @@
 package io.pinlog.importer;
 
+import io.pinlog.api.Imports;
 import io.pinlog.api.PinlogException;
 import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.api.v1.ImportNamespace;
@@ -64,7 +65,7 @@ final class ImportOwnership {
   }
 
   private static void recordTakeover(ImportProgress.Builder progress, long nowMs) {
-    if (progress.getReportTimeMs() > 0 && !ImportRegistry.hasEnded(progress.build())) {
+    if (progress.getReportTimeMs() > 0 && !Imports.hasEnded(progress.build())) {
       progress.setLagMs(progress.getLagMs() + Math.max(0, nowMs - progress.getReportTimeMs()));
     }
     progress

@@ -9,7 +9,6 @@ import io.pinlog.api.v1.Failure;
 import io.pinlog.api.v1.ImportNamespace;
 import io.pinlog.api.v1.ImportProgress;
 import io.pinlog.api.v1.VerificationProgress;
-import io.pinlog.importer.state.ImportRegistry;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
@@ -108,7 +107,7 @@ public record ImportStatus(
                   "Import %s has the unknown phase %d"
                       .formatted(namespace.getImportName(), progress.getPhaseValue()));
         };
-    boolean reporting = !ImportRegistry.hasEnded(progress) && progress.getReportTimeMs() > 0;
+    boolean reporting = !Imports.hasEnded(progress) && progress.getReportTimeMs() > 0;
 
     long reportAgeMs = nowMs - progress.getReportTimeMs();
     boolean running =
@@ -117,13 +116,13 @@ public record ImportStatus(
             && Math.min(reportAgeMs, nowMs - progress.getAliveTimeMs()) < REPORT_TIMEOUT_MS;
     boolean measuring = running && reportAgeMs < REPORT_TIMEOUT_MS;
     boolean feedEnded =
-        ImportRegistry.hasEnded(progress)
+        Imports.hasEnded(progress)
             || current.stream()
                     .filter(bucket -> bucket.getPhase() == BucketPhase.BUCKET_COMPLETED)
                     .count()
                 == namespace.getBucketCount();
     Optional<Long> retainedBytes =
-        measuring || ImportRegistry.hasEnded(progress)
+        measuring || Imports.hasEnded(progress)
             ? Optional.of(progress.getRetainedSourceBytes())
             : retainedBytesReader.get();
     VerificationProgress verification = progress.getVerification();

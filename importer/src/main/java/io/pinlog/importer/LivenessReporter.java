@@ -1,9 +1,9 @@
 package io.pinlog.importer;
 
+import io.pinlog.api.Imports;
 import io.pinlog.api.PinlogException;
 import io.pinlog.api.v1.ImportProgress;
 import io.pinlog.importer.environment.ImportEnvironment;
-import io.pinlog.importer.state.ImportRegistry;
 import java.time.Duration;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -67,7 +67,7 @@ final class LivenessReporter implements AutoCloseable {
   }
 
   private boolean isSilent(ImportProgress progress) {
-    return !ImportRegistry.hasEnded(progress)
+    return !Imports.hasEnded(progress)
         && !progress.hasFailure()
         && environment.getTimeMs() - progress.getReportTimeMs() > INTERVAL.toMillis();
   }

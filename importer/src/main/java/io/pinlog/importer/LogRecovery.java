@@ -1,5 +1,6 @@
 package io.pinlog.importer;
 
+import io.pinlog.api.Imports;
 import io.pinlog.api.PinlogException;
 import io.pinlog.api.RequestExecutor;
 import io.pinlog.api.v1.AcquireBucketRequest;
@@ -56,7 +57,7 @@ final class LogRecovery {
         new BucketClient(environment, executor, definition.getNamespace()).listBuckets();
     try (ChangeLogSource source = new ChangeLogSource(mapping, settings)) {
       // A second pass would apply the marker of an earlier attempt again.
-      if (ImportRegistry.hasEnded(progress)
+      if (Imports.hasEnded(progress)
           || states.stream().anyMatch(state -> state.getAttempt() > 0)
           || source.isUnchanged(definition, progress, states)) {
         return definition;

@@ -11,7 +11,7 @@ import io.pinlog.api.v1.Response;
 import io.pinlog.api.v1.TransactionSnapshot;
 import io.pinlog.api.v1.VerificationState;
 import io.pinlog.client.Futures;
-import io.pinlog.client.MetadataClient;
+import io.pinlog.client.internal.MetadataClient;
 import io.pinlog.core.history.StoredMessages;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;

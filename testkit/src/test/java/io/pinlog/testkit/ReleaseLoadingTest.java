@@ -12,7 +12,7 @@ import io.pinlog.api.v1.EventSchema;
 import io.pinlog.api.v1.LogicManifest;
 import io.pinlog.api.v1.ReleaseManifest;
 import io.pinlog.engine.Release;
-import io.pinlog.engine.ReleaseArchive;
+import io.pinlog.engine.loading.ReleaseArchive;
 import java.lang.ref.WeakReference;
 import java.time.Duration;
 import java.util.Arrays;

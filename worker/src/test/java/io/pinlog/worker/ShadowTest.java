@@ -10,7 +10,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.google.protobuf.ByteString;
 import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.client.Futures;
-import io.pinlog.worker.extension.ShadowMismatch;
+import io.pinlog.worker.stream.ShadowMismatch;
 import org.junit.jupiter.api.Test;
 
 class ShadowTest extends WorkerTestBase {

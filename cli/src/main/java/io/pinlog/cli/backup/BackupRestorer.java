@@ -2,6 +2,7 @@ package io.pinlog.cli.backup;
 
 import static io.pinlog.client.Futures.await;
 
+import io.pinlog.api.Imports;
 import io.pinlog.api.PinlogException;
 import io.pinlog.api.Protocol;
 import io.pinlog.api.Slots;
@@ -25,7 +26,6 @@ import io.pinlog.client.ClusterClient;
 import io.pinlog.client.Futures;
 import io.pinlog.client.PinlogClient;
 import io.pinlog.client.ReleaseClient;
-import io.pinlog.importer.state.ImportRegistry;
 import java.io.IOException;
 import java.security.SecureRandom;
 import java.time.Duration;
@@ -220,7 +220,7 @@ final class BackupRestorer {
     MetadataEntry.Builder write = entry.toBuilder().clearRevision();
     if (entry.getKey().startsWith(Protocol.IMPORT_PROGRESS_KEY_PREFIX)) {
       ImportProgress progress = ImportProgress.parseFrom(entry.getValue());
-      if (!ImportRegistry.hasEnded(progress)) {
+      if (!Imports.hasEnded(progress)) {
         write.setValue(
             progress.toBuilder()
                 .setPhase(ImportPhase.IMPORT_PHASE_ABANDONED)

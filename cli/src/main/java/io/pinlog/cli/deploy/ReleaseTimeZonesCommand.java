@@ -2,7 +2,7 @@ package io.pinlog.cli.deploy;
 
 import com.google.common.collect.Maps;
 import com.google.common.io.MoreFiles;
-import io.pinlog.engine.TimeZoneLibrary;
+import io.pinlog.engine.loading.TimeZoneLibrary;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

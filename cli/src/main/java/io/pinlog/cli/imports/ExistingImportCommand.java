@@ -1,5 +1,6 @@
 package io.pinlog.cli.imports;
 
+import io.pinlog.api.Imports;
 import io.pinlog.api.PinlogException;
 import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.api.v1.ImportProgress;
@@ -44,7 +45,7 @@ abstract class ExistingImportCommand extends ClientCommand {
     }
     List<String> candidates =
         imports.entrySet().stream()
-            .filter(entry -> imports.size() == 1 || !ImportRegistry.hasEnded(entry.getValue()))
+            .filter(entry -> imports.size() == 1 || !Imports.hasEnded(entry.getValue()))
             .map(Map.Entry::getKey)
             .toList();
     if (candidates.size() != 1) {

@@ -6,6 +6,7 @@ import io.pinlog.api.PinlogException;
 import io.pinlog.api.Protocol;
 import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.cli.TopLevelCommand;
+import io.pinlog.cli.imports.RegistryImportMonitor;
 import io.pinlog.cli.warmup.OptimizeCommand;
 import io.pinlog.cli.warmup.ScratchWarmUp;
 import io.pinlog.client.Addresses;

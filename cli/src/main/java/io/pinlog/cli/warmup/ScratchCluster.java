@@ -4,7 +4,7 @@ import static io.pinlog.client.Futures.await;
 
 import com.google.common.io.MoreFiles;
 import com.google.common.net.HostAndPort;
-import io.pinlog.cli.node.RegistryImportMonitor;
+import io.pinlog.cli.imports.RegistryImportMonitor;
 import io.pinlog.client.ClusterClient;
 import io.pinlog.client.PinlogClient;
 import io.pinlog.server.node.NodeConfig;

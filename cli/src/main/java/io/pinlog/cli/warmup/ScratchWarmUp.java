@@ -1,6 +1,6 @@
 package io.pinlog.cli.warmup;
 
-import io.pinlog.server.cluster.WarmUp;
+import io.pinlog.server.leadership.WarmUp;
 import io.pinlog.server.node.NodeServer;
 import io.pinlog.server.security.NodeSecurity;
 import java.io.IOException;

@@ -33,7 +33,6 @@ import io.pinlog.core.history.HistoryTransaction;
 import io.pinlog.core.history.KeyBuilder;
 import io.pinlog.core.history.StreamKey;
 import io.pinlog.core.history.Table;
-import io.pinlog.core.partition.ImportContext;
 import java.util.List;
 import java.util.stream.IntStream;
 

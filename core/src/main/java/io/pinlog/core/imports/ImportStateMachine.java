@@ -15,8 +15,6 @@ import io.pinlog.api.v1.ReadQuarantineRequest;
 import io.pinlog.api.v1.Response;
 import io.pinlog.api.v1.SlotRange;
 import io.pinlog.core.history.HistoryView;
-import io.pinlog.core.partition.ImportContext;
-import io.pinlog.core.partition.ImportHandler;
 import java.util.List;
 
 /** Dispatches a partition's import commands and queries. It keeps no state in memory. */

@@ -13,7 +13,6 @@ import io.pinlog.api.v1.SlotRange;
 import io.pinlog.core.history.HistoryReader;
 import io.pinlog.core.history.HistoryTransaction;
 import io.pinlog.core.history.StoredMessages;
-import io.pinlog.core.partition.ImportContext;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;

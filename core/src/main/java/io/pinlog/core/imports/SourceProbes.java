@@ -7,7 +7,6 @@ import io.pinlog.api.v1.SourceProbe;
 import io.pinlog.core.history.HistoryReader;
 import io.pinlog.core.history.KeyBuilder;
 import io.pinlog.core.history.StoredMessages;
-import io.pinlog.core.partition.ImportContext;
 import java.util.ArrayList;
 import java.util.List;
 

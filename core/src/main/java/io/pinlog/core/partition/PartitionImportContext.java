@@ -17,6 +17,7 @@ import io.pinlog.api.v1.StreamRecord;
 import io.pinlog.core.command.EncodedRecord;
 import io.pinlog.core.history.HistoryTransaction;
 import io.pinlog.core.history.StreamKey;
+import io.pinlog.core.imports.ImportContext;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 

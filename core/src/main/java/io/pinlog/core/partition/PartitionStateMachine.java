@@ -32,6 +32,7 @@ import io.pinlog.core.history.HistoryTransaction;
 import io.pinlog.core.history.HistoryView;
 import io.pinlog.core.history.StreamKey;
 import io.pinlog.core.imports.ImportBackup;
+import io.pinlog.core.imports.ImportHandler;
 import io.pinlog.core.imports.ImportStateMachine;
 import io.pinlog.core.placement.PartitionSplits;
 import io.pinlog.core.replica.CorruptDataException;

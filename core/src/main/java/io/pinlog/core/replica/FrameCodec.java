@@ -100,7 +100,7 @@ public final class FrameCodec {
     }
   }
 
-  static int computeSize(Message message) {
+  public static int computeSize(Message message) {
     return HEADER_BYTES
         + switch (message.body()) {
           case VoteRequest _ -> 1 + 2 * Long.BYTES;

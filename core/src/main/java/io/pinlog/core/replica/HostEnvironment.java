@@ -6,7 +6,7 @@ import java.util.function.LongSupplier;
 import java.util.random.RandomGenerator;
 
 /**
- * Everything through which a {@link ReplicaHost} reaches the outside.
+ * Everything through which a {@code ReplicaHost} reaches the outside.
  *
  * @param eventLoop the single thread that calls the host; accepts tasks from any thread and never
  *     runs them inline

@@ -3,7 +3,7 @@ package io.pinlog.core.replica;
 import io.pinlog.raft.RaftOptions;
 
 /**
- * Timeouts and limits of a {@link ReplicaHost}.
+ * Timeouts and limits of a {@code ReplicaHost}.
  *
  * @param maxCacheBytes the size of all entry caches above which entries still in use are evicted
  * @param maxPendingBytes the size of all incomplete proposals and reads at which more are refused;

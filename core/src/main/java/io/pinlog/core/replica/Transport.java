@@ -9,8 +9,8 @@ public interface Transport {
   int MAX_FRAME_BYTES = 48 << 20;
 
   /**
-   * Queues {@code messages} as one {@link FrameCodec} frame for the peer's {@link
-   * ReplicaHost#receiveFrame}. Called on the event loop; must not block. An empty queue accepts any
+   * Queues {@code messages} as one {@link FrameCodec} frame for the peer's {@code
+   * ReplicaHost.receiveFrame}. Called on the event loop; must not block. An empty queue accepts any
    * size.
    *
    * @return false if the frame was dropped because the peer is unreachable or its queue is full

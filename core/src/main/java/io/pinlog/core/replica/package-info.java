@@ -1,4 +1,4 @@
-/** Hosts all Raft groups of a node over one write-ahead log and one transport, without I/O. */
+/** The interfaces between a replica and its state machine, its log, its transport and its node. */
 @NullMarked
 package io.pinlog.core.replica;
 

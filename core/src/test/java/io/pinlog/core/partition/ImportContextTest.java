@@ -15,6 +15,8 @@ import io.pinlog.api.v1.SlotRange;
 import io.pinlog.api.v1.StreamRecord;
 import io.pinlog.core.history.HistoryView;
 import io.pinlog.core.history.StreamKey;
+import io.pinlog.core.imports.ImportContext;
+import io.pinlog.core.imports.ImportHandler;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;

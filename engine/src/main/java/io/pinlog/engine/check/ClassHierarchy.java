@@ -2,7 +2,7 @@ package io.pinlog.engine.check;
 
 import io.pinlog.api.PinlogException;
 import io.pinlog.api.v1.ErrorCode;
-import io.pinlog.engine.ReleaseArchive;
+import io.pinlog.engine.loading.ReleaseArchive;
 import java.lang.reflect.Method;
 import java.lang.reflect.Modifier;
 import java.util.ArrayDeque;

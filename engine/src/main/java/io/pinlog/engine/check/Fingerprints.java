@@ -5,7 +5,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
 import io.pinlog.api.Hashes;
-import io.pinlog.engine.ReleaseArchive;
+import io.pinlog.engine.loading.ReleaseArchive;
 import io.pinlog.sdk.TimeZones;
 import java.nio.ByteBuffer;
 import java.security.MessageDigest;

@@ -16,7 +16,7 @@ import io.pinlog.api.v1.Request;
 import io.pinlog.api.v1.Response;
 import io.pinlog.client.ClusterClient;
 import io.pinlog.client.Futures;
-import io.pinlog.client.Partitions;
+import io.pinlog.client.internal.Partitions;
 import io.pinlog.importer.environment.ImportEnvironment;
 import java.util.HashMap;
 import java.util.List;

@@ -8,11 +8,10 @@ import io.pinlog.api.RequestExecutor;
 import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.api.v1.ImportDefinition;
 import io.pinlog.api.v1.ImportNamespace;
-import io.pinlog.api.v1.ImportPhase;
 import io.pinlog.api.v1.ImportProgress;
 import io.pinlog.api.v1.MetadataEntry;
 import io.pinlog.client.Futures;
-import io.pinlog.client.MetadataClient;
+import io.pinlog.client.internal.MetadataClient;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -30,11 +29,6 @@ public final class ImportRegistry {
 
   public ImportRegistry(RequestExecutor executor) {
     this.metadata = new MetadataClient(executor);
-  }
-
-  public static boolean hasEnded(ImportProgress progress) {
-    return progress.getPhase() == ImportPhase.IMPORT_PHASE_COMPLETED
-        || progress.getPhase() == ImportPhase.IMPORT_PHASE_ABANDONED;
   }
 
   public Map<String, ImportProgress> listImports() {

@@ -16,7 +16,7 @@ import io.pinlog.api.v1.TransactionSnapshot;
 import io.pinlog.api.v1.VerificationProgress;
 import io.pinlog.api.v1.VerificationState;
 import io.pinlog.client.Futures;
-import io.pinlog.client.MetadataClient;
+import io.pinlog.client.internal.MetadataClient;
 import io.pinlog.importer.environment.ImportEnvironment;
 import java.time.Duration;
 import java.util.ArrayList;

@@ -146,7 +146,7 @@ public final class ImportVerifier {
     long checkpoint = -1;
     while (true) {
       ImportProgress progress = registry.getProgress(namespace.getImportName());
-      if (progress.getCheckpoint() >= offset || ImportRegistry.hasEnded(progress)) {
+      if (progress.getCheckpoint() >= offset || Imports.hasEnded(progress)) {
         return;
       }
       if (progress.hasFailure()) {

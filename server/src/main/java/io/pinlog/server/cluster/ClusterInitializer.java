@@ -12,6 +12,7 @@ import io.pinlog.api.v1.NodeStatus;
 import io.pinlog.client.Futures;
 import io.pinlog.core.placement.InitialPlacement;
 import io.pinlog.core.placement.UpgradePlanner;
+import io.pinlog.server.membership.Membership;
 import io.pinlog.server.transport.ControlClient;
 import java.time.Duration;
 import java.util.ArrayList;

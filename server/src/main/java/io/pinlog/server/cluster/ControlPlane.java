@@ -17,6 +17,7 @@ import io.pinlog.api.v1.RaiseFeatureLevel;
 import io.pinlog.api.v1.Response;
 import io.pinlog.api.v1.WaitingNodeList;
 import io.pinlog.core.placement.UpgradePlanner;
+import io.pinlog.server.membership.Membership;
 import io.pinlog.server.scrub.ScrubService;
 import io.pinlog.server.transport.ControlClient;
 import java.time.Duration;

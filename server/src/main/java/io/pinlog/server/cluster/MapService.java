@@ -12,6 +12,8 @@ import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.api.v1.NodeInfo;
 import io.pinlog.client.Futures;
 import io.pinlog.core.placement.MapUpdates;
+import io.pinlog.server.group.GroupTable;
+import io.pinlog.server.membership.Membership;
 import io.pinlog.server.transport.ControlClient;
 import java.time.Duration;
 import java.util.List;

@@ -4,6 +4,7 @@ import io.pinlog.api.PinlogException;
 import io.pinlog.api.v1.ClusterMapUpdate;
 import io.pinlog.api.v1.NodeInfo;
 import io.pinlog.api.v1.PeerHeartbeat;
+import io.pinlog.server.membership.Membership;
 import io.pinlog.server.transport.PeerTransport;
 import java.time.Duration;
 import java.util.List;

@@ -2,6 +2,7 @@ package io.pinlog.server.dispatch;
 
 import io.pinlog.api.Slots;
 import io.pinlog.api.v1.Request;
+import io.pinlog.server.limits.MemoryBudget;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicIntegerArray;
 import java.util.concurrent.atomic.AtomicLong;

@@ -1,6 +1,7 @@
 package io.pinlog.server.dispatch;
 
 import io.pinlog.api.v1.Response;
+import io.pinlog.server.limits.MemoryBudget;
 import java.util.List;
 
 /** The connection to which responses go. Thread-safe. */

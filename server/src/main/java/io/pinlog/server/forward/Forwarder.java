@@ -47,7 +47,7 @@ import io.pinlog.client.StoreClient;
 import io.pinlog.client.StreamPager;
 import io.pinlog.client.VersionCounts;
 import io.pinlog.client.WorkflowClient;
-import io.pinlog.server.dispatch.MemoryBudget;
+import io.pinlog.server.limits.MemoryBudget;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;

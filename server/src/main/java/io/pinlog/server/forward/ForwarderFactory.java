@@ -8,7 +8,7 @@ import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.api.v1.Identity;
 import io.pinlog.api.v1.TokenRole;
 import io.pinlog.client.PinlogClient;
-import io.pinlog.server.dispatch.MemoryBudget;
+import io.pinlog.server.limits.MemoryBudget;
 import io.pinlog.server.security.AccessControl;
 import io.pinlog.server.security.Identities;
 import java.nio.file.Path;

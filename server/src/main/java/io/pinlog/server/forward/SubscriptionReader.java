@@ -11,7 +11,7 @@ import io.pinlog.api.v1.StreamChange;
 import io.pinlog.api.v1.SubscribeRequest;
 import io.pinlog.api.v1.SubscriptionPage;
 import io.pinlog.client.Subscription;
-import io.pinlog.server.dispatch.MemoryBudget;
+import io.pinlog.server.limits.MemoryBudget;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;

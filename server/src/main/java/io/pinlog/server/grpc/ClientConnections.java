@@ -9,7 +9,7 @@ import io.grpc.ServerCallHandler;
 import io.grpc.ServerInterceptor;
 import io.netty.channel.Channel;
 import io.netty.util.AttributeKey;
-import io.pinlog.server.dispatch.MemoryBudget;
+import io.pinlog.server.limits.MemoryBudget;
 
 /** Gives services the connection of the current call. */
 public final class ClientConnections implements ServerInterceptor {

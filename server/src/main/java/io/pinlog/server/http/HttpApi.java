@@ -6,7 +6,7 @@ import io.netty.handler.codec.http.HttpServerCodec;
 import io.netty.handler.flow.FlowControlHandler;
 import io.netty.handler.timeout.IdleStateHandler;
 import io.pinlog.server.forward.ForwarderFactory;
-import io.pinlog.server.forward.RequestBudgets;
+import io.pinlog.server.limits.RequestBudgets;
 import io.pinlog.server.security.AccessControl;
 import java.util.List;
 import java.util.concurrent.TimeUnit;

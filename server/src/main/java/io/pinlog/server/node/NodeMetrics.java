@@ -13,7 +13,7 @@ import io.pinlog.api.v1.DiskStatus;
 import io.pinlog.api.v1.ReplicaReport;
 import io.pinlog.api.v1.ScrubStatus;
 import io.pinlog.server.cluster.ClusterNode;
-import io.pinlog.server.dispatch.MemoryBudget;
+import io.pinlog.server.limits.MemoryBudget;
 import io.pinlog.server.security.NodeSecurity;
 import io.pinlog.server.worker.WorkerLink;
 import io.pinlog.storage.runs.StoreStatistics;

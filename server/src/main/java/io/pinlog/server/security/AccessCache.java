@@ -6,7 +6,7 @@ import io.pinlog.api.Protocol;
 import io.pinlog.api.v1.MetadataEntry;
 import io.pinlog.api.v1.MetadataResponse;
 import io.pinlog.client.Futures;
-import io.pinlog.client.MetadataClient;
+import io.pinlog.client.internal.MetadataClient;
 import io.pinlog.core.replica.CorruptDataException;
 import io.pinlog.storage.wal.ChecksummedFile;
 import io.pinlog.storage.wal.DiskDirectory;

@@ -12,7 +12,7 @@ import io.pinlog.api.v1.TokenRecord;
 import io.pinlog.api.v1.TokenRequest;
 import io.pinlog.api.v1.TokenResponse;
 import io.pinlog.client.Futures;
-import io.pinlog.client.MetadataClient;
+import io.pinlog.client.internal.MetadataClient;
 import io.pinlog.core.history.StoredMessages;
 import java.util.List;
 import java.util.Map;

@@ -19,7 +19,7 @@ import io.pinlog.api.v1.Response;
 import io.pinlog.core.step.StepDriver;
 import io.pinlog.core.step.StepHost;
 import io.pinlog.server.cluster.ClusterNode;
-import io.pinlog.server.cluster.LocalGroup;
+import io.pinlog.server.group.LocalGroup;
 import io.pinlog.server.monitoring.LatencyBuckets;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;

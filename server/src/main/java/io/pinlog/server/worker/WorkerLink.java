@@ -18,7 +18,7 @@ import io.pinlog.api.v1.LedGroup;
 import io.pinlog.core.step.StepDriver;
 import io.pinlog.core.step.WorkerCall;
 import io.pinlog.server.cluster.ClusterNode;
-import io.pinlog.server.cluster.WarmUp;
+import io.pinlog.server.leadership.WarmUp;
 import io.pinlog.server.transport.EventLoops;
 import java.io.IOException;
 import java.nio.file.Files;

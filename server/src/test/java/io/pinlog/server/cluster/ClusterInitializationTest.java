@@ -8,6 +8,7 @@ import io.pinlog.api.v1.ClusterMap;
 import io.pinlog.api.v1.InitializeCluster;
 import io.pinlog.client.Futures;
 import io.pinlog.core.placement.InitialPlacement;
+import io.pinlog.server.membership.DataDirectory;
 import io.pinlog.storage.wal.ChecksummedFile;
 import io.pinlog.storage.wal.DiskDirectory;
 import java.io.IOException;

@@ -9,6 +9,7 @@ import com.google.common.io.MoreFiles;
 import io.pinlog.api.v1.ClusterStatus;
 import io.pinlog.client.ClusterClient;
 import io.pinlog.client.Futures;
+import io.pinlog.server.membership.ClusterNodeConfig;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -6,6 +6,7 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.EventLoopGroup;
 import io.pinlog.client.ClusterClient;
+import io.pinlog.server.membership.ClusterNodeConfig;
 import io.pinlog.server.transport.EventLoops;
 import java.io.IOException;
 import java.net.InetSocketAddress;

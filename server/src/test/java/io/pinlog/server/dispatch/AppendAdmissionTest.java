@@ -6,6 +6,7 @@ import io.pinlog.api.v1.AppendRequest;
 import io.pinlog.api.v1.HandoffRequest;
 import io.pinlog.api.v1.Request;
 import io.pinlog.api.v1.StoreCommand;
+import io.pinlog.server.limits.MemoryBudget;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;

@@ -2,6 +2,11 @@ package io.pinlog.storage.runs;
 
 import com.google.protobuf.ByteString;
 import io.pinlog.core.history.StreamKey;
+import io.pinlog.storage.runs.file.BloomFilters;
+import io.pinlog.storage.runs.file.Bytes;
+import io.pinlog.storage.runs.file.RunFile;
+import io.pinlog.storage.runs.file.RunKeys;
+import io.pinlog.storage.runs.memtable.MemtableKeys;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -29,7 +34,7 @@ final class AppendPrefetcher {
     boolean requestMayBeStored;
 
     private int keyAddress;
-    private long[] filter = BloomFilters.EMPTY;
+    private long[] filter = BloomFilters.getEmptyFilter();
 
     private Append(StreamKey stream, ByteString requestId) {
       this.stream = stream;

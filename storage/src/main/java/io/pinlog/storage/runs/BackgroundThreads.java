@@ -1,5 +1,6 @@
 package io.pinlog.storage.runs;
 
+import io.pinlog.storage.runs.file.RunKind;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;

@@ -3,6 +3,8 @@ package io.pinlog.storage.runs;
 import com.google.protobuf.ByteString;
 import io.pinlog.api.v1.SlotRange;
 import io.pinlog.core.history.QueueCache;
+import io.pinlog.storage.runs.file.Manifest;
+import io.pinlog.storage.runs.memtable.Memtable;
 import java.util.List;
 
 /**

@@ -1,6 +1,9 @@
 package io.pinlog.storage.runs;
 
 import io.pinlog.api.v1.SlotRange;
+import io.pinlog.storage.runs.file.Cursor;
+import io.pinlog.storage.runs.file.RunFile;
+import io.pinlog.storage.runs.file.RunKeys;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 

@@ -1,5 +1,13 @@
 package io.pinlog.storage.runs;
 
+import io.pinlog.storage.runs.file.Cursor;
+import io.pinlog.storage.runs.file.Manifest;
+import io.pinlog.storage.runs.file.MergingCursor;
+import io.pinlog.storage.runs.file.RecordRange;
+import io.pinlog.storage.runs.file.RunFile;
+import io.pinlog.storage.runs.file.RunKeys;
+import io.pinlog.storage.runs.file.RunKind;
+import io.pinlog.storage.runs.memtable.Memtable;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;

@@ -1,6 +1,8 @@
 package io.pinlog.storage.runs;
 
 import com.google.protobuf.ByteString;
+import io.pinlog.storage.runs.file.Bytes;
+import io.pinlog.storage.runs.file.RunKeys;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.function.LongSupplier;

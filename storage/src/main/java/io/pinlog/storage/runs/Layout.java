@@ -3,6 +3,9 @@ package io.pinlog.storage.runs;
 import com.google.protobuf.ByteString;
 import io.pinlog.api.v1.SlotRange;
 import io.pinlog.core.history.ReferenceCount;
+import io.pinlog.storage.runs.file.RunFile;
+import io.pinlog.storage.runs.file.RunSet;
+import io.pinlog.storage.runs.memtable.Memtable;
 import java.util.List;
 
 /** The memtables and runs of a store at one time, which it keeps from being released. */

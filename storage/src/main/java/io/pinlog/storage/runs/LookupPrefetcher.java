@@ -1,5 +1,8 @@
 package io.pinlog.storage.runs;
 
+import io.pinlog.storage.runs.file.Block;
+import io.pinlog.storage.runs.file.RunFile;
+import io.pinlog.storage.runs.file.RunKeys;
 import java.util.List;
 
 /**

@@ -2,6 +2,13 @@ package io.pinlog.storage.runs;
 
 import io.pinlog.api.Slots;
 import io.pinlog.api.v1.SlotRange;
+import io.pinlog.storage.runs.file.Cursor;
+import io.pinlog.storage.runs.file.Manifest;
+import io.pinlog.storage.runs.file.MergingCursor;
+import io.pinlog.storage.runs.file.RequestIds;
+import io.pinlog.storage.runs.file.RunCursor;
+import io.pinlog.storage.runs.file.RunFile;
+import io.pinlog.storage.runs.file.RunKind;
 import java.io.IOException;
 import java.util.List;
 import org.jspecify.annotations.Nullable;

@@ -3,6 +3,9 @@ package io.pinlog.storage.runs;
 import static java.util.Objects.requireNonNull;
 
 import io.pinlog.api.Slots;
+import io.pinlog.storage.runs.file.Manifest;
+import io.pinlog.storage.runs.file.RunFile;
+import io.pinlog.storage.runs.file.RunKind;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;

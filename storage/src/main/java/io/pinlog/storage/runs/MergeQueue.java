@@ -1,5 +1,7 @@
 package io.pinlog.storage.runs;
 
+import io.pinlog.storage.runs.file.RunFile;
+import io.pinlog.storage.runs.file.RunKind;
 import java.util.Comparator;
 import org.jspecify.annotations.Nullable;
 

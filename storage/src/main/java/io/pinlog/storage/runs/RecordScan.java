@@ -2,6 +2,15 @@ package io.pinlog.storage.runs;
 
 import com.google.protobuf.ByteString;
 import io.pinlog.core.replica.CorruptDataException;
+import io.pinlog.storage.runs.file.ChunkReader;
+import io.pinlog.storage.runs.file.Cursor;
+import io.pinlog.storage.runs.file.RecordRange;
+import io.pinlog.storage.runs.file.RunCursor;
+import io.pinlog.storage.runs.file.RunFile;
+import io.pinlog.storage.runs.file.RunKeys;
+import io.pinlog.storage.runs.memtable.Memtable;
+import io.pinlog.storage.runs.memtable.MemtableChunkCursor;
+import io.pinlog.storage.runs.memtable.MemtableKeys;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;

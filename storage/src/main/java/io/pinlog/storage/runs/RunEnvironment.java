@@ -1,6 +1,14 @@
 package io.pinlog.storage.runs;
 
 import io.pinlog.core.history.HistoryStore;
+import io.pinlog.storage.runs.directory.DiskRunDirectory;
+import io.pinlog.storage.runs.directory.RunDirectory;
+import io.pinlog.storage.runs.file.BlockCache;
+import io.pinlog.storage.runs.file.RunFile;
+import io.pinlog.storage.runs.file.RunKind;
+import io.pinlog.storage.runs.file.RunSet;
+import io.pinlog.storage.runs.memtable.Memtable;
+import io.pinlog.storage.runs.memtable.PagePool;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;

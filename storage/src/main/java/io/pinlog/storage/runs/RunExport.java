@@ -2,6 +2,9 @@ package io.pinlog.storage.runs;
 
 import io.pinlog.core.replica.CorruptDataException;
 import io.pinlog.core.replica.StateExport;
+import io.pinlog.storage.runs.file.RunFile;
+import io.pinlog.storage.runs.file.RunInfo;
+import io.pinlog.storage.runs.memtable.Memtable;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.Deque;

@@ -1,5 +1,8 @@
 package io.pinlog.storage.runs;
 
+import io.pinlog.storage.runs.file.Bytes;
+import io.pinlog.storage.runs.file.RunFile;
+import io.pinlog.storage.runs.file.RunInfo;
 import io.pinlog.storage.wal.LogFile;
 import java.io.IOException;
 import java.nio.ByteBuffer;

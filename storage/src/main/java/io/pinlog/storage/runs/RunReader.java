@@ -1,6 +1,6 @@
 package io.pinlog.storage.runs;
 
-import static io.pinlog.storage.runs.MemtableKeys.NONE;
+import static io.pinlog.storage.runs.memtable.MemtableKeys.NONE;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
@@ -14,6 +14,15 @@ import io.pinlog.core.history.StoredMessages;
 import io.pinlog.core.history.StreamKey;
 import io.pinlog.core.history.Table;
 import io.pinlog.core.replica.CorruptDataException;
+import io.pinlog.storage.runs.file.Bytes;
+import io.pinlog.storage.runs.file.Cursor;
+import io.pinlog.storage.runs.file.MergingCursor;
+import io.pinlog.storage.runs.file.RequestIds;
+import io.pinlog.storage.runs.file.RunCursor;
+import io.pinlog.storage.runs.file.RunFile;
+import io.pinlog.storage.runs.file.RunKeys;
+import io.pinlog.storage.runs.memtable.Memtable;
+import io.pinlog.storage.runs.memtable.MemtableRecords;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;

@@ -8,6 +8,9 @@ import io.pinlog.core.history.HistoryView;
 import io.pinlog.core.replica.CorruptDataException;
 import io.pinlog.core.replica.StateExport;
 import io.pinlog.core.replica.StateImport;
+import io.pinlog.storage.runs.file.Manifest;
+import io.pinlog.storage.runs.file.RunFile;
+import io.pinlog.storage.runs.file.RunSet;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
@@ -17,7 +20,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * A history store that keeps recent writes in a {@link Memtable} and the rest in {@link RunFile}s.
+ * A history store that keeps recent writes in a {@code Memtable} and the rest in {@link RunFile}s.
  * The monitors are taken in this order: {@link Flusher} or {@link Merge}, {@link StoreFiles},
  * {@link StoreState}.
  */

@@ -1,6 +1,17 @@
 package io.pinlog.storage.runs;
 
 import io.pinlog.api.v1.SlotRange;
+import io.pinlog.storage.runs.file.BlockBuilder;
+import io.pinlog.storage.runs.file.BloomFilters;
+import io.pinlog.storage.runs.file.Bytes;
+import io.pinlog.storage.runs.file.ChunkReader;
+import io.pinlog.storage.runs.file.Cursor;
+import io.pinlog.storage.runs.file.Frames;
+import io.pinlog.storage.runs.file.RequestIds;
+import io.pinlog.storage.runs.file.RunFile;
+import io.pinlog.storage.runs.file.RunInfo;
+import io.pinlog.storage.runs.file.RunKeys;
+import io.pinlog.storage.runs.file.RunKind;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.List;

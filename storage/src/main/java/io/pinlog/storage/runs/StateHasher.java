@@ -2,6 +2,11 @@ package io.pinlog.storage.runs;
 
 import com.google.protobuf.ByteString;
 import io.pinlog.api.Hashes;
+import io.pinlog.storage.runs.file.Bytes;
+import io.pinlog.storage.runs.file.ChunkReader;
+import io.pinlog.storage.runs.file.Cursor;
+import io.pinlog.storage.runs.file.RecordRange;
+import io.pinlog.storage.runs.file.RunKeys;
 import java.security.MessageDigest;
 import java.util.function.LongConsumer;
 

@@ -1,6 +1,9 @@
 package io.pinlog.storage.runs;
 
 import io.pinlog.core.replica.CorruptDataException;
+import io.pinlog.storage.runs.file.Manifest;
+import io.pinlog.storage.runs.file.RunSet;
+import io.pinlog.storage.runs.memtable.Memtable;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.ByteString;
 import io.pinlog.core.history.Keys;
 import io.pinlog.core.history.StreamKey;
+import io.pinlog.storage.runs.file.RunKeys;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.SplittableRandom;

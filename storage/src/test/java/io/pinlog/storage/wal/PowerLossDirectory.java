@@ -2,7 +2,7 @@ package io.pinlog.storage.wal;
 
 import static java.util.Objects.requireNonNull;
 
-import io.pinlog.storage.runs.RunDirectory;
+import io.pinlog.storage.runs.directory.RunDirectory;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;

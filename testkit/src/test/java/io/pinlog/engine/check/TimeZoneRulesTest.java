@@ -7,7 +7,7 @@ import io.pinlog.api.v1.Payload;
 import io.pinlog.engine.Inputs;
 import io.pinlog.engine.Release;
 import io.pinlog.engine.StepResult;
-import io.pinlog.engine.TimeZoneLibrary;
+import io.pinlog.engine.loading.TimeZoneLibrary;
 import io.pinlog.testkit.ReleaseCompiler;
 import java.io.IOException;
 import java.time.ZoneId;

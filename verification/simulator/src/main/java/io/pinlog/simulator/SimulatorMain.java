@@ -1,6 +1,9 @@
 package io.pinlog.simulator;
 
+import io.pinlog.simulator.cluster.Simulation;
 import io.pinlog.simulator.imports.ImportSimulation;
+import io.pinlog.simulator.kernel.Coverage;
+import io.pinlog.simulator.kernel.Violation;
 import io.pinlog.simulator.workflow.TransferSimulation;
 import io.pinlog.simulator.workflow.WorkflowSimulation;
 import java.time.Duration;

@@ -17,7 +17,7 @@ import io.pinlog.api.v1.Response;
 import io.pinlog.api.v1.SignalRequest;
 import io.pinlog.api.v1.SignalResponse;
 import io.pinlog.api.v1.WorkflowRequest;
-import io.pinlog.client.SendWindow;
+import io.pinlog.client.internal.routing.SendWindow;
 import io.pinlog.core.step.StepDriver;
 import io.pinlog.core.step.StepHost;
 import io.pinlog.core.step.WorkerCall;

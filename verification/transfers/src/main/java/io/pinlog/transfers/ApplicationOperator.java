@@ -24,7 +24,7 @@ import io.pinlog.api.v1.VersionAssignment;
 import io.pinlog.api.v1.VersionChange;
 import io.pinlog.api.v1.VersionChangeKind;
 import io.pinlog.client.ClusterClient;
-import io.pinlog.client.JobPoller;
+import io.pinlog.client.internal.JobPoller;
 import io.pinlog.transfers.AccountRelease.Variant;
 import java.util.List;
 import java.util.random.RandomGenerator;

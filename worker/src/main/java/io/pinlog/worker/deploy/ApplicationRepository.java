@@ -22,7 +22,7 @@ import io.pinlog.api.v1.MetadataEntry;
 import io.pinlog.api.v1.ReleaseManifest;
 import io.pinlog.api.v1.Rollout;
 import io.pinlog.api.v1.RolloutRequest;
-import io.pinlog.client.MetadataClient;
+import io.pinlog.client.internal.MetadataClient;
 import io.pinlog.worker.deploy.plan.RolloutTransitions;
 import io.pinlog.worker.deploy.plan.Transition;
 import java.util.ArrayList;

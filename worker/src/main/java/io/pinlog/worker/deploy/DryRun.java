@@ -10,7 +10,7 @@ import io.pinlog.api.v1.Rollout;
 import io.pinlog.api.v1.RolloutPhase;
 import io.pinlog.api.v1.RolloutRequest;
 import io.pinlog.client.ClusterClient;
-import io.pinlog.client.JobPoller;
+import io.pinlog.client.internal.JobPoller;
 import io.pinlog.worker.deploy.plan.RolloutJobs;
 import io.pinlog.worker.deploy.plan.RolloutTransitions;
 import io.pinlog.worker.deploy.plan.Transition;

@@ -7,7 +7,7 @@ import io.pinlog.api.v1.Empty;
 import io.pinlog.api.v1.JobProgress;
 import io.pinlog.api.v1.JobRequest;
 import io.pinlog.client.ClusterClient;
-import io.pinlog.client.JobPoller;
+import io.pinlog.client.internal.JobPoller;
 import io.pinlog.worker.environment.WorkerEnvironment;
 import java.time.Duration;
 

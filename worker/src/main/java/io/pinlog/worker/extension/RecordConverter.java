@@ -24,6 +24,7 @@ import io.pinlog.engine.ProjectionStep;
 import io.pinlog.engine.Release;
 import io.pinlog.engine.WorkflowDefinition;
 import io.pinlog.engine.WorkflowInstance;
+import io.pinlog.worker.ownership.OwnedApplication;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.Iterator;

@@ -13,6 +13,7 @@ import io.pinlog.worker.environment.WorkerEnvironment;
 import io.pinlog.worker.handler.HandlerExecutor;
 import io.pinlog.worker.logic.HydratedState;
 import io.pinlog.worker.logic.VersionReleases;
+import io.pinlog.worker.ownership.OwnedApplication;
 import io.pinlog.worker.stream.Standby;
 import java.util.List;
 import java.util.Set;

@@ -3,6 +3,8 @@ package io.pinlog.worker.extension;
 import io.pinlog.api.v1.Assignment;
 import io.pinlog.api.v1.Request;
 import io.pinlog.api.v1.Response;
+import io.pinlog.worker.ownership.OwnedApplication;
+import io.pinlog.worker.stream.ShadowMismatch;
 
 /** A service that runs inside the worker. Its callbacks run on any thread and must not block. */
 public interface WorkerExtension extends AutoCloseable {

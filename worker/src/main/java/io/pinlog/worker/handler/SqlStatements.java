@@ -13,7 +13,7 @@ import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
 /** Encodes statements so that each parameter keeps its class and its exact value. */
-final class SqlStatements {
+public final class SqlStatements {
   private SqlStatements() {}
 
   static HandlerResponse encodeStatements(List<SqlStatement> statements) {
@@ -29,7 +29,7 @@ final class SqlStatements {
     return response.build();
   }
 
-  static List<SqlStatement> decodeStatements(HandlerResponse response) {
+  public static List<SqlStatement> decodeStatements(HandlerResponse response) {
     List<SqlStatement> statements = new ArrayList<>();
     for (HandlerResponse.Statement statement : response.getStatementsList()) {
       List<@Nullable Object> values = new ArrayList<>();

@@ -15,7 +15,6 @@ import io.pinlog.client.Futures;
 import io.pinlog.client.StoreClient;
 import io.pinlog.worker.environment.WakeupSignal;
 import io.pinlog.worker.environment.WorkerEnvironment;
-import io.pinlog.worker.extension.OwnedApplication;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;

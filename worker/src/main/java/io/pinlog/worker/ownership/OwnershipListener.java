@@ -1,6 +1,5 @@
 package io.pinlog.worker.ownership;
 
-import io.pinlog.worker.extension.OwnedApplication;
 import java.util.List;
 
 /** Observes handoffs to this worker. It must not block. */

@@ -4,7 +4,7 @@ import static io.pinlog.client.Futures.await;
 
 import io.pinlog.api.Protocol;
 import io.pinlog.client.ClusterClient;
-import io.pinlog.client.MetadataClient;
+import io.pinlog.client.internal.MetadataClient;
 import io.pinlog.worker.extension.WorkerContext;
 import java.sql.SQLException;
 import java.util.Collections;

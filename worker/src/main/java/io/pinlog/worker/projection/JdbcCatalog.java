@@ -8,7 +8,7 @@ import io.pinlog.api.v1.ProjectionCheckpoint;
 import io.pinlog.api.v1.ProjectionManifest;
 import io.pinlog.api.v1.SlotRange;
 import io.pinlog.engine.SqlStatement;
-import io.pinlog.worker.extension.OwnedApplication;
+import io.pinlog.worker.ownership.OwnedApplication;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.util.List;

@@ -14,7 +14,7 @@ import io.pinlog.api.v1.ReadValuesRequest;
 import io.pinlog.api.v1.ReadValuesResponse;
 import io.pinlog.api.v1.WriteValuesRequest;
 import io.pinlog.client.StoreClient;
-import io.pinlog.worker.extension.OwnedApplication;
+import io.pinlog.worker.ownership.OwnedApplication;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Collection;

@@ -8,7 +8,7 @@ import io.pinlog.api.v1.KeyValue;
 import io.pinlog.api.v1.ReadValuesRequest;
 import io.pinlog.api.v1.WriteValuesRequest;
 import io.pinlog.client.StoreClient;
-import io.pinlog.worker.extension.OwnedApplication;
+import io.pinlog.worker.ownership.OwnedApplication;
 import java.util.OptionalLong;
 
 /**

@@ -11,7 +11,6 @@ import io.pinlog.api.v1.FieldChange;
 import io.pinlog.api.v1.VersionAssignment;
 import io.pinlog.engine.StateComparison;
 import io.pinlog.engine.WorkflowInstance;
-import io.pinlog.worker.extension.ShadowMismatch;
 import io.pinlog.worker.logic.HydratedState;
 import io.pinlog.worker.logic.LogicRunner.CallKey;
 import io.pinlog.worker.logic.LogicRunner.CallKind;

@@ -1,7 +1,6 @@
 package io.pinlog.worker.stream;
 
 import io.pinlog.api.v1.StreamRecord;
-import io.pinlog.worker.extension.ShadowMismatch;
 import java.util.List;
 
 /** Observes the execution of streams. It must not block. */

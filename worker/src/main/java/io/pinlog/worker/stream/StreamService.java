@@ -23,7 +23,6 @@ import io.pinlog.api.v1.Task;
 import io.pinlog.api.v1.VersionAssignment;
 import io.pinlog.client.StoreClient;
 import io.pinlog.engine.Inputs;
-import io.pinlog.worker.extension.ShadowMismatch;
 import io.pinlog.worker.link.StoreLink;
 import io.pinlog.worker.logic.HistoryReplayer;
 import io.pinlog.worker.logic.LogicWatchdog;

@@ -19,7 +19,7 @@ import io.pinlog.api.v1.StreamHead;
 import io.pinlog.api.v1.StreamStatus;
 import io.pinlog.client.Futures;
 import io.pinlog.client.StoreClient;
-import io.pinlog.worker.extension.OwnedApplication;
+import io.pinlog.worker.ownership.OwnedApplication;
 import io.pinlog.worker.ownership.OwnedPartition;
 import io.pinlog.worker.stream.StreamService;
 import java.time.Duration;

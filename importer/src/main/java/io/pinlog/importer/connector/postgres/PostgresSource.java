@@ -4,6 +4,7 @@ import static java.util.stream.Collectors.joining;
 
 import com.google.protobuf.ByteString;
 import io.pinlog.api.Hashes;
+import io.pinlog.api.Imports;
 import io.pinlog.api.PinlogException;
 import io.pinlog.api.v1.BucketState;
 import io.pinlog.api.v1.ChunkBoundary;
@@ -18,7 +19,6 @@ import io.pinlog.importer.source.ChunkReader;
 import io.pinlog.importer.source.FeedListener;
 import io.pinlog.importer.source.Fence;
 import io.pinlog.importer.source.SourceSetup;
-import io.pinlog.importer.state.ImportRegistry;
 import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
@@ -131,12 +131,12 @@ public final class PostgresSource implements ChangeSource {
   @Override
   public void requireIntactSource(ImportDefinition definition, ImportProgress progress) {
     // Once suffices: a replaced server closes the connections, which ends the session.
-    if (!serverIdentified && !ImportRegistry.hasEnded(progress)) {
+    if (!serverIdentified && !Imports.hasEnded(progress)) {
       slot.requireSameServer(definition, slot.readServerIdentity());
       serverIdentified = true;
     }
     Catalog.requireUnchangedTables(session, definition.getSource());
-    if (!ImportRegistry.hasEnded(progress)) {
+    if (!Imports.hasEnded(progress)) {
       Catalog.requirePublishedAndFenced(session, definition.getSource(), objectName);
       if (Catalog.hasTrackingTables(session, objectName)) {
         Catalog.requireUnchangedDefinitions(session, objectName);

@@ -3,8 +3,8 @@ package io.pinlog.benchmarks.backup;
 import static io.pinlog.client.Futures.await;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import io.pinlog.benchmarks.Scenario;
-import io.pinlog.benchmarks.ScenarioRun;
+import io.pinlog.benchmarks.scenario.Scenario;
+import io.pinlog.benchmarks.scenario.ScenarioRun;
 import io.pinlog.client.DeployClient;
 import io.pinlog.client.PinlogClient;
 import io.pinlog.harness.cluster.CliProcess;

@@ -5,8 +5,8 @@ import static io.pinlog.harness.cluster.Examples.getReleaseJar;
 
 import io.pinlog.api.v1.DeployOptions;
 import io.pinlog.api.v1.Rollout;
-import io.pinlog.benchmarks.Scenario;
-import io.pinlog.benchmarks.ScenarioRun;
+import io.pinlog.benchmarks.scenario.Scenario;
+import io.pinlog.benchmarks.scenario.ScenarioRun;
 import io.pinlog.benchmarks.system.DataFiles;
 import io.pinlog.benchmarks.system.Profiler;
 import io.pinlog.client.DeployClient;

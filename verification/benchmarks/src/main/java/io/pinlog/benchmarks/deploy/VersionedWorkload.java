@@ -2,7 +2,7 @@ package io.pinlog.benchmarks.deploy;
 
 import io.pinlog.api.v1.Payload;
 import io.pinlog.api.v1.StreamRecord;
-import io.pinlog.benchmarks.ScenarioRun;
+import io.pinlog.benchmarks.scenario.ScenarioRun;
 import io.pinlog.harness.load.Acknowledgement;
 import io.pinlog.harness.load.CounterWorkload;
 import io.pinlog.harness.load.Violations;

@@ -2,8 +2,8 @@ package io.pinlog.benchmarks.deploy;
 
 import static io.pinlog.client.Futures.await;
 
-import io.pinlog.benchmarks.Scenario;
-import io.pinlog.benchmarks.ScenarioRun;
+import io.pinlog.benchmarks.scenario.Scenario;
+import io.pinlog.benchmarks.scenario.ScenarioRun;
 import io.pinlog.client.DeployClient;
 import io.pinlog.harness.cluster.LocalCluster;
 import io.pinlog.harness.cluster.LocalNode;

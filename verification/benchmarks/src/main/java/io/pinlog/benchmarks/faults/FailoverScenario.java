@@ -3,8 +3,8 @@ package io.pinlog.benchmarks.faults;
 import static io.pinlog.client.Futures.await;
 import static io.pinlog.harness.cluster.Polling.sleepFor;
 
-import io.pinlog.benchmarks.Scenario;
-import io.pinlog.benchmarks.ScenarioRun;
+import io.pinlog.benchmarks.scenario.Scenario;
+import io.pinlog.benchmarks.scenario.ScenarioRun;
 import io.pinlog.benchmarks.system.CpuAffinity;
 import io.pinlog.client.DeployClient;
 import io.pinlog.client.PinlogClient;

@@ -4,9 +4,9 @@ import static io.pinlog.client.Futures.await;
 import static io.pinlog.harness.cluster.Polling.sleepFor;
 
 import io.pinlog.api.v1.GroupStatus;
-import io.pinlog.benchmarks.Scenario;
-import io.pinlog.benchmarks.ScenarioRun;
 import io.pinlog.benchmarks.imports.ImportFaults;
+import io.pinlog.benchmarks.scenario.Scenario;
+import io.pinlog.benchmarks.scenario.ScenarioRun;
 import io.pinlog.client.ClusterClient;
 import io.pinlog.client.DeployClient;
 import io.pinlog.client.PinlogClient;

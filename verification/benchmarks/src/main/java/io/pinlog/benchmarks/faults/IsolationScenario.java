@@ -2,8 +2,8 @@ package io.pinlog.benchmarks.faults;
 
 import com.google.common.base.CaseFormat;
 import com.google.common.base.Splitter;
-import io.pinlog.benchmarks.Scenario;
-import io.pinlog.benchmarks.ScenarioRun;
+import io.pinlog.benchmarks.scenario.Scenario;
+import io.pinlog.benchmarks.scenario.ScenarioRun;
 import io.pinlog.harness.isolation.IsolationTrial;
 import io.pinlog.harness.isolation.TenantFault;
 import io.pinlog.harness.load.Violations;

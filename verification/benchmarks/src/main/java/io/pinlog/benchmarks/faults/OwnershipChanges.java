@@ -7,7 +7,7 @@ import static io.pinlog.harness.cluster.Polling.waitUntil;
 import io.pinlog.api.PinlogException;
 import io.pinlog.api.v1.AppendRequest;
 import io.pinlog.api.v1.ErrorCode;
-import io.pinlog.benchmarks.ScenarioRun;
+import io.pinlog.benchmarks.scenario.ScenarioRun;
 import io.pinlog.client.DeployClient;
 import io.pinlog.client.PinlogClient;
 import io.pinlog.client.StoreClient;

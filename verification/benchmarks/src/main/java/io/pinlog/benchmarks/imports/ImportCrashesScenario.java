@@ -1,7 +1,7 @@
 package io.pinlog.benchmarks.imports;
 
-import io.pinlog.benchmarks.Scenario;
-import io.pinlog.benchmarks.ScenarioRun;
+import io.pinlog.benchmarks.scenario.Scenario;
+import io.pinlog.benchmarks.scenario.ScenarioRun;
 import io.pinlog.client.DeployClient;
 import io.pinlog.client.Futures;
 import io.pinlog.harness.cluster.CliProcess;

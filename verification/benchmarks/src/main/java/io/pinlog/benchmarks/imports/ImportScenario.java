@@ -3,8 +3,8 @@ package io.pinlog.benchmarks.imports;
 import static io.pinlog.client.Futures.await;
 import static io.pinlog.harness.cluster.Examples.getReleaseJar;
 
-import io.pinlog.benchmarks.Scenario;
-import io.pinlog.benchmarks.ScenarioRun;
+import io.pinlog.benchmarks.scenario.Scenario;
+import io.pinlog.benchmarks.scenario.ScenarioRun;
 import io.pinlog.benchmarks.system.Profiler;
 import io.pinlog.cli.demo.ImporterProcess;
 import io.pinlog.client.DeployClient;

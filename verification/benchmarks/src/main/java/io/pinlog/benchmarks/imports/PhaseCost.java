@@ -1,7 +1,7 @@
 package io.pinlog.benchmarks.imports;
 
 import com.google.common.collect.Maps;
-import io.pinlog.benchmarks.ScenarioRun;
+import io.pinlog.benchmarks.scenario.ScenarioRun;
 import io.pinlog.benchmarks.system.ProcessUsage;
 import io.pinlog.benchmarks.system.Profiler;
 import io.pinlog.harness.postgres.LocalPostgres;

@@ -1,6 +1,6 @@
 package io.pinlog.benchmarks.imports;
 
-import io.pinlog.benchmarks.ScenarioRun;
+import io.pinlog.benchmarks.scenario.ScenarioRun;
 import io.pinlog.benchmarks.system.Commands;
 import io.pinlog.benchmarks.system.ProcessUsage;
 import io.pinlog.harness.cluster.LocalCluster;

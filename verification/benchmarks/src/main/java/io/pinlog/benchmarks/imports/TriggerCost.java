@@ -1,6 +1,6 @@
 package io.pinlog.benchmarks.imports;
 
-import io.pinlog.benchmarks.ScenarioRun;
+import io.pinlog.benchmarks.scenario.ScenarioRun;
 import io.pinlog.harness.legacy.LegacyDatabase;
 import io.pinlog.harness.postgres.LocalPostgres;
 import java.io.IOException;

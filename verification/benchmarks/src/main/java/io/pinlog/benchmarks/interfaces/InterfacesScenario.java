@@ -3,8 +3,8 @@ package io.pinlog.benchmarks.interfaces;
 import static io.pinlog.client.Futures.await;
 
 import io.pinlog.api.v1.SignalResponse;
-import io.pinlog.benchmarks.Scenario;
-import io.pinlog.benchmarks.ScenarioRun;
+import io.pinlog.benchmarks.scenario.Scenario;
+import io.pinlog.benchmarks.scenario.ScenarioRun;
 import io.pinlog.client.Addresses;
 import io.pinlog.client.DeployClient;
 import io.pinlog.client.Futures;

@@ -1,6 +1,6 @@
 package io.pinlog.benchmarks.interfaces;
 
-import io.pinlog.benchmarks.ScenarioRun;
+import io.pinlog.benchmarks.scenario.ScenarioRun;
 import io.pinlog.harness.load.Violations;
 import java.time.Duration;
 import java.util.ArrayList;

@@ -4,8 +4,8 @@ import static io.pinlog.client.Futures.await;
 import static io.pinlog.harness.cluster.Polling.sleepFor;
 
 import io.pinlog.api.v1.PlacementSettings;
-import io.pinlog.benchmarks.Scenario;
-import io.pinlog.benchmarks.ScenarioRun;
+import io.pinlog.benchmarks.scenario.Scenario;
+import io.pinlog.benchmarks.scenario.ScenarioRun;
 import io.pinlog.benchmarks.system.ProcessUsage;
 import io.pinlog.client.ClusterClient;
 import io.pinlog.client.DeployClient;

@@ -1,6 +1,6 @@
 package io.pinlog.benchmarks.throughput;
 
-import io.pinlog.benchmarks.ScenarioRun;
+import io.pinlog.benchmarks.scenario.ScenarioRun;
 import io.pinlog.benchmarks.system.DataFiles;
 import io.pinlog.benchmarks.system.ProcessUsage;
 import io.pinlog.client.StoreClient;

@@ -1,6 +1,6 @@
 package io.pinlog.benchmarks.throughput;
 
-import io.pinlog.benchmarks.ScenarioRun;
+import io.pinlog.benchmarks.scenario.ScenarioRun;
 import io.pinlog.harness.load.LatencySummary;
 import io.pinlog.harness.load.LoadGenerator;
 import java.util.function.Supplier;

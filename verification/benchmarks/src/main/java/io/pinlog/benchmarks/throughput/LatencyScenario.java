@@ -1,6 +1,6 @@
 package io.pinlog.benchmarks.throughput;
 
-import io.pinlog.benchmarks.ScenarioRun;
+import io.pinlog.benchmarks.scenario.ScenarioRun;
 import java.io.IOException;
 import java.time.Duration;
 import picocli.CommandLine.Command;

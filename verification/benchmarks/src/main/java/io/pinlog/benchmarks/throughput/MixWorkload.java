@@ -5,7 +5,7 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import com.google.protobuf.UnsafeByteOperations;
 import io.pinlog.api.v1.Payload;
-import io.pinlog.benchmarks.ScenarioRun;
+import io.pinlog.benchmarks.scenario.ScenarioRun;
 import io.pinlog.client.ProjectionClient;
 import io.pinlog.client.WorkflowClient;
 import io.pinlog.harness.cluster.Polling;

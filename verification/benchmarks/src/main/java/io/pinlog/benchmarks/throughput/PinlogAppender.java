@@ -6,7 +6,7 @@ import io.pinlog.api.RequestExecutor;
 import io.pinlog.api.v1.AppendRequest;
 import io.pinlog.api.v1.Payload;
 import io.pinlog.api.v1.StreamRecord;
-import io.pinlog.benchmarks.ScenarioRun;
+import io.pinlog.benchmarks.scenario.ScenarioRun;
 import io.pinlog.client.StoreClient;
 import io.pinlog.client.StreamTypeEpochs;
 import io.pinlog.harness.load.Acknowledgement;

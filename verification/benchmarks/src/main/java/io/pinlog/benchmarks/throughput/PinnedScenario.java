@@ -2,7 +2,7 @@ package io.pinlog.benchmarks.throughput;
 
 import io.pinlog.api.PinlogException;
 import io.pinlog.api.v1.ErrorCode;
-import io.pinlog.benchmarks.Scenario;
+import io.pinlog.benchmarks.scenario.Scenario;
 import io.pinlog.benchmarks.system.CpuAffinity;
 import io.pinlog.benchmarks.system.Profiler;
 import io.pinlog.client.PinlogClient;

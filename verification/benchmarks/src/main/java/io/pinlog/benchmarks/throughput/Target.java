@@ -4,7 +4,7 @@ import static io.pinlog.client.Futures.await;
 
 import io.pinlog.api.RequestExecutor;
 import io.pinlog.api.v1.Payload;
-import io.pinlog.benchmarks.ScenarioRun;
+import io.pinlog.benchmarks.scenario.ScenarioRun;
 import io.pinlog.client.DeployClient;
 import io.pinlog.harness.cluster.Examples;
 import io.pinlog.harness.load.Acknowledgement;

@@ -3,9 +3,9 @@ package io.pinlog.benchmarks.upgrade;
 import static com.google.common.base.Preconditions.checkState;
 import static io.pinlog.harness.cluster.Polling.sleepFor;
 
-import io.pinlog.benchmarks.Scenario;
-import io.pinlog.benchmarks.ScenarioRun;
 import io.pinlog.benchmarks.imports.ImportScenario;
+import io.pinlog.benchmarks.scenario.Scenario;
+import io.pinlog.benchmarks.scenario.ScenarioRun;
 import io.pinlog.client.Addresses;
 import io.pinlog.client.PinlogClient;
 import io.pinlog.harness.legacy.CutoverProbe;

@@ -5,8 +5,8 @@ import static io.pinlog.harness.cluster.Examples.getReleaseJar;
 import static io.pinlog.harness.cluster.Polling.sleepFor;
 
 import io.pinlog.api.FeatureLevels;
-import io.pinlog.benchmarks.Scenario;
-import io.pinlog.benchmarks.ScenarioRun;
+import io.pinlog.benchmarks.scenario.Scenario;
+import io.pinlog.benchmarks.scenario.ScenarioRun;
 import io.pinlog.client.ClusterClient;
 import io.pinlog.client.DeployClient;
 import io.pinlog.client.PinlogClient;

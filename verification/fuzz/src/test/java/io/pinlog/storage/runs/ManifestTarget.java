@@ -4,6 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.pinlog.core.replica.CorruptDataException;
 import io.pinlog.fuzz.FuzzTarget;
+import io.pinlog.storage.runs.file.Bytes;
+import io.pinlog.storage.runs.file.Manifest;
+import io.pinlog.storage.runs.file.RunKind;
 import java.io.IOException;
 import java.util.List;
 

@@ -3,8 +3,8 @@ package io.pinlog.storage.runs;
 import io.pinlog.api.v1.Request;
 import io.pinlog.core.GroupStateMachine;
 import io.pinlog.core.LogEntryTarget;
-import io.pinlog.simulator.NodeStores;
-import io.pinlog.simulator.SimulatedDirectory;
+import io.pinlog.simulator.cluster.NodeStores;
+import io.pinlog.simulator.kernel.SimulatedDirectory;
 import java.io.IOException;
 
 /** Creates the stores from which seeds are taken. */

@@ -8,7 +8,7 @@ import io.pinlog.raft.CheckpointTarget;
 import io.pinlog.raft.Entry;
 import io.pinlog.raft.EntryType;
 import io.pinlog.raft.HardState;
-import io.pinlog.simulator.SimulatedDirectory;
+import io.pinlog.simulator.kernel.SimulatedDirectory;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;

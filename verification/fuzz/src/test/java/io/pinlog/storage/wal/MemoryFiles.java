@@ -1,6 +1,6 @@
 package io.pinlog.storage.wal;
 
-import io.pinlog.simulator.SimulatedDirectory;
+import io.pinlog.simulator.kernel.SimulatedDirectory;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 

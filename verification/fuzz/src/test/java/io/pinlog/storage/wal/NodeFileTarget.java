@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.pinlog.core.replica.CorruptDataException;
 import io.pinlog.fuzz.FuzzTarget;
-import io.pinlog.simulator.SimulatedDirectory;
+import io.pinlog.simulator.kernel.SimulatedDirectory;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.List;

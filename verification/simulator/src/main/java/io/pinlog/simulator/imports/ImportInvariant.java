@@ -1,6 +1,6 @@
 package io.pinlog.simulator.imports;
 
-import io.pinlog.simulator.Violation;
+import io.pinlog.simulator.kernel.Violation;
 
 /** The properties that an import run checks. */
 enum ImportInvariant {

@@ -9,7 +9,7 @@ import io.pinlog.api.v1.Response;
 import io.pinlog.importer.config.ImportMapping;
 import io.pinlog.importer.environment.ImportEnvironment;
 import io.pinlog.importer.source.ChangeSource;
-import io.pinlog.simulator.Scheduler;
+import io.pinlog.simulator.kernel.Scheduler;
 import io.pinlog.simulator.workflow.ProcessThreads;
 import java.io.IOException;
 import java.time.Duration;

@@ -24,7 +24,7 @@ import io.pinlog.importer.source.ChangeSource;
 import io.pinlog.importer.source.SourceSetup;
 import io.pinlog.importer.state.BucketClient;
 import io.pinlog.importer.state.ImportRegistry;
-import io.pinlog.simulator.Scheduler;
+import io.pinlog.simulator.kernel.Scheduler;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;

@@ -4,7 +4,7 @@ import com.google.protobuf.ByteString;
 import io.pinlog.api.v1.BucketState;
 import io.pinlog.api.v1.TransactionSnapshot;
 import io.pinlog.importer.source.RowChange;
-import io.pinlog.simulator.Scheduler;
+import io.pinlog.simulator.kernel.Scheduler;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;

@@ -4,7 +4,7 @@ import io.pinlog.api.v1.AppendRequest;
 import io.pinlog.api.v1.Request;
 import io.pinlog.api.v1.Response;
 import io.pinlog.api.v1.SlotRange;
-import io.pinlog.simulator.Workload;
+import io.pinlog.simulator.workload.Workload;
 import io.pinlog.worker.extension.WorkerContext;
 import io.pinlog.worker.extension.WorkerExtension;
 import java.util.List;

@@ -1,8 +1,8 @@
 package io.pinlog.simulator.workflow;
 
 import com.google.common.util.concurrent.Uninterruptibles;
-import io.pinlog.simulator.Scheduler;
-import io.pinlog.simulator.Violation;
+import io.pinlog.simulator.kernel.Scheduler;
+import io.pinlog.simulator.kernel.Violation;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;

@@ -16,8 +16,8 @@ import io.pinlog.api.v1.RolloutPhase;
 import io.pinlog.api.v1.RolloutRequest;
 import io.pinlog.client.ClusterClient;
 import io.pinlog.client.Futures;
-import io.pinlog.client.JobPoller;
-import io.pinlog.simulator.Scheduler;
+import io.pinlog.client.internal.JobPoller;
+import io.pinlog.simulator.kernel.Scheduler;
 import java.util.List;
 
 /** A client that deploys, takes over, rolls back, finalizes and migrates at random. */

@@ -7,7 +7,7 @@ import io.pinlog.api.v1.BlobResponse;
 import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.api.v1.Request;
 import io.pinlog.api.v1.Response;
-import io.pinlog.simulator.Scheduler;
+import io.pinlog.simulator.kernel.Scheduler;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;

@@ -2,7 +2,7 @@ package io.pinlog.simulator.workflow;
 
 import io.pinlog.api.Hashes;
 import io.pinlog.engine.Release;
-import io.pinlog.simulator.Scheduler;
+import io.pinlog.simulator.kernel.Scheduler;
 import io.pinlog.worker.environment.WorkerEnvironment;
 import java.time.Duration;
 import java.util.UUID;

@@ -11,7 +11,7 @@ import io.pinlog.api.v1.Response;
 import io.pinlog.core.history.StoredMessages;
 import io.pinlog.core.step.StepDriver;
 import io.pinlog.core.step.StepHost;
-import io.pinlog.simulator.Scheduler;
+import io.pinlog.simulator.kernel.Scheduler;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.List;

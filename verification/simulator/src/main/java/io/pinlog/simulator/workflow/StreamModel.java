@@ -18,7 +18,7 @@ import io.pinlog.engine.Inputs;
 import io.pinlog.engine.StepResult;
 import io.pinlog.engine.WorkflowDefinition;
 import io.pinlog.engine.WorkflowInstance;
-import io.pinlog.simulator.Violation;
+import io.pinlog.simulator.kernel.Violation;
 import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.HashMap;

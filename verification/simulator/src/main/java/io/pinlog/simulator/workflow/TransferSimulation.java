@@ -1,9 +1,9 @@
 package io.pinlog.simulator.workflow;
 
 import io.pinlog.api.v1.Request;
-import io.pinlog.simulator.Coverage;
-import io.pinlog.simulator.Scheduler;
-import io.pinlog.simulator.Violation;
+import io.pinlog.simulator.kernel.Coverage;
+import io.pinlog.simulator.kernel.Scheduler;
+import io.pinlog.simulator.kernel.Violation;
 import io.pinlog.transfers.TransferEnvironment;
 import io.pinlog.transfers.TransferInvariant;
 import io.pinlog.transfers.TransferPath;

@@ -11,7 +11,7 @@ import io.pinlog.api.v1.SignalRequest;
 import io.pinlog.api.v1.SignalResponse;
 import io.pinlog.client.Futures;
 import io.pinlog.client.WorkflowClient;
-import io.pinlog.simulator.Scheduler;
+import io.pinlog.simulator.kernel.Scheduler;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;

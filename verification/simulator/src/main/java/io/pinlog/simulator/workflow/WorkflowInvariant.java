@@ -1,6 +1,6 @@
 package io.pinlog.simulator.workflow;
 
-import io.pinlog.simulator.Violation;
+import io.pinlog.simulator.kernel.Violation;
 import java.util.function.Supplier;
 
 /** The properties that a workflow run checks, in addition to those of replication. */

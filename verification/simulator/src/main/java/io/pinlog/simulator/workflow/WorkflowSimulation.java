@@ -1,8 +1,8 @@
 package io.pinlog.simulator.workflow;
 
-import io.pinlog.simulator.Coverage;
-import io.pinlog.simulator.Scheduler;
-import io.pinlog.simulator.Violation;
+import io.pinlog.simulator.kernel.Coverage;
+import io.pinlog.simulator.kernel.Scheduler;
+import io.pinlog.simulator.kernel.Violation;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Supplier;

@@ -3,7 +3,7 @@ package io.pinlog.simulator.imports;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 
-import io.pinlog.simulator.Coverage;
+import io.pinlog.simulator.kernel.Coverage;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.LongStream;

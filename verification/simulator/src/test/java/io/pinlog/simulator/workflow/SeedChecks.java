@@ -2,7 +2,7 @@ package io.pinlog.simulator.workflow;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.pinlog.simulator.Coverage;
+import io.pinlog.simulator.kernel.Coverage;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.ExecutorService;

@@ -13,7 +13,7 @@ import com.networknt.schema.SpecificationVersion;
 import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import io.pinlog.api.v1.Payload;
-import io.pinlog.cli.node.RegistryImportMonitor;
+import io.pinlog.cli.imports.RegistryImportMonitor;
 import io.pinlog.client.DeployClient;
 import io.pinlog.client.WorkflowClient;
 import io.pinlog.harness.cluster.Examples;

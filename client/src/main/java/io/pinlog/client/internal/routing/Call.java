@@ -1,0 +1,122 @@
+package io.pinlog.client.internal.routing;
+
+import com.google.common.primitives.Ints;
+import io.pinlog.api.PinlogException;
+import io.pinlog.api.Protocol;
+import io.pinlog.api.v1.ErrorCode;
+import io.pinlog.api.v1.Failure;
+import io.pinlog.api.v1.Request;
+import io.pinlog.api.v1.Response;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** One request across all its attempts. One thread at a time owns the mutable fields. */
+public final class Call implements SendWindow.Item {
+  /** Younger calls report no age, so that they keep the order in which they were sent. */
+  private static final long MIN_REPORTED_AGE_MS = 50;
+
+  final Request request;
+  public final CompletableFuture<Response> future = new CompletableFuture<>();
+  final long startNanos = System.nanoTime();
+  private final long timeoutNanos;
+
+  /** The route of the current attempt; null for a single attempt on a given node. */
+  @Nullable GroupRoute route;
+
+  /** Set unless the caller has chosen the timeout. */
+  public boolean usesConnectTimeout;
+
+  int retryCount;
+  int redirectCount;
+  private @Nullable Failure lastFailure;
+  private boolean outcomeUnknown;
+
+  // Attempts that were sent and given up, and may still execute. Guarded by this object's lock.
+  private int abandonedAttemptCount;
+
+  public Call(Request request, Duration timeout) {
+    this.request = request;
+    this.timeoutNanos = timeout.toNanos();
+  }
+
+  @Override
+  public int getSlot() {
+    return request.getSlot();
+  }
+
+  @Override
+  public int getCostBytes() {
+    return request.hasWorkflow() || request.getStoreCommand().hasAppend()
+        ? Protocol.computeRequestCost(request.getSerializedSize())
+        : 0;
+  }
+
+  @Override
+  public long getStartNanos() {
+    return startNanos;
+  }
+
+  Request createAttempt(long callId, long nowNanos) {
+    Request.Builder attempt = request.toBuilder().setCallId(callId);
+    long ageMs = (nowNanos - startNanos) / 1_000_000;
+    if (ageMs >= MIN_REPORTED_AGE_MS && request.hasWorkflow()) {
+      attempt.setAgeMs((int) Math.min(ageMs, Integer.MAX_VALUE));
+    }
+    if (request.hasWorkflow()) {
+      attempt.setTimeoutMs(Ints.saturatedCast(Math.max(1, timeoutNanos / 1_000_000 - ageMs)));
+    }
+    return attempt.build();
+  }
+
+  void recordFailure(Failure failure) {
+    lastFailure = failure;
+    outcomeUnknown |= failure.getCode() == ErrorCode.UNAVAILABLE;
+  }
+
+  synchronized void addAbandonedAttempts(int delta) {
+    abandonedAttemptCount += delta;
+  }
+
+  boolean isExpired(long nowNanos) {
+    return nowNanos - startNanos >= timeoutNanos;
+  }
+
+  /** Fails with {@code UNAVAILABLE} unless {@code failure} holds for every attempt. */
+  void failWithRefusal(Failure failure) {
+    future.completeExceptionally(
+        isInconclusive(failure)
+            ? new PinlogException(
+                ErrorCode.UNAVAILABLE,
+                "An earlier attempt may have executed, or may still execute. The last one got %s: %s"
+                    .formatted(failure.getCode(), failure.getMessage()))
+            : PinlogException.fromRemoteFailure(failure));
+  }
+
+  /**
+   * {@code DISK_FULL} is decided before deduplication, so it says nothing about earlier attempts. A
+   * workflow stores no refusal, so it can accept a delayed attempt in a later state.
+   */
+  private synchronized boolean isInconclusive(Failure refusal) {
+    return (outcomeUnknown && refusal.getCode() == ErrorCode.DISK_FULL)
+        || (abandonedAttemptCount > 0
+            && (request.getWorkflow().hasSignal()
+                || request.getWorkflow().hasCancel()
+                || request.getWorkflow().hasReset()
+                || request.getWorkflow().hasCancelTask()));
+  }
+
+  /** Fails with {@code OVERLOADED} only if no attempt can have executed. */
+  void failWithTimeout(String detail) {
+    Failure failure = lastFailure;
+    boolean refused =
+        !outcomeUnknown && failure != null && failure.getCode() == ErrorCode.OVERLOADED;
+    future.completeExceptionally(
+        new PinlogException(
+            refused ? ErrorCode.OVERLOADED : ErrorCode.UNAVAILABLE,
+            "Request timed out after %d ms: %s"
+                .formatted(
+                    (System.nanoTime() - startNanos) / 1_000_000,
+                    failure == null ? detail : failure.getMessage())));
+  }
+}

@@ -1,0 +1,427 @@
+package io.pinlog.client.internal.routing;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import com.google.common.base.Throwables;
+import io.grpc.ManagedChannel;
+import io.grpc.Status;
+import io.grpc.netty.NettyChannelBuilder;
+import io.grpc.stub.ClientCallStreamObserver;
+import io.grpc.stub.ClientResponseObserver;
+import io.netty.channel.EventLoop;
+import io.netty.channel.socket.nio.NioSocketChannel;
+import io.pinlog.api.Failures;
+import io.pinlog.api.Protocol;
+import io.pinlog.api.v1.ErrorCode;
+import io.pinlog.api.v1.ExchangeServiceGrpc;
+import io.pinlog.api.v1.Failure;
+import io.pinlog.api.v1.RequestBatch;
+import io.pinlog.api.v1.Response;
+import io.pinlog.api.v1.ResponseBatch;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The Exchange stream to one node, opened on demand. All state belongs to one event loop.
+ *
+ * <p>A paused or partitioned node leaves its connection open, so a node that owes a response is
+ * pinged with an empty batch. If it stays silent, its calls are routed again. Silence is counted in
+ * ticks instead of elapsed time, so that a pause of this process is not attributed to the node. A
+ * call that is routed back here resumes its outstanding attempt, so a slow node never gets it
+ * twice.
+ */
+public final class NodeConnection {
+  private static final int TICK_MS = 50;
+  private static final int PING_TICKS = 2;
+  private static final int UNRESPONSIVE_TICKS = 10;
+  private static final int RECONNECT_TICKS = 200;
+  private static final int EXPIRY_TICKS = 4;
+
+  /** With this many calls in flight, a short wait for larger batches saves both sides much CPU. */
+  private static final int PACING_CALL_COUNT = 32;
+
+  private static final int PACING_MS = 1;
+
+  /** Without this timeout, forwarding would leave a connection between every pair of nodes. */
+  private static final int IDLE_TIMEOUT_MS = 60_000;
+
+  private final String address;
+  private final EventLoop loop;
+  private final Router router;
+  private final NettyChannelBuilder channelBuilder;
+  private final long idleTimeoutMs;
+  private final MessageBatcher<Call> batcher;
+  private final SendWindow<Call> window = new SendWindow<>();
+  private final Failure overloadFailure;
+  private final Map<Long, Call> sentCalls = new HashMap<>();
+
+  /** The sent calls that have been routed again. A late success still completes them. */
+  private final Set<Call> reroutedCalls = new HashSet<>();
+
+  private volatile boolean responsive = true;
+  private volatile boolean disconnected;
+  private volatile String lastError;
+  private @Nullable Stream stream;
+  private long nextCallId;
+  private long tickCount;
+  private int silentTicks;
+  private boolean tickScheduled;
+  private boolean probeRequested;
+  private boolean closed;
+
+  NodeConnection(String address, EventLoop loop, Router router) {
+    this(address, loop, router, IDLE_TIMEOUT_MS);
+  }
+
+  NodeConnection(String address, EventLoop loop, Router router, long idleTimeoutMs) {
+    this.channelBuilder = router.createChannelBuilder(address);
+    this.address = address;
+    this.loop = loop;
+    this.router = router;
+    this.idleTimeoutMs = idleTimeoutMs;
+    this.overloadFailure =
+        Failures.createFailure(
+            ErrorCode.OVERLOADED,
+            "Node " + address + " is overloaded, so the request was not sent");
+    this.lastError = describeSilence();
+    this.batcher =
+        new MessageBatcher<>(
+            loop, call -> call.request.getSerializedSize(), this::prepareStream, this::sendBatch);
+  }
+
+  /** Returns false from a connection failure or a missed ping until the node answers again. */
+  boolean isResponsive() {
+    return responsive;
+  }
+
+  /** Returns whether the last connection has failed, as opposed to being silent. */
+  boolean isDisconnected() {
+    return disconnected;
+  }
+
+  String getLastError() {
+    return lastError;
+  }
+
+  public void sendCall(Call call) {
+    batcher.addItem(call);
+  }
+
+  /** Spares a former leader the backlog of {@code route}, which would wait here for credit. */
+  void rerouteUnsentCalls(GroupRoute route) {
+    loop.execute(
+        () -> removeUnsentCalls(call -> route.equals(call.route)).forEach(router::routeCall));
+  }
+
+  /** Checks, at most once per tick, whether an unresponsive node has come back. */
+  void requestProbe() {
+    loop.execute(
+        () -> {
+          probeRequested = true;
+          if (!tickScheduled) {
+            runTick();
+          }
+        });
+  }
+
+  /** Fails all calls, and returns the channel, if any, whose termination the caller awaits. */
+  CompletableFuture<List<ManagedChannel>> closeConnection() {
+    return CompletableFuture.supplyAsync(
+        () -> {
+          closed = true;
+          List<ManagedChannel> channels = stream == null ? List.of() : List.of(stream.channel);
+          closeStream(Router.CLOSED_FAILURE);
+          return channels;
+        },
+        loop);
+  }
+
+  private boolean prepareStream() {
+    if (closed) {
+      closeStream(Router.CLOSED_FAILURE);
+      return false;
+    }
+    scheduleTick();
+    if (stream == null) {
+      silentTicks = 0;
+      stream = new Stream();
+      scheduleIdleCheck(stream);
+    }
+    return stream.getSender().isReady();
+  }
+
+  private void sendBatch(List<Call> calls) {
+    List<Call> acquired = new ArrayList<>(calls.size());
+    for (Call call : calls) {
+      if (call.future.isDone()) {
+        continue;
+      }
+      if (!reroutedCalls.isEmpty() && reroutedCalls.remove(call)) {
+        call.addAbandonedAttempts(-1);
+      } else if (window.tryAcquire(call)) {
+        acquired.add(call);
+      } else if (call.route == null && window.hasLongBacklog()) {
+        // The caller of a single attempt handles overload itself.
+        call.failWithRefusal(overloadFailure);
+      } else {
+        window.addWaitingItem(call);
+      }
+    }
+    if (!acquired.isEmpty()) {
+      writeCalls(acquired);
+    }
+    if (sentCalls.size() >= PACING_CALL_COUNT) {
+      batcher.deferNextBatch(flush -> loop.schedule(flush, PACING_MS, MILLISECONDS));
+    }
+  }
+
+  /** Without {@code calls}, the message is a ping. */
+  private void writeCalls(List<Call> calls) {
+    long nowNanos = System.nanoTime();
+    int index = 0;
+    do {
+      RequestBatch.Builder batch =
+          RequestBatch.newBuilder()
+              .setFormatVersion(Protocol.FORMAT_VERSION)
+              .setClusterId(router.getClusterId());
+      for (long batchBytes = 0; index < calls.size(); index++) {
+        Call call = calls.get(index);
+        batchBytes += call.request.getSerializedSize();
+        if (batchBytes > MessageBatcher.MAX_BATCH_BYTES && batch.getRequestsCount() > 0) {
+          break;
+        }
+        sentCalls.put(++nextCallId, call);
+        batch.addRequests(call.createAttempt(nextCallId, nowNanos));
+      }
+      requireNonNull(stream).getSender().onNext(batch.build());
+    } while (index < calls.size());
+  }
+
+  private void sendWaitingCalls() {
+    List<Call> calls = window.acquireWaitingItems();
+    if (!calls.isEmpty()) {
+      writeCalls(calls);
+    }
+  }
+
+  private void receiveBatch(ResponseBatch batch) {
+    silentTicks = 0;
+    responsive = true;
+    disconnected = false;
+    if (batch.getCreditBytes() > 0) {
+      window.setCreditBytes(batch.getCreditBytes());
+    }
+    for (Response response : batch.getResponsesList()) {
+      Call call = sentCalls.remove(response.getCallId());
+      if (call == null) {
+        continue;
+      }
+      window.releaseItem(call);
+      if (reroutedCalls.isEmpty() || !reroutedCalls.remove(call)) {
+        router.handleResponse(call, this, response);
+      } else if (!response.hasFailure()) {
+        call.future.complete(response);
+      } else if (response.getFailure().getCode() != ErrorCode.UNAVAILABLE) {
+        // The newer attempt decides, because it can still succeed.
+        call.addAbandonedAttempts(-1);
+      }
+    }
+    sendWaitingCalls();
+  }
+
+  private void scheduleIdleCheck(Stream opened) {
+    long initialCallId = nextCallId;
+    opened.idleCheck =
+        loop.schedule(
+            () -> {
+              if (nextCallId == initialCallId
+                  && responsive
+                  && sentCalls.isEmpty()
+                  && batcher.isEmpty()) {
+                stream = null;
+                opened.closeChannel();
+              } else {
+                scheduleIdleCheck(opened);
+              }
+            },
+            idleTimeoutMs,
+            MILLISECONDS);
+  }
+
+  private void scheduleTick() {
+    if (!tickScheduled && !closed) {
+      tickScheduled = true;
+      loop.schedule(this::runTick, TICK_MS, MILLISECONDS);
+    }
+  }
+
+  private void runTick() {
+    tickScheduled = false;
+    boolean probing = probeRequested && !responsive;
+    probeRequested = false;
+    if (closed || (sentCalls.isEmpty() && batcher.isEmpty() && !probing)) {
+      return;
+    }
+    prepareStream();
+    silentTicks++;
+    if (silentTicks >= PING_TICKS || probing) {
+      requireNonNull(stream).sendPing();
+    }
+    if (silentTicks >= RECONNECT_TICKS) {
+      // TCP retransmission backs off far beyond the end of a long partition.
+      closeStream(createSilenceFailure());
+    } else if (silentTicks >= UNRESPONSIVE_TICKS) {
+      rerouteCalls();
+    }
+    if (++tickCount % EXPIRY_TICKS == 0) {
+      expireCalls();
+    }
+  }
+
+  private void rerouteCalls() {
+    List<Call> calls = removeUnsentCalls(call -> call.route != null);
+    for (Call call : sentCalls.values()) {
+      if (call.route != null && reroutedCalls.add(call)) {
+        call.addAbandonedAttempts(1);
+        calls.add(call);
+      }
+    }
+    disconnected = false;
+    failAttempts(calls, createSilenceFailure());
+  }
+
+  private void expireCalls() {
+    long nowNanos = System.nanoTime();
+    List<Call> calls = removeUnsentCalls(call -> call.isExpired(nowNanos));
+    calls.addAll(removeSentCalls(call -> call.isExpired(nowNanos) || call.future.isDone()));
+    if (stream != null) {
+      sendWaitingCalls();
+    }
+    for (Call call : calls) {
+      call.recordFailure(createSilenceFailure());
+      call.failWithTimeout(describeSilence());
+    }
+  }
+
+  private void closeStream(Failure failure) {
+    if (stream != null) {
+      stream.closeChannel();
+      stream = null;
+    }
+    List<Call> calls = removeSentCalls(call -> true);
+    if (failure.getCode() == ErrorCode.UNAVAILABLE) {
+      calls.forEach(call -> call.addAbandonedAttempts(1));
+    }
+    calls.addAll(removeUnsentCalls(call -> true));
+    disconnected = true;
+    failAttempts(calls, failure);
+  }
+
+  private List<Call> removeUnsentCalls(Predicate<Call> filter) {
+    List<Call> calls = batcher.removeItems(filter);
+    calls.addAll(window.removeWaitingItems(filter));
+    return calls;
+  }
+
+  /** Returns those of the removed calls that have not been routed again. */
+  private List<Call> removeSentCalls(Predicate<Call> filter) {
+    List<Call> calls = new ArrayList<>();
+    sentCalls.values().removeIf(call -> filter.test(call) && calls.add(call));
+    calls.forEach(window::releaseItem);
+    calls.removeIf(reroutedCalls::remove);
+    return calls;
+  }
+
+  private void failAttempts(List<Call> calls, Failure failure) {
+    lastError = failure.getMessage();
+    // A node that refuses the credentials has answered, so later calls must not wait for it.
+    responsive = failure.getCode() == ErrorCode.UNAUTHENTICATED;
+    calls.forEach(call -> router.handleFailure(call, this, failure));
+  }
+
+  private Failure createSilenceFailure() {
+    return Failures.createFailure(ErrorCode.UNAVAILABLE, describeSilence());
+  }
+
+  private String describeSilence() {
+    return "Node " + address + " did not respond";
+  }
+
+  /** Each stream has its own channel, which avoids gRPC's reconnect backoff of a second or more. */
+  private final class Stream implements ClientResponseObserver<RequestBatch, ResponseBatch> {
+    final ManagedChannel channel;
+    private @Nullable ClientCallStreamObserver<RequestBatch> sender;
+    private boolean pingOutstanding;
+    private @Nullable Future<?> idleCheck;
+
+    Stream() {
+      channel =
+          channelBuilder
+              .eventLoopGroup(loop)
+              .channelType(NioSocketChannel.class)
+              .executor(loop)
+              .build();
+      ExchangeServiceGrpc.newStub(channel).exchange(this);
+    }
+
+    ClientCallStreamObserver<RequestBatch> getSender() {
+      return requireNonNull(sender);
+    }
+
+    void closeChannel() {
+      requireNonNull(idleCheck).cancel(false);
+      channel.shutdownNow();
+    }
+
+    void sendPing() {
+      if (!pingOutstanding) {
+        pingOutstanding = true;
+        writeCalls(List.of());
+      }
+    }
+
+    @Override
+    public void beforeStart(ClientCallStreamObserver<RequestBatch> requestStream) {
+      sender = requestStream;
+      requestStream.setOnReadyHandler(batcher::scheduleFlush);
+    }
+
+    @Override
+    public void onNext(ResponseBatch batch) {
+      if (equals(stream)) {
+        pingOutstanding = false;
+        receiveBatch(batch);
+      }
+    }
+
+    @Override
+    public void onError(Throwable error) {
+      if (equals(stream)) {
+        ErrorCode code =
+            switch (Status.fromThrowable(error).getCode()) {
+              case UNAUTHENTICATED -> ErrorCode.UNAUTHENTICATED;
+              case PERMISSION_DENIED -> ErrorCode.PERMISSION_DENIED;
+              default -> ErrorCode.UNAVAILABLE;
+            };
+        String cause = Throwables.getRootCause(error).getMessage();
+        closeStream(
+            Failures.createFailure(
+                code, "Connection to node %s failed: %s".formatted(address, cause)));
+      }
+    }
+
+    @Override
+    public void onCompleted() {
+      onError(Status.UNAVAILABLE.withDescription("The node closed the stream").asException());
+    }
+  }
+}

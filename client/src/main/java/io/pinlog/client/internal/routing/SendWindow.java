@@ -1,0 +1,142 @@
+package io.pinlog.client.internal.routing;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.PriorityQueue;
+import java.util.Queue;
+import java.util.function.Predicate;
+
+/**
+ * Limits the workflow requests and appends that are outstanding on one connection to the credit
+ * that its node grants. The others wait here, oldest first, instead of being refused and retried.
+ * One slot uses at most half of the credit. Not thread-safe.
+ */
+public final class SendWindow<T extends SendWindow.Item> {
+  /** Applies until a node grants a credit, which releases before 0.2.0 never do. */
+  static final long INITIAL_CREDIT_BYTES = 8 << 20;
+
+  /** A longer backlog of one stream would only wait in the node. */
+  private static final long MAX_SLOT_BYTES = 6 << 20;
+
+  /** Slots that are equal modulo this count share their limit. */
+  private static final int COUNTER_COUNT = 2048;
+
+  /** A request. Its values must not change. */
+  public interface Item {
+    int getSlot();
+
+    /** Returns 0 if the request needs no credit. */
+    int getCostBytes();
+
+    long getStartNanos();
+  }
+
+  private final Queue<T> waitingItems = createQueue();
+  private final Map<Integer, Queue<T>> blockedItemsByCounter = new HashMap<>();
+  private final int[] slotBytes = new int[COUNTER_COUNT];
+  private long creditBytes = INITIAL_CREDIT_BYTES;
+  private long sentBytes;
+  private long waitingBytes;
+
+  public void setCreditBytes(long creditBytes) {
+    this.creditBytes = creditBytes;
+  }
+
+  /** Takes credit for {@code item}, unless there is none or an older item is waiting for it. */
+  public boolean tryAcquire(T item) {
+    if (item.getCostBytes() == 0) {
+      return true;
+    }
+    if (sentBytes >= creditBytes || !waitingItems.isEmpty() || isSlotBlocked(item)) {
+      return false;
+    }
+    addSentBytes(item, item.getCostBytes());
+    return true;
+  }
+
+  public void addWaitingItem(T item) {
+    waitingBytes += item.getCostBytes();
+    (isSlotBlocked(item) ? getBlockedItems(item) : waitingItems).add(item);
+  }
+
+  /** Returns the credit of an item that has been answered. */
+  public void releaseItem(T item) {
+    addSentBytes(item, -item.getCostBytes());
+  }
+
+  /** Returns whether as much is waiting as may be outstanding. */
+  public boolean hasLongBacklog() {
+    return waitingBytes >= creditBytes;
+  }
+
+  /** Takes credit for the waiting items that fit, and returns them. */
+  public List<T> acquireWaitingItems() {
+    if (waitingBytes == 0) {
+      return List.of();
+    }
+    blockedItemsByCounter
+        .entrySet()
+        .removeIf(entry -> unblockItems(entry.getKey(), entry.getValue()));
+    List<T> acquired = new ArrayList<>();
+    while (sentBytes < creditBytes && !waitingItems.isEmpty()) {
+      T item = waitingItems.remove();
+      if (slotBytes[getCounter(item)] >= getMaxSlotBytes()) {
+        getBlockedItems(item).add(item);
+      } else {
+        waitingBytes -= item.getCostBytes();
+        addSentBytes(item, item.getCostBytes());
+        acquired.add(item);
+      }
+    }
+    return acquired;
+  }
+
+  public List<T> removeWaitingItems(Predicate<T> filter) {
+    List<T> removed = new ArrayList<>();
+    Predicate<T> collector = item -> filter.test(item) && removed.add(item);
+    waitingItems.removeIf(collector);
+    blockedItemsByCounter.values().forEach(items -> items.removeIf(collector));
+    blockedItemsByCounter.values().removeIf(Queue::isEmpty);
+    removed.forEach(item -> waitingBytes -= item.getCostBytes());
+    return removed;
+  }
+
+  /** Moves as many items as the slot has room for, and returns whether none is left. */
+  private boolean unblockItems(int counter, Queue<T> blockedItems) {
+    for (long bytes = slotBytes[counter]; bytes < getMaxSlotBytes() && !blockedItems.isEmpty(); ) {
+      bytes += blockedItems.element().getCostBytes();
+      waitingItems.add(blockedItems.remove());
+    }
+    return blockedItems.isEmpty();
+  }
+
+  private boolean isSlotBlocked(T item) {
+    return slotBytes[getCounter(item)] >= getMaxSlotBytes()
+        || (!blockedItemsByCounter.isEmpty()
+            && blockedItemsByCounter.containsKey(getCounter(item)));
+  }
+
+  private long getMaxSlotBytes() {
+    return Math.min(MAX_SLOT_BYTES, (creditBytes + 1) / 2);
+  }
+
+  private Queue<T> getBlockedItems(T item) {
+    return blockedItemsByCounter.computeIfAbsent(getCounter(item), counter -> createQueue());
+  }
+
+  private void addSentBytes(T item, int byteCount) {
+    sentBytes += byteCount;
+    slotBytes[getCounter(item)] += byteCount;
+  }
+
+  private static int getCounter(Item item) {
+    return item.getSlot() % COUNTER_COUNT;
+  }
+
+  private static <T extends Item> Queue<T> createQueue() {
+    return new PriorityQueue<>(Comparator.comparingLong(Item::getStartNanos));
+  }
+}

@@ -1,0 +1,295 @@
+package io.pinlog.core.replica.host;
+
+import io.pinlog.core.replica.CorruptDataException;
+import io.pinlog.core.replica.RecoveredGroup;
+import io.pinlog.core.replica.ReplicaEvent.Kind;
+import io.pinlog.core.replica.ReplicaException;
+import io.pinlog.core.replica.ReplicaException.Reason;
+import io.pinlog.core.replica.StateMachine;
+import io.pinlog.core.replica.WriteAheadLog;
+import io.pinlog.raft.Checkpoint;
+import io.pinlog.raft.Entry;
+import io.pinlog.raft.HardState;
+import io.pinlog.raft.Message;
+import io.pinlog.raft.RaftEnvironment;
+import io.pinlog.raft.RaftLog;
+import io.pinlog.raft.RaftNode;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/** Connects one {@link RaftNode} to the shared log, the outbox and the group's serial executor. */
+final class Group implements RaftEnvironment {
+  /** A batch may take this many times longer than a slow fsync before leadership moves. */
+  private static final long STALL_FACTOR = 4;
+
+  final int groupId;
+  final HostContext host;
+  final RaftNode node;
+  final RaftLog log;
+  final StateMachine<?> stateMachine;
+  final Splitter splitter;
+
+  /** The peers that asked for a state since the last flush, with the nonce of each request. */
+  final Map<Long, Long> stateRequests = new LinkedHashMap<>();
+
+  /** The last index handed to the state machine. Above the applied index while a batch runs. */
+  long dispatchedIndex;
+
+  /** While true, nothing is applied or compacted. */
+  boolean importing;
+
+  /** How long the state machine has been applying its current batch. */
+  long applyMillis;
+
+  volatile long preferredSuccessorId;
+
+  private final WriteAheadLog writeAheadLog;
+  private final Executor executor;
+
+  /** Each task of the serial executor is chained to the previous one. */
+  private CompletableFuture<?> lastTask = CompletableFuture.completedFuture(true);
+
+  private volatile boolean closed;
+
+  Group(
+      int groupId,
+      HostContext host,
+      RecoveredGroup state,
+      StateMachine<?> stateMachine,
+      Executor executor) {
+    this.groupId = groupId;
+    this.host = host;
+    this.executor = executor;
+    this.stateMachine = stateMachine;
+    dispatchedIndex = stateMachine.getAppliedIndex();
+    writeAheadLog = host.environment.log();
+    node =
+        new RaftNode(
+            host.nodeId,
+            host.options.raft(),
+            this,
+            state.hardState(),
+            state.log(),
+            dispatchedIndex);
+    log = node.getLog();
+    splitter = new Splitter(this);
+  }
+
+  boolean isClosed() {
+    return closed;
+  }
+
+  void markClosed() {
+    closed = true;
+  }
+
+  /** Runs {@code task} on the event loop and then flushes, unless closed. Thread-safe. */
+  void runOnLoop(Runnable task) {
+    host.runOnLoop(
+        () -> {
+          if (!closed) {
+            task.run();
+            host.requestFlush(this);
+          }
+        });
+  }
+
+  /** Runs {@code task} on the serial executor. Corruption makes the replica import a state. */
+  void runOnExecutor(Runnable task) {
+    lastTask =
+        lastTask.thenRunAsync(
+            () ->
+                host.runGuarded(
+                    () -> {
+                      try {
+                        task.run();
+                      } catch (CorruptDataException e) {
+                        runOnLoop(() -> onStateCorrupt(e));
+                      }
+                    }),
+            executor);
+  }
+
+  /** Returns a future that completes once all tasks submitted so far have ended. */
+  CompletableFuture<?> awaitExecutor() {
+    return lastTask;
+  }
+
+  /** Makes this group's later tasks wait for those that {@code other} has submitted so far. */
+  void awaitTasksOf(Group other) {
+    lastTask = CompletableFuture.allOf(lastTask, other.lastTask);
+  }
+
+  void onStateCorrupt(CorruptDataException cause) {
+    checkRepairable(cause);
+    if (!node.isStateRequired()) {
+      publishEvent(Kind.STATE_CORRUPT, cause.toString());
+      node.requireState();
+      node.restartRecovery();
+    }
+  }
+
+  /** Reads a prefix of a durable range. {@code consumer} gets an empty list after corruption. */
+  void readEntries(long firstIndex, long lastIndex, Consumer<List<Entry>> consumer) {
+    // Applied entries are read separately, because losing them does not cost the rest of the log.
+    long appliedIndex = node.getAppliedIndex();
+    long endIndex = firstIndex <= appliedIndex ? Math.min(lastIndex, appliedIndex) : lastIndex;
+    long nonce = node.getNonce();
+    writeAheadLog
+        .readEntries(groupId, firstIndex, endIndex, host.options.raft().maxBatchBytes())
+        .whenComplete(
+            (entries, error) ->
+                runOnLoop(
+                    () -> {
+                      if (error == null) {
+                        consumer.accept(entries);
+                      } else if (HostContext.unwrapError(error)
+                          instanceof CorruptDataException cause) {
+                        if (nonce == node.getNonce()) {
+                          onLogCorrupt(endIndex, cause);
+                        }
+                        consumer.accept(List.of());
+                      } else {
+                        host.reportFatalError(error);
+                      }
+                    }));
+  }
+
+  void publishEvent(Kind kind, String detail) {
+    host.publishEvent(groupId, kind, detail);
+  }
+
+  ReplicaException createException(Reason reason, String detail) {
+    return new ReplicaException(
+        reason, closed ? 0 : node.getLeaderId(), "Group " + groupId + ": " + detail);
+  }
+
+  ReplicaException createNotLeaderException() {
+    return createException(Reason.NOT_LEADER, "this node is not the leader");
+  }
+
+  private void onLogCorrupt(long lastUnreadableIndex, CorruptDataException cause) {
+    long coveredIndex = Math.max(dispatchedIndex, log.getCheckpoint().index());
+    publishEvent(Kind.LOG_CORRUPT, cause.toString());
+    runOnExecutor(stateMachine::requestFlush);
+    if (lastUnreadableIndex <= coveredIndex) {
+      node.compactLog(lastUnreadableIndex);
+      node.restartRecovery();
+    } else {
+      checkRepairable(cause);
+      node.discardLog(coveredIndex);
+    }
+  }
+
+  /** The only replica of a group has no peer to repair from, so corruption stops the node. */
+  private void checkRepairable(CorruptDataException cause) {
+    if (log.getConfiguration().voters().equals(List.of(host.nodeId))) {
+      throw cause;
+    }
+  }
+
+  @Override
+  public long getTimeMillis() {
+    return host.timeMillis;
+  }
+
+  @Override
+  public int getElectionRotation() {
+    return groupId;
+  }
+
+  @Override
+  public RandomGenerator getRandom() {
+    return host.environment.random();
+  }
+
+  @Override
+  public boolean isDeclaredLost(long nodeId) {
+    return !host.lostNodeIds.isEmpty() && host.lostNodeIds.contains(nodeId);
+  }
+
+  /** Uses half of the leader's thresholds, so a stall of all replicas causes no transfer. */
+  @Override
+  public boolean isLeadershipAvoided() {
+    return findTransferReason() != null
+        || host.successionAvoided
+        || host.timeMillis < host.slowDiskAvoidanceUntilMillis
+        || 2 * applyMillis > STALL_FACTOR * host.options.slowDiskMillis();
+  }
+
+  @Override
+  public @Nullable String findTransferReason() {
+    if (host.leadershipAvoided) {
+      return "this node is not eligible to lead";
+    }
+    if (importing) {
+      return "this replica is importing a state";
+    }
+    if (host.timeMillis < host.slowDiskTransferUntilMillis) {
+      return "an fsync of the log has stalled";
+    }
+    return applyMillis > STALL_FACTOR * host.options.slowDiskMillis()
+        ? "applying entries has stalled"
+        : null;
+  }
+
+  @Override
+  public long getPreferredSuccessorId() {
+    return preferredSuccessorId;
+  }
+
+  @Override
+  public void reportLeadershipEvent(String description) {
+    publishEvent(Kind.LEADERSHIP, description);
+  }
+
+  @Override
+  public boolean isWritable(long peerId) {
+    return host.environment.transport().isWritable(peerId);
+  }
+
+  @Override
+  public void sendMessage(long peerId, Message message) {
+    host.outbox.addMessage(peerId, groupId, message);
+  }
+
+  @Override
+  public void saveHardState(HardState hardState) {
+    writeAheadLog.saveHardState(groupId, hardState);
+    host.unsyncedGroups.add(this);
+  }
+
+  @Override
+  public void appendEntries(List<Entry> entries) {
+    writeAheadLog.appendEntries(groupId, entries);
+    host.unsyncedGroups.add(this);
+  }
+
+  @Override
+  public void compactLog(Checkpoint checkpoint) {
+    writeAheadLog.compactLog(groupId, checkpoint);
+    host.unsyncedGroups.add(this);
+  }
+
+  @Override
+  public void resetLog(Checkpoint checkpoint) {
+    writeAheadLog.resetLog(groupId, checkpoint);
+    host.unsyncedGroups.add(this);
+  }
+
+  @Override
+  public void loadEntries(long peerId, long firstIndex, long lastIndex) {
+    readEntries(firstIndex, lastIndex, entries -> node.onEntriesLoaded(peerId, entries));
+  }
+
+  @Override
+  public void requestStateTransfer(long peerId) {
+    stateRequests.put(peerId, node.getPeerNonce(peerId));
+  }
+}

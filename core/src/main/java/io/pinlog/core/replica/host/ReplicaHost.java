@@ -1,0 +1,376 @@
+package io.pinlog.core.replica.host;
+
+import io.pinlog.core.replica.CorruptDataException;
+import io.pinlog.core.replica.FrameCodec;
+import io.pinlog.core.replica.FrameCodec.GroupMessage;
+import io.pinlog.core.replica.HostEnvironment;
+import io.pinlog.core.replica.RecoveredGroup;
+import io.pinlog.core.replica.Replica;
+import io.pinlog.core.replica.ReplicaEvent;
+import io.pinlog.core.replica.ReplicaEvent.Kind;
+import io.pinlog.core.replica.ReplicaOptions;
+import io.pinlog.core.replica.ReplicaStatus;
+import io.pinlog.core.replica.SplitHandler;
+import io.pinlog.core.replica.StateMachine;
+import io.pinlog.core.replica.WriteAheadLog;
+import io.pinlog.raft.Checkpoint;
+import io.pinlog.raft.HardState;
+import io.pinlog.raft.LogMetadata;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Drives all Raft groups of a node over one write-ahead log and one transport.
+ *
+ * <p>Every method must be called on the event loop, and none blocks. Input only marks groups; a
+ * flush that the host queues on the loop then sends one frame per peer and starts one fsync.
+ */
+public final class ReplicaHost {
+  /** Leadership is avoided for this many times the slow-disk threshold after a slow fsync. */
+  private static final long SLOW_DISK_PENALTY_FACTOR = 4;
+
+  private final HostContext context;
+  private final ReplicaOptions options;
+  private final WriteAheadLog log;
+  private final Map<Integer, RecoveredGroup> unopenedGroups;
+  private final Set<Integer> recoveredGroupIds;
+  private final Map<Integer, HostedReplica<?>> replicas = new LinkedHashMap<>();
+  private final Map<Integer, Deletion> deletions = new LinkedHashMap<>();
+  private final List<Runnable> syncCallbacks = new ArrayList<>();
+  private long lastClockMillis;
+  private long compactionMillis;
+  private boolean syncing;
+  private long syncStartMillis;
+  private boolean stopped;
+
+  private record Deletion(Group group, CompletableFuture<@Nullable Void> future) {}
+
+  public ReplicaHost(long nodeId, ReplicaOptions options, HostEnvironment environment) {
+    if (nodeId == 0) {
+      throw new IllegalArgumentException("nodeId must not be 0");
+    }
+    this.options = options;
+    log = environment.log();
+    unopenedGroups = new HashMap<>(log.getRecoveredGroups());
+    recoveredGroupIds = Collections.unmodifiableSet(new TreeSet<>(unopenedGroups.keySet()));
+    lastClockMillis = environment.clockMillis().getAsLong();
+    context = new HostContext(nodeId, options, environment, this::flushEffects);
+  }
+
+  /** Returns the groups found in the log at start. Open each one, or it prevents log truncation. */
+  public Set<Integer> getRecoveredGroupIds() {
+    return recoveredGroupIds;
+  }
+
+  /**
+   * Opens an initial member of a new group, unless the node has state for it. All initial members
+   * must pass the same {@code origin}. If its index is not 0, the replica waits for a state. Never
+   * call this for a group that the node has deleted: the replica would vote in an obsolete
+   * configuration.
+   *
+   * @param executor runs the state machine; the host submits one task per group at a time
+   * @throws CorruptDataException if the only voter has lost state that its log no longer covers
+   */
+  public <R> Replica<R> bootstrapReplica(
+      int groupId, Checkpoint origin, StateMachine<R> stateMachine, Executor executor) {
+    if (stopped || replicas.containsKey(groupId) || deletions.containsKey(groupId)) {
+      throw new IllegalStateException(
+          "Group " + groupId + " is open or being deleted, or the host is stopped");
+    }
+    Group group =
+        new Group(
+            groupId, context, reconcileLog(groupId, origin, stateMachine), stateMachine, executor);
+    maybeStoreInitialDescriptor(group);
+    HostedReplica<R> replica = new HostedReplica<>(group, stateMachine);
+    // Removed last: a retry after a failed open must not mistake the group for a new one.
+    unopenedGroups.remove(groupId);
+    replicas.put(groupId, replica);
+    context.unsyncedGroups.add(group);
+    context.requestFlush(group);
+    return replica;
+  }
+
+  /** Opens the node's replica of a group, or an empty one that waits for a leader's state. */
+  public <R> Replica<R> openReplica(int groupId, StateMachine<R> stateMachine, Executor executor) {
+    return bootstrapReplica(groupId, Checkpoint.EMPTY, stateMachine, executor);
+  }
+
+  /** Durably deletes an open replica. Call it only after the node's removal has committed. */
+  public CompletableFuture<@Nullable Void> deleteReplica(int groupId) {
+    HostedReplica<?> replica = replicas.remove(groupId);
+    if (replica == null) {
+      Deletion deletion = deletions.get(groupId);
+      return deletion != null
+          ? deletion.future()
+          : CompletableFuture.<@Nullable Void>failedFuture(
+              new IllegalStateException("Group " + groupId + " is not open"));
+    }
+    Group group = replica.group;
+    CompletableFuture<@Nullable Void> future = new CompletableFuture<>();
+    deletions.put(groupId, new Deletion(group, future));
+    replica.closeReplica();
+    // The log goes last: a state without its log would reopen as a voter that forgot entries.
+    group.runOnExecutor(
+        () -> {
+          group.stateMachine.deleteState();
+          context.runOnLoop(() -> deleteLog(groupId, future));
+        });
+    return future;
+  }
+
+  /** Acts on timeouts. Call it every 10 to 20 ms. */
+  public void tick() {
+    context.runGuarded(
+        () -> {
+          advanceTime();
+          long cachedBytes = 0;
+          for (HostedReplica<?> replica : List.copyOf(replicas.values())) {
+            if (!replica.group.isClosed()) {
+              replica.group.node.onTick();
+              replica.flushEffects();
+              cachedBytes += replica.group.log.getCachedBytes();
+            }
+          }
+          if (cachedBytes > options.maxCacheBytes()) {
+            replicas
+                .values()
+                .forEach(
+                    replica ->
+                        replica.group.node.evictEntries(options.maxCacheBytes() / replicas.size()));
+          }
+          maybeCompactLogs();
+          flushEffects();
+        });
+  }
+
+  /**
+   * Handles a frame from {@code Transport.sendFrame}, without retaining {@code frame}.
+   *
+   * @throws IllegalArgumentException if the frame is malformed or has an unknown version
+   */
+  public void receiveFrame(long peerId, ByteBuffer frame) {
+    List<GroupMessage> messages = FrameCodec.decodeFrame(frame);
+    context.runGuarded(
+        () -> {
+          for (GroupMessage message : messages) {
+            HostedReplica<?> replica = replicas.get(message.groupId());
+            if (replica != null) {
+              replica.onMessage(peerId, message.message());
+              context.requestFlush(replica.group);
+            }
+          }
+        });
+  }
+
+  /**
+   * Reports that a peer's process has probably ended. Its followers campaign without waiting for
+   * the election timeout. A wrong report costs at most an election.
+   */
+  public void reportPeerDown(long nodeId) {
+    replicas.values().forEach(replica -> replica.group.node.onPeerDown(nodeId));
+  }
+
+  /** Excludes exactly these nodes from "all voters" in every group. */
+  public void setLostNodes(Set<Long> nodeIds) {
+    context.lostNodeIds.clear();
+    context.lostNodeIds.addAll(nodeIds);
+  }
+
+  /** While set, the node campaigns late and transfers its leaderships to caught-up voters. */
+  public void setLeadershipAvoided(boolean avoided) {
+    context.leadershipAvoided = avoided;
+  }
+
+  /** While set, the node keeps its leaderships, but campaigns late and is no leader's successor. */
+  public void setSuccessionAvoided(boolean avoided) {
+    context.successionAvoided = avoided;
+  }
+
+  /** Limits the state transfers to the learners of groups that have all their voters. */
+  public void setMoveRate(long bytesPerSecond) {
+    context.moveRateLimiter.setRate(bytesPerSecond);
+  }
+
+  /** Must precede the opening of a replica that can split. */
+  public void setSplitHandler(SplitHandler handler) {
+    context.splitHandler = handler;
+  }
+
+  /** Calls {@code listener} on the event loop for every later event. */
+  public void addEventListener(Consumer<ReplicaEvent> listener) {
+    context.eventListeners.add(listener);
+  }
+
+  public List<ReplicaStatus> getStatuses() {
+    return replicas.values().stream().map(HostedReplica::getStatus).toList();
+  }
+
+  /** Closes all replicas. The future completes once no state machine is in use. */
+  public CompletableFuture<@Nullable Void> stopReplicas() {
+    stopped = true;
+    List<HostedReplica<?>> closing = List.copyOf(replicas.values());
+    replicas.clear();
+    closing.forEach(HostedReplica::closeReplica);
+    CompletableFuture<@Nullable Void> result = new CompletableFuture<>();
+    Stream<Group> groups =
+        Stream.concat(
+            closing.stream().map(replica -> replica.group),
+            deletions.values().stream().map(Deletion::group));
+    CompletableFuture.allOf(groups.map(Group::awaitExecutor).toArray(CompletableFuture<?>[]::new))
+        .whenComplete((_, _) -> result.complete(null));
+    return result;
+  }
+
+  /** Makes the log contain the state machine's applied index, unless that precedes the log. */
+  private RecoveredGroup reconcileLog(
+      int groupId, Checkpoint origin, StateMachine<?> stateMachine) {
+    RecoveredGroup recovered = unopenedGroups.get(groupId);
+    HardState hardState = recovered == null ? HardState.INITIAL : recovered.hardState();
+    long appliedIndex = stateMachine.getAppliedIndex();
+    Checkpoint applied = origin;
+    if (stateMachine.getDescriptor().length > 0) {
+      // The term and the configuration change only at entries that store a descriptor.
+      Checkpoint descriptor = Checkpoint.fromBytes(stateMachine.getDescriptor());
+      applied = new Checkpoint(appliedIndex, descriptor.term(), descriptor.configuration());
+    }
+    if (recovered != null) {
+      LogMetadata metadata = recovered.log();
+      if (metadata.containsEntry(appliedIndex, applied.term())) {
+        return recovered;
+      }
+      String detail =
+          "applied index %d, log from %d to %d"
+              .formatted(appliedIndex, metadata.getCheckpoint().index(), metadata.getLastIndex());
+      if (appliedIndex < metadata.getCheckpoint().index()) {
+        if (metadata.getConfiguration().voters().equals(List.of(context.nodeId))) {
+          throw new CorruptDataException(
+              "Group %d has lost state (%s) and has no other voter; restore it from a backup"
+                  .formatted(groupId, detail));
+        }
+        context.publishEvent(groupId, Kind.STATE_BEHIND_LOG, detail);
+        return recovered;
+      }
+      context.publishEvent(groupId, Kind.LOG_BEHIND_STATE, detail);
+    }
+    log.resetLog(groupId, applied);
+    return new RecoveredGroup(hardState, new LogMetadata(applied));
+  }
+
+  /** Without this, log corruption before the first flush would leave a voter that cannot vote. */
+  private static void maybeStoreInitialDescriptor(Group group) {
+    Checkpoint checkpoint = group.log.getCheckpoint();
+    if (checkpoint.index() == 0
+        && !checkpoint.equals(Checkpoint.EMPTY)
+        && group.stateMachine.getDescriptor().length == 0) {
+      group.runOnExecutor(
+          () -> group.stateMachine.importState(0, checkpoint.toBytes()).commitImport());
+    }
+  }
+
+  private void deleteLog(int groupId, CompletableFuture<@Nullable Void> future) {
+    if (!stopped) {
+      log.deleteGroup(groupId);
+      syncCallbacks.add(
+          () -> {
+            deletions.remove(groupId);
+            future.complete(null);
+          });
+      context.scheduleFlush();
+    }
+  }
+
+  /** A pause or a clock jump counts as one heartbeat: the peers' messages may still be unread. */
+  private void advanceTime() {
+    long clockMillis = context.environment.clockMillis().getAsLong();
+    context.timeMillis +=
+        Math.clamp(clockMillis - lastClockMillis, 0, options.raft().heartbeatMillis());
+    lastClockMillis = clockMillis;
+    // Avoidance starts earlier and ends later, so equally slow nodes do not trade leadership.
+    long syncMillis = syncing ? context.timeMillis - syncStartMillis : 0;
+    long penaltyMillis = SLOW_DISK_PENALTY_FACTOR * options.slowDiskMillis();
+    if (2 * syncMillis > options.slowDiskMillis()) {
+      context.slowDiskAvoidanceUntilMillis = context.timeMillis + penaltyMillis;
+    }
+    if (syncMillis > options.slowDiskMillis()) {
+      context.slowDiskTransferUntilMillis = context.timeMillis + penaltyMillis / 2;
+    }
+  }
+
+  private void maybeCompactLogs() {
+    if (!stopped && context.timeMillis - compactionMillis >= options.compactionIntervalMillis()) {
+      compactionMillis = context.timeMillis;
+      replicas.values().forEach(HostedReplica::flushOldEntries);
+      new TreeMap<>(log.getCompactionTargets())
+          .forEach(
+              (groupId, index) -> {
+                HostedReplica<?> replica = replicas.get(groupId);
+                if (replica != null) {
+                  replica.compactLog(index);
+                }
+              });
+    }
+  }
+
+  private void flushEffects() {
+    for (Group group : drainCollection(context.unflushedGroups)) {
+      HostedReplica<?> replica = replicas.get(group.groupId);
+      if (replica != null) {
+        replica.flushEffects();
+      }
+    }
+    maybeStartSync();
+    context.outbox.sendFrames();
+  }
+
+  private void maybeStartSync() {
+    if (syncing || stopped || (context.unsyncedGroups.isEmpty() && syncCallbacks.isEmpty())) {
+      return;
+    }
+    syncing = true;
+    syncStartMillis = context.timeMillis;
+    List<Group> groups = drainCollection(context.unsyncedGroups);
+    List<Runnable> callbacks = drainCollection(syncCallbacks);
+    groups.forEach(group -> group.node.beginSync());
+    log.syncWrites()
+        .whenComplete(
+            (_, error) -> {
+              if (error == null) {
+                context.runOnLoop(() -> completeSync(groups, callbacks));
+              } else {
+                context.reportFatalError(error);
+              }
+            });
+  }
+
+  private void completeSync(List<Group> groups, List<Runnable> callbacks) {
+    syncing = false;
+    for (Group group : groups) {
+      if (!group.isClosed()) {
+        group.node.completeSync();
+        context.unflushedGroups.add(group);
+      }
+    }
+    callbacks.forEach(Runnable::run);
+    flushEffects();
+  }
+
+  private static <T> List<T> drainCollection(Collection<T> collection) {
+    List<T> elements = new ArrayList<>(collection);
+    collection.clear();
+    return elements;
+  }
+}

@@ -1,0 +1,131 @@
+package io.pinlog.core.replica.host;
+
+import io.pinlog.core.replica.CorruptDataException;
+import io.pinlog.core.replica.ReplicaEvent.Kind;
+import io.pinlog.core.replica.StateImport;
+import io.pinlog.raft.Checkpoint;
+import io.pinlog.raft.Message.StateAck;
+import io.pinlog.raft.Message.StateChunk;
+import io.pinlog.raft.Message.StateOffer;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Imports the chunks of one accepted offer. The group is importing until the import has ended. */
+final class StateReceiver {
+  private final Group group;
+  private final long senderId;
+  private final StateOffer offer;
+  private final long term;
+  private final long nonce;
+  private long receivedSequence;
+  private long writtenSequence;
+  private long progressMillis;
+
+  /** Whether a commit or an abort has been submitted. */
+  private boolean ending;
+
+  /** Confined to the group's executor. Null after an import operation failed. */
+  private @Nullable StateImport stateImport;
+
+  StateReceiver(Group group, long senderId, StateOffer offer) {
+    this.group = group;
+    this.senderId = senderId;
+    this.offer = offer;
+    term = group.node.getTerm();
+    nonce = group.node.getNonce();
+    progressMillis = group.host.timeMillis;
+    group.importing = true;
+    Checkpoint checkpoint = offer.checkpoint();
+    group.runOnExecutor(
+        () ->
+            stateImport = group.stateMachine.importState(checkpoint.index(), checkpoint.toBytes()));
+  }
+
+  /** Compares a transfer of the current term with this one. A positive result means newer. */
+  int compareTransfer(long transferId) {
+    return group.node.getTerm() > term ? 1 : Long.compare(transferId, offer.transferId());
+  }
+
+  void sendAck() {
+    if (!ending && group.node.getTerm() == term) {
+      group.node.sendMessage(senderId, new StateAck(offer.transferId(), writtenSequence));
+    }
+  }
+
+  void onChunk(StateChunk chunk) {
+    if (ending || chunk.sequence() != receivedSequence + 1) {
+      sendAck();
+      return;
+    }
+    receivedSequence++;
+    progressMillis = group.host.timeMillis;
+    if (chunk.last()) {
+      endImport(/* commit= */ true);
+      return;
+    }
+    runImportOperation(
+        target -> {
+          target.writeChunk(chunk.data());
+          group.runOnLoop(
+              () -> {
+                writtenSequence = chunk.sequence();
+                sendAck();
+              });
+        });
+  }
+
+  void abortIfStale() {
+    if (group.node.getTerm() != term
+        || group.node.getNonce() != nonce
+        || group.host.timeMillis - progressMillis
+            > group.host.options.stateTransferTimeoutMillis()) {
+      endImport(/* commit= */ false);
+    }
+  }
+
+  void endImport(boolean commit) {
+    if (ending) {
+      return;
+    }
+    ending = true;
+    runImportOperation(commit ? StateImport::commitImport : StateImport::abortImport);
+    group.runOnExecutor(
+        () -> {
+          boolean committed = commit && stateImport != null;
+          long appliedIndex = group.stateMachine.getAppliedIndex();
+          group.runOnLoop(() -> onImportEnded(committed, appliedIndex));
+        });
+  }
+
+  private void runImportOperation(Consumer<StateImport> operation) {
+    group.runOnExecutor(
+        () -> {
+          StateImport target = stateImport;
+          if (target != null) {
+            try {
+              operation.accept(target);
+            } catch (CorruptDataException e) {
+              stateImport = null;
+              target.abortImport();
+              throw e;
+            }
+          }
+        });
+  }
+
+  private void onImportEnded(boolean committed, long appliedIndex) {
+    group.importing = false;
+    if (committed) {
+      group.dispatchedIndex = offer.checkpoint().index();
+      group.node.onStateImported(offer.checkpoint());
+    } else if (appliedIndex != group.dispatchedIndex) {
+      group.node.requireState();
+    }
+    if (group.node.getTerm() == term) {
+      group.node.sendMessage(senderId, new StateAck(offer.transferId(), StateAck.CLOSED));
+    }
+    group.publishEvent(
+        committed ? Kind.IMPORT_COMPLETED : Kind.IMPORT_ABORTED,
+        "index " + offer.checkpoint().index() + " from node " + senderId);
+  }
+}

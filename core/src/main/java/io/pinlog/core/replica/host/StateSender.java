@@ -1,0 +1,151 @@
+package io.pinlog.core.replica.host;
+
+import io.pinlog.core.replica.StateExport;
+import io.pinlog.raft.Leader;
+import io.pinlog.raft.Message;
+import io.pinlog.raft.Message.StateAck;
+import io.pinlog.raft.Message.StateChunk;
+import io.pinlog.raft.Message.StateOffer;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Sends one export to one incarnation of a follower, with a go-back-N window of chunks. */
+final class StateSender {
+  private static final int WINDOW_CHUNKS = 4;
+
+  private final Group group;
+  private final long peerId;
+  private final StateOffer offer;
+  private final long term;
+  private final long startMillis;
+
+  /** The unacknowledged messages: first only the offer, then chunks. */
+  private final List<Message.Body> window = new ArrayList<>();
+
+  private int sentCount;
+  private long acknowledgedSequence = -1;
+  private long progressMillis;
+  private long sendMillis;
+  private boolean reading;
+  private boolean exhausted;
+  private boolean closedByReceiver;
+
+  /** Confined to the group's executor. */
+  private @Nullable StateExport export;
+
+  StateSender(Group group, long peerId, long transferId) {
+    this.group = group;
+    this.peerId = peerId;
+    term = group.node.getTerm();
+    startMillis = group.host.timeMillis;
+    progressMillis = startMillis;
+    // The executor is serial, so the export sees exactly the entries dispatched so far.
+    offer =
+        new StateOffer(
+            transferId,
+            group.node.getPeerNonce(peerId),
+            group.log.createCheckpoint(group.dispatchedIndex));
+    window.add(offer);
+    group.runOnExecutor(() -> export = group.stateMachine.exportState());
+  }
+
+  long getPeerId() {
+    return peerId;
+  }
+
+  long getIndex() {
+    return offer.checkpoint().index();
+  }
+
+  long getElapsedMillis() {
+    return group.host.timeMillis - startMillis;
+  }
+
+  boolean isFinished() {
+    return closedByReceiver
+        || group.node.getLeader() == null
+        || group.node.getTerm() != term
+        || group.node.getPeerNonce(peerId) != offer.recipientNonce()
+        || group.host.timeMillis - progressMillis > group.host.options.stateTransferTimeoutMillis();
+  }
+
+  void onAck(StateAck ack) {
+    if (ack.transferId() != offer.transferId()) {
+      return;
+    }
+    closedByReceiver |= ack.sequence() == StateAck.CLOSED;
+    while (acknowledgedSequence < ack.sequence() && !window.isEmpty()) {
+      acknowledgedSequence++;
+      window.removeFirst();
+      sentCount = Math.max(0, sentCount - 1);
+      progressMillis = group.host.timeMillis;
+    }
+  }
+
+  void sendChunks() {
+    long now = group.host.timeMillis;
+    if (now - Math.max(sendMillis, progressMillis)
+        > group.host.options.raft().minElectionMillis()) {
+      sentCount = 0;
+    }
+    while (sentCount < window.size() && group.isWritable(peerId)) {
+      group.node.sendMessage(peerId, window.get(sentCount++));
+      sendMillis = now;
+    }
+    if (acknowledgedSequence >= 0
+        && !reading
+        && !exhausted
+        && window.size() < WINDOW_CHUNKS
+        && isReadAllowed()) {
+      reading = true;
+      group.runOnExecutor(
+          () -> {
+            if (export != null) {
+              byte[] data = export.readChunk();
+              group.runOnLoop(() -> addChunk(data));
+            }
+          });
+    }
+  }
+
+  void closeExport() {
+    group.runOnExecutor(
+        () -> {
+          if (export != null) {
+            export.close();
+          }
+        });
+  }
+
+  /**
+   * A repair has no rate limit. A move that shares the limit with others still sends often enough
+   * to avoid its timeout.
+   */
+  private boolean isReadAllowed() {
+    HostContext host = group.host;
+    return host.moveRateLimiter.isSendAllowed(host.timeMillis)
+        || !isMove()
+        || host.timeMillis - progressMillis > host.options.stateTransferTimeoutMillis() / 4;
+  }
+
+  private boolean isMove() {
+    Leader leader = group.node.getLeader();
+    return leader != null
+        && group.log.getConfiguration().voters().stream().allMatch(leader::isCaughtUp);
+  }
+
+  private void addChunk(byte @Nullable [] data) {
+    if (data != null && isMove()) {
+      group.host.moveRateLimiter.recordSend(data.length, group.host.timeMillis);
+    }
+    reading = false;
+    exhausted = data == null;
+    window.add(
+        new StateChunk(
+            offer.transferId(),
+            acknowledgedSequence + window.size() + 1,
+            exhausted,
+            data == null ? new byte[0] : data));
+  }
+}

@@ -1,0 +1,143 @@
+package io.pinlog.engine.loading;
+
+import com.google.protobuf.ByteString;
+import io.pinlog.api.PinlogException;
+import io.pinlog.api.Protocol;
+import io.pinlog.api.v1.ErrorCode;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.BiPredicate;
+import java.util.function.Supplier;
+import java.util.zip.Inflater;
+import java.util.zip.InflaterInputStream;
+import java.util.zip.ZipEntry;
+import java.util.zip.ZipInputStream;
+import org.jspecify.annotations.Nullable;
+
+/** The files of one JAR, verified once and kept as the JAR compressed them. Immutable. */
+final class CompressedJar {
+  private static final long MAX_UNCOMPRESSED_BYTES = 512 << 20;
+
+  /** The ZIP headers of an entry without its name, and about the heap that its index needs. */
+  private static final int ENTRY_OVERHEAD_BYTES = 76;
+
+  private static final class StoredFile {
+    final byte[] data;
+    final boolean deflated;
+
+    StoredFile(byte[] data, boolean deflated) {
+      this.data = data;
+      this.deflated = deflated;
+    }
+  }
+
+  private static final class JarReader extends ZipInputStream {
+    private final int size;
+
+    JarReader(byte[] jar) {
+      super(new ByteArrayInputStream(jar));
+      size = jar.length;
+    }
+
+    /** After {@link #getNextEntry}, returns the offset of that entry's data. */
+    int getOffset() throws IOException {
+      return size - in.available();
+    }
+  }
+
+  /** Sums the sizes of files, and refuses the release once they exceed a limit. */
+  static final class SizeCounter {
+    private long compressedBytes;
+    private long uncompressedBytes;
+
+    void addJar(CompressedJar jar) {
+      addBytes(jar.size.compressedBytes, jar.size.uncompressedBytes);
+    }
+
+    private void addBytes(long compressedCount, long uncompressedCount) {
+      compressedBytes += compressedCount;
+      uncompressedBytes += uncompressedCount;
+      checkSize(compressedBytes, Protocol.MAX_RELEASE_BYTES, "bytes with its libraries");
+      checkSize(uncompressedBytes, MAX_UNCOMPRESSED_BYTES, "uncompressed bytes");
+    }
+  }
+
+  private final ByteString hash;
+  private final Map<String, StoredFile> files = new HashMap<>();
+  private final SizeCounter size = new SizeCounter();
+
+  /** Keeps the files for which {@code extractor}, given the name and the content, returns false. */
+  CompressedJar(ByteString hash, byte[] jar, BiPredicate<String, Supplier<byte[]>> extractor) {
+    this.hash = hash;
+    byte[] buffer = new byte[16 << 10];
+    try (JarReader input = new JarReader(jar)) {
+      for (ZipEntry entry = input.getNextEntry(); entry != null; entry = input.getNextEntry()) {
+        String name = entry.getName();
+        int offset = input.getOffset();
+        // Reading to the end verifies the checksum and the sizes.
+        for (int count = input.read(buffer); count >= 0; count = input.read(buffer)) {
+          size.addBytes(0, count);
+        }
+        checkSize(entry.getSize(), Protocol.MAX_RELEASE_BYTES, "uncompressed bytes in " + name);
+        boolean deflated = entry.getMethod() == ZipEntry.DEFLATED;
+        int length = Math.toIntExact(deflated ? entry.getCompressedSize() : entry.getSize());
+        StoredFile file =
+            new StoredFile(Arrays.copyOfRange(jar, offset, offset + length), deflated);
+        if (!entry.isDirectory() && !extractor.test(name, () -> inflateFile(file))) {
+          size.addBytes(2L * name.length() + ENTRY_OVERHEAD_BYTES + length, 0);
+          files.putIfAbsent(name, file);
+        }
+      }
+    } catch (IOException | IllegalArgumentException e) {
+      throw new PinlogException(
+          ErrorCode.RELEASE_REFUSED, "The release is not a valid JAR: " + e, e);
+    }
+  }
+
+  ByteString getHash() {
+    return hash;
+  }
+
+  long getCompressedBytes() {
+    return size.compressedBytes;
+  }
+
+  Set<String> getFileNames() {
+    return Collections.unmodifiableSet(files.keySet());
+  }
+
+  byte @Nullable [] readFile(String name) {
+    StoredFile file = files.get(name);
+    return file == null ? null : inflateFile(file);
+  }
+
+  private static byte[] inflateFile(StoredFile file) {
+    if (!file.deflated) {
+      return file.data;
+    }
+    Inflater inflater = new Inflater(/* nowrap= */ true);
+    try (InputStream input =
+        new InflaterInputStream(new ByteArrayInputStream(file.data), inflater)) {
+      return input.readAllBytes();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    } finally {
+      inflater.end();
+    }
+  }
+
+  private static void checkSize(long byteCount, long maxBytes, String unit) {
+    if (byteCount > maxBytes) {
+      throw new PinlogException(
+          ErrorCode.RELEASE_REFUSED,
+          "Expected a release of at most " + maxBytes + " " + unit + ", found more");
+    }
+  }
+}

@@ -1,0 +1,110 @@
+package io.pinlog.engine.loading;
+
+import com.google.protobuf.ByteString;
+import io.pinlog.api.Hashes;
+import java.lang.ref.WeakReference;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.WeakHashMap;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The files of a release JAR and of the JARs under its {@code lib/}, in class path order. They are
+ * held in memory, so loading a class late cannot fail on I/O. Immutable.
+ */
+public final class ReleaseArchive {
+  private static final Pattern LIBRARY_NAME = Pattern.compile("lib/.+\\.jar");
+
+  /** Equal libraries are held once. Each holds its key strongly, which keeps its entry here. */
+  private static final Map<ByteString, WeakReference<CompressedJar>> LIBRARIES =
+      Collections.synchronizedMap(new WeakHashMap<>());
+
+  private final List<CompressedJar> jars = new ArrayList<>();
+  private long allocatedBytes;
+
+  private ReleaseArchive(byte[] bytes) {
+    Map<String, CompressedJar> libraries = new TreeMap<>();
+    CompressedJar.SizeCounter totalSize = new CompressedJar.SizeCounter();
+    CompressedJar main =
+        new CompressedJar(
+            Hashes.computeSha256(bytes),
+            bytes,
+            (name, content) -> {
+              boolean isLibrary = LIBRARY_NAME.matcher(name).matches();
+              if (isLibrary) {
+                totalSize.addJar(
+                    libraries.computeIfAbsent(name, key -> loadLibrary(content.get())));
+              }
+              return isLibrary;
+            });
+    totalSize.addJar(main);
+    allocatedBytes += main.getCompressedBytes();
+    jars.add(main);
+    jars.addAll(libraries.values());
+  }
+
+  public static ReleaseArchive parseJar(byte[] bytes) {
+    return new ReleaseArchive(bytes);
+  }
+
+  private CompressedJar loadLibrary(byte[] bytes) {
+    ByteString hash = Hashes.computeSha256(bytes);
+    WeakReference<CompressedJar> reference = LIBRARIES.get(hash);
+    CompressedJar library = reference == null ? null : reference.get();
+    if (library == null) {
+      library = new CompressedJar(hash, bytes, (name, content) -> false);
+      allocatedBytes += library.getCompressedBytes();
+      // An existing entry would keep its old key, which nothing holds any more.
+      LIBRARIES.remove(hash);
+      LIBRARIES.put(hash, new WeakReference<>(library));
+    }
+    return library;
+  }
+
+  public ByteString getHash() {
+    return jars.get(0).getHash();
+  }
+
+  /** Returns the SHA-256 over the hashes of the nested libraries. */
+  public ByteString computeLibraryHash() {
+    return Hashes.computeSha256(
+        ByteString.copyFrom(jars.stream().skip(1).map(CompressedJar::getHash).toList())
+            .toByteArray());
+  }
+
+  /** Returns the heap that the files use, without the libraries that were already in memory. */
+  public long getAllocatedBytes() {
+    return allocatedBytes;
+  }
+
+  /** Returns the first file with this name, or null. The caller must not modify it. */
+  public byte @Nullable [] readEntry(String name) {
+    return readEntries(name).findFirst().orElse(null);
+  }
+
+  Stream<byte[]> readEntries(String name) {
+    return jars.stream().flatMap(jar -> Stream.ofNullable(jar.readFile(name)));
+  }
+
+  /** Returns the sorted names of all files, including those inside libraries. */
+  public Set<String> listEntries() {
+    Set<String> names = new TreeSet<>();
+    jars.forEach(jar -> names.addAll(jar.getFileNames()));
+    return names;
+  }
+
+  public boolean containsEntryOutsideLibraries(String name) {
+    return jars.get(0).getFileNames().contains(name);
+  }
+
+  Set<String> listEntriesOutsideLibraries() {
+    return new TreeSet<>(jars.get(0).getFileNames());
+  }
+}

@@ -1,0 +1,204 @@
+package io.pinlog.server.group;
+
+import static java.util.Objects.requireNonNull;
+
+import io.pinlog.api.ClusterMaps;
+import io.pinlog.api.Protocol;
+import io.pinlog.api.Splits;
+import io.pinlog.api.v1.ClusterMap;
+import io.pinlog.api.v1.ClusterMapUpdate;
+import io.pinlog.api.v1.GroupInfo;
+import io.pinlog.api.v1.Response;
+import io.pinlog.api.v1.SlotRange;
+import io.pinlog.client.Futures;
+import io.pinlog.core.GroupStateMachine;
+import io.pinlog.core.history.HistoryStore;
+import io.pinlog.core.metadata.MetadataStateMachine;
+import io.pinlog.core.partition.PartitionStateMachine;
+import io.pinlog.core.placement.InitialPlacement;
+import io.pinlog.core.placement.PartitionSplits;
+import io.pinlog.core.placement.SplitDriver;
+import io.pinlog.core.replica.Replica;
+import io.pinlog.core.replica.ReplicaEvent;
+import io.pinlog.core.replica.SplitHandler;
+import io.pinlog.core.replica.host.ReplicaHost;
+import io.pinlog.raft.Checkpoint;
+import io.pinlog.raft.Configuration;
+import io.pinlog.server.membership.Membership;
+import io.pinlog.server.threads.NodeThreads;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.IntFunction;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Opens, deletes and closes a node's replicas with their stores. Thread-safe. Every method blocks,
+ * except those of {@link SplitHandler}.
+ */
+public final class ReplicaManager implements AutoCloseable, SplitHandler {
+  private static final Logger LOGGER = LoggerFactory.getLogger(ReplicaManager.class);
+
+  private final Membership membership;
+  private final NodeThreads threads;
+  private final ReplicaHost host;
+  private final GroupTable groups;
+  private final IntFunction<HistoryStore> storeOpener;
+  private final Map<Integer, HistoryStore> stores = new HashMap<>();
+
+  public ReplicaManager(
+      Membership membership,
+      NodeThreads threads,
+      ReplicaHost host,
+      GroupTable groups,
+      IntFunction<HistoryStore> storeOpener) {
+    this.membership = membership;
+    this.threads = threads;
+    this.host = host;
+    this.groups = groups;
+    this.storeOpener = storeOpener;
+  }
+
+  /** Also opens the replicas that are only in the log: a map alone never authorizes a deletion. */
+  public synchronized void openRecoveredReplicas() {
+    for (int groupId : threads.callOnLoop(this::attachToHost)) {
+      ClusterMap map = membership.getMap();
+      Optional<GroupInfo> group = ClusterMaps.findGroup(map, groupId);
+      if (group.isPresent()) {
+        openReplica(group.get());
+      } else if (map.getVersion() > 0 && groupId > Splits.countInitialPartitions(map)) {
+        openReplica(groupId, Splits.computeChildSlots(groupId), Checkpoint.EMPTY);
+      } else {
+        throw new IllegalStateException(
+            "The log has group %d, which map version %d in the node file lacks"
+                .formatted(groupId, map.getVersion()));
+      }
+    }
+    openHostedReplicas();
+  }
+
+  @Override
+  public CompletableFuture<Optional<Replica<?>>> openChild(int childId, Checkpoint origin) {
+    CompletableFuture<Optional<Replica<?>>> result = new CompletableFuture<>();
+    threads.runInBackground(() -> result.complete(bootstrapChild(childId, origin)));
+    return result;
+  }
+
+  @Override
+  public boolean isSplitIncomplete(int groupId) {
+    GroupRuntime group = groups.findGroup(groupId);
+    return group == null
+        || group
+            .getStateMachine()
+            .findLastSplit()
+            .filter(split -> !PartitionSplits.isComplete(membership.getMap(), split))
+            .isPresent();
+  }
+
+  /** Returns the updates of the map that the splits of the hosted groups need. */
+  public synchronized List<ClusterMapUpdate> advanceSplits() {
+    List<ClusterMapUpdate> updates = new ArrayList<>();
+    for (GroupInfo group : membership.getHostedGroups()) {
+      GroupRuntime runtime = groups.findGroup(group.getGroupId());
+      if (runtime != null) {
+        SplitDriver.advanceSplit(
+                membership.getMap(), group, runtime.getReplica(), runtime.getStateMachine())
+            .ifPresent(updates::add);
+      }
+    }
+    return updates;
+  }
+
+  public synchronized void openHostedReplicas() {
+    for (GroupInfo group : membership.getHostedGroups()) {
+      if (!stores.containsKey(group.getGroupId())) {
+        openReplica(group);
+      }
+    }
+  }
+
+  /** Holds no lock while it waits, because a split stalls writes until its child is open. */
+  public void deleteReplica(int groupId) {
+    // An earlier map could bootstrap the replica again.
+    membership.saveMap();
+    synchronized (this) {
+      groups.removeGroup(groupId);
+    }
+    Futures.<@Nullable Void>await(threads.callOnLoop(() -> host.deleteReplica(groupId)));
+    synchronized (this) {
+      requireNonNull(stores.remove(groupId)).close();
+    }
+    LOGGER.info("Deleted the replica of group {}, which has moved to another node", groupId);
+  }
+
+  @Override
+  public synchronized void close() {
+    Futures.<@Nullable Void>await(threads.callOnLoop(host::stopReplicas));
+    threads.stopReadThreads();
+    stores.values().forEach(HistoryStore::close);
+    stores.clear();
+  }
+
+  /** Runs on the event loop, and returns the groups in the log. */
+  private Set<Integer> attachToHost() {
+    host.setSplitHandler(this);
+    host.addEventListener(
+        event -> {
+          if (event.kind() == ReplicaEvent.Kind.SPLIT_APPLIED
+              || event.kind() == ReplicaEvent.Kind.IMPORT_COMPLETED) {
+            groups.refreshSlots();
+          }
+        });
+    return host.getRecoveredGroupIds();
+  }
+
+  private synchronized Optional<Replica<?>> bootstrapChild(int childId, Checkpoint origin) {
+    if (!PartitionSplits.canBootstrap(membership.getMap(), childId, membership.getNodeId())) {
+      return Optional.empty();
+    }
+    if (!stores.containsKey(childId)) {
+      openReplica(childId, Splits.computeChildSlots(childId), origin);
+    }
+    return Optional.of(requireNonNull(groups.findGroup(childId)).getReplica());
+  }
+
+  private void openReplica(GroupInfo group) {
+    // No node has deleted a replica of a group that never moved. An initial member without state
+    // is therefore either new or the same as its oldest disk, and the restart rule covers both.
+    openReplica(
+        group.getGroupId(),
+        Splits.computeInitialSlots(membership.getMap(), group),
+        group.getPlacementVersion() == InitialPlacement.MAP_VERSION
+            ? new Checkpoint(0, 0, Configuration.ofVoters(group.getReplicaNodeIdsList()))
+            : PartitionSplits.getBootstrapCheckpoint(group, membership.getNodeId()));
+  }
+
+  private void openReplica(int groupId, SlotRange initialSlots, Checkpoint origin) {
+    HistoryStore store = storeOpener.apply(groupId);
+    stores.put(groupId, store);
+    GroupStateMachine stateMachine =
+        groupId == Protocol.METADATA_GROUP_ID
+            ? new MetadataStateMachine(store)
+            : new PartitionStateMachine(store, initialSlots);
+    Replica<List<Response>> replica =
+        threads.callOnLoop(
+            () -> host.bootstrapReplica(groupId, origin, stateMachine, threads.getApplyExecutor()));
+    AtomicLong loggedTerm = new AtomicLong();
+    replica.addStatusListener(
+        status -> {
+          if (status.leaderReady() && loggedTerm.getAndSet(status.term()) != status.term()) {
+            LOGGER.info("Leading group {} in term {}", groupId, status.term());
+          }
+        });
+    groups.addGroup(
+        new GroupRuntime(
+            groupId, replica, stateMachine, membership, threads, groups::publishLedGroups));
+  }
+}

@@ -1,0 +1,263 @@
+package io.pinlog.server.leadership;
+
+import com.google.common.util.concurrent.Uninterruptibles;
+import io.pinlog.api.Protocol;
+import io.pinlog.api.v1.GroupInfo;
+import io.pinlog.api.v1.LeadershipReport;
+import io.pinlog.api.v1.LeadershipState;
+import io.pinlog.api.v1.PeerHeartbeat;
+import io.pinlog.core.placement.LeadershipPolicy;
+import io.pinlog.core.placement.NodeObservation;
+import io.pinlog.core.placement.WarmUpPolicy;
+import io.pinlog.core.replica.ReplicaStatus;
+import io.pinlog.core.replica.host.ReplicaHost;
+import io.pinlog.server.group.GroupRuntime;
+import io.pinlog.server.group.GroupTable;
+import io.pinlog.server.membership.Membership;
+import io.pinlog.server.threads.NodeThreads;
+import io.pinlog.server.transport.PeerTransport;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.BooleanSupplier;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Feeds the {@link LeadershipPolicy} and the {@link WarmUpPolicy}, and executes their decisions.
+ */
+public final class LeadershipManager {
+  /** Lets the preferred leaders win after a power failure, which spreads the backlog evenly. */
+  private static final long START_ELECTION_DELAY_MILLIS = 2_000;
+
+  /** Below the delay at which a node sheds partitions, because a replica under repair lags too. */
+  private static final long MAX_APPLY_LAG_MILLIS = 500;
+
+  private static final Duration RETURN_TIMEOUT = Duration.ofSeconds(10);
+  private static final Duration HANDOFF_TIMEOUT = Duration.ofSeconds(3);
+  private static final Duration HANDOFF_POLL_INTERVAL = Duration.ofMillis(5);
+
+  private final Membership membership;
+  private final GroupTable groups;
+  private final PeerTransport transport;
+  private final ReplicaHost host;
+  private final NodeThreads threads;
+  private final LeadershipPolicy policy;
+  private final Map<Integer, GroupLoadSampler> samplers = new HashMap<>();
+  // Each requirement is a distinct object, which its thread compares to detect a cancellation.
+  private final AtomicReference<@Nullable WarmUp> requiredWarmUp = new AtomicReference<>();
+  private @Nullable WarmUp startedWarmUp;
+  private long startMillis = Long.MAX_VALUE;
+  private volatile LongSupplier queueDelayMillis = () -> 0;
+  private volatile LeadershipReport report =
+      LeadershipReport.newBuilder().setState(LeadershipState.LEADERSHIP_INELIGIBLE).build();
+
+  public LeadershipManager(
+      Membership membership,
+      GroupTable groups,
+      PeerTransport transport,
+      ReplicaHost host,
+      NodeThreads threads,
+      long nowMillis) {
+    this.membership = membership;
+    this.groups = groups;
+    this.transport = transport;
+    this.host = host;
+    this.threads = threads;
+    policy = new LeadershipPolicy(nowMillis);
+  }
+
+  public void setQueueDelaySupplier(LongSupplier delayMillis) {
+    queueDelayMillis = delayMillis;
+  }
+
+  public void requireWarmUp(WarmUp warmUp) {
+    requiredWarmUp.set((rate, cancelled) -> warmUp.runWarmUp(rate, cancelled));
+  }
+
+  /** A node without partitions warms up when it gets its first. */
+  public boolean isWarmingUp() {
+    return requiredWarmUp.get() != null
+        && membership.isLeadershipEligible()
+        && membership.getHostedGroups().stream()
+            .anyMatch(group -> group.getGroupId() != Protocol.METADATA_GROUP_ID);
+  }
+
+  public LeadershipReport getReport() {
+    return report;
+  }
+
+  /** Returns whether a planned transfer of {@code group} to the peer must wait. */
+  public boolean isPeerWarmingUp(GroupInfo group, long peerId) {
+    return group.getGroupId() != Protocol.METADATA_GROUP_ID
+        && getHeartbeat(transport.getHeartbeats(), peerId).getWarmingUp();
+  }
+
+  /** Runs on the event loop. */
+  public void applyPolicy(long nowMillis) {
+    NodeObservation node = observeNode(nowMillis);
+    advanceWarmUp(node);
+    boolean warmingUp = isWarmingUp();
+    LeadershipPolicy.Decision decision = policy.decideMoves(node, warmingUp, nowMillis);
+    LeadershipReport previous = report;
+    report = decision.report();
+    if (LeadershipReports.isUrgentChange(previous, report)) {
+      transport.announceChange();
+    }
+    host.setSuccessionAvoided(warmingUp || !node.eligible());
+    host.setLeadershipAvoided(decision.yieldsGroups() || membership.isStopping());
+    for (NodeObservation.HostedGroup group : node.groups()) {
+      GroupRuntime runtime = groups.findGroup(group.getId());
+      LeadershipReport leader =
+          group.status().isLeader() ? report : node.peers().get(group.status().leaderId());
+      if (runtime == null || leader == null) {
+        continue;
+      }
+      runtime
+          .getReplica()
+          .setPreferredSuccessor(LeadershipReports.findSuccessorId(leader, group.getId()));
+      Long targetId = decision.transferTargetIds().get(group.getId());
+      if (targetId != null) {
+        runtime
+            .getReplica()
+            .transferLeadership(
+                targetId,
+                targetId == group.info().getReplicaNodeIds(0)
+                    ? "it is the preferred leader"
+                    : "work waits for %d ms on this node".formatted(node.delayMillis()));
+      }
+    }
+  }
+
+  /**
+   * Lets the preferred leader of a new or restarted group campaign first. Runs on the event loop.
+   */
+  public void startElections(long nowMillis) {
+    startMillis = Math.min(startMillis, nowMillis);
+    for (GroupInfo group : membership.getHostedGroups()) {
+      GroupRuntime runtime = groups.findGroup(group.getGroupId());
+      if (runtime == null) {
+        continue;
+      }
+      ReplicaStatus status = runtime.getStatus();
+      long preferredId = group.getReplicaNodeIds(0);
+      if (status.leaderId() == 0
+          && (status.term() == 0 || status.recovering())
+          && status.configuration().isVoter(preferredId)) {
+        if (preferredId == membership.getNodeId()) {
+          runtime.getReplica().startElection();
+        } else if (nowMillis - startMillis < START_ELECTION_DELAY_MILLIS) {
+          runtime.getReplica().postponeElection();
+        }
+      }
+    }
+  }
+
+  /** Blocks until every led group that has a possible successor has another leader. */
+  public void handOffLeadership() {
+    // In a rolling restart, a peer that has only just become ready would get all these groups at
+    // once.
+    waitWhile(
+        () -> membership.getHostedGroups().stream().anyMatch(this::isReturningToPeer),
+        RETURN_TIMEOUT);
+    List<GroupRuntime> ledGroups =
+        groups.getGroups().stream().filter(GroupRuntime::isLeader).toList();
+    membership.markStopping();
+    waitWhile(
+        () -> ledGroups.stream().anyMatch(group -> isHandoffPending(group.getStatus())),
+        HANDOFF_TIMEOUT);
+  }
+
+  /** Returns whether the leadership of {@code group} is about to move to its preferred leader. */
+  public boolean isReturningToPeer(GroupInfo group) {
+    GroupRuntime runtime = groups.findGroup(group.getGroupId());
+    if (runtime == null) {
+      return false;
+    }
+    ReplicaStatus status = runtime.getStatus();
+    long preferredId = group.getReplicaNodeIds(0);
+    PeerHeartbeat preferred = getHeartbeat(transport.getHeartbeats(), preferredId);
+    return status.leaderId() != 0
+        && status.leaderId() != preferredId
+        && status.configuration().isVoter(preferredId)
+        && preferred.getLeadershipEligible()
+        && preferred.getLeadership().getState() != LeadershipState.LEADERSHIP_SATURATED;
+  }
+
+  private static void waitWhile(BooleanSupplier condition, Duration timeout) {
+    long deadlineNanos = System.nanoTime() + timeout.toNanos();
+    while (condition.getAsBoolean() && System.nanoTime() - deadlineNanos < 0) {
+      Uninterruptibles.sleepUninterruptibly(HANDOFF_POLL_INTERVAL);
+    }
+  }
+
+  private NodeObservation observeNode(long nowMillis) {
+    List<GroupInfo> infos = membership.getHostedGroups();
+    List<NodeObservation.HostedGroup> hostedGroups = new ArrayList<>();
+    long delayMillis = queueDelayMillis.getAsLong();
+    for (GroupInfo info : infos) {
+      GroupRuntime runtime = groups.findGroup(info.getGroupId());
+      if (runtime == null) {
+        continue;
+      }
+      ReplicaStatus status = runtime.getStatus();
+      GroupLoadSampler sampler =
+          samplers.computeIfAbsent(info.getGroupId(), _ -> new GroupLoadSampler());
+      hostedGroups.add(sampler.sampleGroup(info, status, runtime.getAcceptedBytes(), nowMillis));
+      // A node that is catching up in any group has no CPU time to lead another.
+      if (status.configuration().isVoter(membership.getNodeId())) {
+        delayMillis =
+            Math.max(
+                delayMillis,
+                Math.min(sampler.sampleApplyLagMillis(status, nowMillis), MAX_APPLY_LAG_MILLIS));
+      }
+    }
+    samplers.keySet().removeIf(groupId -> groups.findGroup(groupId) == null);
+    return new NodeObservation(
+        membership.getNodeId(),
+        membership.isLeadershipEligible(),
+        delayMillis,
+        hostedGroups,
+        LeadershipReports.readReports(transport.getHeartbeats(), infos));
+  }
+
+  private void advanceWarmUp(NodeObservation node) {
+    WarmUp warmUp = requiredWarmUp.get();
+    if (warmUp == null) {
+      return;
+    }
+    boolean running = warmUp.equals(startedWarmUp);
+    WarmUpPolicy.Action action = WarmUpPolicy.decideAction(node, running);
+    if (action == WarmUpPolicy.Action.CANCEL) {
+      requiredWarmUp.compareAndSet(warmUp, null);
+    } else if (action == WarmUpPolicy.Action.RUN && !running) {
+      startedWarmUp = warmUp;
+      threads.runInBackground(
+          () -> {
+            warmUp.runWarmUp(
+                WarmUpPolicy.estimateBytesPerSecond(node),
+                () -> membership.isStopping() || !warmUp.equals(requiredWarmUp.get()));
+            requiredWarmUp.compareAndSet(warmUp, null);
+          });
+    }
+  }
+
+  private boolean isHandoffPending(ReplicaStatus status) {
+    Map<Long, PeerHeartbeat> heartbeats = transport.getHeartbeats();
+    List<Long> voterIds = status.configuration().voters();
+    return (status.isLeader() || status.leaderId() == 0)
+        && voterIds.stream().anyMatch(id -> isEligible(heartbeats, id))
+        && voterIds.stream().filter(heartbeats::containsKey).count() > voterIds.size() / 2;
+  }
+
+  private static boolean isEligible(Map<Long, PeerHeartbeat> heartbeats, long peerId) {
+    return getHeartbeat(heartbeats, peerId).getLeadershipEligible();
+  }
+
+  private static PeerHeartbeat getHeartbeat(Map<Long, PeerHeartbeat> heartbeats, long peerId) {
+    return heartbeats.getOrDefault(peerId, PeerHeartbeat.getDefaultInstance());
+  }
+}

@@ -1,0 +1,124 @@
+package io.pinlog.server.membership;
+
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import io.pinlog.api.PrivateFiles;
+import io.pinlog.api.v1.NodeFile;
+import io.pinlog.core.replica.CorruptDataException;
+import io.pinlog.storage.wal.ChecksummedFile;
+import io.pinlog.storage.wal.DiskDirectory;
+import java.io.Closeable;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.SecureRandom;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A locked data directory: its layout, and the node file that holds its format version and
+ * identity.
+ */
+public final class DataDirectory implements Closeable {
+  private static final Logger LOGGER = LoggerFactory.getLogger(DataDirectory.class);
+  private static final int FORMAT_VERSION = 1;
+
+  /**
+   * Closing any channel to a file releases the whole process's POSIX lock, so it is opened once.
+   */
+  private static final Set<Path> OPEN_PATHS = ConcurrentHashMap.newKeySet();
+
+  private final Path path;
+  private final FileChannel lockChannel;
+
+  /** Peers cannot restore the node ID, so the file has two copies. */
+  private final List<ChecksummedFile> nodeFiles;
+
+  private byte[] savedContent = new byte[0];
+
+  private DataDirectory(Path path, DiskDirectory directory, FileChannel lockChannel) {
+    this.path = path;
+    this.lockChannel = lockChannel;
+    this.nodeFiles =
+        List.of(
+            new ChecksummedFile(directory, "node", FORMAT_VERSION),
+            new ChecksummedFile(directory, "node.copy", FORMAT_VERSION));
+  }
+
+  public static synchronized DataDirectory open(Path path) throws IOException {
+    DiskDirectory directory = DiskDirectory.open(path);
+    PrivateFiles.restrictDirectory(path);
+    Path realPath = path.toRealPath();
+    if (!OPEN_PATHS.contains(realPath)) {
+      FileChannel channel = PrivateFiles.openChannel(realPath.resolve("lock"), CREATE, WRITE);
+      if (channel.tryLock() != null) {
+        OPEN_PATHS.add(realPath);
+        return new DataDirectory(realPath, directory, channel);
+      }
+      channel.close();
+    }
+    throw new IOException("The data directory " + path + " is in use by another node");
+  }
+
+  public Path getLogDirectory() {
+    return path.resolve("wal");
+  }
+
+  public Path getGroupDirectory(int groupId) {
+    return path.resolve("groups").resolve(Integer.toString(groupId));
+  }
+
+  /** Returns the stored node file or, for a directory without data, one with a new node ID. */
+  public NodeFile loadNodeFile() throws IOException {
+    for (ChecksummedFile file : nodeFiles) {
+      try {
+        byte[] content = file.loadContent();
+        if (content != null) {
+          return NodeFile.parseFrom(content);
+        }
+      } catch (CorruptDataException e) {
+        LOGGER.warn(e.getMessage());
+      }
+    }
+    if (Files.exists(getLogDirectory()) || Files.exists(path.resolve("groups"))) {
+      throw new IOException(
+          ("The data directory %s has replica data, but no valid file \"node\" or \"node.copy\"."
+                  + " Restore one, or start with an empty directory to copy the data from the other nodes")
+              .formatted(path));
+    }
+    return NodeFile.newBuilder().setNodeId(new SecureRandom().nextLong(1, Long.MAX_VALUE)).build();
+  }
+
+  public synchronized void saveNodeFile(NodeFile nodeFile) {
+    savedContent = nodeFile.toByteArray();
+    nodeFiles.forEach(file -> file.saveContent(savedContent));
+  }
+
+  /** Rewrites and describes each copy that no longer holds what was saved last. */
+  public synchronized List<String> repairNodeFiles() {
+    List<ChecksummedFile> damagedFiles = nodeFiles.stream().filter(this::isDamaged).toList();
+    damagedFiles.forEach(file -> file.saveContent(savedContent));
+    return damagedFiles.stream().map(file -> file + " is corrupt or missing").toList();
+  }
+
+  @Override
+  public void close() throws IOException {
+    lockChannel.close();
+    OPEN_PATHS.remove(path);
+  }
+
+  private boolean isDamaged(ChecksummedFile file) {
+    try {
+      return !Arrays.equals(file.loadContent(), savedContent);
+    } catch (CorruptDataException | UncheckedIOException e) {
+      return true;
+    }
+  }
+}

@@ -1,0 +1,283 @@
+package io.pinlog.server.membership;
+
+import static java.util.stream.Collectors.toUnmodifiableMap;
+import static java.util.stream.Collectors.toUnmodifiableSet;
+
+import io.pinlog.api.ClusterMaps;
+import io.pinlog.api.FeatureLevels;
+import io.pinlog.api.MapDeltas;
+import io.pinlog.api.PinlogException;
+import io.pinlog.api.Protocol;
+import io.pinlog.api.v1.ClusterMap;
+import io.pinlog.api.v1.ClusterMapDelta;
+import io.pinlog.api.v1.ErrorCode;
+import io.pinlog.api.v1.GroupInfo;
+import io.pinlog.api.v1.NodeFile;
+import io.pinlog.api.v1.NodeInfo;
+import io.pinlog.api.v1.PeerHeartbeat;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * What a node knows about itself and its cluster. Thread-safe. Getters never block. A lost node, or
+ * a map change that concerns this node, is durable before it becomes visible.
+ */
+public final class Membership {
+  private static final Logger LOGGER = LoggerFactory.getLogger(Membership.class);
+
+  /** How often a map is saved for changes that concern only other nodes. */
+  private static final Duration SAVE_INTERVAL = Duration.ofMinutes(1);
+
+  /** The node file, with the lookups that must not scan the map. */
+  private record View(
+      NodeFile file,
+      Map<Long, NodeInfo> nodes,
+      List<GroupInfo> hostedGroups,
+      Set<Long> excludedIds) {
+    View(NodeFile file) {
+      this(
+          file,
+          file.getClusterMap().getNodesList().stream()
+              .collect(toUnmodifiableMap(NodeInfo::getNodeId, node -> node)),
+          ClusterMaps.listHostedGroups(file.getClusterMap(), file.getNodeId()),
+          Stream.concat(
+                  file.getLostNodeIdsList().stream(),
+                  file.getClusterMap().getRemovedNodeIdsList().stream())
+              .collect(toUnmodifiableSet()));
+    }
+
+    /** Returns the file without the groups and nodes that this node needs no connection to. */
+    NodeFile selectLocalPart() {
+      ClusterMap map = file.getClusterMap();
+      List<GroupInfo> groups = new ArrayList<>(hostedGroups);
+      ClusterMaps.findGroup(map, Protocol.METADATA_GROUP_ID).ifPresent(groups::add);
+      List<NodeInfo> peers =
+          Stream.concat(
+                  Stream.of(file.getNodeId()),
+                  groups.stream().flatMap(group -> ClusterMaps.listHostIds(group).stream()))
+              .flatMap(id -> Stream.ofNullable(nodes.get(id)))
+              .toList();
+      return file.toBuilder()
+          .setClusterMap(
+              map.toBuilder()
+                  .clearVersion()
+                  .clearGroups()
+                  .addAllGroups(groups)
+                  .clearNodes()
+                  .addAllNodes(peers))
+          .build();
+    }
+  }
+
+  private final DataDirectory directory;
+  private final Consumer<Throwable> fatalErrorHandler;
+  private final NodeInfo localNode;
+  private final List<NodeInfo> seedNodes;
+  private final boolean listedAsSeed;
+  private long saveNanos = System.nanoTime();
+  private volatile View view;
+  private volatile boolean workerEligible = true;
+  private volatile boolean stopping;
+  private volatile boolean diskSlow;
+  private volatile Runnable changeListener = () -> {};
+
+  public Membership(DataDirectory directory, ClusterNodeConfig config) throws IOException {
+    this.directory = directory;
+    this.fatalErrorHandler = config.fatalErrorHandler();
+    NodeFile file = directory.loadNodeFile();
+    // Nothing in the directory has been written, opened or repaired yet.
+    checkFeatureLevel(file);
+    directory.saveNodeFile(file);
+    this.view = new View(file);
+    this.localNode =
+        NodeInfo.newBuilder()
+            .setNodeId(file.getNodeId())
+            .setAddress(config.address())
+            .setZone(config.zone())
+            .build();
+    this.listedAsSeed = config.seedAddresses().contains(config.address());
+    this.seedNodes =
+        config.seedAddresses().stream()
+            .distinct()
+            .filter(address -> !address.equals(config.address()))
+            .map(address -> NodeInfo.newBuilder().setAddress(address).build())
+            .toList();
+  }
+
+  /** {@code listener} runs after every change, and must not block. */
+  public void setChangeListener(Runnable listener) {
+    changeListener = listener;
+    listener.run();
+  }
+
+  public long getNodeId() {
+    return localNode.getNodeId();
+  }
+
+  /** Returns the node as configured, which may differ from its entry in the map. */
+  public NodeInfo getLocalNode() {
+    return localNode;
+  }
+
+  /** Returns the other seed nodes, of which only the address is known. */
+  public List<NodeInfo> getSeedNodes() {
+    return seedNodes;
+  }
+
+  public ClusterMap getMap() {
+    return view.file().getClusterMap();
+  }
+
+  public boolean isInitialized() {
+    return getMap().getVersion() > 0;
+  }
+
+  public ClusterMap requireMap() {
+    if (!isInitialized()) {
+      throw new PinlogException(
+          ErrorCode.UNAVAILABLE,
+          "Node %s is not in a cluster yet; create one with `pinlog cluster init`"
+              .formatted(localNode.getAddress()));
+    }
+    return getMap();
+  }
+
+  public Optional<NodeInfo> findNode(long nodeId) {
+    return Optional.ofNullable(view.nodes().get(nodeId));
+  }
+
+  public List<GroupInfo> getHostedGroups() {
+    return view.hostedGroups();
+  }
+
+  /**
+   * Returns the excluded nodes that the map still lists for a hosted group. Any other excluded node
+   * is a voter only in obsolete configurations, whose quorum must not become smaller.
+   */
+  public Set<Long> getLostPeerIds() {
+    return getHostedGroups().stream()
+        .flatMap(group -> ClusterMaps.listHostIds(group).stream())
+        .filter(this::isExcluded)
+        .collect(toUnmodifiableSet());
+  }
+
+  /** Returns whether the node was declared lost or removed. */
+  public boolean isExcluded(long nodeId) {
+    return view.excludedIds().contains(nodeId);
+  }
+
+  /** Returns whether the node's own {@code --join} list has its address. */
+  public boolean isListedAsSeed() {
+    return listedAsSeed;
+  }
+
+  public boolean isDraining() {
+    return findNode(getNodeId()).map(NodeInfo::getDraining).orElse(false);
+  }
+
+  public boolean isStopping() {
+    return stopping;
+  }
+
+  public boolean isLeadershipEligible() {
+    return workerEligible && !diskSlow && !stopping && !isDraining();
+  }
+
+  public void setWorkerEligible(boolean eligible) {
+    if (workerEligible != eligible) {
+      workerEligible = eligible;
+      changeListener.run();
+    }
+  }
+
+  public void setDiskSlow(boolean slow) {
+    if (diskSlow != slow) {
+      diskSlow = slow;
+      changeListener.run();
+    }
+  }
+
+  public void markStopping() {
+    stopping = true;
+    changeListener.run();
+  }
+
+  public PeerHeartbeat createHeartbeat() {
+    return PeerHeartbeat.newBuilder()
+        .setMapVersion(getMap().getVersion())
+        .setLeadershipEligible(isLeadershipEligible())
+        .addAllLostNodeIds(getLostPeerIds())
+        .build();
+  }
+
+  /** Ignores {@code map} unless it is the first one, or a later version of the same cluster. */
+  public synchronized void adoptMap(ClusterMap map) {
+    if (map.getVersion() > getMap().getVersion()
+        && (!isInitialized() || map.getClusterId().equals(getMap().getClusterId()))) {
+      View updated = new View(view.file().toBuilder().setClusterMap(map).build());
+      if (System.nanoTime() - saveNanos < SAVE_INTERVAL.toNanos()
+          && updated.selectLocalPart().equals(view.selectLocalPart())) {
+        publishView(updated);
+        return;
+      }
+      saveView(updated);
+      LOGGER.info(
+          "Adopted map version {} of cluster {}, with {} nodes",
+          map.getVersion(),
+          map.getClusterId(),
+          map.getNodesCount());
+    }
+  }
+
+  /** Makes the current map durable, even if it differs only in other nodes' groups. */
+  public synchronized void saveMap() {
+    saveView(view);
+  }
+
+  public synchronized void adoptDelta(ClusterMapDelta delta) {
+    adoptMap(MapDeltas.applyDelta(getMap(), delta));
+  }
+
+  public synchronized void recordLostNode(long nodeId) {
+    if (!isExcluded(nodeId)) {
+      saveView(new View(view.file().toBuilder().addLostNodeIds(nodeId).build()));
+      LOGGER.warn("Node {} was declared lost", ClusterMaps.describeNode(getMap(), nodeId));
+    }
+  }
+
+  private static void checkFeatureLevel(NodeFile file) {
+    Optional<String> refusal =
+        FeatureLevels.findRefusal(FeatureLevels.CURRENT_BUILD, file.getClusterMap());
+    if (refusal.isPresent()) {
+      throw new PinlogException(ErrorCode.UNKNOWN_VERSION, refusal.get());
+    }
+  }
+
+  private void saveView(View updated) {
+    try {
+      checkFeatureLevel(updated.file());
+      directory.saveNodeFile(updated.file());
+    } catch (RuntimeException e) {
+      if (!stopping) {
+        fatalErrorHandler.accept(e);
+      }
+      throw e;
+    }
+    saveNanos = System.nanoTime();
+    publishView(updated);
+  }
+
+  private void publishView(View updated) {
+    view = updated;
+    changeListener.run();
+  }
+}

@@ -1,0 +1,85 @@
+package io.pinlog.storage.runs.file;
+
+import io.pinlog.api.Slots;
+import io.pinlog.core.history.Keys;
+import io.pinlog.core.history.Table;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Immutable lists of runs. Within a kind, they are ordered from oldest to newest. */
+public final class RunSet {
+  public static final RunSet EMPTY = new RunSet(List.of());
+
+  public final List<RunFile> all;
+  public final RunFile[] state;
+  public final RunFile[] records;
+  public final RunFile[] requests;
+
+  /** Null until it is first needed, because computing it reads the state runs. */
+  private volatile @Nullable Boolean tombstonesPresent;
+
+  public RunSet(List<RunFile> runs) {
+    all = List.copyOf(runs);
+    state = selectRuns(runs, RunKind.STATE);
+    records = selectRuns(runs, RunKind.RECORDS);
+    requests = selectRuns(runs, RunKind.REQUESTS);
+  }
+
+  public List<RunFile> getRuns(RunKind kind) {
+    return List.of(selectRuns(all, kind));
+  }
+
+  /** Returns the value of a state key in the newest run that has it, or null if it is deleted. */
+  public byte @Nullable [] findValue(byte[] key, long hash) {
+    for (int index = state.length - 1; index >= 0; index--) {
+      if (state[index].mayContain(key, hash)) {
+        Cursor entry = new RunCursor(state[index], key, key);
+        if (entry.advanceEntry() && entry.compareKey(key) == 0) {
+          return entry.deleted ? null : entry.copyValue();
+        }
+      }
+    }
+    return null;
+  }
+
+  /** Returns whether a run has the tombstone of a stream. */
+  public boolean hasTombstones() {
+    Boolean present = tombstonesPresent;
+    if (present == null) {
+      present = findTombstoneSlot(0) < Slots.COUNT;
+      tombstonesPresent = present;
+    }
+    return present;
+  }
+
+  /** Returns the first slot from {@code startSlot} with a deleted stream, or the slot count. */
+  int findTombstoneSlot(int startSlot) {
+    byte[] key = RunKeys.createKey(Table.TOMBSTONES.id(), Keys.encodeSlot(startSlot));
+    int slot = Slots.COUNT;
+    for (RunFile run : state) {
+      Cursor entry = new RunCursor(run, key, key);
+      if (entry.advanceEntry() && entry.keyBytes[entry.keyOffset] == key[0]) {
+        slot = Math.min(slot, Keys.decodeSlot(entry.wrapTableKey(), 0));
+      }
+    }
+    return slot;
+  }
+
+  public RunSet addRuns(List<RunFile> newest) {
+    return new RunSet(Stream.concat(all.stream(), newest.stream()).toList());
+  }
+
+  /** Replaces {@code inputs}, which are adjacent within their kind, with {@code outputs}. */
+  public RunSet replaceRuns(List<RunFile> inputs, List<RunFile> outputs) {
+    List<RunFile> runs = new ArrayList<>(all);
+    runs.addAll(runs.indexOf(inputs.getFirst()), outputs);
+    runs.removeAll(inputs);
+    return new RunSet(runs);
+  }
+
+  private static RunFile[] selectRuns(List<RunFile> runs, RunKind kind) {
+    return runs.stream().filter(run -> run.info.kind() == kind).toArray(RunFile[]::new);
+  }
+}

@@ -1,0 +1,63 @@
+package io.pinlog.benchmarks.scenario;
+
+import io.pinlog.api.PinlogException;
+import io.pinlog.api.v1.ErrorCode;
+import io.pinlog.client.PinlogClient;
+import io.pinlog.harness.cluster.LocalCluster;
+import io.pinlog.harness.load.CounterWorkload;
+import io.pinlog.harness.load.LoadGenerator;
+import io.pinlog.harness.load.Violations;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a scenario runs against, and where it puts its findings.
+ *
+ * @param localCluster null with {@code --address}
+ * @param keyPrefix unique to this run, so that its streams are new on any cluster
+ * @param results the fields of the final JSON object
+ */
+public record ScenarioRun(
+    PinlogClient client,
+    String addresses,
+    @Nullable LocalCluster localCluster,
+    Path directory,
+    long seed,
+    String keyPrefix,
+    Violations violations,
+    Map<String, Object> results) {
+
+  public LoadGenerator createCounterLoad(int streamCount) {
+    return new LoadGenerator(
+        new CounterWorkload(client, keyPrefix, streamCount, seed), seed, violations);
+  }
+
+  /** Returns the running local stores. Each worker is its store's child. */
+  public List<ProcessHandle> listStoreProcesses() {
+    return localCluster == null
+        ? List.of()
+        : localCluster.getNodes().stream()
+            .flatMap(node -> node.findStoreProcess().stream())
+            .toList();
+  }
+
+  public LocalCluster requireLocalCluster() {
+    if (localCluster == null) {
+      throw new PinlogException(
+          ErrorCode.INVALID_ARGUMENT,
+          "This scenario starts and stops nodes, so it cannot use --address");
+    }
+    return localCluster;
+  }
+
+  public ScenarioRun withClient(PinlogClient otherClient) {
+    return new ScenarioRun(
+        otherClient, addresses, localCluster, directory, seed, keyPrefix, violations, results);
+  }
+
+  public void putResult(String name, Object value) {
+    results.put(name, value instanceof Double number ? Math.round(number * 1e3) / 1e3 : value);
+  }
+}
