@@ -105,8 +105,7 @@ public final class WorkerRuntime implements AutoCloseable {
         Math.max(2, Runtime.getRuntime().availableProcessors() / CORES_PER_BACKGROUND_CORE);
     throttle = new ReplayThrottle(environment);
     HistoryReplayer backgroundReplayer =
-        new HistoryReplayer(
-            store, releases, watchdog, maxPageCount, backgroundCoreCount, throttle::acquirePermit);
+        new HistoryReplayer(store, releases, watchdog, maxPageCount, backgroundCoreCount, throttle);
     streams =
         new StreamService(
             link,
@@ -114,7 +113,7 @@ public final class WorkerRuntime implements AutoCloseable {
             releases,
             watchdog,
             new HistoryReplayer(
-                linkedStore, releases, watchdog, maxPageCount, maxPageCount, () -> {}),
+                linkedStore, releases, watchdog, maxPageCount, maxPageCount, Runnable::run),
             backgroundReplayer,
             throttle,
             new StreamEvents(),

@@ -22,6 +22,7 @@ import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.concurrent.Semaphore;
 import java.util.function.Function;
 import java.util.stream.IntStream;
@@ -48,11 +49,11 @@ public final class HistoryReplayer {
   private final RequestLimiter firstPageLimiter;
   private final Semaphore pagePermits;
   private final Semaphore corePermits;
-  private final Runnable throttle;
+  private final Executor throttle;
 
   /**
-   * At most {@code maxCoreCount} batches or further pages execute at a time, each after {@code
-   * throttle} has returned.
+   * At most {@code maxCoreCount} batches or further pages execute at a time, each through {@code
+   * throttle}, which must run it on the calling thread.
    */
   public HistoryReplayer(
       StoreClient store,
@@ -60,7 +61,7 @@ public final class HistoryReplayer {
       LogicWatchdog watchdog,
       int maxPageCount,
       int maxCoreCount,
-      Runnable throttle) {
+      Executor throttle) {
     this.throttle = throttle;
     this.corePermits = new Semaphore(maxCoreCount, true);
     this.store = store;
@@ -124,8 +125,9 @@ public final class HistoryReplayer {
   private <T> T runCalls(Function<LogicRunner, T> caller) {
     corePermits.acquireUninterruptibly();
     try {
-      throttle.run();
-      return watchdog.runCalls(caller);
+      CompletableFuture<T> result = new CompletableFuture<>();
+      throttle.execute(() -> result.complete(watchdog.runCalls(caller)));
+      return result.resultNow();
     } finally {
       corePermits.release();
     }

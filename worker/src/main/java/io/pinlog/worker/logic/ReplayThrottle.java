@@ -2,6 +2,7 @@ package io.pinlog.worker.logic;
 
 import io.pinlog.worker.environment.WorkerEnvironment;
 import java.time.Duration;
+import java.util.concurrent.Executor;
 
 /**
  * Spaces out the pages of background replay while they slow down live steps. The latency of appends
@@ -12,11 +13,17 @@ import java.time.Duration;
  * baseline, and otherwise shrinks. The baseline falls at any time, but rises only with next to no
  * background work. While the store's admission queue has a backlog, pages run at the minimum rate.
  */
-public final class ReplayThrottle {
+public final class ReplayThrottle implements Executor {
   static final long WINDOW_NANOS = 50_000_000;
 
-  /** A page takes about 2 ms, so jobs advance on a saturated machine too. */
-  static final long MAX_INTERVAL_NANOS = 20_000_000;
+  /** Intervals are those of pages of this duration, and grow in proportion for slower pages. */
+  private static final long NOMINAL_PAGE_NANOS = 2_000_000;
+
+  /** A longer page has probably waited, for a download or for logic that timed out. */
+  private static final long MAX_PAGE_NANOS = 50_000_000;
+
+  /** Leaves replay a tenth of the time, so jobs advance on a saturated machine too. */
+  static final long MAX_INTERVAL_NANOS = 10 * NOMINAL_PAGE_NANOS;
 
   /** Requests wait this long in the store only if the worker has a full window. */
   private static final long MAX_QUEUE_DELAY_NANOS = 20_000_000;
@@ -24,6 +31,7 @@ public final class ReplayThrottle {
   private static final long INITIAL_INTERVAL_NANOS = 4_000_000;
   private static final double MIN_TOLERANCE_NANOS = 4e6;
   private static final double INTERVAL_DECAY = 0.85;
+  private static final double PAGE_WEIGHT = 0.25;
   private static final double BASELINE_WEIGHT = 0.05;
 
   /** Small, so that the JIT compilation at the start of a job does not become the baseline. */
@@ -37,6 +45,7 @@ public final class ReplayThrottle {
   private int appendCount;
   private int pageCount;
   private double baselineNanos;
+  private double meanPageNanos;
   private long intervalNanos;
   private long nextPageNanos;
   private volatile long queueDelayNanos;
@@ -59,8 +68,9 @@ public final class ReplayThrottle {
     appendCount++;
   }
 
-  /** Blocks until the next page may be replayed. */
-  public void acquirePermit() {
+  /** Blocks until the next page may be replayed, and runs {@code page}. */
+  @Override
+  public void execute(Runnable page) {
     long delayNanos = reservePage(environment.getNanoTime());
     try {
       if (delayNanos > 0) {
@@ -69,6 +79,13 @@ public final class ReplayThrottle {
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
     }
+    long startNanos = environment.getNanoTime();
+    page.run();
+    recordPage(environment.getNanoTime() - startNanos);
+  }
+
+  synchronized void recordPage(long durationNanos) {
+    meanPageNanos += PAGE_WEIGHT * (Math.min(durationNanos, MAX_PAGE_NANOS) - meanPageNanos);
   }
 
   /** Returns how long the page must wait. */
@@ -76,8 +93,12 @@ public final class ReplayThrottle {
     closeWindow(nowNanos);
     pageCount++;
     long delayNanos = Math.max(0, nextPageNanos - nowNanos);
-    nextPageNanos = nowNanos + delayNanos + intervalNanos;
+    nextPageNanos = nowNanos + delayNanos + (long) (intervalNanos * computePageFactor());
     return delayNanos;
+  }
+
+  private double computePageFactor() {
+    return Math.max(1, meanPageNanos / NOMINAL_PAGE_NANOS);
   }
 
   private void closeWindow(long nowNanos) {
@@ -102,11 +123,13 @@ public final class ReplayThrottle {
     }
     if (queueDelaySumNanos / appendCount > MAX_QUEUE_DELAY_NANOS) {
       return MAX_INTERVAL_NANOS;
-    } else if (pageCount == 0) {
+    } else if (pageCount == 0 && windowStartNanos - nextPageNanos > 0) {
       return INITIAL_INTERVAL_NANOS;
     }
     // When something else limits the rate, doubling the configured interval would have no effect.
-    long effectiveIntervalNanos = Math.max(intervalNanos, WINDOW_NANOS / pageCount);
+    long effectiveIntervalNanos =
+        Math.max(
+            intervalNanos, (long) (WINDOW_NANOS / computePageFactor() / Math.max(1, pageCount)));
     return meanNanos > baselineNanos + Math.max(MIN_TOLERANCE_NANOS, baselineNanos / 2)
         ? Math.min(2 * effectiveIntervalNanos, MAX_INTERVAL_NANOS)
         : (long) (INTERVAL_DECAY * intervalNanos);

@@ -44,6 +44,17 @@ class ReplayThrottleTest {
   }
 
   @Test
+  void slowPagesGetATenthOfTheTimeDuringABacklog() {
+    runWindows(10, 5);
+    for (int pageCount = 0; pageCount < 50; pageCount++) {
+      throttle.recordPage(30_000_000);
+    }
+    throttle.setQueueDelay(100_000_000);
+
+    assertThat(runWindows(3, 5)).isGreaterThan(290_000_000);
+  }
+
+  @Test
   void latencySpikeDoesNotBecomeTheBaseline() {
     runWindows(10, 5);
     runWindows(40, 200);
