@@ -110,6 +110,18 @@ class PinlogClientTest {
   }
 
   @Test
+  void replacesAStalledConnectionWhenLeadershipReturns() {
+    nodes.get(0).stallOpenStreams();
+    leaderBySlot = slot -> 1;
+    assertAnsweredBy(1, sendRequests(100));
+
+    leaderBySlot = slot -> 0;
+    // Silence alone replaces a connection only after 10 s.
+    assertAnsweredBy(
+        0, List.of(client.withTimeout(Duration.ofSeconds(6)).execute(createRequest(0))));
+  }
+
+  @Test
   void lateRejectionDoesNotFailACallWhoseRetrySucceeds() {
     CompletableFuture<Response> retryResponse = new CompletableFuture<>();
     CompletableFuture<Response> response = sendSignalToPausedLeader(retryResponse);

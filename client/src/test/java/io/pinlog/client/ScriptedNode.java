@@ -31,6 +31,7 @@ public final class ScriptedNode extends ExchangeServiceGrpc.ExchangeServiceImplB
 
   private final int port;
   private Server server;
+  private volatile int stalledStreamCount;
   private volatile CompletableFuture<Boolean> resumed = CompletableFuture.completedFuture(true);
 
   public ScriptedNode() throws IOException {
@@ -48,6 +49,11 @@ public final class ScriptedNode extends ExchangeServiceGrpc.ExchangeServiceImplB
     resumed.complete(true);
   }
 
+  /** Silences the open streams but not later ones, like TCP's backoff after a network partition. */
+  void stallOpenStreams() {
+    stalledStreamCount = openedStreamCount.get();
+  }
+
   public void stopNode() throws InterruptedException {
     server.shutdownNow().awaitTermination();
   }
@@ -58,13 +64,15 @@ public final class ScriptedNode extends ExchangeServiceGrpc.ExchangeServiceImplB
 
   @Override
   public StreamObserver<RequestBatch> exchange(StreamObserver<ResponseBatch> stream) {
-    openedStreamCount.incrementAndGet();
+    int streamIndex = openedStreamCount.getAndIncrement();
     ((ServerCallStreamObserver<ResponseBatch>) stream)
         .setOnCancelHandler(cancelledStreamCount::incrementAndGet);
     return new StreamObserver<>() {
       @Override
       public void onNext(RequestBatch batch) {
-        resumed.thenRun(() -> answerBatch(batch));
+        if (streamIndex >= stalledStreamCount) {
+          resumed.thenRun(() -> answerBatch(batch));
+        }
       }
 
       private void answerBatch(RequestBatch batch) {

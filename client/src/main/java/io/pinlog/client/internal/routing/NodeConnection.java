@@ -74,6 +74,10 @@ public final class NodeConnection {
   private long nextCallId;
   private long tickCount;
   private int silentTicks;
+
+  /** Doubles with each reconnection, so that a slow handshake eventually completes. */
+  private int earlyReconnectTicks = UNRESPONSIVE_TICKS;
+
   private boolean tickScheduled;
   private boolean probeRequested;
   private boolean closed;
@@ -131,6 +135,21 @@ public final class NodeConnection {
             runTick();
           }
         });
+  }
+
+  /**
+   * Probes an unresponsive node that another has named as a leader. After a network partition, TCP
+   * may not retransmit for seconds, so a silent connection without outstanding calls is replaced.
+   */
+  void probeReportedLeader() {
+    loop.execute(
+        () -> {
+          if (stream != null && sentCalls.isEmpty() && silentTicks >= earlyReconnectTicks) {
+            earlyReconnectTicks *= 2;
+            closeStream(createSilenceFailure());
+          }
+        });
+    requestProbe();
   }
 
   /** Fails all calls, and returns the channel, if any, whose termination the caller awaits. */
@@ -215,6 +234,7 @@ public final class NodeConnection {
 
   private void receiveBatch(ResponseBatch batch) {
     silentTicks = 0;
+    earlyReconnectTicks = UNRESPONSIVE_TICKS;
     responsive = true;
     disconnected = false;
     if (batch.getCreditBytes() > 0) {

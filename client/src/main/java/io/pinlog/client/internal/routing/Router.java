@@ -253,7 +253,7 @@ public final class Router {
     String hintAddress = failure.getLeaderAddress();
     NodeConnection hint = hintAddress.isEmpty() ? null : getConnection(hintAddress);
     if (hint != null && !hint.isResponsive()) {
-      hint.requestProbe();
+      hint.probeReportedLeader();
       hint = null;
     }
     if (node.equals(hint) || call.redirectCount++ >= MAX_REDIRECT_COUNT) {
