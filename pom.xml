@@ -20,9 +20,11 @@
     <module>testkit</module>
     <module>examples</module>
     <module>worker</module>
-    <module>harness</module>
+    <module>local-cluster</module>
     <module>importer</module>
+    <module>backup</module>
     <module>cli</module>
+    <module>verification/test-support</module>
     <module>verification/transfers</module>
     <module>verification/simulator</module>
     <module>verification/fuzz</module>
@@ -71,6 +73,7 @@
       <dependency><groupId>io.pinlog</groupId><artifactId>pinlog-api</artifactId><version>${project.version}</version></dependency>
       <dependency><groupId>io.pinlog</groupId><artifactId>pinlog-raft</artifactId><version>${project.version}</version></dependency>
       <dependency><groupId>io.pinlog</groupId><artifactId>pinlog-core</artifactId><version>${project.version}</version></dependency>
+      <dependency><groupId>io.pinlog</groupId><artifactId>pinlog-core</artifactId><version>${project.version}</version><type>test-jar</type></dependency>
       <dependency><groupId>io.pinlog</groupId><artifactId>pinlog-storage</artifactId><version>${project.version}</version></dependency>
       <dependency><groupId>io.pinlog</groupId><artifactId>pinlog-client</artifactId><version>${project.version}</version></dependency>
       <dependency><groupId>io.pinlog</groupId><artifactId>pinlog-server</artifactId><version>${project.version}</version></dependency>
@@ -78,7 +81,9 @@
       <dependency><groupId>io.pinlog</groupId><artifactId>pinlog-engine</artifactId><version>${project.version}</version></dependency>
       <dependency><groupId>io.pinlog</groupId><artifactId>pinlog-testkit</artifactId><version>${project.version}</version></dependency>
       <dependency><groupId>io.pinlog</groupId><artifactId>pinlog-worker</artifactId><version>${project.version}</version></dependency>
-      <dependency><groupId>io.pinlog</groupId><artifactId>pinlog-harness</artifactId><version>${project.version}</version></dependency>
+      <dependency><groupId>io.pinlog</groupId><artifactId>pinlog-local-cluster</artifactId><version>${project.version}</version></dependency>
+      <dependency><groupId>io.pinlog</groupId><artifactId>pinlog-backup</artifactId><version>${project.version}</version></dependency>
+      <dependency><groupId>io.pinlog</groupId><artifactId>pinlog-test-support</artifactId><version>${project.version}</version></dependency>
       <dependency><groupId>io.pinlog</groupId><artifactId>pinlog-importer</artifactId><version>${project.version}</version></dependency>
       <dependency><groupId>io.pinlog</groupId><artifactId>pinlog-cli</artifactId><version>${project.version}</version></dependency>
       <dependency><groupId>io.pinlog</groupId><artifactId>pinlog-transfers</artifactId><version>${project.version}</version></dependency>

@@ -24,7 +24,7 @@
     </dependency>
     <dependency>
       <groupId>io.pinlog</groupId>
-      <artifactId>pinlog-harness</artifactId>
+      <artifactId>pinlog-local-cluster</artifactId>
     </dependency>
     <dependency>
       <groupId>info.picocli</groupId>
@@ -39,6 +39,10 @@
       <artifactId>auto-service-annotations</artifactId>
       <version>${auto-service.version}</version>
       <scope>provided</scope>
+    </dependency>
+    <dependency>
+      <groupId>io.pinlog</groupId>
+      <artifactId>pinlog-backup</artifactId>
     </dependency>
   </dependencies>
   <properties>

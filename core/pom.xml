@@ -21,7 +21,46 @@
     <dependency>
       <groupId>org.pcollections</groupId>
       <artifactId>pcollections</artifactId>
-      <version>5.0.0</version>
     </dependency>
   </dependencies>
+  <properties>
+    <fixture.package>io/pinlog/core/history/keyvalue</fixture.package>
+  </properties>
+  <build>
+    <plugins>
+      <!-- The in-memory history store, for the tests of other modules and for the experiments. -->
+      <plugin>
+        <artifactId>maven-jar-plugin</artifactId>
+        <executions>
+          <execution>
+            <goals><goal>test-jar</goal></goals>
+            <configuration>
+              <skip>false</skip>
+              <includes><include>${fixture.package}/*</include></includes>
+              <excludes><exclude>**/*Test.class</exclude></excludes>
+            </configuration>
+          </execution>
+        </executions>
+      </plugin>
+    </plugins>
+  </build>
+  <profiles>
+    <!-- Maven resolves the test JAR even if it compiles no tests. -->
+    <profile>
+      <id>fixtures-only</id>
+      <activation><property><name>maven.test.skip</name><value>true</value></property></activation>
+      <build>
+        <plugins>
+          <plugin>
+            <artifactId>maven-compiler-plugin</artifactId>
+            <configuration>
+              <skip>false</skip>
+              <testIncludes><include>${fixture.package}/*.java</include></testIncludes>
+              <testExcludes><exclude>**/*Test.java</exclude></testExcludes>
+            </configuration>
+          </plugin>
+        </plugins>
+      </build>
+    </profile>
+  </profiles>
 </project>

@@ -16,7 +16,7 @@
     </dependency>
     <dependency>
       <groupId>io.pinlog</groupId>
-      <artifactId>pinlog-harness</artifactId>
+      <artifactId>pinlog-local-cluster</artifactId>
     </dependency>
     <dependency>
       <groupId>info.picocli</groupId>
@@ -39,6 +39,11 @@
       <groupId>ch.qos.logback</groupId>
       <artifactId>logback-classic</artifactId>
       <scope>runtime</scope>
+    </dependency>
+    <dependency>
+      <groupId>io.pinlog</groupId>
+      <artifactId>pinlog-core</artifactId>
+      <type>test-jar</type>
     </dependency>
   </dependencies>
   <build>

@@ -39,12 +39,18 @@
     </dependency>
     <dependency>
       <groupId>io.pinlog</groupId>
-      <artifactId>pinlog-harness</artifactId>
+      <artifactId>pinlog-local-cluster</artifactId>
       <scope>test</scope>
     </dependency>
     <dependency>
       <groupId>ch.qos.logback</groupId>
       <artifactId>logback-classic</artifactId>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>io.pinlog</groupId>
+      <artifactId>pinlog-core</artifactId>
+      <type>test-jar</type>
       <scope>test</scope>
     </dependency>
   </dependencies>

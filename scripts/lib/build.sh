@@ -15,9 +15,18 @@ build_if_needed() (
   touch target/build.started
   # protoc leaves the classes of deleted messages behind, and they no longer compile.
   [ -z "$(find api/src/main/proto -newer target/build.stamp 2>/dev/null)" ] || rm -rf api/target
+  # Maven leaves the JARs of removed dependencies behind, where they would be on the class path.
+  [ -z "$(find pom.xml ./*/pom.xml -newer target/build.stamp 2>&1)" ] || rm -rf cli/target/lib
   scripts/mvn --quiet --threads 1C -Dmaven.test.skip=true package >&2
   mv target/build.started target/build.stamp
 )
+
+# get_class_path MODULE... prints the class path of a node, preceded by the given modules.
+get_class_path() {
+  local module
+  for module; do printf '%s:' "$repository_root/$module/target/classes"; done
+  echo "$repository_root/cli/target/lib/*"
+}
 
 # Runs `pinlog optimize`, as an installation does, once for each build. Needs run-java.sh.
 optimize_if_needed() (

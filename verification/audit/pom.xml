@@ -13,7 +13,7 @@
   <dependencies>
     <dependency>
       <groupId>io.pinlog</groupId>
-      <artifactId>pinlog-harness</artifactId>
+      <artifactId>pinlog-test-support</artifactId>
     </dependency>
     <dependency>
       <!-- Started as processes. The audit does not compile against the implementation. -->

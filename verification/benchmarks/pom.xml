@@ -19,5 +19,9 @@
       <groupId>io.pinlog</groupId>
       <artifactId>pinlog-testkit</artifactId>
     </dependency>
+    <dependency>
+      <groupId>io.pinlog</groupId>
+      <artifactId>pinlog-test-support</artifactId>
+    </dependency>
   </dependencies>
 </project>

@@ -21,6 +21,12 @@
       <artifactId>pinlog-simulator</artifactId>
       <scope>test</scope>
     </dependency>
+    <dependency>
+      <groupId>io.pinlog</groupId>
+      <artifactId>pinlog-core</artifactId>
+      <type>test-jar</type>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
   <build>
     <plugins>

@@ -4,9 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import io.pinlog.api.v1.ErrorCode;
-import io.pinlog.harness.legacy.LegacyAuditResult;
-import io.pinlog.harness.legacy.LegacyDatabase;
-import io.pinlog.harness.postgres.LocalPostgres;
+import io.pinlog.local.legacy.LegacyAuditResult;
+import io.pinlog.local.legacy.LegacyDatabase;
+import io.pinlog.local.postgres.LocalPostgres;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;

@@ -6,7 +6,7 @@ import static org.awaitility.Awaitility.await;
 
 import io.pinlog.api.Imports;
 import io.pinlog.api.Slots;
-import io.pinlog.harness.postgres.LocalPostgres;
+import io.pinlog.local.postgres.LocalPostgres;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.sql.Connection;

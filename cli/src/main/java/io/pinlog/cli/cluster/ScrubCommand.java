@@ -11,7 +11,7 @@ import io.pinlog.cli.ClientCommand;
 import io.pinlog.client.ClusterClient;
 import io.pinlog.client.Futures;
 import io.pinlog.client.PinlogClient;
-import io.pinlog.harness.cluster.Polling;
+import io.pinlog.local.cluster.Polling;
 import io.pinlog.server.http.ApiJson;
 import java.time.Duration;
 import java.util.ArrayList;

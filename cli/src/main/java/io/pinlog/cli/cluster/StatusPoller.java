@@ -5,7 +5,7 @@ import io.pinlog.api.v1.ClusterStatus;
 import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.client.ClusterClient;
 import io.pinlog.client.Futures;
-import io.pinlog.harness.cluster.Polling;
+import io.pinlog.local.cluster.Polling;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.function.Consumer;

@@ -2,10 +2,10 @@ package io.pinlog.cli.demo;
 
 import com.google.auto.service.AutoService;
 import io.pinlog.cli.TopLevelCommand;
-import io.pinlog.harness.cluster.LocalCluster;
-import io.pinlog.harness.cluster.LocalClusterOptions;
-import io.pinlog.harness.cluster.TemporaryDirectory;
-import io.pinlog.harness.legacy.LegacyDatabase;
+import io.pinlog.local.cluster.LocalCluster;
+import io.pinlog.local.cluster.LocalClusterOptions;
+import io.pinlog.local.cluster.TemporaryDirectory;
+import io.pinlog.local.legacy.LegacyDatabase;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.concurrent.Callable;

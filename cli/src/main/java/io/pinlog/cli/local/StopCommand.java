@@ -1,7 +1,7 @@
 package io.pinlog.cli.local;
 
 import io.pinlog.cli.JsonOutput;
-import io.pinlog.harness.cluster.LocalCluster;
+import io.pinlog.local.cluster.LocalCluster;
 import java.nio.file.Path;
 import java.util.Map;
 import picocli.CommandLine.Command;

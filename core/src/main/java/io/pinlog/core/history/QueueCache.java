@@ -1,6 +1,5 @@
 package io.pinlog.core.history;
 
-import com.google.protobuf.ByteString;
 import java.util.Arrays;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -16,11 +15,11 @@ import org.pcollections.TreePMap;
  */
 public final class QueueCache {
   private static final int TARGET_ENTRY_COUNT = 4096;
-  private static final byte[] TABLE_START = KeyLayout.createKey(Table.QUEUE.id(), ByteString.EMPTY);
-  private static final byte[] TABLE_END = KeyLayout.createEndKey(Table.QUEUE.id(), null);
+  private static final byte[] TABLE_START = {(byte) Table.QUEUE.id()};
+  private static final byte[] TABLE_END = {(byte) (Table.QUEUE.id() + 1)};
 
   public static final QueueCache EMPTY =
-      new QueueCache(TreePMap.empty(KeyLayout.KEY_ORDER), TABLE_START);
+      new QueueCache(TreePMap.empty(Arrays::compareUnsigned), TABLE_START);
 
   private final TreePMap<byte[], byte[]> entries;
   private final byte[] endKey;
@@ -67,9 +66,13 @@ public final class QueueCache {
     if (scanStart[0] != Table.QUEUE.id() || Arrays.compareUnsigned(scanStart, endKey) >= 0) {
       return database.scanRange(scanStart, scanEnd, visitor);
     }
-    return new SortedMapSnapshot(entries).scanRange(scanStart, scanEnd, visitor)
-        && (Arrays.compareUnsigned(scanEnd, endKey) <= 0
-            || database.scanRange(endKey, scanEnd, visitor));
+    for (Map.Entry<byte[], byte[]> entry : entries.subMap(scanStart, scanEnd).entrySet()) {
+      if (!visitor.test(entry.getKey(), entry.getValue())) {
+        return false;
+      }
+    }
+    return Arrays.compareUnsigned(scanEnd, endKey) <= 0
+        || database.scanRange(endKey, scanEnd, visitor);
   }
 
   private static QueueCache truncateEntries(TreePMap<byte[], byte[]> entries) {

@@ -1,4 +1,4 @@
-/** The storage interface under a state machine, and its layout on an ordered key-value database. */
+/** The storage interface under a state machine, and the encoding of its keys and values. */
 @NullMarked
 package io.pinlog.core.history;
 

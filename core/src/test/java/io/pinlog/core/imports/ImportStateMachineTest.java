@@ -35,7 +35,7 @@ import io.pinlog.api.v1.StoreCommand;
 import io.pinlog.api.v1.StoreQuery;
 import io.pinlog.api.v1.StreamRecord;
 import io.pinlog.api.v1.TransactionSnapshot;
-import io.pinlog.core.history.InMemoryHistoryStore;
+import io.pinlog.core.history.keyvalue.InMemoryHistoryStore;
 import io.pinlog.core.partition.PartitionStateMachine;
 import java.util.ArrayList;
 import java.util.Collections;

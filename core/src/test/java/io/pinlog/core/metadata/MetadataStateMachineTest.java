@@ -13,7 +13,7 @@ import io.pinlog.api.v1.MetadataResponse;
 import io.pinlog.api.v1.Request;
 import io.pinlog.api.v1.RequestBatch;
 import io.pinlog.api.v1.Response;
-import io.pinlog.core.history.InMemoryHistoryStore;
+import io.pinlog.core.history.keyvalue.InMemoryHistoryStore;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 

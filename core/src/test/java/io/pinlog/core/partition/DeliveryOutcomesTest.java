@@ -23,7 +23,7 @@ import io.pinlog.api.v1.StoreQuery;
 import io.pinlog.api.v1.StreamChange;
 import io.pinlog.api.v1.StreamRecord;
 import io.pinlog.api.v1.TableEntry;
-import io.pinlog.core.history.InMemoryHistoryStore;
+import io.pinlog.core.history.keyvalue.InMemoryHistoryStore;
 import org.junit.jupiter.api.Test;
 
 class DeliveryOutcomesTest extends PartitionFixture {

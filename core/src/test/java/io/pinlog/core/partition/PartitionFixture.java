@@ -39,7 +39,7 @@ import io.pinlog.api.v1.StoreQuery;
 import io.pinlog.api.v1.StoreResponse;
 import io.pinlog.api.v1.StreamRecord;
 import io.pinlog.api.v1.StreamTypeDeployment;
-import io.pinlog.core.history.InMemoryHistoryStore;
+import io.pinlog.core.history.keyvalue.InMemoryHistoryStore;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;

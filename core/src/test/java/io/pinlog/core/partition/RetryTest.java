@@ -13,7 +13,7 @@ import io.pinlog.api.v1.StoreResponse;
 import io.pinlog.api.v1.StreamRecord;
 import io.pinlog.api.v1.WriteValuesRequest;
 import io.pinlog.core.history.HistoryView;
-import io.pinlog.core.history.InMemoryHistoryStore;
+import io.pinlog.core.history.keyvalue.InMemoryHistoryStore;
 import io.pinlog.core.replica.StateExport;
 import io.pinlog.core.replica.StateImport;
 import java.util.List;

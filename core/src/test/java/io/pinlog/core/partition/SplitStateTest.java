@@ -16,7 +16,7 @@ import io.pinlog.api.v1.RangeOwnership;
 import io.pinlog.api.v1.SlotRange;
 import io.pinlog.api.v1.StoreQuery;
 import io.pinlog.api.v1.VersionCount;
-import io.pinlog.core.history.InMemoryHistoryStore;
+import io.pinlog.core.history.keyvalue.InMemoryHistoryStore;
 import io.pinlog.raft.Checkpoint;
 import io.pinlog.raft.Configuration;
 import java.util.ArrayList;

@@ -2,8 +2,8 @@ package io.pinlog.experiments.rocksdb;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.pinlog.core.history.KeyValueDatabase;
 import io.pinlog.core.history.ReferenceCount;
+import io.pinlog.core.history.keyvalue.KeyValueDatabase;
 import io.pinlog.core.replica.CorruptDataException;
 import java.nio.file.Files;
 import java.nio.file.Path;

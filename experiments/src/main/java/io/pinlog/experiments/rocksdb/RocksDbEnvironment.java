@@ -1,8 +1,8 @@
 package io.pinlog.experiments.rocksdb;
 
 import io.pinlog.core.history.HistoryStore;
-import io.pinlog.core.history.KeyValueHistoryStore;
 import io.pinlog.core.history.ReferenceCount;
+import io.pinlog.core.history.keyvalue.KeyValueHistoryStore;
 import io.pinlog.core.replica.CorruptDataException;
 import java.nio.file.Path;
 import java.util.Set;

@@ -1,7 +1,7 @@
 package io.pinlog.experiments.rocksdb;
 
-import io.pinlog.core.history.KeyValueDatabase;
 import io.pinlog.core.history.ReferenceCount;
+import io.pinlog.core.history.keyvalue.KeyValueDatabase;
 import java.util.function.BiPredicate;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;

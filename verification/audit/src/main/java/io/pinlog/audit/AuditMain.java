@@ -1,6 +1,6 @@
 package io.pinlog.audit;
 
-import static io.pinlog.harness.cluster.Polling.sleepFor;
+import static io.pinlog.local.cluster.Polling.sleepFor;
 import static java.util.Objects.requireNonNull;
 
 import io.pinlog.audit.checks.Findings;
@@ -9,14 +9,14 @@ import io.pinlog.audit.clients.EffectSink;
 import io.pinlog.audit.clients.IsolationScript;
 import io.pinlog.audit.record.AuditRecord;
 import io.pinlog.audit.record.Promise;
-import io.pinlog.harness.cluster.LocalCluster;
-import io.pinlog.harness.cluster.LocalClusterOptions;
-import io.pinlog.harness.cluster.TemporaryDirectory;
-import io.pinlog.harness.faults.FaultInjector;
-import io.pinlog.harness.faults.FaultKind;
-import io.pinlog.harness.faults.ProxyNetwork;
-import io.pinlog.harness.faults.StallMonitor;
-import io.pinlog.harness.postgres.LocalPostgres;
+import io.pinlog.local.cluster.LocalCluster;
+import io.pinlog.local.cluster.LocalClusterOptions;
+import io.pinlog.local.cluster.TemporaryDirectory;
+import io.pinlog.local.postgres.LocalPostgres;
+import io.pinlog.testsupport.faults.FaultInjector;
+import io.pinlog.testsupport.faults.FaultKind;
+import io.pinlog.testsupport.faults.ProxyNetwork;
+import io.pinlog.testsupport.faults.StallMonitor;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;

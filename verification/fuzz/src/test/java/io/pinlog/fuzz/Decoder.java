@@ -3,7 +3,7 @@ package io.pinlog.fuzz;
 import io.pinlog.api.HistoryFileTarget;
 import io.pinlog.core.LogEntryTarget;
 import io.pinlog.core.history.StateChunkTarget;
-import io.pinlog.core.history.StoreKeyTarget;
+import io.pinlog.core.history.keyvalue.StoreKeyTarget;
 import io.pinlog.core.metadata.MetadataStateMachine;
 import io.pinlog.core.replica.RaftFrameTarget;
 import io.pinlog.engine.SnapshotTarget;

@@ -39,7 +39,8 @@ class ArchitectureTest {
     "testkit, api sdk engine",
     "worker, api sdk engine client",
     "importer, api client",
-    "harness, api client",
+    "local, api client",
+    "backup, api core storage client",
   })
   void moduleUsesOnlyItsDependencies(String module, String dependencies) {
     String[] allowedPackages =

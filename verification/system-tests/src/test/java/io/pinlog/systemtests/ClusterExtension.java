@@ -2,9 +2,9 @@ package io.pinlog.systemtests;
 
 import com.google.common.io.MoreFiles;
 import io.pinlog.client.PinlogClient;
-import io.pinlog.harness.cluster.CliProcess;
-import io.pinlog.harness.cluster.LocalCluster;
-import io.pinlog.harness.cluster.LocalClusterOptions;
+import io.pinlog.local.cluster.CliProcess;
+import io.pinlog.local.cluster.LocalCluster;
+import io.pinlog.local.cluster.LocalClusterOptions;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

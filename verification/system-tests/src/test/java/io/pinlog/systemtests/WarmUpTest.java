@@ -1,18 +1,18 @@
 package io.pinlog.systemtests;
 
 import static io.pinlog.client.Futures.await;
-import static io.pinlog.harness.cluster.Polling.waitUntil;
+import static io.pinlog.local.cluster.Polling.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.pinlog.api.JvmOptions;
 import io.pinlog.client.DeployClient;
 import io.pinlog.client.PinlogClient;
-import io.pinlog.harness.cluster.Examples;
-import io.pinlog.harness.cluster.LocalNode;
-import io.pinlog.harness.load.CounterWorkload;
-import io.pinlog.harness.load.LoadGenerator;
-import io.pinlog.harness.load.StoreHistoryReader;
-import io.pinlog.harness.load.Violations;
+import io.pinlog.local.cluster.Examples;
+import io.pinlog.local.cluster.LocalNode;
+import io.pinlog.local.load.CounterWorkload;
+import io.pinlog.local.load.LoadGenerator;
+import io.pinlog.local.load.StoreHistoryReader;
+import io.pinlog.local.load.Violations;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.time.Duration;

@@ -12,7 +12,7 @@ import io.pinlog.api.v1.Request;
 import io.pinlog.api.v1.RequestBatch;
 import io.pinlog.api.v1.Response;
 import io.pinlog.api.v1.RolloutRequest;
-import io.pinlog.core.history.InMemoryHistoryStore;
+import io.pinlog.core.history.keyvalue.InMemoryHistoryStore;
 import io.pinlog.core.metadata.MetadataStateMachine;
 import io.pinlog.worker.deploy.plan.RolloutTransitions;
 import io.pinlog.worker.deploy.plan.Transition;

@@ -1,7 +1,7 @@
 package io.pinlog.audit.clients;
 
 import static io.pinlog.client.Futures.await;
-import static io.pinlog.harness.cluster.Polling.waitUntil;
+import static io.pinlog.local.cluster.Polling.waitUntil;
 
 import io.pinlog.api.StreamIds;
 import io.pinlog.api.v1.ListDueTasksRequest;
@@ -15,7 +15,7 @@ import io.pinlog.audit.record.Probe;
 import io.pinlog.client.ClusterClient;
 import io.pinlog.client.ProjectionClient;
 import io.pinlog.client.StoreClient;
-import io.pinlog.harness.cluster.CliProcess;
+import io.pinlog.local.cluster.CliProcess;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;

@@ -3,7 +3,7 @@ package io.pinlog.audit.clients;
 import com.google.common.base.Splitter;
 import com.sun.net.httpserver.HttpServer;
 import io.pinlog.audit.record.AuditRecord;
-import io.pinlog.harness.cluster.FreePorts;
+import io.pinlog.local.cluster.FreePorts;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;

@@ -1,8 +1,8 @@
 package io.pinlog.audit.clients;
 
 import static io.pinlog.client.Futures.await;
-import static io.pinlog.harness.cluster.Polling.sleepFor;
-import static io.pinlog.harness.cluster.Polling.waitUntil;
+import static io.pinlog.local.cluster.Polling.sleepFor;
+import static io.pinlog.local.cluster.Polling.waitUntil;
 
 import io.pinlog.api.PinlogException;
 import io.pinlog.api.v1.BucketState;
@@ -14,8 +14,8 @@ import io.pinlog.audit.record.AuditRecord;
 import io.pinlog.audit.record.Check;
 import io.pinlog.audit.record.Probe;
 import io.pinlog.client.StoreClient;
-import io.pinlog.harness.cluster.CliProcess;
-import io.pinlog.harness.cluster.Processes;
+import io.pinlog.local.cluster.CliProcess;
+import io.pinlog.local.cluster.Processes;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Files;

@@ -1,10 +1,10 @@
 package io.pinlog.audit.clients;
 
-import static io.pinlog.harness.cluster.Polling.waitUntil;
+import static io.pinlog.local.cluster.Polling.waitUntil;
 
 import io.pinlog.api.v1.SignalRequest;
 import io.pinlog.audit.record.AuditRecord;
-import io.pinlog.harness.faults.WriteDelay;
+import io.pinlog.testsupport.faults.WriteDelay;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.SplittableRandom;

@@ -1,9 +1,9 @@
 package io.pinlog.audit.clients;
 
-import static io.pinlog.harness.cluster.Polling.sleepFor;
+import static io.pinlog.local.cluster.Polling.sleepFor;
 
-import io.pinlog.harness.postgres.LocalPostgres;
-import io.pinlog.harness.postgres.PostgresCrash;
+import io.pinlog.local.postgres.LocalPostgres;
+import io.pinlog.testsupport.postgres.PostgresCrash;
 import java.io.IOException;
 import java.sql.Connection;
 import java.sql.SQLException;

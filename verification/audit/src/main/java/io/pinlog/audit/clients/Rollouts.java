@@ -1,8 +1,8 @@
 package io.pinlog.audit.clients;
 
 import static io.pinlog.client.Futures.await;
-import static io.pinlog.harness.cluster.Polling.sleepFor;
-import static io.pinlog.harness.cluster.Polling.waitUntil;
+import static io.pinlog.local.cluster.Polling.sleepFor;
+import static io.pinlog.local.cluster.Polling.waitUntil;
 
 import io.pinlog.api.PinlogException;
 import io.pinlog.api.v1.DeployOptions;

@@ -1,6 +1,6 @@
 package io.pinlog.audit.clients;
 
-import static io.pinlog.harness.cluster.Polling.sleepFor;
+import static io.pinlog.local.cluster.Polling.sleepFor;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.JsonNode;

@@ -12,7 +12,7 @@ import io.pinlog.audit.record.Check;
 import io.pinlog.audit.record.Operation;
 import io.pinlog.audit.record.Probe;
 import io.pinlog.client.StoreClient;
-import io.pinlog.harness.faults.WriteDelay;
+import io.pinlog.testsupport.faults.WriteDelay;
 
 /** The only owner of a stream without a workflow. Not thread-safe. */
 final class TimedAppender {

@@ -9,7 +9,7 @@ import io.pinlog.audit.record.Probe;
 import io.pinlog.client.DeployClient;
 import io.pinlog.client.PinlogClient;
 import io.pinlog.client.ReleaseClient;
-import io.pinlog.harness.cluster.Polling;
+import io.pinlog.local.cluster.Polling;
 import io.pinlog.transfers.AccountReleases;
 import io.pinlog.transfers.TransferEnvironment;
 import io.pinlog.transfers.TransferInvariant;

@@ -1,7 +1,7 @@
 package io.pinlog.audit.clients;
 
 import static io.pinlog.client.Futures.await;
-import static io.pinlog.harness.cluster.Polling.sleepFor;
+import static io.pinlog.local.cluster.Polling.sleepFor;
 
 import io.pinlog.api.Hashes;
 import io.pinlog.api.v1.ErrorCode;

@@ -28,7 +28,7 @@ import io.pinlog.audit.record.Operation;
 import io.pinlog.audit.record.Probe;
 import io.pinlog.audit.record.Promise;
 import io.pinlog.client.Subscription;
-import io.pinlog.harness.faults.WriteDelay;
+import io.pinlog.testsupport.faults.WriteDelay;
 import java.util.List;
 import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;

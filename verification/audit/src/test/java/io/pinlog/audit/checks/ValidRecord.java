@@ -29,7 +29,7 @@ import io.pinlog.audit.record.Check;
 import io.pinlog.audit.record.Operation;
 import io.pinlog.audit.record.Probe;
 import io.pinlog.client.Subscription;
-import io.pinlog.harness.faults.WriteDelay;
+import io.pinlog.testsupport.faults.WriteDelay;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;

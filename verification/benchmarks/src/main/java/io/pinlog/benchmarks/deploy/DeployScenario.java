@@ -1,7 +1,7 @@
 package io.pinlog.benchmarks.deploy;
 
 import static io.pinlog.client.Futures.await;
-import static io.pinlog.harness.cluster.Examples.getReleaseJar;
+import static io.pinlog.local.cluster.Examples.getReleaseJar;
 
 import io.pinlog.api.v1.DeployOptions;
 import io.pinlog.api.v1.Rollout;
@@ -10,10 +10,10 @@ import io.pinlog.benchmarks.scenario.ScenarioRun;
 import io.pinlog.benchmarks.system.DataFiles;
 import io.pinlog.benchmarks.system.Profiler;
 import io.pinlog.client.DeployClient;
-import io.pinlog.harness.load.ClusterAudit;
-import io.pinlog.harness.load.LatencySummary;
-import io.pinlog.harness.load.LoadGenerator;
-import io.pinlog.harness.load.SubscriptionScanner;
+import io.pinlog.local.load.ClusterAudit;
+import io.pinlog.local.load.LatencySummary;
+import io.pinlog.local.load.LoadGenerator;
+import io.pinlog.local.load.SubscriptionScanner;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

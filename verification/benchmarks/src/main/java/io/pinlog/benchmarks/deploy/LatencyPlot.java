@@ -1,7 +1,7 @@
 package io.pinlog.benchmarks.deploy;
 
-import io.pinlog.harness.load.LatencySummary;
-import io.pinlog.harness.load.LoadGenerator;
+import io.pinlog.local.load.LatencySummary;
+import io.pinlog.local.load.LoadGenerator;
 import java.util.ArrayList;
 import java.util.Formatter;
 import java.util.LinkedHashMap;

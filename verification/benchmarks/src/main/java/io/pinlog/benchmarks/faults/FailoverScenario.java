@@ -1,24 +1,24 @@
 package io.pinlog.benchmarks.faults;
 
 import static io.pinlog.client.Futures.await;
-import static io.pinlog.harness.cluster.Polling.sleepFor;
+import static io.pinlog.local.cluster.Polling.sleepFor;
 
 import io.pinlog.benchmarks.scenario.Scenario;
 import io.pinlog.benchmarks.scenario.ScenarioRun;
 import io.pinlog.benchmarks.system.CpuAffinity;
 import io.pinlog.client.DeployClient;
 import io.pinlog.client.PinlogClient;
-import io.pinlog.harness.cluster.Examples;
-import io.pinlog.harness.cluster.LocalCluster;
-import io.pinlog.harness.cluster.LocalClusterOptions;
-import io.pinlog.harness.faults.FaultInjector;
-import io.pinlog.harness.faults.FaultKind;
-import io.pinlog.harness.faults.ProxyNetwork;
-import io.pinlog.harness.load.ClusterAudit;
-import io.pinlog.harness.load.CounterWorkload;
-import io.pinlog.harness.load.LatencySummary;
-import io.pinlog.harness.load.LoadGenerator;
-import io.pinlog.harness.load.SubscriptionScanner;
+import io.pinlog.local.cluster.Examples;
+import io.pinlog.local.cluster.LocalCluster;
+import io.pinlog.local.cluster.LocalClusterOptions;
+import io.pinlog.local.load.ClusterAudit;
+import io.pinlog.local.load.CounterWorkload;
+import io.pinlog.local.load.LatencySummary;
+import io.pinlog.local.load.LoadGenerator;
+import io.pinlog.local.load.SubscriptionScanner;
+import io.pinlog.testsupport.faults.FaultInjector;
+import io.pinlog.testsupport.faults.FaultKind;
+import io.pinlog.testsupport.faults.ProxyNetwork;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;

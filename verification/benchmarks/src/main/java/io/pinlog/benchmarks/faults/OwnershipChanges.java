@@ -1,8 +1,8 @@
 package io.pinlog.benchmarks.faults;
 
 import static io.pinlog.client.Futures.await;
-import static io.pinlog.harness.cluster.Polling.sleepFor;
-import static io.pinlog.harness.cluster.Polling.waitUntil;
+import static io.pinlog.local.cluster.Polling.sleepFor;
+import static io.pinlog.local.cluster.Polling.waitUntil;
 
 import io.pinlog.api.PinlogException;
 import io.pinlog.api.v1.AppendRequest;
@@ -11,8 +11,8 @@ import io.pinlog.benchmarks.scenario.ScenarioRun;
 import io.pinlog.client.DeployClient;
 import io.pinlog.client.PinlogClient;
 import io.pinlog.client.StoreClient;
-import io.pinlog.harness.cluster.Examples;
-import io.pinlog.harness.load.Violations;
+import io.pinlog.local.cluster.Examples;
+import io.pinlog.local.load.Violations;
 import java.time.Duration;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;

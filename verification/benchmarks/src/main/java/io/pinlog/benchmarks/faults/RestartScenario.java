@@ -1,7 +1,7 @@
 package io.pinlog.benchmarks.faults;
 
 import static io.pinlog.client.Futures.await;
-import static io.pinlog.harness.cluster.Polling.sleepFor;
+import static io.pinlog.local.cluster.Polling.sleepFor;
 
 import io.pinlog.api.Slots;
 import io.pinlog.api.v1.GroupInfo;
@@ -13,12 +13,12 @@ import io.pinlog.client.Addresses;
 import io.pinlog.client.ClusterClient;
 import io.pinlog.client.DeployClient;
 import io.pinlog.client.PinlogClient;
-import io.pinlog.harness.cluster.Examples;
-import io.pinlog.harness.cluster.LocalCluster;
-import io.pinlog.harness.cluster.LocalClusterOptions;
-import io.pinlog.harness.load.CounterWorkload;
-import io.pinlog.harness.load.LoadGenerator;
-import io.pinlog.harness.load.StoreHistoryReader;
+import io.pinlog.local.cluster.Examples;
+import io.pinlog.local.cluster.LocalCluster;
+import io.pinlog.local.cluster.LocalClusterOptions;
+import io.pinlog.local.load.CounterWorkload;
+import io.pinlog.local.load.LoadGenerator;
+import io.pinlog.local.load.StoreHistoryReader;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;

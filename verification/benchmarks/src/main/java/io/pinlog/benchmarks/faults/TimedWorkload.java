@@ -1,10 +1,10 @@
 package io.pinlog.benchmarks.faults;
 
 import io.pinlog.api.v1.Payload;
-import io.pinlog.harness.faults.WriteDelay;
-import io.pinlog.harness.load.Acknowledgement;
-import io.pinlog.harness.load.Violations;
-import io.pinlog.harness.load.Workload;
+import io.pinlog.local.load.Acknowledgement;
+import io.pinlog.local.load.Violations;
+import io.pinlog.local.load.Workload;
+import io.pinlog.testsupport.faults.WriteDelay;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;

@@ -1,6 +1,6 @@
 package io.pinlog.benchmarks.floor;
 
-import io.pinlog.harness.cluster.Polling;
+import io.pinlog.local.cluster.Polling;
 import java.io.IOException;
 import java.net.ConnectException;
 import java.net.InetSocketAddress;

@@ -4,7 +4,7 @@ import static io.pinlog.benchmarks.floor.FloorConnection.PAYLOAD_BYTES;
 
 import io.pinlog.benchmarks.floor.FloorConnection.Message;
 import io.pinlog.benchmarks.floor.FloorConnection.MessageType;
-import io.pinlog.harness.cluster.TemporaryDirectory;
+import io.pinlog.local.cluster.TemporaryDirectory;
 import io.pinlog.storage.wal.DiskDirectory;
 import io.pinlog.storage.wal.LogFile;
 import java.io.EOFException;

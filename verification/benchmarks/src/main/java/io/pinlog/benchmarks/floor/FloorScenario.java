@@ -4,9 +4,9 @@ import static com.google.common.base.Preconditions.checkArgument;
 
 import io.pinlog.cli.JsonOutput;
 import io.pinlog.client.Addresses;
-import io.pinlog.harness.cluster.FreePorts;
-import io.pinlog.harness.cluster.Polling;
-import io.pinlog.harness.load.LatencySummary;
+import io.pinlog.local.cluster.FreePorts;
+import io.pinlog.local.cluster.Polling;
+import io.pinlog.local.load.LatencySummary;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.channels.Selector;

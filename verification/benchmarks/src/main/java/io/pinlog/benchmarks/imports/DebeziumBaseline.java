@@ -3,7 +3,7 @@ package io.pinlog.benchmarks.imports;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.pinlog.benchmarks.scenario.ScenarioRun;
-import io.pinlog.harness.postgres.LocalPostgres;
+import io.pinlog.local.postgres.LocalPostgres;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

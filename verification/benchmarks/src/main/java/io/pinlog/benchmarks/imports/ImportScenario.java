@@ -1,25 +1,25 @@
 package io.pinlog.benchmarks.imports;
 
 import static io.pinlog.client.Futures.await;
-import static io.pinlog.harness.cluster.Examples.getReleaseJar;
+import static io.pinlog.local.cluster.Examples.getReleaseJar;
 
 import io.pinlog.benchmarks.scenario.Scenario;
 import io.pinlog.benchmarks.scenario.ScenarioRun;
 import io.pinlog.benchmarks.system.Profiler;
 import io.pinlog.cli.demo.ImporterProcess;
 import io.pinlog.client.DeployClient;
-import io.pinlog.harness.cluster.LocalClusterOptions;
-import io.pinlog.harness.cluster.Processes;
-import io.pinlog.harness.legacy.CutoverProbe;
-import io.pinlog.harness.legacy.LegacyAuditResult;
-import io.pinlog.harness.legacy.LegacyDatabase;
-import io.pinlog.harness.load.LatencySummary;
-import io.pinlog.harness.load.LoadGenerator;
-import io.pinlog.harness.load.SubscriptionScanner;
-import io.pinlog.harness.load.Violations;
-import io.pinlog.harness.postgres.LocalPostgres;
 import io.pinlog.importer.ImportAdministrator;
 import io.pinlog.importer.ImportStatus;
+import io.pinlog.local.cluster.LocalClusterOptions;
+import io.pinlog.local.cluster.Processes;
+import io.pinlog.local.legacy.CutoverProbe;
+import io.pinlog.local.legacy.LegacyAuditResult;
+import io.pinlog.local.legacy.LegacyDatabase;
+import io.pinlog.local.load.LatencySummary;
+import io.pinlog.local.load.LoadGenerator;
+import io.pinlog.local.load.SubscriptionScanner;
+import io.pinlog.local.load.Violations;
+import io.pinlog.local.postgres.LocalPostgres;
 import java.io.IOException;
 import java.sql.SQLException;
 import java.time.Duration;

@@ -4,7 +4,7 @@ import com.google.common.collect.Maps;
 import io.pinlog.benchmarks.scenario.ScenarioRun;
 import io.pinlog.benchmarks.system.ProcessUsage;
 import io.pinlog.benchmarks.system.Profiler;
-import io.pinlog.harness.postgres.LocalPostgres;
+import io.pinlog.local.postgres.LocalPostgres;
 import java.io.IOException;
 import java.util.LinkedHashMap;
 import java.util.List;

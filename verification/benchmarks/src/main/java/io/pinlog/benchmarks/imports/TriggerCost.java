@@ -1,8 +1,8 @@
 package io.pinlog.benchmarks.imports;
 
 import io.pinlog.benchmarks.scenario.ScenarioRun;
-import io.pinlog.harness.legacy.LegacyDatabase;
-import io.pinlog.harness.postgres.LocalPostgres;
+import io.pinlog.local.legacy.LegacyDatabase;
+import io.pinlog.local.postgres.LocalPostgres;
 import java.io.IOException;
 import java.sql.Connection;
 import java.sql.SQLException;

@@ -2,7 +2,7 @@ package io.pinlog.benchmarks.interfaces;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.collect.ObjectArrays;
-import io.pinlog.harness.cluster.CliProcess;
+import io.pinlog.local.cluster.CliProcess;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -8,7 +8,7 @@ import io.pinlog.client.PinlogClient;
 import io.pinlog.client.ProjectionClient;
 import io.pinlog.client.StoreClient;
 import io.pinlog.client.WorkflowClient;
-import io.pinlog.harness.load.SubscriptionScanner;
+import io.pinlog.local.load.SubscriptionScanner;
 import java.io.IOException;
 import java.util.concurrent.atomic.LongAdder;
 

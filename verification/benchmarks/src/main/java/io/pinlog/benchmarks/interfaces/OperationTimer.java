@@ -1,7 +1,7 @@
 package io.pinlog.benchmarks.interfaces;
 
 import io.pinlog.benchmarks.scenario.ScenarioRun;
-import io.pinlog.harness.load.Violations;
+import io.pinlog.local.load.Violations;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;

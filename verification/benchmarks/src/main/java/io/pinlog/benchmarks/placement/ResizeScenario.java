@@ -1,21 +1,21 @@
 package io.pinlog.benchmarks.placement;
 
 import static io.pinlog.client.Futures.await;
-import static io.pinlog.harness.cluster.Polling.sleepFor;
+import static io.pinlog.local.cluster.Polling.sleepFor;
 
 import io.pinlog.benchmarks.scenario.Scenario;
 import io.pinlog.benchmarks.scenario.ScenarioRun;
 import io.pinlog.client.ClusterClient;
 import io.pinlog.client.DeployClient;
-import io.pinlog.harness.cluster.CliProcess;
-import io.pinlog.harness.cluster.Examples;
-import io.pinlog.harness.cluster.LocalCluster;
-import io.pinlog.harness.cluster.LocalClusterOptions;
-import io.pinlog.harness.cluster.LocalNode;
-import io.pinlog.harness.load.ClusterAudit;
-import io.pinlog.harness.load.LatencySummary;
-import io.pinlog.harness.load.LoadGenerator;
-import io.pinlog.harness.load.StoreHistoryReader;
+import io.pinlog.local.cluster.CliProcess;
+import io.pinlog.local.cluster.Examples;
+import io.pinlog.local.cluster.LocalCluster;
+import io.pinlog.local.cluster.LocalClusterOptions;
+import io.pinlog.local.cluster.LocalNode;
+import io.pinlog.local.load.ClusterAudit;
+import io.pinlog.local.load.LatencySummary;
+import io.pinlog.local.load.LoadGenerator;
+import io.pinlog.local.load.StoreHistoryReader;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;

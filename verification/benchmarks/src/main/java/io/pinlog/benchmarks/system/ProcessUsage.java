@@ -1,7 +1,7 @@
 package io.pinlog.benchmarks.system;
 
 import com.google.common.base.Splitter;
-import io.pinlog.harness.cluster.Processes;
+import io.pinlog.local.cluster.Processes;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;

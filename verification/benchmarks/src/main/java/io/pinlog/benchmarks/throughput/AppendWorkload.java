@@ -2,10 +2,10 @@ package io.pinlog.benchmarks.throughput;
 
 import com.google.protobuf.UnsafeByteOperations;
 import io.pinlog.api.v1.Payload;
-import io.pinlog.harness.load.Acknowledgement;
-import io.pinlog.harness.load.RandomBytes;
-import io.pinlog.harness.load.Violations;
-import io.pinlog.harness.load.Workload;
+import io.pinlog.local.load.Acknowledgement;
+import io.pinlog.local.load.RandomBytes;
+import io.pinlog.local.load.Violations;
+import io.pinlog.local.load.Workload;
 import java.nio.ByteBuffer;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLongArray;

@@ -1,7 +1,7 @@
 package io.pinlog.benchmarks.throughput;
 
 import io.pinlog.api.v1.Payload;
-import io.pinlog.harness.load.Acknowledgement;
+import io.pinlog.local.load.Acknowledgement;
 import java.util.concurrent.CompletableFuture;
 
 /**

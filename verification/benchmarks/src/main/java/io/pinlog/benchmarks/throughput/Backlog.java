@@ -1,7 +1,7 @@
 package io.pinlog.benchmarks.throughput;
 
 import io.pinlog.benchmarks.system.ProcessUsage;
-import io.pinlog.harness.cluster.Polling;
+import io.pinlog.local.cluster.Polling;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;

@@ -1,7 +1,7 @@
 package io.pinlog.benchmarks.throughput;
 
 import com.google.common.io.ByteStreams;
-import io.pinlog.harness.load.RandomBytes;
+import io.pinlog.local.load.RandomBytes;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetAddress;

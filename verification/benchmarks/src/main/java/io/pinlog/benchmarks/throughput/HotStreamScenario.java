@@ -1,8 +1,8 @@
 package io.pinlog.benchmarks.throughput;
 
 import io.pinlog.benchmarks.scenario.ScenarioRun;
-import io.pinlog.harness.load.LatencySummary;
-import io.pinlog.harness.load.LoadGenerator;
+import io.pinlog.local.load.LatencySummary;
+import io.pinlog.local.load.LoadGenerator;
 import java.util.function.Supplier;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;

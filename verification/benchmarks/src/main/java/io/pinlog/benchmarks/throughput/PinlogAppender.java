@@ -9,7 +9,7 @@ import io.pinlog.api.v1.StreamRecord;
 import io.pinlog.benchmarks.scenario.ScenarioRun;
 import io.pinlog.client.StoreClient;
 import io.pinlog.client.StreamTypeEpochs;
-import io.pinlog.harness.load.Acknowledgement;
+import io.pinlog.local.load.Acknowledgement;
 import java.util.concurrent.CompletableFuture;
 
 /** Appends through the Java client. */

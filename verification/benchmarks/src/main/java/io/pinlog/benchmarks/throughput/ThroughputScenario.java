@@ -1,9 +1,9 @@
 package io.pinlog.benchmarks.throughput;
 
 import io.pinlog.benchmarks.scenario.ScenarioRun;
-import io.pinlog.harness.load.StoreHistoryReader;
-import io.pinlog.harness.postgres.LocalPostgres;
-import io.pinlog.harness.postgres.ReplicatedPostgres;
+import io.pinlog.local.load.StoreHistoryReader;
+import io.pinlog.local.postgres.LocalPostgres;
+import io.pinlog.testsupport.postgres.ReplicatedPostgres;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.sql.SQLException;

@@ -1,9 +1,9 @@
 package io.pinlog.benchmarks.throughput;
 
 import io.pinlog.benchmarks.system.ProcessUsage;
-import io.pinlog.harness.cluster.Polling;
-import io.pinlog.harness.load.LatencySummary;
-import io.pinlog.harness.load.LoadGenerator;
+import io.pinlog.local.cluster.Polling;
+import io.pinlog.local.load.LatencySummary;
+import io.pinlog.local.load.LoadGenerator;
 import java.time.Duration;
 import java.util.List;
 import java.util.Locale;

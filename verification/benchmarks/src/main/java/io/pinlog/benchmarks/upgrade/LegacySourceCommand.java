@@ -1,19 +1,19 @@
 package io.pinlog.benchmarks.upgrade;
 
 import static com.google.common.base.Preconditions.checkState;
-import static io.pinlog.harness.cluster.Polling.sleepFor;
+import static io.pinlog.local.cluster.Polling.sleepFor;
 
 import io.pinlog.benchmarks.imports.ImportScenario;
 import io.pinlog.benchmarks.scenario.Scenario;
 import io.pinlog.benchmarks.scenario.ScenarioRun;
 import io.pinlog.client.Addresses;
 import io.pinlog.client.PinlogClient;
-import io.pinlog.harness.legacy.CutoverProbe;
-import io.pinlog.harness.legacy.LegacyDatabase;
-import io.pinlog.harness.postgres.LocalPostgres;
 import io.pinlog.importer.ImportAdministrator;
 import io.pinlog.importer.ImportStatus;
 import io.pinlog.importer.state.ImportRegistry;
+import io.pinlog.local.legacy.CutoverProbe;
+import io.pinlog.local.legacy.LegacyDatabase;
+import io.pinlog.local.postgres.LocalPostgres;
 import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;

@@ -4,7 +4,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.base.Joiner;
 import io.pinlog.benchmarks.deploy.LatencyPlot;
-import io.pinlog.harness.load.LatencySummary;
+import io.pinlog.local.load.LatencySummary;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;

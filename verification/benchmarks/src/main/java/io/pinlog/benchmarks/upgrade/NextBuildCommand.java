@@ -1,7 +1,7 @@
 package io.pinlog.benchmarks.upgrade;
 
 import io.pinlog.cli.JsonOutput;
-import io.pinlog.harness.cluster.NextBuild;
+import io.pinlog.testsupport.faults.NextBuild;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Map;

@@ -4,7 +4,7 @@ import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import com.fasterxml.jackson.databind.MappingIterator;
 import com.fasterxml.jackson.databind.ObjectMapper;
-import io.pinlog.harness.load.LatencySummary;
+import io.pinlog.local.load.LatencySummary;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;

@@ -1,7 +1,7 @@
 package io.pinlog.benchmarks.upgrade;
 
 import static io.pinlog.client.Futures.await;
-import static io.pinlog.harness.cluster.Polling.sleepFor;
+import static io.pinlog.local.cluster.Polling.sleepFor;
 
 import com.google.common.collect.Lists;
 import io.pinlog.api.Digests;
@@ -13,7 +13,7 @@ import io.pinlog.api.v1.LoadStreamRequest;
 import io.pinlog.api.v1.LoadStreamResponse;
 import io.pinlog.api.v1.StreamRecord;
 import io.pinlog.client.StoreClient;
-import io.pinlog.harness.load.Violations;
+import io.pinlog.local.load.Violations;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;

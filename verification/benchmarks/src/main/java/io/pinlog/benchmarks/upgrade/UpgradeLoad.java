@@ -2,10 +2,10 @@ package io.pinlog.benchmarks.upgrade;
 
 import io.pinlog.api.RequestExecutor;
 import io.pinlog.client.PinlogClient;
-import io.pinlog.harness.load.CounterWorkload;
-import io.pinlog.harness.load.LoadGenerator;
-import io.pinlog.harness.load.StoreHistoryReader;
-import io.pinlog.harness.load.Violations;
+import io.pinlog.local.load.CounterWorkload;
+import io.pinlog.local.load.LoadGenerator;
+import io.pinlog.local.load.StoreHistoryReader;
+import io.pinlog.local.load.Violations;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;

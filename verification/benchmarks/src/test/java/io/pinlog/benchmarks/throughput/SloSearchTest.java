@@ -2,7 +2,7 @@ package io.pinlog.benchmarks.throughput;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.pinlog.harness.load.LatencySummary;
+import io.pinlog.local.load.LatencySummary;
 import java.util.HashMap;
 import java.util.Map;
 import org.junit.jupiter.api.Test;

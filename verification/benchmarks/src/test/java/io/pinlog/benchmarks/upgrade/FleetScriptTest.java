@@ -2,7 +2,7 @@ package io.pinlog.benchmarks.upgrade;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.pinlog.harness.cluster.FreePorts;
+import io.pinlog.local.cluster.FreePorts;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -6,6 +6,7 @@ import com.google.protobuf.ByteString;
 import io.pinlog.api.v1.Request;
 import io.pinlog.core.GroupStateMachine;
 import io.pinlog.core.LogEntryTarget;
+import io.pinlog.core.history.keyvalue.InMemoryHistoryStore;
 import io.pinlog.core.replica.CorruptDataException;
 import io.pinlog.core.replica.StateImport;
 import io.pinlog.fuzz.FuzzTarget;

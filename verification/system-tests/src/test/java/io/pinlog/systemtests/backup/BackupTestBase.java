@@ -8,7 +8,7 @@ import io.pinlog.api.v1.ListStreamsRequest;
 import io.pinlog.api.v1.StreamHead;
 import io.pinlog.api.v1.StreamRecord;
 import io.pinlog.client.StoreClient;
-import io.pinlog.harness.cluster.CliProcess;
+import io.pinlog.local.cluster.CliProcess;
 import io.pinlog.systemtests.ClusterExtension;
 import java.nio.file.Path;
 import java.util.List;

@@ -6,11 +6,11 @@ import io.pinlog.api.RequestExecutor;
 import io.pinlog.client.DeployClient;
 import io.pinlog.client.Futures;
 import io.pinlog.client.PinlogClient;
-import io.pinlog.harness.cluster.Examples;
-import io.pinlog.harness.load.CounterWorkload;
-import io.pinlog.harness.load.LoadGenerator;
-import io.pinlog.harness.load.StoreHistoryReader;
-import io.pinlog.harness.load.Violations;
+import io.pinlog.local.cluster.Examples;
+import io.pinlog.local.load.CounterWorkload;
+import io.pinlog.local.load.LoadGenerator;
+import io.pinlog.local.load.StoreHistoryReader;
+import io.pinlog.local.load.Violations;
 import java.time.Duration;
 
 /** Signals counters in the background, and compares what was acknowledged with what is stored. */

@@ -3,9 +3,9 @@ package io.pinlog.systemtests.cluster;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import io.pinlog.harness.cluster.CliProcess;
-import io.pinlog.harness.cluster.LocalCluster;
-import io.pinlog.harness.cluster.LocalNode;
+import io.pinlog.local.cluster.CliProcess;
+import io.pinlog.local.cluster.LocalCluster;
+import io.pinlog.local.cluster.LocalNode;
 import io.pinlog.systemtests.ClusterExtension;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;

@@ -3,8 +3,8 @@ package io.pinlog.systemtests.cluster;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import io.pinlog.harness.cluster.CliProcess;
-import io.pinlog.harness.cluster.ClusterFile;
+import io.pinlog.local.cluster.CliProcess;
+import io.pinlog.local.cluster.ClusterFile;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -13,7 +13,7 @@ import io.pinlog.client.ProjectionClient;
 import io.pinlog.client.StoreClient;
 import io.pinlog.client.Subscription;
 import io.pinlog.client.WorkflowClient;
-import io.pinlog.harness.cluster.Polling;
+import io.pinlog.local.cluster.Polling;
 import io.pinlog.systemtests.ClusterExtension;
 import io.pinlog.testkit.ReleaseCompiler;
 import java.io.IOException;

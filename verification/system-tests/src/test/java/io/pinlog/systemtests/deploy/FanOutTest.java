@@ -1,7 +1,7 @@
 package io.pinlog.systemtests.deploy;
 
 import static io.pinlog.client.Futures.await;
-import static io.pinlog.harness.cluster.Examples.getReleaseJar;
+import static io.pinlog.local.cluster.Examples.getReleaseJar;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -17,7 +17,7 @@ import io.pinlog.api.v1.Rollout;
 import io.pinlog.client.ClusterClient;
 import io.pinlog.client.DeployClient;
 import io.pinlog.client.VersionCounts;
-import io.pinlog.harness.cluster.LocalNode;
+import io.pinlog.local.cluster.LocalNode;
 import io.pinlog.systemtests.ClusterExtension;
 import io.pinlog.systemtests.cluster.AuditedLoad;
 import java.time.Duration;

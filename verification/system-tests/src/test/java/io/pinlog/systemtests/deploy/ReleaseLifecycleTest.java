@@ -21,7 +21,7 @@ import io.pinlog.client.DeployClient;
 import io.pinlog.client.ReleaseClient;
 import io.pinlog.client.StoreClient;
 import io.pinlog.client.WorkflowClient;
-import io.pinlog.harness.cluster.Polling;
+import io.pinlog.local.cluster.Polling;
 import io.pinlog.systemtests.ClusterExtension;
 import java.io.IOException;
 import java.nio.file.Files;

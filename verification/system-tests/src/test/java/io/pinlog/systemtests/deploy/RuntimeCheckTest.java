@@ -6,8 +6,8 @@ import static io.pinlog.systemtests.deploy.SampleApplication.TIMEOUT;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.pinlog.client.DeployClient;
-import io.pinlog.harness.cluster.LocalNode;
-import io.pinlog.harness.cluster.Polling;
+import io.pinlog.local.cluster.LocalNode;
+import io.pinlog.local.cluster.Polling;
 import io.pinlog.systemtests.ClusterExtension;
 import java.io.IOException;
 import java.io.UncheckedIOException;

@@ -1,6 +1,6 @@
 package io.pinlog.systemtests.deploy;
 
-import io.pinlog.harness.postgres.LocalPostgres;
+import io.pinlog.local.postgres.LocalPostgres;
 import io.pinlog.testkit.ReleaseCompiler;
 import java.io.IOException;
 import java.nio.file.Files;

@@ -13,7 +13,7 @@ import io.pinlog.api.v1.SignalResponse;
 import io.pinlog.client.DeployClient;
 import io.pinlog.client.Futures;
 import io.pinlog.client.WorkflowClient;
-import io.pinlog.harness.cluster.Examples;
+import io.pinlog.local.cluster.Examples;
 import io.pinlog.systemtests.ClusterExtension;
 import java.io.IOException;
 import java.util.List;

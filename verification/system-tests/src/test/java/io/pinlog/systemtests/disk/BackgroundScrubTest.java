@@ -4,8 +4,8 @@ import static io.pinlog.systemtests.disk.DiskTestSupport.readMetric;
 import static io.pinlog.systemtests.disk.DiskTestSupport.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.pinlog.harness.cluster.LocalCluster;
-import io.pinlog.harness.cluster.LocalNode;
+import io.pinlog.local.cluster.LocalCluster;
+import io.pinlog.local.cluster.LocalNode;
 import io.pinlog.systemtests.ClusterExtension;
 import io.pinlog.systemtests.cluster.AuditedLoad;
 import java.io.IOException;

@@ -2,8 +2,8 @@ package io.pinlog.systemtests.disk;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.pinlog.harness.cluster.LocalClusterOptions;
-import io.pinlog.harness.cluster.LocalNode;
+import io.pinlog.local.cluster.LocalClusterOptions;
+import io.pinlog.local.cluster.LocalNode;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;

@@ -3,7 +3,7 @@ package io.pinlog.systemtests.disk;
 import io.pinlog.api.v1.ClusterStatus;
 import io.pinlog.client.ClusterClient;
 import io.pinlog.client.Futures;
-import io.pinlog.harness.cluster.LocalNode;
+import io.pinlog.local.cluster.LocalNode;
 import io.pinlog.systemtests.ClusterExtension;
 import java.io.IOException;
 import java.io.InputStream;

@@ -2,8 +2,8 @@ package io.pinlog.systemtests.disk;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.pinlog.harness.cluster.LocalCluster;
-import io.pinlog.harness.cluster.LocalNode;
+import io.pinlog.local.cluster.LocalCluster;
+import io.pinlog.local.cluster.LocalNode;
 import io.pinlog.systemtests.ClusterExtension;
 import io.pinlog.systemtests.cluster.AuditedLoad;
 import org.junit.jupiter.api.AfterEach;

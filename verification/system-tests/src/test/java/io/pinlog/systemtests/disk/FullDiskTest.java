@@ -11,7 +11,7 @@ import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.api.v1.Payload;
 import io.pinlog.client.Futures;
 import io.pinlog.client.WorkflowClient;
-import io.pinlog.harness.cluster.LocalNode;
+import io.pinlog.local.cluster.LocalNode;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;

@@ -2,9 +2,9 @@ package io.pinlog.systemtests.docs;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.pinlog.harness.cluster.ClusterFile;
-import io.pinlog.harness.cluster.FreePorts;
-import io.pinlog.harness.cluster.LocalCluster;
+import io.pinlog.local.cluster.ClusterFile;
+import io.pinlog.local.cluster.FreePorts;
+import io.pinlog.local.cluster.LocalCluster;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -42,7 +42,7 @@ import io.pinlog.api.v1.SubscriptionPage;
 import io.pinlog.api.v1.WorkflowServiceGrpc;
 import io.pinlog.client.Addresses;
 import io.pinlog.client.DeployClient;
-import io.pinlog.harness.cluster.Examples;
+import io.pinlog.local.cluster.Examples;
 import io.pinlog.systemtests.ClusterExtension;
 import java.util.Iterator;
 import java.util.Random;

@@ -6,8 +6,8 @@ import static org.awaitility.Awaitility.await;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.pinlog.api.Protocol;
-import io.pinlog.harness.cluster.Examples;
-import io.pinlog.harness.cluster.LocalNode;
+import io.pinlog.local.cluster.Examples;
+import io.pinlog.local.cluster.LocalNode;
 import io.pinlog.systemtests.ClusterExtension;
 import java.net.URLEncoder;
 import java.net.http.HttpRequest.BodyPublishers;

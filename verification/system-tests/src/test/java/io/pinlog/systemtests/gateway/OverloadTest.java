@@ -17,7 +17,7 @@ import io.pinlog.api.v1.StoreQuery;
 import io.pinlog.api.v1.StreamRecord;
 import io.pinlog.client.Addresses;
 import io.pinlog.client.StoreClient;
-import io.pinlog.harness.cluster.LocalNode;
+import io.pinlog.local.cluster.LocalNode;
 import io.pinlog.systemtests.ClusterExtension;
 import java.time.Duration;
 import java.util.Collections;

@@ -26,7 +26,7 @@ import io.pinlog.api.v1.Rollout;
 import io.pinlog.api.v1.RolloutPhase;
 import io.pinlog.api.v1.RolloutRequest;
 import io.pinlog.client.DeployClient;
-import io.pinlog.harness.cluster.Examples;
+import io.pinlog.local.cluster.Examples;
 import io.pinlog.systemtests.ClusterExtension;
 import io.pinlog.systemtests.security.AccessMatrix.Access;
 import io.pinlog.systemtests.security.AccessMatrix.Scope;

@@ -11,7 +11,7 @@ import io.pinlog.api.v1.ReleaseChunk;
 import io.pinlog.client.Addresses;
 import io.pinlog.client.Credentials;
 import io.pinlog.client.ReleaseClient;
-import io.pinlog.harness.cluster.Examples;
+import io.pinlog.local.cluster.Examples;
 import io.pinlog.systemtests.ClusterExtension;
 import java.io.IOException;
 import java.net.http.HttpRequest.BodyPublishers;

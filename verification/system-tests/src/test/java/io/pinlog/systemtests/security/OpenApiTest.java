@@ -16,7 +16,7 @@ import io.pinlog.api.v1.Payload;
 import io.pinlog.cli.imports.RegistryImportMonitor;
 import io.pinlog.client.DeployClient;
 import io.pinlog.client.WorkflowClient;
-import io.pinlog.harness.cluster.Examples;
+import io.pinlog.local.cluster.Examples;
 import io.pinlog.server.http.RouteTable;
 import io.pinlog.server.security.Identities;
 import io.pinlog.systemtests.ClusterExtension;

@@ -7,7 +7,7 @@ import io.pinlog.api.v1.AppendResponse;
 import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.client.Futures;
 import io.pinlog.client.StoreClient;
-import io.pinlog.harness.cluster.Polling;
+import io.pinlog.local.cluster.Polling;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;

@@ -15,7 +15,7 @@ import io.pinlog.client.ClusterClient;
 import io.pinlog.client.Futures;
 import io.pinlog.client.StoreClient;
 import io.pinlog.client.Subscription;
-import io.pinlog.harness.cluster.LocalCluster;
+import io.pinlog.local.cluster.LocalCluster;
 import io.pinlog.systemtests.ClusterExtension;
 import java.time.Duration;
 import java.util.ArrayList;

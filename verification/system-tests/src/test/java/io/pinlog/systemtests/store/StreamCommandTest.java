@@ -7,7 +7,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import io.pinlog.api.HistoryFile;
 import io.pinlog.api.v1.StreamRecord;
 import io.pinlog.client.StoreClient;
-import io.pinlog.harness.cluster.CliProcess;
+import io.pinlog.local.cluster.CliProcess;
 import io.pinlog.systemtests.ClusterExtension;
 import java.io.IOException;
 import java.nio.file.Files;

@@ -2,9 +2,9 @@ package io.pinlog.systemtests.worker;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.pinlog.harness.cluster.LocalCluster;
-import io.pinlog.harness.faults.ProxyNetwork;
+import io.pinlog.local.cluster.LocalCluster;
 import io.pinlog.systemtests.ClusterExtension;
+import io.pinlog.testsupport.faults.ProxyNetwork;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;

@@ -1,0 +1,261 @@
+package io.pinlog.backup;
+
+import static io.pinlog.client.Futures.await;
+
+import io.pinlog.api.Imports;
+import io.pinlog.api.PinlogException;
+import io.pinlog.api.Protocol;
+import io.pinlog.api.Slots;
+import io.pinlog.api.v1.BackupFile;
+import io.pinlog.api.v1.BackupManifest;
+import io.pinlog.api.v1.BackupResponse;
+import io.pinlog.api.v1.Empty;
+import io.pinlog.api.v1.ErrorCode;
+import io.pinlog.api.v1.GroupInfo;
+import io.pinlog.api.v1.ImportFence;
+import io.pinlog.api.v1.ImportPhase;
+import io.pinlog.api.v1.ImportProgress;
+import io.pinlog.api.v1.MetadataCommand;
+import io.pinlog.api.v1.MetadataEntry;
+import io.pinlog.api.v1.PartitionBackup;
+import io.pinlog.api.v1.Request;
+import io.pinlog.api.v1.RestoreCommand;
+import io.pinlog.api.v1.SlotRange;
+import io.pinlog.api.v1.StoredCatalog;
+import io.pinlog.client.ClusterClient;
+import io.pinlog.client.Futures;
+import io.pinlog.client.PinlogClient;
+import io.pinlog.client.ReleaseClient;
+import java.io.IOException;
+import java.security.SecureRandom;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.UUID;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/** Restores one backup. No partition is activated until everything has been loaded. */
+public final class BackupRestorer {
+  private static final Duration COMMAND_TIMEOUT = Duration.ofMinutes(5);
+
+  private static final long MIN_PLAUSIBLE_TIME_MS =
+      Instant.parse("2025-01-01T00:00:00Z").toEpochMilli();
+
+  /**
+   * Above any partition's entry rate. Indexes stay below 2^53, which JSON holds exactly, until
+   * 2500.
+   */
+  private static final long LOG_INDEXES_PER_MILLISECOND = 512;
+
+  private final PinlogClient client;
+  private final ClusterReader reader;
+  private final BackupDirectory directory;
+  private final BackupManifest manifest;
+
+  public BackupRestorer(PinlogClient client, BackupDirectory directory, BackupManifest manifest) {
+    this.client = client;
+    this.reader = new ClusterReader(client);
+    this.directory = directory;
+    this.manifest = manifest;
+  }
+
+  public void restoreBackup(Consumer<String> progress) throws IOException {
+    checkTarget();
+    progress.accept("Verifying the files of backup " + manifest.getNumber());
+    directory.verifyFiles(manifest);
+    // The verification can take long.
+    List<PartitionBackup> partitions = checkTarget();
+    for (PartitionBackup partition : partitions) {
+      directory.readCommands(
+          partition.getCatalogFile(),
+          command -> checkImportBuckets(command.getActivate().getCatalog(), partition.getSlots()));
+    }
+    // In sequence, so that of two concurrent restores, one fails before it has changed anything.
+    for (PartitionBackup partition : partitions) {
+      executeCommand(
+          partition, RestoreCommand.newBuilder().setBegin(Empty.getDefaultInstance()).build());
+    }
+    progress.accept("Restoring records");
+    Parallel.runAll(
+        partitions,
+        partition -> {
+          for (BackupFile file : partition.getRecordFilesList()) {
+            executeFile(partition, file);
+          }
+          executeFile(partition, partition.getStateFile());
+        });
+    // After the records, which can take longer than a node keeps an unreferenced JAR.
+    progress.accept("Restoring releases");
+    ReleaseClient releases = new ReleaseClient(client);
+    for (BackupFile file : manifest.getReleaseFilesList()) {
+      Futures.<@Nullable Void>await(
+          releases.replicateRelease(await(releases.uploadRelease(directory.readBytes(file)))));
+    }
+    restoreMetadata();
+    progress.accept("Activating partitions");
+    Parallel.runAll(partitions, this::activatePartition);
+  }
+
+  private void activatePartition(PartitionBackup partition) throws IOException {
+    directory.readCommands(
+        partition.getCatalogFile(),
+        command -> {
+          RestoreCommand.Builder activation = command.toBuilder();
+          activation
+              .getActivateBuilder()
+              .setLogIndexOffset(
+                  chooseLogIndexOffset(
+                      command.getActivate().getLogIndex(), System.currentTimeMillis()));
+          executeCommand(partition, activation.build());
+        });
+  }
+
+  /**
+   * Returns where the new cluster's log indexes start. Other restores of the same backup are
+   * unknown here, and their epochs and checkpoints must not be valid in this cluster. The offset
+   * therefore grows with time, faster than a log can. If the clock is behind the backup, it is
+   * random instead.
+   */
+  static long chooseLogIndexOffset(long backupLogIndex, long timeMs) {
+    long offset = timeMs * LOG_INDEXES_PER_MILLISECOND;
+    return timeMs >= MIN_PLAUSIBLE_TIME_MS && offset > backupLogIndex
+        ? offset
+        : backupLogIndex + new SecureRandom().nextLong(1L << 40, 1L << 48);
+  }
+
+  /**
+   * Accepts an empty cluster, or one with an unfinished restore of this backup. Returns the backup
+   * of each of its partitions.
+   */
+  private List<PartitionBackup> checkTarget() {
+    List<GroupInfo> partitions = await(new ClusterClient(client).listPartitions());
+    List<PartitionBackup> backups =
+        partitions.stream().map(partition -> selectBackup(partition, partitions.size())).toList();
+    List<StoredCatalog> catalogs =
+        reader.readCatalogs(partitions).stream()
+            .map(BackupResponse::getCatalog)
+            .filter(catalog -> catalog.getRevision() > 0)
+            .toList();
+    Optional<String> unfinishedBackupId =
+        catalogs.stream()
+            .filter(StoredCatalog::getRestoring)
+            .map(StoredCatalog::getBackupId)
+            .findAny();
+    boolean acceptable =
+        unfinishedBackupId.isPresent()
+            ? catalogs.stream()
+                .allMatch(catalog -> catalog.getBackupId().equals(manifest.getBackupId()))
+            : catalogs.isEmpty() && reader.readMetadata().isEmpty();
+    if (!acceptable) {
+      throw new PinlogException(
+          ErrorCode.CONFLICT,
+          "Expected an empty cluster, found %s; restore into a new cluster"
+              .formatted(
+                  unfinishedBackupId
+                      .map(id -> "an unfinished restore of backup " + id)
+                      .orElse("releases, deployments or stream types")));
+    }
+    return backups;
+  }
+
+  /** A partition can take its slots from a larger one. Two partitions' log indexes cannot merge. */
+  private PartitionBackup selectBackup(GroupInfo partition, int partitionCount) {
+    int minSlotCount = Slots.COUNT;
+    for (PartitionBackup backup : manifest.getPartitionsList()) {
+      if (Slots.containsRange(backup.getSlots(), partition.getSlots())) {
+        return backup.toBuilder().setSlots(partition.getSlots()).build();
+      }
+      minSlotCount = Math.min(minSlotCount, Slots.countSlots(backup.getSlots()));
+    }
+    int requiredCount = Slots.COUNT / minSlotCount;
+    throw new PinlogException(
+        ErrorCode.CONFLICT,
+        "Expected a cluster with at least %d partitions, found %d; create one with `--partitions %d` in `pinlog cluster init` or `pinlog cluster start`"
+            .formatted(requiredCount, partitionCount, requiredCount));
+  }
+
+  /** An unfinished import could never release a bucket that spans two partitions. */
+  static void checkImportBuckets(StoredCatalog catalog, SlotRange partitionSlots) {
+    for (ImportFence fence : catalog.getImportFencesList()) {
+      int bucketCount = Slots.COUNT / Slots.countSlots(fence.getSlots());
+      int partitionCount = Slots.COUNT / Slots.countSlots(partitionSlots);
+      if (fence.getImporting() && bucketCount < partitionCount) {
+        throw new PinlogException(
+            ErrorCode.CONFLICT,
+            "Expected a cluster with at most %d partitions, the bucket count of the unfinished import of %s, found %d"
+                .formatted(bucketCount, fence.getStreamIdPrefix(), partitionCount));
+      }
+    }
+  }
+
+  private void restoreMetadata() throws IOException {
+    List<MetadataEntry> entries = new ArrayList<>();
+    directory.readCommands(
+        manifest.getMetadataFile(),
+        command -> entries.addAll(command.getWriteMetadata().getEntriesList()));
+    entries.add(
+        MetadataEntry.newBuilder()
+            .setKey(Protocol.ANCESTOR_KEY_PREFIX + manifest.getClusterId())
+            .setValue(manifest.getBackupIdBytes())
+            .build());
+    Set<String> restoredKeys =
+        reader.readMetadata().stream()
+            .map(MetadataEntry::getKey)
+            .collect(Collectors.toUnmodifiableSet());
+    entries.removeIf(entry -> restoredKeys.contains(entry.getKey()));
+    // The rollout coordinator acts on an application's state as soon as it exists.
+    Predicate<MetadataEntry> isState =
+        entry -> entry.getKey().startsWith(Protocol.APPLICATION_STATE_KEY_PREFIX);
+    Parallel.runAll(entries.stream().filter(isState.negate()).toList(), this::writeMetadataEntry);
+    Parallel.runAll(entries.stream().filter(isState).toList(), this::writeMetadataEntry);
+  }
+
+  private void writeMetadataEntry(MetadataEntry entry) throws IOException {
+    MetadataEntry.Builder write = entry.toBuilder().clearRevision();
+    if (entry.getKey().startsWith(Protocol.IMPORT_PROGRESS_KEY_PREFIX)) {
+      ImportProgress progress = ImportProgress.parseFrom(entry.getValue());
+      if (!Imports.hasEnded(progress)) {
+        write.setValue(
+            progress.toBuilder()
+                .setPhase(ImportPhase.IMPORT_PHASE_ABANDONED)
+                .build()
+                .toByteString());
+      }
+    }
+    executeCommand(
+        Request.newBuilder().setGroupId(Protocol.METADATA_GROUP_ID),
+        RestoreCommand.newBuilder()
+            .setWriteMetadata(
+                MetadataCommand.newBuilder()
+                    .setRequestId(UUID.randomUUID().toString())
+                    .addEntries(write))
+            .build());
+  }
+
+  private void executeFile(PartitionBackup partition, BackupFile file) throws IOException {
+    directory.readCommands(file, command -> executeCommand(partition, command));
+  }
+
+  private void executeCommand(PartitionBackup partition, RestoreCommand command) {
+    executeCommand(
+        Request.newBuilder()
+            .setSlot(partition.getSlots().getStart())
+            .setPartitionSlots(partition.getSlots()),
+        command);
+  }
+
+  private void executeCommand(Request.Builder target, RestoreCommand command) {
+    await(
+        client.execute(
+            target
+                .setRestoreCommand(command.toBuilder().setBackupId(manifest.getBackupId()))
+                .build(),
+            COMMAND_TIMEOUT));
+  }
+}

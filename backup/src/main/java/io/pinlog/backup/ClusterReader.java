@@ -1,0 +1,126 @@
+package io.pinlog.backup;
+
+import static io.pinlog.client.Futures.await;
+
+import io.pinlog.api.Protocol;
+import io.pinlog.api.RequestExecutor;
+import io.pinlog.api.v1.BackupQuery;
+import io.pinlog.api.v1.BackupResponse;
+import io.pinlog.api.v1.Empty;
+import io.pinlog.api.v1.GroupInfo;
+import io.pinlog.api.v1.ListStreamsRequest;
+import io.pinlog.api.v1.ListStreamsResponse;
+import io.pinlog.api.v1.MetadataEntry;
+import io.pinlog.api.v1.MetadataResponse;
+import io.pinlog.api.v1.ReadChangesRequest;
+import io.pinlog.api.v1.ReadChangesResponse;
+import io.pinlog.api.v1.Request;
+import io.pinlog.api.v1.Response;
+import io.pinlog.api.v1.StreamChange;
+import io.pinlog.api.v1.StreamHead;
+import io.pinlog.api.v1.SubscriptionCursor;
+import io.pinlog.api.v1.TableEntry;
+import io.pinlog.client.StoreClient;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+
+/** The blocking, linearizable reads that a backup consists of. Thread-safe. */
+final class ClusterReader {
+  private static final int PAGE_RECORD_COUNT = 10_000;
+
+  private final RequestExecutor executor;
+  private final StoreClient store;
+
+  ClusterReader(RequestExecutor executor) {
+    this.executor = executor;
+    this.store = new StoreClient(executor);
+  }
+
+  /** Returns each partition's catalog and log index. */
+  List<BackupResponse> readCatalogs(List<GroupInfo> partitions) {
+    return Parallel.mapAll(
+        partitions,
+        partition ->
+            executeQuery(
+                    targetPartition(partition),
+                    BackupQuery.newBuilder().setGetCatalog(Empty.getDefaultInstance()))
+                .getBackup());
+  }
+
+  List<MetadataEntry> readMetadata() {
+    List<MetadataEntry> entries = new ArrayList<>();
+    MetadataResponse page;
+    do {
+      String afterKey = entries.isEmpty() ? "" : entries.getLast().getKey();
+      page =
+          executeQuery(
+                  Request.newBuilder().setGroupId(Protocol.METADATA_GROUP_ID),
+                  BackupQuery.newBuilder().setReadMetadata(afterKey))
+              .getMetadata();
+      entries.addAll(page.getEntriesList());
+    } while (page.getHasMore());
+    return entries;
+  }
+
+  void readImportEntries(GroupInfo partition, Consumer<List<TableEntry>> pageConsumer) {
+    BackupResponse page = BackupResponse.getDefaultInstance();
+    do {
+      page =
+          executeQuery(
+                  targetPartition(partition),
+                  BackupQuery.newBuilder().setReadImportEntries(page.getNext()))
+              .getBackup();
+      pageConsumer.accept(page.getImportEntriesList());
+    } while (page.hasNext());
+  }
+
+  void readParkedHeads(GroupInfo partition, Consumer<List<StreamHead>> pageConsumer) {
+    if (await(store.getPartitionState(partition.getGroupId())).getVersionCountsList().stream()
+        .allMatch(count -> count.getParkedCount() == 0)) {
+      return;
+    }
+    ListStreamsRequest.Builder request = ListStreamsRequest.newBuilder().setParkedOnly(true);
+    do {
+      ListStreamsResponse page = await(store.listStreams(partition.getGroupId(), request.build()));
+      pageConsumer.accept(page.getHeadsList());
+      request.setCursor(page.getCursor());
+    } while (!request.getCursor().isEmpty());
+  }
+
+  /** Delivers the records with {@code lowIndex < logIndex <= highIndex}, each stream's in order. */
+  void readChanges(
+      GroupInfo partition,
+      long lowIndex,
+      long highIndex,
+      Consumer<List<StreamChange>> pageConsumer) {
+    SubscriptionCursor cursor =
+        SubscriptionCursor.newBuilder()
+            .setSlots(partition.getSlots())
+            .setLowIndex(lowIndex)
+            .setHighIndex(lowIndex)
+            .build();
+    while (cursor.getLowIndex() < highIndex) {
+      ReadChangesResponse page =
+          await(
+              store.readChanges(
+                  ReadChangesRequest.newBuilder()
+                      .setCursor(cursor)
+                      .setMaxLogIndex(highIndex)
+                      .setMaxRecordCount(PAGE_RECORD_COUNT)
+                      .build()));
+      pageConsumer.accept(page.getChangesList());
+      cursor = page.getCursor();
+    }
+  }
+
+  private static Request.Builder targetPartition(GroupInfo partition) {
+    return Request.newBuilder()
+        .setGroupId(partition.getGroupId())
+        .setPartitionSlots(partition.getSlots());
+  }
+
+  private Response executeQuery(Request.Builder target, BackupQuery.Builder query) {
+    return await(executor.execute(target.setBackupQuery(query).build()));
+  }
+}

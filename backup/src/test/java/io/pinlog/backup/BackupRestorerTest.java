@@ -1,0 +1,43 @@
+package io.pinlog.backup;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.pinlog.api.Slots;
+import io.pinlog.api.v1.ImportFence;
+import io.pinlog.api.v1.StoredCatalog;
+import java.time.Instant;
+import org.junit.jupiter.api.Test;
+
+class BackupRestorerTest {
+  @Test
+  void givesEachRestoreItsOwnLogIndexes() {
+    long timeMs = Instant.parse("2027-01-01T00:00:00Z").toEpochMilli();
+    long first = BackupRestorer.chooseLogIndexOffset(100, timeMs);
+    assertThat(first).isBetween(1L << 40, 1L << 53);
+    assertThat(BackupRestorer.chooseLogIndexOffset(100, timeMs + 1_000))
+        .isGreaterThan(first + 500_000);
+    assertThat(BackupRestorer.chooseLogIndexOffset(first, 0))
+        .isGreaterThan(first)
+        .isNotEqualTo(BackupRestorer.chooseLogIndexOffset(first, 0));
+  }
+
+  @Test
+  void refusesToDivideABucketOnlyWhileItIsImporting() {
+    checkBucket(/* importing= */ true, 64);
+    checkBucket(/* importing= */ false, 32);
+    assertThatThrownBy(() -> checkBucket(/* importing= */ true, 32))
+        .hasMessageContainingAll("at most 256 partitions", "claim/legacy:", "found 512");
+  }
+
+  private static void checkBucket(boolean importing, int partitionSlotCount) {
+    ImportFence.Builder fence =
+        ImportFence.newBuilder()
+            .setStreamIdPrefix("claim/legacy:")
+            .setSlots(Slots.createRange(0, 64))
+            .setImporting(importing);
+    BackupRestorer.checkImportBuckets(
+        StoredCatalog.newBuilder().addImportFences(fence).build(),
+        Slots.createRange(0, partitionSlotCount));
+  }
+}

@@ -1,5 +1,0 @@
-/** Open-loop, skewed load with a record of every request, and its audit. */
-@NullMarked
-package io.pinlog.harness.load;
-
-import org.jspecify.annotations.NullMarked;

@@ -1,5 +1,0 @@
-/** A private PostgreSQL server for demos, benchmarks and tests. */
-@NullMarked
-package io.pinlog.harness.postgres;
-
-import org.jspecify.annotations.NullMarked;

@@ -1,0 +1,5 @@
+/** Crashes and replicates a local PostgreSQL server. */
+@NullMarked
+package io.pinlog.testsupport.postgres;
+
+import org.jspecify.annotations.NullMarked;
