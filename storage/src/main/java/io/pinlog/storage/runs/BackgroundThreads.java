@@ -8,10 +8,12 @@ import java.util.concurrent.locks.LockSupport;
 
 /** The threads that all stores of a node share. They exist only while there is work. */
 public final class BackgroundThreads implements BackgroundExecutor, AutoCloseable {
-  /** The flushes, and one merge for each kind of run. */
+  /** The flushes, one merge for each kind of run, and the read queues. */
   private final ScheduledThreadPoolExecutor pool =
       new ScheduledThreadPoolExecutor(
-          RunEnvironment.MAX_FLUSH_TASK_COUNT + RunKind.ALL.size(),
+          RunEnvironment.MAX_FLUSH_TASK_COUNT
+              + RunKind.ALL.size()
+              + RunEnvironment.READ_QUEUE_COUNT,
           Thread.ofPlatform().name("pinlog-store-", 0).daemon().factory());
 
   public BackgroundThreads() {

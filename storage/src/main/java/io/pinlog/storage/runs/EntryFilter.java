@@ -4,6 +4,7 @@ import io.pinlog.api.v1.SlotRange;
 import io.pinlog.storage.runs.file.Cursor;
 import io.pinlog.storage.runs.file.RunFile;
 import io.pinlog.storage.runs.file.RunKeys;
+import java.io.IOException;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -12,11 +13,21 @@ import org.jspecify.annotations.Nullable;
  *
  * @param olderRuns a tombstone is needed only if one of them may have its key
  * @param slots if not null, the keys of other slots are omitted
+ * @param liveChunks if not null, the chunks of deleted streams are omitted
  */
-record EntryFilter(List<RunFile> olderRuns, long hashSeed, @Nullable SlotRange slots) {
-  boolean isNeeded(Cursor entry) {
+record EntryFilter(
+    List<RunFile> olderRuns,
+    long hashSeed,
+    @Nullable SlotRange slots,
+    @Nullable LiveChunkFilter liveChunks) {
+  EntryFilter(List<RunFile> olderRuns, long hashSeed, @Nullable SlotRange slots) {
+    this(olderRuns, hashSeed, slots, null);
+  }
+
+  boolean isNeeded(Cursor entry) throws IOException {
     return (slots == null || RunKeys.containsKey(slots, entry))
-        && (!entry.deleted || mayHideEntry(entry.copyKey()));
+        && (!entry.deleted || mayHideEntry(entry.copyKey()))
+        && (liveChunks == null || liveChunks.isLive(entry));
   }
 
   private boolean mayHideEntry(byte[] key) {

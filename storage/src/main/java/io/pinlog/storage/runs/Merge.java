@@ -10,6 +10,7 @@ import io.pinlog.storage.runs.file.RunCursor;
 import io.pinlog.storage.runs.file.RunFile;
 import io.pinlog.storage.runs.file.RunKind;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -27,7 +28,8 @@ final class Merge {
       SlotRange slots,
       Cursor entries,
       EntryFilter filter,
-      RunWriter writer) {}
+      RunWriter writer,
+      @Nullable StorePurge purge) {}
 
   final RunStore store;
 
@@ -99,13 +101,20 @@ final class Merge {
       }
       List<RunFile> runs = manifest.runs().getRuns(kind);
       int start = runs.indexOf(inputs.getFirst());
+      boolean omittingStreams = kind == RunKind.RECORDS && manifest.runs().hasTombstones();
       List<RunFile> retained =
-          kind == RunKind.STATE ? runs.subList(0, start + inputs.size()) : inputs;
+          new ArrayList<>(kind == RunKind.STATE ? runs.subList(0, start + inputs.size()) : inputs);
+      if (omittingStreams) {
+        retained.addAll(manifest.runs().getRuns(RunKind.STATE));
+      }
       // The slots are those of the manifest, because a crash can undo a later split.
       Cursor entries =
           kind == RunKind.REQUESTS
               ? RequestIds.mergeRuns(
-                  inputs, manifest.slots(), store.files.environment.options.getEntryBytes())
+                  inputs,
+                  start == 0,
+                  manifest.slots(),
+                  store.files.environment.options.getEntryBytes())
               : MergingCursor.mergeCursors(inputs.stream().map(RunCursor::new).toList());
       boolean narrowing =
           kind != RunKind.REQUESTS
@@ -113,7 +122,10 @@ final class Merge {
                   .anyMatch(run -> !Slots.containsRange(manifest.slots(), run.info.slots()));
       EntryFilter filter =
           new EntryFilter(
-              runs.subList(0, start), manifest.hashSeed(), narrowing ? manifest.slots() : null);
+              runs.subList(0, start),
+              manifest.hashSeed(),
+              narrowing ? manifest.slots() : null,
+              omittingStreams ? new LiveChunkFilter(store, manifest) : null);
       RunFile.retainRuns(retained);
       work =
           new Work(
@@ -122,12 +134,17 @@ final class Merge {
               manifest.slots(),
               entries,
               filter,
-              new RunWriter(store.files, kind, manifest.hashSeed(), RunOrigin.MERGE));
+              new RunWriter(store.files, kind, manifest.hashSeed(), RunOrigin.MERGE),
+              store.files.findStartedPurge());
       return work;
     }
   }
 
   private void installOutput(Work current) throws IOException {
+    LiveChunkFilter liveChunks = current.filter().liveChunks();
+    if (liveChunks != null) {
+      liveChunks.saveCancellations();
+    }
     List<RunFile> inputs = current.inputs();
     List<RunFile> outputs =
         current
@@ -136,21 +153,6 @@ final class Merge {
                 current.slots(),
                 inputs.stream().mapToLong(run -> run.info.minLogIndex()).min().orElseThrow(),
                 inputs.stream().mapToLong(run -> run.info.maxLogIndex()).max().orElseThrow());
-    try {
-      boolean installed;
-      synchronized (store.files) {
-        Manifest manifest = store.files.getManifest();
-        installed = store.state.isUsable() && manifest.runs().all.containsAll(inputs);
-        if (installed) {
-          store.saveRuns(
-              manifest.replaceRuns(manifest.runs().replaceRuns(inputs, outputs)),
-              /* flushedCount= */ 0);
-        }
-      }
-      store.files.environment.mergedBytes.addAndGet(RunFile.sumSizes(outputs));
-      store.files.deleteRuns(installed ? inputs : outputs);
-    } finally {
-      RunFile.releaseRuns(outputs);
-    }
+    store.installMergedRuns(inputs, outputs, current.purge());
   }
 }

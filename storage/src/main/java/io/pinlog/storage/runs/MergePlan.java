@@ -9,6 +9,7 @@ import io.pinlog.storage.runs.file.RunKind;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 
 /**
  * The merges that are due for a manifest. Adjacent runs are merged once the result would be a fixed
@@ -24,6 +25,12 @@ final class MergePlan {
   /** Bounds the temporary space and the duration of a merge of records. */
   private static final long MAX_RECORD_RUN_BYTES = 4L << 30;
 
+  /** A rewrite of records copies at most one byte for each that it frees. */
+  private static final double RECORD_GARBAGE_RATIO = 1.0 / 2;
+
+  /** The other kinds are smaller, and hold what remains of a deleted stream. */
+  private static final double INDEX_GARBAGE_RATIO = 1.0 / 3;
+
   /** Bounds the read buffers of a merge. */
   private static final int MAX_INPUT_COUNT = 96;
 
@@ -33,41 +40,76 @@ final class MergePlan {
   /** 0 or less while merges keep up; it rises by 1 with every 4 runs that they fall behind. */
   final double writePressure;
 
-  private final StoreOptions options;
-  private final Map<RunKind, List<RunFile>> dueRuns = new EnumMap<>(RunKind.class);
+  private record DueMerge(List<RunFile> runs, double urgency) {}
 
-  MergePlan(Manifest manifest, StoreOptions options) {
+  private final StoreOptions options;
+  private final Map<RunFile, Long> garbageBytes;
+  private final long totalGarbageBytes;
+  private final Map<RunKind, DueMerge> dueMerges = new EnumMap<>(RunKind.class);
+
+  /**
+   * Plans at most one merge for each kind of run.
+   *
+   * @param garbageBytes for the runs that have an estimate, the size of their deleted data
+   * @param purgedRuns the runs that a purge must rewrite
+   */
+  MergePlan(
+      Manifest manifest,
+      StoreOptions options,
+      Map<RunFile, Long> garbageBytes,
+      Set<RunFile> purgedRuns) {
     this.options = options;
+    this.garbageBytes = garbageBytes;
+    totalGarbageBytes = sumGarbageBytes(manifest.runs().all);
     int excessCount = 0;
     for (RunKind kind : RunKind.ALL) {
       List<RunFile> runs = manifest.runs().getRuns(kind);
-      List<RunFile> due = findDueRuns(kind, runs);
-      if (due.isEmpty()) {
+      List<RunFile> tier = findDueRuns(kind, runs);
+      excessCount = Math.max(excessCount, tier.size() - 3 * getFanIn(kind) - THROTTLE_RUN_COUNT);
+      if (tier.isEmpty()) {
         // After a split, each run is rewritten without the other half's keys.
-        due =
+        tier =
             runs.stream()
-                .filter(run -> !Slots.containsRange(manifest.slots(), run.info.slots()))
+                .filter(
+                    run ->
+                        purgedRuns.contains(run)
+                            || !Slots.containsRange(manifest.slots(), run.info.slots()))
                 .limit(1)
                 .toList();
       }
-      dueRuns.put(kind, due);
-      excessCount = Math.max(excessCount, due.size() - 3 * getFanIn(kind) - THROTTLE_RUN_COUNT);
+      DueMerge due = new DueMerge(tier, (double) tier.size() / getFanIn(kind));
+      DueMerge reclamation = planReclamation(kind, runs);
+      due = reclamation.urgency > due.urgency ? reclamation : due;
+      boolean purgingState = kind == RunKind.STATE && runs.stream().anyMatch(purgedRuns::contains);
+      dueMerges.put(kind, purgingState ? new DueMerge(runs, due.urgency) : due);
     }
     writePressure = excessCount / 4.0;
   }
 
   long getBacklogBytes() {
-    return dueRuns.values().stream().mapToLong(RunFile::sumSizes).sum();
+    return dueMerges.values().stream().mapToLong(due -> RunFile.sumSizes(due.runs)).sum();
   }
 
-  /** Returns the count of due runs in multiples of the fan-in, which is 0 if no merge is due. */
+  long getGarbageBytes() {
+    return totalGarbageBytes;
+  }
+
+  /**
+   * Returns 0 if no merge is due. It is 1 for as many due runs as the fan-in, or if half of the
+   * kind's bytes are garbage that is due.
+   */
   double getUrgency(RunKind kind) {
-    return (double) requireNonNull(dueRuns.get(kind)).size() / getFanIn(kind);
+    return requireNonNull(dueMerges.get(kind)).urgency;
+  }
+
+  long estimateOutputBytes(RunKind kind) {
+    List<RunFile> inputs = selectInputs(kind);
+    return RunFile.sumSizes(inputs) - sumGarbageBytes(inputs);
   }
 
   /** Returns the oldest due runs that fit in one merge. */
   List<RunFile> selectInputs(RunKind kind) {
-    List<RunFile> due = requireNonNull(dueRuns.get(kind));
+    List<RunFile> due = requireNonNull(dueMerges.get(kind)).runs;
     int count = 0;
     for (long sizeBytes = 0;
         count < Math.min(due.size(), MAX_INPUT_COUNT) && sizeBytes < getMaxRunBytes(kind);
@@ -75,6 +117,36 @@ final class MergePlan {
       sizeBytes += due.get(count).info.sizeBytes();
     }
     return due.subList(0, count);
+  }
+
+  /**
+   * A run of records can be rewritten alone. Garbage of the other kinds disappears only in a merge
+   * with the newer run that deletes or cancels it.
+   */
+  private DueMerge planReclamation(RunKind kind, List<RunFile> runs) {
+    List<RunFile> eligible;
+    if (kind == RunKind.RECORDS) {
+      eligible =
+          runs.stream().filter(run -> hasGarbage(List.of(run), RECORD_GARBAGE_RATIO)).toList();
+    } else {
+      eligible = hasGarbage(runs, INDEX_GARBAGE_RATIO) ? runs : List.of();
+    }
+    return new DueMerge(
+        runs.stream()
+            .dropWhile(run -> !eligible.contains(run))
+            .takeWhile(eligible::contains)
+            .toList(),
+        2.0 * sumGarbageBytes(eligible) / Math.max(1, RunFile.sumSizes(runs)));
+  }
+
+  private boolean hasGarbage(List<RunFile> runs, double minRatio) {
+    return sumGarbageBytes(runs) >= minRatio * RunFile.sumSizes(runs);
+  }
+
+  private long sumGarbageBytes(List<RunFile> runs) {
+    return Math.min(
+        RunFile.sumSizes(runs),
+        runs.stream().mapToLong(run -> garbageBytes.getOrDefault(run, 0L)).sum());
   }
 
   /** Returns the due range of runs with the smallest members, which is the cheapest per run. */

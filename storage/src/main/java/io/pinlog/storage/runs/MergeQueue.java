@@ -1,6 +1,5 @@
 package io.pinlog.storage.runs;
 
-import io.pinlog.storage.runs.file.RunFile;
 import io.pinlog.storage.runs.file.RunKind;
 import java.util.Comparator;
 import org.jspecify.annotations.Nullable;
@@ -65,7 +64,7 @@ final class MergeQueue {
                     getUrgency(store) > 0
                         && store.state.isUsable()
                         && Merge.hasSpace(
-                            store, RunFile.sumSizes(store.files.getMergePlan().selectInputs(kind))))
+                            store, store.files.getMergePlan().estimateOutputBytes(kind)))
             .max(Comparator.comparingDouble(this::getUrgency))
             .map(store -> new Merge(store, kind))
             .orElse(null);

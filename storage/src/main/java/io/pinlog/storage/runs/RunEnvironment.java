@@ -16,8 +16,10 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Comparator;
 import java.util.Deque;
+import java.util.HashMap;
 import java.util.List;
 import java.util.LongSummaryStatistics;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Queue;
 import java.util.concurrent.ArrayBlockingQueue;
@@ -33,6 +35,7 @@ import java.util.random.RandomGenerator;
  */
 public final class RunEnvironment {
   static final int MAX_FLUSH_TASK_COUNT = 2;
+  static final int READ_QUEUE_COUNT = 2;
 
   private static final long MAX_FLUSH_BYTES = 64 << 20;
 
@@ -45,6 +48,8 @@ public final class RunEnvironment {
   final BlockCache blockCache;
   final AtomicLong flushedBytes = new AtomicLong();
   final AtomicLong mergedBytes = new AtomicLong();
+  final AtomicLong transferEventCount = new AtomicLong();
+  final ReadQueue purgeScans = new ReadQueue(this, /* pauseFactor= */ 3, RunStore::runPurgeScan);
   final List<RunStore> stores = new CopyOnWriteArrayList<>();
 
   /** The large buffers of {@link RunOutput}, for the flushes and one merge of records. */
@@ -55,6 +60,11 @@ public final class RunEnvironment {
   private final Consumer<Throwable> fatalErrorHandler;
   private final PagePool pagePool;
   private final List<MergeQueue> mergeQueues;
+  private final ReadQueue spaceEstimates =
+      new ReadQueue(
+          this,
+          /* pauseFactor= */ 50,
+          (store, commit) -> store.spaceEstimator.updateEstimates(commit));
   private final AtomicLong activeBytes = new AtomicLong();
   private final AtomicLong frozenBytes = new AtomicLong();
   private final AtomicLong throttledNanos = new AtomicLong();
@@ -94,7 +104,8 @@ public final class RunEnvironment {
     try {
       RunStore store = new RunStore(new StoreFiles(this, directory));
       stores.add(store);
-      startMerges();
+      transferEventCount.incrementAndGet();
+      onRunsChanged(store);
       return store;
     } catch (IOException e) {
       throw createOpenFailure(directory, e);
@@ -119,9 +130,36 @@ public final class RunEnvironment {
         runSets.stream().mapToLong(runs -> runs.all.size()).sum(),
         activeBytes.get() + frozenBytes.get(),
         stores.stream().mapToLong(store -> store.files.getMergePlan().getBacklogBytes()).sum(),
+        stores.stream().mapToLong(store -> store.files.getMergePlan().getGarbageBytes()).sum(),
         flushedBytes.get(),
         mergedBytes.get(),
         throttledNanos.get());
+  }
+
+  /** Returns the estimated size of each stream type's records in the runs of all stores. */
+  public Map<String, Long> estimateBytesByType() {
+    Map<String, Long> totals = new HashMap<>();
+    for (RunStore store : stores) {
+      store
+          .spaceEstimator
+          .getBytesByType()
+          .forEach((type, bytes) -> totals.merge(type, bytes, Long::sum));
+    }
+    return totals;
+  }
+
+  /**
+   * Starts or polls the removal of all deleted data from the files of {@code store}. It starts once
+   * the store has applied {@code minAppliedIndex}, and again if {@code purgeNumber} changes or the
+   * state is replaced.
+   */
+  public PurgeProgress advancePurge(HistoryStore store, long purgeNumber, long minAppliedIndex) {
+    return ((RunStore) store).advancePurge(purgeNumber, minAppliedIndex);
+  }
+
+  /** Returns a count that rises when a store opens or is replaced, or a transfer starts or ends. */
+  public long getTransferEventCount() {
+    return transferEventCount.get();
   }
 
   synchronized long drawRandomLong() {
@@ -179,6 +217,11 @@ public final class RunEnvironment {
       flushTaskCount++;
       scheduleTask(0, this::runNextFlush);
     }
+  }
+
+  void onRunsChanged(RunStore store) {
+    startMerges();
+    spaceEstimates.addStore(store);
   }
 
   void startMerges() {

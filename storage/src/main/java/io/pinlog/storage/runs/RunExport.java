@@ -41,6 +41,7 @@ final class RunExport implements StateExport {
   RunExport(RunStore store, Commit commit) {
     this.store = store;
     this.commit = commit;
+    store.addOpenTransfers(1);
     runs = new ArrayDeque<>(commit.layout().runs.all);
     frozen = new ArrayDeque<>(commit.layout().frozen);
   }
@@ -67,6 +68,7 @@ final class RunExport implements StateExport {
   public void close() {
     if (!closed) {
       closed = true;
+      store.addOpenTransfers(-1);
       commit.layout().references.release();
     }
   }

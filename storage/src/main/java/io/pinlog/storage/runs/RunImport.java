@@ -44,6 +44,7 @@ final class RunImport implements StateImport {
     this.store = store;
     this.appliedIndex = appliedIndex;
     this.descriptor = descriptor;
+    store.addOpenTransfers(1);
     manifest =
         new Manifest(
             appliedIndex,
@@ -90,6 +91,7 @@ final class RunImport implements StateImport {
       store.replaceState(manifest);
     } finally {
       RunFile.releaseRuns(runs);
+      store.addOpenTransfers(-1);
     }
   }
 
@@ -108,6 +110,7 @@ final class RunImport implements StateImport {
       throw store.files.createFailure(e);
     } finally {
       RunFile.releaseRuns(runs);
+      store.addOpenTransfers(-1);
     }
   }
 

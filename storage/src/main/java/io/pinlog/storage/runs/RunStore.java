@@ -8,13 +8,17 @@ import io.pinlog.core.history.HistoryView;
 import io.pinlog.core.replica.CorruptDataException;
 import io.pinlog.core.replica.StateExport;
 import io.pinlog.core.replica.StateImport;
+import io.pinlog.storage.runs.PurgeProgress.Phase;
 import io.pinlog.storage.runs.file.Manifest;
 import io.pinlog.storage.runs.file.RunFile;
 import io.pinlog.storage.runs.file.RunSet;
+import io.pinlog.storage.runs.memtable.Memtable;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -26,11 +30,15 @@ import org.slf4j.LoggerFactory;
  */
 final class RunStore implements HistoryStore {
   private static final Logger LOGGER = LoggerFactory.getLogger(RunStore.class);
+  private static final long DELETION_FLUSH_DELAY_NANOS = Duration.ofSeconds(30).toNanos();
 
   final StoreFiles files;
   final StoreState state;
   final Flusher flusher = new Flusher(this);
 
+  final SpaceEstimator spaceEstimator = new SpaceEstimator(this);
+
+  private final AtomicInteger openTransferCount = new AtomicInteger();
   private final HeadCache headCache;
   private @Nullable RunTransaction transaction;
   private @Nullable RunImport lastImport;
@@ -185,7 +193,8 @@ final class RunStore implements HistoryStore {
       }
     }
     headCache.clearEntries();
-    files.environment.startMerges();
+    files.environment.transferEventCount.incrementAndGet();
+    files.environment.onRunsChanged(this);
   }
 
   /**
@@ -200,7 +209,96 @@ final class RunStore implements HistoryStore {
       throw recordFailure(e);
     }
     state.installRuns(manifest.runs(), flushedCount);
-    files.environment.startMerges();
+    files.environment.onRunsChanged(this);
+  }
+
+  /**
+   * Replaces {@code inputs} with {@code outputs}, whose references it takes. Without inputs, the
+   * outputs become the newest runs.
+   *
+   * @param initialPurge the purge that had started when the merge did
+   */
+  void installMergedRuns(
+      List<RunFile> inputs, List<RunFile> outputs, @Nullable StorePurge initialPurge)
+      throws IOException {
+    try {
+      synchronized (files) {
+        RunSet runs = files.getManifest().runs();
+        boolean installed = state.isUsable() && runs.all.containsAll(inputs);
+        if (installed) {
+          StorePurge purge = files.findStartedPurge();
+          if (purge != null) {
+            purge.replaceRuns(inputs, outputs, purge.equals(initialPurge));
+          }
+          saveRuns(
+              files
+                  .getManifest()
+                  .replaceRuns(
+                      inputs.isEmpty() ? runs.addRuns(outputs) : runs.replaceRuns(inputs, outputs)),
+              /* flushedCount= */ 0);
+        }
+        files.deleteRuns(installed ? inputs : outputs);
+      }
+      files.environment.mergedBytes.addAndGet(RunFile.sumSizes(outputs));
+    } finally {
+      RunFile.releaseRuns(outputs);
+    }
+  }
+
+  /** Merges see only flushed tombstones, so an idle store must not keep one in its memtable. */
+  void scheduleDeletionFlush(Memtable memtable) {
+    if (memtable.flushScheduled) {
+      return;
+    }
+    memtable.flushScheduled = true;
+    long deletionIndex = getAppliedIndex();
+    files.environment.scheduleTask(
+        DELETION_FLUSH_DELAY_NANOS,
+        () -> {
+          if (getDurableIndex() < deletionIndex) {
+            state.requestFreeze();
+          }
+        });
+  }
+
+  /** Records the start (1) or the end (-1) of an export or an import. */
+  void addOpenTransfers(int delta) {
+    files.environment.transferEventCount.incrementAndGet();
+    openTransferCount.addAndGet(delta);
+  }
+
+  /** See {@link RunEnvironment#advancePurge}. */
+  PurgeProgress advancePurge(long purgeNumber, long minAppliedIndex) {
+    synchronized (files) {
+      if (!state.isUsable() || getAppliedIndex() < minAppliedIndex) {
+        return new PurgeProgress(Phase.CATCHING_UP, 0);
+      }
+      StorePurge purge = files.findPurge();
+      if (purge == null || purge.purgeNumber != purgeNumber) {
+        purge = new StorePurge(this, purgeNumber);
+        files.setPurge(purge);
+        state.requestFreeze();
+      }
+      // Also retries a merge that had no disk space.
+      files.environment.startMerges();
+      if (!purge.isComplete()) {
+        return new PurgeProgress(Phase.REWRITING, purge.getRemainingBytes());
+      }
+      try {
+        files.directory.syncDirectory();
+      } catch (IOException e) {
+        throw files.createFailure(e);
+      }
+      return new PurgeProgress(
+          openTransferCount.get() > 0 ? Phase.TRANSFERRING : Phase.COMPLETE, 0);
+    }
+  }
+
+  void runPurgeScan(Commit commit) {
+    StorePurge purge = files.findPurge();
+    if (purge != null) {
+      purge.runScanStep(commit);
+    }
   }
 
   /** Handles a failed flush or merge. The next write throws corruption to the replica. */

@@ -29,6 +29,7 @@ final class RunTransaction extends RunReader implements HistoryTransaction {
   private final long startBytes;
   private final List<QueueWrite> queueWrites = new ArrayList<>();
   private SlotRange slots;
+  private boolean streamDeleted;
 
   /** The hashes of the streams whose state in the head cache is uncommitted. */
   private long[] changedHashes = new long[16];
@@ -93,6 +94,7 @@ final class RunTransaction extends RunReader implements HistoryTransaction {
   @Override
   public void deleteStream(StreamKey stream, ByteString tombstone) {
     Tombstones.putTombstone(this, stream, tombstone);
+    streamDeleted = true;
     memtable.values.addValue(internStream(stream), null);
     headCache.removeState(streamHash);
   }
@@ -191,6 +193,9 @@ final class RunTransaction extends RunReader implements HistoryTransaction {
             slots,
             base.applyWrites(writes, tables)));
     releaseLayout();
+    if (streamDeleted) {
+      store.scheduleDeletionFlush(memtable);
+    }
     store.onCommit(writtenBytes);
   }
 

@@ -17,10 +17,13 @@ import java.nio.file.NoSuchFileException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -42,6 +45,8 @@ final class StoreFiles {
   private final AtomicLong lastFileNumber = new AtomicLong();
   private volatile Manifest manifest;
   private volatile MergePlan mergePlan;
+  private Map<RunFile, Long> garbageBytes = Map.of();
+  private @Nullable StorePurge purge;
 
   StoreFiles(RunEnvironment environment, RunDirectory directory) {
     this.environment = environment;
@@ -49,7 +54,7 @@ final class StoreFiles {
     manifestFile = new ChecksummedFile(directory, MANIFEST_NAME, Manifest.FORMAT_VERSION);
     manifest =
         new Manifest(0, ByteString.EMPTY, environment.drawRandomLong(), Slots.ALL, RunSet.EMPTY);
-    mergePlan = new MergePlan(manifest, environment.options);
+    mergePlan = new MergePlan(manifest, environment.options, Map.of(), Set.of());
   }
 
   /** Returns the durable state. The caller gets the first reference to each of its runs. */
@@ -94,6 +99,37 @@ final class StoreFiles {
     return mergePlan;
   }
 
+  synchronized void setGarbageBytes(Map<RunFile, Long> estimates) {
+    garbageBytes = estimates;
+    updateMergePlan();
+  }
+
+  /** Returns the last purge of the current state, which may be complete. */
+  synchronized @Nullable StorePurge findPurge() {
+    return purge;
+  }
+
+  synchronized @Nullable StorePurge findStartedPurge() {
+    return purge != null && purge.hasStarted() ? purge : null;
+  }
+
+  synchronized void setPurge(StorePurge next) {
+    purge = next;
+    updateMergePlan();
+  }
+
+  synchronized void updateMergePlan() {
+    if (purge != null) {
+      purge.startIfDurable(manifest);
+    }
+    mergePlan =
+        new MergePlan(
+            manifest,
+            environment.options,
+            garbageBytes,
+            purge == null ? Set.of() : purge.getRunsToRewrite());
+  }
+
   /** Makes {@code next} durable. The content of its runs must already be. */
   synchronized void saveManifest(Manifest next) throws IOException {
     if (!manifest.runs().all.containsAll(next.runs().all)) {
@@ -109,6 +145,7 @@ final class StoreFiles {
     if (directory.listFiles().contains(REJECTED_NAME)) {
       quarantineFiles(previousNames);
     }
+    purge = null;
     saveManifest(next);
     deleteFiles(previousNames);
     if (next.appliedIndex() > 0) {
@@ -221,8 +258,8 @@ final class StoreFiles {
   }
 
   private void setManifest(Manifest next) {
-    mergePlan = new MergePlan(next, environment.options);
     manifest = next;
+    updateMergePlan();
   }
 
   private void checkPresent(List<String> names, String name) {

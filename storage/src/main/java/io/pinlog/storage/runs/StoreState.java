@@ -64,6 +64,11 @@ final class StoreState {
     }
   }
 
+  /** Like {@link #retainCommit}, but returns null if the store has failed or is closed. */
+  synchronized @Nullable Commit retainUsableCommit() {
+    return isUsable() ? retainCommit() : null;
+  }
+
   long getActiveBytes() {
     return commit.active().sizeBytes();
   }

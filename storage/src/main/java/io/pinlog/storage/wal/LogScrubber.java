@@ -35,7 +35,7 @@ public final class LogScrubber {
       } catch (IOException e) {
         // The segment may have been deleted or recycled during the read.
         if (pool.findSegment(segment.sequence()) != null) {
-          pool.markCorrupt(segment.sequence());
+          pool.retireSegments(segment.sequence());
           problems.add(
               "Log segment %s is corrupt: %s".formatted(segment.getFileName(), e.getMessage()));
         }
@@ -50,7 +50,7 @@ public final class LogScrubber {
    */
   public boolean releaseCorruptSegments() throws IOException {
     writer.writeBatch(List.of());
-    return pool.findSegment(pool.getLastCorruptSequence()) == null;
+    return pool.findSegment(pool.getLastRetiredSequence()) == null;
   }
 
   private void verifySegment(Segment segment, long endOffset, LongConsumer throttle)

@@ -58,13 +58,13 @@ final class LogWriter {
       throw new IOException(
           "The log in " + directory + " accepts no writes: " + earlierFailure, earlierFailure);
     }
-    boolean activeCorrupt = active.getSegment().sequence() <= pool.getLastCorruptSequence();
-    if (records.isEmpty() && !activeCorrupt) {
+    boolean activeRetired = active.getSegment().sequence() <= pool.getLastRetiredSequence();
+    if (records.isEmpty() && !activeRetired) {
       scheduleMaintenance();
       return;
     }
     try {
-      if (activeCorrupt
+      if (activeRetired
           || active.getEndOffset() + estimateSize(records) > active.getCapacityBytes()) {
         active = startSegment(active.getSegment().sequence() + 1, active.getEndOffset(), records);
       } else {
@@ -76,6 +76,25 @@ final class LogWriter {
     }
     publishDurableLocation();
     scheduleMaintenance();
+  }
+
+  /**
+   * Retires every segment, and returns the last of them. Later segments use only files that have
+   * not been written before, because a recycled file keeps old records after its new ones.
+   */
+  long retireAllSegments() throws IOException {
+    synchronized (maintenanceLock) {
+      pool.setRecyclingSuspended(true);
+      pool.deleteSpares();
+      pool.prepareSpare();
+    }
+    synchronized (this) {
+      long sequence = active.getSegment().sequence();
+      pool.retireSegments(sequence);
+      pool.setRecyclingSuspended(false);
+      writeBatch(List.of());
+      return sequence;
+    }
   }
 
   /** Ends the log with a sync marker, so that damage to the last batch is not taken for a tear. */

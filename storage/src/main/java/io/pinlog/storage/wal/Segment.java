@@ -43,6 +43,10 @@ record Segment(LogFile file, long sequence, long salt, long previousEndOffset) {
   }
 
   String getFileName() {
+    return formatFileName(sequence);
+  }
+
+  static String formatFileName(long sequence) {
     return "%016x.wal".formatted(sequence);
   }
 

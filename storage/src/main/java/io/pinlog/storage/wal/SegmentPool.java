@@ -35,7 +35,8 @@ final class SegmentPool {
   private final NavigableMap<Long, SizedSegment> segments = new ConcurrentSkipListMap<>();
   private final Queue<Spare> spares = new ConcurrentLinkedQueue<>();
   private final AtomicLong spareCount = new AtomicLong();
-  private final AtomicLong lastCorruptSequence = new AtomicLong();
+  private final AtomicLong lastRetiredSequence = new AtomicLong();
+  private volatile boolean recyclingSuspended;
   private volatile long nextCapacityBytes;
 
   SegmentPool(LogDirectory directory, LogOptions options) throws IOException {
@@ -60,13 +61,13 @@ final class SegmentPool {
         .toList();
   }
 
-  /** Stops retaining the segment and all earlier ones: recovery would end at its corruption. */
-  void markCorrupt(long sequence) {
-    lastCorruptSequence.accumulateAndGet(sequence, Math::max);
+  /** Has the segment and all earlier ones deleted, because they are corrupt or being purged. */
+  void retireSegments(long sequence) {
+    lastRetiredSequence.accumulateAndGet(sequence, Math::max);
   }
 
-  long getLastCorruptSequence() {
-    return lastCorruptSequence.get();
+  long getLastRetiredSequence() {
+    return lastRetiredSequence.get();
   }
 
   @Nullable Segment findSegment(long sequence) {
@@ -97,6 +98,17 @@ final class SegmentPool {
     }
     nextCapacityBytes = Math.min(2 * taken.capacityBytes(), options.maxSegmentBytes());
     return taken;
+  }
+
+  void setRecyclingSuspended(boolean suspended) {
+    recyclingSuspended = suspended;
+  }
+
+  void deleteSpares() throws IOException {
+    for (Spare spare = spares.poll(); spare != null; spare = spares.poll()) {
+      spare.file().close();
+      directory.deleteFile(spare.name());
+    }
   }
 
   boolean hasSpare() {
@@ -136,8 +148,9 @@ final class SegmentPool {
       // Compaction releases many segments at once. Deleting them would double the bytes written,
       // because each successor would have to be zero-filled.
       boolean recycled =
-          (long) spares.size() * options.maxSegmentBytes() < options.retentionBytes()
-              && segment.sequence() > getLastCorruptSequence()
+          !recyclingSuspended
+              && (long) spares.size() * options.maxSegmentBytes() < options.retentionBytes()
+              && segment.sequence() > getLastRetiredSequence()
               && oldest.sizeBytes() == options.maxSegmentBytes();
       if (recycled) {
         directory.renameFile(segment.getFileName(), spareName);

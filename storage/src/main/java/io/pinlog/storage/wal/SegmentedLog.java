@@ -37,6 +37,7 @@ public final class SegmentedLog implements WriteAheadLog, Closeable {
   private final LogIndex index;
   private final LogWriter writer;
   private final LogScrubber scrubber;
+  private final LogPurger purger;
   private final Executor executor;
   private final boolean corruptionDetected;
   private List<LogRecord> pendingRecords = new ArrayList<>();
@@ -51,6 +52,7 @@ public final class SegmentedLog implements WriteAheadLog, Closeable {
     this.index = recovery.getIndex();
     this.writer = writer;
     this.scrubber = new LogScrubber(directory, pool, writer);
+    this.purger = new LogPurger(directory, writer);
     this.executor = executor;
     this.corruptionDetected = recovery.getCorruption() != null;
   }
@@ -78,7 +80,7 @@ public final class SegmentedLog implements WriteAheadLog, Closeable {
       }
       SegmentPool pool = new SegmentPool(directory, options);
       for (String name : recovery.getRejectedNames().reversed()) {
-        directory.renameFile(name, name + ".corrupt");
+        directory.renameFile(name, name + LogPurger.REJECTED_SUFFIX);
       }
       // After a process crash, recovered names and records may be only in the page cache.
       directory.syncDirectory();
@@ -96,6 +98,10 @@ public final class SegmentedLog implements WriteAheadLog, Closeable {
       recovery.closeFiles();
       throw e;
     }
+  }
+
+  public LogPurger getPurger() {
+    return purger;
   }
 
   public LogScrubber getScrubber() {
@@ -168,7 +174,7 @@ public final class SegmentedLog implements WriteAheadLog, Closeable {
   @Override
   public Map<Integer, Long> getCompactionTargets() {
     return index.findLastIndexesBefore(
-        Math.max(pool.findFirstRetainedSequence(), pool.getLastCorruptSequence() + 1));
+        Math.max(pool.findFirstRetainedSequence(), pool.getLastRetiredSequence() + 1));
   }
 
   /** Waits for a running sync. Discards the writes for which no sync has started. */
@@ -198,7 +204,7 @@ public final class SegmentedLog implements WriteAheadLog, Closeable {
         if (pool.findSegment(segment.sequence()) == null) {
           return List.of(); // The segment was deleted or recycled during the read.
         }
-        pool.markCorrupt(segment.sequence());
+        pool.retireSegments(segment.sequence());
         throw new CorruptDataException(
             "Cannot read entry %d of group %d from log segment %s: %s"
                 .formatted(

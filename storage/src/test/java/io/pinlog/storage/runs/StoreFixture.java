@@ -13,11 +13,11 @@ import io.pinlog.core.history.StreamKey;
 import io.pinlog.core.history.Table;
 import io.pinlog.core.replica.StateExport;
 import io.pinlog.core.replica.StateImport;
-import java.util.ArrayDeque;
+import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Deque;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.random.RandomGenerator;
 import java.util.stream.LongStream;
 
 /** Stores with tiny blocks and memtables, whose background tasks the test runs. */
@@ -26,12 +26,14 @@ final class StoreFixture implements BackgroundExecutor {
       new StoreOptions(16 << 10, 8 << 10, 2 << 10, /* blockBytes= */ 32, /* recordFanIn= */ 3);
   static final Table TABLE = new Table(63);
   static final int STREAM_COUNT = 7;
+  private static final long MAX_PAUSE_NANOS = Duration.ofSeconds(10).toNanos();
 
   final List<Throwable> fatalErrors = new ArrayList<>();
   final RunEnvironment environment;
   long delayedNanos;
 
-  private final Deque<Runnable> tasks = new ArrayDeque<>();
+  private final List<Runnable> delayedTasks = new ArrayList<>();
+  private final List<Runnable> tasks = new ArrayList<>();
 
   StoreFixture() {
     this(OPTIONS);
@@ -43,7 +45,7 @@ final class StoreFixture implements BackgroundExecutor {
 
   @Override
   public void scheduleTask(long delayNanos, Runnable task) {
-    tasks.add(task);
+    (delayNanos > MAX_PAUSE_NANOS ? delayedTasks : tasks).add(task);
   }
 
   @Override
@@ -52,8 +54,22 @@ final class StoreFixture implements BackgroundExecutor {
   }
 
   void runTasks() {
+    tasks.addAll(delayedTasks);
+    delayedTasks.clear();
+    runUndelayedTasks();
+  }
+
+  /** Runs flushes and merges, but not the flushes that deletions have scheduled for later. */
+  void runUndelayedTasks() {
     while (!tasks.isEmpty()) {
       tasks.removeFirst().run();
+    }
+  }
+
+  /** Runs one pending task, if there is any. */
+  void runRandomTask(RandomGenerator random) {
+    if (!tasks.isEmpty()) {
+      tasks.remove(random.nextInt(tasks.size())).run();
     }
   }
 

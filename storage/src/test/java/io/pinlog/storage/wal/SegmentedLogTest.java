@@ -3,6 +3,8 @@ package io.pinlog.storage.wal;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.io.MoreFiles;
+import com.google.common.primitives.Bytes;
 import io.pinlog.core.replica.CorruptDataException;
 import io.pinlog.core.replica.RecoveredGroup;
 import io.pinlog.raft.Checkpoint;
@@ -14,6 +16,7 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -48,6 +51,39 @@ final class SegmentedLogTest {
     log.syncWrites().join();
 
     assertThat(directory.dataSyncCount - initialSyncCount).isEqualTo(1);
+  }
+
+  @Test
+  void purgeErasesCompactedEntriesFromRecycledAndRejectedFiles() throws IOException {
+    DiskDirectory directory = DiskDirectory.open(path);
+    byte[] secret = createEntries(1, 1).getFirst().data();
+    LogOptions options = new LogOptions(16 << 10, 16 << 10, 128 << 10, true);
+    try (SegmentedLog log = SegmentedLog.open(directory, options, Runnable::run, random)) {
+      log.resetLog(GROUP_ID, createCheckpoint(0));
+      for (long index = 1; index <= 400; index++) {
+        log.appendEntries(GROUP_ID, List.of(new Entry(index, 1, EntryType.COMMAND, secret)));
+        log.syncWrites().join();
+      }
+      log.compactLog(GROUP_ID, createCheckpoint(390));
+      log.syncWrites().join();
+      Files.write(path.resolve(FIRST_SEGMENT + ".corrupt"), secret);
+      assertThat(findFileExtensions(secret)).containsOnly("wal", "spare", "corrupt");
+
+      log.getPurger().startPurge();
+      log.appendEntries(GROUP_ID, createEntries(401, 402));
+      log.syncWrites().join();
+      assertThat(log.getPurger().advancePurge()).isFalse();
+      assertThat(log.getCompactionTargets()).containsEntry(GROUP_ID, 400L);
+      log.compactLog(GROUP_ID, createCheckpoint(400));
+      log.syncWrites().join();
+
+      assertThat(log.getPurger().advancePurge()).isTrue();
+      assertThat(findFileExtensions(secret)).isEmpty();
+    }
+    try (SegmentedLog log = openLog(directory)) {
+      assertThat(log.readEntries(GROUP_ID, 401, 402, Integer.MAX_VALUE).join())
+          .isEqualTo(createEntries(401, 402));
+    }
   }
 
   @Test
@@ -263,6 +299,16 @@ final class SegmentedLogTest {
       assertThat(reopened.getRecoveredGroups().get(GROUP_ID).log().getLastIndex())
           .isEqualTo(ENTRY_COUNT + 1);
     }
+  }
+
+  private List<String> findFileExtensions(byte[] content) throws IOException {
+    List<String> extensions = new ArrayList<>();
+    for (Path file : MoreFiles.listFiles(path)) {
+      if (Bytes.indexOf(Files.readAllBytes(file), content) >= 0) {
+        extensions.add(MoreFiles.getFileExtension(file));
+      }
+    }
+    return extensions;
   }
 
   private SegmentedLog openLog(LogDirectory directory) throws IOException {

@@ -37,6 +37,16 @@ public final class Quarantine {
     }
   }
 
+  /** Durably deletes every generation. */
+  public static void deleteAllFiles(RunDirectory directory) throws IOException {
+    for (String name : directory.listFiles()) {
+      if (parseGeneration(name) > 0) {
+        directory.deleteFile(name);
+      }
+    }
+    directory.syncDirectory();
+  }
+
   private static long findLastGeneration(List<String> names) {
     return names.stream().mapToLong(Quarantine::parseGeneration).max().orElse(0);
   }

@@ -65,6 +65,21 @@ public final class Block {
     target.deleted = bytes[keyStart - Short.BYTES] < 0;
   }
 
+  public Cursor openCursor() {
+    return new Cursor() {
+      private int index;
+
+      @Override
+      public boolean advanceEntry() {
+        if (index == entryCount) {
+          return false;
+        }
+        loadEntry(index++, this);
+        return true;
+      }
+    };
+  }
+
   /** Returns the first 8 bytes of a key, padded with zeros. */
   long getKeyPrefix(int index) {
     int keyStart = getKeyStart(index);

@@ -3,6 +3,7 @@ package io.pinlog.storage.runs.file;
 import io.pinlog.api.Slots;
 import io.pinlog.api.v1.SlotRange;
 import io.pinlog.core.replica.CorruptDataException;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.LongPredicate;
@@ -11,11 +12,14 @@ import java.util.function.LongPredicate;
  * The index of request IDs. An item is the hash of a stream and a request ID, then the location of
  * the record: its slot and position. Items are sorted by hash and packed into entries, so that a
  * merge spends a few nanoseconds on each. Equal hashes are told apart by reading the records.
+ *
+ * <p>A cancellation is a copy of an older item with a flag. A merge that reads both omits both.
  */
 public final class RequestIds {
   public static final int ITEM_BYTES = 2 * Long.BYTES;
 
   private static final int POSITION_BITS = 50;
+  private static final long CANCELLATION_FLAG = 1L << (POSITION_BITS - 1);
 
   /** Items in hash order, starting before the first. */
   private abstract static class Items {
@@ -35,13 +39,31 @@ public final class RequestIds {
     return location & ((1L << POSITION_BITS) - 1);
   }
 
+  /** Returns the location of the item that cancels the request ID of a record. */
+  public static long createCancellation(int slot, long position) {
+    return createLocation(slot, position) | CANCELLATION_FLAG;
+  }
+
+  public static int countCancellations(Cursor entry) {
+    int count = 0;
+    for (int end = ITEM_BYTES; end <= entry.valueLength; end += ITEM_BYTES) {
+      count +=
+          isCancellation(Bytes.getLong(entry.valueBytes, entry.valueOffset + end - Long.BYTES))
+              ? 1
+              : 0;
+    }
+    return count;
+  }
+
   /** Returns the first position with {@code hash} that {@code verifier} accepts, or -1. */
   public static long findPosition(RunFile run, long hash, LongPredicate verifier) {
     byte[] key = new byte[Long.BYTES];
     Bytes.putLong(key, 0, hash);
     Items items = new StoredItems(new RunCursor(run, key, key));
     while (items.advanceItem() && Long.compareUnsigned(items.hash, hash) <= 0) {
-      if (items.hash == hash && verifier.test(getPosition(items.location))) {
+      if (items.hash == hash
+          && !isCancellation(items.location)
+          && verifier.test(getPosition(items.location))) {
         return getPosition(items.location);
       }
     }
@@ -74,9 +96,19 @@ public final class RequestIds {
     return new PackingCursor(new ArrayItems(sorted), Slots.ALL, entryBytes);
   }
 
-  /** Returns the entries for the items of {@code runs} that are in {@code slots}. */
-  public static Cursor mergeRuns(List<RunFile> runs, SlotRange slots, int entryBytes) {
-    return new PackingCursor(new MergedItems(runs), slots, entryBytes);
+  /**
+   * Returns the entries for the items of {@code runs} that are in {@code slots}.
+   *
+   * @param includesOldest whether no older run has an item that a cancellation could match
+   */
+  public static Cursor mergeRuns(
+      List<RunFile> runs, boolean includesOldest, SlotRange slots, int entryBytes) {
+    return new PackingCursor(
+        new UncancelledItems(new MergedItems(runs), includesOldest), slots, entryBytes);
+  }
+
+  private static boolean isCancellation(long location) {
+    return (location & CANCELLATION_FLAG) != 0;
   }
 
   private static final class ArrayItems extends Items {
@@ -167,6 +199,53 @@ public final class RequestIds {
       }
       hashes[lowest] = sources[lowest].hash ^ Long.MIN_VALUE;
       return true;
+    }
+  }
+
+  /** Omits each pair of an item and its cancellation. They have one hash, but no defined order. */
+  private static final class UncancelledItems extends Items {
+    private final MergedItems source;
+    private final boolean includesOldest;
+
+    /** The locations that remain to be returned for the current hash. */
+    private final List<Long> locations = new ArrayList<>();
+
+    private boolean sourceHasItem;
+
+    UncancelledItems(MergedItems source, boolean includesOldest) {
+      this.source = source;
+      this.includesOldest = includesOldest;
+      sourceHasItem = source.advanceItem();
+    }
+
+    @Override
+    boolean advanceItem() {
+      while (sourceHasItem || !locations.isEmpty()) {
+        if (locations.isEmpty()) {
+          hash = source.hash;
+          location = source.location;
+          sourceHasItem = source.advanceItem();
+          if (sourceHasItem && source.hash == hash) {
+            collectLocations();
+            continue;
+          }
+        } else {
+          location = locations.removeLast();
+        }
+        if (!includesOldest || !isCancellation(location)) {
+          return true;
+        }
+      }
+      return false;
+    }
+
+    private void collectLocations() {
+      locations.add(location);
+      for (; sourceHasItem && source.hash == hash; sourceHasItem = source.advanceItem()) {
+        if (!locations.remove(Long.valueOf(source.location ^ CANCELLATION_FLAG))) {
+          locations.add(source.location);
+        }
+      }
     }
   }
 

@@ -160,10 +160,7 @@ public final class RunFile {
     if (index != null) {
       return index;
     }
-    index =
-        new Block(
-            readFrame(
-                summary.block.getFrameOffset(section), summary.block.getFrameBytes(section, 0)));
+    index = readUncachedBlock(summary.block, section);
     return cache.cacheValue(this, summary.indexes, section, index, index.getRetainedBytes());
   }
 
@@ -174,6 +171,12 @@ public final class RunFile {
       cache.addRecentBlock(this, offset, block);
     }
     return block;
+  }
+
+  /** Reads the block to which an entry of the summary or of an index refers. */
+  public Block readUncachedBlock(Block parent, int entryIndex) {
+    return new Block(
+        readFrame(parent.getFrameOffset(entryIndex), parent.getFrameBytes(entryIndex, 0)));
   }
 
   /** Returns at least one whole frame from {@code offset}, verified and bypassing the cache. */

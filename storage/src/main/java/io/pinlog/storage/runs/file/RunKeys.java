@@ -46,6 +46,10 @@ public final class RunKeys {
     return bytes;
   }
 
+  public static int decodeSlot(byte[] streamKey) {
+    return Bytes.getUnsignedShort(streamKey, 1);
+  }
+
   /** Returns the state key of the tombstone of the stream with the state key {@code streamKey}. */
   public static byte[] createTombstoneKey(byte[] streamKey) {
     return createKey(

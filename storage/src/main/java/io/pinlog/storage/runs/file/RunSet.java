@@ -44,6 +44,10 @@ public final class RunSet {
     return null;
   }
 
+  public boolean containsKey(byte[] key, long hashSeed) {
+    return findValue(key, RunKeys.hashKey(key, 0, key.length, hashSeed)) != null;
+  }
+
   /** Returns whether a run has the tombstone of a stream. */
   public boolean hasTombstones() {
     Boolean present = tombstonesPresent;
@@ -55,7 +59,7 @@ public final class RunSet {
   }
 
   /** Returns the first slot from {@code startSlot} with a deleted stream, or the slot count. */
-  int findTombstoneSlot(int startSlot) {
+  public int findTombstoneSlot(int startSlot) {
     byte[] key = RunKeys.createKey(Table.TOMBSTONES.id(), Keys.encodeSlot(startSlot));
     int slot = Slots.COUNT;
     for (RunFile run : state) {

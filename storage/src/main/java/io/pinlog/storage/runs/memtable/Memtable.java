@@ -76,6 +76,9 @@ public final class Memtable {
   /** Whether a replay was announced, or records were scanned, while this memtable was active. */
   public volatile boolean recordReadExpected;
 
+  /** Whether a deletion has scheduled a flush. Only the writer uses it. */
+  public boolean flushScheduled;
+
   private final List<PagedBuffer> buffers = new ArrayList<>();
 
   public Memtable(PagePool pool, int maxChunkBytes) {

@@ -1,0 +1,111 @@
+package io.pinlog.storage.runs;
+
+import com.google.common.primitives.Longs;
+import com.google.protobuf.ByteString;
+import com.google.protobuf.CodedInputStream;
+import com.google.protobuf.WireFormat;
+import io.pinlog.api.v1.StreamRecord;
+import io.pinlog.core.replica.CorruptDataException;
+import io.pinlog.storage.runs.file.Bytes;
+import io.pinlog.storage.runs.file.ChunkReader;
+import io.pinlog.storage.runs.file.Cursor;
+import io.pinlog.storage.runs.file.Manifest;
+import io.pinlog.storage.runs.file.RequestIds;
+import io.pinlog.storage.runs.file.RunKeys;
+import io.pinlog.storage.runs.file.RunKind;
+import java.io.IOException;
+import java.util.List;
+
+/**
+ * Omits the chunks of deleted streams from a merge of records. An item of a requests run does not
+ * name its stream, so the filter also writes a cancellation for each request ID that it omits.
+ */
+final class LiveChunkFilter {
+  private static final int REQUEST_ID_TAG =
+      (StreamRecord.REQUEST_ID_FIELD_NUMBER << 3) | WireFormat.WIRETYPE_LENGTH_DELIMITED;
+
+  /** The size of a run of cancellations, which is sorted in memory. */
+  private static final int BUFFER_BLOCK_COUNT = 1024;
+
+  private final RunStore store;
+  private final Manifest manifest;
+
+  private byte[] streamKey = Bytes.EMPTY;
+  private boolean deleted;
+
+  /** The hash and the location of each cancellation that has not been written. */
+  private long[] pairs = new long[0];
+
+  private int pairCount;
+
+  /** Only the tombstones of {@code manifest} count, because a crash can undo later ones. */
+  LiveChunkFilter(RunStore store, Manifest manifest) {
+    this.store = store;
+    this.manifest = manifest;
+  }
+
+  boolean isLive(Cursor chunk) throws IOException {
+    if (!ChunkReader.hasStreamKey(chunk, streamKey)) {
+      streamKey = ChunkReader.copyStreamKey(chunk);
+      deleted =
+          manifest.runs().containsKey(RunKeys.createTombstoneKey(streamKey), manifest.hashSeed());
+    }
+    if (deleted) {
+      addCancellations(chunk);
+    }
+    return !deleted;
+  }
+
+  /** Must precede the installation of the merge. Repeating a cancellation is harmless. */
+  void saveCancellations() throws IOException {
+    if (pairCount == 0) {
+      return;
+    }
+    RunWriter writer =
+        new RunWriter(store.files, RunKind.REQUESTS, manifest.hashSeed(), RunOrigin.MERGE);
+    try {
+      writer.copyEntries(
+          RequestIds.sortItems(pairs, pairCount, store.files.environment.options.getEntryBytes()),
+          new EntryFilter(List.of(), manifest.hashSeed(), null),
+          Long.MAX_VALUE);
+      store.installMergedRuns(
+          List.of(), writer.finishRun(manifest.slots(), Long.MAX_VALUE, 0), null);
+    } finally {
+      writer.discardRun();
+    }
+    pairCount = 0;
+  }
+
+  private void addCancellations(Cursor chunk) throws IOException {
+    long streamHash = RunKeys.hashKey(streamKey, 0, streamKey.length, manifest.hashSeed());
+    int slot = RunKeys.decodeSlot(streamKey);
+    int maxPairCount =
+        BUFFER_BLOCK_COUNT * store.files.environment.options.blockBytes() / RequestIds.ITEM_BYTES;
+    for (ChunkReader records = new ChunkReader(chunk); records.advanceRecord(); ) {
+      long requestHash = RunKeys.hashRequestId(readRequestId(records.wrapRecord()), streamHash);
+      if (requestHash != 0) {
+        pairs = Longs.ensureCapacity(pairs, 2 * pairCount + 2, pairs.length);
+        pairs[2 * pairCount] = requestHash;
+        pairs[2 * pairCount + 1] = RequestIds.createCancellation(slot, records.position);
+        if (++pairCount == maxPairCount) {
+          saveCancellations();
+        }
+      }
+    }
+  }
+
+  private static ByteString readRequestId(ByteString record) {
+    CodedInputStream fields = record.newCodedInput();
+    try {
+      for (int tag = fields.readTag(); tag != 0; tag = fields.readTag()) {
+        if (tag == REQUEST_ID_TAG) {
+          return fields.readBytes();
+        }
+        fields.skipField(tag);
+      }
+      return ByteString.EMPTY;
+    } catch (IOException e) {
+      throw new CorruptDataException("A record of " + record.size() + " bytes is malformed", e);
+    }
+  }
+}
