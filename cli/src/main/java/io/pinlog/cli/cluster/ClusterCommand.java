@@ -18,6 +18,7 @@ import picocli.CommandLine.Command;
       StatusCommand.class,
       ConfigureCommand.class,
       ScrubCommand.class,
+      PurgeCommand.class,
       FinalizeUpgradeCommand.class,
       SplitCommand.class,
       DrainCommand.class,

@@ -2,10 +2,15 @@ package io.pinlog.cli.cluster;
 
 import io.pinlog.api.v1.ClusterStatus;
 import io.pinlog.api.v1.DiskStatus;
+import io.pinlog.api.v1.DiskUsage;
 import io.pinlog.api.v1.NodeStatus;
 import io.pinlog.api.v1.ScrubStatus;
 import io.pinlog.cli.TextTable;
 import java.time.Instant;
+import java.util.Comparator;
+import java.util.Locale;
+import java.util.Map;
+import java.util.TreeMap;
 
 /** The disk and scrub section of {@code pinlog cluster status}. */
 final class DiskText {
@@ -13,7 +18,16 @@ final class DiskText {
 
   static String formatDisks(ClusterStatus status) {
     TextTable table =
-        new TextTable("ADDRESS", "FREE", "RESERVE", "FSYNC", "DISK", "LAST SCRUB", "REPAIRS");
+        new TextTable(
+            "ADDRESS",
+            "STORED",
+            "FREE",
+            "RESERVE",
+            "FULL IN",
+            "FSYNC",
+            "DISK",
+            "LAST SCRUB",
+            "REPAIRS");
     StringBuilder findings = new StringBuilder();
     for (NodeStatus node : status.getNodesList().stream().filter(NodeStatus::hasDisk).toList()) {
       String address = node.getNode().getAddress();
@@ -22,8 +36,10 @@ final class DiskText {
       long scrubSeconds = scrub.getLastCompletionTimeMs() / 1000;
       table.addRow(
           address,
+          node.hasDiskUsage() ? (node.getDiskUsage().getStoredBytes() >> 20) + " MiB" : "-",
           (disk.getFreeBytes() >> 20) + " MiB",
           (disk.getReserveBytes() >> 20) + " MiB",
+          formatDaysUntilFull(node.getDiskUsage()),
           disk.getSyncLatencyMs() + " ms",
           formatDiskState(disk),
           scrubSeconds == 0 ? "-" : Instant.ofEpochSecond(scrubSeconds),
@@ -35,7 +51,29 @@ final class DiskText {
         findings.append("\nNOT REPAIRED on %s: %s".formatted(address, problem));
       }
     }
-    return table.toString() + findings;
+    return table.toString() + findings + formatStreamTypes(status);
+  }
+
+  private static String formatDaysUntilFull(DiskUsage usage) {
+    return usage.hasDaysUntilFull()
+        ? String.format(Locale.ROOT, "%.1f days", usage.getDaysUntilFull())
+        : "-";
+  }
+
+  private static String formatStreamTypes(ClusterStatus status) {
+    Map<String, Long> bytesByType = new TreeMap<>();
+    status.getNodesList().stream()
+        .flatMap(node -> node.getDiskUsage().getStreamTypesList().stream())
+        .forEach(type -> bytesByType.merge(type.getStreamType(), type.getSizeBytes(), Long::sum));
+    TextTable table = new TextTable("STREAM TYPE", "RECORDS ON ALL DISKS");
+    bytesByType.entrySet().stream()
+        .sorted(Map.Entry.comparingByValue(Comparator.reverseOrder()))
+        .forEach(
+            type ->
+                table.addRow(
+                    type.getKey(),
+                    String.format(Locale.ROOT, "%.1f MiB", (double) type.getValue() / (1 << 20))));
+    return bytesByType.isEmpty() ? "" : "\n\n" + table;
   }
 
   private static String formatDiskState(DiskStatus disk) {

@@ -18,6 +18,8 @@ import io.pinlog.api.v1.Response;
 import io.pinlog.api.v1.WaitingNodeList;
 import io.pinlog.core.placement.UpgradePlanner;
 import io.pinlog.server.membership.Membership;
+import io.pinlog.server.purge.ClusterPurge;
+import io.pinlog.server.purge.NodePurger;
 import io.pinlog.server.scrub.ScrubService;
 import io.pinlog.server.transport.ControlClient;
 import java.time.Duration;
@@ -42,6 +44,7 @@ final class ControlPlane {
   private final ClusterInitializer initializer;
   private final WaitingNodes waitingNodes = new WaitingNodes();
   private final ScrubService scrubs;
+  private final NodePurger purger;
   private final Executor executor;
 
   ControlPlane(
@@ -50,6 +53,7 @@ final class ControlPlane {
       MapService maps,
       StatusReporter statuses,
       ScrubService scrubs,
+      NodePurger purger,
       Executor executor) {
     this.membership = membership;
     this.control = control;
@@ -57,6 +61,7 @@ final class ControlPlane {
     this.statuses = statuses;
     this.initializer = new ClusterInitializer(membership, control, maps, statuses, waitingNodes);
     this.scrubs = scrubs;
+    this.purger = purger;
     this.executor = executor;
   }
 
@@ -112,6 +117,11 @@ final class ControlPlane {
         yield response.setClusterMap(maps.forwardUpdate(request.getUpdateMap()));
       }
       case SCRUB -> response.setScrub(scrubs.pollScrub(request.getScrub()));
+      case PURGE ->
+          response.setPurge(
+              new ClusterPurge(
+                      control, membership.requireMap(), maps::readLatestMap, request.getPurge())
+                  .pollNodes());
       case FINALIZE_UPGRADE -> response.setClusterMap(finalizeUpgrade());
       case DECLARE_LOST -> response.setClusterMap(declareLost(request.getDeclareLost()));
       case OPERATION_NOT_SET -> throw createUnknownOperationError();
@@ -137,6 +147,8 @@ final class ControlPlane {
       case RELAY -> response.setRelay(control.relayRequest(request.getRelay()));
       case SCRUB_REPLICA ->
           response.setScrubReplica(scrubs.handleReplicaRequest(request.getScrubReplica()));
+      case GET_PURGE_BARRIERS -> response.setPurgeBarriers(purger.readBarriers());
+      case PURGE_NODE -> response.setPurgeNode(purger.pollPurge(request.getPurgeNode()));
       case RECORD_LOST_NODE -> {
         membership.recordLostNode(request.getRecordLostNode());
         yield response;

@@ -5,9 +5,11 @@ import io.pinlog.api.PinlogException;
 import io.pinlog.api.v1.ControlRequest;
 import io.pinlog.api.v1.ControlResponse;
 import io.pinlog.api.v1.DiskStatus;
+import io.pinlog.api.v1.DiskUsage;
 import io.pinlog.api.v1.ReplicaScrubRequest;
 import io.pinlog.api.v1.ReplicaScrubResult;
 import io.pinlog.server.disk.DiskMonitor;
+import io.pinlog.server.disk.DiskUsageTracker;
 import io.pinlog.server.disk.FullDiskPolicy;
 import io.pinlog.server.group.GroupRuntime;
 import io.pinlog.server.group.GroupTable;
@@ -36,6 +38,7 @@ final class DiskSupervisor implements ScrubHost {
   private final ControlClient control;
   private final NodeThreads threads;
   private final DiskMonitor monitor;
+  private final DiskUsageTracker usage;
   private final ScrubService scrubs;
 
   DiskSupervisor(
@@ -44,13 +47,15 @@ final class DiskSupervisor implements ScrubHost {
       PeerTransport transport,
       ControlClient control,
       NodeThreads threads,
-      DiskMonitor monitor) {
+      DiskMonitor monitor,
+      DiskUsageTracker usage) {
     this.membership = membership;
     this.groups = groups;
     this.transport = transport;
     this.control = control;
     this.threads = threads;
     this.monitor = monitor;
+    this.usage = usage;
     this.scrubs = new ScrubService(membership.getNodeId(), this);
   }
 
@@ -62,10 +67,15 @@ final class DiskSupervisor implements ScrubHost {
     return monitor.getStatus();
   }
 
+  DiskUsage getDiskUsage() {
+    return usage.getUsage();
+  }
+
   /** Each task that can block on a hung disk has its own thread. */
   void startTasks() {
     threads.repeatOnLoop(DiskMonitor.SAMPLE_INTERVAL, SCHEDULE_INTERVAL, this::applyDiskStatuses);
     threads.repeatOnLoop(SCHEDULE_INTERVAL, scrubs::startDueScrubs);
+    threads.repeatWhileActive("Summarizing disk use", SCHEDULE_INTERVAL, usage::updateUsage);
     threads.repeatWhileActive("Probing the disk", PROBE_INTERVAL, monitor::probeLatency);
     threads.repeatWhileActive(
         "Measuring free space",

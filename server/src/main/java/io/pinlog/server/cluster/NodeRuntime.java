@@ -23,6 +23,7 @@ import io.pinlog.core.replica.ReplicaEvent;
 import io.pinlog.core.replica.ReplicaOptions;
 import io.pinlog.core.replica.host.ReplicaHost;
 import io.pinlog.server.disk.DiskMonitor;
+import io.pinlog.server.disk.DiskUsageTracker;
 import io.pinlog.server.disk.SyncTimer;
 import io.pinlog.server.group.GroupRuntime;
 import io.pinlog.server.group.GroupTable;
@@ -34,6 +35,7 @@ import io.pinlog.server.leadership.WarmUp;
 import io.pinlog.server.membership.ClusterNodeConfig;
 import io.pinlog.server.membership.DataDirectory;
 import io.pinlog.server.membership.Membership;
+import io.pinlog.server.purge.NodePurger;
 import io.pinlog.server.scrub.LogScrubTarget;
 import io.pinlog.server.scrub.ScrubService;
 import io.pinlog.server.scrub.ScrubTarget;
@@ -149,7 +151,15 @@ final class NodeRuntime implements ClusterNode, PeerListener {
     DiskMonitor monitor =
         new DiskMonitor(
             config.dataDirectory(), syncTimer, () -> stores.getStatistics().largestStoreBytes());
-    disk = new DiskSupervisor(membership, groups, transport, control, threads, monitor);
+    disk =
+        new DiskSupervisor(
+            membership,
+            groups,
+            transport,
+            control,
+            threads,
+            monitor,
+            new DiskUsageTracker(stores, monitor));
     ScrubService scrubs = closer.register(disk.getScrubService());
     scrubs.addTarget(new LogScrubTarget(log.getScrubber()));
     scrubs.addTarget((_, report) -> report.addAllRepairs(directory.repairNodeFiles()));
@@ -160,7 +170,14 @@ final class NodeRuntime implements ClusterNode, PeerListener {
             membership, groups, disk, leadership, transport, NodeRuntime::getClockMillis);
     statuses = new StatusReporter(membership, groups, control, disk, leadership);
     controlPlane =
-        new ControlPlane(membership, control, maps, statuses, scrubs, threads.getControlExecutor());
+        new ControlPlane(
+            membership,
+            control,
+            maps,
+            statuses,
+            scrubs,
+            new NodePurger(directory, groups, replicas, stores, log.getPurger()),
+            threads.getControlExecutor());
     closer.register(threads::stopControlThreads);
     startTasks(replicas, maps, committer);
   }

@@ -98,6 +98,7 @@ final class StatusReporter {
         .setMapVersion(membership.getMap().getVersion())
         .setLeadershipEligible(membership.isLeadershipEligible())
         .setDisk(disk.getDiskStatus())
+        .setDiskUsage(disk.getDiskUsage())
         .setScrub(disk.getScrubService().getStatus())
         .addAllReplicas(
             groups.getGroups().stream().map(group -> createReport(group.getStatus())).toList())

@@ -26,6 +26,7 @@ import io.pinlog.api.v1.ListRowsRequest;
 import io.pinlog.api.v1.ListStreamsRequest;
 import io.pinlog.api.v1.ListStreamsResponse;
 import io.pinlog.api.v1.ProjectionView;
+import io.pinlog.api.v1.PurgeReport;
 import io.pinlog.api.v1.ReadStreamRequest;
 import io.pinlog.api.v1.ReadStreamResponse;
 import io.pinlog.api.v1.ResetWorkflowRequest;
@@ -50,6 +51,7 @@ import io.pinlog.client.WorkflowClient;
 import io.pinlog.server.limits.MemoryBudget;
 import java.time.Duration;
 import java.util.List;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 
 /** The operations behind the HTTP routes and the gRPC services. Thread-safe; methods block. */
@@ -161,6 +163,13 @@ public final class Forwarder {
 
   public ClusterStatus getClusterStatus() {
     return awaitResponse(cluster.getStatus());
+  }
+
+  /** Returns when the purge is done. */
+  public PurgeReport purgeCluster(String requestId) {
+    return Futures.await(
+        cluster.purgeCluster(
+            requestId.isEmpty() ? UUID.randomUUID().toString() : requestId, _ -> {}));
   }
 
   public ProjectionView awaitProjection(

@@ -32,6 +32,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.IntFunction;
@@ -122,6 +123,11 @@ public final class ReplicaManager implements AutoCloseable, SplitHandler {
         openReplica(group);
       }
     }
+  }
+
+  /** Returns the open stores by group ID. */
+  public synchronized Map<Integer, HistoryStore> getStores() {
+    return new TreeMap<>(stores);
   }
 
   /** Holds no lock while it waits, because a split stalls writes until its child is open. */

@@ -110,6 +110,10 @@ public final class PublicServices {
             .addMethod(
                 ClusterServiceGrpc.getGetClusterStatusMethod(),
                 createHandler((forwarder, request) -> forwarder.getClusterStatus()))
+            .addMethod(
+                ClusterServiceGrpc.getPurgeClusterMethod(),
+                createHandler(
+                    (forwarder, request) -> forwarder.purgeCluster(request.getRequestId())))
             .build());
   }
 

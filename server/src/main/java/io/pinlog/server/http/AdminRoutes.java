@@ -34,6 +34,13 @@ final class AdminRoutes {
     routes.addJsonRoute(
         GET, "/v1/cluster", call -> ApiJson.formatMessage(call.forwarder().getClusterStatus()));
     routes.addJsonRoute(
+        POST,
+        "/v1/cluster/purge",
+        call ->
+            ApiJson.formatMessage(
+                call.forwarder()
+                    .purgeCluster(call.parseBody("requestId").getString("requestId", ""))));
+    routes.addJsonRoute(
         GET,
         "/v1/applications",
         call -> ApiJson.formatMessage(call.forwarder().listApplications()));

@@ -3,6 +3,8 @@ package io.pinlog.server.membership;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
 
+import com.google.common.io.MoreFiles;
+import com.google.common.primitives.Ints;
 import io.pinlog.api.PrivateFiles;
 import io.pinlog.api.v1.NodeFile;
 import io.pinlog.core.replica.CorruptDataException;
@@ -19,6 +21,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -73,6 +76,17 @@ public final class DataDirectory implements Closeable {
 
   public Path getGroupDirectory(int groupId) {
     return path.resolve("groups").resolve(Integer.toString(groupId));
+  }
+
+  /** Returns the groups that have a directory, whether or not their replica is open. */
+  public List<Integer> listGroupIds() throws IOException {
+    Path groups = path.resolve("groups");
+    return Files.notExists(groups)
+        ? List.of()
+        : MoreFiles.listFiles(groups).stream()
+            .filter(Files::isDirectory)
+            .flatMap(group -> Stream.ofNullable(Ints.tryParse(group.toFile().getName())))
+            .toList();
   }
 
   /** Returns the stored node file or, for a directory without data, one with a new node ID. */

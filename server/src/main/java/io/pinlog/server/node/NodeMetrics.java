@@ -10,6 +10,7 @@ import io.micrometer.core.instrument.binder.system.UptimeMetrics;
 import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import io.pinlog.api.v1.DiskStatus;
+import io.pinlog.api.v1.DiskUsage;
 import io.pinlog.api.v1.ReplicaReport;
 import io.pinlog.api.v1.ScrubStatus;
 import io.pinlog.server.cluster.ClusterNode;
@@ -17,6 +18,7 @@ import io.pinlog.server.limits.MemoryBudget;
 import io.pinlog.server.security.NodeSecurity;
 import io.pinlog.server.worker.WorkerLink;
 import io.pinlog.storage.runs.StoreStatistics;
+import io.prometheus.metrics.core.metrics.GaugeWithCallback;
 import io.prometheus.metrics.model.registry.MultiCollector;
 import java.util.function.Supplier;
 import java.util.function.ToDoubleFunction;
@@ -129,6 +131,26 @@ final class NodeMetrics implements AutoCloseable {
         "The median fsync time of the last 2 s",
         () -> disk.get().getSyncLatencyMs() / 1000.0);
     addGauge("pinlog.disk.slow", "1 if the disk is slow", () -> disk.get().getSlow() ? 1 : 0);
+    Supplier<DiskUsage> usage = () -> node.getNodeStatus().getDiskUsage();
+    addGauge(
+        "pinlog.disk.days.until.full",
+        "The days until the free space reaches the reserve; +Inf without growth",
+        () -> {
+          DiskUsage current = usage.get();
+          return current.hasDaysUntilFull() ? current.getDaysUntilFull() : Double.POSITIVE_INFINITY;
+        });
+    GaugeWithCallback.builder()
+        .name("pinlog_stream_type_bytes")
+        .help("The estimated size of a stream type's records in the node's runs")
+        .labelNames("stream_type")
+        .callback(
+            series ->
+                usage
+                    .get()
+                    .getStreamTypesList()
+                    .forEach(
+                        type -> series.call((double) type.getSizeBytes(), type.getStreamType())))
+        .register(registry.getPrometheusRegistry());
     Supplier<ScrubStatus> scrub = () -> node.getNodeStatus().getScrub();
     addGauge(
         "pinlog.scrub.completion.time.seconds",
@@ -164,6 +186,10 @@ final class NodeMetrics implements AutoCloseable {
         "pinlog.store.merge.backlog.bytes",
         "The runs whose merge is due or running",
         () -> node.getStoreStatistics().mergeBacklogBytes());
+    addGauge(
+        "pinlog.store.garbage.bytes",
+        "The estimated size of the deleted data in runs",
+        () -> node.getStoreStatistics().garbageBytes());
     addStoreCounter(
         "pinlog.store.flushed.bytes",
         "Bytes written by flushes",

@@ -215,7 +215,8 @@ final class AccessPolicy {
   private static Permission getPermission(ClusterRequest request) {
     return switch (request.getOperationCase()) {
       case GET_CLUSTER_MAP, GET_CLUSTER_STATUS, GET_NODE_STATUS -> forAnyScope(ROLE_READ);
-      case INITIALIZE_CLUSTER, FINALIZE_UPGRADE, DECLARE_LOST, SCRUB -> forCluster(ROLE_ADMIN);
+      case INITIALIZE_CLUSTER, FINALIZE_UPGRADE, DECLARE_LOST, SCRUB, PURGE ->
+          forCluster(ROLE_ADMIN);
       case UPDATE_MAP ->
           switch (request.getUpdateMap().getChangeCase()) {
             case DRAIN_NODE, REMOVE_NODE, CHANGE_SETTINGS -> forCluster(ROLE_ADMIN);

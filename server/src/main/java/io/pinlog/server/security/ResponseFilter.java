@@ -3,6 +3,7 @@ package io.pinlog.server.security;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import io.pinlog.api.v1.Identity;
+import io.pinlog.api.v1.NodeStatus;
 import io.pinlog.api.v1.PartitionState;
 import io.pinlog.api.v1.Response;
 import io.pinlog.api.v1.ResponseBatch;
@@ -38,6 +39,18 @@ public final class ResponseFilter {
                   response.getDeploy().getApplications().getApplicationsList(),
                   state -> scope.contains(state.getDeployment().getApplication())));
       return filtered.build();
+    } else if (response.getCluster().hasClusterStatus()) {
+      Response.Builder filtered = response.toBuilder();
+      filtered
+          .getClusterBuilder()
+          .getClusterStatusBuilder()
+          .getNodesBuilderList()
+          .forEach(ResponseFilter::removeStreamTypes);
+      return filtered.build();
+    } else if (response.getCluster().hasNodeStatus()) {
+      Response.Builder filtered = response.toBuilder();
+      removeStreamTypes(filtered.getClusterBuilder().getNodeStatusBuilder());
+      return filtered.build();
     } else if (response.getStore().hasPartitionState()) {
       Response.Builder filtered = response.toBuilder();
       filtered
@@ -46,6 +59,12 @@ public final class ResponseFilter {
       return filtered.build();
     }
     return response;
+  }
+
+  private static void removeStreamTypes(NodeStatus.Builder node) {
+    if (node.hasDiskUsage()) {
+      node.getDiskUsageBuilder().clearStreamTypes();
+    }
   }
 
   private static PartitionState.Builder filterState(List<String> scope, PartitionState state) {

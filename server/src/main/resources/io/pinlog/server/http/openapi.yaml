@@ -406,6 +406,19 @@ paths:
           description: Success.
           content: {application/json: {schema: {$ref: "#/components/schemas/Cluster"}}}
         default: {$ref: "#/components/responses/Error"}
+  /v1/cluster/purge:
+    post:
+      operationId: purgeCluster
+      summary: Remove deleted data from the files of every node, and await that.
+      x-role: admin
+      requestBody:
+        required: false
+        content: {application/json: {schema: {$ref: "#/components/schemas/PurgeRequest"}}}
+      responses:
+        "200":
+          description: Success.
+          content: {application/json: {schema: {$ref: "#/components/schemas/PurgeReport"}}}
+        default: {$ref: "#/components/responses/Error"}
   /health/live:
     get:
       operationId: checkLiveness
@@ -887,6 +900,18 @@ components:
         rebalancing: {type: boolean}
         nodes: {type: array, items: {type: object}}
         groups: {type: array, items: {type: object}}
+    PurgeRequest:
+      type: object
+      additionalProperties: false
+      properties:
+        requestId: {type: string, description: Repeat it to await a purge that has started.}
+    PurgeReport:
+      type: object
+      description: The message PurgeReport of disk.proto.
+      required: [done, nodeCount]
+      properties:
+        done: {type: boolean}
+        nodeCount: {type: integer}
     Health:
       type: object
       required: [status]

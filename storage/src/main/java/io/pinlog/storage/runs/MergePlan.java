@@ -47,6 +47,10 @@ final class MergePlan {
   private final long totalGarbageBytes;
   private final Map<RunKind, DueMerge> dueMerges = new EnumMap<>(RunKind.class);
 
+  MergePlan(Manifest manifest, StoreOptions options) {
+    this(manifest, options, Map.of(), Set.of());
+  }
+
   /**
    * Plans at most one merge for each kind of run.
    *

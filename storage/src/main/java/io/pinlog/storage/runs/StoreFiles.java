@@ -54,7 +54,7 @@ final class StoreFiles {
     manifestFile = new ChecksummedFile(directory, MANIFEST_NAME, Manifest.FORMAT_VERSION);
     manifest =
         new Manifest(0, ByteString.EMPTY, environment.drawRandomLong(), Slots.ALL, RunSet.EMPTY);
-    mergePlan = new MergePlan(manifest, environment.options, Map.of(), Set.of());
+    mergePlan = new MergePlan(manifest, environment.options);
   }
 
   /** Returns the durable state. The caller gets the first reference to each of its runs. */

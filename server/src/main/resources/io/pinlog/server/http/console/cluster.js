@@ -39,6 +39,11 @@ const NODE_COLUMNS = [
     ({ disk }) => disk && formatBytes(disk.freeBytes),
   ),
   createNumberColumn(
+    "Full in",
+    ({ diskUsage }) => diskUsage?.daysUntilFull,
+    ({ diskUsage }) => diskUsage?.daysUntilFull?.toFixed(1).concat(" days"),
+  ),
+  createNumberColumn(
     "Fsync",
     ({ disk }) => disk?.syncLatencyMs,
     ({ disk }) => disk && formatDuration(disk.syncLatencyMs),
@@ -57,6 +62,15 @@ const GROUP_COLUMNS = [
   { title: "Replicas", getValue: (row) => row.replicaAddresses, className: "wrapping" },
   createNumberColumn("Term", (row) => row.term),
   createNumberColumn("Commit index", (row) => row.commitIndex),
+];
+
+const STREAM_TYPE_COLUMNS = [
+  { title: "Stream type", getValue: (row) => row.streamType },
+  createNumberColumn(
+    "Records on all disks",
+    (row) => row.sizeBytes,
+    (row) => formatBytes(row.sizeBytes),
+  ),
 ];
 
 function countWithFlag(items, flagName) {
@@ -138,6 +152,17 @@ function createGroupRows({ nodes, groups }) {
   }));
 }
 
+function createStreamTypeRows(nodes) {
+  const usagesByType = Map.groupBy(
+    nodes.flatMap(({ diskUsage }) => diskUsage?.streamTypes ?? []),
+    (usage) => usage.streamType,
+  );
+  return Array.from(usagesByType, ([streamType, usages]) => ({
+    streamType,
+    sizeBytes: usages.reduce((sum, usage) => sum + Number(usage.sizeBytes), 0),
+  })).sort((left, right) => right.sizeBytes - left.sizeBytes);
+}
+
 export function createClusterPage(parameters, refreshSignal) {
   const nodeTable = new PagedTable("Nodes", NODE_COLUMNS, "The cluster has no nodes.");
   const groupTable = new PagedTable(
@@ -145,10 +170,15 @@ export function createClusterPage(parameters, refreshSignal) {
     GROUP_COLUMNS,
     "To create the cluster, run: pinlog cluster init",
   );
+  const typeTable = new PagedTable(
+    "Disk use",
+    STREAM_TYPE_COLUMNS,
+    "No records have been flushed, or the token is limited to some applications.",
+  );
   return createPanel({
     refreshSignal,
     maxRefreshDelayMs: MAX_REFRESH_DELAY_MS,
-    persistentContent: [nodeTable.element, groupTable.element],
+    persistentContent: [nodeTable.element, groupTable.element, typeTable.element],
     loadData: () => fetchJson("cluster"),
     renderData(cluster) {
       const { nodes, groups } = cluster;
@@ -156,6 +186,7 @@ export function createClusterPage(parameters, refreshSignal) {
         sortBySeverity(nodes.map((status) => ({ ...status, state: getNodeState(status) }))),
       );
       groupTable.setRows(sortBySeverity(createGroupRows(cluster)));
+      typeTable.setRows(createStreamTypeRows(nodes));
       const state = cluster.clusterId
         ? getHealthState(cluster)
         : { severity: "warning", label: "Not initialized" };

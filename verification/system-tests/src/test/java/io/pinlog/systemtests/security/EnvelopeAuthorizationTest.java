@@ -56,7 +56,7 @@ class EnvelopeAuthorizationTest {
       DEPLOY APPLICATION projection.rebuild deploy.rollout.retirement
       DEPLOY CLUSTER deploy.job.collect_snapshots
       DEPLOY ANY blob.replicate
-      ADMIN CLUSTER cluster.finalize_upgrade
+      ADMIN CLUSTER cluster.finalize_upgrade cluster.purge
       ADMIN ANY token.list token.revoke
       ADMIN CLUSTER backup_query restore_command check_mapping
       ADMIN CLUSTER token.create import_command cluster.initialize_cluster cluster.declare_lost

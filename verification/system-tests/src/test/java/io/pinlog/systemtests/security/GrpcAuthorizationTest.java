@@ -1,5 +1,6 @@
 package io.pinlog.systemtests.security;
 
+import static io.pinlog.api.v1.TokenRole.ROLE_ADMIN;
 import static io.pinlog.api.v1.TokenRole.ROLE_DEPLOY;
 import static io.pinlog.api.v1.TokenRole.ROLE_NODE;
 import static io.pinlog.api.v1.TokenRole.ROLE_READ;
@@ -147,6 +148,7 @@ class GrpcAuthorizationTest {
           new Access(ROLE_WRITE, Scope.APPLICATION);
       case "ListDeliveries" -> new Access(ROLE_READ, Scope.APPLICATION);
       case "FailDelivery", "RetryTask", "CancelTask" -> new Access(ROLE_WRITE, Scope.APPLICATION);
+      case "PurgeCluster" -> new Access(ROLE_ADMIN, Scope.CLUSTER);
       case "UploadRelease" -> new Access(ROLE_DEPLOY, Scope.ANY);
       case "RunRollout", "ResetWorkflow" -> new Access(ROLE_DEPLOY, Scope.APPLICATION);
       default -> new Access(ROLE_NODE, Scope.CLUSTER);

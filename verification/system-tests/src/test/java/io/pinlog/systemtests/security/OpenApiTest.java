@@ -59,7 +59,7 @@ class OpenApiTest {
   private static final ObjectMapper MAPPER = new YAMLMapper();
   private static final Pattern CONSOLE_PATH = Pattern.compile("/|/console/\\w+\\.(js|css|svg)");
 
-  /** A valid body for each operation that has a JSON body, as YAML. */
+  /** A valid body for each operation whose JSON body may not be empty, as YAML. */
   private static final Map<String, String> BODIES =
       Map.of(
           "sendSignal",
@@ -200,7 +200,7 @@ class OpenApiTest {
     }
     Scope scope =
         switch (path) {
-          case "/v1/imports", "/metrics" -> Scope.CLUSTER;
+          case "/v1/imports", "/v1/cluster/purge", "/metrics" -> Scope.CLUSTER;
           case "/v1/cluster", "/v1/applications", "/v1/version-counts" -> Scope.ANY;
           default -> path.startsWith("/v1/") ? Scope.APPLICATION : Scope.ANY;
         };
@@ -247,7 +247,9 @@ class OpenApiTest {
       return BodyPublishers.ofFile(Examples.getReleaseJar("freight-v1"));
     }
     String body =
-        BODIES.get(operation.get("operationId").asText()).replace("epoch: 1", "epoch: " + epoch);
+        BODIES
+            .getOrDefault(operation.get("operationId").asText(), "{}")
+            .replace("epoch: 1", "epoch: " + epoch);
     return BodyPublishers.ofString(validateBody(content, MAPPER.readTree(body)).toString());
   }
 
