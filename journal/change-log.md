@@ -18,7 +18,11 @@ MariaDB 10.11 has distinct positions. Version 11.4 logs the end position 0 withi
 Numbering equal lines within a position stores a redelivery twice. Restarting the numbers at a
 redelivery loses a change if the connector resumes in the middle. Chosen: an equal line is new only if
 its row has returned to the state before it, and the import stops if the rows would depend on a guess.
-A redelivered sequence that cancels out cannot be told from a real one, and is stored again.
+
+A redelivered sequence that cancels out looks like a real one, and no checksum shows it. The first rule refused it only
+after a jump of the connector's clock. That stored it twice in a log without a clock, and also when a consumer repeated
+lines whose `ts_ms` were all equal. The clock must now prove the repetition. Treating every repeated line as a possible
+restart would take quadratic time, so the candidates are found by a running sum of the row hashes.
 
 ## Checksums
 

@@ -3,8 +3,10 @@ package io.pinlog.importer;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.Streams;
 import io.pinlog.api.v1.ErrorCode;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -29,7 +31,27 @@ final class ChangeLogIdentityTest extends ChangeLogTestBase {
       """)
   void changesThatShareAPositionAreStoredOnce(String changes, String expectedNotes)
       throws Exception {
-    appendText(formatChanges("0-a " + changes) + MARKER);
+    appendText(
+        numberLines(formatChanges("0-a " + changes), "\"op\"", "\"ts_us\":%d,\"op\"") + MARKER);
+    completeImport();
+    assertThat(readNotes()).isEqualTo(expectedNotes);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "1ab 1ba 1ab 1ba, false, ababa",
+    "1ab 1ba 1ab 1ba, true, ababa",
+    "1a- 1-a 1a- 1-a, false, a-a-a",
+    "1ab 1bc 1cb 1bc 1cb 1bd, false, abcbcbd"
+  })
+  void cancellingChangesThatRecurWithoutAnAdvancingClockNeedDistinctPositions(
+      String changes, boolean hasClock, String expectedNotes) throws Exception {
+    String lines =
+        hasClock ? formatChanges("0-a " + changes, 10_000) : formatChanges("0-a " + changes);
+    appendText(lines);
+    assertFails(ErrorCode.INVALID_ARGUMENT, "a distinct source.row", this::startImporter);
+
+    Files.writeString(logFile, numberLines(lines, "\"row\":0", "\"row\":%d") + MARKER);
     completeImport();
     assertThat(readNotes()).isEqualTo(expectedNotes);
   }
@@ -118,6 +140,13 @@ final class ChangeLogIdentityTest extends ChangeLogTestBase {
   private String readNotes() throws IOException {
     return readField("1", "/after/note").stream()
         .map(note -> note.isEmpty() ? "-" : note)
+        .collect(joining());
+  }
+
+  /** Replaces {@code text} in each line by {@code format} with the line's number. */
+  private static String numberLines(String lines, String text, String format) {
+    return Streams.mapWithIndex(
+            lines.lines(), (line, index) -> line.replace(text, format.formatted(index + 1)) + "\n")
         .collect(joining());
   }
 

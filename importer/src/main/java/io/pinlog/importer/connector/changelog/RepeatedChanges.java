@@ -38,7 +38,11 @@ final class RepeatedChanges {
     }
   }
 
-  private record Delivery(Occurrences change, int occurrence) {}
+  /**
+   * @param previousIndex the last earlier delivery of this change with all rows in the same state;
+   *     -1 if there is none. The deliveries from there up to this one cancel out.
+   */
+  private record Delivery(Occurrences change, int occurrence, int previousIndex) {}
 
   /**
    * The lines since a possible restart equal the deliveries below {@code nextIndex}. If they reach
@@ -49,6 +53,10 @@ final class RepeatedChanges {
   private final List<Delivery> deliveries = new ArrayList<>();
   private final Map<Long, Occurrences> occurrencesByRequestId = new HashMap<>();
   private final Map<Long, Row> rowsByImage = new HashMap<>();
+  private final Map<Long, Integer> lastIndexesByStateAndChange = new HashMap<>();
+
+  /** The sum of the hashes of the added row images, less those of the removed ones. */
+  private long stateHash;
 
   /**
    * The index in {@link #deliveries} of the next line. It is below the size during a redelivery.
@@ -60,16 +68,24 @@ final class RepeatedChanges {
 
   private boolean lastLineRepeated;
   private long lastProcessingTimeMicros;
+
+  /** The first delivery since the connector's clock last changed. */
+  private int clockChangeIndex;
+
   private List<PossibleRedelivery> possibleRedeliveries = List.of();
 
   /** Returns the number of earlier changes in the group that are equal to {@code event}. */
   int countEarlierOccurrences(LogEvent.Change event) {
     long elapsedMicros = event.processingTimeMicros() - lastProcessingTimeMicros;
     lastProcessingTimeMicros = event.processingTimeMicros();
+    if (elapsedMicros != 0) {
+      clockChangeIndex = nextIndex;
+    }
     RowChange change = event.change();
+    long fingerprint = RowSet.computeFingerprint(event.requestId());
     Occurrences occurrences =
         occurrencesByRequestId.computeIfAbsent(
-            RowSet.computeFingerprint(event.requestId()), _ -> new Occurrences(deliveries.size()));
+            fingerprint, _ -> new Occurrences(deliveries.size()));
     boolean canRecur =
         change.before() == null
             ? occurrences.lastRow.deleted
@@ -86,14 +102,19 @@ final class RepeatedChanges {
       }
       lastLineRepeated = false;
       nextIndex = occurrences.firstIndex + 1;
+      clockChangeIndex = Math.min(clockChangeIndex, occurrences.firstIndex);
       return 0;
     }
     lastLineRepeated = occurrences.count > 0;
-    requireNoCancellingRedelivery(
-        occurrences,
-        lastLineRepeated && (elapsedMicros < 0 || elapsedMicros >= MIN_RESTART_MICROS));
+    Delivery delivery =
+        new Delivery(
+            occurrences,
+            occurrences.count,
+            Objects.requireNonNullElse(
+                lastIndexesByStateAndChange.put(stateHash + fingerprint, deliveries.size()), -1));
+    requireNoCancellingRedelivery(delivery, elapsedMicros);
     occurrences.lastRow = applyChange(change);
-    deliveries.add(new Delivery(occurrences, occurrences.count));
+    deliveries.add(delivery);
     nextIndex = deliveries.size();
     return occurrences.count++;
   }
@@ -116,20 +137,26 @@ final class RepeatedChanges {
   }
 
   /**
-   * Changes that cancel out can recur, so only the connector's clock shows their redelivery: it
-   * jumps forward if the connector restarts, and backward if its consumer does.
+   * Changes that cancel out can recur, so only the connector's clock rules out their redelivery. It
+   * jumps forward if the connector restarts. If its consumer does, the clock's values repeat. A log
+   * without a clock has the value 0 throughout.
    */
-  private void requireNoCancellingRedelivery(Occurrences change, boolean followsRestart) {
-    if (!followsRestart && possibleRedeliveries.isEmpty()) {
+  private void requireNoCancellingRedelivery(Delivery delivery, long elapsedMicros) {
+    if (delivery.previousIndex() < 0 && possibleRedeliveries.isEmpty()) {
       return;
     }
-    int endIndex = deliveries.size();
+    int minIndex = elapsedMicros < 0 || elapsedMicros >= MIN_RESTART_MICROS ? 0 : clockChangeIndex;
     possibleRedeliveries =
         Stream.concat(
                 possibleRedeliveries.stream(),
-                IntStream.range(followsRestart ? change.firstIndex : endIndex, endIndex)
-                    .mapToObj(index -> new PossibleRedelivery(index, endIndex)))
-            .filter(redelivery -> deliveries.get(redelivery.nextIndex()).change().equals(change))
+                IntStream.iterate(
+                        delivery.previousIndex(),
+                        index -> index >= minIndex,
+                        index -> deliveries.get(index).previousIndex())
+                    .mapToObj(index -> new PossibleRedelivery(index, deliveries.size())))
+            .filter(
+                redelivery ->
+                    deliveries.get(redelivery.nextIndex()).change().equals(delivery.change()))
             .map(
                 redelivery ->
                     new PossibleRedelivery(redelivery.nextIndex() + 1, redelivery.endIndex()))
@@ -141,14 +168,18 @@ final class RepeatedChanges {
   }
 
   private Row applyChange(RowChange change) {
-    Row row =
-        Objects.requireNonNullElseGet(
-            change.before() == null ? null : rowsByImage.remove(hashImage(change, change.before())),
-            Row::new);
+    Row row = new Row();
+    if (change.before() != null) {
+      long hash = hashImage(change, change.before());
+      stateHash -= hash;
+      row = Objects.requireNonNullElse(rowsByImage.remove(hash), row);
+    }
     if (change.after() == null) {
       row.deleted = true;
     } else {
-      rowsByImage.put(hashImage(change, change.after()), row);
+      long hash = hashImage(change, change.after());
+      stateHash += hash;
+      rowsByImage.put(hash, row);
     }
     return row;
   }
@@ -160,6 +191,6 @@ final class RepeatedChanges {
   private static PinlogException createAmbiguityError() {
     return new PinlogException(
         ErrorCode.IMPORT_GAP,
-        "the preceding lines share a log position and were partly delivered twice, so repeated changes cannot be told from redeliveries; remove the lines that the connector's restart delivered again, and run pinlog import resync");
+        "the preceding lines share a log position and some of them recur, so repeated changes cannot be told from redeliveries; remove the lines that were delivered twice or, if none was, give each line a distinct source.row, and run pinlog import resync if the import has started");
   }
 }
