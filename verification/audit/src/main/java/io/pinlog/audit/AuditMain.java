@@ -58,6 +58,12 @@ public final class AuditMain implements Callable<Integer> {
   @Option(names = "--sink-host", description = "This machine's address, as the workers reach it.")
   private String sinkHost = "127.0.0.1";
 
+  @Option(
+      names = "--allow-other-applications",
+      description =
+          "Accepts a cluster that has other applications. The restored backup runs their effects.")
+  private boolean allowsOtherApplications;
+
   @Option(names = "--nodes", description = "The size of the local cluster.")
   private int nodeCount = 5;
 
@@ -114,7 +120,7 @@ public final class AuditMain implements Callable<Integer> {
                 cluster == null ? requireNonNull(addresses) : cluster.getAddresses(),
                 record,
                 seed,
-                /* takesBackups= */ cluster != null)) {
+                allowsOtherApplications)) {
       // Nodes connect to the source too, and the local PostgreSQL listens on loopback only.
       boolean usesPostgres = cluster != null && LocalPostgres.isInstalled();
       LOG.info(

@@ -61,6 +61,10 @@ final class AccountModel {
       if (record.hasPin()) {
         logicVersion = record.getPin().getLogicVersion();
       }
+      if (record.getKind() == RecordKind.RESET) {
+        // The audit resets only streams without tasks, and discards every later signal.
+        checksum = steps.get((int) record.getReset().getTargetPosition()).checksum();
+      }
       List<Long> emittedChecksums = new ArrayList<>();
       for (long amount : listAmounts(record)) {
         checksum = (checksum * 31 + amount * logicVersion + 1) % CHECKSUM_MODULUS;

@@ -80,16 +80,25 @@ final class HistoryChecker {
               .filter(decision -> decision.getKind() == DecisionKind.EMIT_EVENT)
               .map(decision -> readChecksum(decision.getPayload()))
               .toList());
+      boolean isReset = stored.getKind() == RecordKind.RESET;
       boolean isMigration = stored.getKind() == RecordKind.MIGRATED;
       findings.expectTrue(
           Check.PIN_CHANGES_ONLY_BY_MIGRATION,
           streamId,
-          stored.hasPin() == (position == 0 || isMigration)
+          stored.hasPin() == (position == 0 || isMigration || isReset)
               && (stored.getKind() == RecordKind.IMPORTED
                   || record.logicVersionsByRelease.getOrDefault(stored.getRelease(), -1)
                       == step.logicVersion()),
           () -> "the pin or the release does not fit " + step + ": " + stored);
-      if (isMigration) {
+      if (isReset) {
+        AccountModel.Step target = steps.get((int) stored.getReset().getTargetPosition());
+        findings.expectEqual(
+            Check.RESET_MATCHES_THE_MODEL,
+            streamId,
+            stored,
+            List.of(target.logicVersion(), target.checksum()),
+            List.of(stored.getPin().getLogicVersion(), readChecksum(stored.getPayload())));
+      } else if (isMigration) {
         findings.expectTrue(
             Check.MIGRATION_KEEPS_STATE_AND_RAISES_EPOCH,
             streamId,

@@ -1,11 +1,20 @@
 package io.pinlog.audit.clients;
 
+import static io.pinlog.client.Futures.await;
+
 import com.google.protobuf.ByteString;
+import io.pinlog.api.PinlogException;
 import io.pinlog.api.Slots;
+import io.pinlog.api.v1.ErrorCode;
+import io.pinlog.api.v1.ResetWorkflowRequest;
 import io.pinlog.api.v1.SignalRequest;
+import io.pinlog.api.v1.SignalResponse;
+import io.pinlog.api.v1.StreamRecord;
 import io.pinlog.audit.record.AuditRecord;
+import io.pinlog.audit.record.Check;
 import io.pinlog.audit.record.Operation;
 import io.pinlog.client.ProjectionClient;
+import io.pinlog.client.StoreClient;
 import io.pinlog.client.WorkflowClient;
 import io.pinlog.local.load.ZipfSampler;
 import io.pinlog.testsupport.faults.WriteDelay;
@@ -17,6 +26,7 @@ import java.util.random.RandomGenerator;
 /** Signals, queries and reads skewed workflows, to which new ones are added throughout the run. */
 final class AccountClient {
   private static final int INITIAL_STREAM_COUNT = 100;
+  private static final int RESET_STREAM_COUNT = 8;
 
   private final RecordingClient client;
   private final AuditRecord record;
@@ -71,6 +81,41 @@ final class AccountClient {
   void timeSignal(SplittableRandom random) {
     Operation<?, ?> call = client.sendSignal(drawStreamId(random), Signals.createDeposit(1));
     record.writeDelays.add(new WriteDelay(call.streamId(), call.startNanos(), call.endNanos()));
+  }
+
+  /** Uses streams of its own, which get only deposits and so have no tasks. */
+  void resetWorkflow(SplittableRandom random) {
+    String streamId = streamType + "/reset-" + random.nextInt(RESET_STREAM_COUNT);
+    Operation<SignalRequest, SignalResponse> target =
+        client.sendSignal(streamId, Signals.createDeposit(random.nextInt(1_000)));
+    if (!target.isSuccessful()) {
+      return;
+    }
+    client.sendSignal(streamId, Signals.createDeposit(1));
+    ResetWorkflowRequest request =
+        ResetWorkflowRequest.newBuilder()
+            .setStreamId(streamId)
+            .setRequestId(client.createRequestId())
+            .setToPosition(target.getResponse().getPosition())
+            .build();
+    try {
+      StreamRecord reset =
+          await(new WorkflowClient(client.getClient()).resetWorkflow(request)).getRecord();
+      record.addProbe(
+          Check.RESET_MATCHES_THE_MODEL,
+          streamId,
+          List.of(request.getToPosition(), reset.getDigest()),
+          List.of(
+              reset.getReset().getTargetPosition(),
+              await(new StoreClient(client.getClient()).readStream(streamId, reset.getPosition()))
+                  .getRecords(0)
+                  .getDigest()));
+    } catch (PinlogException e) {
+      // The state names its release, so the two releases of a takeover never agree on it.
+      if (!e.isRetryable() && e.getCode() != ErrorCode.CONFLICT) {
+        throw e;
+      }
+    }
   }
 
   void queryWorkflow(SplittableRandom random) {

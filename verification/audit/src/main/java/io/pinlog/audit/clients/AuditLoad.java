@@ -21,7 +21,6 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.stream.Gatherers;
 
 /** All clients of one audit. Its stream types are new, so any cluster can be audited repeatedly. */
@@ -47,12 +46,11 @@ public final class AuditLoad implements AutoCloseable {
   private final AccountClient accounts;
   private final Subscribers subscribers;
   private final TransferLoad transfers;
-  private final Optional<BackupScript> backups;
+  private final BackupScript backups;
 
-  /**
-   * {@code takesBackups} needs a cluster of the audit's own: the restored copy runs every effect.
-   */
-  public AuditLoad(String addresses, AuditRecord record, long seed, boolean takesBackups) {
+  /** See {@link BackupScript#checkApplications} for {@code allowsOtherApplications}. */
+  public AuditLoad(
+      String addresses, AuditRecord record, long seed, boolean allowsOtherApplications) {
     String runId = Long.toString(System.currentTimeMillis(), Character.MAX_RADIX);
     this.record = record;
     this.client = new RecordingClient(addresses, record);
@@ -67,14 +65,12 @@ public final class AuditLoad implements AutoCloseable {
     this.transfers = new TransferLoad(client.getClient(), record, runId);
     List<String> streamTypes = new ArrayList<>(List.of(accountType, parkingType, ledgerType));
     streamTypes.addAll(transfers.listStreamTypes());
-    this.backups =
-        takesBackups
-            ? Optional.of(new BackupScript(client, record, streamTypes))
-            : Optional.empty();
+    this.backups = new BackupScript(client, record, streamTypes, allowsOtherApplications);
   }
 
   /** Deploys the first releases, and returns once every client is running. */
   public void startClients(Path directory, String sinkUrl, boolean usesPostgres) {
+    backups.checkApplications();
     Releases releases = new Releases(directory.resolve("releases"), sinkUrl, record);
     UpgradeScript upgrades = new UpgradeScript(client, record, releases, accountType);
     ParkingScript parking = new ParkingScript(client, record, releases, parkingType);
@@ -84,13 +80,12 @@ public final class AuditLoad implements AutoCloseable {
     transfers.deployApplications();
 
     transfers.startClients(scheduler);
-    backups.ifPresent(
-        script ->
-            scheduler.repeatAction(
-                "backups", Duration.ofSeconds(20), 1, _ -> script.createBackup(directory)));
+    scheduler.repeatAction(
+        "backups", Duration.ofSeconds(20), 1, _ -> backups.createBackup(directory));
     repeatAtRate("signals", 150, accounts::sendSignal);
     repeatAtRate("repeated signals", 30, accounts::repeatSignal);
     repeatAtRate("timed signals", 60, accounts::timeSignal);
+    scheduler.repeatAction("resets", Duration.ofMillis(500), 1, accounts::resetWorkflow);
     repeatAtRate("queries", 150, accounts::queryWorkflow);
     repeatAtRate("reads", 100, accounts::readStream);
     repeatAtRate("snapshot reads", 5, accounts::readSnapshot);
@@ -154,7 +149,7 @@ public final class AuditLoad implements AutoCloseable {
           Probe.OK,
           result.exitCode() == 0 ? Probe.OK : result);
     }
-    backups.ifPresent(script -> script.restoreBackup(directory, transfers::finishRestoredRun));
+    backups.restoreBackup(directory, transfers::finishRestoredRun);
   }
 
   @Override

@@ -12,6 +12,7 @@ import io.pinlog.audit.record.AuditRecord;
 import io.pinlog.audit.record.Check;
 import io.pinlog.audit.record.Probe;
 import io.pinlog.client.ClusterClient;
+import io.pinlog.client.DeployClient;
 import io.pinlog.client.PinlogClient;
 import io.pinlog.client.StoreClient;
 import io.pinlog.local.cluster.CliProcess;
@@ -22,23 +23,51 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 
 /** Takes incremental backups under load and faults, and restores the last into a new cluster. */
 final class BackupScript {
   private static final Duration COMMAND_TIMEOUT = Duration.ofMinutes(10);
 
+  /** The applications of this and earlier audits. Each name ends in a time in base 36. */
+  private static final Pattern AUDIT_APPLICATION =
+      Pattern.compile("(account|parking|bank|shop|faulty|healthy)-[0-9a-z]{8,9}");
+
   private final RecordingClient client;
   private final AuditRecord record;
   private final List<String> streamTypes;
+  private final boolean allowsOtherApplications;
 
   /** Each stream's record count before the last successful backup began. */
   private volatile Map<String, Long> requiredCounts = Map.of();
 
-  BackupScript(RecordingClient client, AuditRecord record, List<String> streamTypes) {
+  BackupScript(
+      RecordingClient client,
+      AuditRecord record,
+      List<String> streamTypes,
+      boolean allowsOtherApplications) {
     this.client = client;
     this.record = record;
     this.streamTypes = streamTypes;
+    this.allowsOtherApplications = allowsOtherApplications;
+  }
+
+  /**
+   * The restored copy runs every application's effects, so others than the audit's need consent.
+   */
+  void checkApplications() {
+    List<String> others =
+        await(new DeployClient(client.getClient()).listApplications()).stream()
+            .map(state -> state.getDeployment().getApplication())
+            .filter(AUDIT_APPLICATION.asMatchPredicate().negate())
+            .toList();
+    if (!allowsOtherApplications && !others.isEmpty()) {
+      throw new PinlogException(
+          ErrorCode.CONFLICT,
+          "The audit restores a backup of the cluster on this machine, which would run the pending effects of %s again. If that is harmless, pass --allow-other-applications"
+              .formatted(others));
+    }
   }
 
   /** A fault or a cutover may make the backup unavailable, and the next call then repeats it. */
@@ -63,6 +92,7 @@ final class BackupScript {
 
   /** Restores onto one local node, compares the records, and passes a client to {@code checks}. */
   void restoreBackup(Path directory, Consumer<PinlogClient> checks) {
+    checkApplications();
     int minSlotCount =
         await(new ClusterClient(client.getClient()).listPartitions()).stream()
             .mapToInt(partition -> partition.getSlots().getEnd() - partition.getSlots().getStart())

@@ -64,6 +64,7 @@ final class ValidRecord {
           Check.PROJECTION_CATCHES_UP,
           Check.ACKNOWLEDGED_INPUT_IS_STORED,
           Check.BALANCE_MATCHES_THE_MODEL,
+          Check.RESET_MATCHES_THE_MODEL,
           Check.ROWS_AGREE_WITH_THE_LOGIC,
           Check.ROWS_AND_WATERMARKS_ARE_MONOTONIC,
           Check.MONEY_IS_CONSERVED,
