@@ -27,9 +27,21 @@ The record stores how many upcast events were applied and how many were dropped.
 
 The counts refer to the writer's upcasters, so truncating the consumer's own result is wrong when a later upcaster splits the events again. Consumers truncate the writer's result and convert that. Records without counts, and streams that another release has taken over, are replayed, but only if the input yields several events.
 
+An input that was also downcast lost its new fields that way: a batch in EUR reached the projector with the upcaster's default, USD. The original is now split too, and its events replace the writer's if their names agree one by one. Without an upcaster from the original shape, no part of it corresponds to the applied events. Delivering it whole would count the dropped ones, and an error would stop the projection for a record that nobody can repair.
+
 ## JDBC tables after a restore
 
-The first guess was that a restored cluster has a new ID. The ID is a hash of the first cluster map, so a restore on the same addresses keeps it, and only a cursor inside the restore's gap shows the loss. With a new ID, replacing any other cluster's checkpoints would let an unrelated cluster, or a trial restore, empty production's tables. The restore therefore records its source, and the successor also waits until the checkpoints have stopped changing. A session lock would detect the previous cluster without a timeout, but a dead host's connection can stay open for hours.
+The first guess was that a restored cluster has a new ID. The ID is a hash of the first cluster map, so a restore on the same addresses keeps it, and only a cursor inside the restore's gap shows the loss. With a new ID, replacing any other cluster's checkpoints would let an unrelated cluster, or a trial restore, empty production's tables.
+
+| Option | Outcome |
+|---|---|
+| A restore records its source, and replaces the tables once their checkpoints have not changed for 5 s | Built first, then deleted. A trial restore emptied production's tables during any outage of production. On the same addresses, it fenced production at once with its higher epochs |
+| A session lock that shows the previous cluster | Not built. It has the same failure, and a dead host's connection can stay open for hours |
+| Each restore has a random ID, and only an operator's command replaces the tables | Chosen. No observation tells a trial from a recovery |
+
+The first test with disk snapshots found a silent error. The only check was that the checkpoint does not exceed the log, and a restored log grows past it. The tables then kept the lost records and skipped the new ones. A checkpoint now names its last record, and a new owner checks that record and that none follows it below the watermark. The watermark that the partition stores bounds the scan. Writing a bound to the partition before each commit would also work, but each write is a log entry to pass, so an idle projection would never stop writing.
+
+One case is not detected: the checkpoint is inside a window of a backlog that extends past the snapshot, none of the lost records was applied yet, and the log has grown past the window before the check.
 
 ## Dependents of a replaced schema
 

@@ -27,8 +27,8 @@ public final class Protocol {
   /** Followed by a release's SHA-256 in hexadecimal. The value is its manifest. */
   public static final String RELEASE_KEY_PREFIX = "release/";
 
-  /** Followed by the ID of a cluster from whose backup this one descends. */
-  public static final String ANCESTOR_KEY_PREFIX = "ancestor/";
+  /** The value is unique to the restore that created this cluster. Absent in other clusters. */
+  public static final String RESTORE_ID_KEY = "restore/id";
 
   public static final String IMPORT_KEY_PREFIX = "import/";
   public static final String IMPORT_PROGRESS_KEY_PREFIX = IMPORT_KEY_PREFIX + "progress/";

@@ -2,6 +2,7 @@ package io.pinlog.backup;
 
 import static io.pinlog.client.Futures.await;
 
+import com.google.protobuf.ByteString;
 import io.pinlog.api.Imports;
 import io.pinlog.api.PinlogException;
 import io.pinlog.api.Protocol;
@@ -199,10 +200,11 @@ public final class BackupRestorer {
     directory.readCommands(
         manifest.getMetadataFile(),
         command -> entries.addAll(command.getWriteMetadata().getEntriesList()));
+    entries.removeIf(entry -> entry.getKey().equals(Protocol.RESTORE_ID_KEY));
     entries.add(
         MetadataEntry.newBuilder()
-            .setKey(Protocol.ANCESTOR_KEY_PREFIX + manifest.getClusterId())
-            .setValue(manifest.getBackupIdBytes())
+            .setKey(Protocol.RESTORE_ID_KEY)
+            .setValue(ByteString.copyFromUtf8(UUID.randomUUID().toString()))
             .build());
     Set<String> restoredKeys =
         reader.readMetadata().stream()

@@ -83,12 +83,19 @@ public final class ProjectionClient {
 
   /** Starts a rebuild. It has finished once no partition reports {@code rebuilding}. */
   public CompletableFuture<ProjectionView> startRebuild(String name) {
-    return readView(
-        ProjectionRequest.newBuilder()
-            .setName(name)
-            .setRebuild(UUID.randomUUID().toString())
-            .build(),
-        0);
+    return readView(createRebuild(name).build(), 0);
+  }
+
+  /**
+   * Like {@link #startRebuild}, but a JDBC projection starts again from empty tables, even if
+   * another cluster or a lost history wrote them. Any other cluster is refused afterwards.
+   */
+  public CompletableFuture<ProjectionView> replaceTables(String name) {
+    return readView(createRebuild(name).setReplaceTables(true).build(), 0);
+  }
+
+  private static ProjectionRequest.Builder createRebuild(String name) {
+    return ProjectionRequest.newBuilder().setName(name).setRebuild(UUID.randomUUID().toString());
   }
 
   /** Returns the watermark and the lag in one partition. */

@@ -162,10 +162,25 @@ public final class ProjectionCommand implements TopLevelCommand {
     @Parameters(paramLabel = "NAME", description = "The projection.")
     private String name = "";
 
+    @Option(
+        names = "--replace-tables",
+        description =
+            "After a restore: empty a JDBC projection's tables, whichever cluster wrote them, and fill them from this one.")
+    private boolean replacesTables;
+
     @Override
     protected void runCommand(PinlogClient client) throws InterruptedException {
       ProjectionClient projections = new ProjectionClient(client);
-      ProjectionView view = await(projections.startRebuild(name));
+      ProjectionView view =
+          await(replacesTables ? projections.replaceTables(name) : projections.startRebuild(name));
+      if (replacesTables && !view.getPartitions(0).getSqlSchema().isEmpty()) {
+        printResult(
+            ApiJson.formatProjection(view),
+            "The tables of projection "
+                + name
+                + " start again empty. `pinlog projection show` gives their lag.");
+        return;
+      }
       int failingPollCount = 0;
       while (true) {
         List<ProjectionResponse> rebuilding =

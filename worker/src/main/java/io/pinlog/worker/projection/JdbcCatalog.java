@@ -1,8 +1,10 @@
 package io.pinlog.worker.projection;
 
 import com.google.protobuf.InvalidProtocolBufferException;
+import io.pinlog.api.PinlogException;
 import io.pinlog.api.Slots;
 import io.pinlog.api.Splits;
+import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.api.v1.ProjectionBuild;
 import io.pinlog.api.v1.ProjectionCheckpoint;
 import io.pinlog.api.v1.ProjectionManifest;
@@ -15,7 +17,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
-import java.util.function.Supplier;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /**
@@ -45,10 +47,7 @@ final class JdbcCatalog {
         build_id bigint REFERENCES pinlog_projections.builds ON DELETE CASCADE, group_id int,
         slots int4range NOT NULL,
         watermark bigint NOT NULL DEFAULT 0, highest_index bigint NOT NULL DEFAULT 0,
-        watermark_time timestamptz, progress bytea NOT NULL, PRIMARY KEY (build_id, group_id));
-      CREATE TABLE IF NOT EXISTS pinlog_projections.predecessors (
-        name text REFERENCES pinlog_projections.projections ON DELETE CASCADE,
-        cluster_id text, PRIMARY KEY (name, cluster_id))
+        watermark_time timestamptz, progress bytea NOT NULL, PRIMARY KEY (build_id, group_id))
       """;
 
   /** The tables of a new build, and its initial checkpoints by group ID. */
@@ -72,39 +71,71 @@ final class JdbcCatalog {
   }
 
   /**
-   * Stores this owner's epoch, after which no earlier owner of the partition can commit. If this
-   * cluster succeeds another, the tables start again from {@code plan}.
+   * Stores this owner's epoch, after which no earlier owner of the partition can commit. It changes
+   * nothing if the tables are another cluster's, or if {@code historyCheck} refuses the
+   * checkpoints.
    */
-  void acquireOwnership(ClusterLineage lineage, Supplier<BuildPlan> plan) {
-    clusterId = lineage.getClusterId();
-    session.runInTransaction(() -> session.executeSql(CATALOG_DDL));
+  void acquireOwnership(String ownClusterId, Predicate<ProjectionCheckpoint> historyCheck) {
+    String storedId = registerProjection(ownClusterId);
+    if (!storedId.equals(clusterId)) {
+      throw createRefusal("of cluster %s, found those of %s".formatted(clusterId, storedId));
+    } else if (!historyCheck.test(queryBuilds())) {
+      throw createRefusal(
+          "of the history of partition %d, found those of another, as after a restore of disk snapshots"
+              .formatted(ownership.groupId()));
+    }
     session.runInTransaction(
+        () -> {
+          if (!lockProjection().equals(clusterId)) {
+            throw createReplacedError();
+          }
+          storeEpoch();
+        });
+  }
+
+  /**
+   * Assigns the projection to this cluster, and starts it again. Idempotent by {@code requestId}.
+   */
+  void replaceTables(String ownClusterId, String requestId, BuildPlan plan) {
+    registerProjection(ownClusterId);
+    session.runInTransaction(
+        () -> {
+          if (session.executeSql(
+                  "UPDATE pinlog_projections.projections SET cluster_id = ?, rebuild_request_id = ? WHERE name = ? AND rebuild_request_id <> ?",
+                  clusterId,
+                  requestId,
+                  name,
+                  requestId)
+              > 0) {
+            replaceAllBuilds(plan);
+          }
+        });
+  }
+
+  /** Creates the catalog and the projection's row if needed, and returns the row's cluster ID. */
+  private String registerProjection(String ownClusterId) {
+    clusterId = ownClusterId;
+    session.runInTransaction(() -> session.executeSql(CATALOG_DDL));
+    return session.callInTransaction(
         () -> {
           session.executeSql(
               "INSERT INTO pinlog_projections.projections VALUES (?, ?, ?) ON CONFLICT DO NOTHING",
               name,
               FORMAT_VERSION,
               clusterId);
-          String storedId = lockProjection();
-          if (!storedId.equals(clusterId)) {
-            lineage.succeedCluster(session, name, storedId, ownership.epoch());
-            replaceAllBuilds(plan.get());
-          }
-          lineage.storeAncestors(session, name);
-          storeEpoch();
+          return lockProjection();
         });
   }
 
-  /** Starts again from {@code plan}, unless another partition has already replaced the build. */
-  void restartProjection(long liveBuildId, BuildPlan plan) {
-    session.runInTransaction(
-        () -> {
-          // The stored epochs belong to the lost history too, so they fence nothing.
-          if (lockProjection().equals(clusterId) && listBuildIds("live").contains(liveBuildId)) {
-            replaceAllBuilds(plan);
-            storeEpoch();
-          }
-        });
+  private PinlogException createRefusal(String mismatch) {
+    return new PinlogException(
+        ErrorCode.CONFLICT,
+        "Database %s: expected checkpoints %s. If this cluster replaces their writer, run `pinlog projection rebuild %s --replace-tables`; otherwise give it another database"
+            .formatted(manifest.getJdbcSecret(), mismatch, name));
+  }
+
+  private SQLException createReplacedError() {
+    return new SQLException("the checkpoints of projection " + name + " were replaced");
   }
 
   /** The rows may include records that a restore lost, so they do not stay live meanwhile. */
@@ -207,14 +238,16 @@ final class JdbcCatalog {
                 session.queryRows(
                     JdbcCatalog::parseBuild,
                     """
-        SELECT epoch, state, build_id, progress FROM pinlog_projections.owners
+        SELECT epoch, state, build_id, progress FROM pinlog_projections.projections
+        LEFT JOIN pinlog_projections.owners ON owners.name = projections.name AND owners.group_id = ?
         LEFT JOIN (pinlog_projections.builds JOIN pinlog_projections.checkpoints USING (build_id))
-          ON builds.name = owners.name AND slots @> ?::int
-        WHERE owners.name = ? AND owners.group_id = ?
+          ON builds.name = projections.name AND slots @> ?::int
+        WHERE projections.name = ? AND cluster_id = ?
         """,
+                    ownership.groupId(),
                     ownership.slots().getStart(),
                     name,
-                    ownership.groupId()))
+                    clusterId))
         .forEach(builds::mergeFrom);
     return builds.build();
   }
@@ -396,7 +429,7 @@ final class JdbcCatalog {
                   name,
                   ownership.groupId());
           if (!isOwnCluster || epochs.isEmpty()) {
-            throw new SQLException("the checkpoints of projection " + name + " were replaced");
+            throw createReplacedError();
           }
           ProjectionRunner.checkEpoch(name, ownership, epochs.getFirst());
           action.run();

@@ -4,6 +4,8 @@ import static io.pinlog.client.Futures.await;
 
 import com.google.common.base.Suppliers;
 import io.pinlog.api.PinlogException;
+import io.pinlog.api.Protocol;
+import io.pinlog.api.Slots;
 import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.api.v1.GroupInfo;
 import io.pinlog.api.v1.ProjectionBuild;
@@ -13,6 +15,8 @@ import io.pinlog.api.v1.ProjectionRequest;
 import io.pinlog.api.v1.ProjectionResponse;
 import io.pinlog.api.v1.SubscriptionCursor;
 import io.pinlog.client.ClusterClient;
+import io.pinlog.client.StoreClient;
+import io.pinlog.client.internal.MetadataClient;
 import io.pinlog.engine.SqlStatement;
 import io.pinlog.worker.extension.WorkerContext;
 import io.pinlog.worker.ownership.OwnedApplication;
@@ -23,6 +27,7 @@ import java.util.OptionalLong;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,10 +35,12 @@ import org.jspecify.annotations.Nullable;
  * requests are answered from the last checkpoint that was read, so they work during an outage.
  */
 final class JdbcProjectionRunner extends ProjectionRunner {
+  /** Bounds the log entries that the next owner scans to check an idle projection's history. */
+  private static final int MAX_UNREPORTED_ENTRY_COUNT = 10_000;
+
   private final JdbcCatalog catalog;
   private final JdbcProjectorClient projector;
-  private final Supplier<ClusterLineage> lineage;
-  private final IdleDetector idleDetector;
+  private final Supplier<String> clusterId = Suppliers.memoize(this::readClusterId)::get;
   private final ReportedWatermark reportedWatermark;
   private final ReentrantLock refreshLock = new ReentrantLock();
   private volatile ProjectionCheckpoint builds = ProjectionCheckpoint.getDefaultInstance();
@@ -47,6 +54,9 @@ final class JdbcProjectionRunner extends ProjectionRunner {
   /** The live build if its watermark was reported after its last page. Confined to the loop. */
   private long reportedBuildId;
 
+  /** The last watermark that this runner reported. Confined to the loop. */
+  private long reportedIndex;
+
   JdbcProjectionRunner(
       WorkerContext context,
       OwnedApplication ownership,
@@ -57,8 +67,6 @@ final class JdbcProjectionRunner extends ProjectionRunner {
     projector =
         new JdbcProjectorClient(
             context, ownership.deployment().getApplication(), manifest.getName());
-    lineage = Suppliers.memoize(() -> new ClusterLineage(context))::get;
-    idleDetector = new IdleDetector(context.getEnvironment());
     reportedWatermark =
         new ReportedWatermark(store, context.getOwner(), ownership, manifest.getName());
     loop.start();
@@ -67,6 +75,11 @@ final class JdbcProjectionRunner extends ProjectionRunner {
   @Override
   ProjectionResponse handleRequest(ProjectionRequest request) {
     if (request.hasRebuild()) {
+      if (request.getReplaceTables()) {
+        checkOwnership();
+        catalog.replaceTables(clusterId.get(), request.getRebuild(), planBuild());
+        refreshBuilds();
+      }
       loadBuilds();
       catalog.configureBuilds(request.getRebuild(), planBuild());
       refreshBuilds();
@@ -127,47 +140,57 @@ final class JdbcProjectionRunner extends ProjectionRunner {
       return;
     }
     reportedBuildId = 0;
-    // The catalog tables may not exist before the first acquisition.
-    catalog.acquireOwnership(lineage.get(), this::planBuild);
-    ProjectionCheckpoint stored = catalog.readBuilds();
-    if (stored.hasLive() && hasLostRecords(stored)) {
-      catalog.restartProjection(stored.getLive().getBuildId(), planBuild());
+    try {
+      catalog.acquireOwnership(clusterId.get(), this::matchesHistory);
+    } catch (PinlogException e) {
+      if (e.getCode() == ErrorCode.CONFLICT) {
+        builds = ProjectionCheckpoint.getDefaultInstance();
+        reportedBuild = null;
+      }
+      throw e;
     }
     refreshBuilds();
   }
 
+  /** A backup that is restored on the original addresses keeps the ID of the cluster map. */
+  private String readClusterId() {
+    return await(new ClusterClient(context.getExecutor()).getClusterMap()).getClusterId()
+        + await(new MetadataClient(context.getExecutor()).getEntry(Protocol.RESTORE_ID_KEY))
+            .map(entry -> " (restore " + entry.getValue().toStringUtf8() + ")")
+            .orElse("");
+  }
+
   /**
-   * Returns whether the tables may include records that this cluster lacks. A cluster that is
-   * restored on its original addresses, from a backup or from disk snapshots, keeps its ID.
+   * Returns false if the tables may include records that this cluster lacks, or have passed records
+   * that it has. A cluster that is restored from disk snapshots keeps its ID.
    */
-  private boolean hasLostRecords(ProjectionCheckpoint stored) {
-    List<ProjectionBuild> storedBuilds =
-        stored.hasPending()
-            ? List.of(stored.getLive(), stored.getPending())
-            : List.of(stored.getLive());
+  private boolean matchesHistory(ProjectionCheckpoint stored) {
     long appliedIndex = await(store.getPartitionState(ownership.groupId())).getAppliedIndex();
-    if (!idleDetector.isObserving(storedBuilds)
-        && storedBuilds.stream()
-            .allMatch(build -> getHighestIndex(build.getCursor()) <= appliedIndex)) {
-      return storedBuilds.stream().anyMatch(this::isAheadOfBackup);
-    } else if (idleDetector.isIdle(storedBuilds)) {
-      return true;
-    }
-    // A restored copy of this cluster may be the writer.
-    builds = ProjectionCheckpoint.getDefaultInstance();
-    throw new PinlogException(
-        ErrorCode.UNAVAILABLE,
-        "Expected a checkpoint of %s at or below log index %d. The tables are rebuilt once it has not changed for %d s"
-            .formatted(manifest.getName(), appliedIndex, IdleDetector.MIN_IDLE_TIME.toSeconds()));
+    // Only an owner that has passed this check reports a watermark.
+    long confirmedIndex = reportedWatermark.readWatermark().orElse(0);
+    // After a split, the last applied record may be in the other half.
+    StoreClient clusterStore = new StoreClient(context.getExecutor());
+    return Stream.of(stored.getLive(), stored.getPending())
+        .filter(ProjectionBuild::hasCursor)
+        .allMatch(
+            build ->
+                getHighestIndex(build.getCursor()) <= appliedIndex
+                    && !isAheadOfBackup(build)
+                    && AppliedHistories.matchesCluster(
+                        clusterStore, ownership.slots(), build, confirmedIndex));
   }
 
   private boolean isAheadOfBackup(ProjectionBuild build) {
     // The partition has these slots now, so a narrower cursor is from a split after the backup.
-    if (!build.getCursor().getSlots().equals(ownership.slots())) {
+    if (!Slots.containsRange(build.getCursor().getSlots(), ownership.slots())) {
       return true;
     }
     try {
-      readChanges(build.getStreamType(), build.getCursor(), getHighestIndex(build.getCursor()), 1);
+      readChanges(
+          build.getStreamType(),
+          build.getCursor().toBuilder().setSlots(ownership.slots()).build(),
+          getHighestIndex(build.getCursor()),
+          1);
       return false;
     } catch (PinlogException e) {
       if (e.getCode() != ErrorCode.INVALID_ARGUMENT) {
@@ -209,9 +232,13 @@ final class JdbcProjectionRunner extends ProjectionRunner {
       Page page = applyPage(current.getLive(), pending);
       ProjectionBuild live = builds.getLive();
       // An idle projection writes nothing to the partition: a write is a new log entry to pass.
-      if (!page.changes().isEmpty() || !page.isLast() || live.getBuildId() != reportedBuildId) {
+      if (!page.changes().isEmpty()
+          || !page.isLast()
+          || live.getBuildId() != reportedBuildId
+          || live.getCursor().getLowIndex() - reportedIndex > MAX_UNREPORTED_ENTRY_COUNT) {
         reportedBuildId = 0;
-        reportedWatermark.writeWatermark(live.getCursor().getLowIndex());
+        reportedIndex = live.getCursor().getLowIndex();
+        reportedWatermark.writeWatermark(reportedIndex);
         reportedBuildId = page.isLast() ? live.getBuildId() : 0;
       }
       reportedBuild = builds.hasLive() ? live : null;
@@ -224,6 +251,7 @@ final class JdbcProjectionRunner extends ProjectionRunner {
   private Page applyPage(ProjectionBuild stored, Optional<ProjectionBuild> pending) {
     ProjectionBuild.Builder next = adoptRelease(stored).toBuilder();
     Page page = readPage(next, pending, MAX_PAGE_RECORD_COUNT);
+    next.setHistory(AppliedHistories.addChanges(stored, page.changes(), next.getCursor()));
     List<SqlStatement> statements =
         projector.createStatements(createSteps(next.build(), page.changes()));
     catalog.commitPage(stored, next.build(), statements);

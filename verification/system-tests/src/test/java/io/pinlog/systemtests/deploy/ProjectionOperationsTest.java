@@ -4,12 +4,14 @@ import static io.pinlog.client.Futures.await;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.io.MoreFiles;
+import io.pinlog.api.v1.Payload;
 import io.pinlog.api.v1.ProjectionView;
 import io.pinlog.client.DeployClient;
 import io.pinlog.client.PinlogClient;
 import io.pinlog.client.ProjectionClient;
 import io.pinlog.client.StoreClient;
 import io.pinlog.client.WorkflowClient;
+import io.pinlog.harness.cluster.CliProcess;
 import io.pinlog.local.cluster.LocalCluster;
 import io.pinlog.local.cluster.LocalClusterOptions;
 import io.pinlog.local.cluster.LocalNode;
@@ -105,42 +107,83 @@ class ProjectionOperationsTest {
   }
 
   @Test
-  void restoredClusterRebuildsTheTablesOnceTheirWriterHasStopped(@TempDir Path directory)
-      throws IOException {
+  void restoredClusterReplacesTheTablesOnlyOnRequest(@TempDir Path directory) throws IOException {
     SqlLedger ledger = deployLedger("restored", "reports", "?");
     sendAndAwait("restored", 1);
     Path backup = directory.resolve("backup");
     cluster.runCommand("backup", "create", backup.toString()).requireSuccess();
     sendAndAwait("restored", 10);
+    Payload add =
+        await(new StoreClient(cluster.getClient()).readStream("restored/a", 1))
+            .getRecords(0)
+            .getPayload();
+    cluster.getCluster().getNodes().forEach(LocalNode::kill);
 
+    // The second restore has the address of the first, and therefore the same cluster map.
     Path dataDirectory = directory.resolve("data");
-    int port;
-    try (LocalCluster restored =
-            LocalCluster.start(configureCluster(new LocalClusterOptions(dataDirectory)));
-        PinlogClient client = restored.connectClient()) {
-      restoreBackup(restored, backup);
-      waitUntil(
-          () -> readError(client, "restored").contains("once that cluster has committed nothing"));
-      assertThat(ledger.readTotal()).isEqualTo(11);
-      var add =
-          await(new StoreClient(cluster.getClient()).readStream("restored/a", 1))
-              .getRecords(0)
-              .getPayload();
-      cluster.getCluster().getNodes().forEach(LocalNode::kill);
-      waitUntil(() -> ledger.readTotal() == 1);
+    LocalClusterOptions options = configureCluster(new LocalClusterOptions(dataDirectory));
+    for (int round = 0; round < 2; round++) {
+      try (LocalCluster restored = LocalCluster.start(options);
+          PinlogClient client = restored.connectClient()) {
+        runCommand(restored, "backup", "restore", backup.toString()).requireSuccess();
+        waitUntil(() -> readError(client, "restored").contains("expected checkpoints of cluster"));
+        assertThat(runCommand(restored, "projection", "rebuild", "restored").errorOutput())
+            .contains("--replace-tables");
+        assertThat(ledger.readTotal()).isEqualTo(11);
 
-      await(new WorkflowClient(client).sendSignal("restored/a", "lost", add));
-      waitUntil(() -> ledger.readTotal() == 11);
-      port = Integer.parseInt(restored.getAddresses().replaceAll(".*:", ""));
+        runCommand(restored, "projection", "rebuild", "restored", "--replace-tables")
+            .requireSuccess();
+        waitUntil(() -> ledger.readTotal() == 1);
+        await(new WorkflowClient(client).sendSignal("restored/a", "lost", add));
+        waitUntil(() -> ledger.readTotal() == 11);
+        options.setBasePort(Integer.parseInt(restored.getAddresses().replaceAll(".*:", "")));
+      }
+      MoreFiles.deleteRecursively(dataDirectory);
+    }
+  }
+
+  @Test
+  void restoredDisksDoNotContinueFromACheckpointOfTheLostHistory(@TempDir Path directory)
+      throws IOException {
+    // One projection has a lost record. The other has only passed the log indexes of a new one.
+    List<String> names = List.of("lost", "skipped");
+    for (String name : names) {
+      deployLedger(name, "reports", "?");
+      sendAndAwait(name, 1);
+    }
+    LocalNode node = cluster.getCluster().getNodes().getFirst();
+    node.kill();
+    copyDirectory(node.getDataDirectory(), directory.resolve("snapshot"));
+    node.start();
+    for (int index = 0; index < 40; index++) {
+      await(new SampleApplication(cluster, "lost").sendAdd("a", 0));
+    }
+    sendAndAwait("lost", 10);
+    long watermark = readSqlWatermark("lost");
+    waitUntil(() -> readSqlWatermark("skipped") >= watermark);
+    node.kill();
+    MoreFiles.deleteRecursively(node.getDataDirectory());
+    copyDirectory(directory.resolve("snapshot"), node.getDataDirectory());
+
+    // The new log outgrows the checkpoints before a worker reads them.
+    postgres.crashServer();
+    try {
+      node.start();
+      await(new SampleApplication(cluster, "skipped").sendAdd("a", 100));
+      for (int index = 0; index < 100; index++) {
+        await(new SampleApplication(cluster, "lost").sendAdd("a", 1));
+      }
+    } finally {
+      postgres.startServer();
     }
 
-    // The same address gives the same cluster ID.
-    MoreFiles.deleteRecursively(dataDirectory);
-    try (LocalCluster restored =
-        LocalCluster.start(
-            configureCluster(new LocalClusterOptions(dataDirectory)).setBasePort(port))) {
-      restoreBackup(restored, backup);
-      waitUntil(() -> ledger.readTotal() == 1);
+    for (String name : names) {
+      waitUntil(() -> readError(cluster.getClient(), name).contains("restore of disk snapshots"));
+      SqlLedger ledger = new SqlLedger(postgres, name);
+      assertThat(ledger.readTotal()).isEqualTo(name.equals("lost") ? 11 : 1);
+      cluster.runCommand("projection", "rebuild", name, "--replace-tables").requireSuccess();
+      sendAndAwait(name, 1);
+      assertThat(ledger.readTotal()).isEqualTo(102);
     }
   }
 
@@ -228,12 +271,23 @@ class ProjectionOperationsTest {
             url.substring(0, url.lastIndexOf('/')) + user + "&password=" + PASSWORD);
   }
 
-  private void restoreBackup(LocalCluster target, Path backup) {
-    cluster
-        .startCommand(
-            Map.of("PINLOG_ADDRESS", target.getAddresses()), "backup", "restore", backup.toString())
-        .awaitResult(TIMEOUT)
-        .requireSuccess();
+  private static void copyDirectory(Path source, Path target) throws IOException {
+    for (Path path : MoreFiles.fileTraverser().depthFirstPreOrder(source)) {
+      Files.copy(path, target.resolve(source.relativize(path)));
+    }
+  }
+
+  private static long readSqlWatermark(String name) {
+    return Long.parseLong(
+        new SqlLedger(postgres, name)
+            .queryColumn("SELECT watermark FROM " + name + ".pinlog_watermarks")
+            .getFirst());
+  }
+
+  private CliProcess.Result runCommand(LocalCluster target, String... arguments) {
+    return cluster
+        .startCommand(Map.of("PINLOG_ADDRESS", target.getAddresses()), arguments)
+        .awaitResult(TIMEOUT);
   }
 
   private SqlLedger deployLedger(String name, String secret, String amountSql) throws IOException {

@@ -1,0 +1,101 @@
+package io.pinlog.worker.projection;
+
+import static io.pinlog.client.Futures.await;
+
+import io.pinlog.api.Hashes;
+import io.pinlog.api.v1.AppliedHistory;
+import io.pinlog.api.v1.ProjectionBuild;
+import io.pinlog.api.v1.ReadChangesRequest;
+import io.pinlog.api.v1.ReadChangesResponse;
+import io.pinlog.api.v1.SlotRange;
+import io.pinlog.api.v1.StreamChange;
+import io.pinlog.api.v1.StreamRecord;
+import io.pinlog.api.v1.SubscriptionCursor;
+import io.pinlog.client.StoreClient;
+import java.util.Comparator;
+import java.util.List;
+
+/** Ties a checkpoint that is stored outside the cluster to the records that it covers. */
+final class AppliedHistories {
+  private AppliedHistories() {}
+
+  /** Returns the history of {@code build} after the {@code changes} that lead to {@code cursor}. */
+  static AppliedHistory addChanges(
+      ProjectionBuild build, List<StreamChange> changes, SubscriptionCursor cursor) {
+    AppliedHistory.Builder history = getHistory(build).toBuilder();
+    changes.stream()
+        .max(Comparator.comparingLong(change -> change.getRecord().getLogIndex()))
+        .filter(change -> change.getRecord().getLogIndex() > history.getLogIndex())
+        .ifPresent(
+            change ->
+                history
+                    .setLogIndex(change.getRecord().getLogIndex())
+                    .setStreamId(change.getStreamId())
+                    .setPosition(change.getRecord().getPosition())
+                    .setChecksum(computeChecksum(change.getRecord())));
+    return history.setLowIndex(cursor.getLowIndex()).setLastKey(cursor.getLastKey()).build();
+  }
+
+  /**
+   * Returns whether the cluster has the last record that {@code build} applied, and no later one in
+   * {@code slots} up to its watermark. Blocks.
+   *
+   * @param confirmedIndex the cluster is known to have the build's history up to this log index
+   */
+  static boolean matchesCluster(
+      StoreClient store, SlotRange slots, ProjectionBuild build, long confirmedIndex) {
+    AppliedHistory history = getHistory(build);
+    if (history.getLogIndex() > confirmedIndex
+        && !history.getStreamId().isEmpty()
+        && !hasRecord(store, history)) {
+      return false;
+    }
+    ReadChangesRequest.Builder request =
+        ReadChangesRequest.newBuilder()
+            .setCursor(
+                SubscriptionCursor.newBuilder()
+                    .setSlots(slots)
+                    .setLowIndex(Math.max(confirmedIndex, history.getLogIndex())))
+            .setMaxLogIndex(build.getCursor().getLowIndex())
+            .addStreamTypes(build.getStreamType())
+            .setMaxRecordCount(1);
+    while (request.getCursor().getLowIndex() < request.getMaxLogIndex()) {
+      ReadChangesResponse page = await(store.readChanges(request.build()));
+      if (page.getChangesCount() > 0) {
+        return false;
+      }
+      request.setCursor(page.getCursor());
+    }
+    return true;
+  }
+
+  private static boolean hasRecord(StoreClient store, AppliedHistory history) {
+    String streamId = history.getStreamId();
+    return await(store.loadHead(streamId)).getHead().getNextPosition() > history.getPosition()
+        && store
+            .scanRecords(streamId, history.getPosition())
+            .limit(1)
+            .anyMatch(record -> computeChecksum(record) == history.getChecksum());
+  }
+
+  private static AppliedHistory getHistory(ProjectionBuild build) {
+    AppliedHistory history = build.getHistory();
+    SubscriptionCursor cursor = build.getCursor();
+    return history.getLowIndex() == cursor.getLowIndex()
+            && history.getLastKey().equals(cursor.getLastKey())
+        ? history
+        : AppliedHistory.newBuilder().setLogIndex(ProjectionRunner.getHighestIndex(cursor)).build();
+  }
+
+  private static int computeChecksum(StreamRecord record) {
+    // Only fields that every release decodes, so that all compute the same encoding.
+    return Hashes.computeCrc32c(
+        StreamRecord.newBuilder()
+            .setLogIndex(record.getLogIndex())
+            .setRequestId(record.getRequestId())
+            .setTimeMs(record.getTimeMs())
+            .setPayload(record.getPayload())
+            .build()
+            .toByteString());
+  }
+}
