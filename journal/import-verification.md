@@ -55,6 +55,20 @@ would start a cutover that nobody is watching. All buckets pass before the first
 is still free. The price is that a cutover which overtakes the background comparison first applies the backlog
 up to the comparison's snapshots.
 
+## A deploy during a change log's fence
+
+A PostgreSQL wave reopens its fence after 800 ms and verifies outside it. A change log's fence cannot reopen, so a new release
+made the importer fold every stream while writes waited: 3.1 s in the audit, and in proportion to the rows beyond that.
+
+| Option | Why not |
+|---|---|
+| Hold rollouts while the marker is requested | An operator may take hours to append it, and a rollback must not wait |
+| Refuse a takeover whose `completeImport` fails | Does not cover rollbacks, and a partly copied stream may fail without a fault |
+| **Fold under the new release in the background, and abandon that at the marker** | A release that arrives just before the marker is unchecked |
+
+The last is no new exposure: the same release, deployed just after the marker, was never checked either. A takeover has replayed
+every history by then, so only `completeImport` can fail, and the shadow then reverts the takeover.
+
 ## Measurements
 
 With the WAL flush after a snapshot and the check of the high-water mark both removed, a crash during the copy

@@ -79,6 +79,14 @@ public final class CutoverCoordinator {
 
   /** Cuts over the requested buckets until all are live. Every chunk must be loaded. */
   public void cutOverBuckets() throws InterruptedException {
+    try {
+      followRequests();
+    } finally {
+      verifier.endMarkerRequest();
+    }
+  }
+
+  private void followRequests() throws InterruptedException {
     // Each new request verifies the changes since the last one before it fences any bucket.
     int verifiedRequestCount = -1;
     while (true) {
@@ -153,6 +161,7 @@ public final class CutoverCoordinator {
     waitDescription = null;
     if (fence instanceof Fence.Manual manual) {
       manual.setMarkerRequested(false);
+      verifier.endMarkerRequest();
     }
   }
 
@@ -240,14 +249,14 @@ public final class CutoverCoordinator {
   private void awaitMarker(Fence.Manual manualFence, List<BucketState> pending)
       throws InterruptedException {
     if (catchUpBuckets(pending).size() == pending.size() && !gate.isHoldingManualMarker()) {
-      verifier.checkChangedBuckets(pending);
+      verifier.checkBeforeMarker(pending);
       manualFence.setMarkerRequested(true);
       waitDescription =
           "the fence marker: stop the legacy writers, then append {\"pinlog\":\"fence\"} to the change log";
       waitUntil(gate::isHoldingManualMarker, IDLE_INTERVAL);
     }
     if (gate.isHoldingManualMarker() && awaitAppliedChanges(pending, GATE_TIMEOUT)) {
-      verifier.checkRecentChanges(pending);
+      verifier.checkAtMarker(pending);
       // The check can fold whole buckets, during which the operator may have aborted.
       if (readRequestedBucketCount() > 0) {
         gate.approveManualMarker();

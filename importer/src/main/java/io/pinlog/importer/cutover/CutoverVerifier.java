@@ -12,6 +12,7 @@ import io.pinlog.importer.feed.FeedSender;
 import io.pinlog.importer.source.ChangeSource;
 import io.pinlog.importer.state.BucketClient;
 import io.pinlog.importer.state.VerificationStore;
+import io.pinlog.importer.verify.BackgroundMappingCheck;
 import io.pinlog.importer.verify.ChecksumComparison;
 import io.pinlog.importer.verify.MappingCheck;
 import io.pinlog.importer.verify.MappingException;
@@ -20,6 +21,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.BooleanSupplier;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -44,7 +46,11 @@ public final class CutoverVerifier {
   private final MarkerGate gate;
   private final VerificationStore store;
   private final ChecksumComparison comparison;
+  private final BucketClient buckets;
+  private final Function<VerificationStore, MappingCheck> checkFactory;
   private final MappingCheck mapping;
+  private @Nullable BackgroundMappingCheck backgroundCheck;
+  private boolean markerRequested;
   private volatile BitSet liveBuckets = new BitSet();
   private volatile @Nullable Failure mappingFailure;
   private int deploymentBucket;
@@ -67,12 +73,15 @@ public final class CutoverVerifier {
     this.gate = gate;
     this.store = new VerificationStore(buckets);
     this.comparison = new ChecksumComparison(configuration, definition, source, buckets, store);
-    this.mapping =
-        new MappingCheck(
-            buckets,
-            store,
-            sender::getLatestState,
-            configuration.verification().maxRowsPerSecond());
+    this.buckets = buckets;
+    this.checkFactory =
+        checkpoints ->
+            new MappingCheck(
+                buckets,
+                checkpoints,
+                sender::getLatestState,
+                configuration.verification().maxRowsPerSecond());
+    this.mapping = checkFactory.apply(store);
     this.nextDeploymentPollNanos = environment.getNanoTime();
   }
 
@@ -127,6 +136,7 @@ public final class CutoverVerifier {
     mappingFailure = failure.getFailure();
     deploymentBucket = failure.getBucket();
     checkedGeneration = failure.getGeneration();
+    store.clearMappingCheckpoint(failure.getBucket());
     store.saveState();
   }
 
@@ -149,8 +159,51 @@ public final class CutoverVerifier {
     }
   }
 
+  /**
+   * Must precede each request for a manual marker. From the first request on, the legacy writers
+   * may have stopped, and nothing can restart them. The first call therefore covers every stream
+   * under the current releases. A later release is checked in the background, and can refuse the
+   * cutover only until the marker arrives. After that, it counts as deployed after the cutover.
+   */
+  void checkBeforeMarker(List<BucketState> states) {
+    if (!markerRequested) {
+      checkRecentChanges(states);
+      markerRequested = true;
+      mapping.setKeepsCheckpoints(true);
+      return;
+    }
+    if (backgroundCheck != null) {
+      backgroundCheck.throwIfFailed();
+    } else if (mapping.hasMixedReleases()) {
+      backgroundCheck = new BackgroundMappingCheck(buckets, states, checkFactory);
+    }
+    checkChangedBuckets(states);
+  }
+
+  /** Folds the last changes before a manual marker, which may have arrived without a request. */
+  void checkAtMarker(List<BucketState> states) {
+    if (backgroundCheck != null) {
+      backgroundCheck.throwIfFailed();
+    }
+    stopBackgroundCheck();
+    checkRecentChanges(states);
+  }
+
+  void endMarkerRequest() {
+    stopBackgroundCheck();
+    markerRequested = false;
+    mapping.setKeepsCheckpoints(false);
+  }
+
+  private void stopBackgroundCheck() {
+    if (backgroundCheck != null) {
+      backgroundCheck.close();
+      backgroundCheck = null;
+    }
+  }
+
   /** Folds the changes since the last check, in rounds that get shorter, while writes continue. */
-  void checkChangedBuckets(List<BucketState> states) {
+  private void checkChangedBuckets(List<BucketState> states) {
     for (long previousCount = Long.MAX_VALUE; enabled; ) {
       long streamCount = mapping.checkBuckets(mapping.selectChangedBuckets(states), () -> {});
       if (streamCount <= MAX_FINAL_ROUND_STREAM_COUNT || streamCount > previousCount / 2) {

@@ -43,6 +43,9 @@ public final class MappingCheck {
 
   private static final Duration RETRY_DELAY = Duration.ofMillis(500);
 
+  /** The checksum of a version whose streams were folded under several releases. */
+  private static final int MIXED_RELEASES_CHECKSUM = -1;
+
   private final ImportEnvironment environment;
   private final ImportNamespace namespace;
   private final BucketStreams streams;
@@ -53,6 +56,8 @@ public final class MappingCheck {
   private final int threadCount;
   private volatile int batchStreamCount = 8;
   private volatile @Nullable String waitDescription;
+  private volatile boolean keepsCheckpoints;
+  private volatile boolean hasMixedReleases;
 
   /** {@code latestStateByBucket} returns a state that the bucket has reached. */
   public MappingCheck(
@@ -111,6 +116,20 @@ public final class MappingCheck {
             .flatMap(List::stream)
             .collect(Collectors.toSet());
     return states.stream().filter(state -> selected.contains(state.getBucket())).toList();
+  }
+
+  /**
+   * While {@code keeps} is set, a check folds only the changed streams even after a change of
+   * release. The first check after that folds the affected buckets as a whole.
+   */
+  public void setKeepsCheckpoints(boolean keeps) {
+    keepsCheckpoints = keeps;
+    hasMixedReleases = false;
+  }
+
+  /** Returns whether a release has changed since {@link #setKeepsCheckpoints}. */
+  public boolean hasMixedReleases() {
+    return hasMixedReleases;
   }
 
   /** Returns the deployment generation that serves the bucket; 0 without a workflow. */
@@ -250,8 +269,14 @@ public final class MappingCheck {
     private void addReleases(Map<Integer, Integer> checksumsByVersion) {
       checksumsByVersion.forEach(
           (version, checksum) -> {
-            invalidated |= checkpoint.getReleaseChecksumsOrDefault(version, checksum) != checksum;
-            checkpoint.putReleaseChecksums(version, checksum);
+            if (checkpoint.getReleaseChecksumsOrDefault(version, checksum) == checksum) {
+              checkpoint.putReleaseChecksums(version, checksum);
+            } else if (keepsCheckpoints) {
+              checkpoint.putReleaseChecksums(version, MIXED_RELEASES_CHECKSUM);
+              hasMixedReleases = true;
+            } else {
+              invalidated = true;
+            }
           });
     }
 

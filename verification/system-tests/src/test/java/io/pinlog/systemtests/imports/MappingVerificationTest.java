@@ -10,6 +10,9 @@ import io.pinlog.api.Imports;
 import io.pinlog.api.RequestExecutor;
 import io.pinlog.api.Slots;
 import io.pinlog.api.v1.ImportCommand;
+import io.pinlog.api.v1.Response;
+import io.pinlog.client.Futures;
+import io.pinlog.client.StoreClient;
 import io.pinlog.importer.ImportAdministrator;
 import io.pinlog.importer.ImportStatus;
 import io.pinlog.importer.Importer;
@@ -30,6 +33,7 @@ import java.sql.Connection;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
+import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
@@ -48,6 +52,7 @@ import org.junit.jupiter.api.io.TempDir;
 @Timeout(300)
 final class MappingVerificationTest {
   private static final String NEVER = "false";
+  private static final String MARKER = "{\"pinlog\":\"fence\"}\n";
 
   @RegisterExtension static final ClusterExtension CLUSTER = new ClusterExtension();
   private static LocalPostgres server;
@@ -150,17 +155,12 @@ final class MappingVerificationTest {
   void lastLineBeforeTheMarkerOfAChangeLogIsFolded() throws Exception {
     name = "logged";
     deployMapping("amount < 0", NEVER);
-    String line =
-        """
-        {"op":"c","after":{"id":%d,"amount":%d},"source":{"table":"logged"}}
-        """;
-    Path logFile = Files.writeString(directory.resolve("log"), line.formatted(1, 1));
+    Path logFile = Files.writeString(directory.resolve("log"), formatInsert(1, 1));
     writeConfiguration("{type: changelog, path: log, fenceRequestPath: request}");
     ImportAdministrator administrator = startImporter(CLUSTER.getClient());
     administrator.requestCutover(256);
     await().forever().until(() -> Files.exists(directory.resolve("request")));
-    Files.writeString(
-        logFile, line.formatted(2, -1) + "{\"pinlog\":\"fence\"}\n", StandardOpenOption.APPEND);
+    Files.writeString(logFile, formatInsert(2, -1) + MARKER, StandardOpenOption.APPEND);
     ImportStatus status =
         administrator.awaitStatus(current -> current.phase() != ImportStatus.Phase.CUTTING_OVER);
     assertThat(status.liveBucketCount()).isZero();
@@ -194,7 +194,7 @@ final class MappingVerificationTest {
     administrator.requestCutover(256);
     await().forever().until(() -> Files.exists(directory.resolve("request")));
     markerAppended.set(true);
-    Files.writeString(logFile, "{\"pinlog\":\"fence\"}\n", StandardOpenOption.APPEND);
+    Files.writeString(logFile, MARKER, StandardOpenOption.APPEND);
     foldStarted.get();
     administrator.abortCutover();
     aborted.complete(true);
@@ -204,6 +204,70 @@ final class MappingVerificationTest {
     Files.writeString(logFile, lines, StandardOpenOption.APPEND);
     assertThat(administrator.cutOverImport(_ -> {}).requireNoQuarantine().appliedChangeCount())
         .isEqualTo(1);
+  }
+
+  @Test
+  void deployDuringTheFenceOfAChangeLogDoesNotProlongIt() throws Exception {
+    name = "redeployed";
+    AtomicBoolean blocksListings = new AtomicBoolean();
+    CompletableFuture<Response> blockedListing = new CompletableFuture<>();
+    CompletableFuture<Boolean> listingStarted = new CompletableFuture<>();
+    ImportAdministrator administrator =
+        startUntilMarkerRequest(
+            request -> {
+              if (blocksListings.get() && request.getStoreQuery().hasListStreams()) {
+                listingStarted.complete(true);
+                return blockedListing;
+              }
+              return CLUSTER.getClient().execute(request);
+            });
+
+    // The fold of every stream under the new release starts, and never ends.
+    blocksListings.set(true);
+    deployMapping(NEVER, "amount == 7", "--takeover");
+    listingStarted.get();
+    Files.writeString(
+        directory.resolve("log"), formatInsert(2, 2) + MARKER, StandardOpenOption.APPEND);
+    await()
+        .atMost(Duration.ofSeconds(30))
+        .until(() -> administrator.getStatus().liveBucketCount() == 256);
+
+    // As after a deploy that follows the cutover, the shadow reverts the faulty takeover.
+    StoreClient store = new StoreClient(CLUSTER.getClient());
+    await()
+        .atMost(Duration.ofSeconds(60))
+        .until(
+            () -> Futures.await(store.loadHead("redeployed/row:7")).getHead(),
+            head -> !head.hasParking() && head.getNextPosition() == 2);
+  }
+
+  @Test
+  void faultyDeployBeforeTheMarkerOfAChangeLogRefusesTheCutover() throws Exception {
+    name = "awaited";
+    ImportAdministrator administrator = startUntilMarkerRequest(CLUSTER.getClient());
+
+    deployMapping(NEVER, "amount == 7", "--takeover");
+
+    administrator.awaitStatus(status -> status.phase() != ImportStatus.Phase.CUTTING_OVER);
+    assertThat(directory.resolve("request")).doesNotExist();
+    assertRefused(administrator, "awaited/row:7", "bad completion");
+  }
+
+  private ImportAdministrator startUntilMarkerRequest(RequestExecutor executor) throws IOException {
+    deployMapping(NEVER, NEVER);
+    Files.writeString(directory.resolve("log"), formatInsert(7, 7));
+    writeConfiguration("{type: changelog, path: log, fenceRequestPath: request}");
+    ImportAdministrator administrator = startImporter(executor);
+    administrator.requestCutover(256);
+    await().forever().until(() -> Files.exists(directory.resolve("request")));
+    return administrator;
+  }
+
+  private String formatInsert(int id, int amount) {
+    return """
+        {"op":"c","after":{"id":%d,"amount":%d},"source":{"table":"%s"}}
+        """
+        .formatted(id, amount, name);
   }
 
   private static HttpResponse<String> sendGet(HttpClient http, URI uri)
