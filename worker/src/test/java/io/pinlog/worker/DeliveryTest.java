@@ -4,13 +4,16 @@ import static io.pinlog.worker.TestPartition.assignVersion;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import io.pinlog.api.Deliveries;
 import io.pinlog.api.FeatureLevels;
+import io.pinlog.api.PinlogException;
 import io.pinlog.api.v1.Delivery;
 import io.pinlog.api.v1.DeliveryId;
 import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.api.v1.Failure;
 import io.pinlog.api.v1.ListDeliveriesRequest;
 import io.pinlog.api.v1.Request;
+import io.pinlog.api.v1.Response;
 import io.pinlog.api.v1.SignalRequest;
 import io.pinlog.api.v1.StreamRecord;
 import io.pinlog.client.DeliveryClient;
@@ -75,6 +78,47 @@ class DeliveryTest extends WorkerTestBase {
     worker.sendDeposit(OTHER_STREAM, 50);
 
     assertThat(assertFailure(partition.execute(delivery), ErrorCode.REJECTED)).isEqualTo(refusal);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void refusalAtTheFirstLevelHoldsUnderAnotherOwner(int laterFeatureLevel) {
+    startPartition(1, AccountReleases.REFUSAL_HANDLER);
+    Request.Builder delivery = holdDelivery().toBuilder();
+    // No task has this ID, so it stands for a delivery whose sender is slow to record the outcome.
+    SignalRequest.Builder signal = delivery.getWorkflowBuilder().getSignalBuilder();
+    signal.getDeliveryIdBuilder().setPosition(100);
+    signal.setRequestId(Deliveries.createRequestId(signal.getDeliveryId()));
+    assertFailure(partition.execute(delivery.build()), ErrorCode.REJECTED);
+
+    partition.featureLevel = laterFeatureLevel;
+    restartWorker();
+    waitForBalance(STREAM, 1000);
+    worker.sendDeposit(OTHER_STREAM, 50);
+
+    assertFailure(partition.execute(delivery.build()), ErrorCode.REJECTED);
+    assertThat(worker.getBalance(OTHER_STREAM)).isEqualTo(50);
+  }
+
+  @Test
+  void delayedWriteOfARefusalDoesNotRefuseAnAppliedSignal() {
+    startPartition(1, AccountReleases.REFUSAL_HANDLER);
+    Request delivery = holdDelivery();
+    CompletableFuture<Request> write = new CompletableFuture<>();
+    worker.interceptNext(
+        request -> request.getStoreCommand().hasWriteValues(),
+        request -> {
+          write.complete(request);
+          return CompletableFuture.failedFuture(
+              new PinlogException(ErrorCode.UNAVAILABLE, "The request timed out"));
+        });
+    assertFailure(partition.execute(delivery), ErrorCode.UNAVAILABLE);
+    worker.sendDeposit(OTHER_STREAM, 50);
+    Response applied = Futures.await(partition.execute(delivery));
+
+    Futures.await(partition.execute(Futures.await(write)));
+
+    assertThat(Futures.await(partition.execute(delivery))).isEqualTo(applied);
   }
 
   @Test

@@ -1,7 +1,5 @@
 package io.pinlog.worker.task;
 
-import com.github.benmanes.caffeine.cache.Cache;
-import com.github.benmanes.caffeine.cache.Caffeine;
 import io.pinlog.api.Deliveries;
 import io.pinlog.api.FeatureLevels;
 import io.pinlog.api.PinlogException;
@@ -16,7 +14,9 @@ import io.pinlog.api.v1.SignalResponse;
 import io.pinlog.client.StoreClient;
 import io.pinlog.worker.ownership.OwnedPartition;
 import io.pinlog.worker.stream.StreamService;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 
 /**
  * Executes the signals that come from other workflows. It answers with a {@link
@@ -24,17 +24,19 @@ import java.util.concurrent.CompletableFuture;
  * and no method blocks.
  */
 public final class DeliveryReceiver {
-  private static final int MAX_RETAINED_ATTEMPT_COUNT = 10_000;
 
   private final StreamService streams;
   private final StoreClient store;
-  // At feature level 1: the running and the finally refused attempts.
-  private final Cache<DeliveryId, CompletableFuture<SignalResponse>> attempts =
-      Caffeine.newBuilder().maximumSize(MAX_RETAINED_ATTEMPT_COUNT).executor(Runnable::run).build();
+  private final FirstLevelRefusals firstLevelRefusals;
+
+  /** The running attempts of feature level 1. */
+  private final Map<DeliveryId, CompletableFuture<SignalResponse>> attempts =
+      new ConcurrentHashMap<>();
 
   public DeliveryReceiver(StreamService streams, StoreClient store) {
     this.streams = streams;
     this.store = store;
+    firstLevelRefusals = new FirstLevelRefusals(store);
   }
 
   /** Executes {@code signal}, which has a delivery ID. */
@@ -43,9 +45,15 @@ public final class DeliveryReceiver {
     if (partition.getFeatureLevel() < FeatureLevels.SECOND_LEVEL) {
       return receiveAtFirstLevel(partition, signal);
     }
-    return executeSignal(partition, signal)
-        .exceptionallyCompose(
-            error -> decideOutcome(partition, signal, PinlogException.from(error)));
+    // An attempt that began at level 1 may still store a refusal.
+    return CompletableFuture.allOf(attempts.values().toArray(CompletableFuture<?>[]::new))
+        .handle((_, _) -> partition)
+        .thenCompose(firstLevelRefusals::convertRefusals)
+        .thenCompose(
+            _ ->
+                executeSignal(partition, signal)
+                    .exceptionallyCompose(
+                        error -> decideOutcome(partition, signal, PinlogException.from(error))));
   }
 
   private CompletableFuture<SignalResponse> executeSignal(
@@ -68,15 +76,7 @@ public final class DeliveryReceiver {
     if (error.isRetryable() && error.getCode() != ErrorCode.NOT_CUT_OVER) {
       throw error;
     }
-    Delivery delivery =
-        Deliveries.createDelivery(
-                signal.getDeliveryId(),
-                signal.getStreamId(),
-                signal.getPayload(),
-                partition.getEnvironment().getTimeMs())
-            .toBuilder()
-            .setFailure(error.getFailure())
-            .build();
+    Delivery delivery = createRefusal(partition, signal, error);
     return (Deliveries.isFinalRefusal(error.getFailure())
             ? store.refuseDelivery(delivery)
             : store.getDelivery(delivery))
@@ -88,28 +88,37 @@ public final class DeliveryReceiver {
                         PinlogException.fromRemoteFailure(outcome.getFailure())));
   }
 
-  /**
-   * The partition cannot store a refusal yet. Until the sender's history has it, only this worker's
-   * memory keeps a delayed attempt from being applied.
-   */
+  private static Delivery createRefusal(
+      OwnedPartition partition, SignalRequest signal, PinlogException error) {
+    return Deliveries.createDelivery(
+            signal.getDeliveryId(),
+            signal.getStreamId(),
+            signal.getPayload(),
+            partition.getEnvironment().getTimeMs())
+        .toBuilder()
+        .setFailure(error.getFailure())
+        .build();
+  }
+
+  /** The store cannot decide between two attempts yet, so this worker runs one at a time. */
   private CompletableFuture<SignalResponse> receiveAtFirstLevel(
       OwnedPartition partition, SignalRequest signal) {
     DeliveryId id = signal.getDeliveryId();
     CompletableFuture<SignalResponse> attempt = new CompletableFuture<>();
-    CompletableFuture<SignalResponse> earlier = attempts.asMap().putIfAbsent(id, attempt);
+    CompletableFuture<SignalResponse> earlier = attempts.putIfAbsent(id, attempt);
     if (earlier != null) {
       return earlier;
     }
     var _ =
         checkPendingInSender(id)
+            .thenCompose(_ -> firstLevelRefusals.checkNotRefused(partition, signal))
             .thenCompose(
                 _ -> executeSignal(partition, signal.toBuilder().clearDeliveryId().build()))
+            .exceptionallyCompose(
+                error -> decideAtFirstLevel(partition, signal, PinlogException.from(error)))
             .whenComplete(
                 (response, error) -> {
-                  if (error == null
-                      || !Deliveries.isFinalRefusal(PinlogException.from(error).getFailure())) {
-                    attempts.invalidate(id);
-                  }
+                  attempts.remove(id, attempt);
                   if (error == null) {
                     attempt.complete(response);
                   } else {
@@ -119,6 +128,28 @@ public final class DeliveryReceiver {
     return attempt;
   }
 
+  /** A refusal's write can be delayed until another attempt has applied the signal, which holds. */
+  private CompletableFuture<SignalResponse> decideAtFirstLevel(
+      OwnedPartition partition, SignalRequest signal, PinlogException error) {
+    if (!Deliveries.isFinalRefusal(error.getFailure())) {
+      throw error;
+    }
+    FindRequestsRequest lookup =
+        FindRequestsRequest.newBuilder()
+            .setStreamId(signal.getStreamId())
+            .addRequestIds(signal.getRequestId())
+            .build();
+    return firstLevelRefusals
+        .storeRefusal(partition, createRefusal(partition, signal, error))
+        .thenCompose(_ -> store.findRequests(lookup))
+        .thenCompose(
+            found ->
+                found.getRequestsCount() > 0
+                    ? streams.sendSignal(partition, signal.toBuilder().clearDeliveryId().build())
+                    : CompletableFuture.failedFuture(error));
+  }
+
+  /** Only the sender's history has the refusals of release 0.1.0. */
   private CompletableFuture<?> checkPendingInSender(DeliveryId id) {
     var lookup =
         FindRequestsRequest.newBuilder()
