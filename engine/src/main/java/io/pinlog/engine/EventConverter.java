@@ -70,6 +70,36 @@ public final class EventConverter {
   }
 
   /**
+   * Like {@link WorkflowDefinition#listAppliedInputs}, but keeps the fields that a downcaster
+   * dropped from a partly applied input, if upcasters split the original into events of the same
+   * names and those satisfy {@code isReadable}. Otherwise nothing says which part of the original
+   * was applied.
+   */
+  public List<Payload> listAppliedInputs(
+      StreamRecord record, WorkflowDefinition writer, Predicate<Payload> isReadable) {
+    List<Payload> applied = environment.runLogic(() -> writer.listAppliedInputs(record));
+    if (!record.hasDeliveredPayload() || record.getCompletion().getDroppedEventCount() == 0) {
+      return applied;
+    }
+    List<String> names =
+        listNames(environment.runLogic(() -> writer.upcastPayload(record.getDeliveredPayload())));
+    Payload original = record.getPayload();
+    return new PathSearch(
+            event -> !event.equals(original) && names.contains(event.getType()),
+            /* isNewSignal= */ false,
+            List.of(Direction.UP))
+        .convertPayload(original)
+        .filter(events -> listNames(events).equals(names))
+        .map(events -> events.subList(0, applied.size()))
+        .filter(events -> events.stream().allMatch(isReadable))
+        .orElse(applied);
+  }
+
+  private static List<String> listNames(List<Payload> events) {
+    return events.stream().map(Payload::getType).toList();
+  }
+
+  /**
    * Selects the projector for a record, and converts its inputs and emitted events for it.
    *
    * @param inputs the record's original payload, or the part of it that the logic applied

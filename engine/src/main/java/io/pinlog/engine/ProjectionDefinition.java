@@ -127,7 +127,7 @@ public final class ProjectionDefinition {
   }
 
   /** Returns whether the payload's schema is known, and needs no converter of another release. */
-  boolean canReadPayload(Payload payload) {
+  public boolean canReadPayload(Payload payload) {
     return reader.canReadPayload(payload)
         && (reader.needsUpcasting(payload) || !isOtherVersion(reader.getCodec(payload).type()));
   }

@@ -325,7 +325,9 @@ public final class WorkflowTester implements AutoCloseable {
         MemoryRowStore store = new MemoryRowStore(new HashMap<>());
         EventConverter converter = createConverter(streamId);
         for (StreamRecord record : getHistory(streamId)) {
-          List<Payload> inputs = getInstance(streamId).getDefinition().listAppliedInputs(record);
+          List<Payload> inputs =
+              converter.listAppliedInputs(
+                  record, getInstance(streamId).getDefinition(), projection::canReadPayload);
           converter
               .createProjectionStep(streamId, record, inputs, projection, Map.of())
               .updateRows(store);

@@ -31,6 +31,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 
 /**
@@ -88,7 +89,7 @@ public final class RecordConverter {
 
   /** Returns the applied inputs of a record in the schemas of {@code target}. */
   public List<Payload> upcastInputs(StreamChange change, WorkflowDefinition target) {
-    return listAppliedInputs(change).stream()
+    return listAppliedInputs(change, _ -> true).stream()
         .flatMap(input -> converter.upcastPayload(input, target).stream())
         .toList();
   }
@@ -98,8 +99,14 @@ public final class RecordConverter {
       StreamChange change,
       ProjectionDefinition preferred,
       Map<ByteString, ProjectionDefinition> fallbacks) {
+    List<Payload> inputs =
+        listAppliedInputs(
+            change,
+            event ->
+                preferred.canReadPayload(event)
+                    || fallbacks.values().stream().anyMatch(other -> other.canReadPayload(event)));
     return converter.createProjectionStep(
-        change.getStreamId(), change.getRecord(), listAppliedInputs(change), preferred, fallbacks);
+        change.getStreamId(), change.getRecord(), inputs, preferred, fallbacks);
   }
 
   /** Returns {@code error} with the stream and position of {@code change} before its message. */
@@ -111,7 +118,7 @@ public final class RecordConverter {
         error);
   }
 
-  private List<Payload> listAppliedInputs(StreamChange change) {
+  private List<Payload> listAppliedInputs(StreamChange change, Predicate<Payload> isReadable) {
     StreamRecord record = change.getRecord();
     if (!Inputs.hasEvent(record)) {
       return List.of();
@@ -124,13 +131,13 @@ public final class RecordConverter {
         Deployments.findReplayAssignment(deployment, streamType, pin.getLogicVersion());
     ByteString release = assignment == null ? record.getRelease() : assignment.getRelease();
     try {
-      return deriveAppliedInputs(change, pin, release);
+      return deriveAppliedInputs(change, pin, release, isReadable);
     } catch (PinlogException e) {
       if (e.isRetryable() || release.equals(record.getRelease())) {
         throw e;
       }
       // After a rollback, only the withdrawn release may be able to replay the stream.
-      return deriveAppliedInputs(change, pin, record.getRelease());
+      return deriveAppliedInputs(change, pin, record.getRelease(), isReadable);
     }
   }
 
@@ -159,7 +166,8 @@ public final class RecordConverter {
   }
 
   /** A stored count refers to the upcasters of the record's writer. Any other release replays. */
-  private List<Payload> deriveAppliedInputs(StreamChange change, Pin pin, ByteString release) {
+  private List<Payload> deriveAppliedInputs(
+      StreamChange change, Pin pin, ByteString release, Predicate<Payload> isReadable) {
     StreamRecord record = change.getRecord();
     WorkflowDefinition workflow =
         context.getRelease(release).getWorkflow(streamType, pin.getLogicVersion());
@@ -171,7 +179,7 @@ public final class RecordConverter {
         record.hasCompletion() && release.equals(record.getRelease())
             ? record
             : executeAgain(change, pin, workflow);
-    return context.runLogic(() -> workflow.listAppliedInputs(counted));
+    return converter.listAppliedInputs(counted, workflow, isReadable);
   }
 
   /** Replays the history before the record, and returns the record that its input then produces. */

@@ -34,6 +34,12 @@ class ConsumerConversionTest {
   private static final Duration TIMEOUT = Duration.ofSeconds(30);
   private static final String UPCASTER =
       "@Upcaster static Fee2 addCurrency(Fee1 fee) { return new Fee2(fee.cents(), \"USD\"); }";
+  private static final String BATCH_UPCASTER =
+      """
+        @Upcaster static List<Fee1> splitBatch(Batch batch) {
+          return batch.amounts().stream().map(Fee1::new).toList();
+        }
+        """;
   private static final String DOWNCASTER =
       "@Downcaster static Fee1 removeCurrency(Fee2 fee) { return new Fee1(fee.cents()); }";
 
@@ -53,15 +59,9 @@ class ConsumerConversionTest {
   @Test
   void eventsAfterCompletionReachNoConsumer() throws Exception {
     streamType = "completed";
-    String upcaster =
-        """
-        @Upcaster static List<Fee1> splitBatch(Batch batch) {
-          return batch.amounts().stream().map(Fee1::new).toList();
-        }
-        """;
-    deployRelease(formatLogic(1, "Fee1", upcaster));
+    deployRelease(formatLogic(1, "Fee1", BATCH_UPCASTER));
     sendSignal("a", "Batch", 1, "{'amounts':[1,99,1000,2000]}");
-    deployRelease(formatLogic(2, "Fee2", upcaster + UPCASTER) + formatProjector("Fee2", ""));
+    deployRelease(formatLogic(2, "Fee2", BATCH_UPCASTER + UPCASTER) + formatProjector("Fee2", ""));
 
     assertThat(readRows()).containsExactly("USD=100");
     List<Payload> expected =
@@ -79,6 +79,34 @@ class ConsumerConversionTest {
     subscription.setUpcast(true);
     assertThat(subscription.pollChanges(TIMEOUT).getFirst().getUpcast().getEventsList())
         .isEqualTo(expected);
+  }
+
+  @Test
+  void downcastSignalThatCompletesItsWorkflowKeepsItsFields() throws IOException {
+    streamType = "truncated";
+    String converters =
+        """
+        @Downcaster static Batch removeCurrency(Batch2 batch) { return new Batch(batch.amounts()); }
+        @Upcaster static List<Fee2> splitBatch(Batch2 batch) {
+          return batch.amounts().stream().map(cents -> new Fee2(cents, batch.currency())).toList();
+        }
+        """;
+    deployRelease(formatLogic(1, "Fee1", BATCH_UPCASTER));
+    sendSignal("old", "Fee", 1, "{'cents':3}");
+    deployRelease(
+        formatLogic(2, "Fee2", BATCH_UPCASTER + UPCASTER + converters)
+            + formatProjector("Fee2", ""));
+
+    sendSignal("old", "Batch", 2, "{'amounts':[99,1000],'currency':'EUR'}");
+
+    assertThat(readRows()).containsExactly("EUR=99", "USD=3");
+    ReadStreamRequest read =
+        ReadStreamRequest.newBuilder().setStreamId("truncated/old").setUpcast(true).build();
+    assertThat(
+            await(new StoreClient(CLUSTER.getClient()).readStream(read))
+                .getUpcast(1)
+                .getEventsList())
+        .containsExactly(createPayload("Fee", 2, "{'cents':99,'currency':'EUR'}"));
   }
 
   @Test
@@ -184,6 +212,7 @@ class ConsumerConversionTest {
         import java.util.List;
         record State() {}
         record Batch(List<Long> amounts) {}
+        @Schema(name = "Batch", version = 2) record Batch2(List<Long> amounts, String currency) {}
         @Schema(name = "Fee") record Fee1(long cents) { String currency() { return "USD"; } }
         @Schema(name = "Fee", version = 2) record Fee2(long cents, String currency) {}
         @Schema(name = "Fee", version = 3) record Fee3(long cents, String currency, String note) {}
