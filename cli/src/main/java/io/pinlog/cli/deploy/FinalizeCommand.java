@@ -22,7 +22,8 @@ public final class FinalizeCommand extends ProgressCommand implements TopLevelCo
 
   @Option(
       names = "--skip-unreplayable",
-      description = "Skip closed streams that the previous release cannot replay either.")
+      description =
+          "Skip closed streams, and records before a reset or migration, that the previous release cannot replay either.")
   private boolean skipUnreplayable;
 
   @Mixin private AcceptedFields acceptedFields = new AcceptedFields();

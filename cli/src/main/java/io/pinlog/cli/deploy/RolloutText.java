@@ -50,7 +50,7 @@ public final class RolloutText {
       lines.add(
           "Skipped %s that neither release can replay, among them: %s"
               .formatted(
-                  formatCount(rollout.getVerification().getUnreplayableCount(), "closed stream"),
+                  formatCount(rollout.getVerification().getUnreplayableCount(), "stream"),
                   String.join(", ", rollout.getVerification().getUnreplayableStreamIdsList())));
     }
     rollout.getNotesList().forEach(lines::add);

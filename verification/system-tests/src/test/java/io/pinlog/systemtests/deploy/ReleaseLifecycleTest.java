@@ -152,7 +152,54 @@ class ReleaseLifecycleTest {
                 .runCommand("finalize", "broken", "--skip-unreplayable")
                 .requireSuccess()
                 .output())
-        .contains("Verified 1 stream ", "Skipped 1 closed stream", "broken/unreplayable");
+        .contains("Verified 1 stream ", "Skipped 1 stream", "broken/unreplayable");
+  }
+
+  @Test
+  void finalizationSkipsTheUnreplayableRecordsThatAResetDiscarded() throws IOException {
+    SampleApplication application = new SampleApplication(CLUSTER, "repaired");
+    await(
+        deploys.deployRelease(
+            application.buildRelease("total + amount + (Host.isFlagSet() ? 1 : 0)")));
+    await(application.sendAdd("reset", 13));
+    application.setFlag(true);
+    await(application.sendAdd("reset", 1));
+    application.setFlag(false);
+    CLUSTER.runCommand("workflow", "reset", "repaired/reset", "--to", "0").requireSuccess();
+    await(deploys.deployTakeover(application.buildRelease(ORIGINAL)));
+
+    assertThatThrownBy(() -> await(deploys.finalizeTakeover("repaired")))
+        .hasMessageContainingAll("repaired/reset", "--skip-unreplayable");
+    assertThat(
+            CLUSTER
+                .runCommand("finalize", "repaired", "--skip-unreplayable")
+                .requireSuccess()
+                .output())
+        .contains("Skipped 1 ", "repaired/reset");
+    assertThat(await(application.sendAdd("reset", 1)).getPosition()).isEqualTo(3);
+  }
+
+  @Test
+  void finalizationVerifiesTheRecordsAfterAReset() throws IOException {
+    SampleApplication application = new SampleApplication(CLUSTER, "resumed");
+    await(
+        deploys.deployRelease(
+            application.buildRelease("total + amount + (Host.isFlagSet() ? 1 : 0)")));
+    await(application.sendAdd("reset", 1));
+    application.setFlag(true);
+    await(application.sendAdd("reset", 1));
+    application.setFlag(false);
+    CLUSTER.runCommand("workflow", "reset", "resumed/reset", "--to", "0").requireSuccess();
+    await(application.sendAdd("reset", 13));
+    await(
+        deploys.deployRelease(
+            application.buildRelease("total + amount % 13"),
+            DeployOptions.newBuilder().setTakeover(true).setSkipPreparation(true).build(),
+            false,
+            _ -> {}));
+
+    assertThatThrownBy(() -> await(deploys.finalizeTakeover("resumed", true, _ -> {})))
+        .hasMessageContaining("resumed/reset at position 3");
   }
 
   @Test

@@ -51,7 +51,14 @@ public final class AccountClient {
                 "worker/src/test/resources/releases/Account.java.txt"));
     byte[] jar =
         ReleaseCompiler.compileRelease(
-            source.replace("version = 1", "version = " + logicVersion) + extraClasses);
+            source
+                    .replace("version = 1", "version = " + logicVersion)
+                    .replace(
+                        "// MIGRATION",
+                        logicVersion == 1
+                            ? ""
+                            : "@Migration(from = 1) static State migrateState(State old) { return old; }")
+                + extraClasses);
     Futures.await(
         new DeployClient(client)
             .deployRelease(Files.write(outputDirectory.resolve("account.jar"), jar)));

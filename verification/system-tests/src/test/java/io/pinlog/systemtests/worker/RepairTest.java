@@ -183,6 +183,32 @@ class RepairTest {
   }
 
   @Test
+  void migratesOnlyTheWorkflowsThatMatchTheFilters() throws IOException {
+    List<String> keys = List.of("failing", "parked", "plain", "unselected");
+    startFailingEffect("account/filter-failing");
+    keys.forEach(key -> accounts.sendDeposit("account/filter-" + key, 1));
+    accounts.sendSignal("account/filter-parked", "StartFailingTimer", "{'mode':'throw'}");
+    waitUntil(() -> accounts.getHead("account/filter-parked").hasParking());
+    waitUntil(
+        () ->
+            runForJson("workflow list --failing")
+                .findValuesAsText("streamId")
+                .contains("account/filter-failing"));
+    accounts.deployVersion(2, directory);
+
+    List<String> filters = List.of(" --failing", " --parked", "pl");
+    for (int index = 0; index < filters.size(); index++) {
+      String command = "workflow migrate account --from 1 --to 2 --prefix account/filter-";
+      assertThat(runForJson(command + filters.get(index)).get("migratedCount").asInt()).isOne();
+      assertThat(keys)
+          .filteredOn(
+              key -> accounts.getHead("account/filter-" + key).getPin().getLogicVersion() == 2)
+          .isEqualTo(keys.subList(0, index + 1));
+    }
+    accounts.sendDeposit("account/filter-failing", 1);
+  }
+
+  @Test
   void resetRefusesPendingSignalsInEveryPartition() {
     accounts.sendDeposit("account/sender", 0);
     IntStream.range(0, 12)

@@ -46,7 +46,7 @@ final class DivergenceCheck {
         && !canReplay(start, finalizedRelease);
   }
 
-  private boolean canReplay(StreamRecord start, ByteString release) {
+  boolean canReplay(StreamRecord start, ByteString release) {
     try {
       verifySegments(
           other -> other.getPosition() == start.getPosition() ? release : ByteString.EMPTY);

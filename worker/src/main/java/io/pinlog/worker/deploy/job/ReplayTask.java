@@ -39,6 +39,7 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReentrantLock;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Replays histories to verify them, or to write a release's snapshots before a takeover. */
@@ -129,7 +130,9 @@ final class ReplayTask implements StreamTask {
       if (job.getReportOnly()) {
         return StreamResult.createDivergence(head);
       }
-      return replayDivergedStream(head).orElseThrow(() -> e);
+      return replayDivergedStream(head)
+          .or(() -> verifyReplayableSegments(head).filter(result -> result.failure() != null))
+          .orElseThrow(() -> e);
     }
   }
 
@@ -214,23 +217,36 @@ final class ReplayTask implements StreamTask {
 
   @Override
   public boolean isUnreplayable(StreamHead head, PinlogException failure) {
-    // A stream that runs again after a reset fails only in a segment that it no longer depends on.
-    boolean dependsOnFailure =
-        head.getStatus() == StreamStatus.STREAM_OPEN && (!head.getMigrated() || head.hasParking());
-    if (!previousTargets.getStreamTypes().contains(StreamIds.getType(head.getStreamId()))
-        || dependsOnFailure
-        || !HistoryReplayer.isReplayFailure(failure)) {
-      return false;
+    return HistoryReplayer.isReplayFailure(failure)
+        && verifyReplayableSegments(head).filter(result -> result.failure() == null).isPresent();
+  }
+
+  /** Skips the segments that the previous release fails on. Empty if none may be skipped. */
+  private Optional<StreamResult> verifyReplayableSegments(StreamHead head) {
+    String streamId = head.getStreamId();
+    if (!previousTargets.getStreamTypes().contains(StreamIds.getType(streamId))) {
+      return Optional.empty();
     }
+    DivergenceCheck check = new DivergenceCheck(context, streamId);
+    List<StreamRecord> segments = check.listSegments();
+    // An open stream depends on its last segment.
+    Set<Long> skippedPositions =
+        segments.stream()
+            .limit(segments.size() - (head.getStatus() == StreamStatus.STREAM_OPEN ? 1L : 0L))
+            .filter(
+                start ->
+                    !check.canReplay(start, previousTargets.getRelease(streamId, start.getPin())))
+            .map(StreamRecord::getPosition)
+            .collect(Collectors.toSet());
     try {
-      context.verifyStream(
-          head.getStreamId(), pin -> previousTargets.getRelease(head.getStreamId(), pin));
-      return false;
+      return skippedPositions.isEmpty()
+          ? Optional.empty()
+          : Optional.of(verifyStreams(List.of(head), skippedPositions).getFirst());
     } catch (PinlogException e) {
-      if (e.isRetryable()) {
+      if (!HistoryReplayer.isReplayFailure(e)) {
         throw e;
       }
-      return HistoryReplayer.isReplayFailure(e);
+      return Optional.of(StreamResult.createFailure(e.getFailure()));
     }
   }
 
