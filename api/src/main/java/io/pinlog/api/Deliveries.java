@@ -10,6 +10,7 @@ import io.pinlog.api.v1.FailDeliveryRequest;
 import io.pinlog.api.v1.Failure;
 import io.pinlog.api.v1.ListDeliveriesRequest;
 import io.pinlog.api.v1.Payload;
+import io.pinlog.api.v1.StreamRecord;
 import io.pinlog.api.v1.Task;
 import java.util.Comparator;
 import java.util.List;
@@ -53,6 +54,18 @@ public final class Deliveries {
         .setSchemaVersion(signal.getSchemaVersion())
         .setTimeMs(timeMs)
         .build();
+  }
+
+  /**
+   * Returns the deliveries that {@code record} ends without outcomes of their own, as a reset does.
+   */
+  public static List<DeliveryId> listCancelledIds(String senderId, StreamRecord record) {
+    return record.getDecisionsList().stream()
+        .filter(decision -> decision.getKind() == DecisionKind.CANCEL_TASK)
+        .map(Decision::getName)
+        .filter(taskId -> taskId.startsWith(Tasks.SIGNAL_ID_PREFIX))
+        .map(taskId -> parseId(senderId, taskId.substring(Tasks.SIGNAL_ID_PREFIX.length())))
+        .toList();
   }
 
   /** Returns the request ID under which the receiver stores the signal. */

@@ -61,8 +61,16 @@ final class LateRefusals {
                     .setStreamId(id.getSenderId())
                     .setRequestId(Deliveries.createOutcomeRequestId(id))
                     .build()));
-    return outcome.hasRecord()
-        && outcome.getRecord().getLogIndex() <= cutIndexByStreamId.applyAsLong(id.getSenderId());
+    long cutIndex = cutIndexByStreamId.applyAsLong(id.getSenderId());
+    if (outcome.hasRecord()) {
+      return outcome.getRecord().getLogIndex() <= cutIndex;
+    }
+    // A reset records the refusals of the signals that it cancels, and starts a segment.
+    return await(store.loadHead(id.getSenderId())).getHead().getPinPosition() > id.getPosition()
+        && store
+            .scanRecords(id.getSenderId(), id.getPosition())
+            .takeWhile(record -> record.getLogIndex() <= cutIndex)
+            .anyMatch(record -> Deliveries.listCancelledIds(id.getSenderId(), record).contains(id));
   }
 
   private static boolean isRefusal(TableEntry entry) {

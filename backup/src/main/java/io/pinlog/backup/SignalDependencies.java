@@ -1,5 +1,6 @@
 package io.pinlog.backup;
 
+import io.pinlog.api.Deliveries;
 import io.pinlog.api.Tasks;
 import io.pinlog.api.v1.DecisionKind;
 import io.pinlog.api.v1.RecordKind;
@@ -34,6 +35,9 @@ final class SignalDependencies {
     } else if (record.getKind() == RecordKind.SIGNAL_SENT) {
       confirmations.put(
           Tasks.createIdempotencyKey(change.getStreamId(), record.getRequestId()), location);
+    } else if (record.getKind() == RecordKind.RESET) {
+      Deliveries.listCancelledIds(change.getStreamId(), record)
+          .forEach(id -> confirmations.put(Deliveries.createRequestId(id), location));
     }
     Tasks.deriveChanges(
         change.getStreamId(),

@@ -2,16 +2,24 @@ package io.pinlog.backup;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.pinlog.api.v1.DecisionKind;
 import io.pinlog.api.v1.Delivery;
 import io.pinlog.api.v1.DeliveryId;
 import io.pinlog.api.v1.FindRecordResponse;
+import io.pinlog.api.v1.ReadStreamResponse;
+import io.pinlog.api.v1.RecordKind;
 import io.pinlog.api.v1.Response;
+import io.pinlog.api.v1.StoreQuery;
+import io.pinlog.api.v1.StoreResponse;
+import io.pinlog.api.v1.StreamHead;
+import io.pinlog.api.v1.StreamRecord;
 import io.pinlog.api.v1.TableEntry;
 import io.pinlog.core.history.Table;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 class LateRefusalsTest {
@@ -35,6 +43,34 @@ class LateRefusalsTest {
             refusals.selectEntries(
                 List.of(createEntry(1), createEntry(2), createEntry(3), createEntry(4)), _ -> 10))
         .containsExactly(createEntry(2));
+  }
+
+  @Test
+  void selectsRefusalsThatAResetRecordsWithinTheCut() {
+    StreamRecord.Builder reset =
+        StreamRecord.newBuilder().setKind(RecordKind.RESET).setPosition(3).setLogIndex(10);
+    reset.addDecisionsBuilder().setKind(DecisionKind.CANCEL_TASK).setName("signal:2:0");
+    StreamHead head = StreamHead.newBuilder().setPinPosition(3).setNextPosition(4).build();
+    LateRefusals refusals =
+        new LateRefusals(
+            request -> {
+              StoreResponse.Builder response = StoreResponse.newBuilder();
+              StoreQuery query = request.getStoreQuery();
+              if (query.hasLoadStream()) {
+                response.getLoadStreamBuilder().setHead(head);
+              } else if (query.hasReadStream()) {
+                ReadStreamResponse.Builder page = response.getReadStreamBuilder().setHead(head);
+                LongStream.range(query.getReadStream().getFromPosition(), 3)
+                    .forEach(position -> page.addRecordsBuilder().setPosition(position));
+                page.addRecords(reset);
+              }
+              return CompletableFuture.completedFuture(
+                  Response.newBuilder().setStore(response).build());
+            });
+    List<TableEntry> entries = List.of(createEntry(1), createEntry(2));
+
+    assertThat(refusals.selectEntries(entries, _ -> 9)).isEmpty();
+    assertThat(refusals.selectEntries(entries, _ -> 10)).containsExactly(createEntry(2));
   }
 
   private static TableEntry createEntry(long position) {

@@ -2,9 +2,11 @@ package io.pinlog.backup;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.pinlog.api.Deliveries;
 import io.pinlog.api.Tasks;
 import io.pinlog.api.v1.Decision;
 import io.pinlog.api.v1.DecisionKind;
+import io.pinlog.api.v1.DeliveryId;
 import io.pinlog.api.v1.RecordKind;
 import io.pinlog.api.v1.StreamChange;
 import io.pinlog.api.v1.StreamRecord;
@@ -32,6 +34,27 @@ class SignalDependenciesTest {
   @Test
   void excludesConfirmationOfMissingDelivery() {
     addSignal(1, 10, 2, 20, 30);
+    assertThat(dependencies.findConsistentCut(Map.of(1, 35L, 2, 19L)))
+        .isEqualTo(Map.of(1, 29L, 2, 19L));
+  }
+
+  @Test
+  void excludesResetThatReportsAMissingDeliveryAsIrreversible() {
+    DeliveryId id = DeliveryId.newBuilder().setSenderId("account/1").setPosition(7).build();
+    addRecord(
+        2,
+        20,
+        StreamRecord.newBuilder()
+            .setKind(RecordKind.SIGNAL)
+            .setRequestId(Deliveries.createRequestId(id)));
+    addRecord(
+        1,
+        30,
+        StreamRecord.newBuilder()
+            .setKind(RecordKind.RESET)
+            .addDecisions(
+                Decision.newBuilder().setKind(DecisionKind.CANCEL_TASK).setName("signal:7:0")));
+
     assertThat(dependencies.findConsistentCut(Map.of(1, 35L, 2, 19L)))
         .isEqualTo(Map.of(1, 29L, 2, 19L));
   }
