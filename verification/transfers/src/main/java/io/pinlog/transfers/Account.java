@@ -1,11 +1,18 @@
 package io.pinlog.transfers;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.collect.ImmutableMultiset;
+import com.google.common.collect.Lists;
+import com.google.common.collect.Range;
+import com.google.protobuf.ByteString;
 import io.pinlog.api.Deliveries;
 import io.pinlog.api.StreamIds;
 import io.pinlog.api.v1.Decision;
+import io.pinlog.api.v1.DecisionKind;
 import io.pinlog.api.v1.DeliveryId;
 import io.pinlog.api.v1.Payload;
+import io.pinlog.api.v1.RecordKind;
+import io.pinlog.api.v1.ResetSummary;
 import io.pinlog.api.v1.StreamHead;
 import io.pinlog.api.v1.StreamRecord;
 import java.util.ArrayList;
@@ -15,6 +22,7 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.NavigableSet;
 import java.util.Optional;
 import java.util.Set;
@@ -25,7 +33,10 @@ import java.util.stream.Stream;
 
 /** The model of one account: what each stored input must do, computed without the logic. */
 final class Account {
-  /** A record, the entries that its input carries, and the debits that it must emit. */
+  /**
+   * A record, the entries that its input carries, and the debits that it must emit. A reset's debit
+   * is the change of the balance, which projectors derive.
+   */
   record Step(StreamRecord record, List<Entry> inputs, List<Entry> debits) {
     List<Entry> listEntries() {
       return Stream.concat(inputs.stream(), debits.stream()).toList();
@@ -35,7 +46,11 @@ final class Account {
   /** A transfer that the account has decided, in the schema version of its logic at that time. */
   record Transfer(DeliveryId id, String targetId, Entry entry, int schemaVersion) {}
 
-  private record Loan(Entry repayment, long dueTimeMs) {}
+  private record Loan(long position, Entry repayment, long dueTimeMs) {}
+
+  /** What a record has changed, or would have if the account had been open. */
+  private record Change(
+      long originPosition, long balanceCents, boolean isLoan, boolean isApplied) {}
 
   final StreamHead head;
   final List<Step> steps = new ArrayList<>();
@@ -49,12 +64,22 @@ final class Account {
 
   long balanceCents;
 
+  /** 0 if there is no reset. */
+  long lastResetPosition;
+
   /** Withdrawals, purchases and refused transfers, less refunds. */
   long paidCents;
 
   private final AccountReleases releases;
   private final Set<Transfer> refusedTransfers = new HashSet<>();
+
+  /** By task ID. */
   private final Map<String, Long> pendingRefundCents = new TreeMap<>();
+
+  /**
+   * Those since the last reset. A task's outcome originates in the record that decided the task.
+   */
+  private final NavigableMap<Long, Change> changesByPosition = new TreeMap<>();
 
   /** In the order of their decisions. */
   private final List<Loan> loans = new ArrayList<>();
@@ -115,6 +140,9 @@ final class Account {
     Step step = new Step(record, new ArrayList<>(), new ArrayList<>());
     steps.add(step);
     if (record.hasPin()) {
+      if (record.getPin().getLogicVersion() < logicVersion) {
+        countPath(TransferPath.RESET_UNDID_A_MIGRATION);
+      }
       logicVersion = record.getPin().getLogicVersion();
       divergentVariants.clear();
     }
@@ -123,6 +151,7 @@ final class Account {
       case SIGNAL_SENT -> finishTransfer(record);
       case CANCELLED -> closed = true;
       case MIGRATED -> countPath(TransferPath.ACCOUNT_MIGRATED);
+      case RESET -> applyReset(step);
       default -> throw new IllegalStateException(getId() + " has an unexpected record: " + record);
     }
     if (frozen || closed) {
@@ -136,6 +165,7 @@ final class Account {
     JsonNode json = Entry.parseJson(payload.getData());
     String id = json.path("id").asText();
     long cents = json.path("cents").asLong();
+    long originPosition = findOriginPosition(record, id);
     if (closed) {
       // An effect has outlived its workflow. Consumers get its result, but the state is final.
       step.inputs().add(Entry.decodePayload(payload));
@@ -143,7 +173,8 @@ final class Account {
           TransferInvariant.MONEY_IS_CONSERVED,
           record,
           true,
-          pendingRefundCents.remove(id) != null);
+          pendingRefundCents.remove(record.getTaskId()) != null);
+      recordChange(step, originPosition, /* isApplied= */ false);
       return;
     }
     switch (payload.getType()) {
@@ -178,6 +209,7 @@ final class Account {
         for (int index = 0; index < delaysMs.size(); index++) {
           loans.add(
               new Loan(
+                  record.getPosition(),
                   addDebit(step, id + "." + index, cents),
                   record.getTimeMs() + delaysMs.get(index).asLong()));
         }
@@ -185,13 +217,13 @@ final class Account {
       case "Repayment" -> applyRepayment(step, Entry.decodePayload(payload));
       case "Purchase" -> {
         paidCents += addDebit(step, id, cents).cents();
-        pendingRefundCents.put(id, cents / 2);
+        pendingRefundCents.put("effect:" + record.getPosition() + ":0", cents / 2);
       }
       case "Refund" -> applyRefund(step, Entry.decodePayload(payload));
       case "Withdraw" -> applyWithdrawal(step, id, cents);
       default -> throw new IllegalStateException(getId() + " has an unexpected input: " + record);
     }
-    balanceCents += step.listEntries().stream().mapToLong(Entry::cents).sum();
+    balanceCents += recordChange(step, originPosition, /* isApplied= */ true);
     expectEqual(
         TransferInvariant.BALANCE_MATCHES_THE_MODEL,
         record,
@@ -202,6 +234,165 @@ final class Account {
             .map(event -> Entry.parseJson(event.getData()).required("cents").asLong())
             .distinct()
             .toList());
+  }
+
+  private long findOriginPosition(StreamRecord record, String entryId) {
+    if (record.getKind() == RecordKind.TIMER_FIRED) {
+      return loans.stream()
+          .filter(loan -> loan.repayment().id().equals(entryId))
+          .mapToLong(Loan::position)
+          .findAny()
+          .orElse(record.getPosition());
+    }
+    return record.getTaskId().isEmpty() ? record.getPosition() : parsePosition(record.getTaskId());
+  }
+
+  /** Returns the position in the ID of an effect or a signal. */
+  private static long parsePosition(String taskId) {
+    return Long.parseLong(taskId, taskId.indexOf(':') + 1, taskId.lastIndexOf(':'), 10);
+  }
+
+  /** Returns the sum of the step's entries. */
+  private long recordChange(Step step, long originPosition, boolean isApplied) {
+    long cents = step.listEntries().stream().mapToLong(Entry::cents).sum();
+    boolean isLoan = Set.of("Lend", "Repayment").contains(step.record().getPayload().getType());
+    changesByPosition.put(
+        step.record().getPosition(), new Change(originPosition, cents, isLoan, isApplied));
+    return cents;
+  }
+
+  private void applyReset(Step step) {
+    StreamRecord record = step.record();
+    ResetSummary reset = record.getReset();
+    long targetPosition = reset.getTargetPosition();
+    Range<Long> discardedPositions =
+        reset.getReason().equals(ResetOperator.TO_POSITION_REASON)
+            ? Range.greaterThan(targetPosition)
+            : Range.singleton(targetPosition + 1);
+    long previousCents = balanceCents;
+    if (closed) {
+      closed =
+          steps.stream()
+              .skip(targetPosition + 1)
+              .map(Step::record)
+              .filter(later -> !discardedPositions.contains(later.getPosition()))
+              .anyMatch(later -> later.getPayload().getType().equals("Settle"));
+      if (!closed) {
+        countPath(TransferPath.RESET_REOPENED_AN_ACCOUNT);
+      }
+    }
+    if (!discardedPositions.hasUpperBound()) {
+      frozen = rejectingPositions.contains(targetPosition);
+    }
+    restoreBalance(record, discardedPositions);
+    expectEqual(
+        TransferInvariant.RESET_MATCHES_THE_MODEL,
+        record,
+        List.of(balanceCents, frozen),
+        List.of(
+            parseBalance(record.getPayload().getData()),
+            Entry.parseJson(record.getPayload().getData()).required("frozen").asBoolean()));
+    if (!reset.getPreviousState().isEmpty()) {
+      expectEqual(
+          TransferInvariant.RESET_MATCHES_THE_MODEL,
+          record,
+          previousCents,
+          parseBalance(reset.getPreviousState()));
+      step.debits().add(new Entry("reset", balanceCents - previousCents, false));
+    }
+    List<Object> expectedDecisions = new ArrayList<>(cancelTasks(reset, discardedPositions));
+    restoreLoans(targetPosition, discardedPositions);
+    if (closed) {
+      expectedDecisions.add(DecisionKind.COMPLETE_WORKFLOW);
+    } else {
+      for (Loan loan : loans) {
+        expectedDecisions.add(List.of(loan.repayment(), loan.dueTimeMs()));
+        countPath(TransferPath.RESET_RESTORED_A_TIMER);
+      }
+    }
+    expectEqual(
+        TransferInvariant.RESET_MATCHES_THE_MODEL,
+        record,
+        ImmutableMultiset.copyOf(expectedDecisions),
+        ImmutableMultiset.copyOf(
+            Lists.transform(record.getDecisionsList(), Account::describeDecision)));
+    changesByPosition.clear();
+    lastResetPosition = record.getPosition();
+  }
+
+  /** A discarded step's payments and transfers are not undone, so the difference counts as paid. */
+  private void restoreBalance(StreamRecord reset, Range<Long> discardedPositions) {
+    changesByPosition
+        .tailMap(reset.getReset().getTargetPosition(), false)
+        .forEach(
+            (position, change) -> {
+              StreamRecord stored = steps.get(position.intValue()).record();
+              long restoredCents = change.balanceCents();
+              if (discardedPositions.contains(change.originPosition())) {
+                restoredCents = 0;
+              } else if (!change.isApplied() && closed) {
+                // A later reset cannot discard this one, so the account stays closed.
+                return;
+              } else if (stored.getPayload().getType().equals("Withdraw")) {
+                restoredCents += getFeeCents(stored) - getFeeCents(reset);
+              }
+              long addedCents = restoredCents - (change.isApplied() ? change.balanceCents() : 0);
+              balanceCents += addedCents;
+              paidCents -= change.isLoan() ? 0 : addedCents;
+            });
+  }
+
+  /** Returns the IDs of the pending effects and signals that the discarded records decided. */
+  private List<String> cancelTasks(ResetSummary reset, Range<Long> discardedPositions) {
+    List<String> taskIds =
+        Stream.concat(pendingTransfers.keySet().stream(), pendingRefundCents.keySet().stream())
+            .filter(taskId -> discardedPositions.contains(parsePosition(taskId)))
+            .toList();
+    for (String taskId : taskIds) {
+      countPath(TransferPath.RESET_CANCELLED_A_TASK);
+      pendingRefundCents.remove(taskId);
+      Transfer transfer = pendingTransfers.remove(taskId);
+      if (transfer != null && !reset.getIrreversibleTaskIdsList().contains(taskId)) {
+        refuseTransfer(transfer);
+      }
+    }
+    return taskIds;
+  }
+
+  /** A loan that is decided again has the shape of the restored logic version. */
+  private void restoreLoans(long targetPosition, Range<Long> discardedPositions) {
+    loans.removeIf(loan -> discardedPositions.contains(loan.position()));
+    loans.replaceAll(
+        loan ->
+            loan.position() <= targetPosition
+                ? loan
+                : new Loan(
+                    loan.position(),
+                    new Entry(loan.repayment().id(), loan.repayment().cents(), logicVersion > 1),
+                    loan.dueTimeMs()));
+  }
+
+  private static Object describeDecision(Decision decision) {
+    return switch (decision.getKind()) {
+      case CANCEL_TASK -> decision.getName();
+      case START_TIMER ->
+          List.of(Entry.decodePayload(decision.getPayload()), decision.getDueTimeMs());
+      default -> decision.getKind();
+    };
+  }
+
+  private static long parseBalance(ByteString state) {
+    JsonNode json = Entry.parseJson(state);
+    return json.required("units").asLong() / json.required("unitsPerCent").asLong();
+  }
+
+  private int getFeeCents(StreamRecord record) {
+    return releases.getRelease(record.getRelease()).variant().getFeeCents();
+  }
+
+  private void refuseTransfer(Transfer transfer) {
+    refusedTransfers.add(transfer);
+    paidCents += transfer.entry().cents();
   }
 
   private void applyCredit(Step step, Entry credit) {
@@ -238,7 +429,7 @@ final class Account {
     Optional<Long> expectedCents =
         isRefusal
             ? finishTransfer(step.record()).map(transfer -> transfer.entry().cents())
-            : Optional.ofNullable(pendingRefundCents.remove(refund.id()));
+            : Optional.ofNullable(pendingRefundCents.remove(step.record().getTaskId()));
     expectEqual(
         TransferInvariant.MONEY_IS_CONSERVED,
         step.record(),
@@ -249,7 +440,7 @@ final class Account {
 
   /** What an overpaying release has stored stands. */
   private void applyWithdrawal(Step step, String id, long cents) {
-    int feeCents = releases.getRelease(step.record().getRelease()).variant().getFeeCents();
+    int feeCents = getFeeCents(step.record());
     paidCents += addDebit(step, id, cents + feeCents).cents();
     Stream.of(AccountRelease.Variant.values())
         .filter(variant -> variant.getFeeCents() != feeCents)
@@ -265,8 +456,7 @@ final class Account {
           "a pending task",
           record.getTaskId());
     } else if (!record.getPayload().getType().equals("SignalDelivered")) {
-      refusedTransfers.add(transfer);
-      paidCents += transfer.entry().cents();
+      refuseTransfer(transfer);
     }
     return Optional.ofNullable(transfer);
   }

@@ -50,9 +50,9 @@ final class Customer {
         context.accountIds.add(accountId);
       }
     } else if (random.nextInt(200) == 0) {
-      cancelAccount(drawAccountId(random));
+      cancelAccount(context.drawAccountId(random));
     } else {
-      String accountId = drawAccountId(random);
+      String accountId = context.drawAccountId(random);
       if (random.nextInt(12) == 0) {
         freezeAccount(accountId, random.nextLong(1_000));
       } else {
@@ -111,7 +111,7 @@ final class Customer {
       String targetId =
           random.nextInt(30) == 0
               ? StreamIds.getType(accountId) + "/" + RunContext.MISSING_KEY
-              : drawAccountId(random);
+              : context.drawAccountId(random);
       return Entry.createPayload(
           "Transfer",
           1,
@@ -136,12 +136,5 @@ final class Customer {
     }
     int latestVersion = context.latestVersions.getOrDefault(StreamIds.getType(accountId), 1);
     return Entry.createCredit(id, cents, 1 + random.nextInt(latestVersion));
-  }
-
-  /** The age rank is log-uniform, so recent accounts are far busier than old ones. */
-  private String drawAccountId(RandomGenerator random) {
-    int accountCount = context.accountIds.size();
-    return context.accountIds.get(
-        accountCount - (int) StrictMath.pow(accountCount + 1.0, random.nextDouble()));
   }
 }

@@ -31,11 +31,11 @@ final class DeliveryOperator {
 
   void failRandomDelivery(RandomGenerator random) {
     try {
-      List<DeliveryId> pendingIds =
+      List<Delivery> pending =
           listDeliveries(
               RunContext.drawElement(random, context.releases.listApplications()), false);
-      if (!pendingIds.isEmpty()) {
-        DeliveryId id = RunContext.drawElement(random, pendingIds);
+      if (!pending.isEmpty()) {
+        DeliveryId id = RunContext.drawElement(random, pending).getId();
         context.failedDeliveryIds.add(id);
         context.environment.writeTrace(
             () -> "the operator fails " + id.getSenderId() + " " + Deliveries.formatId(id));
@@ -47,10 +47,17 @@ final class DeliveryOperator {
     }
   }
 
+  /** Also counts the refusals of resets, stored or not, among those that an operator asked for. */
   void checkRefusals(Ledger ledger) {
     Set<DeliveryId> listedIds = new HashSet<>();
     for (String application : context.releases.listApplications()) {
-      listedIds.addAll(context.retryRequest(() -> listDeliveries(application, true)));
+      for (Delivery refusal : context.retryRequest(() -> listDeliveries(application, true))) {
+        listedIds.add(refusal.getId());
+        if (context.resetAccountIds.contains(refusal.getId().getSenderId())
+            && refusal.getFailure().getMessage().contains("its sender was reset")) {
+          context.failedDeliveryIds.add(refusal.getId());
+        }
+      }
     }
     Set<DeliveryId> recordedIds =
         ledger.listAccounts().stream()
@@ -64,15 +71,13 @@ final class DeliveryOperator {
         Sets.symmetricDifference(recordedIds, listedIds));
   }
 
-  private List<DeliveryId> listDeliveries(String application, boolean refused) {
+  private List<Delivery> listDeliveries(String application, boolean refused) {
     ListDeliveriesRequest request =
         ListDeliveriesRequest.newBuilder()
             .setSender(application)
             .setRefused(refused)
             .setMaxDeliveryCount(MAX_DELIVERY_COUNT)
             .build();
-    return deliveries.readPages(request, Integer.MAX_VALUE).getDeliveriesList().stream()
-        .map(Delivery::getId)
-        .toList();
+    return deliveries.readPages(request, Integer.MAX_VALUE).getDeliveriesList();
   }
 }

@@ -55,6 +55,9 @@ final class RunContext {
   /** The deliveries that an operator has asked to fail, whatever the response was. */
   final Set<DeliveryId> failedDeliveryIds = ConcurrentHashMap.newKeySet();
 
+  /** The accounts that an operator has asked to reset, whatever the response was. */
+  final Set<String> resetAccountIds = ConcurrentHashMap.newKeySet();
+
   RunContext(TransferEnvironment environment, AccountReleases releases) {
     this.environment = environment;
     this.releases = releases;
@@ -62,6 +65,13 @@ final class RunContext {
 
   static <T> T drawElement(RandomGenerator random, List<T> elements) {
     return elements.get(random.nextInt(elements.size()));
+  }
+
+  /** The age rank is log-uniform, so recent accounts are far busier than old ones. */
+  String drawAccountId(RandomGenerator random) {
+    int accountCount = accountIds.size();
+    return accountIds.get(
+        accountCount - (int) StrictMath.pow(accountCount + 1.0, random.nextDouble()));
   }
 
   /** The ID is also unique among the runs on one cluster, whose application names differ. */

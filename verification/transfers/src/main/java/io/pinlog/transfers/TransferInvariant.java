@@ -6,6 +6,10 @@ public enum TransferInvariant {
   ACKNOWLEDGED_INPUT_IS_STORED,
   /** P3: each emitted and each queried balance equals the model's. */
   BALANCE_MATCHES_THE_MODEL,
+  /**
+   * P3: a reset stores the state and the tasks that its history has without the discarded records.
+   */
+  RESET_MATCHES_THE_MODEL,
   /** P9: a row sums a prefix of its account's entries that includes the watermark. */
   ROWS_AGREE_WITH_THE_LOGIC,
   /** P9: no row and no watermark is behind that of an earlier read. */

@@ -54,6 +54,7 @@ public final class TransferWorkload {
     // The backup still deduplicates this run's request IDs.
     restored.context.sequence.set(context.sequence.get());
     restored.context.failedDeliveryIds.addAll(context.failedDeliveryIds);
+    restored.context.resetAccountIds.addAll(context.resetAccountIds);
     return restored;
   }
 
@@ -72,6 +73,9 @@ public final class TransferWorkload {
         reader -> clients.add(new Client("projection reader", 500, reader::sendRandomRequest)));
     clients.add(new Client("subscriber", 400, subscriber::sendRandomRequest));
     clients.add(new Client("delivery operator", 3_000, deliveries::failRandomDelivery));
+    clients.add(
+        new Client(
+            "reset operator", 1_000, new ResetOperator(context, executor)::resetRandomAccount));
     return clients;
   }
 
@@ -87,8 +91,8 @@ public final class TransferWorkload {
     operators.getFirst().migrateAccounts(AccountRelease.MAX_VERSION);
     context.awaitDrained(this::cancelBlockedAccounts);
     Ledger ledger = drainCluster();
-    ledger.checkHistories();
     deliveries.checkRefusals(ledger);
+    ledger.checkHistories();
     ledger.checkBalances(new WorkflowClient(executor));
     operators.forEach(operator -> operator.checkRollbacks(ledger));
     readers.forEach(reader -> reader.checkReads(ledger));
