@@ -16,6 +16,7 @@ import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.api.v1.Failure;
 import io.pinlog.api.v1.LogicManifest;
 import io.pinlog.api.v1.Payload;
+import io.pinlog.api.v1.Pin;
 import io.pinlog.api.v1.ResetWorkflowRequest;
 import io.pinlog.api.v1.StreamRecord;
 import io.pinlog.api.v1.StreamStatus;
@@ -178,13 +179,8 @@ public final class WorkflowTester implements AutoCloseable {
     WorkflowInstance current = getInstance(streamId);
     List<StreamRecord> history = getHistory(streamId);
     ResetTarget target = ResetTarget.findTarget(request, history.iterator());
-    ByteString releaseId = history.get((int) target.position()).getRelease();
-    Release[] writers =
-        releases.stream()
-            .filter(release -> releaseId.isEmpty() || release.getId().equals(releaseId))
-            .toArray(Release[]::new);
     WorkflowDefinition definition =
-        HistoryReplayer.findWorkflow(StreamIds.getType(streamId), target.pin(), writers);
+        findWriter(streamId, history.get((int) target.position()), target.pin());
     WorkflowInstance restored =
         WorkflowInstance.createEmpty(streamId)
             .replayRecords(history.subList(0, (int) target.pinPosition()), pin -> null)
@@ -324,10 +320,13 @@ public final class WorkflowTester implements AutoCloseable {
       if (StreamIds.getType(streamId).equals(projection.getManifest().getStreamType())) {
         MemoryRowStore store = new MemoryRowStore(new HashMap<>());
         EventConverter converter = createConverter(streamId);
+        WorkflowDefinition writer = getInstance(streamId).getDefinition();
         for (StreamRecord record : getHistory(streamId)) {
+          if (record.hasPin()) {
+            writer = findWriter(streamId, record, record.getPin());
+          }
           List<Payload> inputs =
-              converter.listAppliedInputs(
-                  record, getInstance(streamId).getDefinition(), projection::canReadPayload);
+              converter.listAppliedInputs(record, writer, projection::canReadPayload);
           converter
               .createProjectionStep(streamId, record, inputs, projection, Map.of())
               .updateRows(store);
@@ -438,6 +437,15 @@ public final class WorkflowTester implements AutoCloseable {
         .executeInput(
             createConverter(streamId).convertInput(input, instance.getDefinition()::canReadPayload))
         .requireAccepted();
+  }
+
+  private WorkflowDefinition findWriter(String streamId, StreamRecord record, Pin pin) {
+    ByteString releaseId = record.getRelease();
+    Release[] writers =
+        releases.stream()
+            .filter(release -> releaseId.isEmpty() || release.getId().equals(releaseId))
+            .toArray(Release[]::new);
+    return HistoryReplayer.findWorkflow(StreamIds.getType(streamId), pin, writers);
   }
 
   private EventConverter createConverter(String streamId) {

@@ -13,6 +13,7 @@ import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.api.v1.Payload;
 import io.pinlog.api.v1.Pin;
 import io.pinlog.api.v1.StreamChange;
+import io.pinlog.api.v1.StreamHead;
 import io.pinlog.api.v1.StreamRecord;
 import io.pinlog.api.v1.StreamTypeDeployment;
 import io.pinlog.api.v1.VersionAssignment;
@@ -24,6 +25,7 @@ import io.pinlog.engine.ProjectionStep;
 import io.pinlog.engine.Release;
 import io.pinlog.engine.WorkflowDefinition;
 import io.pinlog.engine.WorkflowInstance;
+import io.pinlog.engine.WorkflowResolver;
 import io.pinlog.worker.ownership.OwnedApplication;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -43,6 +45,8 @@ public final class RecordConverter {
   private static final int REPLAY_BATCH_RECORD_COUNT = 16;
 
   private record SchemaKey(String name, int version) {}
+
+  private record Segment(Pin pin, long startPosition) {}
 
   private final class DeployedConverters implements EventConverter.Environment {
     private final Map<SchemaKey, List<Release>> releasesBySchema = new HashMap<>();
@@ -125,20 +129,35 @@ public final class RecordConverter {
     } else if (!mayHaveDroppedEvents(record)) {
       return List.of(record.getPayload());
     }
-    // A completed workflow does not migrate, so its head has the pin of the completing record.
-    Pin pin = await(store.loadHead(change.getStreamId())).getHead().getPin();
+    Segment segment = findSegment(change);
     VersionAssignment assignment =
-        Deployments.findReplayAssignment(deployment, streamType, pin.getLogicVersion());
+        Deployments.findReplayAssignment(deployment, streamType, segment.pin().getLogicVersion());
     ByteString release = assignment == null ? record.getRelease() : assignment.getRelease();
     try {
-      return deriveAppliedInputs(change, pin, release, isReadable);
+      return deriveAppliedInputs(change, segment, release, isReadable);
     } catch (PinlogException e) {
       if (e.isRetryable() || release.equals(record.getRelease())) {
         throw e;
       }
       // After a rollback, only the withdrawn release may be able to replay the stream.
-      return deriveAppliedInputs(change, pin, record.getRelease(), isReadable);
+      return deriveAppliedInputs(change, segment, record.getRelease(), isReadable);
     }
+  }
+
+  /** A reset can reopen a completed workflow, so the record need not be in the last segment. */
+  private Segment findSegment(StreamChange change) {
+    StreamHead head = await(store.loadHead(change.getStreamId())).getHead();
+    long position = change.getRecord().getPosition();
+    if (head.getPinPosition() <= position) {
+      return new Segment(head.getPin(), head.getPinPosition());
+    }
+    return store
+        .scanRecords(change.getStreamId(), 0)
+        .limit(position + 1)
+        .filter(StreamRecord::hasPin)
+        .map(start -> new Segment(start.getPin(), start.getPosition()))
+        .reduce((_, last) -> last)
+        .orElseThrow();
   }
 
   private boolean mayHaveDroppedEvents(StreamRecord record) {
@@ -167,10 +186,10 @@ public final class RecordConverter {
 
   /** A stored count refers to the upcasters of the record's writer. Any other release replays. */
   private List<Payload> deriveAppliedInputs(
-      StreamChange change, Pin pin, ByteString release, Predicate<Payload> isReadable) {
+      StreamChange change, Segment segment, ByteString release, Predicate<Payload> isReadable) {
     StreamRecord record = change.getRecord();
     WorkflowDefinition workflow =
-        context.getRelease(release).getWorkflow(streamType, pin.getLogicVersion());
+        context.getRelease(release).getWorkflow(streamType, segment.pin().getLogicVersion());
     Payload delivered = Inputs.getDeliveredPayload(record);
     if (context.runLogic(() -> workflow.upcastPayload(delivered)).size() <= 1) {
       return List.of(record.getPayload());
@@ -178,17 +197,18 @@ public final class RecordConverter {
     StreamRecord counted =
         record.hasCompletion() && release.equals(record.getRelease())
             ? record
-            : executeAgain(change, pin, workflow);
+            : executeAgain(change, segment, workflow);
     return converter.listAppliedInputs(counted, workflow, isReadable);
   }
 
   /** Replays the history before the record, and returns the record that its input then produces. */
-  private StreamRecord executeAgain(StreamChange change, Pin pin, WorkflowDefinition workflow) {
+  private StreamRecord executeAgain(
+      StreamChange change, Segment segment, WorkflowDefinition workflow) {
     StreamRecord record = change.getRecord();
     WorkflowInstance instance =
         record.getPosition() == 0
-            ? workflow.createInstance(change.getStreamId(), pin)
-            : replayPrefix(change, pin, workflow);
+            ? workflow.createInstance(change.getStreamId(), segment.pin())
+            : replayPrefix(change, segment, workflow);
     StreamRecord result =
         context.runLogic(() -> instance.executeInput(record)).requireAccepted().record();
     if (!result.getDigest().equals(record.getDigest())) {
@@ -199,21 +219,30 @@ public final class RecordConverter {
     return result;
   }
 
-  private WorkflowInstance replayPrefix(StreamChange change, Pin pin, WorkflowDefinition workflow) {
-    WorkflowInstance instance = WorkflowInstance.createEmpty(change.getStreamId());
-    Iterator<List<StreamRecord>> batches =
-        Iterators.partition(
-            store
-                .scanRecords(change.getStreamId(), 0)
-                .limit(change.getRecord().getPosition())
-                .iterator(),
-            REPLAY_BATCH_RECORD_COUNT);
+  private WorkflowInstance replayPrefix(
+      StreamChange change, Segment segment, WorkflowDefinition workflow) {
+    Iterator<StreamRecord> records =
+        store
+            .scanRecords(change.getStreamId(), 0)
+            .limit(change.getRecord().getPosition())
+            .iterator();
+    WorkflowInstance start =
+        replayRecords(
+            WorkflowInstance.createEmpty(change.getStreamId()),
+            Iterators.limit(records, Math.toIntExact(segment.startPosition())),
+            _ -> null);
+    // A head that release 0.1.0 migrated lacks the position of its segment.
+    return replayRecords(start, records, pin -> pin.equals(segment.pin()) ? workflow : null);
+  }
+
+  private WorkflowInstance replayRecords(
+      WorkflowInstance start, Iterator<StreamRecord> records, WorkflowResolver resolver) {
+    WorkflowInstance instance = start;
+    Iterator<List<StreamRecord>> batches = Iterators.partition(records, REPLAY_BATCH_RECORD_COUNT);
     while (batches.hasNext()) {
       WorkflowInstance previous = instance;
       List<StreamRecord> batch = batches.next();
-      instance =
-          context.runLogic(
-              () -> previous.replayRecords(batch, other -> other.equals(pin) ? workflow : null));
+      instance = context.runLogic(() -> previous.replayRecords(batch, resolver));
     }
     return instance;
   }
