@@ -47,3 +47,18 @@ An undo now ignores the records before the last reset, which makes it idempotent
   command took for an outage. It now repeats that workflow once.
 - Undoing a migration stopped the example's projection: its `applyReset` read only the state of version 1, and the replaced
   state had the shape of version 2.
+
+## Under faults
+
+The transfer model and the audit reset workflows, and compute each restored state and task without the engine. Three other
+parts had assumed that a completion or a segment is final. The simulation found the first in its sixth seed, and reading
+found the others, which have tests of their own.
+
+| Assumption | Consequence |
+|---|---|
+| A completing record has the pin of the stream's head | After a reset and a migration, projections and reads with upcasting failed at that record |
+| A stream that both releases fail on can be skipped whole | `finalize --skip-unreplayable` accepted a release that failed on the records after the reset |
+| Every signal ends with an outcome record | A backup could have a reset without the refusals or deliveries that it reports |
+
+A reset stores its refusals in the receivers' partitions before its own record. If it then fails, those signals stay refused,
+as if an operator had failed them. The other order would let a cancelled signal arrive after the reset.

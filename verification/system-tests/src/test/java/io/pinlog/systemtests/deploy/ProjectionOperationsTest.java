@@ -11,7 +11,7 @@ import io.pinlog.client.PinlogClient;
 import io.pinlog.client.ProjectionClient;
 import io.pinlog.client.StoreClient;
 import io.pinlog.client.WorkflowClient;
-import io.pinlog.harness.cluster.CliProcess;
+import io.pinlog.local.cluster.CliProcess;
 import io.pinlog.local.cluster.LocalCluster;
 import io.pinlog.local.cluster.LocalClusterOptions;
 import io.pinlog.local.cluster.LocalNode;
