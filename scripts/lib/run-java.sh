@@ -24,7 +24,10 @@ run_java() {
   read -r -a java_options <<<"${PINLOG_JAVA_OPTIONS:-}"
   # Most commands end before the optimizing compiler pays off.
   case "$1 ${2:-} ${3:-}" in
-    *" node "*) java_options=("@$options_directory/node.options" "${java_options[@]}") ;;
+    *" node "*)
+      (($(nproc) > 1)) || java_options=("@$options_directory/one-core.options" "${java_options[@]}")
+      java_options=("@$options_directory/node.options" "${java_options[@]}")
+      ;;
     *" import start" | *" import verify" | *" stream export" | *" backup "*) ;;
     io.pinlog.cli.Main*) java_options=(-XX:TieredStopAtLevel=1 "${java_options[@]}") ;;
   esac

@@ -46,7 +46,11 @@ public final class JvmOptions {
 
   /** Returns the additional options of stores and workers. */
   public static List<String> readNodeOptions() {
-    return readOptions("node");
+    List<String> options = new ArrayList<>(readOptions("node"));
+    if (Runtime.getRuntime().availableProcessors() == 1) {
+      options.addAll(readOptions("one-core"));
+    }
+    return options;
   }
 
   /** Returns the options that workers have in addition to {@link #readNodeOptions}. */
