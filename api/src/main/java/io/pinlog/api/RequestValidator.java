@@ -101,6 +101,7 @@ public final class RequestValidator {
                   "bytes in record_attempts",
                   command.getRecordAttempts().getSerializedSize(),
                   MAX_ATTEMPTS_BYTES);
+      case RETENTION -> RetentionPolicies.validateCommand(command.getRetention());
       case WRITE_VALUES -> validateWriteValues(command.getWriteValues());
       case OPERATION_NOT_SET -> throw checker.createException("a known operation", "none");
     }
@@ -111,6 +112,9 @@ public final class RequestValidator {
     FieldChecker checker = new FieldChecker("Store", "query");
     if (query.getReadStream().getUpcast() || query.getReadChanges().getUpcast()) {
       throw checker.createException("upcast only in an upcast_query", "it in a store_query");
+    }
+    if (query.getReadStream().getArchived()) {
+      throw checker.createException("archived only in a retention request", "it in a store_query");
     }
     switch (query.getOperationCase()) {
       case READ_STREAM ->
@@ -154,6 +158,11 @@ public final class RequestValidator {
       case LIST_TASKS -> StreamIds.validateStreamId(query.getListTasks().getStreamId());
       case GET_DELIVERY -> validateDelivery(query.getGetDelivery());
       case LIST_DELIVERIES -> Deliveries.validateListing(query.getListDeliveries());
+      case RETENTION -> {
+        if (query.getRetention().hasInspectStream()) {
+          StreamIds.validateStreamId(query.getRetention().getInspectStream().getStreamId());
+        }
+      }
       case LIST_DUE_TASKS, LIST_UNUSED_SNAPSHOTS, GET_PARTITION_STATE -> {}
       case OPERATION_NOT_SET -> throw checker.createException("a known operation", "none");
     }
@@ -210,7 +219,7 @@ public final class RequestValidator {
   public static void validateRecord(String streamId, StreamRecord record) {
     FieldChecker checker = new FieldChecker("Stream", streamId);
     RecordKind kind = record.getKind();
-    if (kind == RecordKind.UNRECOGNIZED) {
+    if (kind == RecordKind.UNRECOGNIZED || kind == RecordKind.DELETED) {
       throw checker.createException("a known record kind", record.getKindValue());
     }
     checker.checkLimit(

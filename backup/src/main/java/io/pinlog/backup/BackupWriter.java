@@ -3,11 +3,13 @@ package io.pinlog.backup;
 import static io.pinlog.client.Futures.await;
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.base.Stopwatch;
 import com.google.protobuf.ByteString;
 import io.pinlog.api.Deployments;
 import io.pinlog.api.Hashes;
 import io.pinlog.api.PinlogException;
 import io.pinlog.api.Protocol;
+import io.pinlog.api.RetentionPolicies;
 import io.pinlog.api.Slots;
 import io.pinlog.api.v1.ApplicationState;
 import io.pinlog.api.v1.BackupFile;
@@ -38,21 +40,36 @@ import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
-/** Adds one backup to a locked directory. The cluster keeps no state for it. */
+/**
+ * Adds one backup to a locked directory. The cluster keeps no state for it.
+ *
+ * <p>A deletion during the copy removes records from before the cut. Another round then adds an
+ * increment with a later cut, until one round has seen no deletion.
+ */
 public final class BackupWriter {
   private static final int MAX_ATTEMPT_COUNT = 100;
   private static final Duration RETRY_DELAY = Duration.ofMillis(500);
 
+  /** Deletions are paused after a round this short, or after this many rounds. */
+  private static final Duration SHORT_ROUND_DURATION = Duration.ofSeconds(10);
+
+  private static final int MAX_UNPAUSED_ROUND_COUNT = 4;
+
   private final PinlogClient client;
   private final ClusterReader reader;
   private final BackupDirectory directory;
-  private final LateRefusals lateRefusals;
+  private LateRefusals lateRefusals;
 
   private final BackupManifest previous;
   private final BackupManifest.Builder manifest;
 
   /** The partitions of the current attempt. */
   private List<GroupInfo> partitions = List.of();
+
+  /** What the previous backup and the completed rounds have copied. */
+  private List<PartitionBackup> copiedPartitions = List.of();
+
+  private int roundNumber;
 
   public BackupWriter(PinlogClient client, BackupDirectory directory) throws IOException {
     this.client = client;
@@ -76,17 +93,29 @@ public final class BackupWriter {
     if (previous.getNumber() > 0) {
       checkPreviousBackup();
     }
+    copiedPartitions = previous.getPartitionsList();
+    boolean pausesDeletions = false;
     for (int attempt = 0; attempt < MAX_ATTEMPT_COUNT; attempt++) {
-      try {
+      Stopwatch stopwatch = Stopwatch.createStarted();
+      int completedCount = roundNumber;
+      try (var _ = pausesDeletions ? new DeletionPause(client) : null) {
         if (tryWriteFiles()) {
           directory.writeManifest(manifest.build());
           return manifest.build();
         }
       } catch (PinlogException e) {
-        if (e.getCode() != ErrorCode.WRONG_PARTITION) {
+        if (e.getFailure().getReason().equals(RetentionPolicies.DELETIONS_MISSED)) {
+          copiedPartitions = List.of();
+        } else if (e.getCode() != ErrorCode.WRONG_PARTITION) {
           throw e;
         }
+        // The next round copies whole partitions.
+        pausesDeletions = false;
       }
+      pausesDeletions |=
+          roundNumber > completedCount
+              && (roundNumber >= MAX_UNPAUSED_ROUND_COUNT
+                  || stopwatch.elapsed().compareTo(SHORT_ROUND_DURATION) < 0);
       Thread.sleep(RETRY_DELAY);
     }
     throw new PinlogException(
@@ -105,10 +134,14 @@ public final class BackupWriter {
     directory.checkFileSizes(previous);
   }
 
-  /** Returns false, before it copies any record, if the configuration changed around the cut. */
+  /**
+   * Returns false if a stream was deleted meanwhile or, before it copies any record, if the
+   * configuration changed around the cut.
+   */
   private boolean tryWriteFiles() throws IOException {
     partitions = await(new ClusterClient(client).listPartitions());
     manifest.clearReleaseFiles();
+    lateRefusals = new LateRefusals(client);
     List<MetadataEntry> metadata = reader.readMetadata();
     List<BackupResponse> initial = reader.readCatalogs(partitions);
     if (initial.stream().anyMatch(response -> response.getCatalog().getRestoring())) {
@@ -127,17 +160,23 @@ public final class BackupWriter {
     writeReleases(metadata, high);
     writeMetadata(metadata);
     Map<Integer, Long> cut = findCut(low, middle, high);
-    manifest.addAllPartitions(
+    copiedPartitions =
         Parallel.mapAll(
             listPartitionIndexes(),
             index -> {
               long logIndex = requireNonNull(cut.get(partitions.get(index).getGroupId()));
               return writePartition(
-                      index, high.get(index).toBuilder().setLogIndex(logIndex).build(), cut)
+                      index,
+                      high.get(index).toBuilder().setLogIndex(logIndex).build(),
+                      cut,
+                      initial.get(index).getLastDeletionIndex())
                   .setStateFile(stateFiles.get(index))
                   .build();
-            }));
-    return true;
+            });
+    roundNumber++;
+    manifest.clearPartitions().addAllPartitions(copiedPartitions);
+    return listDeletionIndexes(initial)
+        .equals(listDeletionIndexes(reader.readCatalogs(partitions)));
   }
 
   private Map<Integer, Long> findCut(
@@ -153,6 +192,7 @@ public final class BackupWriter {
               partition,
               low.get(index).getLogIndex(),
               high.get(index).getLogIndex(),
+              /* deletionIndex= */ 0,
               page ->
                   page.forEach(change -> dependencies.addChange(partition.getGroupId(), change)));
         });
@@ -175,27 +215,42 @@ public final class BackupWriter {
         });
   }
 
+  /** A full copy takes the deletions up to {@code deletionIndex} from the tombstones. */
   private PartitionBackup.Builder writePartition(
-      int index, BackupResponse catalog, Map<Integer, Long> cut) throws IOException {
+      int index, BackupResponse catalog, Map<Integer, Long> cut, long deletionIndex)
+      throws IOException {
     GroupInfo partition = partitions.get(index);
     // The halves of a partition that has split since the previous backup are copied in full.
     PartitionBackup.Builder backup =
-        previous.getPartitionsList().stream()
+        copiedPartitions.stream()
             .filter(candidate -> candidate.getSlots().equals(partition.getSlots()))
             .findAny()
             .orElse(PartitionBackup.getDefaultInstance())
             .toBuilder()
             .setGroupId(partition.getGroupId())
             .setSlots(partition.getSlots());
+    long copiedDeletionIndex = backup.getLogIndex() == 0 ? deletionIndex : 0;
+    if (copiedDeletionIndex > 0) {
+      backup.addRecordFiles(
+          directory.writeCommands(
+              formatRoundFileName(partition, "tombstones"),
+              output ->
+                  reader.readDeletionEntries(
+                      partition,
+                      page ->
+                          writeBatch(
+                              output, RestoreBatch.newBuilder().addAllImportEntries(page)))));
+    }
     if (catalog.getLogIndex() > backup.getLogIndex()) {
       backup.addRecordFiles(
           directory.writeCommands(
-              formatFileName(partition, "records"),
+              formatRoundFileName(partition, "records"),
               output ->
                   reader.readChanges(
                       partition,
                       backup.getLogIndex(),
                       catalog.getLogIndex(),
+                      copiedDeletionIndex,
                       page -> {
                         backup.setRecordCount(backup.getRecordCount() + page.size());
                         writeBatch(output, RestoreBatch.newBuilder().addAllChanges(page));
@@ -210,7 +265,7 @@ public final class BackupWriter {
     if (!refusals.isEmpty()) {
       backup.addRecordFiles(
           directory.writeCommands(
-              formatFileName(partition, "refusals"),
+              formatRoundFileName(partition, "refusals"),
               output ->
                   refusals.forEach(
                       entry ->
@@ -285,6 +340,11 @@ public final class BackupWriter {
         manifest.getNumber(), "partition-" + partition.getGroupId() + "." + kind);
   }
 
+  /** Names a file that the next round keeps. */
+  private String formatRoundFileName(GroupInfo partition, String kind) {
+    return formatFileName(partition, roundNumber == 0 ? kind : "round-" + roundNumber + "." + kind);
+  }
+
   private static void writeBatch(
       Consumer<RestoreCommand.Builder> output, RestoreBatch.Builder builder) {
     RestoreBatch batch = builder.build();
@@ -297,6 +357,10 @@ public final class BackupWriter {
     return catalogs.stream()
         .map(response -> response.getCatalog().getConfigurationIndex())
         .toList();
+  }
+
+  private static List<Long> listDeletionIndexes(List<BackupResponse> catalogs) {
+    return catalogs.stream().map(BackupResponse::getLastDeletionIndex).toList();
   }
 
   /** A running import rewrites its progress and its verification continuously. */

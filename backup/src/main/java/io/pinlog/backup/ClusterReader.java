@@ -24,6 +24,7 @@ import io.pinlog.client.StoreClient;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Function;
 
 /** The blocking, linearizable reads that a backup consists of. Thread-safe. */
 final class ClusterReader {
@@ -64,13 +65,21 @@ final class ClusterReader {
   }
 
   void readImportEntries(GroupInfo partition, Consumer<List<TableEntry>> pageConsumer) {
+    readEntries(partition, BackupQuery.newBuilder()::setReadImportEntries, pageConsumer);
+  }
+
+  void readDeletionEntries(GroupInfo partition, Consumer<List<TableEntry>> pageConsumer) {
+    readEntries(partition, BackupQuery.newBuilder()::setReadDeletionEntries, pageConsumer);
+  }
+
+  private void readEntries(
+      GroupInfo partition,
+      Function<TableEntry, BackupQuery.Builder> createQuery,
+      Consumer<List<TableEntry>> pageConsumer) {
     BackupResponse page = BackupResponse.getDefaultInstance();
     do {
       page =
-          executeQuery(
-                  targetPartition(partition),
-                  BackupQuery.newBuilder().setReadImportEntries(page.getNext()))
-              .getBackup();
+          executeQuery(targetPartition(partition), createQuery.apply(page.getNext())).getBackup();
       pageConsumer.accept(page.getImportEntriesList());
     } while (page.hasNext());
   }
@@ -88,17 +97,22 @@ final class ClusterReader {
     } while (!request.getCursor().isEmpty());
   }
 
-  /** Delivers the records with {@code lowIndex < logIndex <= highIndex}, each stream's in order. */
+  /**
+   * Delivers the records with {@code lowIndex < logIndex <= highIndex}, each stream's in order.
+   * Omits the {@code DELETED} records up to {@code deletionIndex}.
+   */
   void readChanges(
       GroupInfo partition,
       long lowIndex,
       long highIndex,
+      long deletionIndex,
       Consumer<List<StreamChange>> pageConsumer) {
     SubscriptionCursor cursor =
         SubscriptionCursor.newBuilder()
             .setSlots(partition.getSlots())
             .setLowIndex(lowIndex)
             .setHighIndex(lowIndex)
+            .setDeletionIndex(deletionIndex)
             .build();
     while (cursor.getLowIndex() < highIndex) {
       ReadChangesResponse page =

@@ -46,6 +46,7 @@ import io.pinlog.api.v1.ReadValuesRequest;
 import io.pinlog.api.v1.ReadValuesResponse;
 import io.pinlog.api.v1.RecordAttemptsRequest;
 import io.pinlog.api.v1.Request;
+import io.pinlog.api.v1.RetentionRequest;
 import io.pinlog.api.v1.SetParkingRequest;
 import io.pinlog.api.v1.SlotRange;
 import io.pinlog.api.v1.Snapshot;
@@ -234,6 +235,14 @@ public final class StoreClient {
   }
 
   public CompletableFuture<ReadStreamResponse> readStream(ReadStreamRequest request) {
+    if (request.getArchived()) {
+      return executor
+          .execute(
+              targetStream(request.getStreamId())
+                  .setRetention(RetentionRequest.newBuilder().setReadArchive(request))
+                  .build())
+          .thenApply(response -> response.getRetention().getRecords());
+    }
     return executeQuery(
         targetStream(request.getStreamId()),
         StoreQuery.newBuilder().setReadStream(request),
@@ -337,6 +346,15 @@ public final class StoreClient {
   /** Returns the records from {@code fromPosition} to the end of the stream. */
   public Stream<StreamRecord> scanRecords(String streamId, long fromPosition) {
     return PageIterator.streamInOrder(new RecordIterator(this::readStream, streamId, fromPosition));
+  }
+
+  /** Like {@link #scanRecords}, for a stream that a retention policy has archived. */
+  public Stream<StreamRecord> scanArchivedRecords(String streamId, long fromPosition) {
+    return PageIterator.streamInOrder(
+        new RecordIterator(
+            request -> readStream(request.toBuilder().setArchived(true).build()),
+            streamId,
+            fromPosition));
   }
 
   /** Returns the matching heads of every partition, in slot order. Each page is read atomically. */

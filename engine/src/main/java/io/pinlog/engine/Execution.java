@@ -89,7 +89,7 @@ final class Execution implements Tasks.Listener {
           case TIMER_FIRED, EFFECT_FINISHED, SIGNAL_SENT ->
               tasks.findTask(input.getTaskId()) != null;
           case CANCELLED -> true;
-          case EVENT, MIGRATED, RESET, TASK_CANCELLED, UNRECOGNIZED -> false;
+          case EVENT, MIGRATED, RESET, TASK_CANCELLED, DELETED, UNRECOGNIZED -> false;
         };
     if (!isExpected) {
       throw new PinlogException(
@@ -257,7 +257,7 @@ final class Execution implements Tasks.Listener {
       case IMPORTED, IMPORT_COMPLETED -> applyImport(record);
       case SIGNAL_SENT, MIGRATED, CANCELLED, TASK_CANCELLED -> List.of();
       case RESET -> record.getDecisionsList();
-      case EVENT, UNRECOGNIZED ->
+      case EVENT, DELETED, UNRECOGNIZED ->
           throw new PinlogException(
               ErrorCode.UNKNOWN_VERSION,
               "expected a workflow record, found record kind " + record.getKindValue());

@@ -20,6 +20,7 @@ import io.pinlog.engine.loading.UserCode;
 import io.pinlog.engine.schema.Converter;
 import io.pinlog.engine.schema.Manifests;
 import io.pinlog.engine.schema.PayloadReader;
+import io.pinlog.sdk.Deletion;
 import io.pinlog.sdk.JdbcProjector;
 import io.pinlog.sdk.Projection;
 import io.pinlog.sdk.Projector;
@@ -216,7 +217,8 @@ public final class ProjectionDefinition {
                   step,
                   event -> projector.applyEvent(event, info, sql),
                   change -> projector.applyRowChange(change, info, sql),
-                  reset -> projector.applyReset(reset, info, sql)));
+                  reset -> projector.applyReset(reset, info, sql),
+                  deletion -> projector.applyDeletion(deletion, info, sql)));
     } catch (PinlogException e) {
       throw UserCode.addLocation(streamId, record.getPosition(), e);
     }
@@ -242,7 +244,8 @@ public final class ProjectionDefinition {
         step,
         event -> projector.applyEvent(event, info, rows),
         change -> projector.applyRowChange(change, info, rows),
-        reset -> projector.applyReset(reset, info, rows));
+        reset -> projector.applyReset(reset, info, rows),
+        deletion -> projector.applyDeletion(deletion, info, rows));
     return rows;
   }
 
@@ -260,7 +263,8 @@ public final class ProjectionDefinition {
       ProjectionStep step,
       Consumer<Object> applyEvent,
       Consumer<RowChange> applyRowChange,
-      Consumer<StateReset> applyReset)
+      Consumer<StateReset> applyReset,
+      Consumer<Deletion> applyDeletion)
       throws ReflectiveOperationException {
     StreamRecord record = step.record();
     if (record.getKind() == RecordKind.UNRECOGNIZED) {
@@ -270,6 +274,8 @@ public final class ProjectionDefinition {
       RowChanges.applyPayload(record.getPayload(), applyRowChange);
     } else if (record.getKind() == RecordKind.RESET && receivesResets) {
       applyReset.accept(ResetPlanner.describeReset(record));
+    } else if (record.getKind() == RecordKind.DELETED) {
+      applyDeletion.accept(new Deletion(record.getTombstone().getExpired()));
     }
     for (Payload payload : step.events()) {
       // A subscribed name with an unknown schema version fails in the reader; it is not skipped.

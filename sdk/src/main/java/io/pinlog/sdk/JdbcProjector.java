@@ -19,4 +19,7 @@ public interface JdbcProjector<E> {
 
   /** Corrects the rows that mirror the state of a workflow, after an operator has reset it. */
   default void applyReset(StateReset reset, RecordInfo record, SqlBatch sql) {}
+
+  /** Removes what the rows hold of the stream {@code record.streamId()}, which has been deleted. */
+  default void applyDeletion(Deletion deletion, RecordInfo record, SqlBatch sql) {}
 }

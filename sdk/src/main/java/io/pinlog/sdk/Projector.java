@@ -16,6 +16,9 @@ public interface Projector<E, R> {
   /** Corrects the rows that mirror the state of a workflow, after an operator has reset it. */
   default void applyReset(StateReset reset, RecordInfo record, Rows<R> rows) {}
 
+  /** Removes what the rows hold of the stream {@code record.streamId()}, which has been deleted. */
+  default void applyDeletion(Deletion deletion, RecordInfo record, Rows<R> rows) {}
+
   /** Combines two rows with the same key. It must be associative and commutative. */
   R mergeRows(R left, R right);
 }

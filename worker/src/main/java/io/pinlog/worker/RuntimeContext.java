@@ -2,6 +2,7 @@ package io.pinlog.worker;
 
 import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
+import io.pinlog.api.Hashes;
 import io.pinlog.api.PinlogException;
 import io.pinlog.api.RequestExecutor;
 import io.pinlog.api.Slots;
@@ -140,6 +141,16 @@ final class RuntimeContext implements WorkerContext {
   @Override
   public Release getRelease(ByteString release) {
     return releases.getRelease(release);
+  }
+
+  @Override
+  public byte[] downloadRelease(ByteString release) {
+    return Futures.await(releases.downloadJar(release));
+  }
+
+  @Override
+  public Release loadRelease(byte[] jar) {
+    return releases.loadRelease(Hashes.computeSha256(jar), jar);
   }
 
   @Override

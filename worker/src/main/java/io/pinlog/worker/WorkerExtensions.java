@@ -5,6 +5,7 @@ import io.pinlog.worker.extension.WorkerContext;
 import io.pinlog.worker.extension.WorkerExtension;
 import io.pinlog.worker.imports.MappingCheckExtension;
 import io.pinlog.worker.projection.ProjectionExtension;
+import io.pinlog.worker.retention.RetentionExtension;
 import java.util.List;
 import java.util.function.Function;
 
@@ -15,6 +16,7 @@ public final class WorkerExtensions {
           DeployExtension::new,
           ProjectionExtension::new,
           UpcastExtension::new,
+          RetentionExtension::new,
           MappingCheckExtension::new);
 
   private WorkerExtensions() {}

@@ -3,6 +3,7 @@ package io.pinlog.cli.deploy;
 import static io.pinlog.client.Futures.await;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.google.auto.service.AutoService;
 import io.pinlog.api.PinlogException;
 import io.pinlog.api.v1.ErrorCode;
@@ -11,8 +12,10 @@ import io.pinlog.api.v1.ReplayJob;
 import io.pinlog.cli.TopLevelCommand;
 import io.pinlog.client.DeployClient;
 import io.pinlog.client.PinlogClient;
+import io.pinlog.client.RetentionClient;
 import io.pinlog.server.http.ApiJson;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -47,8 +50,18 @@ public final class ReplayCommand extends ProgressCommand implements TopLevelComm
       description = "Replay on this release the logic versions that it implements.")
   private @Nullable Path jar;
 
+  @Option(
+      names = "--archived",
+      description =
+          "Replay, on its archived releases, one stream that a retention policy has archived.")
+  private boolean archived;
+
   @Override
   protected void runCommand(PinlogClient client) {
+    if (archived) {
+      replayArchivedStream(client);
+      return;
+    }
     if (!streamId.isEmpty() && !streamType.isEmpty()) {
       throw new PinlogException(
           ErrorCode.INVALID_ARGUMENT, "Expected either STREAM or --type, found both");
@@ -80,5 +93,21 @@ public final class ReplayCommand extends ProgressCommand implements TopLevelComm
                 result.getFailureCount(),
                 RolloutText.formatDivergedHistories(result).map(text -> " " + text).orElse("")));
     requireNoFailures(result);
+  }
+
+  private void replayArchivedStream(PinlogClient client) {
+    if (streamId.isEmpty() || !streamType.isEmpty() || jar != null) {
+      throw new PinlogException(
+          ErrorCode.INVALID_ARGUMENT,
+          "Expected --archived with STREAM, and without --type and --jar");
+    }
+    long recordCount =
+        await(
+                new RetentionClient(client.withTimeout(Duration.ofMinutes(10)))
+                    .replayArchivedStream(streamId))
+            .getNextPosition();
+    printResult(
+        new Result(1, recordCount, 0, JsonNodeFactory.instance.arrayNode(), 0),
+        "Replayed %,d archived records of %s: 0 mismatches.".formatted(recordCount, streamId));
   }
 }

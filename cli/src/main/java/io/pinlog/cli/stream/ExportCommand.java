@@ -17,6 +17,7 @@ import io.pinlog.server.http.ApiJson;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
+import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Queue;
@@ -43,6 +44,11 @@ final class ExportCommand extends ClientCommand {
       description = "Write a new binary history file. Default: JSON Lines on standard output.")
   private @Nullable Path outputFile;
 
+  @Option(
+      names = "--archived",
+      description = "Export one stream that a retention policy has archived.")
+  private boolean archived;
+
   @Override
   protected void runCommand(PinlogClient client) throws IOException {
     StoreClient store = new StoreClient(client);
@@ -59,7 +65,7 @@ final class ExportCommand extends ClientCommand {
     JsonOutput.printJsonLines(Iterators.transform(changes, ApiJson::formatChange));
   }
 
-  private static Iterator<Iterator<StreamChange>> prefetchHistories(
+  private Iterator<Iterator<StreamChange>> prefetchHistories(
       StoreClient store, Iterator<String> streamIds) {
     Queue<Iterator<StreamChange>> histories = new ArrayDeque<>();
     return new AbstractIterator<>() {
@@ -71,20 +77,34 @@ final class ExportCommand extends ClientCommand {
             histories.add(startReading(store, streamIds.next()));
           }
         }
-        return histories.isEmpty() ? endOfData() : histories.remove();
+        return histories.isEmpty() ? endOfData() : skipIfDeleted(histories.remove());
       }
     };
   }
 
-  private static Iterator<StreamChange> startReading(StoreClient store, String streamId) {
-    return store
-        .scanRecords(streamId, 0)
+  /**
+   * Omits a listed stream that was deleted before its first page. Part of a history is an error.
+   */
+  private Iterator<StreamChange> skipIfDeleted(Iterator<StreamChange> history) {
+    try {
+      var _ = history.hasNext();
+      return history;
+    } catch (PinlogException e) {
+      if (e.getCode() != ErrorCode.STREAM_DELETED || scope.contains("/")) {
+        throw e;
+      }
+      return Collections.emptyIterator();
+    }
+  }
+
+  private Iterator<StreamChange> startReading(StoreClient store, String streamId) {
+    return (archived ? store.scanArchivedRecords(streamId, 0) : store.scanRecords(streamId, 0))
         .map(record -> StreamChange.newBuilder().setStreamId(streamId).setRecord(record).build())
         .iterator();
   }
 
   private Iterator<String> listStreamIds(StoreClient store) {
-    if (scope.contains("/")) {
+    if (archived || scope.contains("/")) {
       return List.of(scope).iterator();
     }
     StreamIds.validateName("stream type", scope);

@@ -40,6 +40,11 @@ final class ReadCommand extends ClientCommand {
       description = "Print each input in its current shape: zero or more events for each record.")
   private boolean upcast;
 
+  @Option(
+      names = "--archived",
+      description = "Read one stream that a retention policy has archived.")
+  private boolean archived;
+
   @Override
   protected void runCommand(PinlogClient client) {
     ReadStreamResponse page =
@@ -51,6 +56,7 @@ final class ReadCommand extends ClientCommand {
                         .setFromPosition(fromPosition)
                         .setMaxRecordCount(maxRecordCount)
                         .setUpcast(upcast)
+                        .setArchived(archived)
                         .build()));
     ObjectNode json = ApiJson.formatRecordPage(page);
     TextTable table =

@@ -2,17 +2,19 @@ package io.pinlog.cli.stream;
 
 import com.google.auto.service.AutoService;
 import io.pinlog.cli.TopLevelCommand;
+import io.pinlog.cli.retention.DeleteCommand;
 import picocli.CommandLine.Command;
 
 /** {@code pinlog stream}. */
 @AutoService(TopLevelCommand.class)
 @Command(
     name = "stream",
-    description = "Read, append to, hand off and export streams.",
+    description = "Read, append to, hand off, export and delete streams.",
     subcommands = {
       ReadCommand.class,
       AppendCommand.class,
       HandoffCommand.class,
-      ExportCommand.class
+      ExportCommand.class,
+      DeleteCommand.ForStream.class
     })
 public final class StreamCommand implements TopLevelCommand {}

@@ -33,6 +33,11 @@ public record Table(int id) {
 
   public static final Table REFUSED_DELIVERY_COUNTS = new Table(27);
 
+  /** Like the next table's, its keys start with a string and a long, which the slot follows. */
+  public static final Table CLOSE_TIMES = new Table(28);
+
+  public static final Table DELETION_NOTICES = new Table(29);
+
   public Table {
     if (id < MIN_ID || id > MAX_ID) {
       throw new IllegalArgumentException(
@@ -43,11 +48,11 @@ public record Table(int id) {
   /** Returns the slot to which a key of a table belongs, or {@link #NO_SLOT}. */
   public static int getSlot(int tableId, ByteString key) {
     int offset = tableId == QUEUE.id ? Long.BYTES : 0;
-    if (tableId == NAMED_VALUES_ID) {
+    if (tableId == NAMED_VALUES_ID || tableId == CLOSE_TIMES.id || tableId == DELETION_NOTICES.id) {
       while (offset < key.size() && key.byteAt(offset) != 0) {
         offset++;
       }
-      offset++;
+      offset += tableId == NAMED_VALUES_ID ? 1 : 1 + Long.BYTES;
     }
     return tableId >= MIN_SHARED_ID || offset + Short.BYTES > key.size()
         ? NO_SLOT

@@ -33,9 +33,15 @@ public final class ImportBackup {
   private ImportBackup() {}
 
   public static BackupResponse readEntries(HistoryReader reader, TableEntry start) {
+    return readEntries(reader, TABLES, start);
+  }
+
+  /** Reads a page of {@code tables}, which are in order of ID. */
+  public static BackupResponse readEntries(
+      HistoryReader reader, List<Table> tables, TableEntry start) {
     BackupResponse.Builder page = BackupResponse.newBuilder();
     AtomicLong pageBytes = new AtomicLong();
-    for (Table table : TABLES) {
+    for (Table table : tables) {
       if (table.id() >= start.getTableId() && !page.hasNext()) {
         reader.scanRange(
             table,

@@ -8,10 +8,15 @@ import io.pinlog.api.v1.Delivery;
 import io.pinlog.api.v1.DeliveryId;
 import io.pinlog.api.v1.DeliveryStatus;
 import io.pinlog.api.v1.ErrorCode;
+import io.pinlog.api.v1.Failure;
 import io.pinlog.core.history.HistoryReader;
 import io.pinlog.core.history.HistoryTransaction;
 import io.pinlog.core.history.KeyBuilder;
+import io.pinlog.core.history.Keys;
+import io.pinlog.core.history.StoredMessages;
 import io.pinlog.core.history.StreamKey;
+import java.util.ArrayList;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -61,7 +66,39 @@ final class DeliveryOutcomes {
     return refusal;
   }
 
+  /** Returns the last delivery from each of at most {@code maxCount} senders. */
+  static List<DeliveryId> listLastApplied(
+      HistoryReader reader, StreamKey receiver, String afterSenderId, int maxCount) {
+    List<DeliveryId> ids = new ArrayList<>();
+    reader.scanRange(
+        Tables.LAST_DELIVERIES,
+        Keys.getSuccessor(receiver.startKey().addString(afterSenderId).build()),
+        Keys.getPrefixEnd(receiver.toBytes()),
+        (key, value) -> {
+          ids.add(
+              StoredMessages.parseMessage(DeliveryId.parser(), value).toBuilder()
+                  .setSenderIdBytes(key.substring(receiver.toBytes().size(), key.size() - 1))
+                  .build());
+          return ids.size() < maxCount;
+        });
+    return ids;
+  }
+
+  /**
+   * A tombstone refuses every delivery. No sender asks about an applied one again, because a
+   * receiver is deleted only after its senders have recorded those.
+   */
   static Delivery getOutcome(HistoryReader reader, StreamKey receiver, Delivery delivery) {
+    if (StreamDeletion.findTombstone(reader, receiver) != null) {
+      return delivery.toBuilder()
+          .setStatus(DeliveryStatus.DELIVERY_REFUSED)
+          .setFailure(
+              Failure.newBuilder()
+                  .setCode(ErrorCode.REJECTED)
+                  .setReason("WORKFLOW_DELETED")
+                  .setMessage("Stream " + receiver + " has been deleted"))
+          .build();
+    }
     Delivery refusal = findRefusal(reader, receiver, delivery.getId());
     if (refusal != null) {
       return refusal;

@@ -44,6 +44,7 @@ final class Handoff {
 
   /** Returns the new epoch, or the original one if the request has been applied before. */
   long handOffStream(StreamKey stream) {
+    StreamDeletion.checkNotDeleted(context.transaction, stream);
     return applyOnce(
         stream.getSlot(),
         () -> {

@@ -215,7 +215,8 @@ public final class PartitionStateMachine extends HistoryStateMachine {
 
   private Response applyRequest(CommandContext context, Request request) {
     if ((request.getStoreCommand().hasRefuseDelivery()
-            || request.getStoreCommand().hasRecordAttempts())
+            || request.getStoreCommand().hasRecordAttempts()
+            || request.getStoreCommand().hasRetention())
         && context.featureLevel < FeatureLevels.SECOND_LEVEL) {
       // An older build parses it as a command without an operation.
       request = request.toBuilder().setStoreCommand(StoreCommand.getDefaultInstance()).build();
@@ -280,6 +281,7 @@ public final class PartitionStateMachine extends HistoryStateMachine {
               context.transaction,
               resolveStream(slots, request, command.getRecordAttempts().getStreamId()),
               command.getRecordAttempts());
+      case RETENTION -> RetentionCommands.applyCommand(context, command.getRetention(), response);
       case WRITE_VALUES -> Values.writeValues(context, command.getWriteValues());
       case OPERATION_NOT_SET ->
           throw new IllegalStateException("A command without an operation passed validation");
@@ -342,6 +344,8 @@ public final class PartitionStateMachine extends HistoryStateMachine {
           response.setListUnusedSnapshots(
               Snapshots.listUnusedSnapshots(
                   view, loadCatalog(view), query.getListUnusedSnapshots()));
+      case RETENTION ->
+          RetentionCommands.answerQuery(view, loadCatalog(view), slots, query.getRetention());
       case GET_PARTITION_STATE -> response.setPartitionState(getPartitionState(view));
       case OPERATION_NOT_SET ->
           throw new IllegalStateException("A query without an operation passed validation");
@@ -355,7 +359,11 @@ public final class PartitionStateMachine extends HistoryStateMachine {
           BackupResponse.newBuilder()
               .setCatalog(catalog.getStored())
               .setLogIndex(catalog.toLogIndex(view.getAppliedIndex()))
+              .setLastDeletionIndex(DeletionNotices.getLastDeletionIndex(view))
               .build();
+      case READ_DELETION_ENTRIES ->
+          ImportBackup.readEntries(
+              view, RetentionTables.BACKUP_TABLES, query.getReadDeletionEntries());
       case READ_IMPORT_ENTRIES -> ImportBackup.readEntries(view, query.getReadImportEntries());
       default ->
           throw createRefusal(

@@ -139,6 +139,10 @@ final class PendingTasks implements Tasks.Listener {
     visitTasks(Tasks.TIMER_ID_PREFIX, this::removeTask);
   }
 
+  void deleteAllTasks() {
+    visitTasks("", this::removeTask);
+  }
+
   /** Adds every task to the due index, or removes every task from it. */
   void setScheduled(boolean scheduled) {
     visitTasks("", scheduled ? this::scheduleTask : this::unscheduleTask);

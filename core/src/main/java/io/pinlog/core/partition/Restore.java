@@ -9,6 +9,7 @@ import io.pinlog.api.v1.BackupResponse;
 import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.api.v1.LogIndexGap;
 import io.pinlog.api.v1.RangeOwnership;
+import io.pinlog.api.v1.RecordKind;
 import io.pinlog.api.v1.Response;
 import io.pinlog.api.v1.RestoreBatch;
 import io.pinlog.api.v1.RestoreCommand;
@@ -16,6 +17,7 @@ import io.pinlog.api.v1.StoredCatalog;
 import io.pinlog.api.v1.StreamChange;
 import io.pinlog.api.v1.StreamHead;
 import io.pinlog.api.v1.StreamRecord;
+import io.pinlog.api.v1.TableEntry;
 import io.pinlog.core.command.EncodedRecord;
 import io.pinlog.core.history.StreamKey;
 import io.pinlog.core.history.Table;
@@ -95,21 +97,36 @@ final class Restore {
     }
     batch.getImportEntriesList().stream()
         .filter(entry -> included.test(Table.getSlot(entry.getTableId(), entry.getKey())))
-        .forEach(entry -> ImportBackup.restoreEntry(context.transaction, entry));
+        .forEach(entry -> loadEntry(context, entry));
+  }
+
+  private static void loadEntry(CommandContext context, TableEntry entry) {
+    if (context.featureLevel < FeatureLevels.SECOND_LEVEL
+        || !RetentionTables.restoreEntry(context.transaction, entry)) {
+      ImportBackup.restoreEntry(context.transaction, entry);
+    }
   }
 
   private static void loadRecord(CommandContext context, StreamChange change) {
     StreamRecord record = change.getRecord();
-    StreamWriter writer =
-        openWriter(
-            new CommandContext(
-                context.transaction,
-                record.getLogIndex(),
-                context.slots,
-                context.featureLevel,
-                context.raisedStreamTypes,
-                context.getCatalog()),
-            change.getStreamId());
+    CommandContext original =
+        new CommandContext(
+            context.transaction,
+            record.getLogIndex(),
+            context.slots,
+            context.featureLevel,
+            context.raisedStreamTypes,
+            context.getCatalog());
+    StreamIds.validateStreamId(change.getStreamId());
+    StreamKey stream = new StreamKey(change.getStreamId());
+    if (record.getKind() == RecordKind.DELETED
+        && context.featureLevel >= FeatureLevels.SECOND_LEVEL) {
+      StreamDeletion.removeStream(original, stream, record.getTombstone(), record.getTimeMs());
+      return;
+    } else if (StreamDeletion.findTombstone(context.transaction, stream) != null) {
+      return; // An interrupted restore has already loaded the stream's deletion.
+    }
+    StreamWriter writer = new StreamWriter(original, stream);
     long position = writer.getHead().getNextPosition();
     if (record.getPosition() < position) {
       return;

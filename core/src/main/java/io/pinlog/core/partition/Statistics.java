@@ -5,7 +5,9 @@ import io.pinlog.api.Deployments;
 import io.pinlog.api.Slots;
 import io.pinlog.api.Splits;
 import io.pinlog.api.StreamIds;
+import io.pinlog.api.v1.Pin;
 import io.pinlog.api.v1.SlotRange;
+import io.pinlog.api.v1.StreamState;
 import io.pinlog.api.v1.StreamStateOrBuilder;
 import io.pinlog.api.v1.StreamStatus;
 import io.pinlog.api.v1.VersionCount;
@@ -16,6 +18,7 @@ import io.pinlog.core.history.Keys;
 import io.pinlog.core.history.StoredMessages;
 import io.pinlog.core.history.StreamKey;
 import io.pinlog.core.history.Table;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -106,6 +109,25 @@ final class Statistics {
       boolean migrated = before.logicVersion() != after.logicVersion();
       addStreams(context, stream, before, -1, migrated ? 1 : 0);
       addStreams(context, stream, after, 1, 0);
+    }
+  }
+
+  /** Must precede the removal of the stream's previous pins. */
+  static void countDeletion(CommandContext context, StreamKey stream, StreamState state) {
+    addStreams(context, stream, Category.fromState(state), -1, 0);
+    List<Integer> versions = new ArrayList<>();
+    if (state.getMigrated()) {
+      context.transaction.scanPrefix(
+          Tables.PREVIOUS_PINS,
+          stream.toBytes(),
+          (_, pin) ->
+              versions.add(StoredMessages.parseMessage(Pin.parser(), pin).getLogicVersion()));
+    }
+    versions.add(state.getPin().getLogicVersion());
+    for (int index = 0; index < versions.size() - 1; index++) {
+      if (!versions.get(index).equals(versions.get(index + 1))) {
+        addStreams(context, stream, new Category(versions.get(index), false, false), 0, -1);
+      }
     }
   }
 

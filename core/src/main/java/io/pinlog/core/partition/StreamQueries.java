@@ -48,6 +48,9 @@ final class StreamQueries {
     this.stream = stream;
     this.state = view.getStream(stream);
     this.head = state.getHead();
+    if (head.getNextPosition() == 0) {
+      StreamDeletion.checkNotDeleted(view, stream);
+    }
   }
 
   /** Ends before a stream that a split has moved away, unless that is the first. */

@@ -15,6 +15,7 @@ import io.pinlog.api.v1.StreamRecord;
 import io.pinlog.api.v1.StreamRecordOrBuilder;
 import io.pinlog.api.v1.StreamState;
 import io.pinlog.api.v1.StreamStateOrBuilder;
+import io.pinlog.api.v1.StreamStatus;
 import io.pinlog.core.command.EncodedRecord;
 import io.pinlog.core.history.HistoryReader;
 import io.pinlog.core.history.Keys;
@@ -43,6 +44,9 @@ final class StreamWriter {
     this.originalCategory =
         state.getNextPosition() == 0 ? null : Statistics.Category.fromState(state);
     this.tasks = new PendingTasks(context.transaction, stream, state.getTaskCount());
+    if (originalCategory == null) {
+      StreamDeletion.checkNotDeleted(context.transaction, stream);
+    }
   }
 
   /** Returns the pin under which the record at {@code position} was written. */
@@ -139,6 +143,23 @@ final class StreamWriter {
         .setDigest(record.getDigest())
         .setStatus(Tasks.deriveStatus(state.getStatus(), record))
         .setLastKind(kind);
+    if (kind == RecordKind.RESET) {
+      ClosedStreams.removeFromIndex(context.transaction, stream, state);
+    }
+    if (state.getStatus() != StreamStatus.STREAM_OPEN
+        && context.featureLevel >= FeatureLevels.SECOND_LEVEL) {
+      indexClosedStream(encoded);
+    }
+  }
+
+  /** The outcome of a task, which may follow the closing record, does not change the close time. */
+  private void indexClosedStream(EncodedRecord last) {
+    if (state.getCloseTimeMs() > 0) {
+      state.setLastLogIndex(context.logIndex);
+    } else {
+      long timeMs = StoredMessages.parseMessage(StreamRecord.parser(), last.body()).getTimeMs();
+      ClosedStreams.addToIndex(context.transaction, stream, state, timeMs, context.logIndex);
+    }
   }
 
   /** Parks the stream, or unparks it if {@code parking} is null. */

@@ -20,6 +20,8 @@ import java.util.function.Predicate;
 
 /** Serves subscription pages. The partition keeps no state for a subscriber. */
 final class Subscriptions {
+  private static final int MAX_NOTICE_COUNT = 1000;
+
   private Subscriptions() {}
 
   static ReadChangesResponse readChanges(
@@ -46,33 +48,62 @@ final class Subscriptions {
         request.hasMaxLogIndex() ? Math.min(lastLogIndex, request.getMaxLogIndex()) : lastLogIndex;
     Predicate<String> streamFilter =
         streamId -> streamTypes.isEmpty() || streamTypes.contains(StreamIds.getType(streamId));
-    SubscriptionCursor next =
-        request.getSerialized()
-            ? view.scanChangeBytes(
-                cursor,
-                maxLogIndex,
-                streamFilter,
-                (streamId, record) -> {
-                  SerializedChange change =
-                      SerializedChange.newBuilder().setStreamId(streamId).setRecord(record).build();
-                  return limit.tryAdd(change) && serializedChanges.add(change);
-                })
-            : view.scanChanges(
-                cursor,
-                maxLogIndex,
-                streamFilter,
-                change -> limit.tryAdd(change) && changes.add(change));
+    SubscriptionCursor.Builder start = cursor.toBuilder();
+    boolean hasAllNotices =
+        DeletionNotices.scanNotices(
+            view,
+            start,
+            streamTypes,
+            maxLogIndex,
+            MAX_NOTICE_COUNT,
+            notice ->
+                changes.size() < MAX_NOTICE_COUNT && limit.tryAdd(notice) && changes.add(notice));
+    if (request.getSerialized()) {
+      changes.forEach(
+          notice ->
+              serializedChanges.add(
+                  SerializedChange.newBuilder()
+                      .setStreamId(notice.getStreamId())
+                      .setRecord(notice.getRecord().toByteString())
+                      .build()));
+      changes.clear();
+    }
+    SubscriptionCursor next = start.build();
+    if (hasAllNotices) {
+      next =
+          request.getSerialized()
+              ? view.scanChangeBytes(
+                  next,
+                  maxLogIndex,
+                  streamFilter,
+                  (streamId, record) -> {
+                    SerializedChange change =
+                        SerializedChange.newBuilder()
+                            .setStreamId(streamId)
+                            .setRecord(record)
+                            .build();
+                    return limit.tryAdd(change) && serializedChanges.add(change);
+                  })
+              : view.scanChanges(
+                  next,
+                  maxLogIndex,
+                  streamFilter,
+                  change -> limit.tryAdd(change) && changes.add(change));
+    }
     return ReadChangesResponse.newBuilder()
         .addAllChanges(changes)
         .addAllSerializedChanges(serializedChanges)
-        .setCursor(next)
+        .setCursor(next.toBuilder().setDeletionIndex(start.getDeletionIndex()))
         .setCaughtUp(next.getLowIndex() == lastLogIndex)
         .build();
   }
 
   /** A subscriber whose cursor is in a gap may have received records that the restore lost. */
   private static void checkOutsideGaps(Catalog catalog, SubscriptionCursor cursor) {
-    long index = cursor.getLastKey().isEmpty() ? cursor.getLowIndex() : cursor.getHighIndex();
+    long index =
+        Math.max(
+            cursor.getDeletionIndex(),
+            cursor.getLastKey().isEmpty() ? cursor.getLowIndex() : cursor.getHighIndex());
     for (LogIndexGap gap : catalog.getStored().getLogIndexGapsList()) {
       if (index > gap.getStart() && index <= gap.getEnd()) {
         throw createRefusal(

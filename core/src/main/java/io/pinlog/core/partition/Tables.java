@@ -15,8 +15,11 @@ final class Tables {
   static final Table STALE_APPEND_COUNTS = new Table(24);
   static final Table LAST_DELIVERIES = new Table(25);
   static final Table REFUSED_DELIVERIES = Table.REFUSED_DELIVERIES;
+  static final Table CLOSE_TIMES = Table.CLOSE_TIMES;
+  static final Table DELETION_NOTICES = Table.DELETION_NOTICES;
   static final Table CATALOG = new Table(41);
   static final Table HANDOFF_RING = new Table(42);
+  static final Table RETENTION = new Table(52);
 
   private Tables() {}
 }

@@ -126,7 +126,7 @@ public final class Dispatcher {
               dispatch.addToGroup(request, commands);
           case STORE_QUERY, IMPORT_QUERY, METADATA_QUERY, BACKUP_QUERY ->
               dispatch.addToGroup(request, LocalGroup.isScan(request) ? scans : queries);
-          case WORKFLOW, DELIVERY, DEPLOY, PROJECTION, UPCAST_QUERY, CHECK_MAPPING ->
+          case WORKFLOW, DELIVERY, RETENTION, DEPLOY, PROJECTION, UPCAST_QUERY, CHECK_MAPPING ->
               workerCalls.add(dispatch.createWorkerCall(request));
           case CLUSTER, BLOB, TOKEN, FAN_OUT -> dispatch.executeOnNode(request);
           case OPERATION_NOT_SET ->

@@ -44,6 +44,7 @@ import io.pinlog.client.DeployClient;
 import io.pinlog.client.Futures;
 import io.pinlog.client.PinlogClient;
 import io.pinlog.client.ProjectionClient;
+import io.pinlog.client.RetentionClient;
 import io.pinlog.client.StoreClient;
 import io.pinlog.client.StreamPager;
 import io.pinlog.client.VersionCounts;
@@ -53,6 +54,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 
 /** The operations behind the HTTP routes and the gRPC services. Thread-safe; methods block. */
 public final class Forwarder {
@@ -136,6 +138,11 @@ public final class Forwarder {
   public Delivery failDelivery(FailDeliveryRequest request) {
     return awaitResponse(
         new DeliveryClient(executor).failDelivery(request.getId(), request.getReason()));
+  }
+
+  /** Makes {@code call} with the rights of the caller, and waits for its result. */
+  public <T> T callRetention(Function<RetentionClient, CompletableFuture<T>> call) {
+    return Futures.await(call.apply(new RetentionClient(executor)));
   }
 
   public SubscriptionReader openSubscription(SubscribeRequest request) {

@@ -23,6 +23,7 @@ public interface LocalGroup {
     return switch (query.getStoreQuery().getOperationCase()) {
       case READ_HISTORIES, LIST_STREAMS, LIST_DELIVERIES, READ_CHANGES, LIST_UNUSED_SNAPSHOTS ->
           true;
+      case RETENTION -> query.getStoreQuery().getRetention().hasListClosedStreams();
       default -> query.hasBackupQuery();
     };
   }

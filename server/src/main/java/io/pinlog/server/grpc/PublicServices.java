@@ -13,10 +13,13 @@ import io.pinlog.api.v1.DeployServiceGrpc;
 import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.api.v1.ProjectionServiceGrpc;
 import io.pinlog.api.v1.ReleaseManifest;
+import io.pinlog.api.v1.RetentionServiceGrpc;
+import io.pinlog.api.v1.RetentionStatusList;
 import io.pinlog.api.v1.StreamServiceGrpc;
 import io.pinlog.api.v1.SubscribeRequest;
 import io.pinlog.api.v1.SubscriptionPage;
 import io.pinlog.api.v1.WorkflowServiceGrpc;
+import io.pinlog.client.RetentionClient;
 import io.pinlog.server.forward.Forwarder;
 import io.pinlog.server.forward.ForwarderFactory;
 import io.pinlog.server.forward.SubscriptionReader;
@@ -55,6 +58,10 @@ public final class PublicServices {
             .addMethod(
                 StreamServiceGrpc.getReadStreamMethod(), createHandler(Forwarder::readStream))
             .addMethod(
+                StreamServiceGrpc.getDeleteStreamMethod(),
+                createRetentionHandler(
+                    (client, request) -> client.deleteStream(request.getStreamId())))
+            .addMethod(
                 StreamServiceGrpc.getListStreamsMethod(), createHandler(Forwarder::listStreams))
             .addMethod(
                 StreamServiceGrpc.getSubscribeMethod(),
@@ -77,12 +84,42 @@ public final class PublicServices {
             .addMethod(
                 WorkflowServiceGrpc.getCancelTaskMethod(), createHandler(Forwarder::cancelTask))
             .addMethod(
+                WorkflowServiceGrpc.getDeleteWorkflowMethod(),
+                createRetentionHandler(
+                    (client, request) -> client.deleteWorkflow(request.getStreamId())))
+            .addMethod(
                 WorkflowServiceGrpc.getCancelWorkflowMethod(),
                 createHandler(Forwarder::cancelWorkflow))
             .addMethod(
                 WorkflowServiceGrpc.getUnparkWorkflowMethod(),
                 createHandler(
                     (forwarder, request) -> forwarder.unparkWorkflow(request.getStreamId())))
+            .build(),
+        ServerServiceDefinition.builder(RetentionServiceGrpc.getServiceDescriptor())
+            .addMethod(
+                RetentionServiceGrpc.getSetRetentionPolicyMethod(),
+                createRetentionHandler(RetentionClient::setPolicy))
+            .addMethod(
+                RetentionServiceGrpc.getPreviewRetentionPolicyMethod(),
+                createRetentionHandler(RetentionClient::previewPolicy))
+            .addMethod(
+                RetentionServiceGrpc.getGetRetentionPolicyMethod(),
+                createRetentionHandler((client, scope) -> client.getPolicy(scope.getStreamType())))
+            .addMethod(
+                RetentionServiceGrpc.getListRetentionPoliciesMethod(),
+                createRetentionHandler(
+                    (client, scope) ->
+                        client
+                            .listPolicies(scope.getStreamType())
+                            .thenApply(
+                                policies ->
+                                    RetentionStatusList.newBuilder()
+                                        .addAllPolicies(policies)
+                                        .build())))
+            .addMethod(
+                RetentionServiceGrpc.getRemoveRetentionPolicyMethod(),
+                createRetentionHandler(
+                    (client, scope) -> client.removePolicy(scope.getStreamType())))
             .build(),
         ServerServiceDefinition.builder(ProjectionServiceGrpc.getServiceDescriptor())
             .addMethod(
@@ -127,6 +164,13 @@ public final class PublicServices {
               (ServerCallStreamObserver<R>) observer,
               input -> operation.apply(forwarder, input));
         });
+  }
+
+  private <Q extends Message, R extends Message> ServerCallHandler<Q, R> createRetentionHandler(
+      BiFunction<RetentionClient, Q, CompletableFuture<R>> operation) {
+    return createHandler(
+        (forwarder, request) ->
+            forwarder.callRetention(client -> operation.apply(client, request)));
   }
 
   private <Q extends Message, R extends Message> void startCall(

@@ -18,6 +18,7 @@ import io.pinlog.api.v1.GetWorkflowResponse;
 import io.pinlog.api.v1.Payload;
 import io.pinlog.api.v1.ProjectionView;
 import io.pinlog.api.v1.ReadStreamResponse;
+import io.pinlog.api.v1.RecordKind;
 import io.pinlog.api.v1.SignalResponse;
 import io.pinlog.api.v1.StreamChange;
 import io.pinlog.api.v1.StreamHead;
@@ -116,6 +117,10 @@ public final class ApiJson {
     }
     if (record.hasDeliveryId()) {
       json.setAll(DeliveryJson.formatId(record.getDeliveryId()));
+    }
+    if (record.getKind() == RecordKind.DELETED) {
+      json.put("expired", record.getTombstone().getExpired())
+          .put("archived", record.getTombstone().getArchiveNumber() > 0);
     }
     if (record.hasReset()) {
       json.set("reset", RepairJson.formatSummary(record.getReset()));

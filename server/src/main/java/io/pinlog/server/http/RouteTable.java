@@ -54,6 +54,7 @@ public final class RouteTable {
     RouteTable routes = new RouteTable();
     WorkflowRoutes.addRoutes(routes);
     StreamRoutes.addRoutes(routes);
+    RetentionRoutes.addRoutes(routes);
     AdminRoutes.addRoutes(routes, imports);
     ConsoleRoutes.addRoutes(routes);
     NodeRoutes.addRoutes(routes, readinessProblem, registry);

@@ -37,7 +37,13 @@ final class StreamRoutes {
 
   static void addRoutes(RouteTable routes) {
     routes.addJsonRoute(
-        GET, "/v1/streams/{type}/{key}", StreamRoutes::readStream, "from", "limit", "upcast");
+        GET,
+        "/v1/streams/{type}/{key}",
+        StreamRoutes::readStream,
+        "from",
+        "limit",
+        "upcast",
+        "archived");
     routes.addJsonRoute(POST, "/v1/streams/{type}/{key}/records", StreamRoutes::appendRecords);
     routes.addJsonRoute(POST, "/v1/streams/{type}/{key}/handoff", StreamRoutes::handOff);
     routes.addJsonRoute(
@@ -65,6 +71,7 @@ final class StreamRoutes {
                     .setStreamId(call.getPathValue(1))
                     .setFromPosition(call.query().getLong("from", 0))
                     .setUpcast(call.query().getFlag("upcast"))
+                    .setArchived(call.query().getFlag("archived"))
                     .setMaxRecordCount(call.query().getInt("limit", 0))
                     .build());
     return ApiJson.formatRecordPage(page).set("head", ApiJson.formatHead(page.getHead()));

@@ -31,6 +31,7 @@ import io.pinlog.api.v1.ProjectionRequest;
 import io.pinlog.api.v1.RecordKind;
 import io.pinlog.api.v1.ReplayJob;
 import io.pinlog.api.v1.Request;
+import io.pinlog.api.v1.RetentionRequest;
 import io.pinlog.api.v1.StoreCommand;
 import io.pinlog.api.v1.StoreQuery;
 import io.pinlog.api.v1.StreamRecord;
@@ -61,6 +62,7 @@ final class AccessPolicy {
       case WORKFLOW -> getPermission(request.getWorkflow());
       case DELIVERY -> getPermission(request.getDelivery());
       case DEPLOY -> getPermission(request.getDeploy());
+      case RETENTION -> getPermission(request.getRetention());
       case PROJECTION -> getPermission(request.getProjection());
       case CLUSTER -> getPermission(request.getCluster());
       case BLOB -> getPermission(request.getBlob());
@@ -79,6 +81,7 @@ final class AccessPolicy {
     Request template = fanOut.getTemplate();
     boolean relayable =
         template.hasProjection()
+            || template.hasRetention()
             || template.getDeploy().hasJob()
             || template.getStoreQuery().hasGetPartitionState();
     return relayable && FanOuts.hasValidVariants(fanOut) ? getPermission(template) : NODE_ONLY;
@@ -163,6 +166,24 @@ final class AccessPolicy {
               Deliveries.getFilterType(
                   list.getSender().isEmpty() ? list.getReceiver() : list.getSender()));
       case FAIL -> forStream(ROLE_WRITE, request.getFail().getId().getSenderId());
+      default -> NODE_ONLY;
+    };
+  }
+
+  /** An archive URL names a directory of the nodes, or a bucket that their credentials reach. */
+  private static Permission getPermission(RetentionRequest request) {
+    return switch (request.getOperationCase()) {
+      case DELETE_WORKFLOW -> forStream(ROLE_ADMIN, request.getDeleteWorkflow().getStreamId());
+      case DELETE_STREAM -> forStream(ROLE_ADMIN, request.getDeleteStream().getStreamId());
+      case READ_ARCHIVE -> forStream(ROLE_READ, request.getReadArchive().getStreamId());
+      case REPLAY_ARCHIVE -> forStream(ROLE_DEPLOY, request.getReplayArchive().getStreamId());
+      case GET_STATUS -> forStreamType(ROLE_READ, request.getGetStatus().getStreamType());
+      case PREVIEW -> forStreamType(ROLE_READ, request.getPreview().getStreamType());
+      case SET_POLICY ->
+          request.getSetPolicy().getArchiveUrl().isEmpty()
+              ? forStreamType(ROLE_ADMIN, request.getSetPolicy().getStreamType())
+              : forCluster(ROLE_ADMIN);
+      case CREATE_ARCHIVE, CHECK_ARCHIVE, HOLD_DELETIONS -> forCluster(ROLE_ADMIN);
       default -> NODE_ONLY;
     };
   }

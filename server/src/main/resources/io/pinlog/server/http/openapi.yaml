@@ -41,6 +41,18 @@ paths:
           description: Success.
           content: {application/json: {schema: {$ref: "#/components/schemas/Workflow"}}}
         default: {$ref: "#/components/responses/Error"}
+    delete:
+      operationId: deleteWorkflow
+      summary: Delete a closed workflow, also from its archive. Safe to repeat.
+      x-role: admin
+      parameters:
+        - $ref: "#/components/parameters/type"
+        - $ref: "#/components/parameters/key"
+      responses:
+        "200":
+          description: Success.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Deletion"}}}
+        default: {$ref: "#/components/responses/Error"}
   /v1/workflows/{type}/{key}/cancel:
     post:
       operationId: cancelWorkflow
@@ -177,12 +189,25 @@ paths:
         - $ref: "#/components/parameters/type"
         - $ref: "#/components/parameters/key"
         - $ref: "#/components/parameters/from"
+        - $ref: "#/components/parameters/archived"
         - $ref: "#/components/parameters/upcast"
         - $ref: "#/components/parameters/limit"
       responses:
         "200":
           description: Success.
           content: {application/json: {schema: {$ref: "#/components/schemas/RecordPage"}}}
+        default: {$ref: "#/components/responses/Error"}
+    delete:
+      operationId: deleteStream
+      summary: Delete a stream that belongs to no application. Safe to repeat.
+      x-role: admin
+      parameters:
+        - $ref: "#/components/parameters/type"
+        - $ref: "#/components/parameters/key"
+      responses:
+        "200":
+          description: Success.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Deletion"}}}
         default: {$ref: "#/components/responses/Error"}
   /v1/streams/{type}/{key}/handoff:
     post:
@@ -248,6 +273,68 @@ paths:
         "200":
           description: Success.
           content: {application/json: {schema: {$ref: "#/components/schemas/ChangePage"}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/retention:
+    get:
+      operationId: listRetentionPolicies
+      summary: List the retention policies.
+      x-role: read
+      responses:
+        "200":
+          description: Success.
+          content: {application/json: {schema: {$ref: "#/components/schemas/RetentionStatuses"}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/retention/{type}:
+    put:
+      operationId: setRetentionPolicy
+      summary: Replace the retention policy of a workflow type.
+      x-role: admin
+      parameters:
+        - $ref: "#/components/parameters/type"
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/RetentionPolicy"}}}
+      responses:
+        "200":
+          description: Success.
+          content: {application/json: {schema: {$ref: "#/components/schemas/RetentionStatus"}}}
+        default: {$ref: "#/components/responses/Error"}
+    get:
+      operationId: getRetentionPolicy
+      summary: Read a retention policy and its progress.
+      x-role: read
+      parameters:
+        - $ref: "#/components/parameters/type"
+      responses:
+        "200":
+          description: Success.
+          content: {application/json: {schema: {$ref: "#/components/schemas/RetentionStatus"}}}
+        default: {$ref: "#/components/responses/Error"}
+    delete:
+      operationId: removeRetentionPolicy
+      summary: Keep every workflow of the type from now on.
+      x-role: admin
+      parameters:
+        - $ref: "#/components/parameters/type"
+      responses:
+        "200":
+          description: Success.
+          content: {application/json: {schema: {type: object}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/retention/{type}/preview:
+    post:
+      operationId: previewRetentionPolicy
+      summary: Count what a policy would delete now.
+      x-role: read
+      parameters:
+        - $ref: "#/components/parameters/type"
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/RetentionPolicy"}}}
+      responses:
+        "200":
+          description: Success.
+          content: {application/json: {schema: {$ref: "#/components/schemas/RetentionPreview"}}}
         default: {$ref: "#/components/responses/Error"}
   /v1/projections/{name}:
     get:
@@ -488,6 +575,7 @@ components:
     timeoutMs: {name: timeoutMs, in: query, description: Defaults to 10000 and is capped at 20000., schema: {type: integer, format: int64}}
     after: {name: after, in: query, description: The next of the previous page., schema: {type: string}}
     upcast: {name: upcast, in: query, description: Add events to each record., schema: {type: boolean}}
+    archived: {name: archived, in: query, description: Read a stream that a retention policy has archived., schema: {type: boolean}}
     waitMs: {name: waitMs, in: query, description: How long to wait for a change once caught up., schema: {type: integer, maximum: 60000}}
     requestId: {name: requestId, in: query, schema: {type: string}}
     takeover: {name: takeover, in: query, description: Take over the deployed versions that the JAR changes., schema: {type: boolean}}
@@ -687,6 +775,8 @@ components:
         decisions: {type: array, items: {$ref: "#/components/schemas/Decision"}}
         digest: {type: [string, "null"]}
         pin: {$ref: "#/components/schemas/Pin"}
+        expired: {type: boolean, description: "With kind DELETED: a retention policy deleted the stream."}
+        archived: {type: boolean, description: "With kind DELETED: the archive has the stream."}
         reset: {$ref: "#/components/schemas/ResetSummary"}
         taskId: {type: string}
         sender: {type: string}
@@ -763,6 +853,41 @@ components:
         watermarks: {type: array, items: {$ref: "#/components/schemas/Watermark"}}
         caughtUp: {type: boolean}
         cursor: {type: string}
+    Deletion:
+      type: object
+      required: [recordCount]
+      properties:
+        recordCount: {type: integer, format: int64}
+    RetentionPolicy:
+      type: object
+      required: [closedAfterMs]
+      properties:
+        closedAfterMs: {type: integer, format: int64, description: At least 1000.}
+        archiveUrl: {type: string, description: "file:///DIRECTORY or s3://BUCKET/PREFIX. It needs a token for the whole cluster."}
+        noticePeriodMs: {type: integer, format: int64, description: How long subscriptions can read DELETED records. 0 means seven days.}
+        streamType: {type: string, readOnly: true}
+        revision: {type: integer, format: int64, readOnly: true}
+    RetentionStatus:
+      type: object
+      required: [policy, outdatedPartitionCount, lagMs, problem]
+      properties:
+        policy: {$ref: "#/components/schemas/RetentionPolicy"}
+        outdatedPartitionCount: {type: integer, format: int32}
+        lagMs: {type: integer, format: int64}
+        problem: {type: string}
+    RetentionStatuses:
+      type: object
+      required: [policies]
+      properties:
+        policies: {type: array, items: {$ref: "#/components/schemas/RetentionStatus"}}
+    RetentionPreview:
+      type: object
+      required: [streamCount, recordCount, byteCount, blockedCount]
+      properties:
+        streamCount: {type: integer, format: int64}
+        recordCount: {type: integer, format: int64}
+        byteCount: {type: integer, format: int64}
+        blockedCount: {type: integer, format: int64}
     Row:
       type: object
       required: [key, value]

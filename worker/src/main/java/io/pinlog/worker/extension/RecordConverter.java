@@ -113,10 +113,14 @@ public final class RecordConverter {
         change.getStreamId(), change.getRecord(), inputs, preferred, fallbacks);
   }
 
-  /** Returns {@code error} with the stream and position of {@code change} before its message. */
+  /**
+   * Returns {@code error} with the stream and position of {@code change} before its message. If the
+   * stream has been deleted meanwhile, the error is retryable, because the next read omits the
+   * record.
+   */
   public static PinlogException addLocation(StreamChange change, PinlogException error) {
     return new PinlogException(
-        error.getCode(),
+        error.getCode() == ErrorCode.STREAM_DELETED ? ErrorCode.UNAVAILABLE : error.getCode(),
         "Stream %s at position %d: %s"
             .formatted(change.getStreamId(), change.getRecord().getPosition(), error.getMessage()),
         error);

@@ -55,6 +55,12 @@ public interface WorkerContext {
   /** Returns a release from the cache, and blocks while it loads. The caller must not close it. */
   Release getRelease(ByteString release);
 
+  /** Returns the JAR of a release that the cluster stores. */
+  byte[] downloadRelease(ByteString release);
+
+  /** Loads a JAR that the cluster need not store. The caller closes the result. */
+  Release loadRelease(byte[] jar);
+
   /** Calls user code on the current thread, and interrupts it after the step timeout. */
   <T> T runLogic(Supplier<T> logic);
 

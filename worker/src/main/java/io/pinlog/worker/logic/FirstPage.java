@@ -40,7 +40,7 @@ public record FirstPage(StreamHead head, @Nullable Snapshot snapshot, List<Strea
   }
 
   /** The records' payloads and digests are slices of {@code page}. */
-  static List<StreamRecord> parseRecords(List<ByteString> page) {
+  public static List<StreamRecord> parseRecords(List<ByteString> page) {
     List<StreamRecord> records = new ArrayList<>(page.size());
     try {
       for (ByteString bytes : page) {

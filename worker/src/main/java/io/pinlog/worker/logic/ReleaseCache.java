@@ -109,7 +109,7 @@ public final class ReleaseCache implements AutoCloseable {
         : downloadJar(id).thenApplyAsync(jar -> loadRelease(id, jar), Thread::startVirtualThread);
   }
 
-  private CompletableFuture<byte[]> downloadJar(ByteString id) {
+  public CompletableFuture<byte[]> downloadJar(ByteString id) {
     return downloader
         .apply(id)
         .exceptionally(
@@ -122,7 +122,8 @@ public final class ReleaseCache implements AutoCloseable {
             });
   }
 
-  private Release loadRelease(ByteString id, byte[] jar) {
+  /** Blocks, and does not cache the result. */
+  public Release loadRelease(ByteString id, byte[] jar) {
     loadPermits.acquireUninterruptibly();
     try {
       return watchdog.runInitialization(() -> environment.loadRelease(jar));

@@ -2,6 +2,7 @@ package io.pinlog.worker.projection;
 
 import static io.pinlog.client.Futures.await;
 
+import com.google.common.primitives.Longs;
 import com.google.protobuf.ByteString;
 import io.pinlog.api.PinlogException;
 import io.pinlog.api.Suppliers;
@@ -269,7 +270,7 @@ abstract class ProjectionRunner implements AutoCloseable {
 
   /** Returns the highest log index of which {@code cursor} may have delivered a record. */
   static long getHighestIndex(SubscriptionCursor cursor) {
-    return Math.max(cursor.getLowIndex(), cursor.getHighIndex());
+    return Longs.max(cursor.getLowIndex(), cursor.getHighIndex(), cursor.getDeletionIndex());
   }
 
   static void checkEpoch(String name, OwnedApplication ownership, long storedEpoch) {

@@ -159,7 +159,9 @@ public final class Standby {
     try {
       replayer.catchUpStreams(partition, streams);
     } catch (PinlogException e) {
-      if (!HistoryReplayer.isReplayFailure(e) && e.getCode() != ErrorCode.NOT_FOUND) {
+      if (!HistoryReplayer.isReplayFailure(e)
+          && e.getCode() != ErrorCode.NOT_FOUND
+          && e.getCode() != ErrorCode.STREAM_DELETED) {
         throw e;
       } else if (streams.size() > 1) {
         streams.forEach(stream -> catchUpStreams(List.of(stream)));

@@ -175,7 +175,9 @@ final class TaskDispatcher {
         retry = createRetryState(failureCount + 1, backoff);
       }
     } catch (PinlogException e) {
-      if (!e.isRetryable() && e.getCode() != ErrorCode.STREAM_PARKED) {
+      // A stream is deleted only after its last task has finished.
+      finished = e.getCode() == ErrorCode.STREAM_DELETED;
+      if (!finished && !e.isRetryable() && e.getCode() != ErrorCode.STREAM_PARKED) {
         LOG.warn("Stream {}: task {} failed", task.getStreamId(), task.getTaskId(), e);
       }
       retry = createRetryState(failureCount, ERROR_BACKOFF);

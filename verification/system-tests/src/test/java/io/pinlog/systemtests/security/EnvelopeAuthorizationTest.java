@@ -57,6 +57,10 @@ class EnvelopeAuthorizationTest {
       DEPLOY CLUSTER deploy.job.collect_snapshots
       DEPLOY ANY blob.replicate
       ADMIN CLUSTER cluster.finalize_upgrade cluster.purge
+      READ APPLICATION retention.read_archive retention.get_status retention.preview
+      DEPLOY APPLICATION retention.replay_archive
+      ADMIN APPLICATION retention.delete_workflow retention.delete_stream retention.set_policy
+      ADMIN CLUSTER retention.create_archive retention.check_archive retention.hold_deletions
       ADMIN ANY token.list token.revoke
       ADMIN CLUSTER backup_query restore_command check_mapping
       ADMIN CLUSTER token.create import_command cluster.initialize_cluster cluster.declare_lost
@@ -104,6 +108,7 @@ class EnvelopeAuthorizationTest {
           NODE   | CLUSTER     | store_command {append {stream_id: "claim/a" records {} records {kind: SIGNAL}}}
           READ   | CLUSTER     | store_query {list_streams {}}
           READ   | CLUSTER     | delivery {list {}}
+          ADMIN  | CLUSTER     | retention {set_policy {stream_type: "claim" archive_url: "file:///archive"}}
           READ   | APPLICATION | delivery {list {receiver: "claim"}}
           NODE   | CLUSTER     | workflow {signal {stream_id: "claim/a" delivery_id {}}}
           READ   | CLUSTER     | store_query {read_changes {}}

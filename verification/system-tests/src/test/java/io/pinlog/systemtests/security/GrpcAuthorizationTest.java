@@ -22,6 +22,7 @@ import io.pinlog.api.v1.Empty;
 import io.pinlog.api.v1.HandoffRequest;
 import io.pinlog.api.v1.ReleaseChunk;
 import io.pinlog.api.v1.ReleaseManifest;
+import io.pinlog.api.v1.RetentionPolicy;
 import io.pinlog.api.v1.RollbackOptions;
 import io.pinlog.api.v1.Rollout;
 import io.pinlog.api.v1.RolloutPhase;
@@ -149,6 +150,10 @@ class GrpcAuthorizationTest {
       case "ListDeliveries" -> new Access(ROLE_READ, Scope.APPLICATION);
       case "FailDelivery", "RetryTask", "CancelTask" -> new Access(ROLE_WRITE, Scope.APPLICATION);
       case "PurgeCluster" -> new Access(ROLE_ADMIN, Scope.CLUSTER);
+      case "GetRetentionPolicy", "ListRetentionPolicies", "PreviewRetentionPolicy" ->
+          new Access(ROLE_READ, Scope.APPLICATION);
+      case "DeleteWorkflow", "DeleteStream", "SetRetentionPolicy", "RemoveRetentionPolicy" ->
+          new Access(ROLE_ADMIN, Scope.APPLICATION);
       case "UploadRelease" -> new Access(ROLE_DEPLOY, Scope.ANY);
       case "RunRollout", "ResetWorkflow" -> new Access(ROLE_DEPLOY, Scope.APPLICATION);
       default -> new Access(ROLE_NODE, Scope.CLUSTER);
@@ -166,6 +171,8 @@ class GrpcAuthorizationTest {
                 .invoke(null);
     if (request instanceof HandoffRequest.Builder handoff) {
       handoff.setStreamId("claim/a");
+    } else if (request instanceof RetentionPolicy.Builder policy) {
+      policy.setClosedAfterMs(3_600_000);
     } else if (request instanceof RolloutRequest.Builder rollout) {
       rollout.setRollback(RollbackOptions.getDefaultInstance());
     }

@@ -61,27 +61,23 @@ class OpenApiTest {
 
   /** A valid body for each operation whose JSON body may not be empty, as YAML. */
   private static final Map<String, String> BODIES =
-      Map.of(
-          "sendSignal",
-          "{requestId: r1, type: Filed, schemaVersion: 1, data: {shipmentId: s, claimant: c, amountCents: 5}}",
-          "resetWorkflow",
-          "{requestId: r4, toPosition: 0}",
-          "retryTask",
-          "{taskId: 'signal:0:0'}",
-          "cancelTask",
-          "{requestId: r5, taskId: 'signal:0:0'}",
-          "cancelWorkflow",
-          "{requestId: r2}",
-          "failDelivery",
-          "{deliveryId: '0:0'}",
-          "handOffStream",
-          "{owner: test}",
-          "appendRecords",
-          "{epoch: 1, expectedPosition: 0, records: [{requestId: r3, type: T, schemaVersion: 1, data: 1}]}",
-          "rollBackApplication",
-          "{dryRun: true}",
-          "finalizeTakeover",
-          "{}");
+      Map.ofEntries(
+          Map.entry(
+              "sendSignal",
+              "{requestId: r1, type: Filed, schemaVersion: 1, data: {shipmentId: s, claimant: c, amountCents: 5}}"),
+          Map.entry("resetWorkflow", "{requestId: r4, toPosition: 0}"),
+          Map.entry("retryTask", "{taskId: 'signal:0:0'}"),
+          Map.entry("cancelTask", "{requestId: r5, taskId: 'signal:0:0'}"),
+          Map.entry("cancelWorkflow", "{requestId: r2}"),
+          Map.entry("failDelivery", "{deliveryId: '0:0'}"),
+          Map.entry("handOffStream", "{owner: test}"),
+          Map.entry(
+              "appendRecords",
+              "{epoch: 1, expectedPosition: 0, records: [{requestId: r3, type: T, schemaVersion: 1, data: 1}]}"),
+          Map.entry("rollBackApplication", "{dryRun: true}"),
+          Map.entry("finalizeTakeover", "{}"),
+          Map.entry("setRetentionPolicy", "{closedAfterMs: 3600000}"),
+          Map.entry("previewRetentionPolicy", "{closedAfterMs: 1000}"));
 
   private static AccessMatrix matrix;
   private static JsonNode description;
@@ -150,10 +146,13 @@ class OpenApiTest {
       callOperation(operationId, "claim");
     }
     for (String operationId : description.findValuesAsText("operationId")) {
-      if (!calledOperations.contains(operationId)) {
+      if (!calledOperations.contains(operationId) && !operationId.startsWith("delete")) {
         callOperation(operationId, "claim");
       }
     }
+    await(new WorkflowClient(EXTENSION.getClient()).cancelWorkflow("claim/schema", "r6", ""));
+    callOperation("deleteWorkflow", "claim");
+    callOperation("deleteStream", "ledger");
   }
 
   private static void createPendingDelivery(Path directory) throws IOException {
@@ -200,7 +199,7 @@ class OpenApiTest {
     }
     Scope scope =
         switch (path) {
-          case "/v1/imports", "/v1/cluster/purge", "/metrics" -> Scope.CLUSTER;
+          case "/v1/imports", "/v1/cluster/purge", "/v1/retention", "/metrics" -> Scope.CLUSTER;
           case "/v1/cluster", "/v1/applications", "/v1/version-counts" -> Scope.ANY;
           default -> path.startsWith("/v1/") ? Scope.APPLICATION : Scope.ANY;
         };

@@ -248,7 +248,7 @@ public final class StreamScan {
     } catch (PinlogException e) {
       // The failure recurs below, for the stream that causes it.
     }
-    return heads.stream().map(head -> processStream(head, task)).toList();
+    return heads.stream().map(head -> processUnlessDeleted(head, task)).toList();
   }
 
   private Outcome recordResult(StreamHead head, StreamResult result) {
@@ -263,13 +263,25 @@ public final class StreamScan {
     return result.failure() != null || result.recordCount() > 0;
   }
 
+  /** Does not count a stream that has been deleted since it was listed. */
+  private Outcome processUnlessDeleted(StreamHead head, StreamTask task) {
+    try {
+      return processStream(head, task);
+    } catch (PinlogException e) {
+      if (e.getCode() != ErrorCode.STREAM_DELETED) {
+        throw e;
+      }
+      return recordResult(head, StreamResult.createSuccess(0));
+    }
+  }
+
   private Outcome processStream(StreamHead head, StreamTask task) {
     try {
       return recordResult(head, Waits.retryOperation(environment, () -> task.processStream(head)));
     } catch (PinlogException e) {
       boolean unreplayable = Waits.retryOperation(environment, () -> task.isUnreplayable(head, e));
       // Stopping the job interrupts workflow logic, which then fails through no fault of its own.
-      if (threads.isShutdown()) {
+      if (threads.isShutdown() || e.getCode() == ErrorCode.STREAM_DELETED) {
         throw e;
       }
       StreamResult result = StreamResult.createFailure(e.getFailure());

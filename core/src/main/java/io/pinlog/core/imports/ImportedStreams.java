@@ -1,0 +1,74 @@
+package io.pinlog.core.imports;
+
+import com.google.protobuf.ByteString;
+import io.pinlog.api.Slots;
+import io.pinlog.api.v1.BucketPhase;
+import io.pinlog.api.v1.BucketState;
+import io.pinlog.api.v1.FeedRecord;
+import io.pinlog.api.v1.ImportNamespace;
+import io.pinlog.core.history.HistoryReader;
+import io.pinlog.core.history.HistoryTransaction;
+import io.pinlog.core.history.Keys;
+import io.pinlog.core.history.StoredMessages;
+import io.pinlog.core.history.StreamKey;
+import java.util.Optional;
+
+/** The import state that concerns the deletion of one stream. */
+public final class ImportedStreams {
+  private ImportedStreams() {}
+
+  /** Returns false while an import may still append to, verify or roll back the stream's bucket. */
+  public static boolean isCompleted(HistoryReader reader, StreamKey stream) {
+    return findNamespace(reader, stream)
+        .map(
+            namespace -> {
+              BucketState bucket =
+                  reader.getMessage(
+                      ImportTables.BUCKETS,
+                      createBucketKey(namespace, stream),
+                      BucketState.parser());
+              return bucket != null && bucket.getPhase() == BucketPhase.BUCKET_COMPLETED;
+            })
+        .orElse(true);
+  }
+
+  /** Keeps only the source position and the time of each change, because they are read by index. */
+  public static void eraseQuarantinedChanges(HistoryTransaction transaction, StreamKey stream) {
+    findNamespace(transaction, stream)
+        .ifPresent(
+            namespace ->
+                transaction.scanPrefix(
+                    ImportTables.QUARANTINE,
+                    createBucketKey(namespace, stream),
+                    (key, value) -> {
+                      FeedRecord change = StoredMessages.parseMessage(FeedRecord.parser(), value);
+                      if (stream
+                          .getStreamId()
+                          .equals(namespace.getStreamPrefix() + change.getKey())) {
+                        FeedRecord erased =
+                            FeedRecord.newBuilder()
+                                .setPosition(change.getPosition())
+                                .setTimeMs(change.getTimeMs())
+                                .build();
+                        transaction.putValue(ImportTables.QUARANTINE, key, erased.toByteString());
+                      }
+                      return true;
+                    }));
+  }
+
+  /** Only a completed bucket can be split, and its state stays in the half with its first slot. */
+  private static Optional<ImportNamespace> findNamespace(HistoryReader reader, StreamKey stream) {
+    return Namespaces.listNamespaces(reader).stream()
+        .filter(namespace -> stream.getStreamId().startsWith(namespace.getStreamPrefix()))
+        .filter(
+            namespace ->
+                Slots.containsSlot(
+                    reader.getSlots(), Keys.decodeSlot(createBucketKey(namespace, stream), 0)))
+        .findAny();
+  }
+
+  private static ByteString createBucketKey(ImportNamespace namespace, StreamKey stream) {
+    int bucket = stream.getSlot() / (Slots.COUNT / namespace.getBucketCount());
+    return ImportTables.startBucketKey(namespace, bucket).build();
+  }
+}

@@ -1,0 +1,163 @@
+package io.pinlog.core.partition;
+
+import static io.pinlog.core.partition.Refusals.createRefusal;
+
+import com.google.protobuf.ByteString;
+import io.pinlog.api.RetentionPolicies;
+import io.pinlog.api.v1.DeleteStreamsCommand;
+import io.pinlog.api.v1.DeletionTarget;
+import io.pinlog.api.v1.ErrorCode;
+import io.pinlog.api.v1.Failure;
+import io.pinlog.api.v1.InspectionPage;
+import io.pinlog.api.v1.Ownership;
+import io.pinlog.api.v1.RetentionPolicy;
+import io.pinlog.api.v1.StreamInspection;
+import io.pinlog.api.v1.StreamState;
+import io.pinlog.api.v1.StreamStatus;
+import io.pinlog.api.v1.Tombstone;
+import io.pinlog.core.history.HistoryReader;
+import io.pinlog.core.history.HistoryTransaction;
+import io.pinlog.core.history.StoredMessages;
+import io.pinlog.core.history.StreamKey;
+import io.pinlog.core.history.StreamStates;
+import io.pinlog.core.history.Table;
+import io.pinlog.core.imports.ImportedStreams;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Replaces a stream, and every entry that belongs to it, with a tombstone. */
+final class StreamDeletion {
+  /** The tables whose keys start with a stream's key, except for the tasks. */
+  private static final List<Table> STREAM_TABLES =
+      List.of(
+          Tables.SNAPSHOTS,
+          Tables.PREVIOUS_PINS,
+          Tables.LAST_DELIVERIES,
+          Tables.REFUSED_DELIVERIES);
+
+  private StreamDeletion() {}
+
+  static @Nullable Tombstone findTombstone(HistoryReader reader, StreamKey stream) {
+    ByteString value = reader.getTombstone(stream);
+    return value == null ? null : StoredMessages.parseMessage(Tombstone.parser(), value);
+  }
+
+  /** Throws {@code STREAM_DELETED}. Only a stream without records needs this check. */
+  static void checkNotDeleted(HistoryReader reader, StreamKey stream) {
+    Tombstone tombstone = findTombstone(reader, stream);
+    if (tombstone != null) {
+      throw RetentionPolicies.createDeletedError(stream.getStreamId(), tombstone);
+    }
+  }
+
+  /** Returns why a stream that has no tombstone cannot be deleted, or null if it can. */
+  static @Nullable Failure findRefusal(
+      HistoryReader reader, Catalog catalog, StreamKey stream, StreamState state) {
+    if (state.getNextPosition() == 0) {
+      return createRefusal(ErrorCode.NOT_FOUND, "Stream %s does not exist", stream).getFailure();
+    } else if (state.getStatus() == StreamStatus.STREAM_OPEN
+        && catalog.findApplicationOfType(stream.getStreamType()) != null) {
+      return createConflict(
+          stream, "WORKFLOW_OPEN", "a closed workflow, found an open one; cancel it first");
+    } else if (state.getTaskCount() > 0) {
+      return createConflict(
+          stream, "TASKS_PENDING", "no pending tasks, found " + state.getTaskCount());
+    } else if (isImported(catalog, stream) && !ImportedStreams.isCompleted(reader, stream)) {
+      return createConflict(
+          stream, "IMPORT_UNFINISHED", "a completed import, found an unfinished one");
+    }
+    return null;
+  }
+
+  static InspectionPage deleteStreams(CommandContext context, DeleteStreamsCommand command) {
+    long configurationIndex = context.getCatalog().getStored().getConfigurationIndex();
+    if (command.hasConfigurationIndex() && command.getConfigurationIndex() != configurationIndex) {
+      throw createRefusal(
+          ErrorCode.CONFLICT,
+          "A policy or a deployment has changed: expected configuration index %d, found %d",
+          command.getConfigurationIndex(),
+          configurationIndex);
+    }
+    InspectionPage.Builder results = InspectionPage.newBuilder();
+    for (DeletionTarget target : command.getTargetsList()) {
+      StreamKey stream = new StreamKey(target.getStreamId());
+      Refusals.checkStream(context.slots, stream);
+      Tombstone tombstone = findTombstone(context.transaction, stream);
+      if (tombstone == null
+          ? canDelete(context, command, stream, target.getRecordCount())
+          : canErase(command, tombstone)) {
+        tombstone =
+            Tombstone.newBuilder()
+                .setRecordCount(
+                    tombstone == null
+                        ? context.transaction.getStream(stream).getHead().getNextPosition()
+                        : tombstone.getRecordCount())
+                .setExpired(command.hasConfigurationIndex())
+                .setArchiveNumber(command.hasConfigurationIndex() ? command.getArchiveNumber() : 0)
+                .setArchiveHash(target.getArchiveHash())
+                .build();
+        removeStream(context, stream, tombstone, command.getTimeMs());
+      }
+      StreamInspection.Builder result = results.addStreamsBuilder();
+      result.getHeadBuilder().setStreamId(target.getStreamId());
+      if (tombstone != null) {
+        result.setTombstone(tombstone);
+      }
+    }
+    return results.build();
+  }
+
+  /** Checks nothing, because a restore also removes the prefix that an earlier backup copied. */
+  static void removeStream(
+      CommandContext context, StreamKey stream, Tombstone tombstone, long timeMs) {
+    HistoryTransaction transaction = context.transaction;
+    StreamState state = StreamStates.parseState(transaction.getStreamState(stream));
+    if (state.getNextPosition() > 0) {
+      Statistics.countDeletion(context, stream, state);
+      new PendingTasks(transaction, stream, state.getTaskCount()).deleteAllTasks();
+      ClosedStreams.removeFromIndex(transaction, stream, state.toBuilder());
+    }
+    if (isImported(context.getCatalog(), stream)) {
+      ImportedStreams.eraseQuarantinedChanges(transaction, stream);
+    }
+    STREAM_TABLES.forEach(table -> transaction.deletePrefix(table, stream.toBytes()));
+    transaction.deleteStream(stream, tombstone.toByteString());
+    DeletionNotices.addNotice(context, stream, tombstone, timeMs);
+  }
+
+  private static boolean canDelete(
+      CommandContext context, DeleteStreamsCommand command, StreamKey stream, long recordCount) {
+    StreamState state = StreamStates.parseState(context.transaction.getStreamState(stream));
+    // A plain stream needs no check by the sender, and its writer may never pause.
+    if ((state.getNextPosition() != recordCount && state.getStatus() != StreamStatus.STREAM_OPEN)
+        || findRefusal(context.transaction, context.getCatalog(), stream, state) != null) {
+      return false;
+    }
+    RetentionPolicy policy =
+        RetentionCommands.getPolicy(context.getCatalog(), stream.getStreamType());
+    return !command.hasConfigurationIndex()
+        || (RetentionPolicies.isActive(policy)
+            && !state.hasParking()
+            && state.getCloseTimeMs() > 0
+            && state.getCloseTimeMs() <= command.getTimeMs() - policy.getClosedAfterMs());
+  }
+
+  /** The tombstone forgets its archive, so the sender must name it as one that it has cleared. */
+  private static boolean canErase(DeleteStreamsCommand command, Tombstone tombstone) {
+    return !command.hasConfigurationIndex()
+        && tombstone.getExpired()
+        && tombstone.getArchiveNumber() == command.getArchiveNumber();
+  }
+
+  private static boolean isImported(Catalog catalog, StreamKey stream) {
+    return !catalog.getWriteAccess(stream, Ownership.getDefaultInstance()).fences().isEmpty();
+  }
+
+  private static Failure createConflict(StreamKey stream, String reason, String expectation) {
+    return Failure.newBuilder()
+        .setCode(ErrorCode.CONFLICT)
+        .setReason(reason)
+        .setMessage("Stream " + stream + " cannot be deleted: expected " + expectation)
+        .build();
+  }
+}

@@ -1,0 +1,330 @@
+package io.pinlog.core.partition;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import io.pinlog.api.RetentionPolicies;
+import io.pinlog.api.v1.ClosedStreamSource;
+import io.pinlog.api.v1.Decision;
+import io.pinlog.api.v1.DecisionKind;
+import io.pinlog.api.v1.DeleteStreamsCommand;
+import io.pinlog.api.v1.DeliveryId;
+import io.pinlog.api.v1.ErrorCode;
+import io.pinlog.api.v1.IndexStreamsCommand;
+import io.pinlog.api.v1.InspectStreamRequest;
+import io.pinlog.api.v1.InspectionPage;
+import io.pinlog.api.v1.ListClosedStreamsRequest;
+import io.pinlog.api.v1.LoadStreamRequest;
+import io.pinlog.api.v1.PutSnapshotsRequest;
+import io.pinlog.api.v1.ReadChangesRequest;
+import io.pinlog.api.v1.ReadChangesResponse;
+import io.pinlog.api.v1.RecordKind;
+import io.pinlog.api.v1.Request;
+import io.pinlog.api.v1.RetentionCommand;
+import io.pinlog.api.v1.RetentionPolicy;
+import io.pinlog.api.v1.RetentionQuery;
+import io.pinlog.api.v1.Snapshot;
+import io.pinlog.api.v1.StoreCommand;
+import io.pinlog.api.v1.StoreQuery;
+import io.pinlog.api.v1.StreamChange;
+import io.pinlog.api.v1.StreamInspection;
+import io.pinlog.api.v1.SubscriptionCursor;
+import io.pinlog.api.v1.Tombstone;
+import io.pinlog.api.v1.TrimNoticesCommand;
+import io.pinlog.core.history.HistoryView;
+import io.pinlog.core.history.Table;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+class StreamDeletionTest extends PartitionFixture {
+  private static final Decision COMPLETION = createDecision(DecisionKind.COMPLETE_WORKFLOW, "", 0);
+
+  private long epoch;
+
+  @BeforeEach
+  void deployClaims() {
+    epoch = deployApplication();
+  }
+
+  @Test
+  void removesEveryEntryAndCountOfAStreamAndRefusesItsRevival() {
+    raiseFeatureLevel();
+    DeliveryId delivery = DeliveryId.newBuilder().setSenderId("claim/sender").build();
+    Request start = createAppend(CLAIM, epoch, 0, createStep("a").setDeliveryId(delivery));
+    applySuccessfully(start);
+    applySuccessfully(DeliveryOutcomesTest.createRefusal(CLAIM, 1, "reason"));
+    Request snapshot =
+        createRequest(
+            StoreCommand.newBuilder()
+                .setPutSnapshots(
+                    PutSnapshotsRequest.newBuilder()
+                        .addSnapshots(
+                            Snapshot.newBuilder()
+                                .setStreamId(CLAIM)
+                                .setRelease(RELEASE_A)
+                                .setDigest(createHash("a")))));
+    applySuccessfully(snapshot);
+    applySuccessfully(
+        createAppend(
+            CLAIM,
+            epoch,
+            1,
+            createMigration("b"),
+            createStep("c", COMPLETION).setRelease(RELEASE_B).setPin(createPin(2))));
+    assertThat(inspectStream(CLAIM).getLastDeliveriesList()).containsExactly(delivery);
+    assertThat(listTablesThatName(CLAIM)).hasSize(5);
+
+    assertThat(deleteStream(CLAIM).getRecordCount()).isEqualTo(3);
+
+    assertRefused(ErrorCode.STREAM_DELETED, start);
+    assertRefused(ErrorCode.STREAM_DELETED, createParking(CLAIM, epoch, 3, true));
+    assertFailure(
+        ErrorCode.STREAM_DELETED,
+        executeQuery(
+            StoreQuery.newBuilder()
+                .setLoadStream(LoadStreamRequest.newBuilder().setStreamId(CLAIM))));
+    applySuccessfully(snapshot);
+    assertThat(
+            applySuccessfully(DeliveryOutcomesTest.createRefusal(CLAIM, 2, "other"))
+                .getDelivery()
+                .getFailure()
+                .getReason())
+        .isEqualTo("WORKFLOW_DELETED");
+    assertThat(listTablesThatName(CLAIM)).containsExactly(Tables.DELETION_NOTICES);
+    assertThat(getPartitionState().getVersionCountsList())
+        .hasSize(2)
+        .allMatch(
+            count ->
+                count.getOpenCount() == 0
+                    && count.getClosedCount() == 0
+                    && count.getMigratedCount() == 0);
+  }
+
+  @Test
+  void keepsAWorkflowThatIsOpenOrHasTasksOrHasChangedSinceItsInspection() {
+    raiseFeatureLevel();
+    applySuccessfully(
+        createAppend(
+            CLAIM,
+            epoch,
+            0,
+            createStep("a", createDecision(DecisionKind.SCHEDULE_EFFECT, "pay", 0))));
+    assertThat(inspectStream(CLAIM).getRefusal().getReason()).isEqualTo("WORKFLOW_OPEN");
+    deleteStream(CLAIM);
+    applySuccessfully(createAppend(CLAIM, epoch, 1, createStep("b", COMPLETION)));
+    assertThat(inspectStream(CLAIM).getRefusal().getReason()).isEqualTo("TASKS_PENDING");
+    deleteStream(CLAIM);
+    Request outdated = createDeletion(DeleteStreamsCommand.newBuilder(), CLAIM);
+    applySuccessfully(
+        createAppend(
+            CLAIM,
+            epoch,
+            2,
+            createStep("c").setKind(RecordKind.EFFECT_FINISHED).setTaskId("effect:0:0")));
+    applySuccessfully(outdated);
+    assertThat(readRequestIds(CLAIM)).containsExactly("a", "b", "c");
+    assertThat(deleteStream(CLAIM).getRecordCount()).isEqualTo(3);
+  }
+
+  @Test
+  void expiresOnlyUnderTheCurrentPolicyAndForgetsACloseThatAResetUndid() {
+    raiseFeatureLevel();
+    closeWorkflow(CLAIM, 5_000);
+    closeWorkflow("claim/reset", 4_000);
+    applySuccessfully(
+        createAppend("claim/reset", epoch, 1, createStep("r").setKind(RecordKind.RESET)));
+    assertThat(listClosedIds(4_999)).isEmpty();
+    assertThat(listClosedIds(5_000)).containsExactly(CLAIM);
+
+    var expiry = DeleteStreamsCommand.newBuilder().setConfigurationIndex(setPolicy(1, 1_000));
+    applySuccessfully(createDeletion(expiry.setTimeMs(5_999), CLAIM));
+    long removalIndex = setPolicy(2, 0);
+    assertRefused(ErrorCode.CONFLICT, createDeletion(expiry.setTimeMs(6_000), CLAIM));
+    applySuccessfully(createDeletion(expiry.setConfigurationIndex(removalIndex), CLAIM));
+    assertThat(readRequestIds(CLAIM)).hasSize(1);
+
+    applySuccessfully(createDeletion(expiry.setConfigurationIndex(setPolicy(3, 1_000)), CLAIM));
+    assertThat(listClosedIds(5_000)).isEmpty();
+    deleteStream(CLAIM);
+    deleteStream(CLAIM);
+    assertThat(readChanges(SubscriptionCursor.newBuilder()))
+        .filteredOn(change -> change.getStreamId().equals(CLAIM))
+        .extracting(change -> change.getRecord().getTombstone().getExpired())
+        .containsExactly(true, false);
+  }
+
+  @Test
+  void firstLevelStoresNothingAndItsClosedWorkflowsAreIndexedLater() {
+    closeWorkflow(CLAIM, 5_000);
+    assertThat(
+            assertRefused(
+                ErrorCode.INVALID_ARGUMENT,
+                createDeletion(DeleteStreamsCommand.newBuilder(), CLAIM)))
+        .contains("a known operation");
+    assertThat(listTablesThatName(CLAIM)).isEmpty();
+
+    raiseFeatureLevel();
+    InspectionPage page = listClosedStreams(ClosedStreamSource.UNINDEXED_HEADS, Long.MAX_VALUE);
+    applySuccessfully(
+        createRetentionRequest(
+            RetentionCommand.newBuilder()
+                .setIndexStreams(
+                    IndexStreamsCommand.newBuilder().setStreamType("claim").setPage(page))));
+    assertThat(listClosedIds(4_999)).isEmpty();
+    assertThat(listClosedIds(5_000)).containsExactly(CLAIM);
+  }
+
+  @Test
+  void subscriptionGetsEachDeletionOnceOrIsRefusedAfterItsNoticePeriod() {
+    raiseFeatureLevel();
+    long eventEpoch = acquireEventType();
+    List<String> streamIds = new ArrayList<>();
+    for (int key = 0; key < 5; key++) {
+      closeWorkflow("claim/" + key, 1);
+      applySuccessfully(createAppend("log/" + key, eventEpoch, 0, createEvent("a")));
+      streamIds.addAll(List.of("claim/" + key, "log/" + key));
+    }
+    SubscriptionCursor.Builder cursor = SubscriptionCursor.newBuilder();
+    assertThat(readChanges(cursor)).hasSameSizeAs(streamIds);
+    SubscriptionCursor.Builder stoppedCursor = cursor.clone();
+
+    applySuccessfully(
+        createDeletion(DeleteStreamsCommand.newBuilder(), streamIds.toArray(String[]::new)));
+    assertRefused(
+        ErrorCode.STREAM_DELETED,
+        createRequest(createHandoff("writer", eventEpoch).setStreamId("log/0")));
+    assertThat(readChanges(cursor))
+        .allMatch(change -> change.getRecord().getKind() == RecordKind.DELETED)
+        .extracting(StreamChange::getStreamId)
+        .containsExactlyInAnyOrderElementsOf(streamIds);
+
+    applySuccessfully(
+        createRetentionRequest(
+            RetentionCommand.newBuilder()
+                .setTrimNotices(
+                    TrimNoticesCommand.newBuilder()
+                        .setStreamType("claim")
+                        .setMaxLogIndex(Long.MAX_VALUE))));
+    assertThat(listTablesThatName(CLAIM)).isEmpty();
+    assertThat(readChanges(cursor)).isEmpty();
+    assertThat(readChanges(SubscriptionCursor.newBuilder())).isEmpty();
+    var stopped = ReadChangesRequest.newBuilder().setCursor(stoppedCursor);
+    assertThat(
+            executeQuery(StoreQuery.newBuilder().setReadChanges(stopped)).getFailure().getReason())
+        .isEqualTo(RetentionPolicies.DELETIONS_MISSED);
+    assertThat(
+            getResult(
+                    executeQuery(
+                        StoreQuery.newBuilder().setReadChanges(stopped.addStreamTypes("log"))))
+                .getReadChanges()
+                .getChangesList())
+        .hasSize(5);
+  }
+
+  private void closeWorkflow(String streamId, long timeMs) {
+    applySuccessfully(
+        createAppend(streamId, epoch, 0, createStep("a", COMPLETION).setTimeMs(timeMs)));
+  }
+
+  /** Returns the new configuration index. */
+  private long setPolicy(long revision, long closedAfterMs) {
+    applySuccessfully(
+        createRetentionRequest(
+            RetentionCommand.newBuilder()
+                .setSetPolicy(
+                    RetentionPolicy.newBuilder()
+                        .setStreamType("claim")
+                        .setRevision(revision)
+                        .setClosedAfterMs(closedAfterMs))));
+    return machine.getConfigurationIndex();
+  }
+
+  private Tombstone deleteStream(String streamId) {
+    return applySuccessfully(createDeletion(DeleteStreamsCommand.newBuilder(), streamId))
+        .getInspections()
+        .getStreams(0)
+        .getTombstone();
+  }
+
+  private Request createDeletion(DeleteStreamsCommand.Builder command, String... streamIds) {
+    command.clearTargets();
+    for (String streamId : streamIds) {
+      command
+          .addTargetsBuilder()
+          .setStreamId(streamId)
+          .setRecordCount(inspectStream(streamId).getHead().getNextPosition());
+    }
+    return createRetentionRequest(RetentionCommand.newBuilder().setDeleteStreams(command));
+  }
+
+  private static Request createRetentionRequest(RetentionCommand.Builder command) {
+    return createRequest(StoreCommand.newBuilder().setRetention(command));
+  }
+
+  private StreamInspection inspectStream(String streamId) {
+    return readInspections(
+            RetentionQuery.newBuilder()
+                .setInspectStream(InspectStreamRequest.newBuilder().setStreamId(streamId)))
+        .getStreams(0);
+  }
+
+  private List<String> listClosedIds(long maxCloseTimeMs) {
+    return listClosedStreams(ClosedStreamSource.CLOSE_TIME_INDEX, maxCloseTimeMs)
+        .getStreamsList()
+        .stream()
+        .map(stream -> stream.getHead().getStreamId())
+        .toList();
+  }
+
+  private InspectionPage listClosedStreams(ClosedStreamSource source, long maxCloseTimeMs) {
+    return readInspections(
+        RetentionQuery.newBuilder()
+            .setListClosedStreams(
+                ListClosedStreamsRequest.newBuilder()
+                    .setStreamType("claim")
+                    .setSource(source)
+                    .setMaxCloseTimeMs(maxCloseTimeMs)));
+  }
+
+  private InspectionPage readInspections(RetentionQuery.Builder query) {
+    return getResult(executeQuery(StoreQuery.newBuilder().setRetention(query))).getInspections();
+  }
+
+  /** Reads pages of three records, and advances {@code cursor}. */
+  private List<StreamChange> readChanges(SubscriptionCursor.Builder cursor) {
+    List<StreamChange> changes = new ArrayList<>();
+    ReadChangesResponse page;
+    do {
+      page =
+          getResult(
+                  executeQuery(
+                      StoreQuery.newBuilder()
+                          .setReadChanges(
+                              ReadChangesRequest.newBuilder()
+                                  .setCursor(cursor)
+                                  .setMaxRecordCount(3))))
+              .getReadChanges();
+      assertThat(page.getChangesCount()).isLessThanOrEqualTo(3);
+      changes.addAll(page.getChangesList());
+      cursor.clear().mergeFrom(page.getCursor());
+    } while (!page.getCaughtUp());
+    return changes;
+  }
+
+  private List<Table> listTablesThatName(String streamId) {
+    try (HistoryView view = store.openView()) {
+      return IntStream.rangeClosed(Table.TOMBSTONES.id(), 63)
+          .mapToObj(Table::new)
+          .filter(
+              table ->
+                  !view.scanPrefix(
+                      table,
+                      ByteString.EMPTY,
+                      (key, value) -> !key.concat(value).toStringUtf8().contains(streamId)))
+          .toList();
+    }
+  }
+}

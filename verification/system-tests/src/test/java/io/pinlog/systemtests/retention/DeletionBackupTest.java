@@ -1,0 +1,107 @@
+package io.pinlog.systemtests.retention;
+
+import static io.pinlog.client.Futures.await;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.pinlog.api.v1.ListStreamsRequest;
+import io.pinlog.api.v1.RetentionPolicy;
+import io.pinlog.api.v1.StreamHead;
+import io.pinlog.api.v1.VersionCount;
+import io.pinlog.client.RetentionClient;
+import io.pinlog.client.StoreClient;
+import io.pinlog.client.Subscription;
+import io.pinlog.client.VersionCounts;
+import io.pinlog.systemtests.ClusterExtension;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.api.io.TempDir;
+
+@Timeout(300)
+class DeletionBackupTest {
+  @RegisterExtension
+  final ClusterExtension source =
+      new ClusterExtension(options -> options.setNodeCount(1).setPartitionCount(2));
+
+  @RegisterExtension
+  final ClusterExtension target =
+      new ClusterExtension(options -> options.setNodeCount(1).setPartitionCount(4));
+
+  @TempDir Path directory;
+
+  @Test
+  void restoreRevivesNothingThatWasDeletedBeforeBetweenOrDuringBackups() throws Exception {
+    var tickets = new TicketApplication(source, "ticket");
+    var expiring = new TicketApplication(source, "expiring");
+    var retention = new RetentionClient(source.getClient());
+    tickets.deployVersion(1, "");
+    expiring.deployVersion(1, "");
+    expiring.closeTicket("archived");
+    await(tickets.startTicket("kept"));
+    await(tickets.startTicket("between"));
+    createBackup();
+
+    // The DELETED record is gone before the next backup, which must therefore copy everything.
+    RetentionPolicy policy =
+        await(
+                retention.setPolicy(
+                    RetentionPolicy.newBuilder()
+                        .setStreamType("expiring")
+                        .setClosedAfterMs(1000)
+                        .setNoticePeriodMs(1000)
+                        .setArchiveUrl(
+                            Files.createDirectory(directory.resolve("archive")).toUri().toString())
+                        .build()))
+            .getPolicy();
+    expiring.waitUntilDeleted("archived", "ARCHIVED");
+    TicketApplication.waitUntilEqual(
+        () ->
+            Subscription.open(source.getClient(), List.of("expiring"))
+                .pollChanges(Duration.ofMillis(500)),
+        List.of());
+    createBackup();
+    await(retention.deleteWorkflow(tickets.closeTicket("between")));
+
+    AtomicBoolean stopped = new AtomicBoolean();
+    AtomicInteger deletedCount = new AtomicInteger();
+    CompletableFuture<?> load =
+        CompletableFuture.runAsync(
+            () -> {
+              for (; !stopped.get(); deletedCount.incrementAndGet()) {
+                await(retention.deleteWorkflow(tickets.closeTicket("during-" + deletedCount)));
+              }
+            });
+    createBackup();
+    stopped.set(true);
+    load.join();
+    target.runCommand("backup", "restore", directory.resolve("backup").toString()).requireSuccess();
+
+    var restored = new TicketApplication(target, "ticket");
+    StoreClient store = new StoreClient(target.getClient());
+    assertThat(restored.readDeletionReason("between")).isEqualTo("DELETED");
+    assertThat(restored.readDeletionReason("during-0")).isEqualTo("DELETED");
+    assertThat(store.scanArchivedRecords("expiring/archived", 0)).hasSize(2);
+    assertThat(await(new RetentionClient(target.getClient()).getPolicy("expiring")).getPolicy())
+        .isEqualTo(policy);
+    // The load has at most one ticket at a time.
+    List<String> streamIds =
+        store
+            .scanStreams(ListStreamsRequest.getDefaultInstance())
+            .map(StreamHead::getStreamId)
+            .toList();
+    assertThat(streamIds).contains("ticket/kept").hasSizeLessThanOrEqualTo(2);
+    VersionCount count = await(VersionCounts.fetchCounts(target.getClient())).getCount("ticket", 1);
+    assertThat(count.getOpenCount() + count.getClosedCount()).isEqualTo(streamIds.size());
+  }
+
+  private void createBackup() {
+    source.runCommand("backup", "create", directory.resolve("backup").toString()).requireSuccess();
+  }
+}

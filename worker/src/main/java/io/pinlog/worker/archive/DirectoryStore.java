@@ -1,0 +1,84 @@
+package io.pinlog.worker.archive;
+
+import static java.util.Objects.requireNonNull;
+
+import io.pinlog.api.PrivateFiles;
+import java.io.IOException;
+import java.nio.channels.Channels;
+import java.nio.channels.FileChannel;
+import java.nio.file.DirectoryStream;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
+import java.util.Optional;
+import java.util.UUID;
+
+/** Stores each object as a file that only its owner can read. */
+record DirectoryStore(Path root) implements ObjectStore {
+  @Override
+  public void putObject(String name, byte[] content) throws IOException {
+    Path file = root.resolve(name);
+    Path directory = requireNonNull(file.getParent());
+    createDirectory(directory);
+    Path temporary = Path.of(file + "." + UUID.randomUUID() + ".tmp");
+    try {
+      try (FileChannel channel =
+          PrivateFiles.openChannel(
+              temporary, StandardOpenOption.CREATE_NEW, StandardOpenOption.WRITE)) {
+        Channels.newOutputStream(channel).write(content);
+        channel.force(true);
+      }
+      Files.move(temporary, file, StandardCopyOption.ATOMIC_MOVE);
+    } finally {
+      Files.deleteIfExists(temporary);
+    }
+    // Another writer may have created a parent without having synced it yet.
+    for (Path parent = directory;
+        parent != null && parent.startsWith(root);
+        parent = parent.getParent()) {
+      syncDirectory(parent);
+    }
+  }
+
+  @Override
+  public Optional<byte[]> findObject(String name) throws IOException {
+    try {
+      return Optional.of(Files.readAllBytes(root.resolve(name)));
+    } catch (NoSuchFileException e) {
+      return Optional.empty();
+    }
+  }
+
+  @Override
+  public void deleteObjects(String namePrefix) throws IOException {
+    Path prefix = root.resolve(namePrefix);
+    Path directory = requireNonNull(prefix.getParent());
+    if (Files.notExists(directory)) {
+      return;
+    }
+    try (DirectoryStream<Path> files =
+        Files.newDirectoryStream(
+            directory, file -> file.toString().startsWith(prefix.toString()))) {
+      for (Path file : files) {
+        Files.deleteIfExists(file);
+      }
+    }
+    syncDirectory(directory);
+  }
+
+  /** Never creates the root, whose absence may mean that its file system is not mounted. */
+  private void createDirectory(Path directory) throws IOException {
+    if (!Files.isDirectory(root)) {
+      throw new NoSuchFileException(root.toString(), null, "expected an existing directory");
+    }
+    PrivateFiles.createDirectories(directory);
+  }
+
+  private static void syncDirectory(Path directory) throws IOException {
+    try (FileChannel channel = FileChannel.open(directory, StandardOpenOption.READ)) {
+      channel.force(true);
+    }
+  }
+}

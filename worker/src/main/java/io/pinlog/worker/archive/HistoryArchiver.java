@@ -1,0 +1,166 @@
+package io.pinlog.worker.archive;
+
+import static io.pinlog.client.Futures.await;
+
+import com.google.common.collect.AbstractIterator;
+import com.google.common.collect.Iterators;
+import com.google.protobuf.ByteString;
+import io.pinlog.api.Deployments;
+import io.pinlog.api.PinlogException;
+import io.pinlog.api.RetentionPolicies;
+import io.pinlog.api.StreamIds;
+import io.pinlog.api.v1.ArchivePart;
+import io.pinlog.api.v1.Deployment;
+import io.pinlog.api.v1.ErrorCode;
+import io.pinlog.api.v1.HistoryStart;
+import io.pinlog.api.v1.StreamHead;
+import io.pinlog.api.v1.StreamRecord;
+import io.pinlog.api.v1.VersionAssignment;
+import io.pinlog.client.StoreClient;
+import io.pinlog.engine.Inputs;
+import io.pinlog.worker.extension.WorkerContext;
+import io.pinlog.worker.logic.FirstPage;
+import java.util.HashSet;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Queue;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.Executor;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** Copies histories, and the releases that replay them, to one archive. Thread-safe; blocks. */
+public final class HistoryArchiver {
+  private static final int MAX_PART_BYTES = 1 << 20;
+  private static final int THREAD_COUNT = 8;
+
+  private final WorkerContext context;
+  private final Archive archive;
+  private final Set<ByteString> archivedReleases = new HashSet<>();
+
+  public HistoryArchiver(WorkerContext context, Archive archive) {
+    this.context = context;
+    this.archive = archive;
+  }
+
+  /**
+   * Returns the hash of each history's last part, by stream ID, when all are durable and verified.
+   */
+  public Map<String, ByteString> archiveHistories(List<StreamHead> heads, Deployment deployment) {
+    archive.checkMarker();
+    Map<String, ByteString> hashes = new ConcurrentHashMap<>();
+    Queue<StreamHead> queue = new ConcurrentLinkedQueue<>(heads);
+    Runnable drainQueue =
+        () -> {
+          for (StreamHead head = queue.poll(); head != null; head = queue.poll()) {
+            try {
+              hashes.put(head.getStreamId(), archiveHistory(head, deployment));
+              // A request that deleted the stream during the upload may have missed these parts.
+              await(new StoreClient(context.getExecutor()).loadHead(head.getStreamId()));
+            } catch (PinlogException e) {
+              if (e.getCode() != ErrorCode.STREAM_DELETED) {
+                throw e;
+              }
+              if (!e.getFailure().getReason().equals(RetentionPolicies.ARCHIVED)) {
+                archive.deleteHistory(head.getStreamId());
+              }
+            }
+          }
+        };
+    // Compression and fsync would occupy the carriers of the virtual threads.
+    Executor threads = task -> context.getEnvironment().startPlatformThread("archiver", task);
+    await(
+        CompletableFuture.allOf(
+                IntStream.range(0, Math.min(THREAD_COUNT, heads.size()))
+                    .mapToObj(_ -> CompletableFuture.runAsync(drainQueue, threads))
+                    .toArray(CompletableFuture<?>[]::new))
+            .thenApply(_ -> true));
+    return hashes;
+  }
+
+  private ByteString archiveHistory(StreamHead head, Deployment deployment) {
+    ArchivePart.Builder part =
+        ArchivePart.newBuilder().setFormatVersion(Archive.FORMAT_VERSION).setHead(head);
+    ArchivePart.Builder index = ArchivePart.newBuilder();
+    VersionAssignment assignment = VersionAssignment.getDefaultInstance();
+    long partBytes = 0;
+    for (Iterator<ByteString> records =
+            scanRecordBytes(new StoreClient(context.getExecutor()), head);
+        records.hasNext(); ) {
+      ByteString bytes = records.next();
+      StreamRecord record = FirstPage.parseRecords(List.of(bytes)).getFirst();
+      if (partBytes > 0 && partBytes + bytes.size() > MAX_PART_BYTES) {
+        index
+            .addEarlierPartsBuilder()
+            .setFirstPosition(part.getFirstPosition())
+            .setHash(archive.writePart(part.build()));
+        part.clearRecords().setFirstPosition(record.getPosition());
+        partBytes = 0;
+      }
+      part.addRecords(bytes);
+      partBytes += bytes.size();
+      if (record.hasPin()) {
+        assignment =
+            Objects.requireNonNullElse(
+                Deployments.findReplayAssignment(
+                    deployment,
+                    StreamIds.getType(head.getStreamId()),
+                    record.getPin().getLogicVersion()),
+                VersionAssignment.getDefaultInstance());
+        index
+            .addSegmentsBuilder()
+            .setFirstPosition(record.getPosition())
+            .setHash(assignment.getRelease());
+      }
+      if (Inputs.hasEvent(record)) {
+        // After a rollback, only the withdrawn release may reproduce a segment that it wrote last.
+        index
+            .getSegmentsBuilder(index.getSegmentsCount() - 1)
+            .setHash(
+                assignment.getWithdrawnReleasesList().contains(record.getRelease())
+                    ? record.getRelease()
+                    : assignment.getRelease());
+      }
+    }
+    index.getSegmentsList().forEach(segment -> archiveRelease(segment.getHash()));
+    return archive.writePart(part.mergeFrom(index.build()).build());
+  }
+
+  private synchronized void archiveRelease(ByteString release) {
+    if (!release.isEmpty() && !archivedReleases.contains(release)) {
+      archive.writeRelease(release, () -> context.downloadRelease(release));
+      archivedReleases.add(release);
+    }
+  }
+
+  /** Returns the serialized records up to {@code head}, and reads them a page at a time. */
+  public static Iterator<ByteString> scanRecordBytes(StoreClient store, StreamHead head) {
+    return Iterators.concat(
+        new AbstractIterator<Iterator<ByteString>>() {
+          private long position;
+
+          @Override
+          protected @Nullable Iterator<ByteString> computeNext() {
+            if (position == head.getNextPosition()) {
+              return endOfData();
+            }
+            HistoryStart start =
+                HistoryStart.newBuilder()
+                    .setStreamId(head.getStreamId())
+                    .setFromPosition(position)
+                    .build();
+            List<ByteString> page =
+                await(store.readHistories(List.of(start))).getFirst().getRecordsList().stream()
+                    .limit(head.getNextPosition() - position)
+                    .toList();
+            position += page.size();
+            return page.iterator();
+          }
+        });
+  }
+}

@@ -1,0 +1,15 @@
+package io.pinlog.worker.archive;
+
+import java.io.IOException;
+import java.util.Optional;
+
+/** Named objects under one URL. A name is a relative path. Thread-safe; every method blocks. */
+interface ObjectStore {
+  /** Atomically creates or replaces the object, and returns when it is durable. */
+  void putObject(String name, byte[] content) throws IOException;
+
+  Optional<byte[]> findObject(String name) throws IOException;
+
+  /** Durably deletes the objects of one directory whose names start with {@code namePrefix}. */
+  void deleteObjects(String namePrefix) throws IOException;
+}

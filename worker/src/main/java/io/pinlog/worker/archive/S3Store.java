@@ -1,0 +1,123 @@
+package io.pinlog.worker.archive;
+
+import com.github.davidmoten.aws.lw.client.Client;
+import com.github.davidmoten.aws.lw.client.HttpMethod;
+import com.github.davidmoten.aws.lw.client.MaxAttemptsExceededException;
+import com.github.davidmoten.aws.lw.client.Request;
+import com.github.davidmoten.aws.lw.client.Response;
+import com.github.davidmoten.aws.lw.client.xml.XmlElement;
+import com.google.common.base.Throwables;
+import io.pinlog.api.PinlogException;
+import io.pinlog.api.v1.ErrorCode;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.HttpURLConnection;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.TimeUnit;
+
+/** Stores objects in an S3-compatible bucket, which it addresses in path style. */
+final class S3Store implements ObjectStore {
+  private static final String VARIABLE_PREFIX = "PINLOG_S3_";
+
+  private final Client client;
+  private final String bucket;
+  private final String keyPrefix;
+
+  /** Takes the endpoint and the credentials only from {@code variables}. */
+  S3Store(String bucket, String keyPrefix, Map<String, String> variables) {
+    this.bucket = bucket;
+    this.keyPrefix = keyPrefix;
+    String endpoint = getVariable(variables, "ENDPOINT");
+    if (!endpoint.matches("https?://[^/\\s]+/?")) {
+      throw new PinlogException(
+          ErrorCode.INVALID_ARGUMENT,
+          "Expected https://HOST[:PORT] or http://HOST[:PORT] in "
+              + VARIABLE_PREFIX
+              + "ENDPOINT, found "
+              + endpoint);
+    }
+    client =
+        Client.s3()
+            .region(variables.getOrDefault(VARIABLE_PREFIX + "REGION", "us-east-1"))
+            .accessKey(getVariable(variables, "ACCESS_KEY_ID"))
+            .secretKey(getVariable(variables, "SECRET_ACCESS_KEY"))
+            .baseUrlFactory((_, _) -> endpoint)
+            .connectTimeout(3, TimeUnit.SECONDS)
+            .readTimeout(20, TimeUnit.SECONDS)
+            .retryMaxAttempts(3)
+            .build();
+  }
+
+  /** The request's signature covers the SHA-256 of {@code content}, which the server checks. */
+  @Override
+  public void putObject(String name, byte[] content) throws IOException {
+    checkStatus(
+        sendRequest(
+            client
+                .path(bucket, keyPrefix + name)
+                .method(HttpMethod.PUT)
+                .header("Content-Type", "application/octet-stream")
+                .requestBody(content)));
+  }
+
+  @Override
+  public Optional<byte[]> findObject(String name) throws IOException {
+    Response response = sendRequest(client.path(bucket, keyPrefix + name));
+    return response.statusCode() == HttpURLConnection.HTTP_NOT_FOUND
+        ? Optional.empty()
+        : Optional.of(checkStatus(response).content());
+  }
+
+  /** Deletes every version, because a versioned bucket keeps the content of a deleted key. */
+  @Override
+  public void deleteObjects(String namePrefix) throws IOException {
+    XmlElement page;
+    do {
+      page =
+          XmlElement.parse(
+              checkStatus(
+                      sendRequest(
+                          client
+                              .path(bucket)
+                              .query("versions", "")
+                              .query("prefix", keyPrefix + namePrefix)))
+                  .contentUtf8());
+      for (XmlElement version : page.childrenWithName("Version")) {
+        checkStatus(
+            sendRequest(
+                client
+                    .path(bucket, version.content("Key"))
+                    .query("versionId", version.content("VersionId"))
+                    .method(HttpMethod.DELETE)));
+      }
+    } while (page.content("IsTruncated").equals("true")
+        && !page.childrenWithName("Version").isEmpty());
+  }
+
+  private static Response sendRequest(Request request) throws IOException {
+    try {
+      return request.response();
+    } catch (UncheckedIOException | MaxAttemptsExceededException e) {
+      throw new IOException(Throwables.getRootCause(e).toString(), e);
+    }
+  }
+
+  private static Response checkStatus(Response response) throws IOException {
+    if (!response.isOk()) {
+      throw new IOException(
+          "HTTP status %d: %.300s".formatted(response.statusCode(), response.contentUtf8()));
+    }
+    return response;
+  }
+
+  private static String getVariable(Map<String, String> variables, String suffix) {
+    String value = variables.getOrDefault(VARIABLE_PREFIX + suffix, "").strip();
+    if (value.isEmpty()) {
+      throw new PinlogException(
+          ErrorCode.INVALID_ARGUMENT,
+          "An S3 archive needs " + VARIABLE_PREFIX + suffix + " in the environment of every node");
+    }
+    return value;
+  }
+}

@@ -1,0 +1,241 @@
+package io.pinlog.worker.retention;
+
+import com.google.common.collect.Streams;
+import com.google.protobuf.ByteString;
+import io.pinlog.api.FeatureLevels;
+import io.pinlog.api.PinlogException;
+import io.pinlog.api.Protocol;
+import io.pinlog.api.RetentionPolicies;
+import io.pinlog.api.Slots;
+import io.pinlog.api.v1.ArchiveLocation;
+import io.pinlog.api.v1.Assignment;
+import io.pinlog.api.v1.ClosedStreamSource;
+import io.pinlog.api.v1.DeleteStreamRequest;
+import io.pinlog.api.v1.DeleteStreamResponse;
+import io.pinlog.api.v1.ErrorCode;
+import io.pinlog.api.v1.InspectionPage;
+import io.pinlog.api.v1.LedGroup;
+import io.pinlog.api.v1.ListClosedStreamsRequest;
+import io.pinlog.api.v1.PreviewPage;
+import io.pinlog.api.v1.ReadStreamRequest;
+import io.pinlog.api.v1.Request;
+import io.pinlog.api.v1.Response;
+import io.pinlog.api.v1.RetentionCommand;
+import io.pinlog.api.v1.RetentionPreview;
+import io.pinlog.api.v1.RetentionRequest;
+import io.pinlog.api.v1.RetentionResponse;
+import io.pinlog.api.v1.RetentionStatusList;
+import io.pinlog.api.v1.StreamInspection;
+import io.pinlog.api.v1.Tombstone;
+import io.pinlog.api.v1.TypeRetention;
+import io.pinlog.client.StoreClient;
+import io.pinlog.worker.archive.Archive;
+import io.pinlog.worker.archive.ArchivedHistory;
+import io.pinlog.worker.archive.HistoryArchiver;
+import io.pinlog.worker.environment.WorkerEnvironment;
+import io.pinlog.worker.extension.WorkerContext;
+import io.pinlog.worker.extension.WorkerExtension;
+import java.time.Duration;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.Objects;
+
+/**
+ * Answers retention requests, and runs a {@link RetentionJob} for each partition that the node
+ * leads.
+ */
+public final class RetentionExtension implements WorkerExtension {
+  private static final Duration MAX_PREVIEW_PAGE_TIME = Duration.ofSeconds(1);
+
+  private final WorkerContext context;
+  private final DeletionHolds holds;
+
+  /** The keys have no configuration index. */
+  private final Map<LedGroup, RetentionJob> jobs = new LinkedHashMap<>();
+
+  private boolean closed;
+
+  public RetentionExtension(WorkerContext context) {
+    this.context = context;
+    holds = new DeletionHolds(context.getEnvironment());
+  }
+
+  static Archive openArchive(ArchiveLocation location) {
+    return new Archive(location.getUrl(), location.getClusterId(), System.getenv());
+  }
+
+  @Override
+  public Request.OperationCase getOperationCase() {
+    return Request.OperationCase.RETENTION;
+  }
+
+  @Override
+  public Response handleRequest(Request envelope) {
+    RetentionRequest request = envelope.getRetention();
+    RetentionJob job = getJob(envelope);
+    RetentionStore store = new RetentionStore(context.getExecutor(), envelope.getPartitionSlots());
+    RetentionResponse.Builder response = RetentionResponse.newBuilder();
+    switch (request.getOperationCase()) {
+      case DELETE_WORKFLOW ->
+          response.setDeletion(
+              deleteStream(job, request.getDeleteWorkflow(), /* expectsWorkflow= */ true));
+      case DELETE_STREAM ->
+          response.setDeletion(
+              deleteStream(job, request.getDeleteStream(), /* expectsWorkflow= */ false));
+      case READ_ARCHIVE ->
+          response.setRecords(
+              openHistory(request.getReadArchive()).readPage(request.getReadArchive()));
+      case REPLAY_ARCHIVE ->
+          response
+              .getRecordsBuilder()
+              .setHead(openHistory(request.getReplayArchive()).replayHistory(context));
+      case GET_STATUS ->
+          response.setStatuses(listStatuses(job, store, request.getGetStatus().getStreamType()));
+      case SET_POLICY ->
+          store.executeCommand(RetentionCommand.newBuilder().setSetPolicy(request.getSetPolicy()));
+      case PREVIEW -> response.setPreview(previewPage(store, request.getPreview()));
+      case CREATE_ARCHIVE ->
+          openArchive(ArchiveLocation.newBuilder().setUrl(request.getCreateArchive()).build())
+              .createMarker();
+      case CHECK_ARCHIVE ->
+          openArchive(ArchiveLocation.newBuilder().setUrl(request.getCheckArchive()).build())
+              .checkMarker();
+      case HOLD_DELETIONS -> holds.putHold(request.getHoldDeletions());
+      case OPERATION_NOT_SET ->
+          throw new PinlogException(
+              ErrorCode.INVALID_ARGUMENT, "Expected a known retention request, found none");
+    }
+    return Response.newBuilder().setRetention(response).build();
+  }
+
+  @Override
+  public synchronized void onAssignmentChanged(Assignment assignment) {
+    Map<LedGroup, RetentionJob> previous = new LinkedHashMap<>(jobs);
+    jobs.clear();
+    for (LedGroup group : assignment.getGroupsList()) {
+      if (!closed && group.getGroupId() != Protocol.METADATA_GROUP_ID) {
+        LedGroup key = group.toBuilder().clearConfigurationIndex().build();
+        RetentionJob job =
+            Objects.requireNonNullElseGet(
+                previous.remove(key), () -> new RetentionJob(context, key, holds));
+        job.observeConfiguration(group.getConfigurationIndex());
+        jobs.put(key, job);
+      }
+    }
+    previous.values().forEach(RetentionJob::close);
+  }
+
+  @Override
+  public synchronized void close() {
+    closed = true;
+    onAssignmentChanged(Assignment.getDefaultInstance());
+  }
+
+  private synchronized RetentionJob getJob(Request request) {
+    for (Map.Entry<LedGroup, RetentionJob> entry : jobs.entrySet()) {
+      LedGroup group = entry.getKey();
+      if (request.hasSlot()
+          ? Slots.containsSlot(group.getSlots(), request.getSlot())
+          : group.getGroupId() == request.getGroupId()) {
+        if (!request.getRetention().hasGetStatus()) {
+          FeatureLevels.requireSecondLevel(
+              Math.max(FeatureLevels.FIRST_LEVEL, group.getFeatureLevel()),
+              "Deletion and retention");
+        }
+        return entry.getValue();
+      }
+    }
+    throw new PinlogException(
+        ErrorCode.NOT_LEADER, "The worker does not own the request's partition");
+  }
+
+  private DeleteStreamResponse deleteStream(
+      RetentionJob job, DeleteStreamRequest request, boolean expectsWorkflow) {
+    if (holds.isHeld()) {
+      throw new PinlogException(
+          ErrorCode.OVERLOADED, "Deletions are paused until a backup has finished");
+    }
+    try {
+      return new StreamEraser(context, request.getStreamId()).eraseStream(expectsWorkflow);
+    } finally {
+      job.wakeUp();
+    }
+  }
+
+  private ArchivedHistory openHistory(ReadStreamRequest request) {
+    String streamId = request.getStreamId();
+    if (request.getUpcast() || request.getFromPosition() < 0 || request.getMaxRecordCount() < 0) {
+      throw new PinlogException(
+          ErrorCode.INVALID_ARGUMENT,
+          "Expected a read of an archive without upcast, and without a negative position or limit");
+    }
+    RetentionStore store =
+        RetentionStore.forSlot(context.getExecutor(), Slots.computeSlot(streamId));
+    StreamInspection stream = store.inspectStream(streamId);
+    Tombstone tombstone = stream.getTombstone();
+    if (!stream.hasTombstone()) {
+      throw new PinlogException(ErrorCode.NOT_FOUND, "Stream " + streamId + " is not archived");
+    } else if (tombstone.getArchiveNumber() == 0) {
+      throw RetentionPolicies.createDeletedError(streamId, tombstone);
+    }
+    return new ArchivedHistory(
+        openArchive(store.readState().getArchives(tombstone.getArchiveNumber() - 1)),
+        streamId,
+        tombstone);
+  }
+
+  private static RetentionStatusList listStatuses(
+      RetentionJob job, RetentionStore store, String streamType) {
+    return RetentionStatusList.newBuilder()
+        .addAllPolicies(
+            store.readState().getTypesList().stream()
+                .map(TypeRetention::getPolicy)
+                .filter(policy -> streamType.isEmpty() || policy.getStreamType().equals(streamType))
+                .map(job::getStatus)
+                .toList())
+        .build();
+  }
+
+  private PreviewPage previewPage(RetentionStore store, ListClosedStreamsRequest request) {
+    WorkerEnvironment environment = context.getEnvironment();
+    long startNanos = environment.getNanoTime();
+    InspectionPage page =
+        store.listClosedStreams(request.toBuilder().setSource(ClosedStreamSource.ALL_HEADS));
+    PreviewPage.Builder result = PreviewPage.newBuilder();
+    if (page.hasNext()) {
+      result.setNext(page.getNext());
+    }
+    for (StreamInspection stream : page.getStreamsList()) {
+      if (result.hasCounts()
+          && environment.getNanoTime() - startNanos > MAX_PREVIEW_PAGE_TIME.toNanos()) {
+        result.getNextBuilder().setStreamId(stream.getHead().getStreamId());
+        break;
+      }
+      countStream(stream, result.getCountsBuilder());
+    }
+    return result.build();
+  }
+
+  private void countStream(StreamInspection stream, RetentionPreview.Builder counts) {
+    if (stream.hasRefusal() || stream.getHead().hasParking()) {
+      counts.setBlockedCount(counts.getBlockedCount() + 1);
+      return;
+    }
+    try {
+      long byteCount =
+          Streams.stream(
+                  HistoryArchiver.scanRecordBytes(
+                      new StoreClient(context.getExecutor()), stream.getHead()))
+              .mapToLong(ByteString::size)
+              .sum();
+      counts
+          .setStreamCount(counts.getStreamCount() + 1)
+          .setRecordCount(counts.getRecordCount() + stream.getHead().getNextPosition())
+          .setByteCount(counts.getByteCount() + byteCount);
+    } catch (PinlogException e) {
+      if (e.getCode() != ErrorCode.STREAM_DELETED) {
+        throw e;
+      }
+    }
+  }
+}

@@ -1,0 +1,5 @@
+/** Deletes streams on request, and applies retention policies. */
+@NullMarked
+package io.pinlog.worker.retention;
+
+import org.jspecify.annotations.NullMarked;
