@@ -10,40 +10,25 @@
   <artifactId>pinlog-cli</artifactId>
   <description>Commands, process wiring and the demo.</description>
   <dependencies>
-    <dependency>
-      <groupId>io.pinlog</groupId>
-      <artifactId>pinlog-server</artifactId>
-    </dependency>
-    <dependency>
-      <groupId>io.pinlog</groupId>
-      <artifactId>pinlog-worker</artifactId>
-    </dependency>
-    <dependency>
-      <groupId>io.pinlog</groupId>
-      <artifactId>pinlog-importer</artifactId>
-    </dependency>
-    <dependency>
-      <groupId>io.pinlog</groupId>
-      <artifactId>pinlog-local-cluster</artifactId>
-    </dependency>
-    <dependency>
-      <groupId>info.picocli</groupId>
-      <artifactId>picocli</artifactId>
-    </dependency>
-    <dependency>
-      <groupId>ch.qos.logback</groupId>
-      <artifactId>logback-classic</artifactId>
-    </dependency>
-    <dependency>
-      <groupId>com.google.auto.service</groupId>
-      <artifactId>auto-service-annotations</artifactId>
-      <version>${auto-service.version}</version>
-      <scope>provided</scope>
-    </dependency>
-    <dependency>
-      <groupId>io.pinlog</groupId>
-      <artifactId>pinlog-backup</artifactId>
-    </dependency>
+    <dependency><groupId>io.pinlog</groupId><artifactId>pinlog-api</artifactId></dependency>
+    <dependency><groupId>io.pinlog</groupId><artifactId>pinlog-backup</artifactId></dependency>
+    <dependency><groupId>io.pinlog</groupId><artifactId>pinlog-client</artifactId></dependency>
+    <dependency><groupId>io.pinlog</groupId><artifactId>pinlog-core</artifactId></dependency>
+    <dependency><groupId>io.pinlog</groupId><artifactId>pinlog-engine</artifactId></dependency>
+    <dependency><groupId>io.pinlog</groupId><artifactId>pinlog-importer</artifactId></dependency>
+    <dependency><groupId>io.pinlog</groupId><artifactId>pinlog-local-cluster</artifactId></dependency>
+    <dependency><groupId>io.pinlog</groupId><artifactId>pinlog-sdk</artifactId></dependency>
+    <dependency><groupId>io.pinlog</groupId><artifactId>pinlog-server</artifactId></dependency>
+    <dependency><groupId>io.pinlog</groupId><artifactId>pinlog-worker</artifactId></dependency>
+    <dependency><groupId>ch.qos.logback</groupId><artifactId>logback-classic</artifactId></dependency>
+    <dependency><groupId>ch.qos.logback</groupId><artifactId>logback-core</artifactId></dependency>
+    <dependency><groupId>com.fasterxml.jackson.core</groupId><artifactId>jackson-databind</artifactId></dependency>
+    <dependency><groupId>com.google.auto.service</groupId><artifactId>auto-service-annotations</artifactId><version>${auto-service.version}</version><scope>provided</scope></dependency>
+    <dependency><groupId>com.google.errorprone</groupId><artifactId>error_prone_annotations</artifactId></dependency>
+    <dependency><groupId>com.google.guava</groupId><artifactId>guava</artifactId></dependency>
+    <dependency><groupId>com.google.protobuf</groupId><artifactId>protobuf-java</artifactId></dependency>
+    <dependency><groupId>info.picocli</groupId><artifactId>picocli</artifactId></dependency>
+    <dependency><groupId>org.slf4j</groupId><artifactId>slf4j-api</artifactId></dependency>
   </dependencies>
   <properties>
     <auto-service.version>1.1.1</auto-service.version>

@@ -10,18 +10,12 @@
   <artifactId>pinlog-core</artifactId>
   <description>Replica hosting, state machines, placement and storage interfaces, without I/O.</description>
   <dependencies>
-    <dependency>
-      <groupId>io.pinlog</groupId>
-      <artifactId>pinlog-api</artifactId>
-    </dependency>
-    <dependency>
-      <groupId>io.pinlog</groupId>
-      <artifactId>pinlog-raft</artifactId>
-    </dependency>
-    <dependency>
-      <groupId>org.pcollections</groupId>
-      <artifactId>pcollections</artifactId>
-    </dependency>
+    <dependency><groupId>io.pinlog</groupId><artifactId>pinlog-api</artifactId></dependency>
+    <dependency><groupId>io.pinlog</groupId><artifactId>pinlog-raft</artifactId></dependency>
+    <dependency><groupId>com.google.errorprone</groupId><artifactId>error_prone_annotations</artifactId></dependency>
+    <dependency><groupId>com.google.guava</groupId><artifactId>guava</artifactId></dependency>
+    <dependency><groupId>com.google.protobuf</groupId><artifactId>protobuf-java</artifactId></dependency>
+    <dependency><groupId>org.pcollections</groupId><artifactId>pcollections</artifactId></dependency>
   </dependencies>
   <properties>
     <fixture.package>io/pinlog/core/history/keyvalue</fixture.package>

@@ -11,6 +11,8 @@
   <description>The counter and freight applications, packaged as releases in target/releases.</description>
   <dependencies>
     <dependency><groupId>io.pinlog</groupId><artifactId>pinlog-sdk</artifactId><scope>provided</scope></dependency>
+    <dependency><groupId>io.pinlog</groupId><artifactId>pinlog-api</artifactId><scope>test</scope></dependency>
+    <dependency><groupId>io.pinlog</groupId><artifactId>pinlog-engine</artifactId><scope>test</scope></dependency>
     <dependency><groupId>io.pinlog</groupId><artifactId>pinlog-testkit</artifactId><scope>test</scope></dependency>
   </dependencies>
   <build>

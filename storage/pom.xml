@@ -10,22 +10,13 @@
   <artifactId>pinlog-storage</artifactId>
   <description>The write-ahead log and the history store on disk.</description>
   <dependencies>
-    <dependency>
-      <groupId>io.pinlog</groupId>
-      <artifactId>pinlog-core</artifactId>
-    </dependency>
-    <dependency>
-      <groupId>at.yawk.lz4</groupId>
-      <artifactId>lz4-java</artifactId>
-    </dependency>
-    <dependency>
-      <groupId>org.slf4j</groupId>
-      <artifactId>slf4j-api</artifactId>
-    </dependency>
-    <dependency>
-      <groupId>ch.qos.logback</groupId>
-      <artifactId>logback-classic</artifactId>
-      <scope>test</scope>
-    </dependency>
+    <dependency><groupId>io.pinlog</groupId><artifactId>pinlog-api</artifactId></dependency>
+    <dependency><groupId>io.pinlog</groupId><artifactId>pinlog-core</artifactId></dependency>
+    <dependency><groupId>io.pinlog</groupId><artifactId>pinlog-raft</artifactId></dependency>
+    <dependency><groupId>at.yawk.lz4</groupId><artifactId>lz4-java</artifactId></dependency>
+    <dependency><groupId>com.google.guava</groupId><artifactId>guava</artifactId></dependency>
+    <dependency><groupId>com.google.protobuf</groupId><artifactId>protobuf-java</artifactId></dependency>
+    <dependency><groupId>org.slf4j</groupId><artifactId>slf4j-api</artifactId></dependency>
+    <dependency><groupId>ch.qos.logback</groupId><artifactId>logback-classic</artifactId><scope>test</scope></dependency>
   </dependencies>
 </project>

@@ -11,6 +11,22 @@
   <description>The worker process: ownership, steps, timers, effects, deploys and projections.</description>
   <dependencies>
     <dependency>
+      <groupId>com.google.guava</groupId>
+      <artifactId>guava</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>com.google.protobuf</groupId>
+      <artifactId>protobuf-java</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.pinlog</groupId>
+      <artifactId>pinlog-api</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.pinlog</groupId>
+      <artifactId>pinlog-sdk</artifactId>
+    </dependency>
+    <dependency>
       <groupId>io.pinlog</groupId>
       <artifactId>pinlog-engine</artifactId>
     </dependency>

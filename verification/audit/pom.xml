@@ -11,23 +11,18 @@
   <artifactId>pinlog-audit</artifactId>
   <description>Checks what clients observe under faults against each promise.</description>
   <dependencies>
-    <dependency>
-      <groupId>io.pinlog</groupId>
-      <artifactId>pinlog-test-support</artifactId>
-    </dependency>
-    <dependency>
-      <!-- Started as processes. The audit does not compile against the implementation. -->
-      <groupId>io.pinlog</groupId>
-      <artifactId>pinlog-cli</artifactId>
-      <scope>runtime</scope>
-    </dependency>
-    <dependency>
-      <groupId>io.pinlog</groupId>
-      <artifactId>pinlog-transfers</artifactId>
-    </dependency>
-    <dependency>
-      <groupId>info.picocli</groupId>
-      <artifactId>picocli</artifactId>
-    </dependency>
+    <dependency><groupId>io.pinlog</groupId><artifactId>pinlog-api</artifactId></dependency>
+    <!-- Started as processes. The audit does not compile against the implementation. -->
+    <dependency><groupId>io.pinlog</groupId><artifactId>pinlog-cli</artifactId><scope>runtime</scope></dependency>
+    <dependency><groupId>io.pinlog</groupId><artifactId>pinlog-client</artifactId></dependency>
+    <dependency><groupId>io.pinlog</groupId><artifactId>pinlog-local-cluster</artifactId></dependency>
+    <dependency><groupId>io.pinlog</groupId><artifactId>pinlog-test-support</artifactId></dependency>
+    <dependency><groupId>io.pinlog</groupId><artifactId>pinlog-testkit</artifactId></dependency>
+    <dependency><groupId>io.pinlog</groupId><artifactId>pinlog-transfers</artifactId></dependency>
+    <dependency><groupId>com.fasterxml.jackson.core</groupId><artifactId>jackson-databind</artifactId></dependency>
+    <dependency><groupId>com.google.guava</groupId><artifactId>guava</artifactId></dependency>
+    <dependency><groupId>com.google.protobuf</groupId><artifactId>protobuf-java</artifactId></dependency>
+    <dependency><groupId>info.picocli</groupId><artifactId>picocli</artifactId></dependency>
+    <dependency><groupId>org.slf4j</groupId><artifactId>slf4j-api</artifactId></dependency>
   </dependencies>
 </project>

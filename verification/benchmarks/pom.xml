@@ -11,17 +11,22 @@
   <artifactId>pinlog-benchmarks</artifactId>
   <description>Audited benchmark and fault scenarios.</description>
   <dependencies>
-    <dependency>
-      <groupId>io.pinlog</groupId>
-      <artifactId>pinlog-cli</artifactId>
-    </dependency>
-    <dependency>
-      <groupId>io.pinlog</groupId>
-      <artifactId>pinlog-testkit</artifactId>
-    </dependency>
-    <dependency>
-      <groupId>io.pinlog</groupId>
-      <artifactId>pinlog-test-support</artifactId>
-    </dependency>
+    <dependency><groupId>io.pinlog</groupId><artifactId>pinlog-api</artifactId></dependency>
+    <dependency><groupId>io.pinlog</groupId><artifactId>pinlog-cli</artifactId></dependency>
+    <dependency><groupId>io.pinlog</groupId><artifactId>pinlog-client</artifactId></dependency>
+    <dependency><groupId>io.pinlog</groupId><artifactId>pinlog-importer</artifactId></dependency>
+    <dependency><groupId>io.pinlog</groupId><artifactId>pinlog-local-cluster</artifactId></dependency>
+    <dependency><groupId>io.pinlog</groupId><artifactId>pinlog-storage</artifactId></dependency>
+    <dependency><groupId>io.pinlog</groupId><artifactId>pinlog-test-support</artifactId></dependency>
+    <dependency><groupId>io.pinlog</groupId><artifactId>pinlog-testkit</artifactId></dependency>
+    <dependency><groupId>com.fasterxml.jackson.core</groupId><artifactId>jackson-annotations</artifactId></dependency>
+    <dependency><groupId>com.fasterxml.jackson.core</groupId><artifactId>jackson-databind</artifactId></dependency>
+    <dependency><groupId>com.google.guava</groupId><artifactId>guava</artifactId></dependency>
+    <dependency><groupId>com.google.protobuf</groupId><artifactId>protobuf-java</artifactId></dependency>
+    <dependency><groupId>info.picocli</groupId><artifactId>picocli</artifactId></dependency>
+    <dependency><groupId>io.grpc</groupId><artifactId>grpc-api</artifactId></dependency>
+    <dependency><groupId>io.grpc</groupId><artifactId>grpc-netty</artifactId></dependency>
+    <dependency><groupId>org.hdrhistogram</groupId><artifactId>HdrHistogram</artifactId></dependency>
+    <dependency><groupId>org.slf4j</groupId><artifactId>slf4j-api</artifactId></dependency>
   </dependencies>
 </project>

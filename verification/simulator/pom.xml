@@ -11,34 +11,20 @@
   <artifactId>pinlog-simulator</artifactId>
   <description>Seeded, deterministic simulation of the production code.</description>
   <dependencies>
-    <dependency>
-      <groupId>io.pinlog</groupId>
-      <artifactId>pinlog-core</artifactId>
-    </dependency>
-    <dependency>
-      <groupId>io.pinlog</groupId>
-      <artifactId>pinlog-storage</artifactId>
-    </dependency>
-    <dependency>
-      <groupId>io.pinlog</groupId>
-      <artifactId>pinlog-worker</artifactId>
-    </dependency>
-    <dependency>
-      <groupId>io.pinlog</groupId>
-      <artifactId>pinlog-importer</artifactId>
-    </dependency>
-    <dependency>
-      <groupId>io.pinlog</groupId>
-      <artifactId>pinlog-testkit</artifactId>
-    </dependency>
-    <dependency>
-      <groupId>io.pinlog</groupId>
-      <artifactId>pinlog-transfers</artifactId>
-    </dependency>
-    <dependency>
-      <groupId>info.picocli</groupId>
-      <artifactId>picocli</artifactId>
-    </dependency>
+    <dependency><groupId>io.pinlog</groupId><artifactId>pinlog-api</artifactId></dependency>
+    <dependency><groupId>io.pinlog</groupId><artifactId>pinlog-client</artifactId></dependency>
+    <dependency><groupId>io.pinlog</groupId><artifactId>pinlog-core</artifactId></dependency>
+    <dependency><groupId>io.pinlog</groupId><artifactId>pinlog-engine</artifactId></dependency>
+    <dependency><groupId>io.pinlog</groupId><artifactId>pinlog-importer</artifactId></dependency>
+    <dependency><groupId>io.pinlog</groupId><artifactId>pinlog-raft</artifactId></dependency>
+    <dependency><groupId>io.pinlog</groupId><artifactId>pinlog-storage</artifactId></dependency>
+    <dependency><groupId>io.pinlog</groupId><artifactId>pinlog-testkit</artifactId></dependency>
+    <dependency><groupId>io.pinlog</groupId><artifactId>pinlog-transfers</artifactId></dependency>
+    <dependency><groupId>io.pinlog</groupId><artifactId>pinlog-worker</artifactId></dependency>
+    <dependency><groupId>com.fasterxml.jackson.core</groupId><artifactId>jackson-databind</artifactId></dependency>
+    <dependency><groupId>com.google.guava</groupId><artifactId>guava</artifactId></dependency>
+    <dependency><groupId>com.google.protobuf</groupId><artifactId>protobuf-java</artifactId></dependency>
+    <dependency><groupId>info.picocli</groupId><artifactId>picocli</artifactId></dependency>
   </dependencies>
   <build>
     <plugins>

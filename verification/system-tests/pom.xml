@@ -9,34 +9,32 @@
     <relativePath>../../pom.xml</relativePath>
   </parent>
   <artifactId>pinlog-system-tests</artifactId>
-  <description>Multi-process tests and architecture rules.</description>
+  <description>Multi-process tests.</description>
   <dependencies>
-    <dependency>
-      <groupId>io.pinlog</groupId>
-      <artifactId>pinlog-cli</artifactId>
-      <scope>test</scope>
-    </dependency>
-    <dependency>
-      <groupId>io.pinlog</groupId>
-      <artifactId>pinlog-testkit</artifactId>
-      <scope>test</scope>
-    </dependency>
-    <dependency>
-      <groupId>com.tngtech.archunit</groupId>
-      <artifactId>archunit</artifactId>
-      <scope>test</scope>
-    </dependency>
-    <dependency>
-      <groupId>com.networknt</groupId>
-      <artifactId>json-schema-validator</artifactId>
-      <version>2.0.8</version>
-      <scope>test</scope>
-    </dependency>
-    <dependency>
-      <groupId>io.pinlog</groupId>
-      <artifactId>pinlog-test-support</artifactId>
-      <scope>test</scope>
-    </dependency>
+    <dependency><groupId>io.pinlog</groupId><artifactId>pinlog-api</artifactId><scope>test</scope></dependency>
+    <dependency><groupId>io.pinlog</groupId><artifactId>pinlog-cli</artifactId><scope>test</scope></dependency>
+    <dependency><groupId>io.pinlog</groupId><artifactId>pinlog-client</artifactId><scope>test</scope></dependency>
+    <dependency><groupId>io.pinlog</groupId><artifactId>pinlog-core</artifactId><scope>test</scope></dependency>
+    <dependency><groupId>io.pinlog</groupId><artifactId>pinlog-engine</artifactId><scope>test</scope></dependency>
+    <dependency><groupId>io.pinlog</groupId><artifactId>pinlog-importer</artifactId><scope>test</scope></dependency>
+    <dependency><groupId>io.pinlog</groupId><artifactId>pinlog-local-cluster</artifactId><scope>test</scope></dependency>
+    <dependency><groupId>io.pinlog</groupId><artifactId>pinlog-sdk</artifactId><scope>test</scope></dependency>
+    <dependency><groupId>io.pinlog</groupId><artifactId>pinlog-server</artifactId><scope>test</scope></dependency>
+    <dependency><groupId>io.pinlog</groupId><artifactId>pinlog-storage</artifactId><scope>test</scope></dependency>
+    <dependency><groupId>io.pinlog</groupId><artifactId>pinlog-test-support</artifactId><scope>test</scope></dependency>
+    <dependency><groupId>io.pinlog</groupId><artifactId>pinlog-testkit</artifactId><scope>test</scope></dependency>
+    <dependency><groupId>com.fasterxml.jackson.core</groupId><artifactId>jackson-databind</artifactId><scope>test</scope></dependency>
+    <dependency><groupId>com.fasterxml.jackson.dataformat</groupId><artifactId>jackson-dataformat-yaml</artifactId><scope>test</scope></dependency>
+    <dependency><groupId>com.google.guava</groupId><artifactId>guava</artifactId><scope>test</scope></dependency>
+    <dependency><groupId>com.google.protobuf</groupId><artifactId>protobuf-java</artifactId><scope>test</scope></dependency>
+    <dependency><groupId>com.networknt</groupId><artifactId>json-schema-validator</artifactId><version>2.0.8</version><scope>test</scope></dependency>
+    <dependency><groupId>io.grpc</groupId><artifactId>grpc-api</artifactId><scope>test</scope></dependency>
+    <dependency><groupId>io.grpc</groupId><artifactId>grpc-netty</artifactId><scope>test</scope></dependency>
+    <dependency><groupId>io.grpc</groupId><artifactId>grpc-protobuf</artifactId><scope>test</scope></dependency>
+    <dependency><groupId>io.grpc</groupId><artifactId>grpc-services</artifactId><scope>test</scope></dependency>
+    <dependency><groupId>io.grpc</groupId><artifactId>grpc-stub</artifactId><scope>test</scope></dependency>
+    <dependency><groupId>io.micrometer</groupId><artifactId>micrometer-registry-prometheus</artifactId><scope>test</scope></dependency>
+    <dependency><groupId>io.netty</groupId><artifactId>netty-handler</artifactId><scope>test</scope></dependency>
   </dependencies>
   <build>
     <plugins>

@@ -11,9 +11,13 @@
   <artifactId>pinlog-test-support</artifactId>
   <description>Fault injection for the system tests, the benchmarks and the audit.</description>
   <dependencies>
-    <dependency>
-      <groupId>io.pinlog</groupId>
-      <artifactId>pinlog-local-cluster</artifactId>
-    </dependency>
+    <dependency><groupId>io.pinlog</groupId><artifactId>pinlog-api</artifactId></dependency>
+    <dependency><groupId>io.pinlog</groupId><artifactId>pinlog-client</artifactId></dependency>
+    <dependency><groupId>io.pinlog</groupId><artifactId>pinlog-local-cluster</artifactId></dependency>
+    <dependency><groupId>com.google.guava</groupId><artifactId>guava</artifactId></dependency>
+    <dependency><groupId>com.google.protobuf</groupId><artifactId>protobuf-java</artifactId></dependency>
+    <dependency><groupId>io.grpc</groupId><artifactId>grpc-api</artifactId></dependency>
+    <dependency><groupId>io.grpc</groupId><artifactId>grpc-netty</artifactId></dependency>
+    <dependency><groupId>org.slf4j</groupId><artifactId>slf4j-api</artifactId></dependency>
   </dependencies>
 </project>

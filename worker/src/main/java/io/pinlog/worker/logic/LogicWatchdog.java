@@ -266,7 +266,7 @@ public final class LogicWatchdog implements AutoCloseable {
       int busyCallCount = 0;
       tickNumber.incrementAndGet();
       stepExecutor.checkBacklog();
-      Supplier<Long> heapBytes = Suppliers.memoize(heapLimit.usedBytes()::getAsLong)::get;
+      Supplier<Long> heapBytes = Suppliers.memoize(heapLimit.usedBytes()::getAsLong);
       for (LogicCall call : calls) {
         busyCallCount += call.countTick(heapBytes, environment.getNanoTime()) ? 1 : 0;
         if (call.needsRestart(RESTART_DELAY_FACTOR * (stepTickCount + LogicCall.GRACE_TICK_COUNT))

@@ -40,7 +40,7 @@ final class JdbcProjectionRunner extends ProjectionRunner {
 
   private final JdbcCatalog catalog;
   private final JdbcProjectorClient projector;
-  private final Supplier<String> clusterId = Suppliers.memoize(this::readClusterId)::get;
+  private final Supplier<String> clusterId = Suppliers.memoize(this::readClusterId);
   private final ReportedWatermark reportedWatermark;
   private final ReentrantLock refreshLock = new ReentrantLock();
   private volatile ProjectionCheckpoint builds = ProjectionCheckpoint.getDefaultInstance();
