@@ -1,5 +1,6 @@
 package io.pinlog.engine;
 
+import io.pinlog.api.Backoff;
 import io.pinlog.api.PinlogException;
 import io.pinlog.api.StreamIds;
 import io.pinlog.api.Tasks;
@@ -86,8 +87,8 @@ public final class EffectDefinition {
 
   /** Returns the delay after the failure of {@code attempt}, which counts from 1. */
   public Duration computeBackoff(int attempt) {
-    long delayMs = (long) Math.scalb((double) policy.initialBackoffMs(), attempt - 1);
-    return Duration.ofMillis(Math.min(delayMs, policy.maxBackoffMs()));
+    Backoff backoff = new Backoff(policy.initialBackoffMs(), policy.maxBackoffMs());
+    return Duration.ofMillis(backoff.computeDelayMs(attempt - 1));
   }
 
   public boolean canReadRequest(Payload request) {

@@ -9,6 +9,7 @@ import io.pinlog.cli.TopLevelCommand;
 import io.pinlog.client.DeployClient;
 import io.pinlog.local.cluster.CliProcess;
 import io.pinlog.local.cluster.Examples;
+import io.pinlog.local.cluster.NodeHttp;
 import io.pinlog.local.cluster.Processes;
 import io.pinlog.local.cluster.TemporaryDirectory;
 import io.pinlog.local.load.CounterWorkload;
@@ -190,11 +191,7 @@ public final class OptimizeCommand implements TopLevelCommand, Callable<Integer>
 
   private static void sendHttpRequests(String address) {
     String workflowUrl = "http://" + address + "/v1/workflows/counter/http";
-    try (HttpClient http =
-        HttpClient.newBuilder()
-            .version(HttpClient.Version.HTTP_1_1)
-            .proxy(HttpClient.Builder.NO_PROXY)
-            .build()) {
+    try (HttpClient http = NodeHttp.createClient()) {
       for (int index = 0; index < HTTP_SIGNAL_COUNT; index++) {
         String signal =
             "{\"requestId\":\"%d\",\"type\":\"Add\",\"schemaVersion\":1,\"data\":{\"amount\":1}}"

@@ -2,7 +2,6 @@ package io.pinlog.cli.workflow;
 
 import io.pinlog.api.v1.CancelTaskRequest;
 import io.pinlog.api.v1.GetWorkflowResponse;
-import io.pinlog.cli.ClientCommand;
 import io.pinlog.client.Futures;
 import io.pinlog.client.PinlogClient;
 import io.pinlog.client.WorkflowClient;
@@ -10,22 +9,12 @@ import io.pinlog.server.http.ApiJson;
 import java.util.UUID;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
-import picocli.CommandLine.Parameters;
 
 @Command(
     name = "cancel-task",
     description =
         "End a pending task: delete a timer, fail an effect with its failure event, or refuse a signal.")
-final class CancelTaskCommand extends ClientCommand {
-  @Parameters(index = "0", paramLabel = "STREAM", description = "The workflow, as TYPE/KEY.")
-  private String streamId = "";
-
-  @Parameters(
-      index = "1",
-      paramLabel = "TASK",
-      description = "The task's ID, as `pinlog workflow query` shows it.")
-  private String taskId = "";
-
+final class CancelTaskCommand extends TaskCommand {
   @Option(
       names = "--reason",
       paramLabel = "TEXT",

@@ -2,6 +2,7 @@ package io.pinlog.importer.copy;
 
 import static java.util.Objects.requireNonNull;
 
+import io.pinlog.api.Backoff;
 import io.pinlog.api.Imports;
 import io.pinlog.api.PinlogException;
 import io.pinlog.api.v1.Baseline;
@@ -44,7 +45,7 @@ public final class ChunkCopier {
    */
   private static final int MIN_WINDOW_SLICE_COUNT = 32;
 
-  private static final long MAX_SNAPSHOT_RETRY_DELAY_MS = 500;
+  private static final Backoff SNAPSHOT_BACKOFF = new Backoff(2, 500);
 
   private final ImportEnvironment environment;
   private final ChangeSource source;
@@ -156,9 +157,11 @@ public final class ChunkCopier {
 
   private ChunkReader.Chunk readAboveFloor(ChunkReader reader, int chunkIndex, long floor)
       throws InterruptedException {
-    for (long delayMs = 2; ; delayMs = Math.min(2 * delayMs, MAX_SNAPSHOT_RETRY_DELAY_MS)) {
+    for (long delayMs = SNAPSHOT_BACKOFF.initialMs();
+        ;
+        delayMs = SNAPSHOT_BACKOFF.computeNextDelayMs(delayMs)) {
       Optional<ChunkReader.Chunk> chunk = reader.readChunk(chunkIndex, floor);
-      if (delayMs == MAX_SNAPSHOT_RETRY_DELAY_MS) {
+      if (delayMs == SNAPSHOT_BACKOFF.maxMs()) {
         blockingFloor = chunk.isPresent() ? 0 : floor;
       }
       if (chunk.isPresent()) {

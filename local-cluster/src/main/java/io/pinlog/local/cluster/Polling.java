@@ -11,12 +11,16 @@ public final class Polling {
 
   /** Returns whether {@code condition} became true within {@code timeout}. */
   public static boolean waitUntil(BooleanSupplier condition, Duration timeout) {
+    return waitUntil(condition, timeout, POLL_INTERVAL);
+  }
+
+  public static boolean waitUntil(BooleanSupplier condition, Duration timeout, Duration interval) {
     long deadlineNanos = System.nanoTime() + timeout.toNanos();
     while (!condition.getAsBoolean()) {
       if (System.nanoTime() - deadlineNanos > 0) {
         return false;
       }
-      sleepFor(POLL_INTERVAL);
+      sleepFor(interval);
     }
     return true;
   }

@@ -2,6 +2,7 @@ package io.pinlog.server.scrub;
 
 import com.google.common.util.concurrent.RateLimiter;
 import com.google.common.util.concurrent.Uninterruptibles;
+import io.pinlog.api.Backoff;
 import io.pinlog.client.Futures;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
@@ -16,7 +17,7 @@ import java.util.function.BooleanSupplier;
  */
 public final class ScrubThrottle {
   private static final int STEP_BYTES = 64 << 10;
-  private static final long MAX_POLL_MILLIS = 1_000;
+  private static final Backoff POLL_BACKOFF = new Backoff(5, 1_000);
 
   private final RateLimiter limiter;
   private final AtomicLong nodeBytes;
@@ -42,10 +43,10 @@ public final class ScrubThrottle {
 
   /** Polls with a growing interval until {@code condition} holds. */
   public void waitUntil(BooleanSupplier condition) {
-    for (long delayMillis = 5;
+    for (long delayMs = POLL_BACKOFF.initialMs();
         !condition.getAsBoolean();
-        delayMillis = Math.min(2 * delayMillis, MAX_POLL_MILLIS)) {
-      sleepUnlessCancelled(delayMillis);
+        delayMs = POLL_BACKOFF.computeNextDelayMs(delayMs)) {
+      sleepUnlessCancelled(delayMs);
     }
   }
 

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.google.common.util.concurrent.Uninterruptibles;
+import io.pinlog.api.Backoff;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.lang.ProcessBuilder.Redirect;
@@ -27,8 +28,7 @@ public final class WorkerSupervisor implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(WorkerSupervisor.class);
   private static final long POLL_INTERVAL_MS = 250;
   private static final long START_TIMEOUT_MS = 120_000;
-  private static final long MIN_RESTART_DELAY_MS = 50;
-  private static final long MAX_RESTART_DELAY_MS = 5_000;
+  private static final Backoff RESTART_BACKOFF = new Backoff(50, 5_000);
   private static final Duration STOP_TIMEOUT = Duration.ofSeconds(3);
 
   private final CommandFactory commands;
@@ -71,10 +71,11 @@ public final class WorkerSupervisor implements AutoCloseable {
   }
 
   private void superviseWorkers() {
-    long delayMs = MIN_RESTART_DELAY_MS;
+    long delayMs = RESTART_BACKOFF.initialMs();
     try {
       while (true) {
-        delayMs = runWorker() ? MIN_RESTART_DELAY_MS : Math.min(delayMs * 2, MAX_RESTART_DELAY_MS);
+        delayMs =
+            runWorker() ? RESTART_BACKOFF.initialMs() : RESTART_BACKOFF.computeNextDelayMs(delayMs);
         Thread.sleep(delayMs);
       }
     } catch (InterruptedException e) {

@@ -1,6 +1,7 @@
 package io.pinlog.worker.ownership;
 
 import com.google.common.base.Suppliers;
+import io.pinlog.api.Backoff;
 import io.pinlog.api.Deployments;
 import io.pinlog.api.PinlogException;
 import io.pinlog.api.v1.Acquisition;
@@ -42,8 +43,7 @@ public final class OwnedPartition {
   private static final Logger LOG = LoggerFactory.getLogger(OwnedPartition.class);
   private static final Duration RECONCILE_INTERVAL = Duration.ofSeconds(5);
   private static final Duration WAIT_TIMEOUT = Duration.ofSeconds(5);
-  private static final long MIN_RETRY_DELAY_MS = 2;
-  private static final long MAX_RETRY_DELAY_MS = 200;
+  private static final Backoff RETRY_BACKOFF = new Backoff(2, 200);
 
   private final LedGroup group;
   private final String owner;
@@ -84,12 +84,10 @@ public final class OwnedPartition {
     this.environment = environment;
     this.revocation =
         Suppliers.memoize(
-                () ->
-                    new PinlogException(
-                        ErrorCode.NOT_LEADER,
-                        "Worker %s no longer owns partition %d"
-                            .formatted(owner, group.getGroupId())))
-            ::get;
+            () ->
+                new PinlogException(
+                    ErrorCode.NOT_LEADER,
+                    "Worker %s no longer owns partition %d".formatted(owner, group.getGroupId())));
     this.assignedNanos = environment.getNanoTime();
     this.roundRequests = new WakeupSignal(environment);
     this.configurationIndex = group.getConfigurationIndex();
@@ -267,7 +265,7 @@ public final class OwnedPartition {
   }
 
   private void runRounds() throws InterruptedException {
-    long retryDelayMs = MIN_RETRY_DELAY_MS;
+    long retryDelayMs = RETRY_BACKOFF.initialMs();
     environment.awaitCompletion(acquisition, WAIT_TIMEOUT);
     boolean adopts = acquisition.isDone() && !acquisition.resultNow().getFailed();
     while (!revoked) {
@@ -287,13 +285,13 @@ public final class OwnedPartition {
                   .toList());
         }
         reconcileOwnership(awaitRoundRequest());
-        retryDelayMs = MIN_RETRY_DELAY_MS;
+        retryDelayMs = RETRY_BACKOFF.initialMs();
       } catch (RuntimeException | OutOfMemoryError e) {
-        if (retryDelayMs == MAX_RETRY_DELAY_MS && !PinlogException.from(e).isRetryable()) {
+        if (retryDelayMs == RETRY_BACKOFF.maxMs() && !PinlogException.from(e).isRetryable()) {
           LOG.warn("Cannot acquire partition {}: {}", getGroupId(), e.toString());
         }
         environment.sleepFor(Duration.ofMillis(retryDelayMs));
-        retryDelayMs = Math.min(retryDelayMs * 2, MAX_RETRY_DELAY_MS);
+        retryDelayMs = RETRY_BACKOFF.computeNextDelayMs(retryDelayMs);
       }
     }
   }

@@ -2,6 +2,7 @@ package io.pinlog.worker.task;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
+import io.pinlog.api.Backoff;
 import io.pinlog.api.Deliveries;
 import io.pinlog.api.Deployments;
 import io.pinlog.api.Failures;
@@ -39,8 +40,7 @@ import org.slf4j.LoggerFactory;
 final class TaskRunner {
   private static final Logger LOG = LoggerFactory.getLogger(TaskRunner.class);
 
-  private static final long MIN_SIGNAL_BACKOFF_MS = 100;
-  private static final long MAX_SIGNAL_BACKOFF_MS = 30_000;
+  private static final Backoff SIGNAL_BACKOFF = new Backoff(100, 30_000);
 
   // About 6 s after the first attempt, so an ordinary rollout logs nothing.
   private static final int LOGGED_SIGNAL_ATTEMPT = 7;
@@ -210,8 +210,8 @@ final class TaskRunner {
   private long computeSignalBackoffMs(int attempt) {
     long handoffAgeMs = (partition.getEnvironment().getNanoTime() - handoffNanos) / 1_000_000;
     return Math.min(
-        MIN_SIGNAL_BACKOFF_MS << Math.min(attempt - 1, 16),
-        Math.clamp(handoffAgeMs, MIN_SIGNAL_BACKOFF_MS, MAX_SIGNAL_BACKOFF_MS));
+        SIGNAL_BACKOFF.computeDelayMs(attempt - 1),
+        Math.clamp(handoffAgeMs, SIGNAL_BACKOFF.initialMs(), SIGNAL_BACKOFF.maxMs()));
   }
 
   private static void logFailure(

@@ -6,6 +6,7 @@ import io.grpc.ManagedChannel;
 import io.grpc.netty.NettyChannelBuilder;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
+import io.pinlog.api.Backoff;
 import io.pinlog.api.Failures;
 import io.pinlog.api.MapDeltas;
 import io.pinlog.api.PinlogException;
@@ -55,8 +56,8 @@ public final class Router {
 
   private static final int SLOW_PROBE_TICKS = 5;
   private static final int MAX_REDIRECT_COUNT = 2;
-  private static final long MAX_UNAVAILABLE_BACKOFF_MS = 100;
-  private static final long MAX_OVERLOADED_BACKOFF_MS = 500;
+  private static final Backoff UNAVAILABLE_BACKOFF = new Backoff(8, 100);
+  private static final Backoff OVERLOADED_BACKOFF = new Backoff(8, 500);
   private static final Duration MISSING_ROUTE_REFRESH_INTERVAL = Duration.ofMillis(100);
   private static final Duration STALE_ROUTE_REFRESH_INTERVAL = Duration.ofMillis(500);
   private static final Duration REFRESH_TIMEOUT = Duration.ofSeconds(2);
@@ -273,9 +274,8 @@ public final class Router {
   }
 
   private void scheduleRetry(Call call, ErrorCode code) {
-    long limitMs =
-        code == ErrorCode.OVERLOADED ? MAX_OVERLOADED_BACKOFF_MS : MAX_UNAVAILABLE_BACKOFF_MS;
-    long backoffMs = Math.min(limitMs, 8L << Math.min(call.retryCount++, 10));
+    Backoff backoff = code == ErrorCode.OVERLOADED ? OVERLOADED_BACKOFF : UNAVAILABLE_BACKOFF;
+    long backoffMs = backoff.computeDelayMs(call.retryCount++);
     long delayMs = ThreadLocalRandom.current().nextLong(backoffMs / 2, backoffMs + 1);
     retries.add(new Retry(System.nanoTime() + MILLISECONDS.toNanos(delayMs), call));
     scheduleTick();

@@ -15,6 +15,7 @@ import io.pinlog.audit.record.Operation;
 import io.pinlog.client.Addresses;
 import io.pinlog.client.PinlogClient;
 import io.pinlog.client.WorkflowClient;
+import io.pinlog.local.cluster.NodeHttp;
 import java.net.http.HttpClient;
 import java.time.Duration;
 import java.util.List;
@@ -37,11 +38,7 @@ final class RecordingClient implements AutoCloseable {
   private final AuditRecord record;
   private final List<String> addresses;
   private final PinlogClient client;
-  private final HttpClient http =
-      HttpClient.newBuilder()
-          .version(HttpClient.Version.HTTP_1_1)
-          .proxy(HttpClient.Builder.NO_PROXY)
-          .build();
+  private final HttpClient http = NodeHttp.createClient();
   private final AtomicLong requestCount = new AtomicLong();
 
   RecordingClient(String addresses, AuditRecord record) {

@@ -3,14 +3,10 @@ package io.pinlog.benchmarks.faults;
 import static io.pinlog.client.Futures.await;
 import static io.pinlog.local.cluster.Polling.sleepFor;
 
-import io.pinlog.benchmarks.scenario.Scenario;
 import io.pinlog.benchmarks.scenario.ScenarioRun;
-import io.pinlog.benchmarks.system.CpuAffinity;
 import io.pinlog.client.DeployClient;
-import io.pinlog.client.PinlogClient;
 import io.pinlog.local.cluster.Examples;
 import io.pinlog.local.cluster.LocalCluster;
-import io.pinlog.local.cluster.LocalClusterOptions;
 import io.pinlog.local.load.ClusterAudit;
 import io.pinlog.local.load.CounterWorkload;
 import io.pinlog.local.load.LatencySummary;
@@ -23,10 +19,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicReference;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
@@ -35,7 +28,7 @@ import picocli.CommandLine.Option;
     name = "failover",
     description =
         "Elections and the worst step latency when a node fails, at a share of the peak load.")
-public final class FailoverScenario extends Scenario {
+public final class FailoverScenario extends NodeFaultScenario {
   private static final int PEAK_IN_FLIGHT_COUNT = 8_192;
 
   /** The load continues during a stall of this length, as that of independent users would. */
@@ -43,11 +36,6 @@ public final class FailoverScenario extends Scenario {
 
   @Option(names = "--streams")
   private int streamCount = 100_000;
-
-  @Option(
-      names = "--node-cores",
-      description = "The cores of each local node, which no other process uses.")
-  private int nodeCoreCount = 2;
 
   @Option(
       names = "--peak-seconds",
@@ -73,15 +61,8 @@ public final class FailoverScenario extends Scenario {
 
   private record Failover(String fault, long maxMs) {}
 
-  @Override
-  protected void configureCluster(LocalClusterOptions options) {
-    options.setCommandPrefixFactory(
-        CpuAffinity.reserveServerCores(getNodeCount(), nodeCoreCount)::get);
-  }
-
-  @Override
-  protected void configureClient(PinlogClient.Builder builder) {
-    builder.setRequestTimeout(FaultsScenario.REQUEST_TIMEOUT);
+  public FailoverScenario() {
+    super(/* defaultCoreCount= */ 2);
   }
 
   @Override
@@ -153,18 +134,5 @@ public final class FailoverScenario extends Scenario {
       load.stopLoad();
     }
     return new Failover(name, Math.round(measurement.finish().maxMs()));
-  }
-
-  static ScheduledExecutorService startProgressLog(LoadGenerator load) {
-    ScheduledExecutorService timer = Executors.newSingleThreadScheduledExecutor();
-    AtomicReference<LoadGenerator.Measurement> current =
-        new AtomicReference<>(load.startMeasurement());
-    var _ =
-        timer.scheduleAtFixedRate(
-            () -> LOG.info("{}", current.getAndSet(load.startMeasurement()).finish()),
-            1,
-            1,
-            TimeUnit.SECONDS);
-    return timer;
   }
 }

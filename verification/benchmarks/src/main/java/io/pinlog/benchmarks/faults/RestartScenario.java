@@ -6,16 +6,13 @@ import static io.pinlog.local.cluster.Polling.sleepFor;
 import io.pinlog.api.Slots;
 import io.pinlog.api.v1.GroupInfo;
 import io.pinlog.api.v1.NodeStatus;
-import io.pinlog.benchmarks.scenario.Scenario;
 import io.pinlog.benchmarks.scenario.ScenarioRun;
-import io.pinlog.benchmarks.system.CpuAffinity;
 import io.pinlog.client.Addresses;
 import io.pinlog.client.ClusterClient;
 import io.pinlog.client.DeployClient;
-import io.pinlog.client.PinlogClient;
 import io.pinlog.local.cluster.Examples;
 import io.pinlog.local.cluster.LocalCluster;
-import io.pinlog.local.cluster.LocalClusterOptions;
+import io.pinlog.local.cluster.Polling;
 import io.pinlog.local.load.CounterWorkload;
 import io.pinlog.local.load.LoadGenerator;
 import io.pinlog.local.load.StoreHistoryReader;
@@ -23,6 +20,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ScheduledExecutorService;
+import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -33,7 +31,7 @@ import picocli.CommandLine.Option;
     description =
         "The worst step latency when a hot stream returns to its restarted leader, in a burst."
             + " With --address, restart the first listed node when the log asks for it.")
-public final class RestartScenario extends Scenario {
+public final class RestartScenario extends NodeFaultScenario {
   private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
   private static final Duration STATUS_TIMEOUT = Duration.ofSeconds(5);
   private static final Duration MOVE_TIMEOUT = Duration.ofMinutes(3);
@@ -51,11 +49,6 @@ public final class RestartScenario extends Scenario {
   @Option(names = "--burst", description = "Its additional signals when its leader returns.")
   private int burstCount = 8_000;
 
-  @Option(
-      names = "--node-cores",
-      description = "The cores of each local node, which no other process uses.")
-  private int nodeCoreCount = 1;
-
   @Option(names = "--warm-up-seconds", description = "Load that is audited but not timed.")
   private int warmUpSeconds = 45;
 
@@ -63,18 +56,7 @@ public final class RestartScenario extends Scenario {
   private int settlingSeconds = 10;
 
   public RestartScenario() {
-    super("1g");
-  }
-
-  @Override
-  protected void configureCluster(LocalClusterOptions options) {
-    options.setCommandPrefixFactory(
-        CpuAffinity.reserveServerCores(getNodeCount(), nodeCoreCount)::get);
-  }
-
-  @Override
-  protected void configureClient(PinlogClient.Builder builder) {
-    builder.setRequestTimeout(FaultsScenario.REQUEST_TIMEOUT);
+    super(/* defaultCoreCount= */ 1, "1g");
   }
 
   @Override
@@ -90,7 +72,7 @@ public final class RestartScenario extends Scenario {
       sleepFor(Duration.ofSeconds(warmUpSeconds));
       LoadGenerator.Measurement others = load.startMeasurement();
       LoadGenerator.Measurement hot = hotLoad.startMeasurement();
-      try (ScheduledExecutorService _ = FailoverScenario.startProgressLog(hotLoad)) {
+      try (ScheduledExecutorService _ = startProgressLog(hotLoad)) {
         restartNode(run);
         long stopNanos = System.nanoTime();
         waitForNode(run, "lead the hot stream", node -> isServing(node, hotPartition));
@@ -158,14 +140,13 @@ public final class RestartScenario extends Scenario {
   }
 
   private static void waitForNode(ScenarioRun run, String goal, Predicate<NodeStatus> condition) {
-    long deadlineNanos = System.nanoTime() + MOVE_TIMEOUT.toNanos();
-    while (!condition.test(
-        await(fetchNodeStatus(run).exceptionally(_ -> NodeStatus.getDefaultInstance())))) {
-      if (System.nanoTime() - deadlineNanos > 0) {
-        throw new IllegalStateException(
-            "The first node did not %s within %d s".formatted(goal, MOVE_TIMEOUT.toSeconds()));
-      }
-      sleepFor(POLL_INTERVAL);
+    BooleanSupplier reached =
+        () ->
+            condition.test(
+                await(fetchNodeStatus(run).exceptionally(_ -> NodeStatus.getDefaultInstance())));
+    if (!Polling.waitUntil(reached, MOVE_TIMEOUT, POLL_INTERVAL)) {
+      throw new IllegalStateException(
+          "The first node did not %s within %d s".formatted(goal, MOVE_TIMEOUT.toSeconds()));
     }
   }
 

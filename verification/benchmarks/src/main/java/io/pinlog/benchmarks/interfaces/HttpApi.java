@@ -2,6 +2,7 @@ package io.pinlog.benchmarks.interfaces;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.collect.Streams;
+import io.pinlog.local.cluster.NodeHttp;
 import java.io.IOException;
 import java.net.HttpURLConnection;
 import java.net.URI;
@@ -11,11 +12,7 @@ import java.net.http.HttpResponse;
 
 /** The HTTP routes of one node. */
 final class HttpApi implements Api {
-  private final HttpClient client =
-      HttpClient.newBuilder()
-          .version(HttpClient.Version.HTTP_1_1)
-          .proxy(HttpClient.Builder.NO_PROXY)
-          .build();
+  private final HttpClient client = NodeHttp.createClient();
   private final String address;
 
   HttpApi(String address) {

@@ -4,13 +4,10 @@ import io.pinlog.api.v1.ClusterStatus;
 import io.pinlog.client.ClusterClient;
 import io.pinlog.client.Futures;
 import io.pinlog.local.cluster.LocalNode;
+import io.pinlog.local.cluster.NodeHttp;
 import io.pinlog.systemtests.ClusterExtension;
 import java.io.IOException;
-import java.io.InputStream;
 import java.io.UncheckedIOException;
-import java.net.Proxy;
-import java.net.URI;
-import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.time.Duration;
 import java.util.concurrent.Callable;
@@ -32,9 +29,8 @@ final class DiskTestSupport {
   }
 
   static double readMetric(LocalNode node, String name) {
-    URI uri = URI.create("http://" + node.getAddress() + "/metrics");
-    try (InputStream body = uri.toURL().openConnection(Proxy.NO_PROXY).getInputStream()) {
-      return new String(body.readAllBytes(), StandardCharsets.UTF_8)
+    try {
+      return NodeHttp.fetchText(node.getAddress(), "/metrics")
           .lines()
           .filter(line -> line.startsWith(name + " "))
           .mapToDouble(line -> Double.parseDouble(line.substring(name.length())))

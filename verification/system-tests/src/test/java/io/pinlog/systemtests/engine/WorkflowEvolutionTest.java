@@ -30,13 +30,11 @@ import io.pinlog.engine.WorkflowInstance;
 import io.pinlog.engine.json.JsonValueCodec;
 import io.pinlog.local.cluster.Examples;
 import io.pinlog.local.cluster.LocalNode;
+import io.pinlog.local.cluster.NodeHttp;
 import io.pinlog.sdk.JsonValue;
 import io.pinlog.systemtests.ClusterExtension;
 import io.pinlog.testkit.HistoryReplayer;
 import java.io.IOException;
-import java.io.InputStream;
-import java.net.Proxy;
-import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -201,10 +199,8 @@ class WorkflowEvolutionTest {
   }
 
   private static JsonNode fetchJson(String target) throws IOException {
-    URI uri = URI.create("http://" + CLUSTER.getCluster().getNode(0).getAddress() + target);
-    try (InputStream body = uri.toURL().openConnection(Proxy.NO_PROXY).getInputStream()) {
-      return new ObjectMapper().readTree(body);
-    }
+    return new ObjectMapper()
+        .readTree(NodeHttp.fetchText(CLUSTER.getCluster().getNode(0).getAddress(), target));
   }
 
   /** Replays in the cluster, and from an export in this JVM. */

@@ -11,6 +11,7 @@ import io.pinlog.api.v1.Payload;
 import io.pinlog.api.v1.StreamRecord;
 import io.pinlog.api.v1.SubscriptionPage;
 import io.pinlog.client.StoreClient;
+import io.pinlog.local.cluster.NodeHttp;
 import io.pinlog.systemtests.ClusterExtension;
 import io.pinlog.testsupport.isolation.StalledClients;
 import java.io.IOException;
@@ -105,11 +106,7 @@ class ClientIsolationTest {
   }
 
   private int sendPost(String path, String body) throws IOException, InterruptedException {
-    try (HttpClient http =
-        HttpClient.newBuilder()
-            .version(HttpClient.Version.HTTP_1_1)
-            .proxy(HttpClient.Builder.NO_PROXY)
-            .build()) {
+    try (HttpClient http = NodeHttp.createClient()) {
       return http.send(
               HttpRequest.newBuilder(URI.create("http://" + address + path))
                   .POST(HttpRequest.BodyPublishers.ofString(body))

@@ -1,6 +1,7 @@
 package io.pinlog.systemtests.gateway;
 
 import static io.pinlog.client.Futures.await;
+import static io.pinlog.systemtests.worker.AccountClient.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -19,16 +20,13 @@ import io.pinlog.local.cluster.CliProcess;
 import io.pinlog.local.cluster.Examples;
 import io.pinlog.local.cluster.FreePorts;
 import io.pinlog.local.cluster.LocalNode;
-import io.pinlog.local.cluster.Polling;
 import io.pinlog.local.cluster.Processes;
 import io.pinlog.systemtests.ClusterExtension;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.Random;
-import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 import java.util.zip.ZipEntry;
 import java.util.zip.ZipOutputStream;
@@ -189,9 +187,5 @@ class NodeProcessTest {
 
   private static Path getReleasePath(LocalNode holder, ByteString release) {
     return holder.getDataDirectory().resolve("releases", Hashes.formatHex(release) + ".jar");
-  }
-
-  private static void waitUntil(BooleanSupplier condition) {
-    assertThat(Polling.waitUntil(condition, Duration.ofMinutes(2))).isTrue();
   }
 }
