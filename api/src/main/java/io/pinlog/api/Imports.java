@@ -79,7 +79,7 @@ public final class Imports {
   }
 
   /** Returns whether the bucket's last cutover attempt may still need an abort or a reopen. */
-  public static boolean isUnsettled(BucketState bucket) {
+  public static boolean hasUnresolvedAttempt(BucketState bucket) {
     return bucket.getSettledAttempt() < bucket.getAttempt();
   }
 

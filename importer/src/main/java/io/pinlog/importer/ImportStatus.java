@@ -146,7 +146,9 @@ public record ImportStatus(
         (int) buckets.stream().filter(bucket -> Imports.isLive(bucket.getPhase())).count(),
         (int)
             buckets.stream()
-                .filter(bucket -> !Imports.isLive(bucket.getPhase()) && Imports.isUnsettled(bucket))
+                .filter(
+                    bucket ->
+                        !Imports.isLive(bucket.getPhase()) && Imports.hasUnresolvedAttempt(bucket))
                 .count(),
         buckets.stream().mapToLong(BucketState::getMaxFenceMs).max().orElse(0),
         verification.getPercent(),

@@ -24,7 +24,7 @@ import org.slf4j.LoggerFactory;
 
 /** Runs an import to its end. Starting another importer takes the import over from this one. */
 public final class Importer {
-  private static final Logger LOGGER = LoggerFactory.getLogger(Importer.class);
+  private static final Logger LOG = LoggerFactory.getLogger(Importer.class);
   private static final Duration RETRY_DELAY = Duration.ofSeconds(1);
 
   private final ImportEnvironment environment;
@@ -89,7 +89,7 @@ public final class Importer {
           ownership.recordFailure(e);
           throw e;
         }
-        LOGGER.warn("Resuming the import from its checkpoint: {}", e.getMessage());
+        LOG.warn("Resuming the import from its checkpoint: {}", e.getMessage());
         liveness.setWaitDescription("a retry after " + e.getMessage());
         environment.sleepFor(RETRY_DELAY);
       }
@@ -100,12 +100,12 @@ public final class Importer {
   private void awaitRestoredTables() throws InterruptedException {
     try (ChangeSource source = environment.createSource(configuration.mapping())) {
       while (!tablesRestored && !source.restoreTables()) {
-        LOGGER.warn(
+        LOG.warn(
             "The import is complete. Waiting for the transactions that use the mapped tables to end, to restore their replica identity");
         environment.sleepFor(RETRY_DELAY);
       }
     } catch (PinlogException e) {
-      LOGGER.warn(
+      LOG.warn(
           "The import is complete, but its tables may still have REPLICA IDENTITY FULL; run pinlog import start again to restore them: {}",
           e.getMessage());
     }

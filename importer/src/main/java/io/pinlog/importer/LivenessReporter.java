@@ -15,7 +15,7 @@ import org.slf4j.LoggerFactory;
  * retries or cleans up.
  */
 final class LivenessReporter implements AutoCloseable {
-  private static final Logger LOGGER = LoggerFactory.getLogger(LivenessReporter.class);
+  private static final Logger LOG = LoggerFactory.getLogger(LivenessReporter.class);
   private static final Duration INTERVAL = Duration.ofSeconds(1);
 
   private final ImportEnvironment environment;
@@ -62,7 +62,7 @@ final class LivenessReporter implements AutoCloseable {
             });
       }
     } catch (PinlogException e) {
-      LOGGER.debug("Cannot report that the importer is running: {}", e.getMessage());
+      LOG.debug("Cannot report that the importer is running: {}", e.getMessage());
     }
   }
 

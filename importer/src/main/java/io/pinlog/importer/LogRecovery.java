@@ -29,7 +29,7 @@ import org.slf4j.LoggerFactory;
  * the lines that were already applied, so the file is read again from its start.
  */
 final class LogRecovery {
-  private static final Logger LOGGER = LoggerFactory.getLogger(LogRecovery.class);
+  private static final Logger LOG = LoggerFactory.getLogger(LogRecovery.class);
 
   private final ImportEnvironment environment;
   private final RequestExecutor executor;
@@ -75,7 +75,7 @@ final class LogRecovery {
   private void restartFeed(ChangeLogSource source, ImportDefinition definition)
       throws IOException, InterruptedException {
     ImportNamespace namespace = definition.getNamespace();
-    LOGGER.warn("The change log was edited. Comparing it with the imported streams");
+    LOG.warn("The change log was edited. Comparing it with the imported streams");
     ImportOwnership ownership = new ImportOwnership(registry, namespace, environment.getTimeMs());
     BucketClient buckets = new BucketClient(environment, executor, namespace, ownership.getEpoch());
     buckets.broadcastCommand(
@@ -98,15 +98,14 @@ final class LogRecovery {
             });
       }
       case OUT_OF_ORDER -> {
-        LOGGER.warn(
-            "A restored line precedes changes that its stream already has. Resynchronizing");
+        LOG.warn("A restored line precedes changes that its stream already has. Resynchronizing");
         new ImportPlanner(environment, executor, configuration).resynchronizeImport();
         if (previous.getPhase() == ImportPhase.IMPORT_PHASE_CUTTING_OVER) {
           new ImportAdministrator(environment, executor, namespace.getImportName())
               .requestCutover(previous.getCutoverBucketCount());
         }
       }
-      case REWRITTEN -> LOGGER.warn("The change log lacks changes that were imported from it");
+      case REWRITTEN -> LOG.warn("The change log lacks changes that were imported from it");
     }
   }
 }

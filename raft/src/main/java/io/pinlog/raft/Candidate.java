@@ -14,7 +14,7 @@ final class Candidate implements Requester {
 
   private long round;
   private long deadlineMillis;
-  private long resendMillis;
+  private long resendMs;
 
   Candidate(RaftContext context, boolean preVote) {
     this.context = context;
@@ -49,7 +49,7 @@ final class Candidate implements Requester {
       deadlineMillis = now + context.drawElectionTimeout();
     } else if (now >= deadlineMillis) {
       context.becomeCandidate(/* preVote= */ true);
-    } else if (now >= resendMillis) {
+    } else if (now >= resendMs) {
       sendRequests();
     }
   }
@@ -69,7 +69,7 @@ final class Candidate implements Requester {
 
   /** Asks recovering voters again, because they may have become healthy. */
   private void sendRequests() {
-    resendMillis = context.getTimeMillis() + context.options.heartbeatMillis();
+    resendMs = context.getTimeMillis() + context.options.heartbeatMillis();
     LogMetadata log = context.log.getMetadata();
     for (long voter : log.getConfiguration().voters()) {
       if (voter != context.nodeId && grants.get(voter) != Health.HEALTHY) {

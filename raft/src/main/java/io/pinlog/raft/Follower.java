@@ -9,8 +9,8 @@ final class Follower implements RoleState {
   private final RaftContext context;
   private final RaftLog log;
   private long leaderId;
-  private long leaderContactMillis;
-  private long electionDeadlineMillis;
+  private long leaderContactMs;
+  private long electionDeadlineMs;
 
   /** The sequence and round of the newest request. */
   private long sequence;
@@ -41,8 +41,8 @@ final class Follower implements RoleState {
   /** Expires one heartbeat before any election timeout, so the first pre-vote can succeed. */
   boolean hasActiveLeader() {
     return leaderId != 0
-        && context.getTimeMillis() - leaderContactMillis
-            < context.options.minElectionMillis() - context.options.heartbeatMillis();
+        && context.getTimeMillis() - leaderContactMs
+            < context.options.minElectionMs() - context.options.heartbeatMillis();
   }
 
   void resetElectionTimer() {
@@ -50,16 +50,16 @@ final class Follower implements RoleState {
   }
 
   void scheduleElection(long delayMillis) {
-    electionDeadlineMillis = context.getTimeMillis() + delayMillis;
+    electionDeadlineMs = context.getTimeMillis() + delayMillis;
   }
 
   @Override
   public void onTick() {
     if (leaderId != 0) {
-      if (context.getTimeMillis() - leaderContactMillis >= context.options.minElectionMillis()) {
-        onLeaderDown("sent nothing for " + context.options.minElectionMillis() + " ms");
+      if (context.getTimeMillis() - leaderContactMs >= context.options.minElectionMs()) {
+        onLeaderDown("sent nothing for " + context.options.minElectionMs() + " ms");
       }
-    } else if (context.getTimeMillis() >= electionDeadlineMillis) {
+    } else if (context.getTimeMillis() >= electionDeadlineMs) {
       maybeCampaign(/* preVote= */ true);
     }
   }
@@ -90,7 +90,7 @@ final class Follower implements RoleState {
 
   void onAppendRequest(long senderId, long requestRound, AppendRequest request) {
     leaderId = senderId;
-    leaderContactMillis = context.getTimeMillis();
+    leaderContactMs = context.getTimeMillis();
     resetElectionTimer();
     if (request.sequence() > sequence) {
       sequence = request.sequence();

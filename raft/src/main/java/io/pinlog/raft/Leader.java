@@ -22,23 +22,23 @@ public final class Leader implements Requester {
   private long round;
   private long lastSentSequence = 1;
   private long heartbeatPeriod;
-  private long quorumContactMillis;
+  private long quorumContactMs;
   private long transferTargetId;
-  private long transferDeadlineMillis;
+  private long transferDeadlineMs;
   private boolean timeoutNowDue;
 
   /** A follower is caught up if it has applied this index, a commit index of the recent past. */
   private long catchUpIndex;
 
   private long nextCatchUpIndex;
-  private long catchUpRotationMillis;
+  private long catchUpRotationMs;
 
   Leader(RaftContext context) {
     this.context = context;
     options = context.options;
     log = context.log;
     termStartIndex = log.getLastIndex() + 1;
-    quorumContactMillis = context.getTimeMillis();
+    quorumContactMs = context.getTimeMillis();
     catchUpIndex = log.getCommitIndex();
     nextCatchUpIndex = catchUpIndex;
   }
@@ -158,7 +158,7 @@ public final class Leader implements Requester {
     context.environment.reportLeadershipEvent(
         "transferring to node %016x, because %s".formatted(voterId, reason));
     transferTargetId = voterId;
-    transferDeadlineMillis = context.getTimeMillis() + options.minElectionMillis();
+    transferDeadlineMs = context.getTimeMillis() + options.minElectionMs();
     timeoutNowDue = true;
   }
 
@@ -172,30 +172,29 @@ public final class Leader implements Requester {
       return;
     }
     heartbeatPeriod = period;
-    quorumContactMillis =
+    quorumContactMs =
         Math.max(
-            quorumContactMillis,
-            computeQuorumValue(log.getConfiguration(), now, follower -> follower.responseMillis));
-    if (now - quorumContactMillis > options.minElectionMillis() + options.heartbeatMillis()) {
+            quorumContactMs,
+            computeQuorumValue(log.getConfiguration(), now, follower -> follower.responseMs));
+    if (now - quorumContactMs > options.minElectionMs() + options.heartbeatMillis()) {
       context.environment.reportLeadershipEvent(
-          "stepping down, because no quorum responded for %d ms"
-              .formatted(now - quorumContactMillis));
+          "stepping down, because no quorum responded for %d ms".formatted(now - quorumContactMs));
       stepDown();
       return;
     }
     followers.forEach(follower -> follower.heartbeatDue = true);
-    if (now >= catchUpRotationMillis) {
-      catchUpRotationMillis = now + options.minElectionMillis() / 2;
+    if (now >= catchUpRotationMs) {
+      catchUpRotationMs = now + options.minElectionMs() / 2;
       catchUpIndex = nextCatchUpIndex;
       nextCatchUpIndex = log.getCommitIndex();
     }
     timeoutNowDue = true;
-    if (now >= transferDeadlineMillis) {
+    if (now >= transferDeadlineMs) {
       transferTargetId = 0;
     }
     // The interval between attempts lets commands through if transfers keep failing.
     String reason = findTransferReason();
-    if (reason != null && now >= transferDeadlineMillis + options.maxElectionMillis()) {
+    if (reason != null && now >= transferDeadlineMs + options.maxElectionMs()) {
       long preferredId = context.environment.getPreferredSuccessorId();
       followers.stream()
           .filter(this::isSuccessor)
@@ -233,7 +232,7 @@ public final class Leader implements Requester {
       return;
     }
     if (message.health() != Health.EMPTY) {
-      follower.responseMillis = context.getTimeMillis();
+      follower.responseMs = context.getTimeMillis();
       follower.acknowledgedSequence = Math.max(follower.acknowledgedSequence, response.sequence());
     }
     follower.healthy |= message.health() == Health.HEALTHY;
@@ -438,8 +437,8 @@ public final class Leader implements Requester {
   }
 
   private boolean isResponsive(Progress follower) {
-    return follower.responseMillis > 0
-        && context.getTimeMillis() - follower.responseMillis < options.minElectionMillis();
+    return follower.responseMs > 0
+        && context.getTimeMillis() - follower.responseMs < options.minElectionMs();
   }
 
   private long computeQuorumValue(

@@ -17,7 +17,7 @@ final class Progress {
   boolean healthy;
 
   /** The time of the last response that can count toward a quorum, or 0. */
-  long responseMillis;
+  long responseMs;
 
   long appliedIndex;
   boolean stateRequired;

@@ -82,9 +82,8 @@ final class RaftContext {
    * A replica that avoids leadership still campaigns, later, because it may have the newest log.
    */
   long drawElectionTimeout() {
-    int timeout =
-        environment.getRandom().nextInt(options.minElectionMillis(), options.maxElectionMillis());
-    return isLeadershipAvoided() ? timeout + options.minElectionMillis() / 2L : timeout;
+    int timeout = environment.getRandom().nextInt(options.minElectionMs(), options.maxElectionMs());
+    return isLeadershipAvoided() ? timeout + options.minElectionMs() / 2L : timeout;
   }
 
   Follower becomeFollower() {

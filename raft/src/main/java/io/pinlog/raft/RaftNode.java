@@ -33,7 +33,7 @@ public final class RaftNode {
   private final RaftLog log;
 
   /** When each voter last sent a message while it had state. Used only for status. */
-  private final Map<Long, Long> contactMillis = new HashMap<>();
+  private final Map<Long, Long> contactMs = new HashMap<>();
 
   /**
    * Starts a recovering follower from durable state, in which {@code appliedIndex} is committed.
@@ -107,10 +107,10 @@ public final class RaftNode {
     if (!(context.getRoleState() instanceof Candidate)) {
       return List.of();
     }
-    long oldestMillis = context.getTimeMillis() - 2L * context.options.maxElectionMillis();
+    long oldestMs = context.getTimeMillis() - 2L * context.options.maxElectionMs();
     return log.getConfiguration().voters().stream()
         .filter(voter -> voter != context.nodeId && !context.environment.isDeclaredLost(voter))
-        .filter(voter -> contactMillis.getOrDefault(voter, Long.MIN_VALUE) < oldestMillis)
+        .filter(voter -> contactMs.getOrDefault(voter, Long.MIN_VALUE) < oldestMs)
         .toList();
   }
 
@@ -145,8 +145,8 @@ public final class RaftNode {
   /** Handles a message. Of a state transfer message, it handles only the term and the nonce. */
   public void onMessage(long senderId, Message message) {
     if (message.health() != Health.EMPTY && context.getRoleState() instanceof Candidate) {
-      contactMillis.put(senderId, context.getTimeMillis());
-      contactMillis.keySet().retainAll(log.getConfiguration().voters());
+      contactMs.put(senderId, context.getTimeMillis());
+      contactMs.keySet().retainAll(log.getConfiguration().voters());
     }
     if (message.term() > getTerm() && getRole() == Role.LEADER) {
       context.environment.reportLeadershipEvent(

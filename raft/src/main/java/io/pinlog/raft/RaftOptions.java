@@ -8,19 +8,19 @@ package io.pinlog.raft;
  */
 public record RaftOptions(
     int heartbeatMillis,
-    int minElectionMillis,
-    int maxElectionMillis,
+    int minElectionMs,
+    int maxElectionMs,
     int maxBatchBytes,
     int maxInFlightBytes) {
   public static final RaftOptions DEFAULT = new RaftOptions(100, 600, 900, 1 << 20, 4 << 20);
 
   public RaftOptions {
     if (heartbeatMillis <= 0
-        || minElectionMillis <= 2 * heartbeatMillis
-        || maxElectionMillis <= minElectionMillis) {
+        || minElectionMs <= 2 * heartbeatMillis
+        || maxElectionMs <= minElectionMs) {
       throw new IllegalArgumentException(
-          "Expected 0 < 2 * heartbeatMillis < minElectionMillis < maxElectionMillis, found %d, %d and %d"
-              .formatted(heartbeatMillis, minElectionMillis, maxElectionMillis));
+          "Expected 0 < 2 * heartbeatMillis < minElectionMs < maxElectionMs, found %d, %d and %d"
+              .formatted(heartbeatMillis, minElectionMs, maxElectionMs));
     }
     if (maxBatchBytes <= 0 || maxInFlightBytes <= 0) {
       throw new IllegalArgumentException(

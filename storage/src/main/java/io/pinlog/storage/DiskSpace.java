@@ -10,7 +10,7 @@ import org.slf4j.LoggerFactory;
 
 /** Makes a write wait for a full disk to have space again, so that the node need not stop. */
 public final class DiskSpace {
-  private static final Logger LOGGER = LoggerFactory.getLogger(DiskSpace.class);
+  private static final Logger LOG = LoggerFactory.getLogger(DiskSpace.class);
   private static final Duration RETRY_INTERVAL = Duration.ofMillis(250);
   private static final long EXHAUSTED_BYTES = 64 << 10;
 
@@ -36,7 +36,7 @@ public final class DiskSpace {
           throw e;
         }
         if (firstAttempt) {
-          LOGGER.warn("Waiting for disk space in {}: {}", directory, e.getMessage());
+          LOG.warn("Waiting for disk space in {}: {}", directory, e.getMessage());
         }
         Uninterruptibles.sleepUninterruptibly(RETRY_INTERVAL);
       }

@@ -78,7 +78,7 @@ public final class ImportStateMachine implements ImportHandler {
       case LIST_NAMESPACES -> {
         for (ImportNamespace namespace : Namespaces.listNamespaces(view)) {
           List<BucketState> buckets = Bucket.listStates(view, partitionSlots, namespace);
-          buckets.stream().filter(Imports::isUnsettled).forEach(response::addBuckets);
+          buckets.stream().filter(Imports::hasUnresolvedAttempt).forEach(response::addBuckets);
           response.addAllProbes(SourceProbes.listProbes(view, partitionSlots, namespace));
           response.addNamespaces(
               namespace.toBuilder()

@@ -23,16 +23,16 @@ import java.util.stream.Collectors;
  */
 public final class ClusterObserver {
   /** A node must accept replicas for this long before it gets any. */
-  private static final long AVAILABLE_DELAY_MILLIS = 1_000;
+  private static final long AVAILABLE_DELAY_MS = 1_000;
 
   /** Nodes that join together are balanced together. */
-  private static final long STABLE_DELAY_MILLIS = 5_000;
+  private static final long STABLE_DELAY_MS = 5_000;
 
   /** A partition refuses to split during some imports. */
-  private static final long SPLIT_RETRY_MILLIS = 30_000;
+  private static final long SPLIT_RETRY_MS = 30_000;
 
   /** Separates the operations on one group, so that their delays do not add up for a request. */
-  private static final long GROUP_COOLDOWN_MILLIS = 3_000;
+  private static final long GROUP_COOLDOWN_MS = 3_000;
 
   private final LoadTracker load;
 
@@ -40,19 +40,19 @@ public final class ClusterObserver {
   private final NavigableMap<Long, Long> mapVersions = new TreeMap<>();
 
   private long settledVersion;
-  private final Map<SplitTarget, Long> splitRequestMillis = new HashMap<>();
-  private Map<Long, Long> unreachableSinceMillis = Map.of();
-  private Map<Long, Long> acceptingSinceMillis = Map.of();
+  private final Map<SplitTarget, Long> splitRequestMs = new HashMap<>();
+  private Map<Long, Long> unreachableSinceMs = Map.of();
+  private Map<Long, Long> acceptingSinceMs = Map.of();
   private Set<Long> retainedNodeIds = Set.of();
-  private long membershipChangeMillis;
+  private long membershipChangeMs;
 
-  public ClusterObserver(long nowMillis) {
-    load = new LoadTracker(nowMillis);
+  public ClusterObserver(long nowMs) {
+    load = new LoadTracker(nowMs);
   }
 
   /** A node without an entry in {@code reports} is unreachable. */
   public ClusterObservation observeCluster(
-      ClusterMap map, Map<Long, NodeReport> reports, long nowMillis) {
+      ClusterMap map, Map<Long, NodeReport> reports, long nowMs) {
     Set<Long> reachableIds = new HashSet<>();
     Set<Long> retainedIds = new HashSet<>();
     Map<Long, Long> unreachable = new HashMap<>();
@@ -65,53 +65,52 @@ public final class ClusterObserver {
       }
       NodeReport report = reports.get(id);
       if (report == null) {
-        unreachable.put(id, unreachableSinceMillis.getOrDefault(id, nowMillis));
+        unreachable.put(id, unreachableSinceMs.getOrDefault(id, nowMs));
         continue;
       }
       reachableIds.add(id);
       groups.addAll(report.getLedGroupsList());
       if (report.getAcceptsReplicas()) {
-        accepting.put(id, acceptingSinceMillis.getOrDefault(id, nowMillis));
+        accepting.put(id, acceptingSinceMs.getOrDefault(id, nowMs));
       }
     }
     // Otherwise the last nodes to return from an outage would count as failed at once.
     if (PlacementPlanner.isOutage(map, unreachable.size())) {
-      unreachable.replaceAll((_, _) -> nowMillis);
+      unreachable.replaceAll((_, _) -> nowMs);
     }
-    unreachableSinceMillis = unreachable;
-    acceptingSinceMillis = accepting;
+    unreachableSinceMs = unreachable;
+    acceptingSinceMs = accepting;
     if (!retainedIds.equals(retainedNodeIds)) {
       retainedNodeIds = retainedIds;
-      membershipChangeMillis = nowMillis;
+      membershipChangeMs = nowMs;
     }
-    splitRequestMillis.values().removeIf(millis -> nowMillis - millis >= SPLIT_RETRY_MILLIS);
-    long repairDelayMillis = ClusterMaps.resolveSettings(map).getRepairDelaySeconds() * 1_000L;
+    splitRequestMs.values().removeIf(millis -> nowMs - millis >= SPLIT_RETRY_MS);
+    long repairDelayMs = ClusterMaps.resolveSettings(map).getRepairDelaySeconds() * 1_000L;
     return new ClusterObservation(
         reachableIds,
-        selectNodes(accepting, nowMillis - AVAILABLE_DELAY_MILLIS),
-        repairDelayMillis == 0 ? Set.of() : selectNodes(unreachable, nowMillis - repairDelayMillis),
-        selectHealthyGroups(map, groups, nowMillis),
-        load.addSample(map, groups, nowMillis),
-        Set.copyOf(splitRequestMillis.keySet()),
-        nowMillis - membershipChangeMillis >= STABLE_DELAY_MILLIS);
+        selectNodes(accepting, nowMs - AVAILABLE_DELAY_MS),
+        repairDelayMs == 0 ? Set.of() : selectNodes(unreachable, nowMs - repairDelayMs),
+        selectHealthyGroups(map, groups, nowMs),
+        load.addSample(map, groups, nowMs),
+        Set.copyOf(splitRequestMs.keySet()),
+        nowMs - membershipChangeMs >= STABLE_DELAY_MS);
   }
 
   /** Returns {@code map} with the updates that {@link PlacementPlanner} plans for it. */
-  public ClusterMap applyPlan(ClusterMap map, ClusterObservation observation, long nowMillis) {
+  public ClusterMap applyPlan(ClusterMap map, ClusterObservation observation, long nowMs) {
     ClusterMap updated = map;
     for (ClusterMapUpdate update : PlacementPlanner.planUpdates(map, observation)) {
       updated = MapUpdates.applyUpdate(updated, update);
       if (update.hasSplit()) {
-        splitRequestMillis.put(update.getSplit().getRequest(), nowMillis);
+        splitRequestMs.put(update.getSplit().getRequest(), nowMs);
       }
     }
     return updated;
   }
 
-  private Set<Integer> selectHealthyGroups(
-      ClusterMap map, List<GroupReport> reports, long nowMillis) {
-    mapVersions.put(nowMillis, map.getVersion());
-    while (mapVersions.firstKey() <= nowMillis - GROUP_COOLDOWN_MILLIS) {
+  private Set<Integer> selectHealthyGroups(ClusterMap map, List<GroupReport> reports, long nowMs) {
+    mapVersions.put(nowMs, map.getVersion());
+    while (mapVersions.firstKey() <= nowMs - GROUP_COOLDOWN_MS) {
       settledVersion = mapVersions.pollFirstEntry().getValue();
     }
     Set<Integer> groupIds = new HashSet<>();
@@ -124,9 +123,9 @@ public final class ClusterObserver {
     return groupIds;
   }
 
-  private static Set<Long> selectNodes(Map<Long, Long> sinceMillis, long latestMillis) {
-    return sinceMillis.entrySet().stream()
-        .filter(entry -> entry.getValue() <= latestMillis)
+  private static Set<Long> selectNodes(Map<Long, Long> sinceMs, long latestMs) {
+    return sinceMs.entrySet().stream()
+        .filter(entry -> entry.getValue() <= latestMs)
         .map(Map.Entry::getKey)
         .collect(Collectors.toSet());
   }

@@ -25,13 +25,13 @@ import java.util.Set;
  * report to their leader. A node that cannot reach its parent uses the next ancestor.
  */
 public final class ControlTree {
-  public static final long REPORT_INTERVAL_MILLIS = 1_000;
+  public static final long REPORT_INTERVAL_MS = 1_000;
 
   private static final int FAN_OUT = 8;
-  private static final long CHILD_TIMEOUT_MILLIS = 3 * REPORT_INTERVAL_MILLIS;
+  private static final long CHILD_TIMEOUT_MS = 3 * REPORT_INTERVAL_MS;
 
   /** Ends the circulation of a report among nodes whose different maps form a cycle. */
-  private static final long MAX_REPORT_AGE_MILLIS = 15 * REPORT_INTERVAL_MILLIS;
+  private static final long MAX_REPORT_AGE_MS = 15 * REPORT_INTERVAL_MS;
 
   /** Trying every ancestor at once would connect all nodes to the root when a cluster starts. */
   private static final int ATTEMPTS_PER_ANCESTOR = 2;
@@ -42,7 +42,7 @@ public final class ControlTree {
     boolean sendGossip(long peerId, Gossip gossip);
   }
 
-  private record Child(List<NodeReport> reports, long receivedMillis, long mapVersion) {}
+  private record Child(List<NodeReport> reports, long receivedMs, long mapVersion) {}
 
   private final long nodeId;
   private final Sender sender;
@@ -69,9 +69,9 @@ public final class ControlTree {
    *
    * @param metadataLeaderId as the local replica of the metadata group knows it; otherwise 0
    */
-  public void sendReport(ClusterMap map, NodeReport report, long metadataLeaderId, long nowMillis) {
+  public void sendReport(ClusterMap map, NodeReport report, long metadataLeaderId, long nowMs) {
     localReport = report;
-    children.values().removeIf(child -> nowMillis - child.receivedMillis() > CHILD_TIMEOUT_MILLIS);
+    children.values().removeIf(child -> nowMs - child.receivedMs() > CHILD_TIMEOUT_MS);
     if (metadataLeaderId == nodeId) {
       failedAttemptCount = 0;
       return;
@@ -79,7 +79,7 @@ public final class ControlTree {
     SubtreeReport.Builder subtree =
         SubtreeReport.newBuilder()
             .setMapVersion(map.getVersion())
-            .addAllNodes(collectReports(nowMillis).values());
+            .addAllNodes(collectReports(nowMs).values());
     Gossip gossip = Gossip.newBuilder().setReport(subtree).build();
     List<Long> ancestorIds = listAncestors(map, metadataLeaderId);
     for (int i = 0; i < Math.min(ancestorLimit, ancestorIds.size()); i++) {
@@ -94,8 +94,8 @@ public final class ControlTree {
     }
   }
 
-  public void onReport(long childId, SubtreeReport report, ClusterMap map, long nowMillis) {
-    children.put(childId, new Child(report.getNodesList(), nowMillis, report.getMapVersion()));
+  public void onReport(long childId, SubtreeReport report, ClusterMap map, long nowMs) {
+    children.put(childId, new Child(report.getNodesList(), nowMs, report.getMapVersion()));
     sendMap(map);
   }
 
@@ -115,20 +115,20 @@ public final class ControlTree {
                       Gossip.newBuilder()
                           .setMapDelta(MapDeltas.createDelta(map, version))
                           .build()));
-          return new Child(child.reports(), child.receivedMillis(), map.getVersion());
+          return new Child(child.reports(), child.receivedMs(), map.getVersion());
         });
   }
 
   /** Returns the latest report of this node and of each reachable descendant, by node ID. */
-  public Map<Long, NodeReport> collectReports(long nowMillis) {
+  public Map<Long, NodeReport> collectReports(long nowMs) {
     Map<Long, NodeReport> reports = new LinkedHashMap<>();
     for (Child child : children.values()) {
       for (NodeReport report : child.reports()) {
-        long ageMillis = report.getAgeMs() + nowMillis - child.receivedMillis();
-        if (ageMillis <= MAX_REPORT_AGE_MILLIS) {
+        long ageMs = report.getAgeMs() + nowMs - child.receivedMs();
+        if (ageMs <= MAX_REPORT_AGE_MS) {
           reports.merge(
               report.getNodeId(),
-              report.toBuilder().setAgeMs(ageMillis).build(),
+              report.toBuilder().setAgeMs(ageMs).build(),
               (first, second) -> first.getAgeMs() <= second.getAgeMs() ? first : second);
         }
       }

@@ -14,25 +14,25 @@ import java.util.Map;
  * large and sustained deviation, so noise and bursts move nothing. Not thread-safe.
  */
 final class LoadTracker {
-  private static final double SMOOTHING_MILLIS = 10_000;
-  private static final long SUSTAINED_MILLIS = 60_000;
+  private static final double SMOOTHING_MS = 10_000;
+  private static final long SUSTAINED_MS = 60_000;
   private static final int MAX_EXTRA_WEIGHT = 7;
 
   /** Below this mean rate per partition, the weights stay as the last busy period left them. */
   private static final double MIN_COMMANDS_PER_SECOND = 20;
 
   private final Map<Integer, Double> smoothedRates = new HashMap<>();
-  private final Map<Integer, Long> deviationStartMillis = new HashMap<>();
-  private long lastSampleMillis;
+  private final Map<Integer, Long> deviationStartMs = new HashMap<>();
+  private long lastSampleMs;
 
-  LoadTracker(long nowMillis) {
-    lastSampleMillis = nowMillis;
+  LoadTracker(long nowMs) {
+    lastSampleMs = nowMs;
   }
 
   /** Returns, by group ID, the extra weights that differ from those in {@code map}. */
-  Map<Integer, Integer> addSample(ClusterMap map, List<GroupReport> reports, long nowMillis) {
-    double sampleShare = 1 - Math.exp((lastSampleMillis - nowMillis) / SMOOTHING_MILLIS);
-    lastSampleMillis = nowMillis;
+  Map<Integer, Integer> addSample(ClusterMap map, List<GroupReport> reports, long nowMs) {
+    double sampleShare = 1 - Math.exp((lastSampleMs - nowMs) / SMOOTHING_MS);
+    lastSampleMs = nowMs;
     for (GroupReport report : reports) {
       if (report.getGroupId() != Protocol.METADATA_GROUP_ID) {
         smoothedRates.merge(
@@ -43,7 +43,7 @@ final class LoadTracker {
     }
     double totalRate = smoothedRates.values().stream().mapToDouble(rate -> rate).sum();
     if (totalRate <= MIN_COMMANDS_PER_SECOND * smoothedRates.size()) {
-      deviationStartMillis.clear();
+      deviationStartMs.clear();
       return Map.of();
     }
     Map<Integer, Integer> extraWeights = new HashMap<>();
@@ -58,9 +58,8 @@ final class LoadTracker {
       // Above the 0.5 at which rounding changes, and wider for higher weights.
       double tolerance = 0.75 + group.getExtraWeight() / 10.0;
       if (Math.abs(extraWeight - group.getExtraWeight()) < tolerance) {
-        deviationStartMillis.remove(groupId);
-      } else if (nowMillis - deviationStartMillis.computeIfAbsent(groupId, _ -> nowMillis)
-          >= SUSTAINED_MILLIS) {
+        deviationStartMs.remove(groupId);
+      } else if (nowMs - deviationStartMs.computeIfAbsent(groupId, _ -> nowMs) >= SUSTAINED_MS) {
         extraWeights.put(groupId, (int) Math.round(extraWeight));
       }
     }

@@ -10,7 +10,7 @@ import java.util.random.RandomGenerator;
  *
  * @param eventLoop the single thread that calls the host; accepts tasks from any thread and never
  *     runs them inline
- * @param clockMillis a monotonic clock, used only for timeouts
+ * @param clockMs a monotonic clock, used only for timeouts
  * @param random the source of nonces; must not repeat its sequence after a restart
  * @param fatalErrorHandler must stop the node; called once, after a failed fsync, a state machine
  *     exception or a violated invariant
@@ -19,6 +19,6 @@ public record HostEnvironment(
     WriteAheadLog log,
     Transport transport,
     Executor eventLoop,
-    LongSupplier clockMillis,
+    LongSupplier clockMs,
     RandomGenerator random,
     Consumer<Throwable> fatalErrorHandler) {}

@@ -9,18 +9,18 @@ import io.pinlog.raft.RaftOptions;
  * @param maxPendingBytes the size of all incomplete proposals and reads at which more are refused;
  *     one group may use a quarter of it
  * @param maxStateTransfers the number of states that the node exports at the same time
- * @param stateTransferTimeoutMillis a transfer without progress for this long is aborted
- * @param slowDiskMillis an fsync that takes this long moves leadership off the node
- * @param compactionIntervalMillis how often the log's compaction targets are polled
+ * @param stateTransferTimeoutMs a transfer without progress for this long is aborted
+ * @param slowDiskMs an fsync that takes this long moves leadership off the node
+ * @param compactionIntervalMs how often the log's compaction targets are polled
  */
 public record ReplicaOptions(
     RaftOptions raft,
     long maxCacheBytes,
     long maxPendingBytes,
     int maxStateTransfers,
-    int stateTransferTimeoutMillis,
-    int slowDiskMillis,
-    int compactionIntervalMillis) {
+    int stateTransferTimeoutMs,
+    int slowDiskMs,
+    int compactionIntervalMs) {
   public static final ReplicaOptions DEFAULT =
       new ReplicaOptions(RaftOptions.DEFAULT, 64L << 20, 64L << 20, 4, 20_000, 1_500, 1_000);
 
@@ -30,8 +30,8 @@ public record ReplicaOptions(
         maxCacheBytes,
         maxPendingBytes,
         maxStateTransfers,
-        stateTransferTimeoutMillis,
-        slowDiskMillis,
-        compactionIntervalMillis);
+        stateTransferTimeoutMs,
+        slowDiskMs,
+        compactionIntervalMs);
   }
 }

@@ -212,8 +212,9 @@ final class ImportStateMachineTest {
     appendMarker(1, 1);
     settleAttempt(1, BucketPhase.BUCKET_LIVE);
     applyCommand(ImportCommand.newBuilder().setRollback(createAttempt(1)));
-    assertThat(Imports.isUnsettled(settleAttempt(1, BucketPhase.BUCKET_LIVE))).isTrue();
-    assertThat(Imports.isUnsettled(settleAttempt(1, BucketPhase.BUCKET_IMPORTING))).isFalse();
+    assertThat(Imports.hasUnresolvedAttempt(settleAttempt(1, BucketPhase.BUCKET_LIVE))).isTrue();
+    assertThat(Imports.hasUnresolvedAttempt(settleAttempt(1, BucketPhase.BUCKET_IMPORTING)))
+        .isFalse();
   }
 
   @Test

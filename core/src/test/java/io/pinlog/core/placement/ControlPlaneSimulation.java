@@ -26,15 +26,15 @@ import java.util.function.BooleanSupplier;
  */
 final class ControlPlaneSimulation {
   /** Also the latency of a message. */
-  private static final long STEP_MILLIS = 50;
+  private static final long STEP_MS = 50;
 
-  private static final long COMMIT_INTERVAL_MILLIS = 500;
+  private static final long COMMIT_INTERVAL_MS = 500;
 
   static final class Node {
     final Set<Long> connectedIds = new HashSet<>();
     ControlTree tree;
     ClusterMap map;
-    long reportOffsetMillis;
+    long reportOffsetMs;
     boolean running = true;
     int messageCount;
     long byteCount;
@@ -43,7 +43,7 @@ final class ControlPlaneSimulation {
   final Map<Long, Node> nodes = new LinkedHashMap<>();
   ClusterMap map;
   double lossProbability;
-  long nowMillis;
+  long nowMs;
 
   private final SplittableRandom random = new SplittableRandom(1);
 
@@ -86,17 +86,17 @@ final class ControlPlaneSimulation {
   }
 
   int countReportedNodes() {
-    return nodes.get(leaderId).tree.collectReports(nowMillis).size();
+    return nodes.get(leaderId).tree.collectReports(nowMs).size();
   }
 
   /** Returns the elapsed virtual time. */
   long runUntil(BooleanSupplier condition) {
-    long startMillis = nowMillis;
+    long startMillis = nowMs;
     do {
-      assertThat(nowMillis - startMillis).as("virtual milliseconds").isLessThan(600_000);
+      assertThat(nowMs - startMillis).as("virtual milliseconds").isLessThan(600_000);
       runStep();
     } while (!condition.getAsBoolean());
-    return nowMillis - startMillis;
+    return nowMs - startMillis;
   }
 
   /** Counts messages from zero. */
@@ -105,21 +105,20 @@ final class ControlPlaneSimulation {
       node.messageCount = 0;
       node.byteCount = 0;
     }
-    long endMillis = nowMillis + seconds * 1_000L;
-    runUntil(() -> nowMillis >= endMillis);
+    long endMillis = nowMs + seconds * 1_000L;
+    runUntil(() -> nowMs >= endMillis);
   }
 
   private void startNode(long nodeId) {
     Node node = new Node();
     node.tree = new ControlTree(nodeId, (peerId, gossip) -> sendGossip(nodeId, peerId, gossip));
     node.map = map;
-    node.reportOffsetMillis =
-        random.nextLong(ControlTree.REPORT_INTERVAL_MILLIS / STEP_MILLIS) * STEP_MILLIS;
+    node.reportOffsetMs = random.nextLong(ControlTree.REPORT_INTERVAL_MS / STEP_MS) * STEP_MS;
     nodes.put(nodeId, node);
   }
 
   private void runStep() {
-    nowMillis += STEP_MILLIS;
+    nowMs += STEP_MS;
     List<Runnable> dueDeliveries = deliveries;
     deliveries = new ArrayList<>();
     dueDeliveries.forEach(Runnable::run);
@@ -128,20 +127,19 @@ final class ControlPlaneSimulation {
         voterIds.stream().filter(id -> nodes.get(id).running).findFirst().orElseThrow();
     if (electedId != leaderId) {
       leaderId = electedId;
-      observer = new ClusterObserver(nowMillis);
+      observer = new ClusterObserver(nowMs);
     }
     nodes.forEach(
         (nodeId, node) -> {
-          if (node.running
-              && nowMillis % ControlTree.REPORT_INTERVAL_MILLIS == node.reportOffsetMillis) {
+          if (node.running && nowMs % ControlTree.REPORT_INTERVAL_MS == node.reportOffsetMs) {
             node.tree.sendReport(
                 node.map,
                 createReport(nodeId, node.map),
                 voterIds.contains(nodeId) ? leaderId : 0,
-                nowMillis);
+                nowMs);
           }
         });
-    if (nowMillis % COMMIT_INTERVAL_MILLIS == 0) {
+    if (nowMs % COMMIT_INTERVAL_MS == 0) {
       commitChanges(nodes.get(leaderId));
     }
   }
@@ -153,8 +151,8 @@ final class ControlPlaneSimulation {
       }
     }
     ClusterObservation observation =
-        observer.observeCluster(map, leader.tree.collectReports(nowMillis), nowMillis);
-    map = observer.applyPlan(map, observation, nowMillis);
+        observer.observeCluster(map, leader.tree.collectReports(nowMs), nowMs);
+    map = observer.applyPlan(map, observation, nowMs);
     leader.map = map;
     leader.tree.sendMap(map);
   }
@@ -195,7 +193,7 @@ final class ControlPlaneSimulation {
 
   private void receiveGossip(long senderId, Node receiver, Gossip gossip) {
     if (receiver.running && gossip.hasReport()) {
-      receiver.tree.onReport(senderId, gossip.getReport(), receiver.map, nowMillis);
+      receiver.tree.onReport(senderId, gossip.getReport(), receiver.map, nowMs);
     } else if (receiver.running) {
       ClusterMapDelta delta = gossip.getMapDelta();
       receiver.map =

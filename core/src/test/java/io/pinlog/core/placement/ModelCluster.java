@@ -94,7 +94,7 @@ final class ModelCluster {
     while (map.getNodesCount() < nodeCount) {
       applyUpdate(ClusterMapUpdate.newBuilder().setJoinNode(createNode(++lastNodeId, zoneCount)));
     }
-    runUntilSettled();
+    runUntilConverged();
   }
 
   /** Drains and removes random nodes of the largest zones. */
@@ -107,16 +107,16 @@ final class ModelCluster {
       drain.addNodeIds(zone.remove(random.nextInt(zone.size())).getNodeId());
     }
     applyUpdate(ClusterMapUpdate.newBuilder().setDrainNode(drain));
-    runUntilSettled();
+    runUntilConverged();
     for (long nodeId : drain.getNodeIdsList()) {
       applyUpdate(
           ClusterMapUpdate.newBuilder().setRemoveNode(RemoveNode.newBuilder().setNodeId(nodeId)));
     }
-    runUntilSettled();
+    runUntilConverged();
   }
 
   /** Fails if the planner does not converge or exceeds its limits. */
-  void runUntilSettled() {
+  void runUntilConverged() {
     for (int round = 0; ; round++) {
       assertThat(round).as("planning rounds").isLessThan(10_000);
       List<ClusterMapUpdate> updates = PlacementPlanner.planUpdates(map, createObservation());

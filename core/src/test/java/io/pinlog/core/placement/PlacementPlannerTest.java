@@ -57,7 +57,7 @@ final class PlacementPlannerTest {
     cluster.applyUpdate(updates.getFirst().toBuilder());
     assertThat(PlacementPlanner.planUpdates(cluster.map, cluster.createObservation())).isEmpty();
 
-    cluster.runUntilSettled();
+    cluster.runUntilConverged();
     assertThat(cluster.map.getGroupsCount()).isEqualTo(65);
     assertBalanced(cluster);
   }
@@ -104,7 +104,7 @@ final class PlacementPlannerTest {
       cluster.unreachableIds.clear();
       cluster.failedIds.clear();
 
-      cluster.runUntilSettled();
+      cluster.runUntilConverged();
 
       assertThat(cluster.map.getGroupsList())
           .as("seed %d", seed)
@@ -126,18 +126,18 @@ final class PlacementPlannerTest {
   void unreachableNodeKeepsItsReplicasUntilItHasFailed() {
     ModelCluster cluster = new ModelCluster(30, 3, 3, 1);
     cluster.unreachableIds.add(1L);
-    cluster.runUntilSettled();
+    cluster.runUntilConverged();
     assertThat(cluster.map.getVersion()).isEqualTo(1);
 
     cluster.failedIds.add(1L);
-    cluster.runUntilSettled();
+    cluster.runUntilConverged();
     assertThat(ClusterMaps.listHostedGroups(cluster.map, 1)).isEmpty();
     assertThat(cluster.map.getRemovedNodeIdsList()).isEmpty();
     cluster.assertReplicasAreSpread();
 
     cluster.unreachableIds.clear();
     cluster.failedIds.clear();
-    cluster.runUntilSettled();
+    cluster.runUntilConverged();
     assertBalanced(cluster);
   }
 
@@ -150,7 +150,7 @@ final class PlacementPlannerTest {
         .forEach(cluster.failedIds::add);
     cluster.unreachableIds.addAll(cluster.failedIds);
 
-    cluster.runUntilSettled();
+    cluster.runUntilConverged();
 
     assertThat(cluster.map.getVersion()).isEqualTo(1);
   }
@@ -181,7 +181,7 @@ final class PlacementPlannerTest {
     ModelCluster cluster = new ModelCluster(24, 3, 3, 1);
     setExtraWeight(cluster, 9, 3);
 
-    cluster.runUntilSettled();
+    cluster.runUntilConverged();
 
     long leaderId = cluster.map.getGroups(9).getReplicaNodeIds(0);
     assertThat(ClusterMaps.listHostedGroups(cluster.map, leaderId))
@@ -204,7 +204,7 @@ final class PlacementPlannerTest {
     for (int groupId : busyGroupIds) {
       setExtraWeight(cluster, groupId, extraWeight);
     }
-    cluster.runUntilSettled();
+    cluster.runUntilConverged();
     assertThat(cluster.moveCount).isLessThanOrEqualTo(maxMoveCount);
   }
 
@@ -219,7 +219,7 @@ final class PlacementPlannerTest {
 
     cluster.applyUpdate(
         ClusterMapUpdate.newBuilder().setDrainNode(DrainNode.newBuilder().addNodeIds(1)));
-    cluster.runUntilSettled();
+    cluster.runUntilConverged();
 
     assertThat(cluster.moveCount).isEqualTo(9).isEqualTo(cluster.map.getGroupsCount());
   }

@@ -56,7 +56,7 @@ final class PlacementTest {
         .allMatch(leaderCount -> leaderCount >= 2 && leaderCount <= 4);
     cluster.assertReplicasAreSpread();
     assertThat(cluster.getMaxPeerCount()).isLessThanOrEqualTo(12);
-    cluster.runUntilSettled();
+    cluster.runUntilConverged();
     assertThat(cluster.map).isSameAs(map);
   }
 

@@ -30,7 +30,7 @@ import org.slf4j.LoggerFactory;
  * RocksDB's process-wide thread pools. Thread-safe.
  */
 public final class RocksDbEnvironment implements AutoCloseable {
-  private static final Logger LOGGER = LoggerFactory.getLogger(RocksDbEnvironment.class);
+  private static final Logger LOG = LoggerFactory.getLogger(RocksDbEnvironment.class);
   private static final long MIN_MEMORY_BUDGET_BYTES = 4 << 20;
   private static final long MAX_MEMTABLE_BYTES = 64 << 20;
 
@@ -102,7 +102,7 @@ public final class RocksDbEnvironment implements AutoCloseable {
       try {
         return createStore(new RocksDbDatabase(this, storeDirectory, active, /* create= */ false));
       } catch (CorruptDataException e) {
-        LOGGER.error(
+        LOG.error(
             "Moved the corrupt database {} to {}",
             active,
             storeDirectory.quarantineDatabase(active),

@@ -37,13 +37,15 @@ public final class AttemptResolver {
 
   /**
    * Aborts the attempts that are still armed, reopens the fences of buckets that are not live, and
-   * records the fence durations. A bucket that does not respond in time stays unsettled.
+   * records the fence durations. A bucket that does not respond in time stays unresolved.
    */
   public void resolveAttempts(List<BucketState> attempts) {
     List<BucketState> decided =
         collectResponses(attempts.stream().map(this::abortIfArmed)).stream()
             .filter(
-                state -> Imports.isUnsettled(state) && state.getPhase() != BucketPhase.BUCKET_ARMED)
+                state ->
+                    Imports.hasUnresolvedAttempt(state)
+                        && state.getPhase() != BucketPhase.BUCKET_ARMED)
             .toList();
     List<BucketState> aborted =
         decided.stream().filter(state -> !Imports.isLive(state.getPhase())).toList();
@@ -65,15 +67,15 @@ public final class AttemptResolver {
                                     .setTimeMs(timeMs)))));
   }
 
-  /** Resolves attempts until none is unsettled, and returns every bucket's state. */
+  /** Resolves attempts until none is unresolved, and returns every bucket's state. */
   public List<BucketState> resolveAllAttempts() {
     while (true) {
       List<BucketState> states = buckets.listBuckets();
-      List<BucketState> unsettled = states.stream().filter(Imports::isUnsettled).toList();
-      if (unsettled.isEmpty()) {
+      List<BucketState> unresolved = states.stream().filter(Imports::hasUnresolvedAttempt).toList();
+      if (unresolved.isEmpty()) {
         return states;
       }
-      resolveAttempts(unsettled);
+      resolveAttempts(unresolved);
     }
   }
 

@@ -33,7 +33,7 @@ import org.slf4j.LoggerFactory;
  * partitions that the node leads, so a dead importer cannot keep the legacy source fenced.
  */
 public final class FenceWatchdog implements AutoCloseable {
-  private static final Logger LOGGER = LoggerFactory.getLogger(FenceWatchdog.class);
+  private static final Logger LOG = LoggerFactory.getLogger(FenceWatchdog.class);
   private static final long POLL_INTERVAL_MS = 200;
   private static final long ATTEMPT_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(900);
 
@@ -87,7 +87,7 @@ public final class FenceWatchdog implements AutoCloseable {
                   .startCheck(partition));
     } catch (RuntimeException e) {
       // An exception would cancel the schedule.
-      LOGGER.error("Cannot start the fence checks", e);
+      LOG.error("Cannot start the fence checks", e);
     }
   }
 
@@ -159,7 +159,7 @@ public final class FenceWatchdog implements AutoCloseable {
             .resolveAttempts(expired);
       }
       lastWarning = "";
-      LOGGER.info(
+      LOG.info(
           "Import {}: ended the expired cutover attempts of buckets {}",
           namespace.getImportName(),
           expired.stream().map(BucketState::getBucket).toList());
@@ -171,7 +171,7 @@ public final class FenceWatchdog implements AutoCloseable {
       } catch (RuntimeException e) {
         String warning = PinlogException.from(e).getFailure().getMessage();
         if (!warning.equals(lastWarning)) {
-          LOGGER.warn(
+          LOG.warn(
               "Partition {} cannot end its cutover attempts yet, so legacy writes may stay fenced: {}",
               partition.getGroupId(),
               warning);

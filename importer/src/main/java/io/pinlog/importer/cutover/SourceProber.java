@@ -33,7 +33,7 @@ import org.slf4j.LoggerFactory;
  * classes that the watchdog needs. It sends no requests while there is no such import.
  */
 public final class SourceProber implements AutoCloseable {
-  private static final Logger LOGGER = LoggerFactory.getLogger(SourceProber.class);
+  private static final Logger LOG = LoggerFactory.getLogger(SourceProber.class);
   private static final Duration POLL_INTERVAL = Duration.ofSeconds(1);
   private static final Duration SUCCESS_VALIDITY = Duration.ofSeconds(10);
 
@@ -106,7 +106,7 @@ public final class SourceProber implements AutoCloseable {
     } catch (RuntimeException e) {
       // An exception would cancel the schedule.
       if (!timer.isShutdown()) {
-        LOGGER.warn("Cannot probe the sources of imports", e);
+        LOG.warn("Cannot probe the sources of imports", e);
       }
     }
   }

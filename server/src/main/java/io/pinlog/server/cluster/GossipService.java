@@ -32,12 +32,12 @@ final class GossipService {
   private final GroupTable groups;
   private final DiskSupervisor disk;
   private final LeadershipManager leadership;
-  private final LongSupplier clockMillis;
+  private final LongSupplier clockMs;
   private final ControlTree tree;
   private final BlockingQueue<ClusterMapDelta> deltas =
       new LinkedBlockingQueue<>(MAX_PENDING_DELTAS);
   private Map<Integer, Long> reportedCommandCounts = Map.of();
-  private long reportMillis;
+  private long reportMs;
 
   GossipService(
       Membership membership,
@@ -45,19 +45,19 @@ final class GossipService {
       DiskSupervisor disk,
       LeadershipManager leadership,
       PeerTransport transport,
-      LongSupplier clockMillis) {
+      LongSupplier clockMs) {
     this.membership = membership;
     this.groups = groups;
     this.disk = disk;
     this.leadership = leadership;
-    this.clockMillis = clockMillis;
+    this.clockMs = clockMs;
     this.tree = new ControlTree(membership.getNodeId(), transport::sendGossip);
   }
 
   void startTasks(NodeThreads threads) {
     threads.repeatInBackground(
         "Reporting to the parent",
-        Duration.ofMillis(ControlTree.REPORT_INTERVAL_MILLIS),
+        Duration.ofMillis(ControlTree.REPORT_INTERVAL_MS),
         this::sendReport);
     threads.repeatInBackground("Adopting map deltas", Duration.ZERO, this::adoptNextDelta);
   }
@@ -66,7 +66,7 @@ final class GossipService {
   synchronized void onGossip(long peerId, Gossip gossip) {
     switch (gossip.getBodyCase()) {
       case REPORT ->
-          tree.onReport(peerId, gossip.getReport(), membership.getMap(), clockMillis.getAsLong());
+          tree.onReport(peerId, gossip.getReport(), membership.getMap(), clockMs.getAsLong());
       case MAP_DELTA -> deltas.offer(gossip.getMapDelta());
       case BODY_NOT_SET -> {}
     }
@@ -81,7 +81,7 @@ final class GossipService {
   }
 
   synchronized Map<Long, NodeReport> collectReports() {
-    return tree.collectReports(clockMillis.getAsLong());
+    return tree.collectReports(clockMs.getAsLong());
   }
 
   private void adoptNextDelta() {
@@ -93,16 +93,16 @@ final class GossipService {
   }
 
   private synchronized void sendReport() {
-    long nowMillis = clockMillis.getAsLong();
+    long nowMs = clockMs.getAsLong();
     GroupRuntime metadata = groups.findGroup(Protocol.METADATA_GROUP_ID);
     tree.sendReport(
         membership.getMap(),
-        createReport(nowMillis),
+        createReport(nowMs),
         metadata == null ? 0 : metadata.getStatus().leaderId(),
-        nowMillis);
+        nowMs);
   }
 
-  private NodeReport createReport(long nowMillis) {
+  private NodeReport createReport(long nowMs) {
     NodeReport.Builder report =
         NodeReport.newBuilder()
             .setNodeId(membership.getNodeId())
@@ -120,13 +120,13 @@ final class GossipService {
         report
             .addLedGroupsBuilder()
             .setGroupId(group.getGroupId())
-            .setCommandsPerSecond(newCount * 1_000 / Math.max(1, nowMillis - reportMillis))
+            .setCommandsPerSecond(newCount * 1_000 / Math.max(1, nowMs - reportMs))
             .setHealthy(
                 isHealthy(group, runtime.getStatus()) && !leadership.isReturningToPeer(group));
       }
     }
     reportedCommandCounts = commandCounts;
-    reportMillis = nowMillis;
+    reportMs = nowMs;
     return report.build();
   }
 

@@ -24,11 +24,11 @@ import org.slf4j.LoggerFactory;
 final class MapSynchronizer {
   static final Duration INTERVAL = Duration.ofMillis(250);
 
-  private static final Logger LOGGER = LoggerFactory.getLogger(MapSynchronizer.class);
-  private static final long POLL_INTERVAL_MILLIS = 1_000;
+  private static final Logger LOG = LoggerFactory.getLogger(MapSynchronizer.class);
+  private static final long POLL_INTERVAL_MS = 1_000;
 
   /** Limits the nodes that wait for initialization to 100 polls a second in total. */
-  private static final long POLL_MILLIS_PER_WAITING_NODE = 10;
+  private static final long POLL_MS_PER_WAITING_NODE = 10;
 
   private final Membership membership;
   private final PeerTransport transport;
@@ -61,7 +61,7 @@ final class MapSynchronizer {
     previousHeartbeats = heartbeats;
     pollRandomNode(newerPeers);
     if ((heartbeats.isEmpty() || gossip.isDetached()) && System.nanoTime() - nextPollNanos >= 0) {
-      nextPollNanos = drawDeadlineNanos(POLL_INTERVAL_MILLIS);
+      nextPollNanos = drawDeadlineNanos(POLL_INTERVAL_MS);
       pollRandomNode(listUnconnectedNodes(heartbeats.keySet()));
     }
     registerLocalNode();
@@ -89,11 +89,11 @@ final class MapSynchronizer {
       if (membership.isInitialized()) {
         maps.fetchMap(node);
       } else {
-        long intervalMillis = maps.announceNode(node) * POLL_MILLIS_PER_WAITING_NODE;
-        nextPollNanos = drawDeadlineNanos(Math.max(POLL_INTERVAL_MILLIS, intervalMillis));
+        long intervalMillis = maps.announceNode(node) * POLL_MS_PER_WAITING_NODE;
+        nextPollNanos = drawDeadlineNanos(Math.max(POLL_INTERVAL_MS, intervalMillis));
       }
     } catch (PinlogException e) {
-      LOGGER.debug("Cannot fetch the cluster map: {}", e.getMessage());
+      LOG.debug("Cannot fetch the cluster map: {}", e.getMessage());
     }
   }
 
@@ -118,14 +118,14 @@ final class MapSynchronizer {
       try {
         maps.forwardUpdate(ClusterMapUpdate.newBuilder().setJoinNode(localNode).build());
       } finally {
-        nextJoinNanos = drawDeadlineNanos(POLL_INTERVAL_MILLIS);
+        nextJoinNanos = drawDeadlineNanos(POLL_INTERVAL_MS);
       }
     }
   }
 
   /** The jitter keeps nodes that started together from sending together. */
-  private static long drawDeadlineNanos(long meanDelayMillis) {
-    long delayNanos = TimeUnit.MILLISECONDS.toNanos(meanDelayMillis);
+  private static long drawDeadlineNanos(long meanDelayMs) {
+    long delayNanos = TimeUnit.MILLISECONDS.toNanos(meanDelayMs);
     return System.nanoTime() + delayNanos / 2 + ThreadLocalRandom.current().nextLong(delayNanos);
   }
 }

@@ -25,7 +25,7 @@ import org.slf4j.LoggerFactory;
 final class PlacementController {
   static final Duration INTERVAL = Duration.ofMillis(500);
 
-  private static final Logger LOGGER = LoggerFactory.getLogger(PlacementController.class);
+  private static final Logger LOG = LoggerFactory.getLogger(PlacementController.class);
 
   private record Input(long mapVersion, ClusterObservation observation) {}
 
@@ -48,7 +48,7 @@ final class PlacementController {
     this.committer = committer;
   }
 
-  void updatePlacement(long nowMillis) {
+  void updatePlacement(long nowMs) {
     GroupRuntime metadata = groups.findGroup(Protocol.METADATA_GROUP_ID);
     ReplicaStatus status = metadata == null ? null : metadata.getStatus();
     if (status == null || !status.leaderReady()) {
@@ -57,15 +57,14 @@ final class PlacementController {
     if (status.term() != observedTerm) {
       // The previous leader may have stopped between committing a map and announcing it.
       Futures.await(committer.submitChange(UnaryOperator.identity()));
-      observer = new ClusterObserver(nowMillis);
+      observer = new ClusterObserver(nowMs);
       observedTerm = status.term();
     }
     ClusterMap map = membership.getMap();
-    ClusterObservation observation =
-        observer.observeCluster(map, gossip.collectReports(), nowMillis);
+    ClusterObservation observation = observer.observeCluster(map, gossip.collectReports(), nowMs);
     for (long nodeId : observation.failedNodeIds()) {
       if (!failedNodeIds.contains(nodeId)) {
-        LOGGER.warn(
+        LOG.warn(
             "Node {} has been unreachable for the repair delay",
             ClusterMaps.describeNode(map, nodeId));
       }
@@ -76,7 +75,7 @@ final class PlacementController {
       settledInput = input;
     } else {
       Futures.await(
-          committer.submitChange(latest -> observer.applyPlan(latest, observation, nowMillis)));
+          committer.submitChange(latest -> observer.applyPlan(latest, observation, nowMs)));
     }
   }
 }

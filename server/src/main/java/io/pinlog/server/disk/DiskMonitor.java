@@ -20,14 +20,14 @@ import org.slf4j.LoggerFactory;
 public final class DiskMonitor {
   public static final Duration SAMPLE_INTERVAL = Duration.ofMillis(100);
 
-  private static final Logger LOGGER = LoggerFactory.getLogger(DiskMonitor.class);
+  private static final Logger LOG = LoggerFactory.getLogger(DiskMonitor.class);
   private static final long MIN_RESERVE_BYTES = 64L << 20;
   private static final long MAX_RESERVE_BYTES = 1L << 30;
   private static final int PROBE_BYTES = 512;
 
   private record Space(long freeBytes, long reserveBytes, boolean full) {}
 
-  private record Latency(long medianMillis, boolean slow) {}
+  private record Latency(long medianMs, boolean slow) {}
 
   private final File directory;
   private final LogDirectory probeDirectory;
@@ -60,7 +60,7 @@ public final class DiskMonitor {
         .setFreeBytes(currentSpace.freeBytes())
         .setReserveBytes(currentSpace.reserveBytes())
         .setFull(currentSpace.full())
-        .setSyncLatencyMs(currentLatency.medianMillis())
+        .setSyncLatencyMs(currentLatency.medianMs())
         .setSlow(currentLatency.slow())
         .build();
   }
@@ -76,7 +76,7 @@ public final class DiskMonitor {
             && directory.getTotalSpace() > 0;
     space = new Space(freeBytes, reserveBytes, full);
     if (full != wasFull) {
-      LOGGER.warn(
+      LOG.warn(
           "The disk of {} is {}: {} MiB are free, and the reserve is {} MiB",
           directory,
           full ? "full" : "no longer full",
@@ -88,21 +88,19 @@ public final class DiskMonitor {
 
   /** Takes one sample without touching the disk, and returns whether the disk is slow. */
   public boolean updateLatency(Collection<DiskStatus> peers) {
-    long latencyMillis = timer.getLatencyMillis();
-    long[] peerMillis = peers.stream().mapToLong(DiskStatus::getSyncLatencyMs).toArray();
-    detector.addSample(latencyMillis, peerMillis);
+    long latencyMs = timer.getLatencyMs();
+    long[] peerMs = peers.stream().mapToLong(DiskStatus::getSyncLatencyMs).toArray();
+    detector.addSample(latencyMs, peerMs);
     if (detector.isSlow() != latency.slow()) {
-      LOGGER.warn(
+      LOG.warn(
           "The disk of {} is {}: an fsync takes {} ms, and {} ms on its peers",
           directory,
           detector.isSlow() ? "slow" : "no longer slow",
-          detector.getMedianMillis(),
-          Arrays.toString(peerMillis));
+          detector.getMedianMs(),
+          Arrays.toString(peerMs));
     }
-    latency = new Latency(detector.getMedianMillis(), detector.isSlow());
-    probeNeeded =
-        Arrays.stream(peerMillis).reduce(latencyMillis, Math::max)
-            >= SlowDiskDetector.NORMAL_MILLIS;
+    latency = new Latency(detector.getMedianMs(), detector.isSlow());
+    probeNeeded = Arrays.stream(peerMs).reduce(latencyMs, Math::max) >= SlowDiskDetector.NORMAL_MS;
     return detector.isSlow();
   }
 

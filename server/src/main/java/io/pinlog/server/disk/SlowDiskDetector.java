@@ -8,8 +8,8 @@ import java.util.Arrays;
  * time. Not thread-safe.
  */
 final class SlowDiskDetector {
-  static final long SLOW_MILLIS = 200;
-  static final long NORMAL_MILLIS = SLOW_MILLIS / 2;
+  static final long SLOW_MS = 200;
+  static final long NORMAL_MS = SLOW_MS / 2;
   private static final int SLOW_RATIO = 4;
   private static final int NORMAL_RATIO = 2;
   private static final int WINDOW_SAMPLE_COUNT = 20;
@@ -21,22 +21,22 @@ final class SlowDiskDetector {
 
   private final long[] window = new long[WINDOW_SAMPLE_COUNT];
   private int nextIndex;
-  private long medianMillis;
+  private long medianMs;
   private boolean slow;
 
   /** The consecutive samples that contradict {@code slow}. */
   private int contradictionCount;
 
-  void addSample(long latencyMillis, long[] peerMedianMillis) {
-    window[nextIndex] = latencyMillis;
+  void addSample(long latencyMs, long[] peerMedianMs) {
+    window[nextIndex] = latencyMs;
     nextIndex = (nextIndex + 1) % window.length;
-    medianMillis = computeMedian(window);
+    medianMs = computeMedian(window);
     // Without peers, no other disk is faster.
-    long peerMillis = peerMedianMillis.length == 0 ? medianMillis : computeMedian(peerMedianMillis);
+    long peerMs = peerMedianMs.length == 0 ? medianMs : computeMedian(peerMedianMs);
     boolean contradicted =
         slow
-            ? medianMillis < Math.max(NORMAL_MILLIS, NORMAL_RATIO * peerMillis)
-            : medianMillis >= Math.max(SLOW_MILLIS, SLOW_RATIO * peerMillis);
+            ? medianMs < Math.max(NORMAL_MS, NORMAL_RATIO * peerMs)
+            : medianMs >= Math.max(SLOW_MS, SLOW_RATIO * peerMs);
     contradictionCount = contradicted ? contradictionCount + 1 : 0;
     if (contradictionCount >= (slow ? NORMAL_SAMPLE_COUNT : SLOW_SAMPLE_COUNT)) {
       slow = !slow;
@@ -44,8 +44,8 @@ final class SlowDiskDetector {
     }
   }
 
-  long getMedianMillis() {
-    return medianMillis;
+  long getMedianMs() {
+    return medianMs;
   }
 
   boolean isSlow() {

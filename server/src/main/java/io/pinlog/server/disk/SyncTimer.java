@@ -23,7 +23,7 @@ public final class SyncTimer {
   }
 
   /** Returns the duration of the last sync, or of a running operation if that is longer. */
-  long getLatencyMillis() {
+  long getLatencyMs() {
     long nowNanos = System.nanoTime();
     long latencyNanos = lastDurationNanos;
     for (long startNanos : startNanosByThread.values()) {

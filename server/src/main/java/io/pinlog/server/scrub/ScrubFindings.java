@@ -13,7 +13,7 @@ import org.slf4j.LoggerFactory;
 
 /** What scrubs have found on this node. Thread-safe. */
 final class ScrubFindings {
-  private static final Logger LOGGER = LoggerFactory.getLogger(ScrubFindings.class);
+  private static final Logger LOG = LoggerFactory.getLogger(ScrubFindings.class);
 
   private final ScrubStatus.Builder totals = ScrubStatus.newBuilder();
   private final Map<Integer, String> replicaProblems = new TreeMap<>();
@@ -26,7 +26,7 @@ final class ScrubFindings {
     if (verdict.getRebuild()) {
       recordRepair(problem, /* divergent= */ result.hasHash());
     } else if (!verdict.getProblem().isEmpty()) {
-      LOGGER.error("Not repaired: {}", problem);
+      LOG.error("Not repaired: {}", problem);
       replicaProblems.put(groupId, problem);
     }
   }
@@ -35,7 +35,7 @@ final class ScrubFindings {
     totals.setLastCompletionTimeMs(System.currentTimeMillis());
     report.getRepairsList().forEach(problem -> recordRepair(problem, /* divergent= */ false));
     fileProblems = report.getUnrepairedProblemsList();
-    fileProblems.forEach(problem -> LOGGER.error("Not repaired: {}", problem));
+    fileProblems.forEach(problem -> LOG.error("Not repaired: {}", problem));
   }
 
   /** Forgets the problems of the replicas that have moved away. */
@@ -53,7 +53,7 @@ final class ScrubFindings {
   }
 
   private void recordRepair(String problem, boolean divergent) {
-    LOGGER.warn("Repairing: {}", problem);
+    LOG.warn("Repairing: {}", problem);
     totals.setLastRepair(problem);
     if (divergent) {
       totals.setDivergenceCount(totals.getDivergenceCount() + 1);

@@ -15,29 +15,28 @@ final class ScrubSchedule {
 
   private final long intervalMillis;
   private final long startMillis;
-  private final Map<Long, Long> dueMillisBySubject = new ConcurrentHashMap<>();
+  private final Map<Long, Long> dueMsBySubject = new ConcurrentHashMap<>();
 
   ScrubSchedule(long intervalMillis, long startMillis) {
     this.intervalMillis = intervalMillis;
     this.startMillis = startMillis;
   }
 
-  boolean isDue(long subject, long nowMillis) {
-    long dueMillis =
-        dueMillisBySubject.computeIfAbsent(subject, _ -> findNextTime(subject, nowMillis));
-    return nowMillis >= Math.max(dueMillis, startMillis + intervalMillis / DELAY_DIVISOR);
+  boolean isDue(long subject, long nowMs) {
+    long dueMs = dueMsBySubject.computeIfAbsent(subject, _ -> findNextTime(subject, nowMs));
+    return nowMs >= Math.max(dueMs, startMillis + intervalMillis / DELAY_DIVISOR);
   }
 
-  void recordSuccess(long subject, long nowMillis) {
-    dueMillisBySubject.put(subject, findNextTime(subject, nowMillis));
+  void recordSuccess(long subject, long nowMs) {
+    dueMsBySubject.put(subject, findNextTime(subject, nowMs));
   }
 
-  void recordFailure(long subject, long nowMillis) {
-    dueMillisBySubject.put(subject, nowMillis + intervalMillis / DELAY_DIVISOR);
+  void recordFailure(long subject, long nowMs) {
+    dueMsBySubject.put(subject, nowMs + intervalMillis / DELAY_DIVISOR);
   }
 
-  private long findNextTime(long subject, long nowMillis) {
-    long offsetMillis = new SplittableRandom(subject).nextLong(intervalMillis);
-    return nowMillis + intervalMillis - Math.floorMod(nowMillis - offsetMillis, intervalMillis);
+  private long findNextTime(long subject, long nowMs) {
+    long offsetMs = new SplittableRandom(subject).nextLong(intervalMillis);
+    return nowMs + intervalMillis - Math.floorMod(nowMs - offsetMs, intervalMillis);
   }
 }

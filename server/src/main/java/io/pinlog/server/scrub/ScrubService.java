@@ -39,7 +39,7 @@ import org.slf4j.LoggerFactory;
  * that any leader runs. Thread-safe.
  */
 public final class ScrubService implements Closeable {
-  private static final Logger LOGGER = LoggerFactory.getLogger(ScrubService.class);
+  private static final Logger LOG = LoggerFactory.getLogger(ScrubService.class);
   private static final int MAX_RETAINED_REQUEST_COUNT = 1_024;
   private static final Duration SHUTDOWN_TIMEOUT = Duration.ofSeconds(30);
 
@@ -87,18 +87,18 @@ public final class ScrubService implements Closeable {
     }
     Map<Integer, ScrubbedReplica> replicas = host.getReplicas();
     findings.retainGroups(replicas.keySet());
-    long nowMillis = System.currentTimeMillis();
+    long nowMs = System.currentTimeMillis();
     if (!lastScrub.isDone()) {
       return;
     }
     // Followers track the schedule too, so that a new leader runs the scrub that is overdue.
     replicas.forEach(
         (groupId, target) -> {
-          if (schedule.isDue(groupId, nowMillis) && target.replica().getStatus().leaderReady()) {
+          if (schedule.isDue(groupId, nowMs) && target.replica().getStatus().leaderReady()) {
             startGroupScrub(target.replica());
           }
         });
-    if (schedule.isDue(nodeId, nowMillis)) {
+    if (schedule.isDue(nodeId, nowMs)) {
       startScrub(nodeId, this::scrubFiles);
     }
   }
@@ -147,7 +147,7 @@ public final class ScrubService implements Closeable {
       replicaScrubs.values().forEach(ReplicaScrub::cancelScrub);
     }
     if (!Uninterruptibles.awaitTerminationUninterruptibly(threads, SHUTDOWN_TIMEOUT)) {
-      LOGGER.warn(
+      LOG.warn(
           "A scrub is still running {} s after its cancellation", SHUTDOWN_TIMEOUT.toSeconds());
     }
   }
@@ -167,7 +167,7 @@ public final class ScrubService implements Closeable {
                 error -> {
                   checkRunning();
                   PinlogException failure = PinlogException.from(error);
-                  LOGGER.warn("A scrub failed and will be retried: {}", failure.getMessage());
+                  LOG.warn("A scrub failed and will be retried: {}", failure.getMessage());
                   throw failure;
                 });
     return lastScrub;

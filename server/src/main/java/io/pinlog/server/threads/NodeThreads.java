@@ -27,7 +27,7 @@ import org.slf4j.LoggerFactory;
 
 /** The threads of a node. The submitters of each executor bound its queue. */
 public final class NodeThreads implements AutoCloseable {
-  private static final Logger LOGGER = LoggerFactory.getLogger(NodeThreads.class);
+  private static final Logger LOG = LoggerFactory.getLogger(NodeThreads.class);
   private static final int PROCESSOR_COUNT = Runtime.getRuntime().availableProcessors();
   private static final int APPLY_THREAD_COUNT = Math.clamp(PROCESSOR_COUNT, 2, 8);
   private static final int READ_THREAD_COUNT = Math.clamp(PROCESSOR_COUNT, 4, 16);
@@ -113,7 +113,7 @@ public final class NodeThreads implements AutoCloseable {
     try {
       eventLoop.execute(() -> runGuarded(task));
     } catch (RejectedExecutionException e) {
-      LOGGER.debug("Discarded a task after shutdown", e);
+      LOG.debug("Discarded a task after shutdown", e);
     }
   }
 
@@ -212,7 +212,7 @@ public final class NodeThreads implements AutoCloseable {
         } catch (PinlogException e) {
           String error = e.getFailure().getMessage();
           if (!error.equals(lastError) && !controlExecutor.isShutdown()) {
-            LOGGER.info("{} will be retried: {}", description, error);
+            LOG.info("{} will be retried: {}", description, error);
           }
           lastError = error;
         }
@@ -238,7 +238,7 @@ public final class NodeThreads implements AutoCloseable {
   private static void stopPool(ExecutorService pool) {
     pool.shutdown();
     if (!Uninterruptibles.awaitTerminationUninterruptibly(pool, SHUTDOWN_TIMEOUT)) {
-      LOGGER.warn(
+      LOG.warn(
           "Threads are still running {} s after shutdown: {}", SHUTDOWN_TIMEOUT.toSeconds(), pool);
     }
   }

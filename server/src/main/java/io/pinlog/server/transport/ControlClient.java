@@ -31,7 +31,7 @@ public final class ControlClient {
   /** This many nodes of a batch are asked directly, and the first that answers relays. */
   private static final int RELAY_CANDIDATE_COUNT = 3;
 
-  private static final int MAX_RELAY_TIMEOUT_MILLIS = 30_000;
+  private static final int MAX_RELAY_TIMEOUT_MS = 30_000;
 
   private final PeerDialer dialer;
 
@@ -70,7 +70,7 @@ public final class ControlClient {
               .formatted(
                   RELAY_BATCH_SIZE, relay.getRequest().getOperationCase(), relay.getNodesCount()));
     }
-    Duration timeout = Duration.ofMillis(Math.min(relay.getTimeoutMs(), MAX_RELAY_TIMEOUT_MILLIS));
+    Duration timeout = Duration.ofMillis(Math.min(relay.getTimeoutMs(), MAX_RELAY_TIMEOUT_MS));
     return RelayResponse.newBuilder()
         .addAllResponses(
             Futures.await(

@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Exchanges handshakes, then replaces itself with the handler for the rest of the connection. */
 final class HandshakeHandler extends SimpleChannelInboundHandler<Frame> {
-  private static final int TIMEOUT_MILLIS = 5_000;
+  private static final int TIMEOUT_MS = 5_000;
 
   private final LocalIdentity identity;
   private final @Nullable PeerHandshake opening;
@@ -49,8 +49,8 @@ final class HandshakeHandler extends SimpleChannelInboundHandler<Frame> {
             .schedule(
                 () ->
                     exceptionCaught(
-                        context, new IOException("no handshake within " + TIMEOUT_MILLIS + " ms")),
-                TIMEOUT_MILLIS,
+                        context, new IOException("no handshake within " + TIMEOUT_MS + " ms")),
+                TIMEOUT_MS,
                 TimeUnit.MILLISECONDS);
     result.whenComplete((_, _) -> timeout.cancel(false));
   }

@@ -29,9 +29,9 @@ import org.slf4j.LoggerFactory;
  * An established connection that carries all replication traffic with one peer, in both directions.
  */
 final class PeerConnection extends SimpleChannelInboundHandler<Frame> {
-  private static final Logger LOGGER = LoggerFactory.getLogger(PeerConnection.class);
-  private static final int HEARTBEAT_MILLIS = 1_000;
-  private static final int READ_TIMEOUT_MILLIS = 3_000;
+  private static final Logger LOG = LoggerFactory.getLogger(PeerConnection.class);
+  private static final int HEARTBEAT_MS = 1_000;
+  private static final int READ_TIMEOUT_MS = 3_000;
 
   /** A connection is closed after this many heartbeats without any other frame. */
   private static final int MAX_UNUSED_HEARTBEATS = 60;
@@ -117,14 +117,11 @@ final class PeerConnection extends SimpleChannelInboundHandler<Frame> {
     channel = context.channel();
     context.channel().config().setRecvByteBufAllocator(READ_SIZES);
     context.pipeline().get(FrameDecoder.class).enableBufferReuse();
-    context
-        .pipeline()
-        .addFirst(new IdleStateHandler(READ_TIMEOUT_MILLIS, 0, 0, TimeUnit.MILLISECONDS));
+    context.pipeline().addFirst(new IdleStateHandler(READ_TIMEOUT_MS, 0, 0, TimeUnit.MILLISECONDS));
     Future<?> timer =
         context
             .executor()
-            .scheduleWithFixedDelay(
-                this::onHeartbeatTimer, 0, HEARTBEAT_MILLIS, TimeUnit.MILLISECONDS);
+            .scheduleWithFixedDelay(this::onHeartbeatTimer, 0, HEARTBEAT_MS, TimeUnit.MILLISECONDS);
     transport.addConnection(this);
     context
         .channel()
@@ -155,13 +152,13 @@ final class PeerConnection extends SimpleChannelInboundHandler<Frame> {
   @Override
   public void userEventTriggered(ChannelHandlerContext context, Object event) {
     if (event instanceof IdleStateEvent && context.channel().config().isAutoRead()) {
-      exceptionCaught(context, new IOException("no data for " + READ_TIMEOUT_MILLIS + " ms"));
+      exceptionCaught(context, new IOException("no data for " + READ_TIMEOUT_MS + " ms"));
     }
   }
 
   @Override
   public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
-    LOGGER.info(
+    LOG.info(
         "Closing the connection to node {}: {}",
         ClusterMaps.formatNodeId(getPeerId()),
         cause.toString());

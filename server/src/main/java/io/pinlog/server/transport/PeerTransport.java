@@ -26,12 +26,12 @@ import org.slf4j.LoggerFactory;
  * peer without a connection are dropped. Thread-safe and non-blocking.
  */
 public final class PeerTransport implements Transport, AutoCloseable {
-  private static final Logger LOGGER = LoggerFactory.getLogger(PeerTransport.class);
-  private static final int INITIAL_REDIAL_MILLIS = 250;
-  private static final int REDIAL_INCREMENT_MILLIS = 25;
+  private static final Logger LOG = LoggerFactory.getLogger(PeerTransport.class);
+  private static final int INITIAL_REDIAL_MS = 250;
+  private static final int REDIAL_INCREMENT_MS = 25;
 
   /** Only a dial detects the end of a network partition, so writes may wait for this long. */
-  private static final int MAX_REDIAL_MILLIS = 1_000;
+  private static final int MAX_REDIAL_MS = 1_000;
 
   private record DialFailures(long count, String lastError) {}
 
@@ -156,7 +156,7 @@ public final class PeerTransport implements Transport, AutoCloseable {
     }
     Optional<String> address = listener.findAddress(peerId);
     if (address.isEmpty()) {
-      scheduleRedial(peerId, INITIAL_REDIAL_MILLIS);
+      scheduleRedial(peerId, INITIAL_REDIAL_MS);
       return;
     }
 
@@ -168,31 +168,31 @@ public final class PeerTransport implements Transport, AutoCloseable {
             (_, error) -> {
               long failureCount =
                   error == null ? 0 : recordDialFailure(peerId, address.get(), error);
-              long dialMillis = TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos);
-              scheduleRedial(peerId, computeRedialMillis(failureCount, dialMillis));
+              long dialMs = TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos);
+              scheduleRedial(peerId, computeRedialMs(failureCount, dialMs));
             });
   }
 
   /** Returns the longest delay before the next dial. A slow dial counts as part of the backoff. */
-  static int computeRedialMillis(long failureCount, long dialMillis) {
-    long backoffMillis =
-        Math.min(MAX_REDIAL_MILLIS, INITIAL_REDIAL_MILLIS + failureCount * REDIAL_INCREMENT_MILLIS);
-    return (int) Math.max(INITIAL_REDIAL_MILLIS, backoffMillis - dialMillis);
+  static int computeRedialMs(long failureCount, long dialMs) {
+    long backoffMs =
+        Math.min(MAX_REDIAL_MS, INITIAL_REDIAL_MS + failureCount * REDIAL_INCREMENT_MS);
+    return (int) Math.max(INITIAL_REDIAL_MS, backoffMs - dialMs);
   }
 
   /** Returns the count of consecutive failures. */
   private long recordDialFailure(long peerId, String address, Throwable error) {
     DialFailures previous = dialFailures.getOrDefault(peerId, new DialFailures(0, ""));
     if (!error.toString().equals(previous.lastError())) {
-      LOGGER.info("Cannot connect to node {}: {}", address, error.getMessage());
+      LOG.info("Cannot connect to node {}: {}", address, error.getMessage());
     }
 
     dialFailures.put(peerId, new DialFailures(previous.count() + 1, error.toString()));
     return previous.count() + 1;
   }
 
-  private void scheduleRedial(long peerId, int maxDelayMillis) {
-    int delayMillis = ThreadLocalRandom.current().nextInt(maxDelayMillis * 2 / 3, maxDelayMillis);
+  private void scheduleRedial(long peerId, int maxDelayMs) {
+    int delayMillis = ThreadLocalRandom.current().nextInt(maxDelayMs * 2 / 3, maxDelayMs);
     CompletableFuture.delayedExecutor(delayMillis, TimeUnit.MILLISECONDS, Runnable::run)
         .execute(() -> dialingPeerIds.remove(peerId));
   }

@@ -19,7 +19,7 @@ import org.slf4j.LoggerFactory;
  * preempts background work when it wakes, but gets no more CPU time. Elsewhere nothing changes.
  */
 public final class ShortSliceThreadFactory extends DefaultThreadFactory {
-  private static final Logger LOGGER = LoggerFactory.getLogger(ShortSliceThreadFactory.class);
+  private static final Logger LOG = LoggerFactory.getLogger(ShortSliceThreadFactory.class);
 
   /** The number of sched_setattr(2) by platform. That of sched_getattr(2) is the next one. */
   private static final Map<String, Long> SETATTR_NUMBERS =
@@ -75,9 +75,9 @@ public final class ShortSliceThreadFactory extends DefaultThreadFactory {
         attributes.set(JAVA_LONG, RUNTIME_OFFSET, sliceNanos);
         result = (long) syscall.invokeExact(setNumber.longValue(), 0L, attributes, 0L, 0L);
       }
-      LOGGER.debug("Requesting a time slice of {} ns returned {}", sliceNanos, result);
+      LOG.debug("Requesting a time slice of {} ns returned {}", sliceNanos, result);
     } catch (Throwable e) {
-      LOGGER.debug("Cannot request a time slice", e);
+      LOG.debug("Cannot request a time slice", e);
     }
   }
 }

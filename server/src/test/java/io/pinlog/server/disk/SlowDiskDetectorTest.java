@@ -39,13 +39,12 @@ class SlowDiskDetectorTest {
 
   @ParameterizedTest
   @ValueSource(longs = {250, 800, 5_000, 1_000_000})
-  void disksThatSlowDownTogetherAreNotSlowDespiteDelayedHeartbeats(long latencyMillis) {
+  void disksThatSlowDownTogetherAreNotSlowDespiteDelayedHeartbeats(long latencyMs) {
     Deque<Long> heartbeats = new ArrayDeque<>(Collections.nCopies(6, 0L));
     for (int sample = 0; sample < 600; sample++) {
-      long peerMillis = heartbeats.removeFirst();
-      detector.addSample(
-          Math.min(100L * sample, latencyMillis), new long[] {peerMillis / 2, peerMillis});
-      heartbeats.addLast(detector.getMedianMillis());
+      long peerMs = heartbeats.removeFirst();
+      detector.addSample(Math.min(100L * sample, latencyMs), new long[] {peerMs / 2, peerMs});
+      heartbeats.addLast(detector.getMedianMs());
       assertThat(detector.isSlow()).as("sample %d", sample).isFalse();
     }
   }

@@ -11,7 +11,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 final class SyncTimerTest {
-  private static final long STALL_MILLIS = 100;
+  private static final long STALL_MS = 100;
 
   @ParameterizedTest
   @ValueSource(strings = {"writeBytes", "syncData"})
@@ -21,7 +21,7 @@ final class SyncTimerTest {
             LogFile.class,
             (_, method, _) -> {
               if (method.getName().equals(stalledMethod)) {
-                Thread.sleep(STALL_MILLIS);
+                Thread.sleep(STALL_MS);
               }
               return null;
             });
@@ -34,6 +34,6 @@ final class SyncTimerTest {
       file.syncData();
     }
 
-    assertThat(timer.getLatencyMillis()).isGreaterThanOrEqualTo(STALL_MILLIS);
+    assertThat(timer.getLatencyMs()).isGreaterThanOrEqualTo(STALL_MS);
   }
 }

@@ -102,10 +102,8 @@ final class PeerTransportTest {
 
   @ParameterizedTest
   @CsvSource({"0, 0, 250", "10, 0, 500", "1000000, 0, 1000", "1000000, 1500, 250"})
-  void redialDelayGrowsUnlessTheDialTimedOut(
-      long failureCount, long dialMillis, int expectedMillis) {
-    assertThat(PeerTransport.computeRedialMillis(failureCount, dialMillis))
-        .isEqualTo(expectedMillis);
+  void redialDelayGrowsUnlessTheDialTimedOut(long failureCount, long dialMs, int expectedMs) {
+    assertThat(PeerTransport.computeRedialMs(failureCount, dialMs)).isEqualTo(expectedMs);
   }
 
   @Test

@@ -22,7 +22,7 @@ import org.slf4j.LoggerFactory;
  * thread that uses a file closes that file.
  */
 public final class DiskDirectory implements LogDirectory {
-  private static final Logger LOGGER = LoggerFactory.getLogger(DiskDirectory.class);
+  private static final Logger LOG = LoggerFactory.getLogger(DiskDirectory.class);
   static final int DIRECT_BLOCK_BYTES = 4096;
 
   private final Path path;
@@ -66,7 +66,7 @@ public final class DiskDirectory implements LogDirectory {
             path, openChannel(name, CREATE, READ, WRITE, direct), DIRECT_BLOCK_BYTES);
       }
     } catch (IOException | ReflectiveOperationException | UnsupportedOperationException e) {
-      LOGGER.debug("Cannot open {} in {} with O_DIRECT", name, path, e);
+      LOG.debug("Cannot open {} in {} with O_DIRECT", name, path, e);
     }
     return openFile(name);
   }

@@ -7,7 +7,7 @@ public interface TransferEnvironment {
   /** Returns a monotonic time. */
   long getTimeMillis();
 
-  void sleepFor(long durationMillis);
+  void sleepFor(long durationMs);
 
   /** Receives one evaluation of {@code invariant}, which is violated unless {@code condition}. */
   void checkCondition(TransferInvariant invariant, boolean condition, Supplier<String> description);

@@ -12,7 +12,7 @@ import org.slf4j.LoggerFactory;
 
 /** Repeats an iteration on a virtual thread. Closing the loop interrupts the iteration. */
 public final class BackgroundLoop implements AutoCloseable {
-  private static final Logger LOGGER = LoggerFactory.getLogger(BackgroundLoop.class);
+  private static final Logger LOG = LoggerFactory.getLogger(BackgroundLoop.class);
 
   private final WorkerEnvironment environment;
   private final WakeupSignal wakeups;
@@ -73,7 +73,7 @@ public final class BackgroundLoop implements AutoCloseable {
       } catch (RuntimeException | OutOfMemoryError e) {
         String message = PinlogException.from(e).getFailure().getMessage();
         if (!closed && !message.equals(lastError)) {
-          LOGGER.warn(
+          LOG.warn(
               "{} failed and will be retried: {}",
               name,
               message,

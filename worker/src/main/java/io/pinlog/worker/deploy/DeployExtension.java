@@ -32,7 +32,7 @@ import org.slf4j.LoggerFactory;
 
 /** Answers deploy requests, and asks the coordinator to revert a takeover after a mismatch. */
 public final class DeployExtension implements WorkerExtension {
-  private static final Logger LOGGER = LoggerFactory.getLogger(DeployExtension.class);
+  private static final Logger LOG = LoggerFactory.getLogger(DeployExtension.class);
 
   private final WorkerEnvironment environment;
   private final RequestExecutor executor;
@@ -123,7 +123,7 @@ public final class DeployExtension implements WorkerExtension {
   }
 
   private void requestReversal(ShadowMismatch mismatch) {
-    LOGGER.warn(
+    LOG.warn(
         "Reverting the takeover of application {}: {}",
         mismatch.application(),
         mismatch.description());
@@ -140,7 +140,7 @@ public final class DeployExtension implements WorkerExtension {
     try {
       Waits.retryOperation(environment, () -> await(executor.execute(request.build())));
     } catch (PinlogException e) {
-      LOGGER.warn(
+      LOG.warn(
           "Cannot revert the takeover of application {}: {}",
           mismatch.application(),
           e.getMessage());

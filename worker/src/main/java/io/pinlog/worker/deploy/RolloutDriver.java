@@ -32,7 +32,7 @@ import org.slf4j.LoggerFactory;
  * stored state still calls for the same job. Any number of drivers may therefore run at once.
  */
 final class RolloutDriver implements AutoCloseable {
-  private static final Logger LOGGER = LoggerFactory.getLogger(RolloutDriver.class);
+  private static final Logger LOG = LoggerFactory.getLogger(RolloutDriver.class);
   private static final Duration IDLE_INTERVAL = Duration.ofSeconds(10);
   private static final Duration RETRY_INTERVAL = Duration.ofMillis(500);
   private static final Duration FINALIZATION_RETRY_INTERVAL = Duration.ofHours(1);
@@ -165,7 +165,7 @@ final class RolloutDriver implements AutoCloseable {
         }
       } catch (PinlogException e) {
         if (e.isRetryable()) {
-          LOGGER.debug("Job {} continues after: {}", job.getJobId(), e.getMessage());
+          LOG.debug("Job {} continues after: {}", job.getJobId(), e.getMessage());
         } else if (state.hasRollout()) {
           writeTransition(stored, RolloutTransitions.failRollout(state, e.getFailure()));
         } else {
@@ -178,7 +178,7 @@ final class RolloutDriver implements AutoCloseable {
   private void writeTransition(ApplicationRepository.StoredState stored, Transition transition) {
     if (repository.writeTransition(stored, transition)) {
       for (Rollout rollout : transition.finishedRollouts()) {
-        LOGGER.info(
+        LOG.info(
             "{} of application {}, generation {}: {} {}",
             rollout.getRequest().getOperationCase(),
             application,

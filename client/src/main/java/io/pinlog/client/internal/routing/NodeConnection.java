@@ -33,7 +33,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * The Exchange stream to one node, opened on demand. All state belongs to one event loop.
  *
- * <p>A paused or partitioned node leaves its connection open, so a node that owes a response is
+ * <p>A paused or partitioned node leaves its connection open, so a node with a pending request is
  * pinged with an empty batch. If it stays silent, its calls are routed again. Silence is counted in
  * ticks instead of elapsed time, so that a pause of this process is not attributed to the node. A
  * call that is routed back here resumes its outstanding attempt, so a slow node never gets it
@@ -73,7 +73,7 @@ public final class NodeConnection {
   private @Nullable Stream stream;
   private long nextCallId;
   private long tickCount;
-  private int silentTicks;
+  private int ticksSinceResponse;
 
   /** Doubles with each reconnection, so that a slow handshake eventually completes. */
   private int earlyReconnectTicks = UNRESPONSIVE_TICKS;
@@ -144,7 +144,7 @@ public final class NodeConnection {
   void probeReportedLeader() {
     loop.execute(
         () -> {
-          if (stream != null && sentCalls.isEmpty() && silentTicks >= earlyReconnectTicks) {
+          if (stream != null && sentCalls.isEmpty() && ticksSinceResponse >= earlyReconnectTicks) {
             earlyReconnectTicks *= 2;
             closeStream(createSilenceFailure());
           }
@@ -171,7 +171,7 @@ public final class NodeConnection {
     }
     scheduleTick();
     if (stream == null) {
-      silentTicks = 0;
+      ticksSinceResponse = 0;
       stream = new Stream();
       scheduleIdleCheck(stream);
     }
@@ -233,7 +233,7 @@ public final class NodeConnection {
   }
 
   private void receiveBatch(ResponseBatch batch) {
-    silentTicks = 0;
+    ticksSinceResponse = 0;
     earlyReconnectTicks = UNRESPONSIVE_TICKS;
     responsive = true;
     disconnected = false;
@@ -292,14 +292,14 @@ public final class NodeConnection {
       return;
     }
     prepareStream();
-    silentTicks++;
-    if (silentTicks >= PING_TICKS || probing) {
+    ticksSinceResponse++;
+    if (ticksSinceResponse >= PING_TICKS || probing) {
       requireNonNull(stream).sendPing();
     }
-    if (silentTicks >= RECONNECT_TICKS) {
+    if (ticksSinceResponse >= RECONNECT_TICKS) {
       // TCP retransmission backs off far beyond the end of a long partition.
       closeStream(createSilenceFailure());
-    } else if (silentTicks >= UNRESPONSIVE_TICKS) {
+    } else if (ticksSinceResponse >= UNRESPONSIVE_TICKS) {
       rerouteCalls();
     }
     if (++tickCount % EXPIRY_TICKS == 0) {

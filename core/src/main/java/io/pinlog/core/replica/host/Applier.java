@@ -25,7 +25,7 @@ final class Applier<R> {
   private static final int SMALL_BATCH_DIVISOR = 16;
 
   /** A restart applies at most two such intervals of entries, or twice the minimum size, again. */
-  private static final long FLUSH_INTERVAL_MILLIS = 10_000;
+  private static final long FLUSH_INTERVAL_MS = 10_000;
 
   private static final long MIN_FLUSH_BYTES = 128 << 10;
 
@@ -36,15 +36,15 @@ final class Applier<R> {
   private boolean reading;
   private boolean applying;
   private boolean compacting;
-  private long batchStartMillis;
+  private long batchStartMs;
 
   // The start of the current flush interval, and the size of the entries dispatched since.
-  private long intervalStartMillis;
+  private long intervalStartMs;
   private long intervalStartIndex;
   private long intervalBytes;
 
   /** The time at which the next batch was deferred, or 0. */
-  private long deferralMillis;
+  private long deferralMs;
 
   Applier(Group group, StateMachine<R> stateMachine, RequestQueue<R> requests) {
     this.group = group;
@@ -55,7 +55,7 @@ final class Applier<R> {
   }
 
   void applyCommittedEntries() {
-    group.applyMillis = applying ? group.host.timeMillis - batchStartMillis : 0;
+    group.applyMs = applying ? group.host.timeMillis - batchStartMs : 0;
     RaftLog log = group.log;
     long firstIndex = group.dispatchedIndex + 1;
     if (reading
@@ -116,12 +116,12 @@ final class Applier<R> {
    */
   void flushOldEntries() {
     if (intervalBytes < MIN_FLUSH_BYTES
-        || group.host.timeMillis - intervalStartMillis < FLUSH_INTERVAL_MILLIS
+        || group.host.timeMillis - intervalStartMs < FLUSH_INTERVAL_MS
         || !isStateUsable()) {
       return;
     }
     long startIndex = intervalStartIndex;
-    intervalStartMillis = group.host.timeMillis;
+    intervalStartMs = group.host.timeMillis;
     intervalStartIndex = group.dispatchedIndex;
     intervalBytes = 0;
     group.runOnExecutor(
@@ -141,14 +141,14 @@ final class Applier<R> {
 
   /** No request waits for a follower, so its small batches share the wakeup of the next tick. */
   private boolean deferBatch() {
-    long nowMillis = group.host.timeMillis;
+    long nowMs = group.host.timeMillis;
     boolean deferred =
         node.getRole() == Role.FOLLOWER
             && node.getHealth() == Health.HEALTHY
             && group.log.getCachedBytes()
                 < group.host.options.raft().maxBatchBytes() / SMALL_BATCH_DIVISOR
-            && (deferralMillis == 0 || deferralMillis == nowMillis);
-    deferralMillis = deferred ? nowMillis : 0;
+            && (deferralMs == 0 || deferralMs == nowMs);
+    deferralMs = deferred ? nowMs : 0;
     return deferred;
   }
 
@@ -169,7 +169,7 @@ final class Applier<R> {
       steps.add(new Step<>(entry, checkpoint, requests.takeProposal(entry)));
     }
     applying = true;
-    batchStartMillis = group.host.timeMillis;
+    batchStartMs = group.host.timeMillis;
     group.dispatchedIndex = entries.getLast().index();
     group.runOnExecutor(
         () -> {

@@ -2,22 +2,21 @@ package io.pinlog.core.replica.host;
 
 /** A token bucket in bytes, which one send may overdraw. Unlimited until a rate is set. */
 final class ByteRateLimiter {
-  private static final long BURST_MILLIS = 100;
+  private static final long BURST_MS = 100;
 
   private double bytesPerMillisecond = Double.POSITIVE_INFINITY;
-  private double nextSendMillis;
+  private double nextSendMs;
 
   void setRate(long bytesPerSecond) {
     bytesPerMillisecond = bytesPerSecond / 1_000.0;
   }
 
-  boolean isSendAllowed(long nowMillis) {
-    return nowMillis >= nextSendMillis;
+  boolean isSendAllowed(long nowMs) {
+    return nowMs >= nextSendMs;
   }
 
-  void recordSend(long sizeBytes, long nowMillis) {
-    nextSendMillis =
-        Math.max(nextSendMillis, (double) (nowMillis - BURST_MILLIS))
-            + sizeBytes / bytesPerMillisecond;
+  void recordSend(long sizeBytes, long nowMs) {
+    nextSendMs =
+        Math.max(nextSendMs, (double) (nowMs - BURST_MS)) + sizeBytes / bytesPerMillisecond;
   }
 }

@@ -45,7 +45,7 @@ final class Group implements RaftEnvironment {
   boolean importing;
 
   /** How long the state machine has been applying its current batch. */
-  long applyMillis;
+  long applyMs;
 
   volatile long preferredSuccessorId;
 
@@ -219,8 +219,8 @@ final class Group implements RaftEnvironment {
   public boolean isLeadershipAvoided() {
     return findTransferReason() != null
         || host.successionAvoided
-        || host.timeMillis < host.slowDiskAvoidanceUntilMillis
-        || 2 * applyMillis > STALL_FACTOR * host.options.slowDiskMillis();
+        || host.timeMillis < host.slowDiskAvoidanceUntilMs
+        || 2 * applyMs > STALL_FACTOR * host.options.slowDiskMs();
   }
 
   @Override
@@ -231,10 +231,10 @@ final class Group implements RaftEnvironment {
     if (importing) {
       return "this replica is importing a state";
     }
-    if (host.timeMillis < host.slowDiskTransferUntilMillis) {
+    if (host.timeMillis < host.slowDiskTransferUntilMs) {
       return "an fsync of the log has stalled";
     }
-    return applyMillis > STALL_FACTOR * host.options.slowDiskMillis()
+    return applyMs > STALL_FACTOR * host.options.slowDiskMs()
         ? "applying entries has stalled"
         : null;
   }

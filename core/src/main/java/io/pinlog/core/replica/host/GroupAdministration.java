@@ -82,7 +82,7 @@ final class GroupAdministration {
     pendingTransfer =
         new PendingTransfer(
             nodeId,
-            group.host.timeMillis + 2L * group.host.options.raft().minElectionMillis(),
+            group.host.timeMillis + 2L * group.host.options.raft().minElectionMs(),
             new CompletableFuture<>());
     return pendingTransfer.future();
   }

@@ -35,8 +35,8 @@ final class HostContext {
 
   boolean leadershipAvoided;
   boolean successionAvoided;
-  long slowDiskAvoidanceUntilMillis;
-  long slowDiskTransferUntilMillis;
+  long slowDiskAvoidanceUntilMs;
+  long slowDiskTransferUntilMs;
   int exportCount;
   @Nullable SplitHandler splitHandler;
 

@@ -28,7 +28,7 @@ final class HostedReplica<R> implements Replica<R> {
   private final GroupAdministration administration;
   private final List<Consumer<ReplicaStatus>> listeners = new ArrayList<>();
   private volatile ReplicaStatus status;
-  private long statusMillis;
+  private long statusMs;
 
   HostedReplica(Group group, StateMachine<R> stateMachine) {
     this.group = group;
@@ -177,10 +177,10 @@ final class HostedReplica<R> implements Replica<R> {
   /** Indexes are refreshed once per tick and member lists once per heartbeat; the rest at once. */
   private boolean isStatusOutdated() {
     ReplicaStatus last = status;
-    long ageMillis = group.host.timeMillis - statusMillis;
-    return ageMillis >= group.host.options.raft().heartbeatMillis()
+    long ageMs = group.host.timeMillis - statusMs;
+    return ageMs >= group.host.options.raft().heartbeatMillis()
         || hasRaftStateChanged(last)
-        || (ageMillis > 0
+        || (ageMs > 0
             && (last.lastIndex() != group.log.getLastIndex()
                 || last.commitIndex() != group.log.getCommitIndex()
                 || last.appliedIndex() != node.getAppliedIndex()));
@@ -200,7 +200,7 @@ final class HostedReplica<R> implements Replica<R> {
     ReplicaStatus last = status;
     ReplicaStatus current = createStatus();
     status = current;
-    statusMillis = group.host.timeMillis;
+    statusMs = group.host.timeMillis;
     if (hasRaftStateChanged(last)
         || !last.awaitedVoters().equals(current.awaitedVoters())
         || !last.caughtUpMembers().equals(current.caughtUpMembers())) {

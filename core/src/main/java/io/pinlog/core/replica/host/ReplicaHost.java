@@ -51,10 +51,10 @@ public final class ReplicaHost {
   private final Map<Integer, HostedReplica<?>> replicas = new LinkedHashMap<>();
   private final Map<Integer, Deletion> deletions = new LinkedHashMap<>();
   private final List<Runnable> syncCallbacks = new ArrayList<>();
-  private long lastClockMillis;
-  private long compactionMillis;
+  private long lastClockMs;
+  private long compactionMs;
   private boolean syncing;
-  private long syncStartMillis;
+  private long syncStartMs;
   private boolean stopped;
 
   private record Deletion(Group group, CompletableFuture<@Nullable Void> future) {}
@@ -67,7 +67,7 @@ public final class ReplicaHost {
     log = environment.log();
     unopenedGroups = new HashMap<>(log.getRecoveredGroups());
     recoveredGroupIds = Collections.unmodifiableSet(new TreeSet<>(unopenedGroups.keySet()));
-    lastClockMillis = environment.clockMillis().getAsLong();
+    lastClockMs = environment.clockMs().getAsLong();
     context = new HostContext(nodeId, options, environment, this::flushEffects);
   }
 
@@ -295,24 +295,23 @@ public final class ReplicaHost {
 
   /** A pause or a clock jump counts as one heartbeat: the peers' messages may still be unread. */
   private void advanceTime() {
-    long clockMillis = context.environment.clockMillis().getAsLong();
-    context.timeMillis +=
-        Math.clamp(clockMillis - lastClockMillis, 0, options.raft().heartbeatMillis());
-    lastClockMillis = clockMillis;
+    long clockMs = context.environment.clockMs().getAsLong();
+    context.timeMillis += Math.clamp(clockMs - lastClockMs, 0, options.raft().heartbeatMillis());
+    lastClockMs = clockMs;
     // Avoidance starts earlier and ends later, so equally slow nodes do not trade leadership.
-    long syncMillis = syncing ? context.timeMillis - syncStartMillis : 0;
-    long penaltyMillis = SLOW_DISK_PENALTY_FACTOR * options.slowDiskMillis();
-    if (2 * syncMillis > options.slowDiskMillis()) {
-      context.slowDiskAvoidanceUntilMillis = context.timeMillis + penaltyMillis;
+    long syncMs = syncing ? context.timeMillis - syncStartMs : 0;
+    long penaltyMs = SLOW_DISK_PENALTY_FACTOR * options.slowDiskMs();
+    if (2 * syncMs > options.slowDiskMs()) {
+      context.slowDiskAvoidanceUntilMs = context.timeMillis + penaltyMs;
     }
-    if (syncMillis > options.slowDiskMillis()) {
-      context.slowDiskTransferUntilMillis = context.timeMillis + penaltyMillis / 2;
+    if (syncMs > options.slowDiskMs()) {
+      context.slowDiskTransferUntilMs = context.timeMillis + penaltyMs / 2;
     }
   }
 
   private void maybeCompactLogs() {
-    if (!stopped && context.timeMillis - compactionMillis >= options.compactionIntervalMillis()) {
-      compactionMillis = context.timeMillis;
+    if (!stopped && context.timeMillis - compactionMs >= options.compactionIntervalMs()) {
+      compactionMs = context.timeMillis;
       replicas.values().forEach(HostedReplica::flushOldEntries);
       new TreeMap<>(log.getCompactionTargets())
           .forEach(
@@ -341,7 +340,7 @@ public final class ReplicaHost {
       return;
     }
     syncing = true;
-    syncStartMillis = context.timeMillis;
+    syncStartMs = context.timeMillis;
     List<Group> groups = drainCollection(context.unsyncedGroups);
     List<Runnable> callbacks = drainCollection(syncCallbacks);
     groups.forEach(group -> group.node.beginSync());

@@ -42,7 +42,7 @@ final class RequestQueue<R> {
   private final Queue<CompletableFuture<Long>> newReads = new ConcurrentLinkedQueue<>();
   private final Deque<Proposal<R>> appendedProposals = new ArrayDeque<>();
   private final Deque<ReadBatch> readBatches = new ArrayDeque<>();
-  private long lastLeaderMillis;
+  private long lastLeaderMs;
 
   RequestQueue(Group group) {
     this.group = group;
@@ -78,8 +78,7 @@ final class RequestQueue<R> {
     if (leader == null) {
       // After a transfer, a short wait yields a leader hint and decides the appended proposals.
       boolean recentlyLed =
-          group.host.timeMillis - lastLeaderMillis
-              <= 2L * group.host.options.raft().heartbeatMillis();
+          group.host.timeMillis - lastLeaderMs <= 2L * group.host.options.raft().heartbeatMillis();
       if (!recentlyLed || group.node.getLeaderId() != 0) {
         refuseNewRequests();
       }
@@ -89,7 +88,7 @@ final class RequestQueue<R> {
       }
       return;
     }
-    lastLeaderMillis = group.host.timeMillis;
+    lastLeaderMs = group.host.timeMillis;
     if (group.node.isStateRequired()) {
       refuseNewRequests();
       return;

@@ -25,7 +25,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Splitter {
   /** A new child's followers are usually about to copy their state, and need no transfer. */
-  private static final long CHILD_EXPORT_DELAY_MILLIS = 2_000;
+  private static final long CHILD_EXPORT_DELAY_MS = 2_000;
 
   private final Group group;
   private final RaftNode node;
@@ -45,8 +45,8 @@ final class Splitter {
   /** Whether this replica is the parent or the child of a preparation. */
   private boolean preparing;
 
-  private long preparationStartMillis;
-  private long exportAllowedMillis;
+  private long preparationStartMs;
+  private long exportAllowedMs;
 
   Splitter(Group group) {
     this.group = group;
@@ -70,7 +70,7 @@ final class Splitter {
   }
 
   boolean isExportAllowed() {
-    return group.host.timeMillis >= exportAllowedMillis && !isChildIncomplete();
+    return group.host.timeMillis >= exportAllowedMs && !isChildIncomplete();
   }
 
   /** Flushes first, so that the copy has little left to flush while writes wait. */
@@ -139,7 +139,7 @@ final class Splitter {
 
   private void startPreparation(int childId, Checkpoint origin) {
     preparing = true;
-    preparationStartMillis = group.host.timeMillis;
+    preparationStartMs = group.host.timeMillis;
     Leader leader = node.getLeader();
     if (leader != null) {
       // The heartbeat carries the commit index, so the followers open the child now.
@@ -218,12 +218,11 @@ final class Splitter {
   private void startChild(Group child, Checkpoint origin) {
     child.dispatchedIndex = origin.index();
     child.node.onStateImported(origin);
-    child.splitter.exportAllowedMillis = group.host.timeMillis + CHILD_EXPORT_DELAY_MILLIS;
+    child.splitter.exportAllowedMs = group.host.timeMillis + CHILD_EXPORT_DELAY_MS;
     child.publishEvent(
         Kind.CHILD_CREATED,
         "at index %d of group %d, in %d ms"
-            .formatted(
-                origin.index(), group.groupId, group.host.timeMillis - preparationStartMillis));
+            .formatted(origin.index(), group.groupId, group.host.timeMillis - preparationStartMs));
     if (node.getLeader() != null) {
       child.node.startElection();
     }

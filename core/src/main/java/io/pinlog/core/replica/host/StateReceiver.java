@@ -19,7 +19,7 @@ final class StateReceiver {
   private final long nonce;
   private long receivedSequence;
   private long writtenSequence;
-  private long progressMillis;
+  private long progressMs;
 
   /** Whether a commit or an abort has been submitted. */
   private boolean ending;
@@ -33,7 +33,7 @@ final class StateReceiver {
     this.offer = offer;
     term = group.node.getTerm();
     nonce = group.node.getNonce();
-    progressMillis = group.host.timeMillis;
+    progressMs = group.host.timeMillis;
     group.importing = true;
     Checkpoint checkpoint = offer.checkpoint();
     group.runOnExecutor(
@@ -58,7 +58,7 @@ final class StateReceiver {
       return;
     }
     receivedSequence++;
-    progressMillis = group.host.timeMillis;
+    progressMs = group.host.timeMillis;
     if (chunk.last()) {
       endImport(/* commit= */ true);
       return;
@@ -77,8 +77,7 @@ final class StateReceiver {
   void abortIfStale() {
     if (group.node.getTerm() != term
         || group.node.getNonce() != nonce
-        || group.host.timeMillis - progressMillis
-            > group.host.options.stateTransferTimeoutMillis()) {
+        || group.host.timeMillis - progressMs > group.host.options.stateTransferTimeoutMs()) {
       endImport(/* commit= */ false);
     }
   }

@@ -25,8 +25,8 @@ final class StateSender {
 
   private int sentCount;
   private long acknowledgedSequence = -1;
-  private long progressMillis;
-  private long sendMillis;
+  private long progressMs;
+  private long sendMs;
   private boolean reading;
   private boolean exhausted;
   private boolean closedByReceiver;
@@ -39,7 +39,7 @@ final class StateSender {
     this.peerId = peerId;
     term = group.node.getTerm();
     startMillis = group.host.timeMillis;
-    progressMillis = startMillis;
+    progressMs = startMillis;
     // The executor is serial, so the export sees exactly the entries dispatched so far.
     offer =
         new StateOffer(
@@ -58,7 +58,7 @@ final class StateSender {
     return offer.checkpoint().index();
   }
 
-  long getElapsedMillis() {
+  long getElapsedMs() {
     return group.host.timeMillis - startMillis;
   }
 
@@ -67,7 +67,7 @@ final class StateSender {
         || group.node.getLeader() == null
         || group.node.getTerm() != term
         || group.node.getPeerNonce(peerId) != offer.recipientNonce()
-        || group.host.timeMillis - progressMillis > group.host.options.stateTransferTimeoutMillis();
+        || group.host.timeMillis - progressMs > group.host.options.stateTransferTimeoutMs();
   }
 
   void onAck(StateAck ack) {
@@ -79,19 +79,18 @@ final class StateSender {
       acknowledgedSequence++;
       window.removeFirst();
       sentCount = Math.max(0, sentCount - 1);
-      progressMillis = group.host.timeMillis;
+      progressMs = group.host.timeMillis;
     }
   }
 
   void sendChunks() {
     long now = group.host.timeMillis;
-    if (now - Math.max(sendMillis, progressMillis)
-        > group.host.options.raft().minElectionMillis()) {
+    if (now - Math.max(sendMs, progressMs) > group.host.options.raft().minElectionMs()) {
       sentCount = 0;
     }
     while (sentCount < window.size() && group.isWritable(peerId)) {
       group.node.sendMessage(peerId, window.get(sentCount++));
-      sendMillis = now;
+      sendMs = now;
     }
     if (acknowledgedSequence >= 0
         && !reading
@@ -126,7 +125,7 @@ final class StateSender {
     HostContext host = group.host;
     return host.moveRateLimiter.isSendAllowed(host.timeMillis)
         || !isMove()
-        || host.timeMillis - progressMillis > host.options.stateTransferTimeoutMillis() / 4;
+        || host.timeMillis - progressMs > host.options.stateTransferTimeoutMs() / 4;
   }
 
   private boolean isMove() {

@@ -22,7 +22,7 @@ final class StateTransfers {
   /** After an export, the log is retained from its index for a while, so the peer can catch up. */
   private long retainedIndex;
 
-  private long retainUntilMillis;
+  private long retainUntilMs;
 
   StateTransfers(Group group) {
     this.group = group;
@@ -67,7 +67,7 @@ final class StateTransfers {
 
   /** Returns the index beyond which compaction would force another transfer. */
   long getCompactionLimit() {
-    long limit = host.timeMillis < retainUntilMillis ? retainedIndex : Long.MAX_VALUE;
+    long limit = host.timeMillis < retainUntilMs ? retainedIndex : Long.MAX_VALUE;
     for (StateSender sender : senders.values()) {
       limit = Math.min(limit, sender.getIndex());
     }
@@ -132,9 +132,9 @@ final class StateTransfers {
         group.stateRequests.remove(sender.getPeerId());
         host.exportCount--;
         retainedIndex = sender.getIndex();
-        retainUntilMillis =
+        retainUntilMs =
             host.timeMillis
-                + Math.max(sender.getElapsedMillis(), host.options.stateTransferTimeoutMillis());
+                + Math.max(sender.getElapsedMs(), host.options.stateTransferTimeoutMs());
       }
     }
   }

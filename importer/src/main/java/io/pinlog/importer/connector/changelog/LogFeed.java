@@ -21,7 +21,7 @@ import org.slf4j.LoggerFactory;
 
 /** One reading of a change log, which turns its lines into feed records. */
 final class LogFeed {
-  private static final Logger LOGGER = LoggerFactory.getLogger(LogFeed.class);
+  private static final Logger LOG = LoggerFactory.getLogger(LogFeed.class);
   private static final long POLL_INTERVAL_MS = 10;
   private static final long MIN_SEARCH_BYTES = 64 << 10;
 
@@ -123,7 +123,7 @@ final class LogFeed {
 
   /** Reads the whole log again if the importer that stored the checkpoint recorded no origins. */
   private LogState restoreState(ImportProgress progress) {
-    LogState state = new LogState(file, progress.getChangeLog().getOriginsMap(), LOGGER::warn);
+    LogState state = new LogState(file, progress.getChangeLog().getOriginsMap(), LOG::warn);
     visitEarlierEntries(progress.hasChangeLog() ? findPositionGroupStart() : 0, state::applyEntry);
     return state;
   }

@@ -12,7 +12,7 @@ import org.slf4j.LoggerFactory;
 
 /** Decides whether a fence marker cuts the import over. */
 final class MarkerCheck {
-  private static final Logger LOGGER = LoggerFactory.getLogger(MarkerCheck.class);
+  private static final Logger LOG = LoggerFactory.getLogger(MarkerCheck.class);
   private static final long POLL_INTERVAL_MS = 2;
 
   private final List<ImportMapping.Table> tables;
@@ -87,7 +87,7 @@ final class MarkerCheck {
               + ". If the marker precedes the source's last change, append a new one and start again. Otherwise a line is missing, or Debezium has omitted a TRUNCATE or a cascaded change, or has replaced NULL with a column's default");
     }
     if (!comparison.uncheckedTables().isEmpty()) {
-      LOGGER.warn(
+      LOG.warn(
           "The cutover is not verified: the tables {} have unchecked before-images, or no checksums in the fence marker",
           comparison.uncheckedTables());
     }

@@ -28,7 +28,7 @@ import org.slf4j.LoggerFactory;
 
 /** Imports from PostgreSQL. An offset is an LSN, and a record's offset is its commit LSN. */
 public final class PostgresSource implements ChangeSource {
-  private static final Logger LOGGER = LoggerFactory.getLogger(PostgresSource.class);
+  private static final Logger LOG = LoggerFactory.getLogger(PostgresSource.class);
 
   /** Leaves room for the suffixes of trigger names within PostgreSQL's 63 bytes. */
   private static final int MAX_OBJECT_NAME_LENGTH = 54;
@@ -76,7 +76,7 @@ public final class PostgresSource implements ChangeSource {
     Preconditions preconditions = inspectSource();
     CheckReport report = preconditions.createReport(() -> generateInstallSql(preconditions, setup));
     report.requireNoErrors();
-    report.warnings().forEach(LOGGER::warn);
+    report.warnings().forEach(LOG::warn);
     if (!isInstalled(setup)) {
       executeLockingScript(report.sql());
     }
@@ -232,7 +232,7 @@ public final class PostgresSource implements ChangeSource {
         if (!Database.isLockContention(e) || attempt == MAX_LOCK_ATTEMPT_COUNT) {
           throw e;
         }
-        LOGGER.warn("Waiting for the transactions that use the mapped tables to end");
+        LOG.warn("Waiting for the transactions that use the mapped tables to end");
         session.executeScript("SELECT pg_sleep(1)");
       }
     }

@@ -77,8 +77,8 @@ final class TransferLoad implements TransferEnvironment {
   }
 
   @Override
-  public void sleepFor(long durationMillis) {
-    Polling.sleepFor(Duration.ofMillis(durationMillis));
+  public void sleepFor(long durationMs) {
+    Polling.sleepFor(Duration.ofMillis(durationMs));
   }
 
   @Override

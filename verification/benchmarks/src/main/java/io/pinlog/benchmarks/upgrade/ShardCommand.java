@@ -244,7 +244,7 @@ final class ShardCommand implements Callable<Integer> {
           interval.p99Ms(),
           interval.maxMs(),
           violations.getTotalCount(),
-          load.getSlowRequests().drainMaxMillis(partitions));
+          load.getSlowRequests().drainMaxMs(partitions));
       if (measurement.getCount() > maxRequestCount) {
         LOG.warn("Ending the load: the heap holds the records of {} requests", maxRequestCount);
         stopRequested = true;

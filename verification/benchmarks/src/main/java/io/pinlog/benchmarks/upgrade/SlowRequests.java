@@ -18,7 +18,7 @@ final class SlowRequests implements RequestExecutor {
   private static final long MIN_DURATION_MS = 1_000;
 
   private final RequestExecutor executor;
-  private final Map<Integer, Long> maxMillisBySlot = new ConcurrentHashMap<>();
+  private final Map<Integer, Long> maxMsBySlot = new ConcurrentHashMap<>();
 
   SlowRequests(RequestExecutor executor) {
     this.executor = executor;
@@ -33,21 +33,21 @@ final class SlowRequests implements RequestExecutor {
             (_, _) -> {
               long durationMs = (System.nanoTime() - startNanos) / 1_000_000;
               if (durationMs >= MIN_DURATION_MS) {
-                maxMillisBySlot.merge(request.getSlot(), durationMs, Math::max);
+                maxMsBySlot.merge(request.getSlot(), durationMs, Math::max);
               }
             });
   }
 
   /** Returns the longest duration since the last call, by the group ID in {@code partitions}. */
-  Map<Integer, Long> drainMaxMillis(List<GroupInfo> partitions) {
+  Map<Integer, Long> drainMaxMs(List<GroupInfo> partitions) {
     NavigableMap<Integer, Integer> groupIdsByFirstSlot = new TreeMap<>();
     partitions.forEach(
         group -> groupIdsByFirstSlot.put(group.getSlots().getStart(), group.getGroupId()));
     Map<Integer, Long> maxMillis = new TreeMap<>();
-    for (int slot : List.copyOf(maxMillisBySlot.keySet())) {
+    for (int slot : List.copyOf(maxMsBySlot.keySet())) {
       maxMillis.merge(
           requireNonNull(groupIdsByFirstSlot.floorEntry(slot)).getValue(),
-          maxMillisBySlot.remove(slot),
+          maxMsBySlot.remove(slot),
           Math::max);
     }
     return maxMillis;

@@ -13,7 +13,7 @@ import java.util.function.Supplier;
 
 /** Runs one operation at a time against one group, and repeats it until it gets a response. */
 final class Client {
-  private static final long TIMEOUT_MILLIS = 700;
+  private static final long TIMEOUT_MS = 700;
 
   private final Cluster cluster;
   private final Scheduler scheduler;
@@ -21,7 +21,7 @@ final class Client {
   private final Supplier<Operation> operations;
   private long presumedLeaderId;
   private long attemptCount;
-  private long responseMillis;
+  private long responseMs;
   private boolean stopped;
 
   Client(Cluster cluster, GroupHistory history) {
@@ -67,8 +67,8 @@ final class Client {
   }
 
   /** Returns the time of the last response. */
-  long getResponseMillis() {
-    return responseMillis;
+  long getResponseMs() {
+    return responseMs;
   }
 
   void stopOperations() {
@@ -77,7 +77,7 @@ final class Client {
 
   private void scheduleOperation() {
     scheduler.scheduleTask(
-        1 + scheduler.random.nextInt(cluster.settings.maxThinkMillis()),
+        1 + scheduler.random.nextInt(cluster.settings.maxThinkMs()),
         () -> startAttempt(operations.get()));
   }
 
@@ -95,14 +95,14 @@ final class Client {
       retryOperation(attempt, operation, 0);
       return;
     }
-    scheduler.scheduleTask(TIMEOUT_MILLIS, () -> retryOperation(attempt, operation, 0));
+    scheduler.scheduleTask(TIMEOUT_MS, () -> retryOperation(attempt, operation, 0));
     cluster.handleResult(
         executeRequest(cluster, history, local, operation.request()),
         response -> {
           operation.onResponse().accept(response);
           if (attempt == attemptCount) {
             attemptCount++;
-            responseMillis = scheduler.getTimeMillis();
+            responseMs = scheduler.getTimeMillis();
             scheduleOperation();
           }
         },

@@ -82,7 +82,7 @@ final class Cluster {
       }
     }
     // Initialization is complete once the new replicas are durable.
-    scheduler.runFor(Math.max(settings.maxDiskMillis(), settings.maxApplyMillis()));
+    scheduler.runFor(Math.max(settings.maxDiskMs(), settings.maxApplyMs()));
   }
 
   Node getNode(long nodeId) {

@@ -20,14 +20,14 @@ import java.util.TreeMap;
  * subset of the fault kinds. Damaged disks always remain a minority, which is the condition of P1.
  */
 final class FaultInjector {
-  private static final long MAX_FAULT_MILLIS = 4_000;
+  private static final long MAX_FAULT_MS = 4_000;
 
   private final Cluster cluster;
   private final Scheduler scheduler;
   private final Operator operator;
   private final List<Fault> enabledFaults = new ArrayList<>();
   private final Map<Long, List<Disk>> backups = new HashMap<>();
-  private final int maxIntervalMillis;
+  private final int maxIntervalMs;
   private final long endMillis;
 
   /** For each damaged node, the time before which its damage may still be undetected. */
@@ -47,8 +47,8 @@ final class FaultInjector {
     if (scheduler.drawBoolean(0.3)) {
       enabledFaults.addAll(List.of(Fault.SPLIT, Fault.SPLIT));
     }
-    maxIntervalMillis = scheduler.drawElement(List.of(300, 1_000, 2_000));
-    cluster.network.maxLatencyMillis = scheduler.drawElement(List.of(1, 5, 25));
+    maxIntervalMs = scheduler.drawElement(List.of(300, 1_000, 2_000));
+    cluster.network.maxLatencyMs = scheduler.drawElement(List.of(1, 5, 25));
     scheduleFault();
   }
 
@@ -67,7 +67,7 @@ final class FaultInjector {
       }
     }
     scheduler.scheduleTask(
-        1 + scheduler.random.nextInt(maxIntervalMillis),
+        1 + scheduler.random.nextInt(maxIntervalMs),
         () -> {
           if (scheduler.getTimeMillis() < endMillis) {
             Fault fault = scheduler.drawElement(enabledFaults);
@@ -102,23 +102,23 @@ final class FaultInjector {
   }
 
   private void injectFault(Fault fault, Node node, GroupHistory group) {
-    long durationMillis =
+    long durationMs =
         scheduler.drawBoolean(0.5)
-            ? scheduler.drawDuration(MAX_FAULT_MILLIS)
-            : scheduler.random.nextLong(MAX_FAULT_MILLIS);
-    long untilMillis = scheduler.getTimeMillis() + durationMillis;
+            ? scheduler.drawDuration(MAX_FAULT_MS)
+            : scheduler.random.nextLong(MAX_FAULT_MS);
+    long untilMs = scheduler.getTimeMillis() + durationMs;
     Network network = cluster.network;
     SimulatedDirectory directory = node.disk.logDirectory();
     switch (fault) {
       case UNRELIABLE_NETWORK -> {
         network.faultProbability = scheduler.drawElement(List.of(0.02, 0.1, 0.3));
-        scheduleRepair(MAX_FAULT_MILLIS, () -> network.faultProbability = 0);
+        scheduleRepair(MAX_FAULT_MS, () -> network.faultProbability = 0);
       }
       case PARTITION ->
-          affectLinks(network.blockedLinks, splitNetwork(node, true, true), durationMillis);
+          affectLinks(network.blockedLinks, splitNetwork(node, true, true), durationMs);
       case ONE_WAY_PARTITION -> {
         boolean outbound = scheduler.drawBoolean(0.5);
-        affectLinks(network.blockedLinks, splitNetwork(node, outbound, !outbound), durationMillis);
+        affectLinks(network.blockedLinks, splitNetwork(node, outbound, !outbound), durationMs);
       }
       case LINK_STALL -> {
         List<Link> links =
@@ -126,9 +126,9 @@ final class FaultInjector {
                 .filter(_ -> scheduler.drawBoolean(0.6))
                 .map(peer -> new Link(node.nodeId, peer.nodeId))
                 .toList();
-        affectLinks(network.stalledLinks, links, durationMillis);
+        affectLinks(network.stalledLinks, links, durationMs);
         scheduleRepair(
-            durationMillis + scheduler.drawDuration(MAX_FAULT_MILLIS),
+            durationMs + scheduler.drawDuration(MAX_FAULT_MS),
             () -> network.releaseFrames(node.nodeId));
       }
       case PEER_DOWN_REPORT -> {
@@ -138,28 +138,28 @@ final class FaultInjector {
           }
         }
       }
-      case CONGESTION -> node.congestedUntilMillis = untilMillis;
-      case PAUSE -> node.pausedUntilMillis = Math.max(node.pausedUntilMillis, untilMillis);
+      case CONGESTION -> node.congestedUntilMs = untilMs;
+      case PAUSE -> node.pausedUntilMs = Math.max(node.pausedUntilMs, untilMs);
       case CLOCK_JUMP ->
-          node.clockOffsetMillis +=
+          node.clockOffsetMs +=
               scheduler.drawDuration(1L << 32) * (scheduler.drawBoolean(0.5) ? 1 : -1);
       case KILL, CRASH -> {
         node.scheduleStop(scheduler.random.nextInt(6), fault == Fault.CRASH);
-        scheduleRepair(101 + durationMillis, node::startProcess);
+        scheduleRepair(101 + durationMs, node::startProcess);
       }
       case CRASH_ALL ->
           cluster.nodes.forEach(
               target -> {
                 target.stopProcess(/* powerFailure= */ true);
-                scheduleRepair(scheduler.drawDuration(MAX_FAULT_MILLIS), target::startProcess);
+                scheduleRepair(scheduler.drawDuration(MAX_FAULT_MS), target::startProcess);
               });
-      case SLOW_DISK -> node.diskStalledUntilMillis = untilMillis;
-      case SLOW_STATE_MACHINE -> node.stateMachineStalledUntilMillis = untilMillis;
+      case SLOW_DISK -> node.diskStalledUntilMs = untilMs;
+      case SLOW_STATE_MACHINE -> node.stateMachineStalledUntilMs = untilMs;
       case FAILED_FSYNC, FULL_DISK -> {
         directory.syncFailing |= fault == Fault.FAILED_FSYNC;
         directory.full |= fault == Fault.FULL_DISK;
         scheduleRepair(
-            durationMillis,
+            durationMs,
             () -> {
               directory.full = false;
               restartNode(node);
@@ -172,8 +172,8 @@ final class FaultInjector {
           STORE_BIT_FLIP,
           STATE_CORRUPTION,
           STATE_LOSS ->
-          damageNode(fault, node, group.groupId, durationMillis);
-      case UPGRADE -> cluster.upgrades.startUpgrade(durationMillis, this::scheduleRepair);
+          damageNode(fault, node, group.groupId, durationMs);
+      case UPGRADE -> cluster.upgrades.startUpgrade(durationMs, this::scheduleRepair);
       case MEMBERSHIP_CHANGE ->
           operator.addLearner(group, scheduler.drawElement(cluster.getIntactNodes()));
       case SPLIT -> cluster.splits.requestSplit(group);
@@ -182,19 +182,19 @@ final class FaultInjector {
       case LEADERSHIP_AVOIDANCE -> {
         ReplicaHost host = requireNonNull(node.process).host;
         host.setLeadershipAvoided(true);
-        scheduleRepair(durationMillis, () -> host.setLeadershipAvoided(false));
+        scheduleRepair(durationMs, () -> host.setLeadershipAvoided(false));
       }
     }
     // Slowdowns need no repair, but count as active until they expire.
-    scheduleRepair(durationMillis, () -> {});
+    scheduleRepair(durationMs, () -> {});
   }
 
-  private void damageNode(Fault fault, Node node, int groupId, long durationMillis) {
-    damagedNodes.merge(node.nodeId, scheduler.getTimeMillis() + durationMillis, Math::max);
+  private void damageNode(Fault fault, Node node, int groupId, long durationMs) {
+    damagedNodes.merge(node.nodeId, scheduler.getTimeMillis() + durationMs, Math::max);
     switch (fault) {
       case OLD_DISK -> {
         node.restoreDisk(scheduler.drawElement(requireNonNull(backups.get(node.nodeId))));
-        scheduleRepair(durationMillis, node::startProcess);
+        scheduleRepair(durationMs, node::startProcess);
       }
       case LOG_AND_STATE_LOSS -> {
         node.restoreDisk(node.disk.copyWithoutReplicas());
@@ -203,17 +203,17 @@ final class FaultInjector {
           operator.addLearner(
               cluster.getGroup(groupId), scheduler.drawElement(cluster.getIntactNodes()));
         }
-        scheduleRepair(durationMillis, node::startProcess);
+        scheduleRepair(durationMs, node::startProcess);
       }
       case LOG_BIT_FLIP -> {
         for (int count = scheduler.drawElement(List.of(1, 1, 30)); count > 0; count--) {
           scheduler.scheduleTask(
-              scheduler.random.nextLong(durationMillis + 1),
+              scheduler.random.nextLong(durationMs + 1),
               () -> node.disk.logDirectory().flipBit(scheduler));
         }
         cluster.corruptedNodeIds.add(node.nodeId);
         // The restart finds the damage, unless a read has found it earlier.
-        scheduleRepair(durationMillis, () -> restartNode(node));
+        scheduleRepair(durationMs, () -> restartNode(node));
       }
       case STORE_BIT_FLIP -> {
         node.storeBitFlipped = true;
@@ -227,7 +227,7 @@ final class FaultInjector {
         NodeProcess.LocalReplica local = requireNonNull(node.findReplica(groupId));
         local.stateMachine().corrupt = true;
         scheduleRepair(
-            durationMillis,
+            durationMs,
             () -> {
               if (local.stateMachine().corrupt) {
                 local
@@ -241,7 +241,7 @@ final class FaultInjector {
         node.stopProcess(/* powerFailure= */ false);
         node.disk.stores().remove(groupId);
         node.deletedStoreGroupIds.add(groupId);
-        scheduleRepair(durationMillis, node::startProcess);
+        scheduleRepair(durationMs, node::startProcess);
       }
       default -> cluster.wipeNode(node);
     }
@@ -307,10 +307,10 @@ final class FaultInjector {
     return links;
   }
 
-  private void affectLinks(List<Link> affectedLinks, List<Link> links, long durationMillis) {
-    scheduler.writeTrace(() -> "affects " + links + " for " + durationMillis + " ms");
+  private void affectLinks(List<Link> affectedLinks, List<Link> links, long durationMs) {
+    scheduler.writeTrace(() -> "affects " + links + " for " + durationMs + " ms");
     affectedLinks.addAll(links);
-    scheduleRepair(durationMillis, () -> links.forEach(affectedLinks::remove));
+    scheduleRepair(durationMs, () -> links.forEach(affectedLinks::remove));
   }
 
   private static void restartNode(Node node) {

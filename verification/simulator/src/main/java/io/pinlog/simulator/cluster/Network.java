@@ -40,12 +40,12 @@ final class Network {
   /** The probability of each of loss, duplication, delay and reordering. */
   double faultProbability;
 
-  int maxLatencyMillis = 1;
+  int maxLatencyMs = 1;
   @Nullable Filter filter;
 
   private final Cluster cluster;
   private final Scheduler scheduler;
-  private final Map<Link, Long> lastArrivalMillis = new HashMap<>();
+  private final Map<Link, Long> lastArrivalMs = new HashMap<>();
   private final List<Frame> withheldFrames = new ArrayList<>();
 
   Network(Cluster cluster) {
@@ -98,8 +98,7 @@ final class Network {
       return scheduler.drawDuration(50);
     }
     long now = scheduler.getTimeMillis();
-    return lastArrivalMillis.merge(
-            link, now + 1 + scheduler.random.nextInt(maxLatencyMillis), Math::max)
+    return lastArrivalMs.merge(link, now + 1 + scheduler.random.nextInt(maxLatencyMs), Math::max)
         - now;
   }
 

@@ -27,11 +27,11 @@ final class Node {
   /** Whether a store has ever had a bit flipped. No other node's store may be found corrupt. */
   boolean storeBitFlipped;
 
-  long clockOffsetMillis;
-  long pausedUntilMillis;
-  long congestedUntilMillis;
-  long diskStalledUntilMillis;
-  long stateMachineStalledUntilMillis;
+  long clockOffsetMs;
+  long pausedUntilMs;
+  long congestedUntilMs;
+  long diskStalledUntilMs;
+  long stateMachineStalledUntilMs;
 
   private final Cluster cluster;
   private boolean powerFailing;

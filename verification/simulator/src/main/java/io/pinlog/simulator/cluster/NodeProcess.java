@@ -31,7 +31,7 @@ import java.util.stream.Stream;
 
 /** One run of a node: the production host, log and stores, on simulated executors. */
 final class NodeProcess implements Transport, SplitHandler {
-  private static final long SCRUB_INTERVAL_MILLIS = 2_000;
+  private static final long SCRUB_INTERVAL_MS = 2_000;
 
   /** An open replica, its state machine, and the feature level of its proposals. */
   record LocalReplica(
@@ -62,7 +62,7 @@ final class NodeProcess implements Transport, SplitHandler {
         SegmentedLog.open(
             node.disk.logDirectory(),
             settings.logOptions(),
-            task -> runInBackground(node.diskStalledUntilMillis, settings.maxDiskMillis(), task),
+            task -> runInBackground(node.diskStalledUntilMs, settings.maxDiskMs(), task),
             scheduler.random);
     if (log.isCorruptionDetected()) {
       cluster.onLogCorruptAtOpen(node);
@@ -71,7 +71,7 @@ final class NodeProcess implements Transport, SplitHandler {
         new NodeStores(
             cluster,
             node,
-            task -> runInBackground(node.diskStalledUntilMillis, settings.maxDiskMillis(), task));
+            task -> runInBackground(node.diskStalledUntilMs, settings.maxDiskMs(), task));
     host =
         new ReplicaHost(
             node.nodeId,
@@ -80,7 +80,7 @@ final class NodeProcess implements Transport, SplitHandler {
                 log,
                 this,
                 this::runOnLoop,
-                () -> scheduler.getTimeMillis() + node.clockOffsetMillis,
+                () -> scheduler.getTimeMillis() + node.clockOffsetMs,
                 scheduler.random,
                 node::onFatalError));
     host.addEventListener(
@@ -151,7 +151,7 @@ final class NodeProcess implements Transport, SplitHandler {
             stateMachine,
             task ->
                 runInBackground(
-                    node.stateMachineStalledUntilMillis, cluster.settings.maxApplyMillis(), task));
+                    node.stateMachineStalledUntilMs, cluster.settings.maxApplyMs(), task));
     replica.addStatusListener(history.electionChecker.createListener(node.nodeId));
     replica.addStatusListener(status -> splitChecker.checkStatus(history, status));
     replicas.put(
@@ -192,8 +192,7 @@ final class NodeProcess implements Transport, SplitHandler {
           openReplica(childId, origin);
           return Optional.ofNullable(replicas.get(childId)).map(LocalReplica::replica);
         },
-        task ->
-            runInBackground(node.diskStalledUntilMillis, cluster.settings.maxDiskMillis(), task));
+        task -> runInBackground(node.diskStalledUntilMs, cluster.settings.maxDiskMs(), task));
   }
 
   @Override
@@ -217,7 +216,7 @@ final class NodeProcess implements Transport, SplitHandler {
 
   @Override
   public boolean isWritable(long peerId) {
-    return scheduler.getTimeMillis() >= node.congestedUntilMillis;
+    return scheduler.getTimeMillis() >= node.congestedUntilMs;
   }
 
   private void runOnLoop(Runnable task) {
@@ -235,10 +234,10 @@ final class NodeProcess implements Transport, SplitHandler {
     }
   }
 
-  private void runInBackground(long stalledUntilMillis, int maxDelayMillis, Runnable task) {
+  private void runInBackground(long stalledUntilMs, int maxDelayMs, Runnable task) {
     scheduleTask(
-        Math.max(0, stalledUntilMillis - scheduler.getTimeMillis())
-            + scheduler.random.nextInt(maxDelayMillis + 1),
+        Math.max(0, stalledUntilMs - scheduler.getTimeMillis())
+            + scheduler.random.nextInt(maxDelayMs + 1),
         task);
   }
 
@@ -255,7 +254,7 @@ final class NodeProcess implements Transport, SplitHandler {
 
   private void scheduleScrub() {
     scheduleTask(
-        SCRUB_INTERVAL_MILLIS,
+        SCRUB_INTERVAL_MS,
         () -> {
           stores
               .findDamage()
@@ -281,9 +280,9 @@ final class NodeProcess implements Transport, SplitHandler {
     scheduler.scheduleTask(
         delayMillis,
         () -> {
-          long pauseMillis = node.pausedUntilMillis - scheduler.getTimeMillis();
-          if (pauseMillis > 0) {
-            scheduleTask(pauseMillis, task);
+          long pauseMs = node.pausedUntilMs - scheduler.getTimeMillis();
+          if (pauseMs > 0) {
+            scheduleTask(pauseMs, task);
           } else if (running) {
             task.run();
           }

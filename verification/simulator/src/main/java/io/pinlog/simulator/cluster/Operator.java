@@ -65,7 +65,7 @@ final class Operator {
         if (isBlockingElection(group, node) && scheduler.drawBoolean(0.2)) {
           cluster.wipeNode(node);
           cluster.declareLost(node.nodeId);
-        } else if (node.process != null && node.pausedUntilMillis <= scheduler.getTimeMillis()) {
+        } else if (node.process != null && node.pausedUntilMs <= scheduler.getTimeMillis()) {
           // A new map is durable before the node opens or deletes a replica because of it.
           if (group.hasMoved()) {
             node.disk.movedGroupIds().add(group.groupId);
@@ -131,7 +131,7 @@ final class Operator {
    * the removal of a wiped voter before the promotion, as in a cluster without a spare node.
    */
   private void reconcileMembers(GroupHistory group, Replica<?> replica, Node leader) {
-    if (leader.pausedUntilMillis >= scheduler.getTimeMillis()
+    if (leader.pausedUntilMs >= scheduler.getTimeMillis()
         || advancePlannedMove(group, replica, leader)) {
       return;
     }

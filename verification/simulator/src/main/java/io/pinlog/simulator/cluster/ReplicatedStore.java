@@ -37,12 +37,12 @@ public final class ReplicatedStore {
       return process.isRunning();
     }
 
-    public long getPausedUntilMillis() {
-      return node.pausedUntilMillis;
+    public long getPausedUntilMs() {
+      return node.pausedUntilMs;
     }
 
-    public long getClockOffsetMillis() {
-      return node.clockOffsetMillis;
+    public long getClockOffsetMs() {
+      return node.clockOffsetMs;
     }
 
     public void setLeadershipAvoided(boolean avoided) {
@@ -89,11 +89,11 @@ public final class ReplicatedStore {
   private final List<Client> clients = new ArrayList<>();
 
   /** Starts one group and one client per workload, and injects faults until the given time. */
-  public ReplicatedStore(Scheduler scheduler, List<Workload> workloads, long faultEndMillis) {
+  public ReplicatedStore(Scheduler scheduler, List<Workload> workloads, long faultEndMs) {
     Settings settings = Settings.drawRandom(scheduler).withGroupCount(workloads.size());
     scheduler.writeTrace(settings::toString);
     cluster = new Cluster(scheduler, settings, (groupId, _) -> workloads.get(groupId));
-    faults = new FaultInjector(cluster, new Operator(cluster), faultEndMillis);
+    faults = new FaultInjector(cluster, new Operator(cluster), faultEndMs);
     Consumer<GroupHistory> clientStarter = group -> clients.add(new Client(cluster, group));
     cluster.groups.forEach(clientStarter);
     cluster.splits.setChildListener(clientStarter);

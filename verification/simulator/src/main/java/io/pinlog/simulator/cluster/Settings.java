@@ -10,15 +10,15 @@ import java.util.List;
  * The parameters of one run. Sizes are tiny, so that a short run reaches every limit.
  *
  * @param groupCount the metadata group plus the partitions
- * @param maxThinkMillis the longest time between two operations of a client
+ * @param maxThinkMs the longest time between two operations of a client
  */
 record Settings(
     int replicaCount,
     int nodeCount,
     int groupCount,
-    int maxDiskMillis,
-    int maxApplyMillis,
-    int maxThinkMillis,
+    int maxDiskMs,
+    int maxApplyMs,
+    int maxThinkMs,
     ReplicaOptions replicaOptions,
     LogOptions logOptions) {
 
@@ -40,9 +40,9 @@ record Settings(
         replicaCount,
         nodeCount,
         count,
-        maxDiskMillis,
-        maxApplyMillis,
-        maxThinkMillis,
+        maxDiskMs,
+        maxApplyMs,
+        maxThinkMs,
         replicaOptions,
         logOptions);
   }
@@ -53,8 +53,8 @@ record Settings(
     RaftOptions raft =
         new RaftOptions(
             defaults.heartbeatMillis(),
-            defaults.minElectionMillis(),
-            defaults.maxElectionMillis(),
+            defaults.minElectionMs(),
+            defaults.maxElectionMs(),
             scheduler.drawElement(List.of(1, 1 << 10, 1 << 20)),
             scheduler.drawElement(List.of(2 << 10, 1 << 20)));
     ReplicaOptions replicaOptions =

@@ -21,8 +21,8 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Simulation {
   private static final int CLIENTS_PER_GROUP = 3;
-  private static final long FAULT_PHASE_MILLIS = 15_000;
-  private static final long RECOVERY_TIMEOUT_MILLIS = 60_000;
+  private static final long FAULT_PHASE_MS = 15_000;
+  private static final long RECOVERY_TIMEOUT_MS = 60_000;
 
   private Simulation() {}
 
@@ -45,16 +45,16 @@ public final class Simulation {
     cluster.groups.forEach(clientStarter);
     cluster.splits.setChildListener(clientStarter);
     Operator operator = new Operator(cluster);
-    FaultInjector faults = new FaultInjector(cluster, operator, FAULT_PHASE_MILLIS);
+    FaultInjector faults = new FaultInjector(cluster, operator, FAULT_PHASE_MS);
     waitUntil(cluster, "the faults end", faults::isFinished);
 
     waitUntil(cluster, "every split ends", cluster.splits::isIdle);
-    long healedMillis = scheduler.getTimeMillis();
+    long healedMs = scheduler.getTimeMillis();
     scheduler.writeTrace(() -> "all faults have ended");
     waitUntil(
         cluster,
         "every client succeeds",
-        () -> clients.stream().allMatch(client -> client.getResponseMillis() > healedMillis));
+        () -> clients.stream().allMatch(client -> client.getResponseMs() > healedMs));
     clients.forEach(Client::stopOperations);
     operator.stopPlannedMoves();
     checkConvergence(cluster);
@@ -105,7 +105,7 @@ public final class Simulation {
   }
 
   private static void waitUntil(Cluster cluster, String description, BooleanSupplier condition) {
-    long deadlineMillis = cluster.scheduler.getTimeMillis() + RECOVERY_TIMEOUT_MILLIS;
+    long deadlineMillis = cluster.scheduler.getTimeMillis() + RECOVERY_TIMEOUT_MS;
     while (!condition.getAsBoolean()) {
       Invariant.LIVENESS.checkCondition(
           cluster.scheduler.getTimeMillis() < deadlineMillis,

@@ -17,7 +17,7 @@ import java.util.function.Consumer;
  */
 final class SplitController {
   private static final int MAX_CHILD_COUNT = 3;
-  private static final long MAX_UPDATE_DELAY_MILLIS = 4_000;
+  private static final long MAX_UPDATE_DELAY_MS = 4_000;
 
   private final Cluster cluster;
   private ClusterMap map = ClusterMap.getDefaultInstance();
@@ -80,7 +80,7 @@ final class SplitController {
         .ifPresent(
             update ->
                 cluster.scheduler.scheduleTask(
-                    cluster.scheduler.random.nextLong(MAX_UPDATE_DELAY_MILLIS),
+                    cluster.scheduler.random.nextLong(MAX_UPDATE_DELAY_MS),
                     () -> applyUpdate(update.getSplit())));
   }
 

@@ -26,8 +26,8 @@ final class Upgrades {
   private static final BuildInfo OLD_BUILD = FeatureLevels.CURRENT_BUILD;
   private static final BuildInfo NEW_BUILD =
       OLD_BUILD.toBuilder().setMaxFeatureLevel(OLD_BUILD.getMaxFeatureLevel() + 1).build();
-  private static final long MAX_HANDOFF_MILLIS = 200;
-  private static final long MAX_DELAY_MILLIS = 2_000;
+  private static final long MAX_HANDOFF_MS = 200;
+  private static final long MAX_DELAY_MS = 2_000;
   private static final int FINALIZATION_ATTEMPT_COUNT = 8;
 
   private final Cluster cluster;
@@ -58,25 +58,25 @@ final class Upgrades {
   }
 
   /**
-   * Restarts the nodes within {@code durationMillis}, and then tries to finalize.
+   * Restarts the nodes within {@code durationMs}, and then tries to finalize.
    *
    * @param faultScheduler runs a step of the fault after a delay in milliseconds
    */
-  void startUpgrade(long durationMillis, BiConsumer<Long, Runnable> faultScheduler) {
+  void startUpgrade(long durationMs, BiConsumer<Long, Runnable> faultScheduler) {
     for (Node node : cluster.getIntactNodes()) {
       faultScheduler.accept(
-          scheduler.random.nextLong(durationMillis + 1),
+          scheduler.random.nextLong(durationMs + 1),
           () -> stopGracefully(node, NEW_BUILD, faultScheduler));
     }
     if (scheduler.drawBoolean(0.5)) {
       // This rollback races with the finalization.
       Node node = scheduler.drawElement(cluster.getIntactNodes());
       faultScheduler.accept(
-          durationMillis + scheduler.drawDuration(MAX_DELAY_MILLIS),
+          durationMs + scheduler.drawDuration(MAX_DELAY_MS),
           () -> stopGracefully(node, OLD_BUILD, faultScheduler));
     }
     faultScheduler.accept(
-        durationMillis, () -> finalizeUpgrade(FINALIZATION_ATTEMPT_COUNT, faultScheduler));
+        durationMs, () -> finalizeUpgrade(FINALIZATION_ATTEMPT_COUNT, faultScheduler));
   }
 
   private void stopGracefully(
@@ -84,8 +84,7 @@ final class Upgrades {
     if (node.process != null) {
       node.process.host.setLeadershipAvoided(true);
     }
-    faultScheduler.accept(
-        scheduler.drawDuration(MAX_HANDOFF_MILLIS), () -> restartNode(node, build));
+    faultScheduler.accept(scheduler.drawDuration(MAX_HANDOFF_MS), () -> restartNode(node, build));
   }
 
   /** A node that another fault has stopped starts when that fault ends. */
@@ -109,7 +108,7 @@ final class Upgrades {
     Optional<RaiseFeatureLevel> step = planNextStep();
     // The statuses are outdated when the step commits.
     faultScheduler.accept(
-        scheduler.drawDuration(MAX_DELAY_MILLIS),
+        scheduler.drawDuration(MAX_DELAY_MS),
         () -> {
           step.ifPresent(levels -> commitStep(levels, faultScheduler));
           if (attemptCount > 1) {
@@ -150,7 +149,7 @@ final class Upgrades {
                 + ", required "
                 + map.getRequiredFeatureLevel());
     for (Node node : cluster.getIntactNodes()) {
-      faultScheduler.accept(scheduler.drawDuration(MAX_DELAY_MILLIS), () -> adoptMap(node, map));
+      faultScheduler.accept(scheduler.drawDuration(MAX_DELAY_MS), () -> adoptMap(node, map));
     }
   }
 

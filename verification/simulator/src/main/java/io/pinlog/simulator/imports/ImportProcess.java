@@ -22,8 +22,8 @@ import java.util.concurrent.TimeUnit;
  * source.
  */
 final class ImportProcess implements ImportEnvironment, RequestExecutor {
-  private static final long INITIAL_WALL_CLOCK_MILLIS = 1_800_000_000_000L;
-  private static final long RETRY_INTERVAL_MILLIS = 300;
+  private static final long INITIAL_WALL_CLOCK_MS = 1_800_000_000_000L;
+  private static final long RETRY_INTERVAL_MS = 300;
   private static final int MAX_ATTEMPT_COUNT = 12;
 
   @FunctionalInterface
@@ -33,7 +33,7 @@ final class ImportProcess implements ImportEnvironment, RequestExecutor {
 
   private final ImportSimulation simulation;
   private final Scheduler scheduler;
-  private long pausedUntilMillis;
+  private long pausedUntilMs;
   private boolean killed;
   final ProcessThreads threads;
   private final Thread mainThread;
@@ -41,13 +41,13 @@ final class ImportProcess implements ImportEnvironment, RequestExecutor {
   ImportProcess(ImportSimulation simulation, Program program) {
     this.simulation = simulation;
     this.scheduler = simulation.scheduler;
-    this.threads = new ProcessThreads(scheduler, () -> pausedUntilMillis);
+    this.threads = new ProcessThreads(scheduler, () -> pausedUntilMs);
     this.mainThread = threads.getFactory().newThread(() -> runMain(program));
     mainThread.start();
   }
 
-  void pauseProcess(long durationMillis) {
-    pausedUntilMillis = scheduler.getTimeMillis() + durationMillis;
+  void pauseProcess(long durationMs) {
+    pausedUntilMs = scheduler.getTimeMillis() + durationMs;
   }
 
   /** The process sends nothing more. Its messages in flight still arrive. */
@@ -80,7 +80,7 @@ final class ImportProcess implements ImportEnvironment, RequestExecutor {
 
   @Override
   public long getTimeMs() {
-    return INITIAL_WALL_CLOCK_MILLIS + scheduler.getTimeMillis();
+    return INITIAL_WALL_CLOCK_MS + scheduler.getTimeMillis();
   }
 
   @Override
@@ -130,9 +130,9 @@ final class ImportProcess implements ImportEnvironment, RequestExecutor {
                   Failures.createResponse(ErrorCode.UNAVAILABLE, "The request timed out"), result));
       return;
     }
-    scheduler.scheduleTask(RETRY_INTERVAL_MILLIS, () -> sendAttempt(request, result, attempt + 1));
+    scheduler.scheduleTask(RETRY_INTERVAL_MS, () -> sendAttempt(request, result, attempt + 1));
     scheduler.scheduleTask(
-        simulation.drawMessageDelayMillis(),
+        simulation.drawMessageDelayMs(),
         () ->
             simulation.deliverRequest(
                 request,
@@ -140,8 +140,7 @@ final class ImportProcess implements ImportEnvironment, RequestExecutor {
                   if (!response.hasFailure()
                       || !Failures.isRetryable(response.getFailure().getCode())) {
                     scheduler.scheduleTask(
-                        simulation.drawMessageDelayMillis(),
-                        () -> deliverResponse(response, result));
+                        simulation.drawMessageDelayMs(), () -> deliverResponse(response, result));
                   }
                 }));
   }

@@ -115,7 +115,7 @@ final class ImportPrograms {
                     new ImportRegistry(process).getDefinition(IMPORT_NAME).getNamespace());
             new AttemptResolver(buckets, process.createSource(MAPPING).getFence())
                 .resolveAttempts(
-                    buckets.listBuckets().stream().filter(Imports::isUnsettled).toList());
+                    buckets.listBuckets().stream().filter(Imports::hasUnresolvedAttempt).toList());
           }
         });
   }
@@ -150,10 +150,10 @@ final class ImportPrograms {
         });
   }
 
-  private void repeatStep(ImportProcess process, long maxIntervalMillis, ImportProcess.Program step)
+  private void repeatStep(ImportProcess process, long maxIntervalMs, ImportProcess.Program step)
       throws IOException, InterruptedException {
     while (!process.isKilled()) {
-      process.sleepFor(Duration.ofMillis(100 + scheduler.drawDuration(maxIntervalMillis)));
+      process.sleepFor(Duration.ofMillis(100 + scheduler.drawDuration(maxIntervalMs)));
       try {
         step.runProgram(process);
       } catch (PinlogException e) {

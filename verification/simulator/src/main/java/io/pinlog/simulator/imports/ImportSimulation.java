@@ -27,8 +27,8 @@ public final class ImportSimulation {
   static final int BUCKET_COUNT = 4;
 
   private static final int PARTITION_COUNT = 2;
-  private static final long FAULT_PHASE_MILLIS = 25_000;
-  private static final long RECOVERY_TIMEOUT_MILLIS = 120_000;
+  private static final long FAULT_PHASE_MS = 25_000;
+  private static final long RECOVERY_TIMEOUT_MS = 120_000;
 
   final Scheduler scheduler;
   final Coverage coverage = new Coverage(List.of(ImportPath.values()));
@@ -66,7 +66,7 @@ public final class ImportSimulation {
                                 ? SlotRange.getDefaultInstance()
                                 : Imports.computeSlots(PARTITION_COUNT, groupId - 1)))
                 .toList(),
-            scheduler.drawElement(List.of(2_000L, FAULT_PHASE_MILLIS)));
+            scheduler.drawElement(List.of(2_000L, FAULT_PHASE_MS)));
   }
 
   /**
@@ -87,7 +87,7 @@ public final class ImportSimulation {
   }
 
   boolean isInFaultPhase() {
-    return scheduler.getTimeMillis() < FAULT_PHASE_MILLIS;
+    return scheduler.getTimeMillis() < FAULT_PHASE_MS;
   }
 
   /** Returns whether a bucket is writable in neither system. */
@@ -95,7 +95,7 @@ public final class ImportSimulation {
     return !source.closedBuckets.equals(liveBuckets);
   }
 
-  long drawMessageDelayMillis() {
+  long drawMessageDelayMs() {
     return scheduler.drawDuration(
         isInFaultPhase() && scheduler.drawBoolean(messageDelayProbability) ? 8_000 : 5);
   }
@@ -147,7 +147,7 @@ public final class ImportSimulation {
     processes.addAll(importers);
     processes.forEach(ImportProcess::killProcess);
     // Delayed messages must arrive before the replicas are compared.
-    scheduler.runFor(Math.clamp(FAULT_PHASE_MILLIS + 8_000 - scheduler.getTimeMillis(), 0, 8_000));
+    scheduler.runFor(Math.clamp(FAULT_PHASE_MS + 8_000 - scheduler.getTimeMillis(), 0, 8_000));
     waitUntil(
         "every thread ends",
         () -> processes.stream().allMatch(process -> process.threads.haveTerminated()));
@@ -190,9 +190,9 @@ public final class ImportSimulation {
   }
 
   private void waitUntil(String goal, BooleanSupplier condition) {
-    for (long elapsedMillis = 0; !condition.getAsBoolean(); elapsedMillis += 100) {
+    for (long elapsedMs = 0; !condition.getAsBoolean(); elapsedMs += 100) {
       ImportInvariant.LIVENESS.checkCondition(
-          elapsedMillis < RECOVERY_TIMEOUT_MILLIS, "timed out waiting until " + goal);
+          elapsedMs < RECOVERY_TIMEOUT_MS, "timed out waiting until " + goal);
       scheduler.runFor(100);
     }
   }

@@ -232,7 +232,7 @@ final class SourceConnection implements ChangeSource, ChunkReader, Fence.Automat
     CompletableFuture<T> result = new CompletableFuture<>();
     boolean sent = !process.isKilled();
     simulation.scheduler.scheduleTask(
-        10 + simulation.drawMessageDelayMillis(),
+        10 + simulation.drawMessageDelayMs(),
         () -> {
           if (sent && restartCount == source.restartCount) {
             result.complete(statement.get());

@@ -42,13 +42,13 @@ public final class Scheduler {
     events.add(new Event(timeMillis + delayMillis, eventCount++, task));
   }
 
-  public void runFor(long durationMillis) {
-    runUntil(() -> false, durationMillis);
+  public void runFor(long durationMs) {
+    runUntil(() -> false, durationMs);
   }
 
   /** Evaluates {@code condition} after every event. Returns false after the timeout. */
-  public boolean runUntil(BooleanSupplier condition, long timeoutMillis) {
-    long deadlineMillis = timeMillis + timeoutMillis;
+  public boolean runUntil(BooleanSupplier condition, long timeoutMs) {
+    long deadlineMillis = timeMillis + timeoutMs;
     int simultaneousCount = 0;
     while (!condition.getAsBoolean()) {
       Event event = events.peek();

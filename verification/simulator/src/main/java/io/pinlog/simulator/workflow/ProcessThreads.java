@@ -25,13 +25,13 @@ import org.jspecify.annotations.Nullable;
  */
 public final class ProcessThreads {
   private static final double DELAY_PROBABILITY = 0.01;
-  private static final long MAX_DELAY_MILLIS = 200;
+  private static final long MAX_DELAY_MS = 200;
   private static final long MONITOR_TIMEOUT_SECONDS = 120;
 
   private record SimulatedThread(int sequence, Thread thread, Runnable continuation) {}
 
   private final Scheduler scheduler;
-  private final LongSupplier pausedUntilMillis;
+  private final LongSupplier pausedUntilMs;
   private final Thread carrier = Thread.currentThread();
   private final ThreadFactory factory = VirtualThreads.createFactory(this::submitContinuation);
   private final Map<Thread, SimulatedThread> threads = new HashMap<>();
@@ -41,9 +41,9 @@ public final class ProcessThreads {
   private volatile @Nullable Throwable failure;
   private int startedCount;
 
-  public ProcessThreads(Scheduler scheduler, LongSupplier pausedUntilMillis) {
+  public ProcessThreads(Scheduler scheduler, LongSupplier pausedUntilMs) {
     this.scheduler = scheduler;
-    this.pausedUntilMillis = pausedUntilMillis;
+    this.pausedUntilMs = pausedUntilMs;
   }
 
   public ThreadFactory getFactory() {
@@ -66,11 +66,11 @@ public final class ProcessThreads {
   }
 
   /** Blocks one of these threads until {@code future} completes or simulated time has passed. */
-  public boolean awaitCompletion(CompletableFuture<?> future, long timeoutMillis)
+  public boolean awaitCompletion(CompletableFuture<?> future, long timeoutMs)
       throws InterruptedException {
     CountDownLatch end = new CountDownLatch(1);
     future.whenComplete((_, _) -> end.countDown());
-    scheduler.scheduleTask(timeoutMillis, end::countDown);
+    scheduler.scheduleTask(timeoutMs, end::countDown);
     end.await();
     return future.isDone();
   }
@@ -99,17 +99,16 @@ public final class ProcessThreads {
   }
 
   private void dispatchThread() {
-    long pauseMillis = pausedUntilMillis.getAsLong() - scheduler.getTimeMillis();
-    if (pauseMillis > 0) {
-      scheduler.scheduleTask(pauseMillis, this::dispatchThread);
+    long pauseMs = pausedUntilMs.getAsLong() - scheduler.getTimeMillis();
+    if (pauseMs > 0) {
+      scheduler.scheduleTask(pauseMs, this::dispatchThread);
       return;
     }
     // Executors interrupt their threads in hash order, which differs between runs.
     runnableThreads.sort(Comparator.comparingInt(SimulatedThread::sequence));
     SimulatedThread next = runnableThreads.remove(scheduler.random.nextInt(runnableThreads.size()));
     if (scheduler.drawBoolean(DELAY_PROBABILITY)) {
-      scheduler.scheduleTask(
-          scheduler.drawDuration(MAX_DELAY_MILLIS), () -> addRunnableThread(next));
+      scheduler.scheduleTask(scheduler.drawDuration(MAX_DELAY_MS), () -> addRunnableThread(next));
     } else {
       runUntilParked(next);
       checkFailure();

@@ -47,9 +47,9 @@ final class ReleaseOperator {
     // An early end leaves time in which no further rollout can conceal a stuck one.
     int maxRequestCount =
         scheduler.drawElement(List.of(3, 6, Integer.MAX_VALUE, Integer.MAX_VALUE));
-    int maxThinkMillis = scheduler.drawElement(List.of(300, 3_000));
+    int maxThinkMs = scheduler.drawElement(List.of(300, 3_000));
     while (cluster.isInFaultPhase() && requestCount < maxRequestCount) {
-      cluster.sleepFor(scheduler.random.nextLong(maxThinkMillis));
+      cluster.sleepFor(scheduler.random.nextLong(maxThinkMs));
       boolean canMigrate =
           Deployments.findAssignment(
                   model.application.getState().getDeployment(), ReleaseVariant.APPLICATION, 2)

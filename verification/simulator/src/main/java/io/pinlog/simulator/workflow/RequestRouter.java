@@ -23,10 +23,10 @@ import java.util.function.Consumer;
 final class RequestRouter implements RequestExecutor {
   static final long EXTERNAL_NODE_ID = 0;
 
-  private static final long ATTEMPT_TIMEOUT_MILLIS = 2_000;
-  private static final long LOCAL_TIMEOUT_MILLIS = 5_000;
-  private static final long MAX_RETRY_DELAY_MILLIS = 200;
-  private static final long MAX_MESSAGE_DELAY_MILLIS = 6_000;
+  private static final long ATTEMPT_TIMEOUT_MS = 2_000;
+  private static final long LOCAL_TIMEOUT_MS = 5_000;
+  private static final long MAX_RETRY_DELAY_MS = 200;
+  private static final long MAX_MESSAGE_DELAY_MS = 6_000;
   private static final Response TIMEOUT =
       Response.newBuilder()
           .setFailure(Failures.createFailure(ErrorCode.UNAVAILABLE, "The request timed out"))
@@ -64,14 +64,14 @@ final class RequestRouter implements RequestExecutor {
           .getMetadataCommandBuilder()
           .setRequestId(Long.toHexString(scheduler.random.nextLong()));
     }
-    Call call = startCall(seeded.build(), cluster.getRequestTimeoutMillis());
+    Call call = startCall(seeded.build(), cluster.getRequestTimeoutMs());
     call.startAttempt();
     return call.result;
   }
 
   /** Sends {@code request} once, to the process's own node. */
   CompletableFuture<Response> executeLocally(Request request) {
-    Call call = startCall(request, LOCAL_TIMEOUT_MILLIS);
+    Call call = startCall(request, LOCAL_TIMEOUT_MS);
     if (!closed) {
       call.sendRequest(nodeId, call::finishCall);
     }
@@ -88,10 +88,10 @@ final class RequestRouter implements RequestExecutor {
     List.copyOf(calls).forEach(call -> call.finishCall(TIMEOUT));
   }
 
-  private Call startCall(Request request, long timeoutMillis) {
+  private Call startCall(Request request, long timeoutMs) {
     Call call = new Call(request);
     calls.add(call);
-    scheduler.scheduleTask(closed ? 1 : timeoutMillis, () -> call.finishCall(TIMEOUT));
+    scheduler.scheduleTask(closed ? 1 : timeoutMs, () -> call.finishCall(TIMEOUT));
     return call;
   }
 
@@ -102,7 +102,7 @@ final class RequestRouter implements RequestExecutor {
       cluster.coverage.incrementCount(WorkflowPath.MESSAGE_LOST);
     } else if (scheduler.drawBoolean(2 * faultProbability)) {
       cluster.coverage.incrementCount(WorkflowPath.MESSAGE_DELAYED);
-      scheduler.scheduleTask(scheduler.drawDuration(MAX_MESSAGE_DELAY_MILLIS), delivery);
+      scheduler.scheduleTask(scheduler.drawDuration(MAX_MESSAGE_DELAY_MS), delivery);
     } else {
       scheduler.scheduleTask(scheduler.random.nextInt(2), delivery);
     }
@@ -130,7 +130,7 @@ final class RequestRouter implements RequestExecutor {
         presumedLeaderIds.remove(groupId);
       }
       long targetId = presumedLeaderIds.computeIfAbsent(groupId, cluster::drawLeaderHint);
-      scheduler.scheduleTask(ATTEMPT_TIMEOUT_MILLIS, () -> scheduleRetry(attempt, targetId));
+      scheduler.scheduleTask(ATTEMPT_TIMEOUT_MS, () -> scheduleRetry(attempt, targetId));
       sendRequest(
           targetId,
           response -> {
@@ -177,7 +177,7 @@ final class RequestRouter implements RequestExecutor {
       if (attempt == attemptCount) {
         attemptCount++;
         presumedLeaderIds.remove(groupId, targetId);
-        scheduler.scheduleTask(scheduler.drawDuration(MAX_RETRY_DELAY_MILLIS), this::startAttempt);
+        scheduler.scheduleTask(scheduler.drawDuration(MAX_RETRY_DELAY_MS), this::startAttempt);
       }
     }
   }

@@ -23,7 +23,7 @@ import java.util.function.Consumer;
  * Runs a node's production {@link StepDriver}, with random delays on the link in each direction.
  */
 final class SimulatedStepHost implements StepHost {
-  private static final int MAX_LINGER_MILLIS = 3;
+  private static final int MAX_LINGER_MS = 3;
 
   final StepDriver driver;
   private final Scheduler scheduler;
@@ -62,7 +62,7 @@ final class SimulatedStepHost implements StepHost {
     if (!flushScheduled) {
       flushScheduled = true;
       scheduler.scheduleTask(
-          urgent ? 0 : scheduler.random.nextInt(MAX_LINGER_MILLIS),
+          urgent ? 0 : scheduler.random.nextInt(MAX_LINGER_MS),
           () -> {
             flushScheduled = false;
             driver.flushBatch();

@@ -16,13 +16,13 @@ import org.jspecify.annotations.Nullable;
 /** One run of the {@link TransferWorkload} on the simulated cluster. */
 public final class TransferSimulation {
   /** Exceeds the workload's own timeouts, whose violations name the unfinished work. */
-  private static final long TIMEOUT_MILLIS = 1_000_000;
+  private static final long TIMEOUT_MS = 1_000_000;
 
   /** Faults can delay the first deploys until they end. */
-  private static final long MIN_LOAD_MILLIS = 15_000;
+  private static final long MIN_LOAD_MS = 15_000;
 
   /** A request that timed out can still arrive this long after the faults, and add a record. */
-  private static final long DELAYED_REQUEST_MILLIS = 7_000;
+  private static final long DELAYED_REQUEST_MS = 7_000;
 
   private TransferSimulation() {}
 
@@ -56,7 +56,7 @@ public final class TransferSimulation {
         });
     cluster.waitUntil(cluster.store::haveFaultsEnded, () -> "the faults have not ended");
     scheduler.writeTrace(() -> "all faults have ended");
-    scheduler.runFor(DELAYED_REQUEST_MILLIS);
+    scheduler.runFor(DELAYED_REQUEST_MS);
     awaitThreads(cluster, threads);
     threads.startThread(workload::finishRun);
     awaitThreads(cluster, threads);
@@ -65,10 +65,10 @@ public final class TransferSimulation {
   }
 
   private static void runClient(WorkflowCluster cluster, TransferWorkload.Client client) {
-    long maxDelayMillis = client.intervalMillis() * cluster.scheduler.random.nextInt(1, 4);
-    long minEndMillis = cluster.scheduler.getTimeMillis() + MIN_LOAD_MILLIS;
-    while (cluster.isInFaultPhase() || cluster.scheduler.getTimeMillis() < minEndMillis) {
-      cluster.sleepFor(1 + cluster.scheduler.random.nextLong(maxDelayMillis));
+    long maxDelayMs = client.intervalMillis() * cluster.scheduler.random.nextInt(1, 4);
+    long minEndMs = cluster.scheduler.getTimeMillis() + MIN_LOAD_MS;
+    while (cluster.isInFaultPhase() || cluster.scheduler.getTimeMillis() < minEndMs) {
+      cluster.sleepFor(1 + cluster.scheduler.random.nextLong(maxDelayMs));
       client.action().accept(cluster.scheduler.random);
     }
   }
@@ -76,7 +76,7 @@ public final class TransferSimulation {
   private static void awaitThreads(WorkflowCluster cluster, ProcessThreads threads) {
     cluster.waitUntil(
         threads::haveTerminated,
-        TIMEOUT_MILLIS,
+        TIMEOUT_MS,
         () -> "clients are waiting:" + threads.describeThreads());
   }
 
@@ -97,8 +97,8 @@ public final class TransferSimulation {
     }
 
     @Override
-    public void sleepFor(long durationMillis) {
-      cluster.sleepFor(durationMillis);
+    public void sleepFor(long durationMs) {
+      cluster.sleepFor(durationMs);
     }
 
     @Override

@@ -24,7 +24,7 @@ import java.util.stream.Stream;
 
 /** A client that signals, queries, cancels and unparks workflows, and checks each response. */
 final class WalletUser {
-  private static final long MILLIS_PER_NEW_STREAM = 1_500;
+  private static final long MS_PER_NEW_STREAM = 1_500;
   private static final double BURST_PROBABILITY = 0.01;
   private static final Set<ErrorCode> EXPECTED_FAILURES =
       Set.of(
@@ -51,16 +51,16 @@ final class WalletUser {
 
   /** Sends random requests during the faults. Then ends once a new workflow accepts a signal. */
   void sendRequests() {
-    int maxThinkMillis = scheduler.drawElement(List.of(100, 400, 1_000));
+    int maxThinkMs = scheduler.drawElement(List.of(100, 400, 1_000));
     while (cluster.isInFaultPhase() || model.application.getState().getInstalledGeneration() == 0) {
-      cluster.sleepFor(1L + scheduler.random.nextInt(maxThinkMillis));
+      cluster.sleepFor(1L + scheduler.random.nextInt(maxThinkMs));
       if (model.application.getState().getInstalledGeneration() > 0) {
         sendRandomRequest();
       }
     }
     SignalRequest last = createSignal(ReleaseVariant.APPLICATION + "/" + name, createDeposit(2));
     while (!sendSignal(last)) {
-      cluster.sleepFor(maxThinkMillis);
+      cluster.sleepFor(maxThinkMs);
     }
   }
 
@@ -169,7 +169,7 @@ final class WalletUser {
 
   /** Prefers recent streams, so that some are hot and others have idle tails. */
   private String drawStreamId() {
-    long streamCount = 3 + scheduler.getTimeMillis() / MILLIS_PER_NEW_STREAM;
+    long streamCount = 3 + scheduler.getTimeMillis() / MS_PER_NEW_STREAM;
     return ReleaseVariant.APPLICATION
         + "/"
         + (streamCount - scheduler.drawDuration(streamCount + 1));

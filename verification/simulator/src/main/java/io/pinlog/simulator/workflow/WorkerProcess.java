@@ -22,8 +22,8 @@ import java.util.function.Consumer;
 
 /** One run of a production {@link WorkerRuntime}, and its link to its node. */
 final class WorkerProcess {
-  private static final int MAX_ASSIGNMENT_DELAY_MILLIS = 80;
-  private static final long MAX_DOWNLOAD_MILLIS = 200;
+  private static final int MAX_ASSIGNMENT_DELAY_MS = 80;
+  private static final long MAX_DOWNLOAD_MS = 200;
 
   final ProcessThreads threads;
 
@@ -36,8 +36,8 @@ final class WorkerProcess {
   private final Queue<byte[]> storeBatches = new ArrayDeque<>();
   private final WorkerRuntime runtime;
   private Assignment assignment = Assignment.getDefaultInstance();
-  private long pausedUntilMillis;
-  private long detachedUntilMillis;
+  private long pausedUntilMs;
+  private long detachedUntilMs;
   private boolean running = true;
 
   WorkerProcess(WorkflowCluster cluster, long nodeId, StoreProcess node) {
@@ -49,8 +49,7 @@ final class WorkerProcess {
     boolean pausesWithNode = scheduler.drawBoolean(0.5);
     threads =
         new ProcessThreads(
-            scheduler,
-            () -> Math.max(pausedUntilMillis, pausesWithNode ? node.getPausedUntilMillis() : 0));
+            scheduler, () -> Math.max(pausedUntilMs, pausesWithNode ? node.getPausedUntilMs() : 0));
     router = new RequestRouter(cluster, threads, nodeId);
     host =
         new SimulatedStepHost(
@@ -115,15 +114,15 @@ final class WorkerProcess {
   }
 
   /** The node gives up its leaderships meanwhile, so the worker resumes as a stale owner. */
-  void pauseProcess(long durationMillis) {
-    pausedUntilMillis = Math.max(pausedUntilMillis, scheduler.getTimeMillis() + durationMillis);
+  void pauseProcess(long durationMs) {
+    pausedUntilMs = Math.max(pausedUntilMs, scheduler.getTimeMillis() + durationMs);
     node.setLeadershipAvoided(true);
-    scheduler.scheduleTask(durationMillis, () -> node.setLeadershipAvoided(false));
+    scheduler.scheduleTask(durationMs, () -> node.setLeadershipAvoided(false));
   }
 
   /** Breaks the link, after which the worker gets its partitions again in the same terms. */
-  void detachLink(long durationMillis) {
-    detachedUntilMillis = scheduler.getTimeMillis() + durationMillis;
+  void detachLink(long durationMs) {
+    detachedUntilMs = scheduler.getTimeMillis() + durationMs;
     sendAssignment();
   }
 
@@ -132,7 +131,7 @@ final class WorkerProcess {
       crashProcess();
     }
     if (running) {
-      if (scheduler.getTimeMillis() >= pausedUntilMillis) {
+      if (scheduler.getTimeMillis() >= pausedUntilMs) {
         sendAssignment();
       }
       // Like the watchdog's tick, this gives the tasks behind a blocked one another thread.
@@ -141,14 +140,13 @@ final class WorkerProcess {
       if (scheduler.drawBoolean(0.5)) {
         host.driver.failRevokedCalls();
       }
-      scheduler.scheduleTask(
-          scheduler.random.nextInt(1, MAX_ASSIGNMENT_DELAY_MILLIS), this::pollNode);
+      scheduler.scheduleTask(scheduler.random.nextInt(1, MAX_ASSIGNMENT_DELAY_MS), this::pollNode);
     }
   }
 
   private void sendAssignment() {
     Assignment.Builder next = Assignment.newBuilder();
-    if (scheduler.getTimeMillis() >= detachedUntilMillis) {
+    if (scheduler.getTimeMillis() >= detachedUntilMs) {
       for (int groupId : cluster.store.listGroupIds()) {
         node.findLedGroup(groupId).ifPresent(next::addGroups);
       }
@@ -177,6 +175,6 @@ final class WorkerProcess {
         () -> cluster.model.getReleases().getJar(releaseId),
         task ->
             scheduler.scheduleTask(
-                scheduler.drawDuration(MAX_DOWNLOAD_MILLIS), () -> threads.startThread(task)));
+                scheduler.drawDuration(MAX_DOWNLOAD_MS), () -> threads.startThread(task)));
   }
 }

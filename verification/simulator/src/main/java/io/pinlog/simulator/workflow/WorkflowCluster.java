@@ -27,11 +27,11 @@ import org.jspecify.annotations.Nullable;
 
 /** The replicated store, a worker on each running node, and the faults of those workers. */
 final class WorkflowCluster {
-  private static final long FAULT_PHASE_MILLIS = 25_000;
-  private static final long MAX_FAULT_MILLIS = 4_000;
-  private static final long REQUEST_TIMEOUT_MILLIS = 30_000;
-  private static final long RECOVERY_TIMEOUT_MILLIS = 60_000;
-  private static final long INITIAL_WALL_CLOCK_MILLIS = 1_800_000_000_000L;
+  private static final long FAULT_PHASE_MS = 25_000;
+  private static final long MAX_FAULT_MS = 4_000;
+  private static final long REQUEST_TIMEOUT_MS = 30_000;
+  private static final long RECOVERY_TIMEOUT_MS = 60_000;
+  private static final long INITIAL_WALL_CLOCK_MS = 1_800_000_000_000L;
   private static final Set<Request.OperationCase> REPLICA_OPERATIONS =
       Set.of(
           Request.OperationCase.STORE_COMMAND,
@@ -55,9 +55,9 @@ final class WorkflowCluster {
   private final Map<Long, WorkerProcess> workersByNodeId = new HashMap<>();
   private final double messageFaultProbability;
   private final double targetedFaultProbability;
-  private final long faultPhaseTimeoutMillis;
-  private final int maxFaultIntervalMillis;
-  private long maxClockOffsetMillis;
+  private final long faultPhaseTimeoutMs;
+  private final int maxFaultIntervalMs;
+  private long maxClockOffsetMs;
   private boolean stopped;
 
   WorkflowCluster(Scheduler scheduler, Coverage coverage, ClusterModel model) {
@@ -71,17 +71,17 @@ final class WorkflowCluster {
           model.createPartitionWorkload(
               workloads.size(), Slots.createRange(start, start + slotCount)));
     }
-    store = new ReplicatedStore(scheduler, workloads, FAULT_PHASE_MILLIS);
+    store = new ReplicatedStore(scheduler, workloads, FAULT_PHASE_MS);
     messageFaultProbability = scheduler.drawElement(List.of(0.0, 0.002, 0.01, 0.04));
     targetedFaultProbability = scheduler.drawElement(List.of(0.0, 0.03, 0.15));
-    faultPhaseTimeoutMillis = scheduler.drawElement(List.of(400L, 2_500L, REQUEST_TIMEOUT_MILLIS));
-    maxFaultIntervalMillis = scheduler.drawElement(List.of(1_000, 3_000, 10_000));
+    faultPhaseTimeoutMs = scheduler.drawElement(List.of(400L, 2_500L, REQUEST_TIMEOUT_MS));
+    maxFaultIntervalMs = scheduler.drawElement(List.of(1_000, 3_000, 10_000));
     scheduler.scheduleTask(0, this::superviseWorkers);
-    scheduler.scheduleTask(maxFaultIntervalMillis, this::injectFaults);
+    scheduler.scheduleTask(maxFaultIntervalMs, this::injectFaults);
   }
 
   boolean isInFaultPhase() {
-    return scheduler.getTimeMillis() < FAULT_PHASE_MILLIS;
+    return scheduler.getTimeMillis() < FAULT_PHASE_MS;
   }
 
   double getMessageFaultProbability() {
@@ -89,16 +89,16 @@ final class WorkflowCluster {
   }
 
   /** A short timeout makes the outcome of more writes unknown. */
-  long getRequestTimeoutMillis() {
-    return isInFaultPhase() ? faultPhaseTimeoutMillis : REQUEST_TIMEOUT_MILLIS;
+  long getRequestTimeoutMs() {
+    return isInFaultPhase() ? faultPhaseTimeoutMs : REQUEST_TIMEOUT_MS;
   }
 
   /** After the faults, every clock shows the latest time that any has shown, so timers are due. */
   long readWallClock(StoreProcess node) {
-    maxClockOffsetMillis = Math.max(maxClockOffsetMillis, node.getClockOffsetMillis());
-    return INITIAL_WALL_CLOCK_MILLIS
+    maxClockOffsetMs = Math.max(maxClockOffsetMs, node.getClockOffsetMs());
+    return INITIAL_WALL_CLOCK_MS
         + scheduler.getTimeMillis()
-        + (isInFaultPhase() ? node.getClockOffsetMillis() : maxClockOffsetMillis);
+        + (isInFaultPhase() ? node.getClockOffsetMs() : maxClockOffsetMs);
   }
 
   /** Returns a node that considers itself the leader, possibly a deposed one, or else any node. */
@@ -133,9 +133,9 @@ final class WorkflowCluster {
   }
 
   /** Blocks the calling simulated thread. */
-  void sleepFor(long durationMillis) {
+  void sleepFor(long durationMs) {
     CompletableFuture<Boolean> end = new CompletableFuture<>();
-    scheduler.scheduleTask(durationMillis, () -> end.complete(true));
+    scheduler.scheduleTask(durationMs, () -> end.complete(true));
     end.join();
   }
 
@@ -148,12 +148,11 @@ final class WorkflowCluster {
 
   /** Runs the simulation until {@code condition} holds. A timeout violates liveness. */
   void waitUntil(BooleanSupplier condition, Supplier<String> failureDescription) {
-    waitUntil(condition, RECOVERY_TIMEOUT_MILLIS, failureDescription);
+    waitUntil(condition, RECOVERY_TIMEOUT_MS, failureDescription);
   }
 
-  void waitUntil(
-      BooleanSupplier condition, long timeoutMillis, Supplier<String> failureDescription) {
-    long deadlineMillis = scheduler.getTimeMillis() + timeoutMillis;
+  void waitUntil(BooleanSupplier condition, long timeoutMs, Supplier<String> failureDescription) {
+    long deadlineMillis = scheduler.getTimeMillis() + timeoutMs;
     while (!condition.getAsBoolean()) {
       if (scheduler.getTimeMillis() >= deadlineMillis) {
         throw new Violation(WorkflowInvariant.LIVENESS, failureDescription.get());
@@ -209,8 +208,7 @@ final class WorkflowCluster {
     if (!isInFaultPhase()) {
       return;
     }
-    scheduler.scheduleTask(
-        1L + scheduler.random.nextInt(maxFaultIntervalMillis), this::injectFaults);
+    scheduler.scheduleTask(1L + scheduler.random.nextInt(maxFaultIntervalMs), this::injectFaults);
     injectWorkerFault(drawLeaderHint(scheduler.drawElement(store.listGroupIds())));
   }
 
@@ -237,7 +235,7 @@ final class WorkflowCluster {
     }
     switch (fault) {
       case WORKER_CRASHED -> worker.crashProcess();
-      case WORKER_PAUSED -> worker.pauseProcess(scheduler.random.nextLong(MAX_FAULT_MILLIS));
+      case WORKER_PAUSED -> worker.pauseProcess(scheduler.random.nextLong(MAX_FAULT_MS));
       default -> worker.detachLink(scheduler.drawDuration(500));
     }
   }

@@ -131,7 +131,7 @@ class ReplicationTest {
 
   @Test
   void stalledStateMachineMovesLeadershipOnlyAfterSeveralSeconds() {
-    scenario.cluster.getNode(A).stateMachineStalledUntilMillis = scenario.getTimeMillis() + 20_000;
+    scenario.cluster.getNode(A).stateMachineStalledUntilMs = scenario.getTimeMillis() + 20_000;
     CompletableFuture<Response> write = scenario.proposeWrite(A);
     scenario.assertNever(() -> !scenario.getStatus(A).isLeader(), 5_000);
     scenario.runFor(3_000);
@@ -189,7 +189,7 @@ class ReplicationTest {
   void stallOfAllDisksAndStateMachinesDoesNotMoveLeadership() {
     for (long nodeId : List.of(A, B, C)) {
       stallDisk(nodeId, 3_000);
-      scenario.cluster.getNode(nodeId).stateMachineStalledUntilMillis =
+      scenario.cluster.getNode(nodeId).stateMachineStalledUntilMs =
           scenario.getTimeMillis() + 20_000;
     }
     CompletableFuture<Response> write = scenario.proposeWrite(A);
@@ -341,9 +341,8 @@ class ReplicationTest {
     scenario.assertNever(() -> !scenario.getStatus(A).isLeader(), 5_000);
   }
 
-  private void stallDisk(long nodeId, long durationMillis) {
-    scenario.cluster.getNode(nodeId).diskStalledUntilMillis =
-        scenario.getTimeMillis() + durationMillis;
+  private void stallDisk(long nodeId, long durationMs) {
+    scenario.cluster.getNode(nodeId).diskStalledUntilMs = scenario.getTimeMillis() + durationMs;
   }
 
   private Request createPaddedWrite(int paddingBytes) {

@@ -108,8 +108,8 @@ final class Scenario {
             senderId, FrameCodec.encodeFrame(List.of(new FrameCodec.GroupMessage(0, message))));
   }
 
-  void pauseNode(long nodeId, long durationMillis) {
-    cluster.getNode(nodeId).pausedUntilMillis = getTimeMillis() + durationMillis;
+  void pauseNode(long nodeId, long durationMs) {
+    cluster.getNode(nodeId).pausedUntilMs = getTimeMillis() + durationMs;
   }
 
   void crashNode(long nodeId) {
@@ -130,18 +130,16 @@ final class Scenario {
     cluster.getNode(nodeId).startProcess();
   }
 
-  void runFor(long durationMillis) {
-    cluster.scheduler.runFor(durationMillis);
+  void runFor(long durationMs) {
+    cluster.scheduler.runFor(durationMs);
   }
 
   void waitUntil(BooleanSupplier condition) {
     assertThat(cluster.scheduler.runUntil(condition, 30_000)).as("condition within 30 s").isTrue();
   }
 
-  void assertNever(BooleanSupplier condition, long durationMillis) {
-    assertThat(cluster.scheduler.runUntil(condition, durationMillis))
-        .as("forbidden state")
-        .isFalse();
+  void assertNever(BooleanSupplier condition, long durationMs) {
+    assertThat(cluster.scheduler.runUntil(condition, durationMs)).as("forbidden state").isFalse();
   }
 
   /** Heals the network and checks that all replicas reach the committed state. */

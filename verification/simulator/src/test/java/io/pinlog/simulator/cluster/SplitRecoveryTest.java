@@ -53,7 +53,7 @@ class SplitRecoveryTest {
 
   @Test
   void noVoterDropsTheChildSlotsBeforeTheSplitIsComplete() {
-    target.pausedUntilMillis = scheduler.getTimeMillis() + 500;
+    target.pausedUntilMs = scheduler.getTimeMillis() + 500;
     target.findReplica(PARENT_ID).stateMachine().corrupt = true;
     splitParent();
     CompletableFuture<Configuration> removal =
@@ -67,7 +67,7 @@ class SplitRecoveryTest {
 
   @Test
   void voterThatMissedTheEntryCompletesAQuorumOfAllVoters() {
-    target.pausedUntilMillis = scheduler.getTimeMillis() + 500;
+    target.pausedUntilMs = scheduler.getTimeMillis() + 500;
     target.findReplica(PARENT_ID).stateMachine().corrupt = true;
     splitParent();
     runClient(CHILD_ID);
@@ -81,8 +81,8 @@ class SplitRecoveryTest {
 
   @Test
   void lateEntryFillsAnOpenChildAfterItsOnlyCopyIsLost() {
-    follower.stateMachineStalledUntilMillis = scheduler.getTimeMillis() + 20_000;
-    target.stateMachineStalledUntilMillis = follower.stateMachineStalledUntilMillis;
+    follower.stateMachineStalledUntilMs = scheduler.getTimeMillis() + 20_000;
+    target.stateMachineStalledUntilMs = follower.stateMachineStalledUntilMs;
     splitParent();
     driveSplitUntil(() -> ClusterMaps.findGroup(cluster.splits.getMap(), CHILD_ID).isPresent());
     cluster.wipeNode(leader);

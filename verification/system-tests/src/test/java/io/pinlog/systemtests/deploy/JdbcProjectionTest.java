@@ -71,7 +71,7 @@ class JdbcProjectionTest {
         "reports",
         "(SELECT value FROM (SELECT ? AS value) input, pg_advisory_xact_lock_shared(value))");
     application.incrementStreams(STREAM_COUNT);
-    waitUntilSettled();
+    waitUntilCaughtUp();
     List<SqlLedger.Sample> samples = new ArrayList<>();
     List<SqlLedger.Sample> apiSamples = new ArrayList<>();
     try (ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
@@ -94,7 +94,7 @@ class JdbcProjectionTest {
       }
       tasks.forEach(Futures::await);
     }
-    waitUntilSettled();
+    waitUntilCaughtUp();
 
     Map<String, List<StreamRecord>> histories =
         IntStream.range(0, STREAM_COUNT)
@@ -127,7 +127,7 @@ class JdbcProjectionTest {
     deployLedger(1, "reports", "?");
     int streamCount = 200;
     application.incrementStreams(streamCount);
-    waitUntilSettled();
+    waitUntilCaughtUp();
 
     CompletableFuture<Integer> split =
         CompletableFuture.supplyAsync(() -> CLUSTER.splitPartition(CLUSTER.splitPartition(1)));
@@ -137,7 +137,7 @@ class JdbcProjectionTest {
       application.incrementStreams(streamCount);
       Polling.sleepFor(Duration.ofMillis(200));
     }
-    waitUntilSettled();
+    waitUntilCaughtUp();
     assertThat(ledger.readTotal()).isEqualTo(expectedTotal);
     assertThat(ledger.queryColumn("SELECT group_id FROM halves.pinlog_watermarks"))
         .contains(String.valueOf(await(split)));
@@ -147,7 +147,7 @@ class JdbcProjectionTest {
         .containsExactly(String.valueOf(Slots.COUNT));
 
     await(projections.startRebuild(application.name));
-    waitUntilSettled();
+    waitUntilCaughtUp();
     assertThat(ledger.readTotal()).isEqualTo(expectedTotal);
   }
 
@@ -168,7 +168,7 @@ class JdbcProjectionTest {
 
     ledger.queryColumn("CREATE VIEW public.report AS SELECT * FROM versions.total");
     deployLedger(2, "reports", "10 * ?");
-    waitUntilSettled();
+    waitUntilCaughtUp();
     assertThat(ledger.readTotal()).isEqualTo(10L * (STREAM_COUNT + 1));
     waitForError("the objects [view report] depend on the replaced schema");
     ledger.queryColumn("DROP VIEW public.report");
@@ -357,7 +357,7 @@ class JdbcProjectionTest {
     waitUntil(() -> roundCount.get() >= targetRoundCount);
   }
 
-  private void waitUntilSettled() {
+  private void waitUntilCaughtUp() {
     waitUntil(
         () ->
             getStatus().getPartitionsList().stream()

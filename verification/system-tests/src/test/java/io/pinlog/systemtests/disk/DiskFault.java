@@ -22,7 +22,7 @@ enum DiskFault {
   FREE_BYTES,
   WRITE_ERRNO,
   SYNC_ERRNO,
-  SYNC_DELAY_MILLIS,
+  SYNC_DELAY_MS,
   TABLES_ONLY;
 
   static final int EIO = 5;

@@ -18,15 +18,15 @@ import org.junit.jupiter.api.Test;
 
 /** Leadership leaves a disk that is slower than its peers, and a failed fsync stops the node. */
 final class SlowDiskTest extends FaultyDiskTestBase {
-  private static final long SLOW_MILLIS = 400;
-  private static final long HUNG_MILLIS = 3_600_000;
+  private static final long SLOW_MS = 400;
+  private static final long HUNG_MS = 3_600_000;
 
   @Test
   void leadershipLeavesASlowOrHungDiskAndReturnsAfterwards() {
-    for (long delayMillis : List.of(2 * SLOW_MILLIS, HUNG_MILLIS)) {
+    for (long delayMillis : List.of(2 * SLOW_MS, HUNG_MS)) {
       waitUntil(() -> readMetric(faultyNode, "pinlog_replicas_leading") > 0);
 
-      DiskFault.SYNC_DELAY_MILLIS.setValue(faultyNode, delayMillis);
+      DiskFault.SYNC_DELAY_MS.setValue(faultyNode, delayMillis);
 
       waitUntilStable(
           () ->
@@ -40,7 +40,7 @@ final class SlowDiskTest extends FaultyDiskTestBase {
 
   @Test
   void equallySlowDisksKeepTheirLeaderships() {
-    cluster.getNodes().forEach(node -> DiskFault.SYNC_DELAY_MILLIS.setValue(node, SLOW_MILLIS));
+    cluster.getNodes().forEach(node -> DiskFault.SYNC_DELAY_MS.setValue(node, SLOW_MS));
 
     AtomicLong previousTermSum = new AtomicLong();
     waitUntilStable(
@@ -51,7 +51,7 @@ final class SlowDiskTest extends FaultyDiskTestBase {
               && status.getBalanced()
               && status.getNodesList().stream()
                   .map(NodeStatus::getDisk)
-                  .allMatch(disk -> disk.getSyncLatencyMs() >= SLOW_MILLIS && !disk.getSlow());
+                  .allMatch(disk -> disk.getSyncLatencyMs() >= SLOW_MS && !disk.getSlow());
         });
   }
 

@@ -33,7 +33,7 @@ import org.slf4j.LoggerFactory;
 
 /** The jobs that this worker runs on the partitions that its node leads. Thread-safe. */
 public final class PartitionJobs {
-  private static final Logger LOGGER = LoggerFactory.getLogger(PartitionJobs.class);
+  private static final Logger LOG = LoggerFactory.getLogger(PartitionJobs.class);
   private static final Duration POLL_DURATION = Duration.ofMillis(200);
   private static final Duration EXPIRY_INTERVAL = Duration.ofSeconds(45);
   private static final int MAX_RUNNING_JOB_COUNT = 1024;
@@ -151,7 +151,7 @@ public final class PartitionJobs {
       job.progress = () -> outcome;
     } catch (RuntimeException | Error e) {
       if (!(e instanceof PinlogException) && !job.threads.isShutdown()) {
-        LOGGER.error("Job {} failed", key, e);
+        LOG.error("Job {} failed", key, e);
       }
       // An error after an interrupt says nothing about the streams, so the poller must retry.
       job.error =
@@ -191,7 +191,7 @@ public final class PartitionJobs {
     }
     Standby standby = standbys.findOrStartStandby(key.groupId(), handoff.getStandbyTargetsList());
     runGate(key, job, standby)
-        .ifPresent(lag -> LOGGER.warn("Job {}: {}", key, lag.getFailure().getMessage()));
+        .ifPresent(lag -> LOG.warn("Job {}: {}", key, lag.getFailure().getMessage()));
     task.handOffPartition(scan);
     standby.stopFollowing();
   }

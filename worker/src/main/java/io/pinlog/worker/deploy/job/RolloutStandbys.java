@@ -18,7 +18,7 @@ import org.slf4j.LoggerFactory;
  * preparation job, so no job learns that the rollout has failed elsewhere. Thread-safe.
  */
 final class RolloutStandbys {
-  private static final Logger LOGGER = LoggerFactory.getLogger(RolloutStandbys.class);
+  private static final Logger LOG = LoggerFactory.getLogger(RolloutStandbys.class);
   private static final Duration POLL_INTERVAL = Duration.ofSeconds(3);
 
   private final WorkerContext context;
@@ -65,7 +65,7 @@ final class RolloutStandbys {
           .filter(standby -> !usedTargets.contains(standby.getTargets().listTargets()))
           .forEach(Standby::stopFollowing);
     } catch (RuntimeException | OutOfMemoryError e) {
-      LOGGER.debug("Cannot read the rollouts of {} standbys", candidates.size(), e);
+      LOG.debug("Cannot read the rollouts of {} standbys", candidates.size(), e);
     }
   }
 
