@@ -114,7 +114,7 @@ final class RetentionJob implements AutoCloseable {
   /** Returns the delay until the type has more work. Its failure does not stop the other types. */
   private Duration processType(RetentionState state, TypeRetention type) {
     RetentionPolicy policy = type.getPolicy();
-    Supplier<PolicyRunner.Watermark> watermark = Suppliers.memoize(() -> readWatermark(type))::get;
+    Supplier<PolicyRunner.Watermark> watermark = Suppliers.memoize(() -> readWatermark(type));
     try {
       Duration delay = trimNotices(type, watermark);
       if (RetentionPolicies.isActive(policy)) {
