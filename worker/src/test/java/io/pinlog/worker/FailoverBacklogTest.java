@@ -173,6 +173,7 @@ class FailoverBacklogTest extends WorkerTestBase {
   void followerLoadsAndReplaysAReleaseBeforeItsFirstSignal() {
     TestWorker follower = worker;
     partition.startWorker().sendDeposit(STREAM, 1);
+    partition.deleteSnapshot(STREAM, ORIGINAL);
     Response.Builder status = Response.newBuilder();
     status
         .getClusterBuilder()

@@ -1,5 +1,6 @@
 package io.pinlog.worker;
 
+import static io.pinlog.worker.AccountReleases.ORIGINAL;
 import static io.pinlog.worker.TestPartition.assignVersion;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -130,6 +131,7 @@ class LogicIsolationTest extends WorkerTestBase {
   void uninterruptibleReplayParksItsStream() {
     worker.sendDeposit(STREAM, 1);
     worker.sendSignal(STREAM, "Fail", BLOCKING_INPUT);
+    partition.deleteSnapshot(STREAM, ORIGINAL);
     blockCalls("block:step");
     assertThat(
             assertFailure(worker.startDeposit(STREAM, "r", 1), ErrorCode.STREAM_PARKED)

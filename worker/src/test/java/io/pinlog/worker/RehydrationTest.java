@@ -51,12 +51,42 @@ class RehydrationTest extends WorkerTestBase {
   }
 
   @Test
+  void smallStateIsLoadedWithoutRecords() {
+    appendHistory();
+    worker.sendDeposit(STREAM, 1);
+    restartWorker();
+
+    assertThat(worker.getBalance(STREAM)).isEqualTo(RECORD_COUNT + 1);
+    assertThat(worker.readRecordCount).hasValue(0);
+  }
+
+  @Test
   void snapshotsBoundTheReplayedTail() {
+    worker.sendDeposit(STREAM, 0);
+    startTimersUntilLarge();
     appendHistory();
     restartWorker();
 
     assertThat(worker.getBalance(STREAM)).isEqualTo(RECORD_COUNT);
     assertThat(worker.readRecordCount).hasValueLessThan(256);
+  }
+
+  @Test
+  void stateThatOutgrowsTheHeadKeepsItsLastSnapshot() {
+    worker.sendDeposit(STREAM, 7);
+    startTimersUntilLarge();
+    restartWorker();
+
+    assertThat(worker.getBalance(STREAM)).isEqualTo(7);
+    assertThat(worker.readRecordCount).hasValue(1);
+  }
+
+  private void startTimersUntilLarge() {
+    for (int index = 0; partition.loadStream(STREAM, ORIGINAL).getRecordsCount() == 0; index++) {
+      assertThat(index).isLessThan(100);
+      worker.sendSignal(
+          STREAM, "StartTimer", "{'name':'t%d','delayMs':86400000,'amount':0}".formatted(index));
+    }
   }
 
   @Test
@@ -119,10 +149,11 @@ class RehydrationTest extends WorkerTestBase {
   void evictedStreamsAreRehydrated() {
     worker = partition.startWorker(Duration.ofSeconds(30), 256 << 10);
     IntStream.range(0, 1000).forEach(index -> worker.sendDeposit("account/" + index, index));
+    int previousCount = worker.rehydrationCount.get();
 
     IntStream.range(0, 1000)
         .forEach(index -> assertThat(worker.getBalance("account/" + index)).isEqualTo(index));
-    assertThat(worker.readRecordCount).hasValueGreaterThan(900);
+    assertThat(worker.rehydrationCount.get() - previousCount).isGreaterThan(500);
   }
 
   @Test

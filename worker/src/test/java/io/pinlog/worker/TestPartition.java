@@ -15,6 +15,7 @@ import io.pinlog.api.v1.PartitionState;
 import io.pinlog.api.v1.Request;
 import io.pinlog.api.v1.RequestBatch;
 import io.pinlog.api.v1.Response;
+import io.pinlog.api.v1.SnapshotKey;
 import io.pinlog.api.v1.StreamHead;
 import io.pinlog.api.v1.StreamRecord;
 import io.pinlog.api.v1.StreamTypeDeployment;
@@ -133,6 +134,16 @@ final class TestPartition implements RequestExecutor, AutoCloseable {
     return Futures.await(
         store.loadStream(
             LoadStreamRequest.newBuilder().setStreamId(streamId).setRelease(release).build()));
+  }
+
+  /** Makes the stream's next load replay its history. */
+  void deleteSnapshot(String streamId, ByteString release) {
+    Futures.await(
+        new StoreClient(this)
+            .deleteSnapshots(
+                GROUP_ID,
+                List.of(
+                    SnapshotKey.newBuilder().setStreamId(streamId).setRelease(release).build())));
   }
 
   StreamHead getHead(String streamId) {

@@ -1,5 +1,6 @@
 package io.pinlog.core.command;
 
+import com.google.protobuf.ByteString;
 import io.pinlog.api.v1.AppendRequest;
 import io.pinlog.api.v1.Request;
 import io.pinlog.core.history.StreamKey;
@@ -11,14 +12,20 @@ public sealed interface Command {
   record Parsed(Request request) implements Command {}
 
   /** A valid {@link AppendRequest}. */
-  record Append(StreamKey stream, long epoch, long expectedPosition, List<EncodedRecord> records)
+  record Append(
+      StreamKey stream,
+      long epoch,
+      long expectedPosition,
+      List<EncodedRecord> records,
+      ByteString headSnapshots)
       implements Command {
     public static Append fromRequest(StreamKey stream, AppendRequest request) {
       return new Append(
           stream,
           request.getEpoch(),
           request.getExpectedPosition(),
-          request.getRecordsList().stream().map(EncodedRecord::fromMessage).toList());
+          request.getRecordsList().stream().map(EncodedRecord::fromMessage).toList(),
+          request.getHeadSnapshots());
     }
   }
 }

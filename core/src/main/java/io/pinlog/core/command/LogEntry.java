@@ -116,6 +116,7 @@ public record LogEntry(RequestBatchOrBuilder header, List<Command> commands) {
     byte[] streamId = {};
     long epoch = 0;
     long expectedPosition = 0;
+    ByteString headSnapshots = ByteString.EMPTY;
     List<EncodedRecord> records = new ArrayList<>(1);
     for (int tag = input.readTag(); tag != 0; tag = input.readTag()) {
       switch (tag) {
@@ -124,6 +125,8 @@ public record LogEntry(RequestBatchOrBuilder header, List<Command> commands) {
         case AppendRequest.EPOCH_FIELD_NUMBER << TYPE_BITS | VARINT -> epoch = input.readInt64();
         case AppendRequest.EXPECTED_POSITION_FIELD_NUMBER << TYPE_BITS | VARINT ->
             expectedPosition = input.readInt64();
+        case AppendRequest.HEAD_SNAPSHOTS_FIELD_NUMBER << TYPE_BITS | DELIMITED ->
+            headSnapshots = input.readBytes();
         case AppendRequest.RECORDS_FIELD_NUMBER << TYPE_BITS | DELIMITED -> {
           int appendLimit = append.enterMessage();
           records.add(EncodedRecord.readRecord(append));
@@ -133,6 +136,7 @@ public record LogEntry(RequestBatchOrBuilder header, List<Command> commands) {
       }
     }
     append.exitMessage(outerLimit);
-    return new Command.Append(new StreamKey(slot, streamId), epoch, expectedPosition, records);
+    return new Command.Append(
+        new StreamKey(slot, streamId), epoch, expectedPosition, records, headSnapshots);
   }
 }

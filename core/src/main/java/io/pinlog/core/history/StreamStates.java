@@ -37,6 +37,7 @@ public final class StreamStates {
             .setMigrated(head.getMigrated())
             .setPinPosition(stream.getPinPosition())
             .setLastKind(stream.getLastKind())
+            .setHeadSnapshots(stream.getHeadSnapshots())
             .setTaskCount(stream.getTaskCount());
     if (head.hasPin()) {
       state.setPin(head.getPin());
@@ -72,6 +73,7 @@ public final class StreamStates {
             .setHead(head)
             .setPinPosition(state.getPinPosition())
             .setLastKind(state.getLastKind())
+            .setHeadSnapshots(state.getHeadSnapshots())
             .setTaskCount(state.getTaskCount());
     if (state.hasOwnership()) {
       stream.setOwnership(state.getOwnership());

@@ -2,6 +2,7 @@ package io.pinlog.core.partition;
 
 import com.google.protobuf.ByteString;
 import io.pinlog.api.Deployments;
+import io.pinlog.api.HeadSnapshots;
 import io.pinlog.api.Slots;
 import io.pinlog.api.StreamIds;
 import io.pinlog.api.v1.ApplicationOwnership;
@@ -10,15 +11,19 @@ import io.pinlog.api.v1.ListUnusedSnapshotsRequest;
 import io.pinlog.api.v1.ListUnusedSnapshotsResponse;
 import io.pinlog.api.v1.Snapshot;
 import io.pinlog.api.v1.SnapshotKey;
+import io.pinlog.api.v1.StoredStream;
 import io.pinlog.api.v1.StreamHead;
+import io.pinlog.api.v1.StreamState;
+import io.pinlog.api.v1.StreamStateOrBuilder;
 import io.pinlog.core.history.HistoryReader;
 import io.pinlog.core.history.HistoryTransaction;
 import io.pinlog.core.history.StoredMessages;
 import io.pinlog.core.history.StreamKey;
+import io.pinlog.core.history.StreamStates;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
-/** The latest snapshot of each stream and release. */
+/** The latest snapshot of each stream and release: in the stream's head, or else in a table. */
 final class Snapshots {
   /** Bounds the work of a listing page, and the size of the deletion that follows it. */
   private static final int MAX_EXAMINED_BYTES = 256 << 10;
@@ -43,14 +48,41 @@ final class Snapshots {
     if (!digest.equals(snapshot.getDigest())) {
       return;
     }
-    Snapshot existing = isAtHead ? null : findSnapshot(transaction, stream, snapshot.getRelease());
+    Snapshot existing = isAtHead ? null : findInTable(transaction, stream, snapshot.getRelease());
     if (existing == null || existing.getPosition() <= position) {
       transaction.putValue(
           Tables.SNAPSHOTS, createKey(stream, snapshot.getRelease()), snapshot.toByteString());
     }
   }
 
+  /** Keeps the snapshots in {@code head} that {@code nextEntries} do not replace. */
+  static void moveToTable(
+      HistoryTransaction transaction,
+      StreamKey stream,
+      StreamStateOrBuilder head,
+      ByteString nextEntries) {
+    for (Snapshot.Builder entry :
+        HeadSnapshots.decodeEntries(head.getHeadSnapshots(), nextEntries)) {
+      transaction.putValue(
+          Tables.SNAPSHOTS,
+          createKey(stream, entry.getRelease()),
+          entry
+              .setStreamId(stream.getStreamId())
+              .setPosition(head.getNextPosition() - 1)
+              .setDigest(head.getDigest())
+              .build()
+              .toByteString());
+    }
+  }
+
   static @Nullable Snapshot findSnapshot(
+      HistoryReader reader, StreamKey stream, StoredStream state, ByteString release) {
+    Snapshot inHead =
+        HeadSnapshots.findSnapshot(state.getHeadSnapshots(), state.getHead(), release);
+    return inHead != null ? inHead : findInTable(reader, stream, release);
+  }
+
+  private static @Nullable Snapshot findInTable(
       HistoryReader reader, StreamKey stream, ByteString release) {
     return reader.getMessage(Tables.SNAPSHOTS, createKey(stream, release), Snapshot.parser());
   }
@@ -95,8 +127,24 @@ final class Snapshots {
 
   static void deleteSnapshots(CommandContext context, DeleteSnapshotsRequest request) {
     for (SnapshotKey key : request.getKeysList()) {
-      context.transaction.deleteValue(
-          Tables.SNAPSHOTS, createKey(new StreamKey(key.getStreamId()), key.getRelease()));
+      StreamKey stream = new StreamKey(key.getStreamId());
+      context.transaction.deleteValue(Tables.SNAPSHOTS, createKey(stream, key.getRelease()));
+      if (Slots.containsSlot(context.slots, stream.getSlot())) {
+        deleteFromHead(context.transaction, stream, key.getRelease());
+      }
+    }
+  }
+
+  private static void deleteFromHead(
+      HistoryTransaction transaction, StreamKey stream, ByteString release) {
+    StreamState.Builder head = StreamStates.parseMutableState(transaction.getStreamState(stream));
+    ByteString remaining =
+        HeadSnapshots.decodeEntries(head.getHeadSnapshots(), ByteString.EMPTY).stream()
+            .filter(entry -> !entry.getRelease().equals(release))
+            .map(entry -> HeadSnapshots.encodeEntry(entry.build()))
+            .reduce(ByteString.EMPTY, ByteString::concat);
+    if (remaining.size() < head.getHeadSnapshots().size()) {
+      transaction.putStreamState(stream, head.setHeadSnapshots(remaining).build().toByteString());
     }
   }
 

@@ -74,6 +74,7 @@ final class StreamCommands {
       }
       writer.setParking(null);
     }
+    writer.replaceHeadSnapshots(request.headSnapshots());
     long firstEpoch = appendRecord(first, request.epoch());
     long epoch = firstEpoch;
     for (int index = 1; index < request.records().size(); index++) {

@@ -176,7 +176,7 @@ final class StreamQueries {
   }
 
   private @Nullable Snapshot findSnapshot(ByteString release) {
-    return release.isEmpty() ? null : Snapshots.findSnapshot(view, stream, release);
+    return release.isEmpty() ? null : Snapshots.findSnapshot(view, stream, state, release);
   }
 
   /**

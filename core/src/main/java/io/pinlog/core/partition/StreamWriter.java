@@ -4,6 +4,7 @@ import static io.pinlog.core.partition.Refusals.createRefusal;
 
 import com.google.protobuf.ByteString;
 import io.pinlog.api.FeatureLevels;
+import io.pinlog.api.HeadSnapshots;
 import io.pinlog.api.Tasks;
 import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.api.v1.Ownership;
@@ -36,6 +37,7 @@ final class StreamWriter {
   private final Statistics.@Nullable Category originalCategory;
   private final StreamState.Builder state;
   private final PendingTasks tasks;
+  private boolean headSnapshotsReplaced;
 
   StreamWriter(CommandContext context, StreamKey stream) {
     this.context = context;
@@ -102,7 +104,24 @@ final class StreamWriter {
     return Pin.newBuilder().setSchemaVersion(event.getPayload().getSchemaVersion()).build();
   }
 
+  /**
+   * Sets the snapshots that describe the stream after this writer's records, so it must precede
+   * them. Snapshots are a cache, so invalid {@code entries} count as none.
+   */
+  void replaceHeadSnapshots(ByteString entries) {
+    ByteString next =
+        context.featureLevel >= FeatureLevels.SECOND_LEVEL && HeadSnapshots.isValid(entries)
+            ? entries
+            : ByteString.EMPTY;
+    Snapshots.moveToTable(context.transaction, stream, state, next);
+    state.setHeadSnapshots(next);
+    headSnapshotsReplaced = true;
+  }
+
   void appendRecord(EncodedRecord encoded, long epoch) {
+    if (!headSnapshotsReplaced) {
+      replaceHeadSnapshots(ByteString.EMPTY);
+    }
     StreamRecordOrBuilder record = encoded.header();
     long position = state.getNextPosition();
     RecordKind kind = record.getKind();

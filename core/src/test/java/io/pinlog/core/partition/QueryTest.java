@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import io.pinlog.api.Hashes;
+import io.pinlog.api.HeadSnapshots;
 import io.pinlog.api.SerializedRecords;
 import io.pinlog.api.Slots;
 import io.pinlog.api.v1.ErrorCode;
@@ -110,6 +111,31 @@ class QueryTest extends PartitionFixture {
     applySuccessfully(createInstallation(2, RELEASE_B));
     handOff(createApplicationHandoff("worker", epoch, 2));
     assertThat(loadStream(load).hasSnapshot()).isFalse();
+  }
+
+  @Test
+  void storesValidHeadSnapshotsFromTheSecondLevelAndLosesNone() {
+    long epoch = deployApplication();
+    LoadStreamRequest.Builder load =
+        LoadStreamRequest.newBuilder().setStreamId(CLAIM).setRelease(RELEASE_A);
+    appendStep(epoch, 0, "a", HeadSnapshots.encodeEntry(createSnapshot(0, "a")));
+    assertThat(loadStream(load).hasSnapshot()).isFalse();
+
+    raiseFeatureLevel();
+    appendStep(epoch, 1, "b", HeadSnapshots.encodeEntry(createSnapshot(1, "b")));
+    assertThat(loadStream(load).getSnapshot()).isEqualTo(createSnapshot(1, "b"));
+    assertThat(loadStream(load.clone().setRelease(RELEASE_B)).hasSnapshot()).isFalse();
+
+    appendStep(epoch, 2, "c", HeadSnapshots.encodeEntry(createSnapshot(2, "c")).substring(0, 37));
+    assertThat(loadStream(load).getSnapshot()).isEqualTo(createSnapshot(1, "b"));
+    assertThat(loadStream(load).getRecordsCount()).isEqualTo(1);
+  }
+
+  private void appendStep(long epoch, long position, String requestId, ByteString headSnapshots) {
+    Request.Builder request =
+        createAppend(CLAIM, epoch, position, createStep(requestId)).toBuilder();
+    request.getStoreCommandBuilder().getAppendBuilder().setHeadSnapshots(headSnapshots);
+    applySuccessfully(request.build());
   }
 
   @Test

@@ -1,6 +1,7 @@
 package io.pinlog.storage.runs;
 
 import com.google.protobuf.ByteString;
+import io.pinlog.api.HeadCache;
 import io.pinlog.core.history.StreamKey;
 import io.pinlog.storage.runs.file.BloomFilters;
 import io.pinlog.storage.runs.file.Bytes;

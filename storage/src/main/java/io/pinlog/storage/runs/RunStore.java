@@ -1,6 +1,7 @@
 package io.pinlog.storage.runs;
 
 import com.google.protobuf.ByteString;
+import io.pinlog.api.HeadCache;
 import io.pinlog.api.v1.SlotRange;
 import io.pinlog.core.history.HistoryStore;
 import io.pinlog.core.history.HistoryTransaction;
@@ -11,6 +12,7 @@ import io.pinlog.core.replica.StateImport;
 import io.pinlog.storage.runs.PurgeProgress.Phase;
 import io.pinlog.storage.runs.file.Manifest;
 import io.pinlog.storage.runs.file.RunFile;
+import io.pinlog.storage.runs.file.RunKeys;
 import io.pinlog.storage.runs.file.RunSet;
 import io.pinlog.storage.runs.memtable.Memtable;
 import java.io.IOException;
@@ -54,7 +56,11 @@ final class RunStore implements HistoryStore {
             Commit.createForManifest(manifest, environment),
             () -> environment.enqueueFlush(this));
     RunFile.releaseRuns(manifest.runs().all);
-    headCache = new HeadCache(environment::getHeadCacheShare, () -> files.getManifest().hashSeed());
+    headCache =
+        new HeadCache(
+            environment::getHeadCacheShare,
+            (key, offset, length) ->
+                RunKeys.hashKey(key, offset, length, files.getManifest().hashSeed()));
   }
 
   @Override

@@ -1,6 +1,7 @@
 package io.pinlog.storage.runs;
 
 import com.google.protobuf.ByteString;
+import io.pinlog.api.HeadCache;
 import io.pinlog.api.v1.SlotRange;
 import io.pinlog.core.history.HistoryTransaction;
 import io.pinlog.core.history.QueueCache;

@@ -205,7 +205,8 @@ public final class HistoryReplayer {
     return new HydratedState(release, WorkflowInstance.createEmpty(head.getStreamId()), 0);
   }
 
-  private @Nullable HydratedState restoreSnapshot(
+  /** Returns null if {@code snapshot} is unreadable, or precedes the pin of {@code head}. */
+  public @Nullable HydratedState restoreSnapshot(
       Snapshot snapshot, StreamHead head, ByteString releaseId, LogicRunner runner) {
     Release release = releases.getRelease(releaseId);
     try {

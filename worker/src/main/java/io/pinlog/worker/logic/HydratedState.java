@@ -60,6 +60,11 @@ public final class HydratedState {
     replayCost = 0;
   }
 
+  /** Sets the expected size of the next snapshot. */
+  public void setSnapshotBytes(long byteCount) {
+    snapshotBytes = byteCount;
+  }
+
   public long getSnapshotBytes() {
     return snapshotBytes;
   }

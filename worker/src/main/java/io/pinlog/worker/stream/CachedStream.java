@@ -1,8 +1,9 @@
 package io.pinlog.worker.stream;
 
 import com.google.protobuf.ByteString;
-import io.pinlog.api.Slots;
+import io.pinlog.api.HeadSnapshots;
 import io.pinlog.api.Tasks;
+import io.pinlog.api.v1.Snapshot;
 import io.pinlog.api.v1.StreamHead;
 import io.pinlog.api.v1.StreamRecord;
 import io.pinlog.worker.logic.HydratedState;
@@ -23,11 +24,14 @@ final class CachedStream {
   static final int TYPICAL_WEIGHT = BASE_WEIGHT + STATE_BASE_WEIGHT;
 
   final String streamId;
-  final int slot;
+  final PackedStreams.Key key;
 
   private volatile StreamHead head;
   // One state per release, each at the head. Other threads read only the releases.
   private volatile List<HydratedState> states = List.of();
+
+  /** {@link HeadSnapshots} of the small states, which are restored only when they are needed. */
+  private volatile ByteString snapshots;
 
   /** The part of the stream's epoch that does not come from its slot range. */
   long minimumEpoch;
@@ -52,10 +56,11 @@ final class CachedStream {
 
   long lastUseNanos;
 
-  CachedStream(String streamId) {
-    this.streamId = streamId;
-    slot = Slots.computeSlot(streamId);
-    head = StreamHead.newBuilder().setStreamId(streamId).build();
+  CachedStream(PackedStreams.Key key, StreamHead head, ByteString snapshots) {
+    this.key = key;
+    this.streamId = key.streamId;
+    this.head = head;
+    this.snapshots = snapshots;
   }
 
   StreamHead getHead() {
@@ -67,6 +72,7 @@ final class CachedStream {
     if (stored.getNextPosition() != head.getNextPosition()
         || !stored.getDigest().equals(head.getDigest())) {
       states = List.of();
+      snapshots = ByteString.EMPTY;
     }
     // The stored digest may be a slice that keeps a whole response in memory.
     head =
@@ -96,10 +102,12 @@ final class CachedStream {
   }
 
   /** Advances the head past committed records. After an error, no state differs from the head. */
-  void advanceHead(StreamHead nextHead, Supplier<List<HydratedState>> nextStates) {
+  void advanceHead(
+      StreamHead nextHead, ByteString nextSnapshots, Supplier<List<HydratedState>> nextStates) {
     List<HydratedState> current = List.of();
     try {
       head = nextHead;
+      snapshots = nextSnapshots;
       current = nextStates.get();
     } finally {
       // Most steps keep the list, which has already survived its garbage collections.
@@ -124,7 +132,32 @@ final class CachedStream {
 
   /** Returns false for an empty {@code release}, such as an absent shadow. */
   boolean lacksState(ByteString release) {
-    return !release.isEmpty() && findState(release) == null;
+    return !release.isEmpty()
+        && findState(release) == null
+        && !HeadSnapshots.containsRelease(snapshots, release);
+  }
+
+  ByteString getSnapshots() {
+    return snapshots;
+  }
+
+  @Nullable Snapshot findSnapshot(ByteString release) {
+    return HeadSnapshots.findSnapshot(snapshots, head, release);
+  }
+
+  @SuppressWarnings("NonAtomicVolatileUpdate") // There is one writer.
+  void addSnapshot(Snapshot snapshot) {
+    snapshots = snapshots.concat(HeadSnapshots.encodeEntry(snapshot));
+  }
+
+  /** Returns whether the head and the snapshots hold everything that this object knows. */
+  boolean canPack() {
+    for (HydratedState state : states) {
+      if (!HeadSnapshots.containsRelease(snapshots, state.getRelease())) {
+        return false;
+      }
+    }
+    return !invalidated && !snapshots.isEmpty();
   }
 
   void addState(HydratedState state) {

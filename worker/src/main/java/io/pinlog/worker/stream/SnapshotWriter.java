@@ -1,5 +1,6 @@
 package io.pinlog.worker.stream;
 
+import io.pinlog.api.HeadSnapshots;
 import io.pinlog.api.PinlogException;
 import io.pinlog.api.v1.Snapshot;
 import io.pinlog.client.StoreClient;
@@ -40,6 +41,14 @@ final class SnapshotWriter {
   }
 
   /**
+   * Estimates {@link #isDue} for an uncached state, after records that end at {@code nextPosition}.
+   */
+  static boolean endsInterval(long nextPosition, int recordCount, long cost) {
+    return nextPosition % Math.ceilDiv(HydratedState.MIN_SNAPSHOT_COST * recordCount, cost)
+        < recordCount;
+  }
+
+  /**
    * Returns a snapshot of {@code instance}, which is {@code addedCost} ahead of {@code state}, if
    * one is due.
    */
@@ -59,6 +68,31 @@ final class SnapshotWriter {
       state.recordSnapshot(2 * (state.getReplayCost() + addedCost));
       return null;
     }
+  }
+
+  /**
+   * Returns a snapshot of {@code instance} if it fits the stream's head. After one that is larger
+   * or fails, {@code state} has none until {@link #createIfDue} finds it small again.
+   */
+  static @Nullable Snapshot createIfSmall(
+      HydratedState state, WorkflowInstance instance, LogicRunner runner) {
+    if (!instance.hasDefinition()
+        || Math.max(state.getSnapshotBytes(), instance.getMeasuredStateBytes())
+            > HeadSnapshots.MAX_STATE_BYTES) {
+      return null;
+    }
+    try {
+      Snapshot snapshot =
+          runner.runLogic(
+              new CallKey(CallKind.SNAPSHOT, state.getRelease()), instance::createSnapshot);
+      if (snapshot.getState().size() <= HeadSnapshots.MAX_STATE_BYTES) {
+        return snapshot;
+      }
+    } catch (PinlogException e) {
+      // The next snapshot that is due reports it.
+    }
+    state.setSnapshotBytes(HeadSnapshots.MAX_STATE_BYTES + 1);
+    return null;
   }
 
   /** Stores a snapshot of the current instance of {@code state}. It does not block. */

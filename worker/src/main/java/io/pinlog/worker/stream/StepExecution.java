@@ -3,6 +3,7 @@ package io.pinlog.worker.stream;
 import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
+import io.pinlog.api.HeadSnapshots;
 import io.pinlog.api.PinlogException;
 import io.pinlog.api.v1.Failure;
 import io.pinlog.api.v1.Pin;
@@ -33,7 +34,10 @@ import org.jspecify.annotations.Nullable;
  */
 final class StepExecution {
   private record StateUpdate(
-      HydratedState state, WorkflowInstance instance, @Nullable Snapshot snapshot) {}
+      HydratedState state,
+      WorkflowInstance instance,
+      @Nullable Snapshot snapshot,
+      boolean isInHead) {}
 
   private final StreamSession session;
   private final HydratedState servingState;
@@ -45,6 +49,7 @@ final class StepExecution {
   private @Nullable WorkflowInstance shadowInstance;
   private long byteCount;
   private long cost;
+  private ByteString headSnapshots = ByteString.EMPTY;
 
   private StepExecution(
       StreamSession session, HydratedState servingState, @Nullable HydratedState shadowState) {
@@ -237,7 +242,7 @@ final class StepExecution {
     if (standby != null && session.hasRecords()) {
       advanceStandby(standby);
     }
-    session.startAppend(records, answers);
+    session.startAppend(records, headSnapshots, answers);
   }
 
   /** Waits for the append. Returns false if one of its request IDs is already stored. */
@@ -247,7 +252,9 @@ final class StepExecution {
     }
     LogicLog.writeMessages(session.streamId, logMessages);
     for (StateUpdate update : updates) {
-      if (update.snapshot() != null) {
+      if (update.snapshot() != null && update.isInHead()) {
+        update.state().recordSnapshot(update.snapshot().getState().size());
+      } else if (update.snapshot() != null) {
         session.services.snapshots().writeSnapshot(update.state(), update.snapshot());
       }
     }
@@ -278,8 +285,18 @@ final class StepExecution {
   private void addUpdate(HydratedState state, WorkflowInstance next) {
 
     SnapshotWriter snapshots = session.services.snapshots();
-    Snapshot snapshot = snapshots.createIfDue(state, next, cost, session.runner);
-    updates.add(new StateUpdate(state, next, snapshot));
+    Snapshot small =
+        session.canStoreHeadSnapshots()
+            ? SnapshotWriter.createIfSmall(state, next, session.runner)
+            : null;
+    if (small != null) {
+      headSnapshots = headSnapshots.concat(HeadSnapshots.encodeEntry(small));
+      updates.add(new StateUpdate(state, next, small, true));
+    } else {
+      updates.add(
+          new StateUpdate(
+              state, next, snapshots.createIfDue(state, next, cost, session.runner), false));
+    }
   }
 
   private void advanceStandby(Standby standby) {
@@ -287,9 +304,11 @@ final class StepExecution {
     if (release.isEmpty()) {
       return;
     }
-    HydratedState state = session.stream.findState(release);
+    HydratedState state = session.findCachedState(release);
     if (state == null) {
-      if (SnapshotWriter.isDue(servingState, cost)) {
+      if (updates.getFirst().isInHead()
+          ? SnapshotWriter.endsInterval(instance.getNextPosition(), records.size(), cost)
+          : SnapshotWriter.isDue(servingState, cost)) {
         standby.queueStream(session.getHead());
       }
     } else if (!state.equals(servingState) && !state.equals(shadowState)) {

@@ -1,6 +1,7 @@
 package io.pinlog.worker.stream;
 
 import com.google.protobuf.ByteString;
+import io.pinlog.api.v1.StreamHead;
 import io.pinlog.worker.logic.ReleaseCache;
 import java.time.Duration;
 import java.util.Collections;
@@ -14,19 +15,18 @@ import org.jspecify.annotations.Nullable;
  * The streams that are kept in memory between operations, bounded by estimated heap use.
  * Thread-safe.
  *
- * <p>Eviction uses the CLOCK algorithm, so a hit writes no reference. A cache that reorders a
- * linked list on each hit costs several cache misses and garbage collector barriers
- * (journal/step-speed.md).
+ * <p>A stream is either in {@link PackedStreams} or an object. Eviction of objects uses the CLOCK
+ * algorithm, so a hit writes no reference. A cache that reorders a linked list on each hit costs
+ * several cache misses and garbage collector barriers (journal/step-speed.md).
  */
 final class StreamCache {
   private static final int MAX_REUSE_COUNT = 3;
   private static final int MAX_SPARED_COUNT = 64;
-  private static final int MAX_SAMPLE_WEIGHT = 16 << 10;
   private static final long EXPIRY_INTERVAL_NANOS = Duration.ofMinutes(1).toNanos();
 
   private final Map<String, CachedStream> streams;
   private final long maxWeight;
-  private final EvictionSampler sampler = new EvictionSampler();
+  private final PackedStreams packedStreams;
 
   private volatile long nextExpiryNanos = Long.MIN_VALUE;
 
@@ -35,31 +35,28 @@ final class StreamCache {
   private Iterator<CachedStream> clockHand = Collections.emptyIterator();
 
   StreamCache(long maxBytes) {
-    maxWeight = maxBytes;
+    packedStreams = new PackedStreams(maxBytes / 3);
+    maxWeight = maxBytes - maxBytes / 3;
     // Resizing a large table would stall the steps for tens of milliseconds.
     streams =
-        new ConcurrentHashMap<>(Math.clamp(maxBytes / CachedStream.TYPICAL_WEIGHT, 16, 1 << 24));
+        new ConcurrentHashMap<>(Math.clamp(maxWeight / CachedStream.TYPICAL_WEIGHT, 16, 1 << 24));
   }
 
   /** Does not count as a use of the stream. */
   @Nullable CachedStream findStream(String streamId) {
-    return streams.get(streamId);
+    CachedStream stream = streams.get(streamId);
+    return stream != null ? stream : packedStreams.findStream(new PackedStreams.Key(streamId));
   }
 
   CachedStream getOrCreateStream(String streamId) {
-    CachedStream stream = streams.get(streamId);
+    CachedStream stream = streams.isEmpty() ? null : streams.get(streamId);
     if (stream == null) {
-      sampler.recordMiss();
-      return new CachedStream(streamId);
-    }
-    // A stream with two states is part of a deploy in progress.
-    if (sampler.recordHit()
-        && stream.cachedWeight <= MAX_SAMPLE_WEIGHT
-        && stream.getStates().size() == 1) {
-      removeStream(stream);
-      CachedStream replacement = new CachedStream(streamId);
-      replacement.reuseCount = stream.reuseCount;
-      return replacement;
+      PackedStreams.Key key = new PackedStreams.Key(streamId);
+      CachedStream unpacked = packedStreams.findStream(key);
+      return unpacked != null
+          ? unpacked
+          : new CachedStream(
+              key, StreamHead.newBuilder().setStreamId(streamId).build(), ByteString.EMPTY);
     }
     stream.reuseCount = Math.min(stream.reuseCount + 1, MAX_REUSE_COUNT);
     return stream;
@@ -67,6 +64,23 @@ final class StreamCache {
 
   /** Adds {@code stream} if it exists, and updates its weight if that has changed by a quarter. */
   void retainStream(CachedStream stream, long nowNanos) {
+    if (stream.canPack() && packedStreams.putStream(stream)) {
+      if (stream.cachedWeight > 0) {
+        removeStream(stream);
+      }
+    } else {
+      discardPackedCopy(stream);
+      retainObject(stream, nowNanos);
+    }
+    expireObjects(nowNanos);
+  }
+
+  /** Must follow operations on {@code stream} that end without {@link #retainStream}. */
+  void discardPackedCopy(CachedStream stream) {
+    packedStreams.removeStream(stream.key);
+  }
+
+  private void retainObject(CachedStream stream, long nowNanos) {
     stream.lastUseNanos = nowNanos;
     int weight = stream.estimateWeight();
     int cachedWeight = stream.cachedWeight;
@@ -75,7 +89,10 @@ final class StreamCache {
     } else if (Math.abs(weight - cachedWeight) > cachedWeight / 4) {
       putStream(stream, weight);
     }
-    // A cached state keeps its release's classes loaded, so it expires too.
+  }
+
+  /** A state object keeps its release's classes loaded, so it expires too. */
+  private void expireObjects(long nowNanos) {
     if (nowNanos >= nextExpiryNanos) {
       nextExpiryNanos = nowNanos + EXPIRY_INTERVAL_NANOS;
       long minUseNanos = nowNanos - ReleaseCache.IDLE_TIMEOUT.toNanos();

@@ -85,11 +85,13 @@ final class StreamLoader {
 
   /** Returns whether the state of {@code release} needs no further read and no download. */
   boolean canComputeState(ByteString release) {
-    if (!stream.lacksState(release)) {
+    if (release.isEmpty() || stream.findState(release) != null) {
       return true;
     }
     FirstPage page = pagesByRelease.get(release);
-    return (stream.getHead().getNextPosition() == 0 || (page != null && page.reachesHead()))
+    return (!stream.lacksState(release)
+            || stream.getHead().getNextPosition() == 0
+            || (page != null && page.reachesHead()))
         && services.releases().isLoaded(release);
   }
 

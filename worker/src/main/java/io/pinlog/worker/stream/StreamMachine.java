@@ -3,6 +3,7 @@ package io.pinlog.worker.stream;
 import static java.util.Objects.requireNonNull;
 
 import io.pinlog.api.PinlogException;
+import io.pinlog.api.Slots;
 import io.pinlog.api.StreamIds;
 import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.api.v1.GetWorkflowResponse;
@@ -50,6 +51,7 @@ final class StreamMachine implements HandoffWaiters.Waiter, Runnable {
   private final StreamScheduler scheduler;
   private final StreamServices services;
   private final String streamId;
+  private final int slot;
 
   // The next batch. Written under this object's lock.
   private List<Operation> queuedOperations = new ArrayList<>(1);
@@ -72,6 +74,7 @@ final class StreamMachine implements HandoffWaiters.Waiter, Runnable {
     this.scheduler = scheduler;
     this.services = scheduler.services;
     this.streamId = streamId;
+    this.slot = Slots.computeSlot(streamId);
     this.queuedPartition = partition;
     this.partition = partition;
   }
@@ -249,6 +252,9 @@ final class StreamMachine implements HandoffWaiters.Waiter, Runnable {
 
   /** The abandoned thread keeps its session, and changes nothing else when its call returns. */
   private void restartBatch() {
+    if (session != null) {
+      scheduler.cache.discardPackedCopy(session.stream);
+    }
     session = null;
     steps = null;
     try {
@@ -306,6 +312,7 @@ final class StreamMachine implements HandoffWaiters.Waiter, Runnable {
             services,
             partition,
             scheduler.cache.getOrCreateStream(streamId),
+            slot,
             streamType,
             application,
             runner);
@@ -351,6 +358,7 @@ final class StreamMachine implements HandoffWaiters.Waiter, Runnable {
   private void failBatch(Throwable error) {
     try {
       if (session != null) {
+        scheduler.cache.discardPackedCopy(session.stream);
         session.abandonAppend();
       }
       failOperations(operations, error);

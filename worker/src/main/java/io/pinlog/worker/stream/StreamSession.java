@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import com.google.protobuf.ByteString;
 import io.pinlog.api.Deployments;
 import io.pinlog.api.Failures;
+import io.pinlog.api.FeatureLevels;
 import io.pinlog.api.PinlogException;
 import io.pinlog.api.Tasks;
 import io.pinlog.api.v1.AppendRequest;
@@ -52,6 +53,7 @@ final class StreamSession {
   private record PendingAppend(
       List<StreamRecord> records,
       StreamHead nextHead,
+      ByteString headSnapshots,
       boolean migrates,
       boolean unparks,
       boolean createsTasks,
@@ -62,6 +64,7 @@ final class StreamSession {
   final StreamServices services;
   final CachedStream stream;
   final LogicRunner runner;
+  private final int slot;
   private final OwnedPartition partition;
 
   private OwnedApplication application;
@@ -79,12 +82,14 @@ final class StreamSession {
       StreamServices services,
       OwnedPartition partition,
       CachedStream stream,
+      int slot,
       String streamType,
       OwnedApplication application,
       LogicRunner runner) {
     this.services = services;
     this.partition = partition;
     this.stream = stream;
+    this.slot = slot;
     this.runner = runner;
     this.loader = new StreamLoader(services, stream);
     this.streamId = stream.streamId;
@@ -208,6 +213,10 @@ final class StreamSession {
     return services.standbys().findStandby(partition, streamType);
   }
 
+  boolean canStoreHeadSnapshots() {
+    return partition.getFeatureLevel() >= FeatureLevels.SECOND_LEVEL;
+  }
+
   long getTimeMs() {
     return partition.getEnvironment().getTimeMs();
   }
@@ -221,7 +230,7 @@ final class StreamSession {
     return hasRecords()
         ? Deployments.findAssignment(
             getDeployment(), streamType, getHead().getPin().getLogicVersion())
-        : Deployments.findStartAssignment(getDeployment(), streamType, stream.slot);
+        : Deployments.findStartAssignment(getDeployment(), streamType, slot);
   }
 
   /** Reads the head through the partition, unless this session has already read or written it. */
@@ -261,9 +270,22 @@ final class StreamSession {
     }
   }
 
+  /** Reads nothing, but restores a cached snapshot, for which it may have to load the release. */
+  @Nullable HydratedState findCachedState(ByteString release) {
+    HydratedState state = stream.findState(release);
+    Snapshot snapshot = state == null ? stream.findSnapshot(release) : null;
+    if (snapshot != null) {
+      state = services.replayer().restoreSnapshot(snapshot, getHead(), release, runner);
+      if (state != null) {
+        stream.addState(state);
+      }
+    }
+    return state;
+  }
+
   /** Returns the state of an existing stream at its head, rehydrating it if necessary. */
   HydratedState getState(ByteString release) {
-    HydratedState state = stream.findState(release);
+    HydratedState state = findCachedState(release);
     if (state == null) {
       FirstPage page = loader.getFirstPage(release);
       if (!page.head().equals(getHead())) {
@@ -298,6 +320,12 @@ final class StreamSession {
     if (snapshot != null) {
       services.snapshots().writeSnapshot(state, snapshot);
     }
+    if (canStoreHeadSnapshots() && stream.findSnapshot(state.getRelease()) == null) {
+      Snapshot small = SnapshotWriter.createIfSmall(state, state.getInstance(), runner);
+      if (small != null) {
+        stream.addSnapshot(small);
+      }
+    }
   }
 
   /** Returns whether the store has sent the answers of the last committed append. */
@@ -329,27 +357,30 @@ final class StreamSession {
    * nothing appended, if one of the request IDs is already stored.
    */
   boolean appendRecords(List<StreamRecord> records) {
-    startAppend(records, List.of());
+    startAppend(records, ByteString.EMPTY, List.of());
     return finishAppend(List::of);
   }
 
   /** Sends an append without waiting. The operation's next action must be {@link #finishAppend}. */
-  void startAppend(List<StreamRecord> records, List<StoreLink.Answer> answers) {
+  void startAppend(
+      List<StreamRecord> records, ByteString headSnapshots, List<StoreLink.Answer> answers) {
     AppendRequest request =
         AppendRequest.newBuilder()
             .setStreamId(streamId)
             .setEpoch(getEpoch())
             .setExpectedPosition(getHead().getNextPosition())
             .addAllRecords(records)
+            .setHeadSnapshots(headSnapshots)
             .build();
     pendingAppend =
         new PendingAppend(
             records,
             stream.computeNextHead(records),
+            headSnapshots,
             Tasks.replacesState(records.getLast().getKind()),
             getHead().hasParking(),
             Tasks.createsTasks(records),
-            startWrite(() -> services.link().appendRecords(stream.slot, request, answers)));
+            startWrite(() -> services.link().appendRecords(slot, request, answers)));
   }
 
   @Nullable CompletableFuture<StoreLink.AppendOutcome> findPendingAppend() {
@@ -386,7 +417,7 @@ final class StreamSession {
       return false;
     }
     storeAnswered = response.answered();
-    stream.advanceHead(append.nextHead(), nextStates);
+    stream.advanceHead(append.nextHead(), append.headSnapshots(), nextStates);
     if (append.migrates()) {
       stream.minimumEpoch = response.logIndex();
     }

@@ -12,7 +12,7 @@ import org.junit.jupiter.api.Test;
 class StreamCacheTest {
   private static final int MAX_BYTES = 100_000;
 
-  private final StreamCache cache = new StreamCache(MAX_BYTES);
+  private final StreamCache cache = new StreamCache(MAX_BYTES * 3 / 2);
 
   @Test
   void scanStaysWithinTheLimitAndKeepsAReusedStream() {

@@ -1,11 +1,10 @@
-package io.pinlog.storage.runs;
+package io.pinlog.api;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.hash.Hashing;
+import com.google.common.primitives.Longs;
 import com.google.protobuf.ByteString;
-import io.pinlog.core.history.Keys;
-import io.pinlog.core.history.StreamKey;
-import io.pinlog.storage.runs.file.RunKeys;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.SplittableRandom;
@@ -14,10 +13,9 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class HeadCacheTest {
-  private static final long SEED = 7;
 
   private final AtomicLong budgetBytes = new AtomicLong(1 << 20);
-  private final HeadCache cache = new HeadCache(budgetBytes::get, () -> SEED);
+  private final HeadCache cache = new HeadCache(budgetBytes::get, HeadCacheTest::hashKey);
 
   @Test
   void neverReturnsAnOutdatedState() {
@@ -35,7 +33,7 @@ class HeadCacheTest {
         cache.removeState(hashKey(stream));
         expected.remove(stream);
       } else {
-        byte[] state = new byte[random.nextInt(1 + random.nextInt(400))];
+        byte[] state = new byte[random.nextInt(1 + random.nextInt(step % 50 == 1 ? 2000 : 400))];
         random.nextBytes(state);
         expected.put(stream, ByteString.copyFrom(state));
         cache.putState(createKey(stream), hashKey(stream), expected.get(stream));
@@ -52,7 +50,11 @@ class HeadCacheTest {
   void keepsItsEntriesWhileItGrows() {
     IntStream.range(0, 10_000)
         .forEach(
-            stream -> cache.putState(createKey(stream), hashKey(stream), Keys.encodeLong(stream)));
+            stream ->
+                cache.putState(
+                    createKey(stream),
+                    hashKey(stream),
+                    ByteString.copyFrom(Longs.toByteArray(stream))));
     assertThat(
             IntStream.range(0, 10_000)
                 .filter(stream -> cache.findState(createKey(stream), hashKey(stream)) == null)
@@ -67,19 +69,28 @@ class HeadCacheTest {
     for (int stream = 100; stream < 50_000; stream++) {
       int busyStream = stream % 100;
       missCount += cache.findState(createKey(busyStream), hashKey(busyStream)) == null ? 1 : 0;
-      cache.putState(createKey(busyStream), hashKey(busyStream), Keys.encodeLong(stream));
-      cache.putState(createKey(stream), hashKey(stream), Keys.encodeLong(stream));
+      cache.putState(
+          createKey(busyStream),
+          hashKey(busyStream),
+          ByteString.copyFrom(Longs.toByteArray(stream)));
+      cache.putState(
+          createKey(stream), hashKey(stream), ByteString.copyFrom(Longs.toByteArray(stream)));
     }
     // Without retention, each of the 28 passes over the ring would cost 100 misses.
     assertThat(missCount).isLessThan(1000);
   }
 
   private static byte[] createKey(int stream) {
-    return RunKeys.createKey(RunKeys.STREAM_TABLE, new StreamKey("shipment/" + stream).toBytes());
+    // A store key has four bytes besides the stream ID.
+    return ByteString.copyFromUtf8("....shipment/" + stream).toByteArray();
   }
 
   private static long hashKey(int stream) {
     byte[] key = createKey(stream);
-    return RunKeys.hashKey(key, 0, key.length, SEED);
+    return hashKey(key, 0, key.length);
+  }
+
+  private static long hashKey(byte[] bytes, int offset, int length) {
+    return Hashing.farmHashFingerprint64().hashBytes(bytes, offset, length).asLong();
   }
 }

@@ -1,21 +1,26 @@
-package io.pinlog.storage.runs;
+package io.pinlog.api;
 
+import com.google.common.primitives.Longs;
+import com.google.common.primitives.Shorts;
 import com.google.protobuf.ByteString;
-import io.pinlog.storage.runs.file.Bytes;
-import io.pinlog.storage.runs.file.RunKeys;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The writer's cache of stream states, without an object per entry: a ring of entries, and a
+ * A cache of encoded stream heads, without an object per entry: a ring of entries, and a
  * set-associative index into it. A state is updated in place, and the oldest entries without a
- * recent update are overwritten. The ring grows on demand to the store's share of the node's
- * budget.
+ * recent update are overwritten. The ring grows on demand to its budget. Not thread-safe.
  */
-final class HeadCache {
-  private static final int MIN_RING_BYTES = 1 << 10;
+public final class HeadCache {
+  /** Computes the hash that callers pass with a key. */
+  @FunctionalInterface
+  public interface KeyHasher {
+    long hashKey(byte[] bytes, int offset, int length);
+  }
+
+  private static final int MIN_RING_BYTES = 4 << 10;
 
   /** Bounds the pause of an extension, which hashes every entry again. */
   private static final int MAX_RING_BYTES = 64 << 20;
@@ -26,13 +31,14 @@ final class HeadCache {
   /** Bounds the work of one insertion. */
   private static final int MAX_RETAINED_COUNT = 32;
 
-  // An entry is three lengths and a flag of one byte each, the key and the state.
+  // An entry is three lengths, a flag, the key and the state.
   private static final int KEY_LENGTH = 0;
   private static final int STATE_LENGTH = 1;
-  private static final int STATE_CAPACITY = 2;
-  private static final int UPDATED = 3;
-  private static final int KEY = 4;
-  private static final int MAX_LENGTH = 250;
+  private static final int STATE_CAPACITY = 3;
+  private static final int UPDATED = 5;
+  private static final int KEY = 6;
+  private static final int MAX_KEY_BYTES = 250;
+  private static final int MAX_STATE_BYTES = 1 << 10;
 
   /** Lets the position in a state grow without a new entry. */
   private static final int SPARE_BYTES = 2;
@@ -45,8 +51,8 @@ final class HeadCache {
   private static final long OFFSET_MASK = (1L << OFFSET_BITS) - 1;
 
   private final LongSupplier budgetBytes;
-  private final LongSupplier hashSeed;
-  private byte[] ring = Bytes.EMPTY;
+  private final KeyHasher hasher;
+  private byte[] ring = new byte[0];
   private long[] slots = new long[SET_SLOTS];
 
   /** Always above the ring's length, so that an empty slot counts as overwritten. */
@@ -59,31 +65,32 @@ final class HeadCache {
   private int unexaminedStart;
   private int unexaminedEnd;
 
-  HeadCache(LongSupplier budgetBytes, LongSupplier hashSeed) {
-    this.hashSeed = hashSeed;
+  public HeadCache(LongSupplier budgetBytes, KeyHasher hasher) {
+    this.hasher = hasher;
     this.budgetBytes = budgetBytes;
   }
 
-  @Nullable ByteString findState(byte[] key, long hash) {
+  public @Nullable ByteString findState(byte[] key, long hash) {
     int slot = findSlot(key, hash);
     if (slot < 0) {
       return null;
     }
     int entry = getEntry(slots[slot]);
-    return ByteString.copyFrom(ring, entry + KEY + key.length, ring[entry + STATE_LENGTH] & 0xff);
+    return ByteString.copyFrom(
+        ring, entry + KEY + key.length, readLength(ring, entry + STATE_LENGTH));
   }
 
   /** Returns whether a new entry overwrites another. */
-  boolean isFull() {
+  public boolean isFull() {
     return passStart > ring.length + 1L;
   }
 
-  long prefetchSlots(long hash) {
+  public long prefetchSlots(long hash) {
     int first = getFirstSlot(hash);
     return slots[first] + slots[first + SET_SLOTS - 1];
   }
 
-  long prefetchEntry(long hash) {
+  public long prefetchEntry(long hash) {
     int first = getFirstSlot(hash);
     for (int slot = first; slot < first + SET_SLOTS; slot++) {
       if (isCandidate(slots[slot], hash)) {
@@ -95,27 +102,29 @@ final class HeadCache {
     return 0;
   }
 
-  void putState(byte[] key, long hash, ByteString state) {
+  /** Returns false, and leaves no entry, if the key or the state is too large. */
+  public boolean putState(byte[] key, long hash, ByteString state) {
     int slot = findSlot(key, hash);
     int entry = slot < 0 ? -1 : getEntry(slots[slot]);
-    if (slot >= 0 && state.size() > (ring[entry + STATE_CAPACITY] & 0xff)) {
+    if (slot >= 0 && state.size() > readLength(ring, entry + STATE_CAPACITY)) {
       slots[slot] = 0;
       entry = -1;
     }
     if (entry >= 0) {
       ring[entry + UPDATED] = 1;
     } else {
-      if (key.length > MAX_LENGTH || state.size() > MAX_LENGTH) {
-        return;
+      if (key.length > MAX_KEY_BYTES || state.size() > MAX_STATE_BYTES) {
+        return false;
       }
       entry = addEntry(key, hash, state.size() + SPARE_BYTES);
     }
-    ring[entry + STATE_LENGTH] = (byte) state.size();
+    writeLength(entry + STATE_LENGTH, state.size());
     state.copyTo(ring, entry + KEY + key.length);
+    return true;
   }
 
   /** Removes the state of every key that has {@code hash}. */
-  void removeState(long hash) {
+  public void removeState(long hash) {
     int first = getFirstSlot(hash);
     for (int slot = first; slot < first + SET_SLOTS; slot++) {
       if (hasTag(slots[slot], hash)) {
@@ -124,12 +133,12 @@ final class HeadCache {
     }
   }
 
-  void clearEntries() {
+  public void clearEntries() {
     resizeRing(0);
   }
 
   /** Empties the cache if further stores have reduced its share to less than half of its size. */
-  void enforceBudget() {
+  public void enforceBudget() {
     if (ring.length > 2L * getMaxRingBytes()) {
       resizeRing(getMaxRingBytes());
     }
@@ -170,7 +179,7 @@ final class HeadCache {
     addSlot(hash, entry);
     writtenBytes += entryBytes;
     ring[entry + KEY_LENGTH] = (byte) key.length;
-    ring[entry + STATE_CAPACITY] = (byte) stateCapacity;
+    writeLength(entry + STATE_CAPACITY, stateCapacity);
     System.arraycopy(key, 0, ring, entry + KEY, key.length);
     return entry;
   }
@@ -215,12 +224,20 @@ final class HeadCache {
   }
 
   private long hashEntry(byte[] source, int entry) {
-    return RunKeys.hashKey(
-        source, entry + KEY, source[entry + KEY_LENGTH] & 0xff, hashSeed.getAsLong());
+    return hasher.hashKey(source, entry + KEY, source[entry + KEY_LENGTH] & 0xff);
   }
 
   private static int getEntryBytes(byte[] source, int entry) {
-    return KEY + (source[entry + KEY_LENGTH] & 0xff) + (source[entry + STATE_CAPACITY] & 0xff);
+    return KEY + (source[entry + KEY_LENGTH] & 0xff) + readLength(source, entry + STATE_CAPACITY);
+  }
+
+  private static int readLength(byte[] source, int offset) {
+    return Shorts.fromBytes(source[offset], source[offset + 1]);
+  }
+
+  private void writeLength(int offset, int length) {
+    ring[offset] = (byte) (length >> 8);
+    ring[offset + 1] = (byte) length;
   }
 
   private void addSlot(long hash, int entry) {
@@ -233,7 +250,8 @@ final class HeadCache {
   }
 
   private void extendOrWrap() {
-    int ringBytes = Math.clamp(2L * ring.length, MIN_RING_BYTES, getMaxRingBytes());
+    int ringBytes =
+        (int) Longs.constrainToRange(2L * ring.length, MIN_RING_BYTES, getMaxRingBytes());
     if (ringBytes > ring.length + ring.length / 8) {
       extendRing(ringBytes);
     } else if (writtenBytes > OFFSET_MASK / 2) {
@@ -260,8 +278,10 @@ final class HeadCache {
   }
 
   private void resizeRing(int ringBytes) {
-    ring = new byte[ringBytes];
+    // Nothing changes if either allocation fails.
+    byte[] nextRing = new byte[ringBytes];
     slots = new long[Math.max(1, ringBytes / RING_BYTES_PER_SLOT / SET_SLOTS) * SET_SLOTS];
+    ring = nextRing;
     unexaminedStart = 0;
     unexaminedEnd = 0;
     passStart = ringBytes + 1L;
@@ -269,10 +289,11 @@ final class HeadCache {
   }
 
   private int getMaxRingBytes() {
-    return Math.clamp(
-        budgetBytes.getAsLong() * RING_BYTES_PER_SLOT / (RING_BYTES_PER_SLOT + Long.BYTES),
-        MIN_RING_BYTES,
-        MAX_RING_BYTES);
+    return (int)
+        Longs.constrainToRange(
+            budgetBytes.getAsLong() * RING_BYTES_PER_SLOT / (RING_BYTES_PER_SLOT + Long.BYTES),
+            MIN_RING_BYTES,
+            MAX_RING_BYTES);
   }
 
   private int getEntry(long slotValue) {
@@ -281,7 +302,8 @@ final class HeadCache {
   }
 
   private int getFirstSlot(long hash) {
-    return SET_SLOTS * (int) Math.unsignedMultiplyHigh(hash, slots.length / SET_SLOTS);
+    return SET_SLOTS
+        * (int) (((hash >>> Integer.SIZE) * (slots.length / SET_SLOTS)) >>> Integer.SIZE);
   }
 
   private static boolean hasTag(long slotValue, long hash) {
