@@ -89,8 +89,10 @@ final class Customer {
   }
 
   void cancelAccount(String accountId) {
+    // A reset reopens the account, but its earlier request IDs stay used.
+    String requestId = "cancellation-" + context.sequence.get();
     try {
-      await(workflows.cancelWorkflow(accountId, "cancellation", "requested by the workload"));
+      await(workflows.cancelWorkflow(accountId, requestId, "requested by the workload"));
     } catch (PinlogException e) {
       context.checkFailure(
           "the cancellation of " + accountId, e.getFailure(), e.getCode() == ErrorCode.CONFLICT);
