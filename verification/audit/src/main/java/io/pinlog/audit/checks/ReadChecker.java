@@ -44,6 +44,7 @@ final class ReadChecker {
             .clearKind()
             .clearDecisions()
             .clearPin()
+            .clearReset()
             .clearTaskId()
             .setPayload(stored.getPayload())
             .build()

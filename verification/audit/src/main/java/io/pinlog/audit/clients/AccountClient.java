@@ -3,6 +3,7 @@ package io.pinlog.audit.clients;
 import static io.pinlog.client.Futures.await;
 
 import com.google.protobuf.ByteString;
+import io.pinlog.api.Hashes;
 import io.pinlog.api.PinlogException;
 import io.pinlog.api.Slots;
 import io.pinlog.api.v1.ErrorCode;
@@ -101,15 +102,14 @@ final class AccountClient {
     try {
       StreamRecord reset =
           await(new WorkflowClient(client.getClient()).resetWorkflow(request)).getRecord();
+      StreamRecord stored =
+          await(new StoreClient(client.getClient()).readStream(streamId, reset.getPosition()))
+              .getRecords(0);
       record.addProbe(
           Check.RESET_MATCHES_THE_MODEL,
           streamId,
-          List.of(request.getToPosition(), reset.getDigest()),
-          List.of(
-              reset.getReset().getTargetPosition(),
-              await(new StoreClient(client.getClient()).readStream(streamId, reset.getPosition()))
-                  .getRecords(0)
-                  .getDigest()));
+          List.of(request.getToPosition(), Hashes.formatHex(reset.getDigest())),
+          List.of(stored.getReset().getTargetPosition(), Hashes.formatHex(stored.getDigest())));
     } catch (PinlogException e) {
       // The state names its release, so the two releases of a takeover never agree on it.
       if (!e.isRetryable() && e.getCode() != ErrorCode.CONFLICT) {
