@@ -22,6 +22,11 @@ and other texts changed between JDK versions. The scan therefore refuses to cont
 `ArithmeticException`'s. A path that only throws is accepted, because a failed step stores nothing. The same review added `Math` intrinsics,
 locale data and recovery from `StackOverflowError`. Releases deployed earlier rely on the new worker's sampled replay and on the digests.
 
+That is not enough for a time that only the state holds. With a release deployed under 0.1.0 and the rules 2025a, a query gave 01:30 UTC for a
+pickup in Chisinau; after a restart with 2026a it gave 00:30, without an error. The history does not say which rules each step used, so no later
+build can recompute it. Freezing the rules at the upgrade would make such a release wrong about later changes of a zone. Parking its streams under
+other rules would stop it at every JDK update, although most change none of its zones. Neither was built; the remedy is a takeover on the old JDK.
+
 ## Two restores of one backup
 
 Both started at the backup's index plus 2^40, so the first's checkpoints and epochs were valid in the second. Nothing connects the two
