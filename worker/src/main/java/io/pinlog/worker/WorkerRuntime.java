@@ -29,6 +29,8 @@ import io.pinlog.worker.logic.ReleaseCache;
 import io.pinlog.worker.logic.ReplayThrottle;
 import io.pinlog.worker.ownership.OwnedApplication;
 import io.pinlog.worker.ownership.OwnedPartition;
+import io.pinlog.worker.standby.StandbyService;
+import io.pinlog.worker.standby.StandbyStates;
 import io.pinlog.worker.stream.ShadowMismatch;
 import io.pinlog.worker.stream.StreamListener;
 import io.pinlog.worker.stream.StreamService;
@@ -64,6 +66,7 @@ public final class WorkerRuntime implements AutoCloseable {
   private final HandlerExecutors handlers;
   private final EffectRunner effects;
   private final StreamService streams;
+  private final StandbyService standbys;
   private final WorkflowRequestHandler workflowHandler;
   private final WorkerContext context;
   private final AssignedPartitions partitions = new AssignedPartitions();
@@ -106,6 +109,15 @@ public final class WorkerRuntime implements AutoCloseable {
     throttle = new ReplayThrottle(environment);
     HistoryReplayer backgroundReplayer =
         new HistoryReplayer(store, releases, watchdog, maxPageCount, backgroundCoreCount, throttle);
+    StandbyStates standbyStates = new StandbyStates(environment, config.memoryBytes() / 6);
+    standbys =
+        new StandbyService(
+            link,
+            releases,
+            watchdog,
+            environment,
+            standbyStates,
+            Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, maxPageCount));
     streams =
         new StreamService(
             link,
@@ -116,6 +128,7 @@ public final class WorkerRuntime implements AutoCloseable {
                 linkedStore, releases, watchdog, maxPageCount, maxPageCount, Runnable::run),
             backgroundReplayer,
             throttle,
+            standbyStates,
             new StreamEvents(),
             config.memoryBytes());
     extensions.add(new DeliveryExtension(partitions, streams, store));
@@ -170,9 +183,14 @@ public final class WorkerRuntime implements AutoCloseable {
     return CompletableFuture.anyOf(watchdog.getRestartRequest(), link.getFailure());
   }
 
-  /** Sets the groups that the node leads. */
-  public synchronized void applyAssignment(Assignment assignment) {
-    if (!closed && !assignment.equals(partitions.getAssignment())) {
+  /** Sets the groups that the node leads, and those that it follows as a standby. */
+  public synchronized void applyAssignment(Assignment groups) {
+    if (closed) {
+      return;
+    }
+    standbys.setGroupIds(groups.getStandbyGroupIdsList());
+    Assignment assignment = groups.toBuilder().clearStandbyGroupIds().build();
+    if (!assignment.equals(partitions.getAssignment())) {
       assignment.getGroupsList().forEach(routeUpdater);
       partitions.applyAssignment(assignment, this::createEntry);
       extensions.forEach(extension -> extension.onAssignmentChanged(assignment));

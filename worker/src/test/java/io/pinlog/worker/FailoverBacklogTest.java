@@ -170,7 +170,7 @@ class FailoverBacklogTest extends WorkerTestBase {
   }
 
   @Test
-  void followerLoadsAndReplaysAReleaseBeforeItsFirstSignal() {
+  void followerLoadsAReleaseBeforeItsFirstSignal() {
     TestWorker follower = worker;
     partition.startWorker().sendDeposit(STREAM, 1);
     partition.deleteSnapshot(STREAM, ORIGINAL);
@@ -189,7 +189,7 @@ class FailoverBacklogTest extends WorkerTestBase {
     try (BackgroundLoop preloader =
         ReleasePreloader.createLoop(executor, follower.runtime.getContext())) {
       preloader.start();
-      waitUntil(() -> follower.readRecordCount.get() > 0);
+      waitUntil(() -> follower.downloadedReleases.contains(ORIGINAL));
       partition.deployVersions(assignVersion(1, ORIGINAL), assignVersion(2, SECOND_VERSION));
       waitUntil(() -> follower.downloadedReleases.contains(SECOND_VERSION));
     }

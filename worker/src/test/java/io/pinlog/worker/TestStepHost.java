@@ -17,17 +17,21 @@ import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 
 /** Runs the production {@link StepDriver} between a test's store and its worker. */
 final class TestStepHost implements StepHost {
   final StepDriver driver = new StepDriver(this, 64 << 20, 16 << 20);
+  final AtomicInteger standbyRoundCount = new AtomicInteger();
   private final Executor driverThread =
       MoreExecutors.newSequentialExecutor(Thread::startVirtualThread);
   private final RequestExecutor store;
+  private final RequestExecutor replica;
   private final Consumer<byte[]> worker;
 
-  TestStepHost(RequestExecutor store, Consumer<byte[]> worker) {
+  TestStepHost(RequestExecutor store, RequestExecutor replica, Consumer<byte[]> worker) {
+    this.replica = replica;
     this.store = store;
     this.worker = worker;
     runOnDriver(() -> driver.setWorkerAvailable(true));
@@ -82,16 +86,22 @@ final class TestStepHost implements StepHost {
     }
   }
 
-  /** Each request gets a thread, because a test's interceptor may block. */
   @Override
   public List<CompletableFuture<Response>> executeRequests(int groupId, List<Request> requests) {
-    return requests.stream()
-        .map(
-            request ->
-                CompletableFuture.completedFuture(request)
-                    .thenComposeAsync(store::execute, Thread::startVirtualThread)
-                    .exceptionally(error -> PinlogException.from(error).toResponse()))
-        .toList();
+    return requests.stream().map(request -> startRequest(store, request)).toList();
+  }
+
+  @Override
+  public CompletableFuture<Response> executeWithoutBarrier(int groupId, Request query) {
+    return startRequest(replica, query);
+  }
+
+  /** Each request gets a thread, because a test's interceptor may block. */
+  private static CompletableFuture<Response> startRequest(
+      RequestExecutor executor, Request request) {
+    return CompletableFuture.completedFuture(request)
+        .thenComposeAsync(executor::execute, Thread::startVirtualThread)
+        .exceptionally(error -> PinlogException.from(error).toResponse());
   }
 
   @Override
@@ -102,6 +112,11 @@ final class TestStepHost implements StepHost {
   @Override
   public String findApplication(int groupId, String streamType) {
     return streamType;
+  }
+
+  @Override
+  public void recordStandbyRound(int groupId, long durationNanos) {
+    standbyRoundCount.incrementAndGet();
   }
 
   @Override

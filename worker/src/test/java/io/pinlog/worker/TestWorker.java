@@ -42,7 +42,7 @@ final class TestWorker implements WorkerExtension {
   TestWorker(TestPartition partition, WorkerConfig config) {
     this.partition = partition;
     this.network = partition;
-    host = new TestStepHost(this::executeLocally, this::receiveBatch);
+    host = new TestStepHost(this::executeLocally, this::executeRouted, this::receiveBatch);
     runtime =
         WorkerRuntime.start(
             config,

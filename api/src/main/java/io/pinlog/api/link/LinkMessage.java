@@ -27,7 +27,13 @@ public enum LinkMessage {
   /** To the store: an ID, the slot and a {@code RequestBatch} with one validated append. */
   APPEND,
   /** To the store: an ID and a {@code Request} for a partition that the node leads. */
-  STORE_REQUEST;
+  STORE_REQUEST,
+  /** To the store: an ID and a {@code Request} with a query, for any local replica as it is. */
+  REPLICA_QUERY,
+  /**
+   * To the store: a group ID, and an {@code Int64Value} with the nanoseconds of a standby round.
+   */
+  STANDBY_ROUND;
 
   private static final List<LinkMessage> KINDS = List.of(values());
 

@@ -8,6 +8,8 @@ import java.lang.management.CompilationMXBean;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -31,6 +33,12 @@ public final class ScratchWarmUp implements WarmUp {
 
   /** Leaves room for bursts, and for the partitions of a peer that fails. */
   private static final long LOAD_FACTOR = 5;
+
+  /**
+   * A slow machine continues for this multiple of the readiness timeout, until it serves its load
+   * at all. If it counted as warm, a stopping or failed peer's partitions would overload it.
+   */
+  private static final long TIME_LIMIT_FACTOR = 5;
 
   private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(30);
 
@@ -56,15 +64,23 @@ public final class ScratchWarmUp implements WarmUp {
 
   /** A failure only leaves the node colder. */
   @Override
-  public synchronized void runWarmUp(long bytesPerSecond, BooleanSupplier cancelled) {
-    LOG.info("Warming up for at most {} s", timeout.toSeconds());
+  public synchronized void runWarmUp(
+      long bytesPerSecond, BooleanSupplier cancelled, Runnable overdueListener) {
+    LOG.info("Warming up, which delays readiness by at most {} s", timeout.toSeconds());
+    CompletableFuture<?> overdue =
+        CompletableFuture.runAsync(
+            overdueListener,
+            CompletableFuture.delayedExecutor(
+                timeout.toMillis(), TimeUnit.MILLISECONDS, Runnable::run));
     long startNanos = System.nanoTime();
     try {
       long stepCount =
           runLoad(
               bytesPerSecond,
+              overdue::isDone,
               () ->
-                  cancelled.getAsBoolean() || System.nanoTime() - startNanos >= timeout.toNanos());
+                  cancelled.getAsBoolean()
+                      || System.nanoTime() - startNanos >= TIME_LIMIT_FACTOR * timeout.toNanos());
       LOG.info(
           "The warm-up {} after {} steps and {} ms",
           cancelled.getAsBoolean() ? "was cancelled" : "finished",
@@ -77,7 +93,8 @@ public final class ScratchWarmUp implements WarmUp {
     }
   }
 
-  private long runLoad(long bytesPerSecond, BooleanSupplier ended) throws IOException {
+  private long runLoad(long bytesPerSecond, BooleanSupplier overdue, BooleanSupplier ended)
+      throws IOException {
     CompilationMXBean compilers = ManagementFactory.getCompilationMXBean();
     try (ScratchLogFilter _ = new ScratchLogFilter();
         ScratchCluster cluster =
@@ -92,10 +109,11 @@ public final class ScratchWarmUp implements WarmUp {
         long sentBytes = load.runRound();
         long roundMillis = (System.nanoTime() - startNanos) / 1_000_000;
         long compilationMillis = compilers.getTotalCompilationTime() - initialCompilationMillis;
+        long loadFactor = overdue.getAsBoolean() ? 1 : LOAD_FACTOR;
         settled =
             load.getStepCount() >= MIN_STEP_COUNT
                 && (100 * compilationMillis <= MAX_COMPILATION_PERCENT * roundMillis
-                    || sentBytes * 1_000 >= LOAD_FACTOR * bytesPerSecond * roundMillis);
+                    || sentBytes * 1_000 >= loadFactor * bytesPerSecond * roundMillis);
       }
       load.awaitResponses();
       return load.getStepCount();

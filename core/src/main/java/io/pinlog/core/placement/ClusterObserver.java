@@ -78,6 +78,10 @@ public final class ClusterObserver {
     if (PlacementPlanner.isOutage(map, unreachable.size())) {
       unreachable.replaceAll((_, _) -> nowMs);
     }
+    // Copies that load alone calls for would slow the cold nodes of a rolling restart.
+    if (!accepting.keySet().equals(acceptingSinceMs.keySet())) {
+      load.restartDeviations();
+    }
     unreachableSinceMs = unreachable;
     acceptingSinceMs = accepting;
     if (!retainedIds.equals(retainedNodeIds)) {

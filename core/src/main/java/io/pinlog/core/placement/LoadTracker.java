@@ -15,7 +15,7 @@ import java.util.Map;
  */
 final class LoadTracker {
   private static final double SMOOTHING_MS = 10_000;
-  private static final long SUSTAINED_MS = 60_000;
+  private static final long SUSTAINED_MS = 180_000;
   private static final int MAX_EXTRA_WEIGHT = 7;
 
   /** Below this mean rate per partition, the weights stay as the last busy period left them. */
@@ -27,6 +27,10 @@ final class LoadTracker {
 
   LoadTracker(long nowMs) {
     lastSampleMs = nowMs;
+  }
+
+  void restartDeviations() {
+    deviationStartMs.clear();
   }
 
   /** Returns, by group ID, the extra weights that differ from those in {@code map}. */

@@ -18,7 +18,11 @@ final class MoveBackoff {
     return nowMillis < endMillis;
   }
 
+  /** Ignores a move during the delay, which belongs to the same event. */
   void recordMove(int factor, long nowMillis) {
+    if (isActive(nowMillis)) {
+      return;
+    }
     delayMillis =
         nowMillis - RESET_MILLIS > endMillis
             ? initialMillis

@@ -3,7 +3,9 @@ package io.pinlog.core.placement;
 import io.pinlog.api.Protocol;
 import io.pinlog.api.v1.GroupInfo;
 import io.pinlog.api.v1.LeadershipReport;
+import io.pinlog.api.v1.LeadershipState;
 import io.pinlog.api.v1.LedPartitionLoad;
+import io.pinlog.api.v1.PartitionOffer;
 import io.pinlog.core.replica.ReplicaStatus;
 import java.util.List;
 import java.util.Map;
@@ -11,15 +13,19 @@ import java.util.Map;
 /**
  * What one node knows when it decides about leadership. Its size does not depend on the cluster's.
  *
- * @param eligible whether it has a worker and a fast disk, and is neither stopping nor draining
+ * @param canServe whether it has a worker and a fast disk
+ * @param eligible whether it can serve, and is neither stopping nor draining
  * @param delayMillis how long its requests, or its committed entries, currently wait
+ * @param cpuPercent the recent use of its cores
  * @param groups the groups of its replicas
  * @param peers the last report of each connected peer, by node ID
  */
 public record NodeObservation(
     long nodeId,
+    boolean canServe,
     boolean eligible,
     long delayMillis,
+    int cpuPercent,
     List<HostedGroup> groups,
     Map<Long, LeadershipReport> peers) {
   /** The rate of a replica that has not yet been healthy under a leader for a whole sample. */
@@ -32,9 +38,14 @@ public record NodeObservation(
    *
    * @param entriesPerSecond the growth of its log, or {@link #UNKNOWN_RATE}
    * @param bytesPerSecond the commands that it accepts as the leader
+   * @param standbyLagMillis the age of the newest changes that its standby has replayed completely
    */
   public record HostedGroup(
-      GroupInfo info, ReplicaStatus status, long entriesPerSecond, long bytesPerSecond) {
+      GroupInfo info,
+      ReplicaStatus status,
+      long entriesPerSecond,
+      long bytesPerSecond,
+      long standbyLagMillis) {
     public int getId() {
       return info.getGroupId();
     }
@@ -59,18 +70,52 @@ public record NodeObservation(
 
   /** Returns whether the peer is eligible and has finished its warm-up. */
   boolean isWarm(long peerId) {
-    return switch (getReport(peerId).getState()) {
+    return isWarm(getReport(peerId).getState());
+  }
+
+  static boolean isWarm(LeadershipState state) {
+    return switch (state) {
       case LEADERSHIP_READY, LEADERSHIP_BUSY, LEADERSHIP_SATURATED -> true;
       default -> false;
     };
   }
 
+  LeadershipReport getLeaderReport(HostedGroup group) {
+    return getReport(group.status().leaderId());
+  }
+
+  boolean isLeaderOverloaded(HostedGroup group) {
+    return getLeaderReport(group).getDelayMs() >= LeadershipPolicy.OVERLOAD_DELAY_MILLIS;
+  }
+
   /** Returns the bytes per second that the group's leader reports, if that is a peer. */
   long getReportedLoad(HostedGroup group) {
-    return getReport(group.status().leaderId()).getLedPartitionsList().stream()
-        .filter(partition -> partition.getGroupId() == group.getId())
-        .mapToLong(LedPartitionLoad::getBytesPerSecond)
-        .sum();
+    return findPartition(getLeaderReport(group), group.getId()).getBytesPerSecond();
+  }
+
+  /** Returns what the group's leader offers to this node, unless its replica is moving away. */
+  PartitionOffer getOffer(HostedGroup group) {
+    return group.info().getReplicaNodeIdsList().contains(nodeId)
+        ? findPartition(getLeaderReport(group), group.getId()).getOffer()
+        : PartitionOffer.OFFER_NONE;
+  }
+
+  /** Returns the group's warm voters, other than this node, whose replicas are not moving away. */
+  List<Long> listTargetIds(HostedGroup group) {
+    return group.status().configuration().voters().stream()
+        .filter(this::isWarm)
+        .filter(group.info().getReplicaNodeIdsList()::contains)
+        .toList();
+  }
+
+  /** Returns the default instance if {@code leader} does not report the group. */
+  public static LedPartitionLoad findPartition(LeadershipReport leader, int groupId) {
+    for (LedPartitionLoad partition : leader.getLedPartitionsList()) {
+      if (partition.getGroupId() == groupId) {
+        return partition;
+      }
+    }
+    return LedPartitionLoad.getDefaultInstance();
   }
 
   List<HostedGroup> listLedGroups() {

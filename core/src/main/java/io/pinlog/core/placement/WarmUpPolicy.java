@@ -58,11 +58,13 @@ public final class WarmUpPolicy {
   }
 
   /**
-   * Returns whether the node leads the partition, or no warm peer can, as after a power failure.
+   * Returns whether the node leads the partition, or no warm peer can, as after a power failure. A
+   * replica that is still being copied knows no voters.
    */
   private static boolean needsNode(ReplicaStatus partition, NodeObservation node) {
     return partition.isLeader()
         || (node.peers().containsKey(partition.leaderId())
+            && partition.configuration().isVoter(node.nodeId())
             && partition.configuration().voters().stream().noneMatch(node::isWarm));
   }
 }

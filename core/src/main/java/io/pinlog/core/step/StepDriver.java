@@ -1,6 +1,7 @@
 package io.pinlog.core.step;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.Int64Value;
 import com.google.protobuf.StringValue;
 import io.pinlog.api.Failures;
 import io.pinlog.api.Slots;
@@ -245,6 +246,10 @@ public final class StepDriver {
         }
         case STORE_REQUEST ->
             addRequest(reader.getId(), reader.parseBody(Request.parser()), workByGroupId);
+        case REPLICA_QUERY -> queryReplica(reader.getId(), reader.parseBody(Request.parser()));
+        case STANDBY_ROUND ->
+            host.recordStandbyRound(
+                (int) reader.getId(), reader.parseBody(Int64Value.parser()).getValue());
         default ->
             throw new IllegalStateException("Expected a message for the store, found " + kind);
       }
@@ -283,6 +288,12 @@ public final class StepDriver {
     GroupWork work = workByGroupId.computeIfAbsent(groupId, _ -> new GroupWork());
     work.requests.add(request);
     work.requestIds.add(id);
+  }
+
+  private void queryReplica(long id, Request query) {
+    continueAfter(
+        host.executeWithoutBarrier(query.getGroupId(), query),
+        response -> sendStoreResponse(id, response));
   }
 
   private void proposeAppends(int groupId, GroupWork work) {

@@ -42,6 +42,9 @@ public interface StepHost {
   /** Reports the duration of one stage for one of the requests in a batch. */
   void recordStage(Stage stage, long durationNanos);
 
+  /** Reports that a standby has caught up with what was applied {@code durationNanos} ago. */
+  default void recordStandbyRound(int groupId, long durationNanos) {}
+
   /** The parts of a step's time in the store. */
   enum Stage {
     /** From the arrival until the dispatch to the worker. */

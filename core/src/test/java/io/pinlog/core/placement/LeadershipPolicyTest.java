@@ -40,6 +40,10 @@ final class LeadershipPolicyTest {
   private final Map<Integer, Long> leaderIds = new TreeMap<>();
   private final Map<Integer, Long> loads = new HashMap<>();
   private final Map<Long, Long> delays = new HashMap<>();
+  private final Map<Long, Integer> cpuPercents = new HashMap<>();
+  private final Set<Long> slowStandbyIds = new HashSet<>();
+  private final Set<Long> stoppingIds = new HashSet<>();
+  private final Set<Integer> retiringGroupIds = new HashSet<>();
   private final Set<Long> ineligibleIds = new HashSet<>();
   private final Set<Long> warmingIds = new HashSet<>();
   private final Set<Integer> laggingGroupIds = new HashSet<>();
@@ -61,7 +65,7 @@ final class LeadershipPolicyTest {
     assertThat(moves).extracting(Move::groupId).containsExactly(9, 6, 3);
     for (int index = 1; index < moves.size(); index++) {
       assertThat(moves.get(index).timeMillis() - moves.get(index - 1).timeMillis())
-          .isGreaterThanOrEqualTo(LeadershipPolicy.READY_MILLIS);
+          .isGreaterThanOrEqualTo(LeadershipPolicy.OBSERVATION_MILLIS);
     }
   }
 
@@ -91,6 +95,7 @@ final class LeadershipPolicyTest {
   void saturatedClusterIsStillBalancedAndThenStable() {
     leaderIds.put(3, B);
     delays.putAll(Map.of(A, 1_000L, B, 3_000L, C, 1_000L));
+    cpuPercents.putAll(Map.of(A, 100, B, 100, C, 100));
     runFor(120_000);
     assertThat(moves).extracting(Move::targetId).containsExactly(A);
   }
@@ -99,12 +104,42 @@ final class LeadershipPolicyTest {
   void partitionThatCannotMoveDoesNotBlockTheOthers() {
     leaderIds.putAll(Map.of(3, B, 6, C));
     laggingGroupIds.add(3);
-    runFor(10_000);
+    runFor(PartitionRequests.TRIAL_TIMEOUT_MILLIS + 5_000);
     assertThat(moves).extracting(Move::groupId).containsExactly(6);
   }
 
   @Test
-  void returnThatOverloadsItsTargetIsUndoneWithAGrowingBackoff() {
+  void returnWaitsForAStandbyThatKeepsUpWithCpuTimeToSpare() {
+    leaderIds.put(3, B);
+    slowStandbyIds.add(A);
+    runFor(5_000);
+    assertThat(getDecision(A).standbyGroupIds()).containsExactly(3);
+    assertThat(getDecision(A).report().getDefersReturns()).isFalse();
+    runFor(600_000);
+    assertThat(getDecision(A).report().getDefersReturns()).isTrue();
+    slowStandbyIds.clear();
+    cpuPercents.put(A, 90);
+    runFor(600_000);
+    assertThat(getDecision(A).standbyGroupIds()).isEmpty();
+    assertThat(moves).isEmpty();
+
+    cpuPercents.clear();
+    runFor(600_000);
+    assertThat(moves).extracting(Move::targetId).containsExactly(A);
+    assertThat(getDecision(A).report().getDefersReturns()).isFalse();
+  }
+
+  @Test
+  void leaderWithALongBacklogReturnsAPartitionWithoutAStandby() {
+    leaderIds.put(3, B);
+    slowStandbyIds.addAll(NODE_IDS);
+    delays.put(B, 1_500L);
+    runFor(1_500);
+    assertThat(moves).extracting(Move::targetId).containsExactly(A);
+  }
+
+  @Test
+  void nodeAvoidsTheLoadThatOverloadedItForAGrowingTime() {
     runFor(7_000);
     leaderIds.put(3, C);
     while (moves.size() < 7) {
@@ -113,11 +148,69 @@ final class LeadershipPolicyTest {
       assertThat(nowMillis).isNegative();
     }
     assertThat(moves).extracting(Move::groupId).containsOnly(3);
-    assertThat(moves).extracting(Move::targetId).containsExactly(A, C, A, C, A, C, A);
-    assertThat(getIntervalMillis(0)).isLessThan(1_000);
-    assertThat(getIntervalMillis(1)).isBetween(5_000L, 6_000L);
-    assertThat(getIntervalMillis(3)).isBetween(80_000L, 81_000L);
-    assertThat(getIntervalMillis(5)).isBetween(1_200_000L, 1_201_000L);
+    assertThat(getIntervalMillis(0)).isLessThan(1_500);
+    assertThat(getIntervalMillis(1)).isBetween(60_000L, 62_000L);
+    assertThat(getIntervalMillis(3)).isBetween(240_000L, 242_000L);
+    assertThat(getIntervalMillis(5)).isBetween(960_000L, 962_000L);
+  }
+
+  @Test
+  void shedPartitionReturnsAsSoonAsTheLoadHasFallen() {
+    loads.putAll(Map.of(3, 100_000L, 6, 100_000L, 9, 100_000L));
+    shedOnePartition(A);
+    runFor(10_000);
+    assertThat(moves).isEmpty();
+    loads.replaceAll((_, load) -> load / 2);
+    runFor(2_000);
+    assertThat(moves).extracting(Move::targetId).containsExactly(A);
+  }
+
+  @Test
+  void overloadedNodeShedsNothingToPeersWithoutSpareCpuTime() {
+    cpuPercents.putAll(Map.of(A, 100, B, 90, C, 90));
+    delays.put(A, 3_000L);
+    runFor(120_000);
+    assertThat(moves).isEmpty();
+  }
+
+  @Test
+  void stoppingNodeHandsOverAfterStandbysAndAvoidsAPeerThatHasShed() {
+    shedOnePartition(B);
+    stoppingIds.add(A);
+    runFor(500);
+    assertThat(getDecision(C).standbyGroupIds()).contains(3, 6, 9);
+    assertThat(getDecision(A).yieldsGroups()).isFalse();
+    assertThat(moves).isEmpty();
+    runFor(6_000);
+    assertThat(leaderIds).doesNotContainValue(A);
+    assertThat(moves).extracting(Move::targetId).containsOnly(C);
+    assertThat(getDecision(A).yieldsGroups()).isTrue();
+  }
+
+  @Test
+  void stoppingNodeYieldsAfterATimeoutIfNoStandbyKeepsUp() {
+    runFor(2_000);
+    slowStandbyIds.addAll(NODE_IDS);
+    stoppingIds.add(A);
+    runFor(LeadershipPolicy.REQUIRED_OFFER_TIMEOUT_MILLIS);
+    assertThat(getDecision(A).yieldsGroups()).isFalse();
+    runFor(TICK_MILLIS);
+    assertThat(getDecision(A).yieldsGroups()).isTrue();
+  }
+
+  @Test
+  void leaderWhoseReplicaMovesAwayWaitsForAStandbyOrItsTimeout() {
+    runFor(2_000);
+    retiringGroupIds.add(3);
+    runFor(500);
+    assertThat(getDecision(B).standbyGroupIds()).containsExactly(3);
+    runFor(1_500);
+    slowStandbyIds.addAll(NODE_IDS);
+    retiringGroupIds.add(6);
+    runFor(LeadershipPolicy.REQUIRED_OFFER_TIMEOUT_MILLIS);
+    assertThat(moves).extracting(Move::groupId).containsExactly(3);
+    runFor(TICK_MILLIS);
+    assertThat(moves).extracting(Move::targetId).containsExactly(B, B);
   }
 
   @Test
@@ -190,6 +283,15 @@ final class LeadershipPolicyTest {
     assertThat(decideWarmUp(true)).as("no warm peer").isEqualTo(WarmUpPolicy.Action.CANCEL);
   }
 
+  private void shedOnePartition(long nodeId) {
+    runFor(7_000);
+    delays.put(nodeId, 1_000L);
+    runFor(2_000);
+    delays.clear();
+    assertThat(moves).hasSize(1);
+    moves.clear();
+  }
+
   private WarmUpPolicy.Action decideWarmUp(boolean running) {
     return WarmUpPolicy.decideAction(observeNode(A), running);
   }
@@ -218,10 +320,13 @@ final class LeadershipPolicyTest {
                 .computeIfAbsent(nodeId, _ -> new LeadershipPolicy(nowMillis))
                 .decideMoves(observeNode(nodeId), warmingIds.contains(nodeId), nowMillis);
         decisions.put(nodeId, decision);
-        leaderIds.putAll(decision.transferTargetIds());
         decision
-            .transferTargetIds()
-            .forEach((groupId, targetId) -> moves.add(new Move(groupId, targetId, nowMillis)));
+            .transfers()
+            .forEach(
+                (groupId, transfer) -> {
+                  leaderIds.put(groupId, transfer.targetId());
+                  moves.add(new Move(groupId, transfer.targetId(), nowMillis));
+                });
       }
     }
   }
@@ -233,13 +338,21 @@ final class LeadershipPolicyTest {
     List<HostedGroup> groups = new ArrayList<>();
     leaderIds.forEach((groupId, leaderId) -> groups.add(observeGroup(nodeId, groupId, leaderId)));
     return new NodeObservation(
-        nodeId, !ineligibleIds.contains(nodeId), delays.getOrDefault(nodeId, 0L), groups, peers);
+        nodeId,
+        !ineligibleIds.contains(nodeId),
+        !ineligibleIds.contains(nodeId) && !stoppingIds.contains(nodeId),
+        delays.getOrDefault(nodeId, 0L),
+        cpuPercents.getOrDefault(nodeId, 50),
+        groups,
+        peers);
   }
 
   private HostedGroup observeGroup(long nodeId, int groupId, long leaderId) {
     GroupInfo.Builder info = GroupInfo.newBuilder().setGroupId(groupId);
-    IntStream.range(0, NODE_IDS.size())
+    IntStream.range(retiringGroupIds.contains(groupId) ? 1 : 0, NODE_IDS.size())
         .forEach(index -> info.addReplicaNodeIds(getPreferredId(groupId + index)));
+    boolean follows =
+        decisions.containsKey(nodeId) && getDecision(nodeId).standbyGroupIds().contains(groupId);
     boolean leads = leaderId == nodeId;
     List<Long> caughtUpIds = laggingGroupIds.contains(groupId) ? List.of(nodeId) : NODE_IDS;
     return new HostedGroup(
@@ -259,7 +372,8 @@ final class LeadershipPolicyTest {
             List.of(),
             leads ? caughtUpIds : List.of()),
         entriesPerSecond,
-        loads.getOrDefault(groupId, 0L));
+        loads.getOrDefault(groupId, 0L),
+        follows && !slowStandbyIds.contains(nodeId) ? 200 : Long.MAX_VALUE);
   }
 
   private static long getPreferredId(int groupId) {

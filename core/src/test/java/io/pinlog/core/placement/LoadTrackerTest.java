@@ -31,7 +31,7 @@ final class LoadTrackerTest {
 
   @Test
   void loadAroundARoundingThresholdDoesNotOscillate() {
-    assertThat(listWeights(1_000, second -> second < 100 ? 2.2 : second % 200 < 100 ? 1.7 : 1.4))
+    assertThat(listWeights(1_000, second -> second < 300 ? 2.2 : second % 200 < 100 ? 1.7 : 1.4))
         .containsExactly(1);
   }
 

@@ -9,6 +9,7 @@ import io.pinlog.api.v1.NodeStatus;
 import io.pinlog.api.v1.Response;
 import io.pinlog.server.group.LocalGroup;
 import io.pinlog.server.leadership.WarmUp;
+import io.pinlog.server.leadership.WorkerMonitor;
 import io.pinlog.server.membership.ClusterNodeConfig;
 import io.pinlog.server.scrub.ScrubTarget;
 import io.pinlog.storage.runs.StoreStatistics;
@@ -18,7 +19,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
-import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -62,8 +62,7 @@ public interface ClusterNode extends AutoCloseable {
   /** An ineligible node transfers its leaderships to eligible peers. Initially eligible. */
   void setLeadershipEligible(boolean eligible);
 
-  /** {@code delayMillis} returns how long workflow requests currently wait on this node. */
-  void setQueueDelaySupplier(LongSupplier delayMillis);
+  void setWorkerMonitor(WorkerMonitor worker);
 
   /**
    * Makes the node avoid leadership, and report that it is not ready, until {@code warmUp} has run

@@ -32,6 +32,7 @@ import io.pinlog.server.group.ReplicaManager;
 import io.pinlog.server.leadership.LeadershipManager;
 import io.pinlog.server.leadership.LeadershipReports;
 import io.pinlog.server.leadership.WarmUp;
+import io.pinlog.server.leadership.WorkerMonitor;
 import io.pinlog.server.membership.ClusterNodeConfig;
 import io.pinlog.server.membership.DataDirectory;
 import io.pinlog.server.membership.Membership;
@@ -65,7 +66,6 @@ import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
-import java.util.function.LongSupplier;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -244,8 +244,8 @@ final class NodeRuntime implements ClusterNode, PeerListener {
   }
 
   @Override
-  public void setQueueDelaySupplier(LongSupplier delayMillis) {
-    leadership.setQueueDelaySupplier(delayMillis);
+  public void setWorkerMonitor(WorkerMonitor worker) {
+    leadership.setWorkerMonitor(worker);
   }
 
   @Override
@@ -379,7 +379,7 @@ final class NodeRuntime implements ClusterNode, PeerListener {
     threads.repeatWhileActive(
         "Moving replicas",
         CONTROL_INTERVAL,
-        new ReplicaMover(membership, groups, replicas, maps, statuses, leadership)::moveReplicas);
+        new ReplicaMover(membership, groups, replicas, maps, statuses)::moveReplicas);
   }
 
   private void runTick() {

@@ -10,7 +10,6 @@ import io.pinlog.core.replica.Replica;
 import io.pinlog.server.group.GroupRuntime;
 import io.pinlog.server.group.GroupTable;
 import io.pinlog.server.group.ReplicaManager;
-import io.pinlog.server.leadership.LeadershipManager;
 import io.pinlog.server.membership.Membership;
 import java.util.List;
 import java.util.Optional;
@@ -29,21 +28,18 @@ final class ReplicaMover {
   private final ReplicaManager replicas;
   private final MapService maps;
   private final StatusReporter statuses;
-  private final LeadershipManager leadership;
 
   ReplicaMover(
       Membership membership,
       GroupTable groups,
       ReplicaManager replicas,
       MapService maps,
-      StatusReporter statuses,
-      LeadershipManager leadership) {
+      StatusReporter statuses) {
     this.membership = membership;
     this.groups = groups;
     this.replicas = replicas;
     this.maps = maps;
     this.statuses = statuses;
-    this.leadership = leadership;
   }
 
   void moveReplicas() {
@@ -74,12 +70,10 @@ final class ReplicaMover {
     return findHostedGroup(runtime.getGroupId()).flatMap(group -> planStep(group, runtime));
   }
 
+  /** The leadership policy performs transfers, after a standby on their target. */
   private Optional<MoveStep> planStep(GroupInfo group, GroupRuntime runtime) {
     return MoveStep.planStep(group, runtime.getStatus(), membership.getNodeId())
-        .filter(
-            step ->
-                step.action() != MoveStep.Action.TRANSFER_LEADERSHIP
-                    || !leadership.isPeerWarmingUp(group, step.nodeId()));
+        .filter(step -> step.action() != MoveStep.Action.TRANSFER_LEADERSHIP);
   }
 
   /** A step that the replica refuses is planned again by the next run. */

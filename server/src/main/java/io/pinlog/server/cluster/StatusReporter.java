@@ -82,7 +82,7 @@ final class StatusReporter {
                     .map(problem -> "group " + group.getGroupId() + " " + problem)
                     .stream())
         .findFirst()
-        .or(() -> leadership.isWarmingUp() ? Optional.of("warming up") : Optional.empty());
+        .or(() -> leadership.isReadinessDelayed() ? Optional.of("warming up") : Optional.empty());
   }
 
   NodeStatus createNodeStatus() {

@@ -20,7 +20,11 @@ final class GroupLoadSampler {
 
   /** Rates fall slowly, so that a stall does not hide a load. */
   HostedGroup sampleGroup(
-      GroupInfo info, ReplicaStatus status, long acceptedBytes, long nowMillis) {
+      GroupInfo info,
+      ReplicaStatus status,
+      long acceptedBytes,
+      long standbyLagMillis,
+      long nowMillis) {
     long elapsedMillis = nowMillis - sampleMillis;
     if (status.leaderId() == 0 || status.recovering()) {
       sampling = false;
@@ -40,7 +44,7 @@ final class GroupLoadSampler {
       sampledIndex = status.lastIndex();
       sampledBytes = acceptedBytes;
     }
-    return new HostedGroup(info, status, entriesPerSecond, bytesPerSecond);
+    return new HostedGroup(info, status, entriesPerSecond, bytesPerSecond, standbyLagMillis);
   }
 
   /** Returns how long a committed entry has waited to be applied. */

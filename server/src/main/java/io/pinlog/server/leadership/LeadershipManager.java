@@ -16,15 +16,18 @@ import io.pinlog.server.group.GroupTable;
 import io.pinlog.server.membership.Membership;
 import io.pinlog.server.threads.NodeThreads;
 import io.pinlog.server.transport.PeerTransport;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BooleanSupplier;
-import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Feeds the {@link LeadershipPolicy} and the {@link WarmUpPolicy}, and executes their decisions.
@@ -36,7 +39,9 @@ public final class LeadershipManager {
   /** Below the delay at which a node sheds partitions, because a replica under repair lags too. */
   private static final long MAX_APPLY_LAG_MILLIS = 500;
 
-  private static final Duration RETURN_TIMEOUT = Duration.ofSeconds(10);
+  private static final Logger LOGGER = LoggerFactory.getLogger(LeadershipManager.class);
+  private static final Duration OFFER_TIMEOUT =
+      Duration.ofMillis(LeadershipPolicy.REQUIRED_OFFER_TIMEOUT_MILLIS);
   private static final Duration HANDOFF_TIMEOUT = Duration.ofSeconds(3);
   private static final Duration HANDOFF_POLL_INTERVAL = Duration.ofMillis(5);
 
@@ -50,8 +55,12 @@ public final class LeadershipManager {
   // Each requirement is a distinct object, which its thread compares to detect a cancellation.
   private final AtomicReference<@Nullable WarmUp> requiredWarmUp = new AtomicReference<>();
   private @Nullable WarmUp startedWarmUp;
+  private volatile @Nullable WarmUp overdueWarmUp;
   private long startMillis = Long.MAX_VALUE;
-  private volatile LongSupplier queueDelayMillis = () -> 0;
+  private final CpuSampler cpu = new CpuSampler(Path.of("/proc"));
+  private List<Integer> standbyGroupIds = List.of();
+  private long nextTraceMillis = Long.MIN_VALUE;
+  private volatile WorkerMonitor worker = WorkerMonitor.ABSENT;
   private volatile LeadershipReport report =
       LeadershipReport.newBuilder().setState(LeadershipState.LEADERSHIP_INELIGIBLE).build();
 
@@ -70,16 +79,21 @@ public final class LeadershipManager {
     policy = new LeadershipPolicy(nowMillis);
   }
 
-  public void setQueueDelaySupplier(LongSupplier delayMillis) {
-    queueDelayMillis = delayMillis;
+  public void setWorkerMonitor(WorkerMonitor monitor) {
+    worker = monitor;
   }
 
   public void requireWarmUp(WarmUp warmUp) {
-    requiredWarmUp.set((rate, cancelled) -> warmUp.runWarmUp(rate, cancelled));
+    requiredWarmUp.set((rate, cancelled, listener) -> warmUp.runWarmUp(rate, cancelled, listener));
+  }
+
+  /** Returns whether the node is warming up, and that has not reached its readiness timeout. */
+  public boolean isReadinessDelayed() {
+    return isWarmingUp() && !Objects.equals(requiredWarmUp.get(), overdueWarmUp);
   }
 
   /** A node without partitions warms up when it gets its first. */
-  public boolean isWarmingUp() {
+  private boolean isWarmingUp() {
     return requiredWarmUp.get() != null
         && membership.isLeadershipEligible()
         && membership.getHostedGroups().stream()
@@ -90,12 +104,6 @@ public final class LeadershipManager {
     return report;
   }
 
-  /** Returns whether a planned transfer of {@code group} to the peer must wait. */
-  public boolean isPeerWarmingUp(GroupInfo group, long peerId) {
-    return group.getGroupId() != Protocol.METADATA_GROUP_ID
-        && getHeartbeat(transport.getHeartbeats(), peerId).getWarmingUp();
-  }
-
   /** Runs on the event loop. */
   public void applyPolicy(long nowMillis) {
     NodeObservation node = observeNode(nowMillis);
@@ -104,11 +112,35 @@ public final class LeadershipManager {
     LeadershipPolicy.Decision decision = policy.decideMoves(node, warmingUp, nowMillis);
     LeadershipReport previous = report;
     report = decision.report();
-    if (LeadershipReports.isUrgentChange(previous, report)) {
+    if (LeadershipPolicy.isUrgentChange(previous, report)) {
       transport.announceChange();
     }
     host.setSuccessionAvoided(warmingUp || !node.eligible());
-    host.setLeadershipAvoided(decision.yieldsGroups() || membership.isStopping());
+    host.setLeadershipAvoided(decision.yieldsGroups());
+    if (!decision.standbyGroupIds().equals(standbyGroupIds)) {
+      standbyGroupIds = decision.standbyGroupIds();
+      worker.setStandbyGroupIds(standbyGroupIds);
+    }
+    if (report.getDefersReturns() && !previous.getDefersReturns()) {
+      LOGGER.info(
+          "Leaving partitions with their current leaders: this node's CPU use is {}% and its delay {} ms",
+          node.cpuPercent(), node.delayMillis());
+    }
+    if (Boolean.getBoolean("trace") && nowMillis >= nextTraceMillis) { // TRACE
+      nextTraceMillis = nowMillis + 480;
+      LOGGER.info(
+          "TRACE {} delay={} cpu={} led={} standby={} req={}",
+          report.getState().name().substring(11),
+          node.delayMillis(),
+          node.cpuPercent(),
+          report.getLedPartitionsList().stream()
+              .map(p -> p.getGroupId() + ":" + p.getBytesPerSecond() / 1000)
+              .toList(),
+          standbyGroupIds.stream()
+              .map(id -> id + ":" + Math.min(99999, worker.getStandbyLagMillis(id)))
+              .toList(),
+          report.getRequestedGroupIdsList());
+    } // ENDTRACE
     for (NodeObservation.HostedGroup group : node.groups()) {
       GroupRuntime runtime = groups.findGroup(group.getId());
       LeadershipReport leader =
@@ -118,16 +150,11 @@ public final class LeadershipManager {
       }
       runtime
           .getReplica()
-          .setPreferredSuccessor(LeadershipReports.findSuccessorId(leader, group.getId()));
-      Long targetId = decision.transferTargetIds().get(group.getId());
-      if (targetId != null) {
-        runtime
-            .getReplica()
-            .transferLeadership(
-                targetId,
-                targetId == group.info().getReplicaNodeIds(0)
-                    ? "it is the preferred leader"
-                    : "work waits for %d ms on this node".formatted(node.delayMillis()));
+          .setPreferredSuccessor(
+              NodeObservation.findPartition(leader, group.getId()).getSuccessorNodeId());
+      LeadershipPolicy.Transfer transfer = decision.transfers().get(group.getId());
+      if (transfer != null) {
+        runtime.getReplica().transferLeadership(transfer.targetId(), transfer.reason());
       }
     }
   }
@@ -158,14 +185,14 @@ public final class LeadershipManager {
 
   /** Blocks until every led group that has a possible successor has another leader. */
   public void handOffLeadership() {
-    // In a rolling restart, a peer that has only just become ready would get all these groups at
-    // once.
-    waitWhile(
-        () -> membership.getHostedGroups().stream().anyMatch(this::isReturningToPeer),
-        RETURN_TIMEOUT);
     List<GroupRuntime> ledGroups =
         groups.getGroups().stream().filter(GroupRuntime::isLeader).toList();
     membership.markStopping();
+    waitWhile(
+        () ->
+            report.getState() != LeadershipState.LEADERSHIP_INELIGIBLE
+                || LeadershipPolicy.hasRequiredOffer(report),
+        OFFER_TIMEOUT);
     waitWhile(
         () -> ledGroups.stream().anyMatch(group -> isHandoffPending(group.getStatus())),
         HANDOFF_TIMEOUT);
@@ -184,7 +211,7 @@ public final class LeadershipManager {
         && status.leaderId() != preferredId
         && status.configuration().isVoter(preferredId)
         && preferred.getLeadershipEligible()
-        && preferred.getLeadership().getState() != LeadershipState.LEADERSHIP_SATURATED;
+        && !preferred.getLeadership().getDefersReturns();
   }
 
   private static void waitWhile(BooleanSupplier condition, Duration timeout) {
@@ -197,7 +224,7 @@ public final class LeadershipManager {
   private NodeObservation observeNode(long nowMillis) {
     List<GroupInfo> infos = membership.getHostedGroups();
     List<NodeObservation.HostedGroup> hostedGroups = new ArrayList<>();
-    long delayMillis = queueDelayMillis.getAsLong();
+    long delayMillis = worker.getQueueDelayMillis();
     for (GroupInfo info : infos) {
       GroupRuntime runtime = groups.findGroup(info.getGroupId());
       if (runtime == null) {
@@ -206,7 +233,13 @@ public final class LeadershipManager {
       ReplicaStatus status = runtime.getStatus();
       GroupLoadSampler sampler =
           samplers.computeIfAbsent(info.getGroupId(), _ -> new GroupLoadSampler());
-      hostedGroups.add(sampler.sampleGroup(info, status, runtime.getAcceptedBytes(), nowMillis));
+      hostedGroups.add(
+          sampler.sampleGroup(
+              info,
+              status,
+              runtime.getAcceptedBytes(),
+              worker.getStandbyLagMillis(info.getGroupId()),
+              nowMillis));
       // A node that is catching up in any group has no CPU time to lead another.
       if (status.configuration().isVoter(membership.getNodeId())) {
         delayMillis =
@@ -218,8 +251,10 @@ public final class LeadershipManager {
     samplers.keySet().removeIf(groupId -> groups.findGroup(groupId) == null);
     return new NodeObservation(
         membership.getNodeId(),
+        membership.canServe(),
         membership.isLeadershipEligible(),
         delayMillis,
+        cpu.samplePercent(nowMillis),
         hostedGroups,
         LeadershipReports.readReports(transport.getHeartbeats(), infos));
   }
@@ -239,7 +274,8 @@ public final class LeadershipManager {
           () -> {
             warmUp.runWarmUp(
                 WarmUpPolicy.estimateBytesPerSecond(node),
-                () -> membership.isStopping() || !warmUp.equals(requiredWarmUp.get()));
+                () -> membership.isStopping() || !warmUp.equals(requiredWarmUp.get()),
+                () -> overdueWarmUp = warmUp);
             requiredWarmUp.compareAndSet(warmUp, null);
           });
     }

@@ -3,7 +3,6 @@ package io.pinlog.server.leadership;
 import io.pinlog.api.v1.GroupInfo;
 import io.pinlog.api.v1.LeadershipReport;
 import io.pinlog.api.v1.LeadershipState;
-import io.pinlog.api.v1.LedPartitionLoad;
 import io.pinlog.api.v1.PeerHeartbeat;
 import java.util.HashMap;
 import java.util.List;
@@ -41,27 +40,6 @@ public final class LeadershipReports {
           }
         });
     return reports;
-  }
-
-  /** Returns whether peers need {@code current} before the next periodic heartbeat. */
-  static boolean isUrgentChange(LeadershipReport previous, LeadershipReport current) {
-    return previous.getState() != current.getState()
-        || !previous.getRequestedGroupIdsList().equals(current.getRequestedGroupIdsList())
-        || current.getLedPartitionsList().stream()
-            .anyMatch(
-                partition ->
-                    partition.getSuccessorNodeId()
-                        != findSuccessorId(previous, partition.getGroupId()));
-  }
-
-  /** Returns 0 if {@code leader} names no successor for the group. */
-  static long findSuccessorId(LeadershipReport leader, int groupId) {
-    for (LedPartitionLoad partition : leader.getLedPartitionsList()) {
-      if (partition.getGroupId() == groupId) {
-        return partition.getSuccessorNodeId();
-      }
-    }
-    return 0;
   }
 
   private static LeadershipReport deriveReport(

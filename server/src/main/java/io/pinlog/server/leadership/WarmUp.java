@@ -7,7 +7,9 @@ import java.util.function.BooleanSupplier;
 public interface WarmUp {
   /**
    * Blocks until the node has shown that it can lead commands of {@code bytesPerSecond},
-   * compilation has settled, a timeout has passed, or {@code cancelled} is true.
+   * compilation has settled, a time limit has passed, or {@code cancelled} is true.
+   *
+   * @param overdueListener runs when the node's readiness must no longer wait for the warm-up
    */
-  void runWarmUp(long bytesPerSecond, BooleanSupplier cancelled);
+  void runWarmUp(long bytesPerSecond, BooleanSupplier cancelled, Runnable overdueListener);
 }

@@ -188,8 +188,12 @@ public final class Membership {
     return stopping;
   }
 
+  public boolean canServe() {
+    return workerEligible && !diskSlow;
+  }
+
   public boolean isLeadershipEligible() {
-    return workerEligible && !diskSlow && !stopping && !isDraining();
+    return canServe() && !stopping && !isDraining();
   }
 
   public void setWorkerEligible(boolean eligible) {

@@ -95,7 +95,7 @@ public final class NodeServer implements AutoCloseable {
                       fatalErrorHandler)));
       workerLink = addResource(new WorkerLink(node, listener.getNextLoop()));
       node.addLedGroupsListener(workerLink::updateAssignment);
-      node.setQueueDelaySupplier(workerLink::getQueueDelayMillis);
+      node.setWorkerMonitor(workerLink);
       client =
           addResource(
               PinlogClient.newBuilder(localAddress)

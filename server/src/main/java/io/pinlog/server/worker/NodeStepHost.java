@@ -31,6 +31,7 @@ import java.util.Locale;
 import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
 /** Connects a {@link StepDriver} to the node's replicas, its event loop and its metrics. */
@@ -64,6 +65,7 @@ final class NodeStepHost implements StepHost {
   private final StepDriver driver;
 
   private volatile Map<Stage, Timer> stageTimers = Map.of();
+  private final Map<Integer, Long> standbyRoundStartNanos = new ConcurrentHashMap<>();
   private volatile long admittedBytes;
   private @Nullable Channel channel;
   private long lingerEndNanos = System.nanoTime();
@@ -241,6 +243,19 @@ final class NodeStepHost implements StepHost {
     if (timer != null) {
       timer.record(durationNanos, NANOSECONDS);
     }
+  }
+
+  @Override
+  public void recordStandbyRound(int groupId, long durationNanos) {
+    standbyRoundStartNanos.put(groupId, System.nanoTime() - durationNanos);
+  }
+
+  /** Thread-safe. */
+  long getStandbyLagMillis(int groupId) {
+    Long startNanos = standbyRoundStartNanos.get(groupId);
+    return startNanos == null
+        ? Long.MAX_VALUE
+        : NANOSECONDS.toMillis(System.nanoTime() - startNanos);
   }
 
   private static Access classifyRequest(Request request) {

@@ -19,6 +19,7 @@ import io.pinlog.core.step.StepDriver;
 import io.pinlog.core.step.WorkerCall;
 import io.pinlog.server.cluster.ClusterNode;
 import io.pinlog.server.leadership.WarmUp;
+import io.pinlog.server.leadership.WorkerMonitor;
 import io.pinlog.server.transport.EventLoops;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -35,7 +36,7 @@ import org.slf4j.LoggerFactory;
  * The node's end of the Unix socket to its worker. It runs the {@link StepDriver} on one event
  * loop, and watches the worker's heartbeats. Thread-safe.
  */
-public final class WorkerLink implements AutoCloseable {
+public final class WorkerLink implements WorkerMonitor, AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(WorkerLink.class);
   private static final int TICK_MS = 100;
 
@@ -57,6 +58,7 @@ public final class WorkerLink implements AutoCloseable {
   private volatile LongSupplier workerCpuNanos = () -> 0;
   private volatile @Nullable Channel listener;
   private volatile @Nullable WarmUp warmUp;
+  private final Assignment.Builder assignment = Assignment.newBuilder();
   private @Nullable Session session;
 
   /** Creates a link whose worker is not yet available. */
@@ -135,6 +137,7 @@ public final class WorkerLink implements AutoCloseable {
   }
 
   /** Returns {@link NodeStepHost#sampleDelayNanos} as of the last tick. */
+  @Override
   public long getQueueDelayMillis() {
     return delayNanos / 1_000_000;
   }
@@ -149,9 +152,21 @@ public final class WorkerLink implements AutoCloseable {
   }
 
   public void updateAssignment(List<LedGroup> groups) {
-    Assignment assignment = Assignment.newBuilder().addAllGroups(groups).build();
-    loop.execute(() -> driver.setAssignment(assignment));
+    loop.execute(() -> driver.setAssignment(assignment.clearGroups().addAllGroups(groups).build()));
     loop.schedule(driver::failRevokedCalls, REVOCATION_GRACE_MS, MILLISECONDS);
+  }
+
+  @Override
+  public void setStandbyGroupIds(List<Integer> groupIds) {
+    loop.execute(
+        () ->
+            driver.setAssignment(
+                assignment.clearStandbyGroupIds().addAllStandbyGroupIds(groupIds).build()));
+  }
+
+  @Override
+  public long getStandbyLagMillis(int groupId) {
+    return host.getStandbyLagMillis(groupId);
   }
 
   public void forwardCalls(List<WorkerCall> calls) {

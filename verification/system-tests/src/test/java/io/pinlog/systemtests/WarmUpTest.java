@@ -25,7 +25,7 @@ class WarmUpTest {
   @RegisterExtension
   final ClusterExtension extension =
       new ClusterExtension(
-          options -> options.addJavaOptions("-D" + JvmOptions.WARM_UP_SECONDS_PROPERTY + "=10"));
+          options -> options.addJavaOptions("-D" + JvmOptions.WARM_UP_SECONDS_PROPERTY + "=5"));
 
   @Test
   void nodeThatRestartsUnderLoadLeadsOnlyAfterAWarmUpThatLeavesNoTrace() throws IOException {

@@ -2,6 +2,7 @@ package io.pinlog.worker.link;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.protobuf.Int64Value;
 import com.google.protobuf.MessageLite;
 import com.google.protobuf.Parser;
 import com.google.protobuf.StringValue;
@@ -130,10 +131,23 @@ public final class StoreLink {
 
   /** Executes a partition command or query once, on this node. */
   public CompletableFuture<Response> executeLocally(Request request) {
+    return sendRequest(LinkMessage.STORE_REQUEST, request);
+  }
+
+  /** Reads what the local replica has applied, whichever node leads the group. */
+  public CompletableFuture<Response> queryReplica(int groupId, Request query) {
+    return sendRequest(LinkMessage.REPLICA_QUERY, query.toBuilder().setGroupId(groupId).build());
+  }
+
+  public void sendStandbyRound(int groupId, long durationNanos) {
+    addMessage(LinkMessage.STANDBY_ROUND, groupId, Int64Value.of(durationNanos));
+  }
+
+  private CompletableFuture<Response> sendRequest(LinkMessage kind, Request request) {
     long id = lastRequestId.incrementAndGet();
     CompletableFuture<Response> response = new CompletableFuture<>();
     pendingRequests.put(id, response);
-    addMessage(LinkMessage.STORE_REQUEST, id, request);
+    addMessage(kind, id, request);
     if (failure.isDone()) {
       failPendingRequests();
     }

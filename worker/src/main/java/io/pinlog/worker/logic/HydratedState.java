@@ -34,6 +34,14 @@ public final class HydratedState {
     recordSnapshot(snapshotBytes);
   }
 
+  public HydratedState copyState() {
+    HydratedState copy = new HydratedState(release, instance, snapshotBytes);
+    copy.snapshotNextPosition = snapshotNextPosition;
+    copy.replayCost = replayCost;
+    copy.stateBytes = stateBytes;
+    return copy;
+  }
+
   public ByteString getRelease() {
     return release;
   }

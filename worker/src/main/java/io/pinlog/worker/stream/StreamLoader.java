@@ -5,10 +5,14 @@ import io.pinlog.api.PinlogException;
 import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.api.v1.LoadStreamRequest;
 import io.pinlog.api.v1.LoadStreamResponse;
+import io.pinlog.api.v1.StreamHead;
 import io.pinlog.api.v1.VersionAssignment;
 import io.pinlog.client.Futures;
 import io.pinlog.worker.logic.FirstPage;
+import io.pinlog.worker.logic.HistoryReplayer;
+import io.pinlog.worker.logic.HydratedState;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -22,11 +26,15 @@ final class StreamLoader {
     SPECULATIVE_PAGES
   }
 
+  /** A smaller state is restored from its snapshot in less time than a second read takes. */
+  private static final long MIN_LARGE_STATE_BYTES = 16 << 10;
+
   private final StreamServices services;
   private final CachedStream stream;
   private @Nullable CompletableFuture<LoadStreamResponse> prefetch;
   private Mode prefetchMode = Mode.PAGES;
   private Map<ByteString, FirstPage> pagesByRelease = Map.of();
+  private List<HydratedState> standbyStates = List.of();
 
   StreamLoader(StreamServices services, CachedStream stream) {
     this.services = services;
@@ -72,6 +80,9 @@ final class StreamLoader {
 
   /** Keeps the pages of {@code response}, which the store selected by {@code assignment}. */
   void retainPages(LoadStreamResponse response, VersionAssignment assignment) {
+    if (hasLargeStandbyState()) {
+      return;
+    }
     pagesByRelease = HashMap.newHashMap(2);
     pagesByRelease.put(assignment.getRelease(), FirstPage.from(response));
     if (response.hasShadowPage()) {
@@ -101,7 +112,42 @@ final class StreamLoader {
     return page != null ? page : services.replayer().loadStream(stream.streamId, release);
   }
 
+  /**
+   * Returns the state that a standby left for {@code release}, advanced to the head, or null if
+   * that is impossible or a snapshot is cheaper. Blocks if a large state lacks records.
+   */
+  @Nullable HydratedState resumeStandbyState(ByteString release) {
+    StreamHead head = stream.getHead();
+    for (HydratedState standbyState : standbyStates) {
+      if (standbyState.getRelease().equals(release)
+          && standbyState.getInstance().getNextPosition() > head.getPinPosition()) {
+        HydratedState state = standbyState.copyState();
+        try {
+          if (hasLargeStandbyState()) {
+            services.replayer().resumeRehydration(state, head).replayToHead();
+          }
+        } catch (PinlogException e) {
+          // Only a replay from the stored snapshot may park the stream.
+          if (!HistoryReplayer.isReplayFailure(e)) {
+            throw e;
+          }
+        }
+        return state.getInstance().getNextPosition() == head.getNextPosition()
+                && state.getInstance().getDigest().equals(head.getDigest())
+            ? state
+            : null;
+      }
+    }
+    return null;
+  }
+
+  private boolean hasLargeStandbyState() {
+    return !standbyStates.isEmpty()
+        && standbyStates.getFirst().getStateBytes() >= MIN_LARGE_STATE_BYTES;
+  }
+
   private CompletableFuture<LoadStreamResponse> startLoad(Mode mode) {
+    standbyStates = services.standbyStates().takeStates(stream.streamId);
     return mode == Mode.HEAD
         ? services.store().loadStream(createRequest(mode))
         : services.replayer().startFirstPage(createRequest(mode));
@@ -112,7 +158,7 @@ final class StreamLoader {
         .setStreamId(stream.streamId)
         .setUseServingRelease(true)
         .setIncludeShadow(true)
-        .setHeadOnly(mode == Mode.HEAD)
+        .setHeadOnly(mode == Mode.HEAD || hasLargeStandbyState())
         .setSpeculative(mode == Mode.SPECULATIVE_PAGES)
         .build();
   }

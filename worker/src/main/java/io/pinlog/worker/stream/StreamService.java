@@ -30,6 +30,7 @@ import io.pinlog.worker.logic.ReleaseCache;
 import io.pinlog.worker.logic.ReplayThrottle;
 import io.pinlog.worker.logic.VersionReleases;
 import io.pinlog.worker.ownership.OwnedPartition;
+import io.pinlog.worker.standby.StandbyStates;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -58,6 +59,7 @@ public final class StreamService {
       HistoryReplayer replayer,
       HistoryReplayer backgroundReplayer,
       ReplayThrottle throttle,
+      StandbyStates standbyStates,
       StreamListener listener,
       long memoryBytes) {
     var services =
@@ -70,6 +72,7 @@ public final class StreamService {
             throttle,
             new SnapshotWriter(store),
             standbys,
+            standbyStates,
             listener);
     this.listener = listener;
     StreamCache cache = new StreamCache(memoryBytes / 3);

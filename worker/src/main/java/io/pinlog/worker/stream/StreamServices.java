@@ -6,6 +6,7 @@ import io.pinlog.worker.logic.HistoryReplayer;
 import io.pinlog.worker.logic.LogicWatchdog;
 import io.pinlog.worker.logic.ReleaseCache;
 import io.pinlog.worker.logic.ReplayThrottle;
+import io.pinlog.worker.standby.StandbyStates;
 
 /** What the operations of all streams share. */
 record StreamServices(
@@ -17,4 +18,5 @@ record StreamServices(
     ReplayThrottle throttle,
     SnapshotWriter snapshots,
     StandbyRegistry standbys,
+    StandbyStates standbyStates,
     StreamListener listener) {}

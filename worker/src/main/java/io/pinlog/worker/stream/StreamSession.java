@@ -287,11 +287,14 @@ final class StreamSession {
   HydratedState getState(ByteString release) {
     HydratedState state = findCachedState(release);
     if (state == null) {
-      FirstPage page = loader.getFirstPage(release);
-      if (!page.head().equals(getHead())) {
-        throw createOutdatedException();
+      state = loader.resumeStandbyState(release);
+      if (state == null) {
+        FirstPage page = loader.getFirstPage(release);
+        if (!page.head().equals(getHead())) {
+          throw createOutdatedException();
+        }
+        state = services.replayer().startRehydration(page, release, runner).replayToHead();
       }
-      state = services.replayer().startRehydration(page, release, runner).replayToHead();
       cacheState(state);
     }
     return state;

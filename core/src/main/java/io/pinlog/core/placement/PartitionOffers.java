@@ -1,0 +1,252 @@
+package io.pinlog.core.placement;
+
+import static io.pinlog.api.v1.PartitionOffer.OFFER_NONE;
+import static io.pinlog.api.v1.PartitionOffer.OFFER_OPTIONAL;
+import static io.pinlog.api.v1.PartitionOffer.OFFER_REQUIRED;
+import static io.pinlog.core.placement.LeadershipPolicy.MAX_CPU_PERCENT;
+import static io.pinlog.core.placement.LeadershipPolicy.OBSERVATION_MILLIS;
+import static io.pinlog.core.placement.LeadershipPolicy.OVERLOAD_DELAY_MILLIS;
+
+import io.pinlog.api.v1.LeadershipReport;
+import io.pinlog.api.v1.LeadershipState;
+import io.pinlog.api.v1.PartitionOffer;
+import io.pinlog.core.placement.LeadershipPolicy.Transfer;
+import io.pinlog.core.placement.NodeObservation.HostedGroup;
+import io.pinlog.core.replica.ReplicaStatus;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** The leader's half of the {@link LeadershipPolicy}: it offers groups and grants requests. */
+final class PartitionOffers {
+  /** A slow machine stays slow, and each attempt to load it again delays steps. */
+  private static final int SATURATION_BACKOFF_FACTOR = 4;
+
+  private static final long MIN_SATURATION_MILLIS = 60_000;
+  private static final long MAX_SATURATION_MILLIS = 60 * 60_000;
+  private static final long MAX_RETURN_BACKOFF_MILLIS = 16_000;
+
+  /**
+   * The last sample of an overload, which is {@code persistent} if the one before was no higher.
+   */
+  private record Overload(long timeMillis, long delayMillis, boolean persistent) {}
+
+  private final MoveBackoff saturation =
+      new MoveBackoff(MIN_SATURATION_MILLIS, MAX_SATURATION_MILLIS);
+  private final Map<Integer, MoveBackoff> grantBackoffs = new HashMap<>();
+  private final Map<Integer, Long> leavingSinceMillis = new HashMap<>();
+  private final LeaderSuccessors successors;
+  private long saturationLoad;
+  private long nextBusyReturnMillis;
+  private @Nullable Overload overload;
+
+  PartitionOffers(long nowMillis) {
+    successors = new LeaderSuccessors(nowMillis);
+    nextBusyReturnMillis = nowMillis;
+  }
+
+  boolean isSaturated(long nowMillis) {
+    return saturation.isActive(nowMillis);
+  }
+
+  /**
+   * Adds the led partitions to {@code report}, and returns the transfers by group ID.
+   *
+   * @param ledGroupIds the newest last
+   */
+  Map<Integer, Transfer> offerGroups(
+      NodeObservation node,
+      List<Integer> ledGroupIds,
+      LeadershipReport.Builder report,
+      long nowMillis) {
+    grantBackoffs.keySet().retainAll(node.groups().stream().map(HostedGroup::getId).toList());
+    List<Integer> leavingIds =
+        node.listLedGroups().stream()
+            .filter(group -> !node.eligible() || findReplacementId(node, group).isPresent())
+            .map(HostedGroup::getId)
+            .toList();
+    leavingSinceMillis.keySet().retainAll(leavingIds);
+    leavingIds.forEach(groupId -> leavingSinceMillis.putIfAbsent(groupId, nowMillis));
+    successors.updatePlan(node, nowMillis);
+    sampleOverload(node.delayMillis(), nowMillis);
+    int shedGroupId = overload == null ? -1 : selectShedGroupId(node, ledGroupIds);
+
+    Map<Integer, Transfer> transfers = new TreeMap<>();
+    for (HostedGroup group : node.listLedGroups()) {
+      PartitionOffer offer =
+          awaitsStandby(node, group, nowMillis)
+              ? OFFER_REQUIRED
+              : group.getId() == shedGroupId ? OFFER_OPTIONAL : OFFER_NONE;
+      decideTransfer(node, group, offer, nowMillis)
+          .ifPresent(transfer -> transfers.put(group.getId(), transfer));
+      if (group.isPartition()) {
+        report
+            .addLedPartitionsBuilder()
+            .setGroupId(group.getId())
+            .setBytesPerSecond(group.bytesPerSecond())
+            .setSuccessorNodeId(successors.getSuccessorId(group.getId()))
+            .setOffer(offer);
+      }
+    }
+    report.setSaturationLoad(isSaturated(nowMillis) ? saturationLoad : 0);
+    return transfers;
+  }
+
+  private boolean awaitsStandby(NodeObservation node, HostedGroup group, long nowMillis) {
+    Long startMillis = leavingSinceMillis.get(group.getId());
+    return startMillis != null
+        && nowMillis - startMillis < LeadershipPolicy.REQUIRED_OFFER_TIMEOUT_MILLIS
+        && node.canServe()
+        && group.isBusy()
+        && successors.getSuccessorId(group.getId()) != 0;
+  }
+
+  private Optional<Transfer> decideTransfer(
+      NodeObservation node, HostedGroup group, PartitionOffer offer, long nowMillis) {
+    long preferredId = group.getPreferredId();
+
+    // A partition that overloads both nodes stays with its preferred leader.
+    boolean overloadsBoth =
+        overload != null
+            && node.getReport(preferredId).getState() == LeadershipState.LEADERSHIP_SATURATED;
+    // Release 0.1.0 requests all its groups at once.
+    if ((!group.isBusy()
+            || (nowMillis >= nextBusyReturnMillis && (!overloadsBoth || mustShed(node))))
+        && tryGrantRequest(node, group, preferredId, nowMillis)) {
+      if (group.isBusy()) {
+        nextBusyReturnMillis = nowMillis + OBSERVATION_MILLIS;
+        if (overloadsBoth) {
+          recordSaturation(node, nowMillis);
+        }
+        overload = null;
+      }
+      return Optional.of(new Transfer(preferredId, "it is the preferred leader"));
+    }
+    if (offer == OFFER_REQUIRED) {
+      return grantAnyRequest(
+          node,
+          group,
+          node.listTargetIds(group),
+          "its standby is ready to replace this node",
+          nowMillis);
+    } else if (offer == OFFER_OPTIONAL && mustShed(node)) {
+      String reason = "work waits for %d ms on this node".formatted(node.delayMillis());
+      Optional<Transfer> transfer =
+          grantAnyRequest(node, group, listShedTargetIds(node, group), reason, nowMillis);
+      transfer.ifPresent(_ -> recordSaturation(node, nowMillis));
+      return transfer;
+    }
+    return findReplacementId(node, group)
+        .filter(
+            id ->
+                !group.isPartition()
+                    || node.getReport(id).getState() != LeadershipState.LEADERSHIP_WARMING_UP)
+        .map(id -> new Transfer(id, "placement prefers it"));
+  }
+
+  private Optional<Transfer> grantAnyRequest(
+      NodeObservation node,
+      HostedGroup group,
+      List<Long> targetIds,
+      String reason,
+      long nowMillis) {
+    for (long targetId : targetIds) {
+      if (tryGrantRequest(node, group, targetId, nowMillis)) {
+        return Optional.of(new Transfer(targetId, reason));
+      }
+    }
+    return Optional.empty();
+  }
+
+  /** The backoff is kept here, because a preferred leader that keeps restarting forgets its own. */
+  private boolean tryGrantRequest(
+      NodeObservation node, HostedGroup group, long targetId, long nowMillis) {
+    ReplicaStatus status = group.status();
+    // A transfer during a split would leave the child without a leader until its election timeout.
+    if (!node.getReport(targetId).getRequestedGroupIdsList().contains(group.getId())
+        || !status.leaderReady()
+        || PartitionSplits.isSplitting(group.info())
+        || !status.configuration().isVoter(targetId)
+        || !status.caughtUpMembers().contains(targetId)) {
+      return false;
+    }
+    MoveBackoff backoff =
+        grantBackoffs.computeIfAbsent(
+            group.getId(), _ -> new MoveBackoff(OBSERVATION_MILLIS, MAX_RETURN_BACKOFF_MILLIS));
+    if (backoff.isActive(nowMillis) && !leavingSinceMillis.containsKey(group.getId())) {
+      return false;
+    }
+    backoff.recordMove(2, nowMillis);
+    return true;
+  }
+
+  /** Returns the voter that must lead before this node's replica can move away. */
+  private static Optional<Long> findReplacementId(NodeObservation node, HostedGroup group) {
+    return MoveStep.planStep(group.info(), group.status(), node.nodeId())
+        .filter(step -> step.action() == MoveStep.Action.TRANSFER_LEADERSHIP)
+        .map(MoveStep::nodeId);
+  }
+
+  private boolean mustShed(NodeObservation node) {
+    return overload != null && overload.persistent() && node.delayMillis() >= OVERLOAD_DELAY_MILLIS;
+  }
+
+  private void sampleOverload(long delayMillis, long nowMillis) {
+    Overload previous = overload;
+    if (previous == null || nowMillis - previous.timeMillis() >= OBSERVATION_MILLIS) {
+      overload =
+          delayMillis < OVERLOAD_DELAY_MILLIS
+              ? null
+              : new Overload(
+                  nowMillis,
+                  delayMillis,
+                  previous != null && delayMillis >= previous.delayMillis());
+    }
+  }
+
+  /** The newest partition has the fewest cached states to lose. Returns -1 if none has a target. */
+  private static int selectShedGroupId(NodeObservation node, List<Integer> ledGroupIds) {
+    return node.listLedGroups().stream()
+        .filter(group -> group.isBusy() && !listShedTargetIds(node, group).isEmpty())
+        .map(HostedGroup::getId)
+        .max(Comparator.comparingInt(ledGroupIds::indexOf))
+        .orElse(-1);
+  }
+
+  /** Moving a partition to a node that it does not fit would only move its backlog. */
+  private static List<Long> listShedTargetIds(NodeObservation node, HostedGroup group) {
+    long load = LeaderLoads.computeLoad(group.bytesPerSecond());
+    long localPercent = LeaderLoads.estimateCpuPercent(load, sumLedLoads(node), node.cpuPercent());
+    return node.listTargetIds(group).stream()
+        .filter(
+            id -> {
+              LeadershipReport target = node.getReport(id);
+              long targetPercent =
+                  LeaderLoads.estimateCpuPercent(
+                      load,
+                      LeaderLoads.sumLoads(target.getLedPartitionsList()),
+                      target.getCpuPercent());
+              return target.getState() != LeadershipState.LEADERSHIP_SATURATED
+                  && target.getCpuPercent() < MAX_CPU_PERCENT
+                  && target.getCpuPercent() + Math.min(localPercent, targetPercent) < 100;
+            })
+        .toList();
+  }
+
+  private static long sumLedLoads(NodeObservation node) {
+    return node.listLedGroups().stream()
+        .filter(HostedGroup::isPartition)
+        .mapToLong(group -> LeaderLoads.computeLoad(group.bytesPerSecond()))
+        .sum();
+  }
+
+  private void recordSaturation(NodeObservation node, long nowMillis) {
+    overload = null;
+    saturationLoad = sumLedLoads(node);
+    saturation.recordMove(SATURATION_BACKOFF_FACTOR, nowMillis);
+  }
+}

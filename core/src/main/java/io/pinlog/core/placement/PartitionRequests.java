@@ -1,0 +1,210 @@
+package io.pinlog.core.placement;
+
+import static io.pinlog.api.v1.PartitionOffer.OFFER_NONE;
+import static io.pinlog.api.v1.PartitionOffer.OFFER_REQUIRED;
+import static io.pinlog.core.placement.LeadershipPolicy.MAX_CPU_PERCENT;
+import static io.pinlog.core.placement.LeadershipPolicy.MAX_READY_DELAY_MILLIS;
+import static io.pinlog.core.placement.LeadershipPolicy.OBSERVATION_MILLIS;
+import static io.pinlog.core.placement.LeadershipPolicy.OVERLOAD_DELAY_MILLIS;
+
+import io.pinlog.api.v1.LeadershipReport;
+import io.pinlog.api.v1.LeadershipState;
+import io.pinlog.core.placement.NodeObservation.HostedGroup;
+import io.pinlog.core.replica.ReplicaStatus;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The target's half of the {@link LeadershipPolicy}: it runs standbys, and requests one busy
+ * partition at a time, however many peers lead them.
+ */
+final class PartitionRequests {
+  /** A standby pauses for 200 ms between rounds, so it must be idle for half of the time. */
+  static final long MAX_STANDBY_LAG_MILLIS = 600;
+
+  /** An optional move that has not happened after this time is tried again later. */
+  static final long TRIAL_TIMEOUT_MILLIS = 15_000;
+
+  /** After a pause or a network partition, the node must first catch up, and its peers drain. */
+  private static final long LOSS_DELAY_MILLIS = 5_000;
+
+  /** Nodes that share a machine sample the same CPU use at different times. */
+  private static final int CPU_TOLERANCE_PERCENT = 5;
+
+  /** Lets a follower with spare CPU time take a required offer first. */
+  private static final long BUSY_OBSERVATION_MILLIS = 2_500;
+
+  private static final long MAX_TRIAL_BACKOFF_MILLIS = 5 * 60_000;
+
+  private record Trial(int groupId, long startMillis) {}
+
+  private final MoveBackoff trialBackoff =
+      new MoveBackoff(OBSERVATION_MILLIS, MAX_TRIAL_BACKOFF_MILLIS);
+  // The candidates whose trials have timed out, the most recent last.
+  private final List<Integer> failedGroupIds = new ArrayList<>();
+  private final Map<Integer, Long> passingSinceMillis = new HashMap<>();
+  private List<Integer> standbyGroupIds = List.of();
+  private long nextTrialMillis;
+  private @Nullable Trial trial;
+
+  PartitionRequests(long nowMillis) {
+    nextTrialMillis = nowMillis;
+  }
+
+  void recordLoss(long nowMillis) {
+    nextTrialMillis = nowMillis + LOSS_DELAY_MILLIS;
+    trial = null;
+  }
+
+  /** The next request needs measurements that include the new partition's load. */
+  void recordGain() {
+    passingSinceMillis.clear();
+  }
+
+  /**
+   * Adds the requests to {@code report}, which has the node's state and led partitions. Returns the
+   * IDs of the partitions that need a standby.
+   */
+  List<Integer> requestGroups(
+      NodeObservation node, LeadershipReport.Builder report, long nowMillis) {
+    List<HostedGroup> required = new ArrayList<>();
+    List<HostedGroup> optional = new ArrayList<>();
+    for (HostedGroup group : listOfferedGroups(node, report.getState())) {
+      if (!group.isBusy()) {
+        report.addRequestedGroupIds(group.getId());
+      } else if (!wouldSaturateNode(node, group, report)) {
+        (node.getOffer(group) == OFFER_REQUIRED ? required : optional).add(group);
+      }
+    }
+    List<HostedGroup> trialGroups =
+        updateTrial(node, required.isEmpty() ? optional : List.of(), nowMillis);
+    List<HostedGroup> followed =
+        (required.isEmpty() ? trialGroups : required)
+            .stream()
+                // A standby must not deepen the node's own backlog.
+                .filter(
+                    group -> node.delayMillis() < OVERLOAD_DELAY_MILLIS || hasCapacity(node, group))
+                .toList();
+    standbyGroupIds = listIds(followed);
+    selectPassedGroupId(node, followed, nowMillis)
+        .or(() -> selectUrgentGroupId(node, optional, report.getState()))
+        .ifPresent(report::addRequestedGroupIds);
+    report.setDefersReturns(
+        report.getState() == LeadershipState.LEADERSHIP_SATURATED || !failedGroupIds.isEmpty());
+    return standbyGroupIds;
+  }
+
+  /** Returns the groups that the node may request, the lightest first. */
+  private static List<HostedGroup> listOfferedGroups(NodeObservation node, LeadershipState state) {
+    return node.groups().stream()
+        .filter(
+            group -> {
+              ReplicaStatus status = group.status();
+              return NodeObservation.isWarm(state)
+                  && node.peers().containsKey(status.leaderId())
+                  && !status.recovering()
+                  && status.configuration().isVoter(node.nodeId())
+                  && (group.getPreferredId() == node.nodeId()
+                      || node.getOffer(group) != OFFER_NONE);
+            })
+        .sorted(Comparator.comparingLong(node::getReportedLoad))
+        .toList();
+  }
+
+  /** A preferred leader may have been saturated only while its code was cold. */
+  private static boolean wouldSaturateNode(
+      NodeObservation node, HostedGroup group, LeadershipReport.Builder report) {
+    long load =
+        LeaderLoads.sumLoads(report.getLedPartitionsList())
+            + LeaderLoads.computeLoad(node.getReportedLoad(group));
+    return LeaderLoads.saturatesNode(load, report)
+        && !(group.getPreferredId() == node.nodeId() && node.isLeaderOverloaded(group));
+  }
+
+  /** Returns the candidate, if any, that the node follows now. */
+  private List<HostedGroup> updateTrial(
+      NodeObservation node, List<HostedGroup> candidates, long nowMillis) {
+    List<Integer> candidateIds = listIds(candidates);
+    failedGroupIds.retainAll(candidateIds);
+    if (trial != null && !candidateIds.contains(trial.groupId())) {
+      trial = null;
+    } else if (trial != null && nowMillis - trial.startMillis() >= TRIAL_TIMEOUT_MILLIS) {
+      failedGroupIds.removeAll(List.of(trial.groupId()));
+      failedGroupIds.add(trial.groupId());
+      trialBackoff.recordMove(2, nowMillis);
+      trial = null;
+    }
+    if (trial == null && nowMillis >= nextTrialMillis) {
+      trial =
+          candidates.stream()
+              .filter(group -> !trialBackoff.isActive(nowMillis) || node.isLeaderOverloaded(group))
+              .map(HostedGroup::getId)
+              .min(Comparator.comparingInt(failedGroupIds::indexOf))
+              .map(groupId -> new Trial(groupId, nowMillis))
+              .orElse(null);
+    }
+    // A standby starts only on a node with capacity, and its own load does not stop it.
+    return candidates.stream()
+        .filter(group -> trial != null && group.getId() == trial.groupId())
+        .filter(group -> standbyGroupIds.contains(group.getId()) || hasCapacity(node, group))
+        .toList();
+  }
+
+  private Optional<Integer> selectPassedGroupId(
+      NodeObservation node, List<HostedGroup> followed, long nowMillis) {
+    List<Integer> passingIds =
+        followed.stream()
+            .filter(group -> group.standbyLagMillis() < MAX_STANDBY_LAG_MILLIS)
+            .filter(group -> hasCapacity(node, group))
+            .map(HostedGroup::getId)
+            .toList();
+    passingSinceMillis.keySet().retainAll(passingIds);
+    passingIds.forEach(groupId -> passingSinceMillis.putIfAbsent(groupId, nowMillis));
+    return followed.stream()
+        .filter(
+            group ->
+                nowMillis - passingSinceMillis.getOrDefault(group.getId(), nowMillis)
+                    >= (hasCpuTime(node, group) ? OBSERVATION_MILLIS : BUSY_OBSERVATION_MILLIS))
+        .map(HostedGroup::getId)
+        .min(Comparator.naturalOrder());
+  }
+
+  /** A partition whose steps already wait this long gains nothing from waiting for a standby. */
+  private static Optional<Integer> selectUrgentGroupId(
+      NodeObservation node, List<HostedGroup> candidates, LeadershipState state) {
+    return candidates.stream()
+        .filter(
+            group ->
+                state == LeadershipState.LEADERSHIP_READY
+                    && group.getPreferredId() == node.nodeId()
+                    && node.getLeaderReport(group).getDelayMs() >= 2 * OVERLOAD_DELAY_MILLIS)
+        .map(HostedGroup::getId)
+        .min(Comparator.naturalOrder());
+  }
+
+  private static boolean hasCapacity(NodeObservation node, HostedGroup group) {
+    long leaderDelayMillis = node.getLeaderReport(group).getDelayMs();
+    return node.delayMillis() < Math.max(MAX_READY_DELAY_MILLIS, leaderDelayMillis / 2)
+        && (hasCpuTime(node, group) || node.getOffer(group) == OFFER_REQUIRED);
+  }
+
+  /**
+   * As much spare CPU time as the leader has also suffices, so that a saturated cluster becomes
+   * balanced. That cannot repeat, because it does not apply to shedding.
+   */
+  private static boolean hasCpuTime(NodeObservation node, HostedGroup group) {
+    return node.cpuPercent() < MAX_CPU_PERCENT
+        || ((group.getPreferredId() == node.nodeId() || node.getOffer(group) == OFFER_REQUIRED)
+            && node.cpuPercent()
+                < node.getLeaderReport(group).getCpuPercent() + CPU_TOLERANCE_PERCENT);
+  }
+
+  private static List<Integer> listIds(List<HostedGroup> groups) {
+    return groups.stream().map(HostedGroup::getId).toList();
+  }
+}

@@ -1,0 +1,84 @@
+package io.pinlog.server.leadership;
+
+import com.google.common.base.Splitter;
+import java.io.IOException;
+import java.math.BigInteger;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Set;
+
+/**
+ * Measures the use of the cores on which the node may run, by all processes and by the hypervisor.
+ * Work at a lowered priority, such as the creation of the JVM cache, counts as idle time, which the
+ * JDK's own figure does not distinguish. It reports 0 without Linux's /proc. Not thread-safe.
+ */
+final class CpuSampler {
+  private static final long SAMPLE_MILLIS = 500;
+  private static final String MASK_PREFIX = "Cpus_allowed:";
+  private static final String CORE_PREFIX = "cpu";
+
+  /** Of the columns user, nice, system, idle, iowait, irq, softirq and steal, counted from 1. */
+  private static final Set<Integer> IDLE_COLUMNS = Set.of(2, 4, 5);
+
+  private static final int COLUMN_COUNT = 8;
+
+  private final Path procDirectory;
+  private long nextSampleMillis = Long.MIN_VALUE;
+  private long sampledBusyTicks;
+  private long sampledTicks;
+  private int percent;
+
+  CpuSampler(Path procDirectory) {
+    this.procDirectory = procDirectory;
+  }
+
+  /** Returns the mean of about the last second. */
+  int samplePercent(long nowMillis) {
+    if (nowMillis >= nextSampleMillis) {
+      nextSampleMillis = nowMillis + SAMPLE_MILLIS;
+      try {
+        readCounters();
+      } catch (IOException e) {
+        percent = 0;
+      }
+    }
+    return percent;
+  }
+
+  private void readCounters() throws IOException {
+    BigInteger allowedCores = readAllowedCores();
+    long busyTicks = 0;
+    long ticks = 0;
+    for (String line : Files.readAllLines(procDirectory.resolve("stat"))) {
+      if (!line.startsWith(CORE_PREFIX) || line.startsWith(CORE_PREFIX + " ")) {
+        continue;
+      }
+      List<String> columns = Splitter.on(' ').splitToList(line);
+      if (allowedCores.testBit(
+          Integer.parseInt(columns.getFirst().substring(CORE_PREFIX.length())))) {
+        for (int index = 1; index <= COLUMN_COUNT; index++) {
+          long tickCount = Long.parseLong(columns.get(index));
+          ticks += tickCount;
+          busyTicks += IDLE_COLUMNS.contains(index) ? 0 : tickCount;
+        }
+      }
+    }
+    if (sampledTicks > 0 && ticks > sampledTicks) {
+      int current =
+          Math.clamp(100 * (busyTicks - sampledBusyTicks) / (ticks - sampledTicks), 0, 100);
+      percent = (percent + current) / 2;
+    }
+    sampledBusyTicks = busyTicks;
+    sampledTicks = ticks;
+  }
+
+  private BigInteger readAllowedCores() throws IOException {
+    return Files.readAllLines(procDirectory.resolve("self/status")).stream()
+        .filter(line -> line.startsWith(MASK_PREFIX))
+        .map(line -> line.substring(MASK_PREFIX.length()).strip().replace(",", ""))
+        .map(mask -> new BigInteger(mask, 16))
+        .findAny()
+        .orElse(BigInteger.ZERO.not());
+  }
+}

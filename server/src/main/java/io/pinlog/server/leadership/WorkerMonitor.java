@@ -1,0 +1,35 @@
+package io.pinlog.server.leadership;
+
+import java.util.List;
+
+/** What the leadership policy needs from the node's worker. Thread-safe, and no method blocks. */
+public interface WorkerMonitor {
+  /** For a node without a worker, which has nothing to prepare. */
+  WorkerMonitor ABSENT =
+      new WorkerMonitor() {
+        @Override
+        public long getQueueDelayMillis() {
+          return 0;
+        }
+
+        @Override
+        public void setStandbyGroupIds(List<Integer> groupIds) {}
+
+        @Override
+        public long getStandbyLagMillis(int groupId) {
+          return 0;
+        }
+      };
+
+  /** Returns how long workflow requests currently wait on this node. */
+  long getQueueDelayMillis();
+
+  /** Sets the partitions that the worker follows in the local replicas. */
+  void setStandbyGroupIds(List<Integer> groupIds);
+
+  /**
+   * Returns the time since the partition's standby began its last complete round, or {@link
+   * Long#MAX_VALUE} before the first.
+   */
+  long getStandbyLagMillis(int groupId);
+}
