@@ -17,6 +17,7 @@ import io.pinlog.api.v1.FanOutRequest;
 import io.pinlog.api.v1.Request;
 import io.pinlog.api.v1.Response;
 import io.pinlog.client.internal.routing.Call;
+import io.pinlog.client.internal.routing.ClientEnvironment;
 import io.pinlog.client.internal.routing.MessageBatcher;
 import io.pinlog.client.internal.routing.Router;
 import io.pinlog.client.internal.routing.TreeExecutor;
@@ -58,7 +59,8 @@ public final class PinlogClient implements RequestExecutor, AutoCloseable {
             builder.addresses,
             loops,
             builder.connectTimeout,
-            address -> Addresses.createChannelBuilder(address, credentials));
+            ClientEnvironment.createForNetwork(
+                address -> Addresses.createChannelBuilder(address, credentials)));
     requestTimeout = builder.requestTimeout;
     maxInFlightRequests = builder.maxInFlightRequests;
     inFlightCount = new AtomicInteger();
@@ -169,7 +171,7 @@ public final class PinlogClient implements RequestExecutor, AutoCloseable {
 
   private CompletableFuture<Response> sendCall(
       Request request, Duration timeout, Consumer<Call> sender) {
-    Call call = new Call(request, timeout);
+    Call call = router.createCall(request, timeout);
     int requestCount = inFlightCount.incrementAndGet();
     call.future.whenComplete((response, error) -> inFlightCount.decrementAndGet());
     try {

@@ -4,6 +4,7 @@ import io.pinlog.simulator.cluster.Simulation;
 import io.pinlog.simulator.imports.ImportSimulation;
 import io.pinlog.simulator.kernel.Coverage;
 import io.pinlog.simulator.kernel.Violation;
+import io.pinlog.simulator.load.LoadSimulation;
 import io.pinlog.simulator.workflow.TransferSimulation;
 import io.pinlog.simulator.workflow.WorkflowSimulation;
 import java.time.Duration;
@@ -58,6 +59,11 @@ public final class SimulatorMain implements Callable<Integer> {
       description = "Runs workers with two applications that exchange money during rollouts.")
   boolean transfers;
 
+  @Option(
+      names = "--load",
+      description = "Runs clients and the leadership policy on a model of CPU time.")
+  boolean load;
+
   @Option(names = "--help", usageHelp = true, description = "Prints this help.")
   boolean help;
 
@@ -93,7 +99,9 @@ public final class SimulatorMain implements Callable<Integer> {
   }
 
   private Mode getMode() {
-    if (imports) {
+    if (load) {
+      return new Mode(" --load", LoadSimulation::runSeed);
+    } else if (imports) {
       return new Mode(" --imports", ImportSimulation::runSeed);
     } else if (transfers) {
       return new Mode(" --transfers", TransferSimulation::runSeed);

@@ -18,7 +18,7 @@ public final class Call implements SendWindow.Item {
 
   final Request request;
   public final CompletableFuture<Response> future = new CompletableFuture<>();
-  final long startNanos = System.nanoTime();
+  final long startNanos;
   private final long timeoutNanos;
 
   /** The route of the current attempt; null for a single attempt on a given node. */
@@ -35,7 +35,8 @@ public final class Call implements SendWindow.Item {
   // Attempts that were sent and given up, and may still execute. Guarded by this object's lock.
   private int abandonedAttemptCount;
 
-  public Call(Request request, Duration timeout) {
+  Call(Request request, Duration timeout, long startNanos) {
+    this.startNanos = startNanos;
     this.request = request;
     this.timeoutNanos = timeout.toNanos();
   }
@@ -107,7 +108,7 @@ public final class Call implements SendWindow.Item {
   }
 
   /** Fails with {@code OVERLOADED} only if no attempt can have executed. */
-  void failWithTimeout(String detail) {
+  void failWithTimeout(String detail, long nowNanos) {
     Failure failure = lastFailure;
     boolean refused =
         !outcomeUnknown && failure != null && failure.getCode() == ErrorCode.OVERLOADED;
@@ -116,7 +117,7 @@ public final class Call implements SendWindow.Item {
             refused ? ErrorCode.OVERLOADED : ErrorCode.UNAVAILABLE,
             "Request timed out after %d ms: %s"
                 .formatted(
-                    (System.nanoTime() - startNanos) / 1_000_000,
+                    (nowNanos - startNanos) / 1_000_000,
                     failure == null ? detail : failure.getMessage())));
   }
 }

@@ -6,11 +6,9 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import com.google.common.base.Throwables;
 import io.grpc.ManagedChannel;
 import io.grpc.Status;
-import io.grpc.netty.NettyChannelBuilder;
 import io.grpc.stub.ClientCallStreamObserver;
 import io.grpc.stub.ClientResponseObserver;
 import io.netty.channel.EventLoop;
-import io.netty.channel.socket.nio.NioSocketChannel;
 import io.pinlog.api.Failures;
 import io.pinlog.api.Protocol;
 import io.pinlog.api.v1.ErrorCode;
@@ -28,6 +26,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -57,7 +56,7 @@ public final class NodeConnection {
   private final String address;
   private final EventLoop loop;
   private final Router router;
-  private final NettyChannelBuilder channelBuilder;
+  private final Supplier<ManagedChannel> channelFactory;
   private final long idleTimeoutMs;
   private final MessageBatcher<Call> batcher;
   private final SendWindow<Call> window = new SendWindow<>();
@@ -87,7 +86,7 @@ public final class NodeConnection {
   }
 
   NodeConnection(String address, EventLoop loop, Router router, long idleTimeoutMs) {
-    this.channelBuilder = router.createChannelBuilder(address);
+    this.channelFactory = router.environment.createChannelFactory(address, loop);
     this.address = address;
     this.loop = loop;
     this.router = router;
@@ -205,7 +204,7 @@ public final class NodeConnection {
 
   /** Without {@code calls}, the message is a ping. */
   private void writeCalls(List<Call> calls) {
-    long nowNanos = System.nanoTime();
+    long nowNanos = router.environment.getNanoTime();
     int index = 0;
     do {
       RequestBatch.Builder batch =
@@ -320,7 +319,7 @@ public final class NodeConnection {
   }
 
   private void expireCalls() {
-    long nowNanos = System.nanoTime();
+    long nowNanos = router.environment.getNanoTime();
     List<Call> calls = removeUnsentCalls(call -> call.isExpired(nowNanos));
     calls.addAll(removeSentCalls(call -> call.isExpired(nowNanos) || call.future.isDone()));
     if (stream != null) {
@@ -328,7 +327,7 @@ public final class NodeConnection {
     }
     for (Call call : calls) {
       call.recordFailure(createSilenceFailure());
-      call.failWithTimeout(describeSilence());
+      call.failWithTimeout(describeSilence(), nowNanos);
     }
   }
 
@@ -384,12 +383,7 @@ public final class NodeConnection {
     private @Nullable Future<?> idleCheck;
 
     Stream() {
-      channel =
-          channelBuilder
-              .eventLoopGroup(loop)
-              .channelType(NioSocketChannel.class)
-              .executor(loop)
-              .build();
+      channel = channelFactory.get();
       ExchangeServiceGrpc.newStub(channel).exchange(this);
     }
 

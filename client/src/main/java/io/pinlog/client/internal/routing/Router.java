@@ -3,7 +3,6 @@ package io.pinlog.client.internal.routing;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.grpc.ManagedChannel;
-import io.grpc.netty.NettyChannelBuilder;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import io.pinlog.api.Backoff;
@@ -22,7 +21,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
-import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.PriorityQueue;
@@ -30,8 +29,6 @@ import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.ThreadLocalRandom;
-import java.util.function.Function;
 
 /**
  * Sends each call to the leader of its group, and retries it until its deadline.
@@ -67,17 +64,17 @@ public final class Router {
   private final EventLoopGroup loops;
   private final EventLoop loop;
   private final long connectTimeoutNanos;
-  private final Function<String, NettyChannelBuilder> channelFactory;
+  final ClientEnvironment environment;
   private final Map<String, NodeConnection> connections = new ConcurrentHashMap<>();
   private final RoutingTable table;
   private final Queue<Retry> retries =
       new PriorityQueue<>(Comparator.comparingLong(Retry::dueNanos));
-  private final Set<GroupRoute> leaderlessRoutes = new HashSet<>();
+  private final Set<GroupRoute> leaderlessRoutes = new LinkedHashSet<>();
   private final Queue<Call> unroutedCalls = new ArrayDeque<>();
   private volatile boolean anyNodeReached;
   private volatile boolean closed;
   private String refreshError = "No node has returned the cluster map";
-  private long lastRefreshNanos = System.nanoTime() - STALE_ROUTE_REFRESH_INTERVAL.toNanos();
+  private long lastRefreshNanos;
   private boolean refreshing;
   private boolean tickScheduled;
   private long tickCount;
@@ -86,8 +83,9 @@ public final class Router {
       List<String> seedAddresses,
       EventLoopGroup loops,
       Duration connectTimeout,
-      Function<String, NettyChannelBuilder> channelFactory) {
-    this.channelFactory = channelFactory;
+      ClientEnvironment environment) {
+    this.environment = environment;
+    this.lastRefreshNanos = environment.getNanoTime() - STALE_ROUTE_REFRESH_INTERVAL.toNanos();
     this.loops = loops;
     this.loop = loops.next();
     this.connectTimeoutNanos = connectTimeout.toNanos();
@@ -98,9 +96,9 @@ public final class Router {
     return connections.computeIfAbsent(address, key -> new NodeConnection(key, loops.next(), this));
   }
 
-  /** Fails with {@code INVALID_ARGUMENT} if {@code address} is not of the form HOST:PORT. */
-  NettyChannelBuilder createChannelBuilder(String address) {
-    return channelFactory.apply(address);
+  /** The call's timeout starts now. */
+  public Call createCall(Request request, Duration timeout) {
+    return new Call(request, timeout, environment.getNanoTime());
   }
 
   String getClusterId() {
@@ -144,7 +142,7 @@ public final class Router {
           .setClusterId(cached.getClusterId())
           .setVersion(cached.getVersion());
     }
-    Call call = new Call(request.build(), timeout);
+    Call call = createCall(request.build(), timeout);
     call.usesConnectTimeout = true;
     routeCall(call);
     return call.future.thenApplyAsync(
@@ -233,7 +231,7 @@ public final class Router {
     if (call.request.getCluster().hasGetClusterMap()) {
       refreshError = failure.getMessage();
     }
-    if (expireCall(call, System.nanoTime(), failure.getMessage())) {
+    if (expireCall(call, environment.getNanoTime(), failure.getMessage())) {
       return;
     }
     if (!route.equals(table.findRoute(call.request))) {
@@ -276,8 +274,8 @@ public final class Router {
   private void scheduleRetry(Call call, ErrorCode code) {
     Backoff backoff = code == ErrorCode.OVERLOADED ? OVERLOADED_BACKOFF : UNAVAILABLE_BACKOFF;
     long backoffMs = backoff.computeDelayMs(call.retryCount++);
-    long delayMs = ThreadLocalRandom.current().nextLong(backoffMs / 2, backoffMs + 1);
-    retries.add(new Retry(System.nanoTime() + MILLISECONDS.toNanos(delayMs), call));
+    long delayMs = environment.getRandom().nextLong(backoffMs / 2, backoffMs + 1);
+    retries.add(new Retry(environment.getNanoTime() + MILLISECONDS.toNanos(delayMs), call));
     scheduleTick();
   }
 
@@ -338,7 +336,9 @@ public final class Router {
   }
 
   private void refreshClusterMap(Duration minimumInterval) {
-    if (refreshing || closed || System.nanoTime() - lastRefreshNanos < minimumInterval.toNanos()) {
+    if (refreshing
+        || closed
+        || environment.getNanoTime() - lastRefreshNanos < minimumInterval.toNanos()) {
       return;
     }
     refreshing = true;
@@ -346,7 +346,7 @@ public final class Router {
         .whenCompleteAsync(
             (map, error) -> {
               refreshing = false;
-              lastRefreshNanos = System.nanoTime();
+              lastRefreshNanos = environment.getNanoTime();
               if (error == null && map.getGroupsCount() == 0) {
                 refreshError = "The cluster is not initialized; run `pinlog cluster init`";
               } else if (error == null) {
@@ -369,7 +369,7 @@ public final class Router {
 
   private void runTick() {
     tickScheduled = false;
-    long nowNanos = System.nanoTime();
+    long nowNanos = environment.getNanoTime();
     while (!retries.isEmpty() && retries.element().dueNanos() - nowNanos <= 0) {
       Call call = retries.remove().call();
       if (!expireCall(call, nowNanos, "")) {
@@ -405,7 +405,7 @@ public final class Router {
             && nowNanos - call.startNanos >= connectTimeoutNanos
             && !anyNodeReached
             && connections.values().stream().allMatch(NodeConnection::isDisconnected))) {
-      call.failWithTimeout(detail);
+      call.failWithTimeout(detail, nowNanos);
     }
     return call.future.isDone();
   }

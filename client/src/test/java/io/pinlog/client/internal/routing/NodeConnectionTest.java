@@ -46,7 +46,10 @@ final class NodeConnectionTest {
     node.handler = request -> completedFuture(Response.getDefaultInstance());
     Router router =
         new Router(
-            List.of(node.address), loops, Duration.ofMinutes(1), Addresses::createChannelBuilder);
+            List.of(node.address),
+            loops,
+            Duration.ofMinutes(1),
+            ClientEnvironment.createForNetwork(Addresses::createChannelBuilder));
     connection = new NodeConnection(node.address, loops.next(), router, IDLE_TIMEOUT_MS);
   }
 
@@ -93,7 +96,7 @@ final class NodeConnectionTest {
   }
 
   private CompletableFuture<Response> sendAppend() {
-    Call call = new Call(APPEND, Duration.ofMinutes(1));
+    Call call = new Call(APPEND, Duration.ofMinutes(1), System.nanoTime());
     connection.sendCall(call);
     return call.future;
   }

@@ -1,0 +1,18 @@
+package io.pinlog.simulator.load;
+
+/** The events whose occurrences a load run counts. */
+enum LoadPath {
+  NODE_RESTARTED,
+  NODE_KILLED,
+  NODE_PAUSED,
+  CLUSTER_SATURATED,
+  RESTART_LATENCY_CHECKED,
+  STEP_ACKNOWLEDGED,
+  REQUEST_REDIRECTED,
+  STANDBY_STARTED,
+  PARTITION_RETURNED,
+  PARTITION_SHED,
+  PARTITION_HANDED_OVER,
+
+  RETURN_DEFERRED
+}
