@@ -59,7 +59,6 @@ public final class LeadershipManager {
   private long startMillis = Long.MAX_VALUE;
   private final CpuSampler cpu = new CpuSampler(Path.of("/proc"));
   private List<Integer> standbyGroupIds = List.of();
-  private long nextTraceMillis = Long.MIN_VALUE;
   private volatile WorkerMonitor worker = WorkerMonitor.ABSENT;
   private volatile LeadershipReport report =
       LeadershipReport.newBuilder().setState(LeadershipState.LEADERSHIP_INELIGIBLE).build();
@@ -126,21 +125,6 @@ public final class LeadershipManager {
           "Leaving partitions with their current leaders: this node's CPU use is {}% and its delay {} ms",
           node.cpuPercent(), node.delayMillis());
     }
-    if (Boolean.getBoolean("trace") && nowMillis >= nextTraceMillis) { // TRACE
-      nextTraceMillis = nowMillis + 480;
-      LOGGER.info(
-          "TRACE {} delay={} cpu={} led={} standby={} req={}",
-          report.getState().name().substring(11),
-          node.delayMillis(),
-          node.cpuPercent(),
-          report.getLedPartitionsList().stream()
-              .map(p -> p.getGroupId() + ":" + p.getBytesPerSecond() / 1000)
-              .toList(),
-          standbyGroupIds.stream()
-              .map(id -> id + ":" + Math.min(99999, worker.getStandbyLagMillis(id)))
-              .toList(),
-          report.getRequestedGroupIdsList());
-    } // ENDTRACE
     for (NodeObservation.HostedGroup group : node.groups()) {
       GroupRuntime runtime = groups.findGroup(group.getId());
       LeadershipReport leader =
