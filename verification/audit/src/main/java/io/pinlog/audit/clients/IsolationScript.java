@@ -31,7 +31,8 @@ public final class IsolationScript {
             Splitter.on(',').splitToList(addresses),
             outputDirectory,
             ReleaseCompiler::compileRelease,
-            SIZE_PERCENT);
+            SIZE_PERCENT,
+            IsolationTrial.DEFAULT_WARM_UP_SECONDS);
     for (TenantFault fault : TenantFault.values()) {
       try {
         IsolationTrial.Result result = trial.runFault(fault, FAULT_DURATION);

@@ -4,6 +4,7 @@ import com.google.common.base.CaseFormat;
 import com.google.common.base.Splitter;
 import io.pinlog.benchmarks.scenario.Scenario;
 import io.pinlog.benchmarks.scenario.ScenarioRun;
+import io.pinlog.local.cluster.LocalClusterOptions;
 import io.pinlog.local.load.Violations;
 import io.pinlog.testkit.ReleaseCompiler;
 import io.pinlog.testsupport.isolation.IsolationTrial;
@@ -31,10 +32,25 @@ public final class IsolationScenario extends Scenario {
   @Option(names = "--size-percent", description = "Scales the faulty application's load.")
   private int sizePercent = 100;
 
+  @Option(
+      names = "--small-jvms",
+      description = "Start the nodes as `pinlog cluster start` does on few cores.")
+  private boolean smallJvms;
+
+  @Option(
+      names = "--warm-up-seconds",
+      description = "How long the healthy application runs alone before each fault.")
+  private int warmUpSeconds = IsolationTrial.DEFAULT_WARM_UP_SECONDS;
+
   private int faultIndex;
 
   public IsolationScenario() {
     super("1g");
+  }
+
+  @Override
+  protected void configureCluster(LocalClusterOptions options) {
+    options.setSmallJvms(smallJvms);
   }
 
   @Override
@@ -54,7 +70,8 @@ public final class IsolationScenario extends Scenario {
                 Splitter.on(',').splitToList(run.addresses()),
                 run.directory(),
                 ReleaseCompiler::compileRelease,
-                sizePercent)
+                sizePercent,
+                warmUpSeconds)
             .runFault(fault, Duration.ofSeconds(faultSeconds));
     String description = fault + ": " + result;
     LOG.info(description);

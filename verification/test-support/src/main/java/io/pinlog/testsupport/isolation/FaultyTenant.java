@@ -12,22 +12,24 @@ import io.pinlog.client.StoreClient;
 import io.pinlog.client.WorkflowClient;
 import io.pinlog.local.cluster.Polling;
 import java.io.IOException;
-import java.net.HttpURLConnection;
-import java.net.http.HttpClient;
-import java.net.http.HttpResponse;
 import java.time.Duration;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** The clients of the faulty application. They run until their deadline. */
 final class FaultyTenant {
   private static final long EXPENSIVE_ROUND_COUNT = 5_000_000;
+  private static final int FLOODING_CLIENT_COUNT = 16;
+  private static final int MAX_PENDING_COUNT = 4000;
   private static final int STALLED_CLIENT_COUNT = 20;
   private static final Duration FIRST_FAILURE_TIMEOUT = Duration.ofSeconds(90);
 
@@ -66,6 +68,8 @@ final class FaultyTenant {
       case CRASHING_EFFECTS -> scheduleEffects();
       case STALLED_CLIENTS -> stallClients();
       case LARGE_REQUESTS -> sendLargeRequests();
+      case LARGE_STATES -> growStates();
+      case HOT_STREAM -> floodStream();
       case TIMER_BURST -> startTimers();
     }
     return evidenceCount.get();
@@ -133,24 +137,46 @@ final class FaultyTenant {
             index ->
                 append.addRecords(
                     StreamRecord.newBuilder().setRequestId("r" + index).setPayload(event)));
-    try (HttpClient http = TenantRelease.createHttpClient()) {
-      do {
-        countFailure(store.appendRecords(append.build()));
-        for (int index = 0; index < scaleCount(256); index++) {
-          var _ =
-              http.sendAsync(
-                      TenantRelease.createHttpSignal(
-                          addresses.get(index % addresses.size()),
-                          streamType + "/" + requestCount++,
-                          "r",
-                          data),
-                      HttpResponse.BodyHandlers.discarding())
-                  .thenAccept(
-                      response ->
-                          evidenceCount.addAndGet(
-                              response.statusCode() == HttpURLConnection.HTTP_OK ? 1 : 0));
-        }
-      } while (sleepUnlessFinished(30_000));
+    do {
+      countFailure(store.appendRecords(append.build()));
+      for (int index = 0; index < scaleCount(256); index++) {
+        String address = addresses.get(index % addresses.size());
+        String streamId = streamType + "/" + requestCount++;
+        Thread.startVirtualThread(
+            () ->
+                evidenceCount.addAndGet(TenantRelease.postSignal(address, streamId, data) ? 1 : 0));
+      }
+    } while (sleepUnlessFinished(30_000));
+  }
+
+  private void growStates() {
+    Thread.startVirtualThread(
+        () -> {
+          for (int index = 0; sleepUnlessFinished(10_000); index++) {
+            countFailure(
+                workflows.sendSignal(
+                    streamType + "/leak-" + index, "r", createCommand("grow", Long.MAX_VALUE, "")));
+          }
+        });
+    sendCommands(Integer.MAX_VALUE, scaleCount(300), createCommand("grow", 100_000, ""));
+  }
+
+  private void floodStream() {
+    Payload command = createCommand("add", 0, "");
+    try (ExecutorService threads = Executors.newCachedThreadPool()) {
+      for (int index = 0; index < scaleCount(FLOODING_CLIENT_COUNT); index++) {
+        String idPrefix = index + "-";
+        threads.execute(
+            () -> {
+              try (PinlogClient flooding = PinlogClient.connect(String.join(",", addresses))) {
+                WorkflowClient sender = new WorkflowClient(flooding);
+                sendSignals(
+                    Integer.MAX_VALUE,
+                    MAX_PENDING_COUNT,
+                    number -> sender.sendSignal(streamType + "/0", idPrefix + number, command));
+              }
+            });
+      }
     }
   }
 
@@ -170,13 +196,22 @@ final class FaultyTenant {
 
   /** Sends {@code command} to the first {@code streamCount} streams in turn. */
   private void sendCommands(int commandCount, int streamCount, Payload command) {
-    int windowSize = Math.min(streamCount, 4000);
+    sendSignals(
+        commandCount,
+        Math.min(streamCount, MAX_PENDING_COUNT),
+        index ->
+            workflows.sendSignal(
+                streamType + "/" + index % streamCount, "r" + requestCount++, command));
+  }
+
+  private void sendSignals(
+      int signalCount, int windowSize, IntFunction<CompletableFuture<?>> sender) {
     Semaphore window = new Semaphore(windowSize);
-    for (int index = 0; index < commandCount && sleepUnlessFinished(0); index++) {
+    for (int index = 0; index < signalCount && sleepUnlessFinished(0); index++) {
       window.acquireUninterruptibly();
       var _ =
-          workflows
-              .sendSignal(streamType + "/" + index % streamCount, "r" + requestCount++, command)
+          sender
+              .apply(index)
               .whenComplete(
                   (_, error) -> {
                     evidenceCount.addAndGet(error == null ? 1 : 0);

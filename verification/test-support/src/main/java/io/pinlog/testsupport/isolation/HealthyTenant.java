@@ -13,16 +13,23 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * The application that must not be delayed. It gets 100 signals per second in an open loop. A tenth
  * start a timer, and half of the others use HTTP.
  */
 final class HealthyTenant implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(HealthyTenant.class);
+  private static final long LOGGED_LATENCY_MS = 250;
   private static final int STREAM_COUNT = 49;
   private static final long INTERVAL_NANOS = 10_000_000;
+  private static final long RETRY_DELAY_MS = 25;
   private static final long TIMER_DELAY_MS = 2000;
   private static final Duration TIMEOUT = Duration.ofSeconds(60);
 
@@ -31,6 +38,8 @@ final class HealthyTenant implements AutoCloseable {
   private final PinlogClient client;
   private final WorkflowClient workflows;
   private final HttpClient http = TenantRelease.createHttpClient();
+  private final AtomicLong lastLoggedSecond = new AtomicLong();
+  private long maxSendDelayMs;
   private int signalCount;
   private long addCount;
 
@@ -50,11 +59,15 @@ final class HealthyTenant implements AutoCloseable {
     for (long dueNanos = System.nanoTime(); !end.isDone(); dueNanos += INTERVAL_NANOS) {
       long intendedNanos = dueNanos;
       Polling.sleepFor(Duration.ofNanos(dueNanos - System.nanoTime()));
-      latenciesMs.add(
-          startSignal(signalCount++)
-              .thenApply(_ -> (System.nanoTime() - intendedNanos) / 1_000_000));
+      maxSendDelayMs = Math.max(maxSendDelayMs, (System.nanoTime() - dueNanos) / 1_000_000);
+      latenciesMs.add(startSignal(signalCount++).thenApply(_ -> measureLatencyMs(intendedNanos)));
     }
     return latenciesMs.stream().map(Futures::await).sorted().toList();
+  }
+
+  /** Returns the longest time by which this process has sent a signal late. */
+  long getMaxSendDelayMs() {
+    return maxSendDelayMs;
   }
 
   /** Waits for the pending timers, and returns the longest delay of any timer. */
@@ -72,6 +85,16 @@ final class HealthyTenant implements AutoCloseable {
   public void close() {
     http.shutdownNow();
     client.close();
+  }
+
+  /** Logs at most one slow step per second, whose time can be found in the nodes' logs. */
+  private long measureLatencyMs(long intendedNanos) {
+    long latencyMs = (System.nanoTime() - intendedNanos) / 1_000_000;
+    long second = System.currentTimeMillis() / 1000;
+    if (latencyMs > LOGGED_LATENCY_MS && lastLoggedSecond.getAndSet(second) != second) {
+      LOG.info("A step of the healthy application took {} ms", latencyMs);
+    }
+    return latencyMs;
   }
 
   private LongStream readFields(String fieldName) {
@@ -99,17 +122,22 @@ final class HealthyTenant implements AutoCloseable {
             addresses.get(index / 2 % addresses.size()),
             streamId,
             requestId,
-            add.getData().toByteArray());
-    return CompletableFuture.supplyAsync(
-        () ->
-            Polling.waitUntil(
-                () ->
-                    http.sendAsync(request, HttpResponse.BodyHandlers.discarding())
-                        .handle(
-                            (response, error) ->
-                                error == null && response.statusCode() == HttpURLConnection.HTTP_OK)
-                        .join(),
-                TIMEOUT),
-        Thread::startVirtualThread);
+            add.getData().toStringUtf8());
+    return sendUntilAccepted(request, System.nanoTime() + TIMEOUT.toNanos());
+  }
+
+  /** Uses no virtual thread, which would queue behind those of the faulty clients. */
+  private CompletableFuture<Boolean> sendUntilAccepted(HttpRequest request, long deadlineNanos) {
+    return http.sendAsync(request, HttpResponse.BodyHandlers.discarding())
+        .handle(
+            (response, error) ->
+                error == null && response.statusCode() == HttpURLConnection.HTTP_OK)
+        .thenCompose(
+            accepted ->
+                accepted || System.nanoTime() - deadlineNanos > 0
+                    ? CompletableFuture.completedFuture(accepted)
+                    : new CompletableFuture<>()
+                        .completeOnTimeout(true, RETRY_DELAY_MS, TimeUnit.MILLISECONDS)
+                        .thenCompose(_ -> sendUntilAccepted(request, deadlineNanos)));
   }
 }

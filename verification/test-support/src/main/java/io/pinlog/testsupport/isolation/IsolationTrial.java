@@ -20,16 +20,18 @@ import java.util.function.Function;
  * @param addresses every node of a cluster without security
  * @param compiler builds a release from Java source
  * @param sizePercent scales the counts of {@link TenantFault}
+ * @param warmUpSeconds how long the healthy application runs alone and unmeasured
  */
 public record IsolationTrial(
     List<String> addresses,
     Path outputDirectory,
     Function<String, byte[]> compiler,
-    int sizePercent) {
+    int sizePercent,
+    int warmUpSeconds) {
   public static final long MAX_STEP_MS = 2000;
   public static final long MAX_TIMER_DELAY_MS = 1000;
 
-  private static final long WARM_UP_SECONDS = 3;
+  public static final int DEFAULT_WARM_UP_SECONDS = 3;
 
   /** The faulty clients continue for this long after the deploy of the fix has started. */
   private static final Duration DEPLOY_OVERLAP = Duration.ofSeconds(5);
@@ -37,6 +39,7 @@ public record IsolationTrial(
   /**
    * What the healthy application has seen during the fault and the deploy of its fix.
    *
+   * @param maxSendDelayMs the load generator's own worst delay, which the latencies include
    * @param faultEvidenceCount the faulty application's responses that show the fault
    */
   public record Result(
@@ -44,6 +47,7 @@ public record IsolationTrial(
       long p99StepMs,
       long maxStepMs,
       long maxTimerDelayMs,
+      long maxSendDelayMs,
       boolean appliedOnce,
       long fixDeployMs,
       long faultEvidenceCount) {}
@@ -61,13 +65,14 @@ public record IsolationTrial(
       Futures.await(deploys.deployRelease(buildRelease(faultyType, true)));
       Path fix = buildRelease(faultyType, false);
       healthy.measureSteps(
-          new CompletableFuture<>().completeOnTimeout(true, WARM_UP_SECONDS, TimeUnit.SECONDS));
+          new CompletableFuture<>().completeOnTimeout(true, warmUpSeconds, TimeUnit.SECONDS));
       FaultyTenant faulty =
           new FaultyTenant(
               faultyClient, addresses, faultyType, sizePercent, duration.plus(DEPLOY_OVERLAP));
+      // A virtual thread would keep a carrier from the healthy application's HTTP clients.
       CompletableFuture<Long> evidenceCount =
           CompletableFuture.supplyAsync(
-              () -> countEvidence(faulty, fault), Thread::startVirtualThread);
+              () -> countEvidence(faulty, fault), Thread.ofPlatform().daemon()::start);
       CompletableFuture<Long> fixDeployMs =
           CompletableFuture.supplyAsync(
               () -> measureDeployMs(deploys, fix, duration), Thread::startVirtualThread);
@@ -79,6 +84,7 @@ public record IsolationTrial(
               latenciesMs.get(latenciesMs.size() * 99 / 100),
               latenciesMs.getLast(),
               healthy.measureTimerDelayMs(),
+              healthy.getMaxSendDelayMs(),
               healthy.hasAppliedEachSignalOnce(),
               Futures.await(fixDeployMs),
               Futures.await(evidenceCount));

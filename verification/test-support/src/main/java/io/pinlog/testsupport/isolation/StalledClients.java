@@ -32,6 +32,14 @@ public final class StalledClients implements AutoCloseable {
         "POST /v1/deployments HTTP/1.1\r\nHost: localhost\r\nContent-Length: 99999\r\n\r\nPK");
   }
 
+  /** Sends the first 64 KiB of an append of 4 MiB. */
+  public void addLargeRequest(String address, String streamId) throws IOException {
+    sendText(
+        address,
+        "POST /v1/streams/%s/records HTTP/1.1\r\nHost: localhost\r\nContent-Length: %d\r\n\r\n%s"
+            .formatted(streamId, 4 << 20, " ".repeat(64 << 10)));
+  }
+
   /** Subscribes over gRPC, and reads no page. */
   public Iterator<SubscriptionPage> addSubscriber(String address, String streamType) {
     channels.add(Addresses.createChannelBuilder(address).build());

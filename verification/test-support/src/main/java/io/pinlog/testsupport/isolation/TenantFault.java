@@ -13,5 +13,11 @@ public enum TenantFault {
   /** Every 30 s, 256 clients send 4 MiB each, and one appends 400,000 records. */
   LARGE_REQUESTS,
   /** 500,000 timers are due at once, again and again. */
-  TIMER_BURST
+  TIMER_BURST,
+  /**
+   * The states of 300 workflows grow by 100,000 objects per step, and every 10 s one without end.
+   */
+  LARGE_STATES,
+  /** 16 clients keep 4,000 signals each pending for one workflow. */
+  HOT_STREAM
 }

@@ -1,10 +1,16 @@
 package io.pinlog.testsupport.isolation;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.net.HostAndPort;
 import com.google.protobuf.ByteString;
 import io.pinlog.api.v1.Payload;
+import io.pinlog.client.Addresses;
 import io.pinlog.client.Futures;
 import io.pinlog.client.WorkflowClient;
-import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.net.Socket;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
@@ -20,7 +26,8 @@ final class TenantRelease {
       import java.util.*;
 
       record Command(String name, long value, String text) {}
-      class State { long addCount; long timerCount; long maxDelayMs;  }
+      class State { long addCount; long timerCount; long maxDelayMs; List<List<String>> items = new ArrayList<>(); }
+      record View(long addCount, long timerCount, long maxDelayMs) {}
 
       @Workflow(type = "STREAM_TYPE", version = 1, startsOn = Command.class)
       class TenantLogic implements Logic<State, Command> {
@@ -32,6 +39,7 @@ final class TenantRelease {
 
         public State createInitialState() { return new State(); }
 
+        public Object createView(State state) { return new View(state.addCount, state.timerCount, state.maxDelayMs); }
         public State applyEvent(State state, Command command, Context context) {
           switch (command.name()) {
             case "add" -> state.addCount++;
@@ -39,6 +47,9 @@ final class TenantRelease {
             case "forward" -> context.sendSignal(
                 context.getStreamId() + "-receiver", new Command("compute", command.value(), ""));
             case "effect" -> context.scheduleEffect("job", command);
+            case "grow" -> {
+              for (long index = 0; IS_FAULTY && index < command.value(); index++) state.items.add(new ArrayList<>());
+            }
             case "failed" -> {}
             case "timers" -> {
               for (int index = Integer.parseInt(command.text()); index > 0; index--) {
@@ -74,6 +85,11 @@ final class TenantRelease {
       }
       """;
 
+  private static final String SIGNAL_PATH = "/v1/workflows/%s/signals";
+  private static final String SIGNAL_PREFIX =
+      "{\"requestId\":\"%s\",\"type\":\"Command\",\"schemaVersion\":1,\"data\":";
+  private static final String OK_STATUS = "HTTP/1.1 200";
+
   private TenantRelease() {}
 
   static String createSource(String streamType, boolean faulty) {
@@ -90,22 +106,39 @@ final class TenantRelease {
         .build();
   }
 
-  /** {@code data} is the JSON of a command. It is not copied. */
+  /** {@code data} is the JSON of a command. */
   static HttpRequest createHttpSignal(
-      String address, String streamId, String requestId, byte[] data) {
-    return HttpRequest.newBuilder(
-            URI.create("http://%s/v1/workflows/%s/signals".formatted(address, streamId)))
+      String address, String streamId, String requestId, String data) {
+    return HttpRequest.newBuilder(URI.create("http://" + address + SIGNAL_PATH.formatted(streamId)))
         .timeout(Duration.ofSeconds(40))
-        .POST(
-            HttpRequest.BodyPublishers.concat(
-                HttpRequest.BodyPublishers.ofString(
-                    "{\"requestId\":\"%s\",\"type\":\"Command\",\"schemaVersion\":1,\"data\":"
-                        .formatted(requestId)),
-                HttpRequest.BodyPublishers.fromPublisher(
-                    HttpRequest.BodyPublishers.ofInputStream(() -> new ByteArrayInputStream(data)),
-                    data.length),
-                HttpRequest.BodyPublishers.ofString("}")))
+        .POST(HttpRequest.BodyPublishers.ofString(SIGNAL_PREFIX.formatted(requestId) + data + "}"))
         .build();
+  }
+
+  /**
+   * Sends a signal on a connection of its own, and returns whether it was accepted. An HttpClient
+   * would copy {@code data}, and the garbage of 256 large requests stalls this process for seconds.
+   */
+  static boolean postSignal(String address, String streamId, byte[] data) {
+    HostAndPort target = Addresses.parseAddress(address);
+    String prefix = SIGNAL_PREFIX.formatted("r");
+    try (Socket socket = new Socket(target.getHost(), target.getPort())) {
+      OutputStream output = socket.getOutputStream();
+      output.write(
+          "POST %s HTTP/1.1\r\nHost: %s\r\nContent-Length: %d\r\n\r\n%s"
+              .formatted(
+                  SIGNAL_PATH.formatted(streamId),
+                  address,
+                  prefix.length() + data.length + 1,
+                  prefix)
+              .getBytes(UTF_8));
+      output.write(data);
+      output.write('}');
+      return new String(socket.getInputStream().readNBytes(OK_STATUS.length()), UTF_8)
+          .equals(OK_STATUS);
+    } catch (IOException e) {
+      return false;
+    }
   }
 
   static HttpClient createHttpClient() {
