@@ -96,9 +96,10 @@ public final class AppendTruncation {
       input.skipRawBytes(length);
       int fieldEnd = input.getTotalBytesRead();
       ByteString replacement = null;
-      if (path.size() == 1) {
-        replacement = recordCount++ > Protocol.MAX_APPEND_RECORD_COUNT ? ByteString.EMPTY : null;
-      } else if (length >= MIN_SCANNED_BYTES) {
+      if (path.size() == 1 && recordCount++ > Protocol.MAX_APPEND_RECORD_COUNT) {
+        // The refusal depends on no later field of the append.
+        return message.substring(0, fieldStart);
+      } else if (path.size() > 1 && length >= MIN_SCANNED_BYTES) {
         ByteString child =
             truncateRecords(
                 message.substring(fieldEnd - length, fieldEnd), path.subList(1, path.size()));

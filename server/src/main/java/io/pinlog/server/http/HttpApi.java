@@ -1,5 +1,6 @@
 package io.pinlog.server.http;
 
+import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.netty.channel.ChannelPipeline;
 import io.netty.handler.codec.http.HttpDecoderConfig;
 import io.netty.handler.codec.http.HttpServerCodec;
@@ -38,6 +39,11 @@ public final class HttpApi {
   }
 
   public void initializePipeline(ChannelPipeline pipeline) {
+    // One read at a time, so that many uploads do not keep the event loop from its other work.
+    pipeline
+        .channel()
+        .config()
+        .setRecvByteBufAllocator(new AdaptiveRecvByteBufAllocator().maxMessagesPerRead(1));
     pipeline.addLast(
         new IdleStateHandler(true, 0, 0, IDLE_TIMEOUT_SECONDS, TimeUnit.SECONDS),
         new HttpServerCodec(

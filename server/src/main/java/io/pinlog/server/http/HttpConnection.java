@@ -51,6 +51,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
   private final RequestGuard guard;
   private final RequestBudgets budgets;
   private final StallTimer stallTimer;
+  private final LargeBodyPacer pacer;
 
   /** The request whose body is being read. */
   private @Nullable AdmittedRequest request;
@@ -61,6 +62,11 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
   private boolean executing;
   private boolean refused;
 
+  // After a refusal: the input that may still be discarded at the paced rate, and the pauses so
+  // far.
+  private long pacedDiscardBytes;
+  private long lingerExtensionNanos;
+
   HttpConnection(
       RouteTable routes,
       RequestGuard guard,
@@ -70,11 +76,13 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
     this.routes = routes;
     this.guard = guard;
     this.budgets = budgets;
+    pacer = new LargeBodyPacer(budgets, channel, this::restartStallTimer);
     stallTimer =
         new StallTimer(
             channel.eventLoop(),
             () ->
                 budgets.selectBudget(chargedBytes).isScarce()
+                    || pacer.isShareScarce()
                     || (request != null
                         && request.upload() != null
                         && forwarders.areUploadsScarce()),
@@ -84,6 +92,10 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
   @Override
   protected void channelRead0(ChannelHandlerContext context, HttpObject message) {
     if (refused) {
+      if (pacedDiscardBytes > 0 && message instanceof HttpContent content) {
+        pacedDiscardBytes -= content.content().readableBytes();
+        lingerExtensionNanos += pacer.paceRead(content.content().readableBytes());
+      }
       return;
     }
     try {
@@ -120,6 +132,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
     stallTimer.stopTimer();
     discardRequest();
     if (!executing) {
+      pacer.finishBody();
       setChargedBytes(0);
     }
   }
@@ -148,6 +161,9 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
       ChannelHandlerContext context, AdmittedRequest admitted, HttpContent content) {
     reserveBody((long) body.size() + content.content().readableBytes());
     body = body.concat(ByteString.copyFrom(content.content().nioBuffer()));
+    if (admitted.upload() == null) {
+      pacer.reserveShare(admitted.head(), body.size());
+    }
     unreportedBytes += content.content().readableBytes();
     if (unreportedBytes >= StallTimer.PROGRESS_BYTES) {
       unreportedBytes = 0;
@@ -169,7 +185,11 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
             admitted.closeUpload();
             context.executor().execute(() -> writeResponse(context, admitted.head(), response));
           });
-    } else if (admitted.upload() != null && body.size() >= SPOOL_CHUNK_BYTES) {
+    } else if (admitted.upload() == null) {
+      if (pacer.paceRead(content.content().readableBytes()) > 0) {
+        stallTimer.stopTimer();
+      }
+    } else if (body.size() >= SPOOL_CHUNK_BYTES) {
       spoolBody(context, admitted.upload());
     }
   }
@@ -193,6 +213,12 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
             context.executor());
   }
 
+  private void restartStallTimer() {
+    if (request != null) {
+      stallTimer.startTimer();
+    }
+  }
+
   private void discardRequest() {
     if (request != null) {
       request.closeUpload();
@@ -203,6 +229,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
   private void writeResponse(
       ChannelHandlerContext context, HttpRequest head, FullHttpResponse response) {
     executing = false;
+    pacer.finishBody();
     boolean keepAlive = HttpUtil.isKeepAlive(head);
     HttpUtil.setKeepAlive(response.headers(), head.protocolVersion(), keepAlive);
     setChargedBytes(response.content().readableBytes());
@@ -244,6 +271,8 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
    */
   private void refuseRequest(ChannelHandlerContext context, PinlogException error) {
     refused = true;
+    pacer.finishBody();
+    pacedDiscardBytes = error.getCode() == ErrorCode.OVERLOADED ? MAX_BODY_BYTES : 0;
     stallTimer.stopTimer();
     discardRequest();
     body = ByteString.EMPTY;
@@ -258,7 +287,19 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
     context
         .writeAndFlush(response)
         .addListener(write -> ((DuplexChannel) context.channel()).shutdownOutput());
-    context.executor().schedule(() -> context.close(), LINGER_SECONDS, TimeUnit.SECONDS);
+    lingerExtensionNanos = TimeUnit.SECONDS.toNanos(LINGER_SECONDS);
+    closeAfterLinger(context);
+  }
+
+  private void closeAfterLinger(ChannelHandlerContext context) {
+    if (lingerExtensionNanos == 0) {
+      context.close();
+    } else {
+      context
+          .executor()
+          .schedule(() -> closeAfterLinger(context), lingerExtensionNanos, TimeUnit.NANOSECONDS);
+      lingerExtensionNanos = 0;
+    }
   }
 
   private void reserveBody(long bodyBytes) {

@@ -1,5 +1,9 @@
 package io.pinlog.server.limits;
 
+import io.pinlog.api.PinlogException;
+import io.pinlog.api.v1.ErrorCode;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
@@ -7,20 +11,34 @@ import java.util.function.Supplier;
 
 /**
  * Keeps the large requests of HTTP and the public gRPC services from delaying small ones. Small
- * messages have a budget of their own. Large requests take turns, because every partition's commits
- * queue behind their bytes on the same connections and disks. Thread-safe.
+ * messages have a budget of their own. Large requests are read at a bounded rate and take turns,
+ * because every partition's commits queue behind their bytes on the same threads, connections and
+ * disks. Thread-safe.
  */
 public final class RequestBudgets {
+  /** A request of this size is large. */
+  public static final int MIN_PACED_BYTES = 256 << 10;
+
   private static final int MAX_SMALL_BYTES = 64 << 10;
-  private static final int MIN_PACED_BYTES = 256 << 10;
-  private static final int MAX_EXECUTING_BYTES = 8 << 20;
+  private static final int CORE_COUNT = Runtime.getRuntime().availableProcessors();
+  private static final int MAX_EXECUTING_BYTES = Math.min(CORE_COUNT, 8) << 20;
+
+  /** 16 MiB/s for each core. */
+  private static final long NANOS_PER_READ_BYTE = Math.ceilDiv(60, CORE_COUNT);
 
   /** An older request is probably blocked, so it stops counting against the others. */
-  private static final long TURN_TIMEOUT_MS = 1000;
+  private static final long TURN_TIMEOUT_MS = 5000;
+
+  /** A turn is extended by as much as it has exceeded this, so that the queues behind it drain. */
+  private static final long TARGET_TURN_NANOS = 100_000_000;
 
   private final MemoryBudget smallBudget;
   private final MemoryBudget largeBudget;
   private final Semaphore executingBytes = new Semaphore(MAX_EXECUTING_BYTES, true);
+
+  // Guarded by this.
+  private final Map<String, Long> reservedBytesByType = new HashMap<>();
+  private long nextReadNanos = System.nanoTime();
 
   public RequestBudgets(MemoryBudget smallBudget, MemoryBudget largeBudget) {
     this.smallBudget = smallBudget;
@@ -29,6 +47,37 @@ public final class RequestBudgets {
 
   public MemoryBudget selectBudget(long messageBytes) {
     return messageBytes <= MAX_SMALL_BYTES ? smallBudget : largeBudget;
+  }
+
+  /** Returns whether the large bodies of {@code streamType} have reserved half of their budget. */
+  public synchronized boolean isShareExhausted(String streamType) {
+    return reservedBytesByType.getOrDefault(streamType, 0L) >= largeBudget.getLimitBytes() / 2;
+  }
+
+  /** Counts a large body until {@link #releaseShare}, or throws {@code OVERLOADED}. */
+  public synchronized void reserveShare(String streamType, long bodyBytes) {
+    if (isShareExhausted(streamType)) {
+      throw new PinlogException(
+          ErrorCode.OVERLOADED,
+          "The large requests for stream type \"%s\" use half of the node's forwarding buffer"
+              .formatted(streamType));
+    }
+    reservedBytesByType.merge(streamType, bodyBytes, Long::sum);
+  }
+
+  public synchronized void releaseShare(String streamType, long bodyBytes) {
+    reservedBytesByType.merge(streamType, -bodyBytes, Long::sum);
+    reservedBytesByType.remove(streamType, 0L);
+  }
+
+  /**
+   * Returns how long a connection must pause after it has read {@code byteCount} of a large body.
+   */
+  public synchronized long reserveReadDelayNanos(int byteCount) {
+    long nowNanos = System.nanoTime();
+    long delayNanos = Math.max(0, nextReadNanos - nowNanos);
+    nextReadNanos = nowNanos + delayNanos + byteCount * NANOS_PER_READ_BYTE;
+    return delayNanos;
   }
 
   /** Blocks for the turn of a request of {@code requestBytes}, and then runs {@code operation}. */
@@ -43,10 +92,13 @@ public final class RequestBudgets {
         turnEnd
             .completeOnTimeout(true, TURN_TIMEOUT_MS, TimeUnit.MILLISECONDS)
             .thenRun(() -> executingBytes.release(permitCount));
+    long startNanos = System.nanoTime();
     try {
       return operation.get();
     } finally {
-      turnEnd.complete(true);
+      var _ =
+          turnEnd.completeOnTimeout(
+              true, System.nanoTime() - startNanos - TARGET_TURN_NANOS, TimeUnit.NANOSECONDS);
     }
   }
 }

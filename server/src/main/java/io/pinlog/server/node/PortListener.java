@@ -19,6 +19,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandler;
 import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelOption;
 import io.netty.channel.ChannelPipeline;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
@@ -26,6 +27,7 @@ import io.netty.channel.group.ChannelGroup;
 import io.netty.channel.group.DefaultChannelGroup;
 import io.netty.handler.codec.ByteToMessageDecoder;
 import io.netty.util.AsciiString;
+import io.netty.util.NetUtil;
 import io.netty.util.concurrent.EventExecutor;
 import io.pinlog.api.Protocol;
 import io.pinlog.client.Addresses;
@@ -84,6 +86,8 @@ final class PortListener implements AutoCloseable {
             .bossEventLoopGroup(loops)
             .workerEventLoopGroup(loops)
             .channelType(EventLoops.getServerChannelType())
+            // With gRPC's 128, a burst of connections makes others wait for TCP retransmissions.
+            .withOption(ChannelOption.SO_BACKLOG, NetUtil.SOMAXCONN)
             .directExecutor()
             // gRPC would close the HTTP and peer connections, which never finish its handshake.
             .handshakeTimeout(Long.MAX_VALUE, MILLISECONDS)

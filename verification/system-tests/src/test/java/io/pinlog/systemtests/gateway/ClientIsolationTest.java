@@ -98,6 +98,22 @@ class ClientIsolationTest {
   }
 
   @Test
+  void largeBodiesOfOneTypeLeaveRoomForAnother() throws Exception {
+    String body = "{\"owner\":\"test\"}" + " ".repeat(1 << 20);
+    for (int index = 0; index < CLIENT_COUNT; index++) {
+      clients.addLargeRequest(address, "flooded/" + index);
+    }
+
+    Awaitility.await()
+        .atMost(Duration.ofSeconds(25))
+        .until(() -> sendPost("/v1/streams/flooded/a/handoff", body) == 429);
+    assertThat(sendPost("/v1/streams/other/a/handoff", body)).isEqualTo(200);
+    Awaitility.await()
+        .atMost(Duration.ofSeconds(25))
+        .until(() -> sendPost("/v1/streams/flooded/b/handoff", body) == 200);
+  }
+
+  @Test
   void appendWithTooManyRecordsIsRefused() {
     assertThatThrownBy(() -> appendRecords("many/a", Protocol.MAX_APPEND_RECORD_COUNT + 1, 0))
         .hasMessageContaining("records in one append");
