@@ -62,6 +62,7 @@ final class AdmissionQueue {
   private final Queue<WorkerCall> windowCalls = new ArrayDeque<>();
   private long admittedBytes;
   private long windowBytes;
+  private long maxStreamBytes;
 
   AdmissionQueue(long capacityBytes, long maxWindowBytes) {
     this.capacityBytes = capacityBytes;
@@ -70,6 +71,15 @@ final class AdmissionQueue {
 
   long getAdmittedBytes() {
     return admittedBytes;
+  }
+
+  /**
+   * Returns the largest backlog that a request has joined in its stream since the previous call.
+   */
+  long sampleMaxStreamBytes() {
+    long sampleBytes = maxStreamBytes;
+    maxStreamBytes = 0;
+    return sampleBytes;
   }
 
   /** Queues {@code call}. Passes it, or the calls that it displaces, to {@code refusalHandler}. */
@@ -84,6 +94,7 @@ final class AdmissionQueue {
     inheritPriority(flow, call.originNanos);
     flow.waitingCalls.add(call);
     flow.waitingBytes += call.costBytes;
+    maxStreamBytes = Math.max(maxStreamBytes, flow.waitingBytes + flow.dispatchedBytes);
     share.admittedBytes += call.costBytes;
     admittedBytes += call.costBytes;
     if (share.largestFlow == null || flow.waitingBytes >= share.largestFlow.waitingBytes) {

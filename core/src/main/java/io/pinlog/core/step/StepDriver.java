@@ -115,6 +115,11 @@ public final class StepDriver {
     return queue.getAdmittedBytes();
   }
 
+  /** See {@link AdmissionQueue#sampleMaxStreamBytes}. */
+  public long sampleMaxStreamBytes() {
+    return queue.sampleMaxStreamBytes();
+  }
+
   public int getDispatchedCount() {
     return dispatchedCalls.size();
   }

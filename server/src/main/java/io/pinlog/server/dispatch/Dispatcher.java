@@ -78,6 +78,10 @@ public final class Dispatcher {
     return node.getClusterMap().getClusterId();
   }
 
+  public long getSlotCreditBytes() {
+    return workerLink.getSlotCreditBytes();
+  }
+
   public long computeCreditBytes() {
     return StepDriver.computeCreditBytes(
         Math.min(workerLink.getFreeBytes(), appendAdmission.getFreeBytes()));

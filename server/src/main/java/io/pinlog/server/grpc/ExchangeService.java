@@ -164,6 +164,7 @@ public final class ExchangeService extends ExchangeServiceGrpc.ExchangeServiceIm
           ResponseBatch.newBuilder()
               .addAllResponses(responses)
               .setCreditBytes(dispatcher.computeCreditBytes())
+              .setSlotCreditBytes(dispatcher.getSlotCreditBytes())
               .build());
       if (!stream.isReady()) {
         stallTimer.startTimer();

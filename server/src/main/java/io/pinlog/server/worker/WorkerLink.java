@@ -15,6 +15,7 @@ import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.handler.codec.LengthFieldBasedFrameDecoder;
 import io.pinlog.api.v1.Assignment;
 import io.pinlog.api.v1.LedGroup;
+import io.pinlog.core.step.SlotCredit;
 import io.pinlog.core.step.StepDriver;
 import io.pinlog.core.step.WorkerCall;
 import io.pinlog.server.cluster.ClusterNode;
@@ -55,6 +56,7 @@ public final class WorkerLink implements WorkerMonitor, AutoCloseable {
   private final LongAdder outageCount = new LongAdder();
   private volatile boolean available;
   private volatile long delayNanos;
+  private volatile long slotCreditBytes = SlotCredit.IDLE_BYTES;
   private volatile LongSupplier workerCpuNanos = () -> 0;
   private volatile @Nullable Channel listener;
   private volatile @Nullable WarmUp warmUp;
@@ -145,6 +147,10 @@ public final class WorkerLink implements WorkerMonitor, AutoCloseable {
   /** Returns the cost of the workflow requests that are queued or in the worker. */
   public long getAdmittedBytes() {
     return host.getAdmittedBytes();
+  }
+
+  public long getSlotCreditBytes() {
+    return slotCreditBytes;
   }
 
   public long getFreeBytes() {
@@ -259,6 +265,7 @@ public final class WorkerLink implements WorkerMonitor, AutoCloseable {
       scheduleTick();
       driver.expireCalls();
       host.publishAdmittedBytes();
+      slotCreditBytes = SlotCredit.computeNextBytes(slotCreditBytes, driver.sampleMaxStreamBytes());
       delayNanos = host.sampleDelayNanos();
       boolean running = probe != null && probe.pollProgress(silentTicks);
       if (silentTicks >= MAX_SILENT_TICKS && !running) {

@@ -236,6 +236,7 @@ public final class NodeConnection {
     earlyReconnectTicks = UNRESPONSIVE_TICKS;
     responsive = true;
     disconnected = false;
+    window.setSlotCreditBytes(batch.getSlotCreditBytes());
     if (batch.getCreditBytes() > 0) {
       window.setCreditBytes(batch.getCreditBytes());
     }

@@ -12,14 +12,14 @@ import java.util.function.Predicate;
 /**
  * Limits the workflow requests and appends that are outstanding on one connection to the credit
  * that its node grants. The others wait here, oldest first, instead of being refused and retried.
- * One slot uses at most half of the credit. Not thread-safe.
+ * One slot uses at most half of the credit, and at most the slot credit. Not thread-safe.
  */
 public final class SendWindow<T extends SendWindow.Item> {
   /** Applies until a node grants a credit, which releases before 0.2.0 never do. */
   static final long INITIAL_CREDIT_BYTES = 8 << 20;
 
-  /** A longer backlog of one stream would only wait in the node. */
-  private static final long MAX_SLOT_BYTES = 6 << 20;
+  /** Applies until the first response, so that many new connections cannot flood one stream. */
+  private static final long INITIAL_SLOT_CREDIT_BYTES = 256 << 10;
 
   /** Slots that are equal modulo this count share their limit. */
   private static final int COUNTER_COUNT = 2048;
@@ -38,11 +38,17 @@ public final class SendWindow<T extends SendWindow.Item> {
   private final Map<Integer, Queue<T>> blockedItemsByCounter = new HashMap<>();
   private final int[] slotBytes = new int[COUNTER_COUNT];
   private long creditBytes = INITIAL_CREDIT_BYTES;
+  private long slotCreditBytes = INITIAL_SLOT_CREDIT_BYTES;
   private long sentBytes;
   private long waitingBytes;
 
   public void setCreditBytes(long creditBytes) {
     this.creditBytes = creditBytes;
+  }
+
+  /** 0 means that the node sets no limit for a slot. */
+  void setSlotCreditBytes(long byteCount) {
+    slotCreditBytes = byteCount > 0 ? byteCount : Long.MAX_VALUE;
   }
 
   /** Takes credit for {@code item}, unless there is none or an older item is waiting for it. */
@@ -120,7 +126,7 @@ public final class SendWindow<T extends SendWindow.Item> {
   }
 
   private long getMaxSlotBytes() {
-    return Math.min(MAX_SLOT_BYTES, (creditBytes + 1) / 2);
+    return Math.min(slotCreditBytes, (creditBytes + 1) / 2);
   }
 
   private Queue<T> getBlockedItems(T item) {

@@ -28,6 +28,17 @@ class SendWindowTest {
   }
 
   @Test
+  void slotCreditLimitsEachSlot() {
+    window.setSlotCreditBytes(1);
+    assertThat(window.tryAcquire(new Item(7, 1, 0))).isTrue();
+    assertThat(window.tryAcquire(new Item(7, 1, 1))).isFalse();
+    assertThat(window.tryAcquire(new Item(8, 1, 2))).isTrue();
+
+    window.setSlotCreditBytes(0);
+    assertThat(window.tryAcquire(new Item(7, 1, 1))).isTrue();
+  }
+
+  @Test
   void keepsOrderOfBusySlotWithoutBlockingOthers() {
     window.setCreditBytes(10);
     Queue<Item> sent = new ArrayDeque<>();
