@@ -51,6 +51,10 @@ final class TaskSet {
     return tasksById.get(taskId);
   }
 
+  int getTaskCount() {
+    return tasksById.size();
+  }
+
   /** Returns the tasks in the order of their IDs. */
   Collection<PendingTask> listTasks() {
     return tasksById.values();

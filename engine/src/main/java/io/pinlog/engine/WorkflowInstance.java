@@ -209,6 +209,10 @@ public final class WorkflowInstance {
     return measuredStateBytes;
   }
 
+  public int getPendingTaskCount() {
+    return progress.tasks().getTaskCount();
+  }
+
   @Nullable Object getState() {
     return state;
   }

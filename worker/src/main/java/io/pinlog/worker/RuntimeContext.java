@@ -55,6 +55,7 @@ final class RuntimeContext implements WorkerContext {
   private final StreamService streams;
   // Has permits of its own, so rehydration for a waiting request never queues behind it.
   private final HistoryReplayer replayer;
+  private final ComparingReplayer comparingReplayer;
 
   RuntimeContext(
       WorkerEnvironment environment,
@@ -75,6 +76,7 @@ final class RuntimeContext implements WorkerContext {
     this.handlers = handlers;
     this.streams = streams;
     this.replayer = replayer;
+    comparingReplayer = new ComparingReplayer(replayer, watchdog);
   }
 
   @Override
@@ -187,36 +189,35 @@ final class RuntimeContext implements WorkerContext {
       List<String> streamIds,
       BiFunction<String, StreamRecord, ByteString> releaseBySegment,
       Function<StreamHead, ByteString> baselineByHead) {
-    return new ComparingReplayer(replayer, watchdog)
-            .replayStreams(
-                Lists.transform(
-                    streamIds, streamId -> HistoryReplayer.createStart(streamId, ByteString.EMPTY)),
-                (index, page, runner) ->
-                    replayer.startVerification(
-                        page, start -> releaseBySegment.apply(streamIds.get(index), start), runner),
-                baselineByHead)
-            .stream()
-            .map(
-                result ->
-                    new ReplaySummary(
-                        result.head(),
-                        result.state().getTailRecordCount(),
-                        null,
-                        result.fieldChanges()))
-            .toList();
+    return comparingReplayer
+        .replayStreams(
+            Lists.transform(
+                streamIds, streamId -> HistoryReplayer.createStart(streamId, ByteString.EMPTY)),
+            (index, page, runner) ->
+                replayer.startVerification(
+                    page, start -> releaseBySegment.apply(streamIds.get(index), start), runner),
+            baselineByHead)
+        .stream()
+        .map(
+            result ->
+                new ReplaySummary(
+                    result.head(),
+                    result.state().getTailRecordCount(),
+                    null,
+                    result.fieldChanges()))
+        .toList();
   }
 
   @Override
   public List<ReplaySummary> prepareStreams(
       List<Preparation> preparations, Function<StreamHead, ByteString> baselineByHead) {
     List<ComparingReplayer.Result> results =
-        new ComparingReplayer(replayer, watchdog)
-            .replayStreams(
-                Lists.transform(
-                    preparations,
-                    stream -> HistoryReplayer.createStart(stream.streamId(), stream.release())),
-                (index, page, runner) -> startPreparation(preparations.get(index), page, runner),
-                baselineByHead);
+        comparingReplayer.replayStreams(
+            Lists.transform(
+                preparations,
+                stream -> HistoryReplayer.createStart(stream.streamId(), stream.release())),
+            (index, page, runner) -> startPreparation(preparations.get(index), page, runner),
+            baselineByHead);
     return watchdog.runCalls(
         runner -> results.stream().map(result -> createSummary(result, runner)).toList());
   }

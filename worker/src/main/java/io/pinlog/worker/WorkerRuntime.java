@@ -104,8 +104,9 @@ public final class WorkerRuntime implements AutoCloseable {
     StoreClient store = new StoreClient(cluster.executor());
     StoreClient linkedStore = new StoreClient(link::executeRequest);
     int maxPageCount = Math.clamp(config.memoryBytes() / HEAP_BYTES_PER_REPLAY_PAGE, 2, 64);
+    int coreCount = Runtime.getRuntime().availableProcessors();
     int backgroundCoreCount =
-        Math.max(2, Runtime.getRuntime().availableProcessors() / CORES_PER_BACKGROUND_CORE);
+        Math.max(Math.min(2, coreCount), coreCount / CORES_PER_BACKGROUND_CORE);
     throttle = new ReplayThrottle(environment);
     HistoryReplayer backgroundReplayer =
         new HistoryReplayer(store, releases, watchdog, maxPageCount, backgroundCoreCount, throttle);
@@ -232,7 +233,7 @@ public final class WorkerRuntime implements AutoCloseable {
             environment);
     return new AssignedPartitions.Entry(
         partition,
-        new TaskScanner(partition, cluster.executor(), streams, effects),
+        new TaskScanner(partition, cluster.executor(), link::executeLocally, streams, effects),
         new StreamSweeper(partition, cluster.executor(), streams));
   }
 

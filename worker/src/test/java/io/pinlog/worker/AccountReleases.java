@@ -53,6 +53,22 @@ final class AccountReleases {
               "State(long balance, double ratio) {"
                   + " State(long balance) { this(balance, 0.0 / balance); } }"));
 
+  /** Its state has a text with one character for each unit of the balance. */
+  static final ByteString WITH_PADDING =
+      compileRelease(
+          SOURCE.replace(
+              "State(long balance) {}",
+              "State(long balance, String padding) {"
+                  + " State(long balance) { this(balance, \"x\".repeat((int) balance)); } }"));
+
+  /** Its deposits compute one round for each unit of their amount. */
+  static final ByteString EXPENSIVE =
+      compileRelease(
+          SOURCE.replace(
+              "context.emitEvent(new Deposit(deposit.amount()));",
+              "long value = 1; for (long round = 0; round < deposit.amount(); round++) value = value * 31 % 1000003;"
+                  + " context.emitEvent(new Deposit(value));"));
+
   /** Its static initializer waits for the monitor of the string {@code block:initializer}. */
   static final ByteString BLOCKING_INITIALIZER =
       compileRelease(

@@ -7,8 +7,10 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.pinlog.api.PinlogException;
 import io.pinlog.api.v1.ErrorCode;
+import io.pinlog.api.v1.Failure;
 import io.pinlog.api.v1.SignalResponse;
 import io.pinlog.client.Futures;
+import io.pinlog.worker.logic.CpuShare;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -103,6 +105,39 @@ class LogicIsolationTest extends WorkerTestBase {
   }
 
   @Test
+  void preemptedReplaysStartAgain() {
+    partition.deployVersions(assignVersion(1, AccountReleases.EXPENSIVE));
+    List<String> streamIds =
+        IntStream.range(0, CpuShare.PERMIT_COUNT + 2)
+            .mapToObj(index -> "account/" + index)
+            .toList();
+    for (long amount : new long[] {150_000_000, 1}) {
+      Futures.await(
+          Futures.collectResults(
+              streamIds.stream().map(streamId -> depositUntilAdmitted(streamId, amount)).toList()));
+      streamIds.forEach(streamId -> partition.deleteSnapshot(streamId, AccountReleases.EXPENSIVE));
+      restartWorker();
+    }
+
+    assertThat(streamIds)
+        .allSatisfy(streamId -> assertThat(partition.readRecords(streamId)).hasSize(2));
+  }
+
+  @Test
+  void stepThatMakesItsStateTooLargeFailsAndStoresNothing() {
+    partition.deployVersions(assignVersion(1, AccountReleases.WITH_PADDING));
+    worker.sendDeposit(STREAM, 1);
+
+    Failure failure =
+        assertFailure(
+            worker.startDeposit(STREAM, "r", Runtime.getRuntime().maxMemory() / 40),
+            ErrorCode.LOGIC_FAILED);
+
+    assertThat(failure.getMessage()).contains(STREAM, "--worker-heap");
+    assertThat(worker.sendDeposit(STREAM, 1).getPosition()).isEqualTo(1);
+  }
+
+  @Test
   void uninterruptibleTimerParksItsStream() {
     worker.sendDeposit(STREAM, 1);
     blockCalls("block:step");
@@ -164,6 +199,16 @@ class LogicIsolationTest extends WorkerTestBase {
             });
     acquisition.join();
     shortenStepTimeout();
+  }
+
+  private CompletableFuture<SignalResponse> depositUntilAdmitted(String streamId, long amount) {
+    return worker
+        .startDeposit(streamId, "r" + amount, amount)
+        .exceptionallyCompose(
+            error ->
+                PinlogException.from(error).getCode() == ErrorCode.OVERLOADED
+                    ? depositUntilAdmitted(streamId, amount)
+                    : CompletableFuture.failedFuture(error));
   }
 
   private void shortenStepTimeout() {

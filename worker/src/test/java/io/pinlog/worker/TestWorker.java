@@ -154,7 +154,11 @@ final class TestWorker implements WorkerExtension {
    * one.
    */
   void awaitLink() {
-    host.handleRequest(Request.newBuilder().setGroupId(TestPartition.GROUP_ID).build()).join();
+    // A closed worker stops reading at the first response to a request that it has already failed.
+    CompletableFuture.anyOf(
+            host.handleRequest(Request.newBuilder().setGroupId(TestPartition.GROUP_ID).build()),
+            runtime.getLink().getFailure())
+        .join();
   }
 
   private void receiveBatch(byte[] batch) {

@@ -6,6 +6,9 @@ import java.util.HexFormat;
 final class JsonWriter {
   static final int MAX_DEPTH = 200;
 
+  /** A measured length also estimates heap use, and the shortest value is an object there. */
+  private static final int MIN_VALUE_LENGTH = 12;
+
   private final StringBuilder text;
   private final boolean discarding;
   private long discardedLength;
@@ -20,7 +23,7 @@ final class JsonWriter {
 
   /** Counts a scalar that is not formatted. */
   void discardScalar(Object value) {
-    discardedLength += value instanceof String string ? string.length() + 3 : 12;
+    discardedLength += MIN_VALUE_LENGTH + (value instanceof String string ? string.length() : 0L);
   }
 
   long getDiscardedLength() {
@@ -46,7 +49,7 @@ final class JsonWriter {
   void closeContainer(char bracket) {
     depth--;
     if (discarding) {
-      discardedLength += 2;
+      discardedLength += MIN_VALUE_LENGTH;
       return;
     }
     text.append(bracket);
@@ -71,7 +74,7 @@ final class JsonWriter {
 
   void writeLiteral(String literal) {
     if (discarding) {
-      discardScalar(literal);
+      discardedLength += literal.length() + 3L;
       return;
     }
     writeSeparator();

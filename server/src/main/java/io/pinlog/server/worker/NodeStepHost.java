@@ -262,7 +262,9 @@ final class NodeStepHost implements StepHost {
     if (request.hasStoreCommand()) {
       return Access.COMMAND;
     }
+    // A step checks its task again, and a later scan finds one that was missed.
     return request.getStoreQuery().getLoadStream().getSpeculative()
+            || request.getStoreQuery().hasListDueTasks()
         ? Access.SPECULATIVE_QUERY
         : Access.QUERY;
   }

@@ -3,6 +3,7 @@ package io.pinlog.worker.logic;
 import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
 import io.pinlog.api.PinlogException;
+import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.api.v1.FieldChange;
 import io.pinlog.api.v1.HistoryStart;
 import io.pinlog.api.v1.StreamHead;
@@ -23,36 +24,51 @@ import org.jspecify.annotations.Nullable;
  * Thread-safe; blocks.
  */
 public final class ComparingReplayer {
+  /** Several batches run at a time, and a state needs more heap than its JSON. */
+  private static final int BATCH_SHARE_DIVISOR = 32;
+
+  private static final long SLOW_REPLAY_NANOS = 2_000_000;
+  private static final int SLOW_REPLAY_BACKOFF_FACTOR = 8;
+
   /** A state at {@code head}, and how its query result differs from the baseline's. */
   public record Result(StreamHead head, HydratedState state, List<FieldChange> fieldChanges) {}
 
   private final HistoryReplayer replayer;
   private final LogicWatchdog watchdog;
+  private volatile long nextSharedPageNanos;
 
   public ComparingReplayer(HistoryReplayer replayer, LogicWatchdog watchdog) {
     this.replayer = replayer;
     this.watchdog = watchdog;
+    nextSharedPageNanos = watchdog.getNanoTime();
   }
 
   /**
    * Like {@link HistoryReplayer#replayStreams}. A stream is not compared if its baseline release is
-   * empty or cannot replay it.
+   * empty or cannot replay it. Fails with {@code LIMIT_EXCEEDED} if the states of several streams
+   * are too large to hold together.
    */
   public List<Result> replayStreams(
       List<HistoryStart> starts,
       ReplayStarter starter,
       Function<StreamHead, ByteString> baselineByHead) {
     Map<String, Replay> baselines = new ConcurrentHashMap<>();
+    BatchLimit limit =
+        new BatchLimit(
+            starts.size() == 1
+                ? Long.MAX_VALUE
+                : watchdog.getHeapShareBytes() / BATCH_SHARE_DIVISOR);
     List<Replay> replays =
         replayer.replayStreams(
             starts,
             (index, page, runner) -> {
-              Replay replay = starter.startReplay(index, page, runner);
+              Replay replay = limit.addState(starter.startReplay(index, page, runner), runner);
               ByteString release = baselineByHead.apply(page.head());
               // Most histories fit in one page, which then serves both releases.
               if (!release.isEmpty() && page.snapshot() == null && page.reachesHead()) {
-                tryReplay(
-                    () -> List.of(replayer.startRehydration(page, release, runner)), baselines);
+                replayUnlessSlow(
+                    () -> limit.addState(replayer.startRehydration(page, release, runner), runner),
+                    baselines);
               }
               return replay;
             });
@@ -66,7 +82,8 @@ public final class ComparingReplayer {
             .map(
                 head -> HistoryReplayer.createStart(head.getStreamId(), baselineByHead.apply(head)))
             .toList(),
-        baselines);
+        baselines,
+        limit);
     if (baselines.isEmpty()) {
       return Lists.transform(
           replays, replay -> new Result(replay.getHead(), replay.replayToHead(), List.of()));
@@ -85,12 +102,26 @@ public final class ComparingReplayer {
                 .toList());
   }
 
-  private void loadBaselines(List<HistoryStart> starts, Map<String, Replay> baselines) {
+  /** The baseline may be the expensive code that a fix replaces. Its snapshots then cost less. */
+  private void replayUnlessSlow(Supplier<Replay> baseline, Map<String, Replay> baselines) {
+    long startNanos = watchdog.getNanoTime();
+    if (startNanos - nextSharedPageNanos >= 0) {
+      tryReplay(() -> List.of(baseline.get()), baselines);
+      long durationNanos = watchdog.getNanoTime() - startNanos;
+      if (durationNanos > SLOW_REPLAY_NANOS) {
+        nextSharedPageNanos = startNanos + SLOW_REPLAY_BACKOFF_FACTOR * durationNanos;
+      }
+    }
+  }
+
+  private void loadBaselines(
+      List<HistoryStart> starts, Map<String, Replay> baselines, BatchLimit limit) {
     ReplayStarter starter =
         (index, page, runner) ->
-            replayer.startRehydration(page, starts.get(index).getRelease(), runner);
+            limit.addState(
+                replayer.startRehydration(page, starts.get(index).getRelease(), runner), runner);
     if (!tryReplay(() -> replayer.replayStreams(starts, starter), baselines) && starts.size() > 1) {
-      starts.forEach(start -> loadBaselines(List.of(start), baselines));
+      starts.forEach(start -> loadBaselines(List.of(start), baselines, limit));
     }
   }
 
@@ -116,6 +147,24 @@ public final class ComparingReplayer {
     Replay aligned = replayer.resumeSegment(state, baseline.getHead());
     aligned.replayToHead();
     return aligned;
+  }
+
+  /** Bounds the JSON size of the states that one batch retains. */
+  private static final class BatchLimit {
+    private long remainingBytes;
+
+    BatchLimit(long maxBytes) {
+      remainingBytes = maxBytes;
+    }
+
+    Replay addState(Replay replay, LogicRunner runner) {
+      remainingBytes -= replay.measureStateBytes(runner);
+      if (remainingBytes < 0) {
+        throw new PinlogException(
+            ErrorCode.LIMIT_EXCEEDED, "The batch's states exceed their share of the heap");
+      }
+      return replay;
+    }
   }
 
   private static Result compareReplays(

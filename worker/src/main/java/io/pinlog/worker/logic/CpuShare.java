@@ -25,9 +25,9 @@ import java.util.concurrent.atomic.AtomicInteger;
  */
 public final class CpuShare {
   /** The number of permits of each kind. */
-  static final int PERMIT_COUNT = Math.max(1, Runtime.getRuntime().availableProcessors() / 2);
+  public static final int PERMIT_COUNT =
+      Math.max(1, Runtime.getRuntime().availableProcessors() / 2);
 
-  private static final int MAX_BUSY_CALL_COUNT = Runtime.getRuntime().availableProcessors() + 2;
   private static final Duration PERMIT_TIMEOUT = Duration.ofSeconds(2);
   private static final Duration INPUT_RETENTION = Duration.ofMinutes(10);
   private static final int MAX_INPUT_COUNT = 10_000;
@@ -55,7 +55,6 @@ public final class CpuShare {
 
   // Used only by the ticker.
   private boolean exceedsPermits;
-  private int busyCallCount;
 
   CpuShare(String application, WorkerEnvironment environment) {
     this.application = application;
@@ -78,19 +77,6 @@ public final class CpuShare {
     score.addAndGet(SAMPLE_SCORE);
   }
 
-  /**
-   * Called by the ticker for each call that computes across it. Throttling early keeps further ones
-   * from starting.
-   */
-  void recordBusyCall() {
-    recordExpensiveSample();
-    if (++busyCallCount > MAX_BUSY_CALL_COUNT) {
-      score.accumulateAndGet(THROTTLED_SCORE, Math::max);
-      exceedsPermits = true;
-      throttled = true;
-    }
-  }
-
   /** Called by the ticker. */
   void recordPreemption() {
     score.set(MAX_SCORE);
@@ -105,7 +91,6 @@ public final class CpuShare {
   boolean countTick(boolean isOnlyApplication) {
     int current = score.updateAndGet(value -> Math.clamp(value - 1L, 0, MAX_SCORE));
     exceedsPermits &= current > 0;
-    busyCallCount = 0;
     throttled =
         current >= (throttled ? 1 : THROTTLED_SCORE) && (exceedsPermits || !isOnlyApplication);
     return current > 0;

@@ -250,6 +250,14 @@ public final class HistoryReplayer {
       return head;
     }
 
+    /** Returns the approximate JSON size of the state so far. */
+    long measureStateBytes(LogicRunner runner) {
+      return runner
+          .runLogic(
+              new CallKey(CallKind.REPLAY, state.getRelease()), state.getInstance()::measureState)
+          .getMeasuredStateBytes();
+    }
+
     /** Replays the remaining pages. Records that were appended after the head are not read. */
     public HydratedState replayToHead() {
       while (state.getInstance().getNextPosition() < endPosition) {
@@ -280,13 +288,16 @@ public final class HistoryReplayer {
                           record.getPin().getLogicVersion()));
         }
       }
-      Iterator<@Nullable WorkflowDefinition> segments = definitions.iterator();
       if (!records.isEmpty()) {
         state.advanceTo(
             runner.runLogicPerItem(
                 new CallKey(CallKind.REPLAY, state.getRelease()),
                 records,
-                page -> state.getInstance().replayRecords(page, _ -> segments.next())),
+                page -> {
+                  // A preempted call starts again.
+                  Iterator<@Nullable WorkflowDefinition> segments = definitions.iterator();
+                  return state.getInstance().replayRecords(page, _ -> segments.next());
+                }),
             HydratedState.computeCost(records));
       }
       return state;

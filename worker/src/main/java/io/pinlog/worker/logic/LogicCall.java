@@ -108,7 +108,7 @@ final class LogicCall {
   }
 
   private void enforceShare(CpuShare owner) {
-    owner.recordBusyCall();
+    owner.recordExpensiveSample();
     if (Math.min(tickCount, runnableTickCount) < LONG_TICK_COUNT
         || interrupted
         || owner.longCallPermits.equals(heldPermit)) {

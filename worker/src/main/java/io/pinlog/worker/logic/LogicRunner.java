@@ -49,6 +49,8 @@ public final class LogicRunner {
   // Of the last call within the share.
   private @Nullable Failure timeout;
 
+  private long callNanos;
+
   /** {@code abandonmentHandler} runs on the watchdog's thread, and must not block. */
   public LogicRunner(LogicWatchdog watchdog, Consumer<PinlogException> abandonmentHandler) {
     this(watchdog, null, abandonmentHandler);
@@ -67,6 +69,11 @@ public final class LogicRunner {
   /** Returns whether calls may wait for their application's share. */
   public boolean isThrottled() {
     return share != null && share.isThrottled();
+  }
+
+  /** Returns the duration of all calls within the share, without their waits for it. */
+  public long getCallNanos() {
+    return callNanos;
   }
 
   /** Executes {@code input}. One that has timed out on this release and state fails at once. */
@@ -151,6 +158,16 @@ public final class LogicRunner {
     timeout = null;
     CpuShare.Permits permits =
         isLong ? share.longCallPermits : share.isThrottled() ? share.shortCallPermits : null;
-    return watchdog.runInShare(code, handler, share, permits, failure -> timeout = failure);
+    return watchdog.runInShare(
+        call -> runTimed(code, call), handler, share, permits, failure -> timeout = failure);
+  }
+
+  private <T> T runTimed(Function<LogicCall, T> code, LogicCall call) {
+    long startNanos = watchdog.getNanoTime();
+    try {
+      return code.apply(call);
+    } finally {
+      callNanos += watchdog.getNanoTime() - startNanos;
+    }
   }
 }

@@ -47,6 +47,9 @@ public final class LogicWatchdog implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(LogicWatchdog.class);
   private static final int MAX_ADDED_CARRIERS = 128;
 
+  /** A step has several copies of its state: the old one, the new one, and those of a snapshot. */
+  private static final long HEAP_SHARE_BYTES = Runtime.getRuntime().maxMemory() / 16;
+
   /** After this many ticks without a call, the ticker sleeps until the next call. */
   private static final int IDLE_TICK_COUNT = 5;
 
@@ -102,7 +105,9 @@ public final class LogicWatchdog implements AutoCloseable {
    */
   public <T> T runCalls(Function<LogicRunner, T> caller) {
     return runOnThread(
-        Thread::startVirtualThread, handler -> caller.apply(new LogicRunner(this, handler)));
+        Thread::startVirtualThread,
+        // Short calls that follow each other keep their carrier, like one long call.
+        handler -> runWithoutDeadline(() -> caller.apply(new LogicRunner(this, handler))));
   }
 
   public CpuShare getCpuShare(String application) {
@@ -119,6 +124,15 @@ public final class LogicWatchdog implements AutoCloseable {
 
   public boolean hasRunLong(int startTickNumber) {
     return tickNumber.get() - startTickNumber >= LogicCall.LONG_TICK_COUNT;
+  }
+
+  long getNanoTime() {
+    return environment.getNanoTime();
+  }
+
+  /** Returns the heap that one application's states may use while their steps are in progress. */
+  public long getHeapShareBytes() {
+    return HEAP_SHARE_BYTES;
   }
 
   /** Bounds the carrier threads, and so the CPU time, that busy calls get. */

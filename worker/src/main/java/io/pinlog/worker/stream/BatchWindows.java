@@ -1,95 +1,185 @@
 package io.pinlog.worker.stream;
 
+import io.pinlog.api.v1.AppendRequest;
+import io.pinlog.api.v1.DecisionKind;
+import io.pinlog.api.v1.StreamRecord;
+import io.pinlog.worker.environment.WorkerEnvironment;
+import io.pinlog.worker.logic.CpuShare;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
-import java.util.concurrent.atomic.AtomicLong;
 
 /**
- * Bounds the batches that each application has in a partition's store, whose queues serve all
- * applications in order. The admission queue cannot: it counts the bytes of requests, not the work
- * that their steps create, and timers bypass it. Thread-safe.
+ * Bounds the work that each application has in progress on a node. Every queue after this one, from
+ * the step executor to the followers' disks, serves all applications in order, so this bound is
+ * what another application waits for. The admission queue cannot set it: it knows the bytes of
+ * requests but not the work that they cause, and tasks bypass it. Thread-safe.
  *
- * <p>A full window grows by half per round trip. While another application is active, a window
- * whose batches queue for too long halves instead. Queueing is the latency above the recent
- * minimum, so a slow disk or network does not count.
+ * <p>A batch's cost is the largest fraction that it uses of the application's share of CPU time,
+ * log bytes and heap. A window admits batches until their expected costs add up to 1. It does not
+ * react to latency, so a slow disk or another application cannot shrink it (journal/isolation.md).
  */
 final class BatchWindows {
-  static final int MIN_SIZE = 8;
-  static final int INITIAL_SIZE = 64;
-  static final long TARGET_DELAY_NANOS = 100_000_000;
-  static final long PERIOD_NANOS = 5_000_000_000L;
+  static final long LOG_SHARE_BYTES = 4 << 20;
 
-  private record WindowKey(int groupId, String application) {}
+  /**
+   * Applying a row costs a store far more than its bytes. A share has 256 per core, and 256 more.
+   */
+  private static final long ROW_BYTES =
+      LOG_SHARE_BYTES / 256 / (Runtime.getRuntime().availableProcessors() + 1);
 
-  private final Map<WindowKey, Window> windows = new ConcurrentHashMap<>();
-  private volatile String lastApplication = "";
+  static final long CPU_SHARE_NANOS = 25_000_000L * CpuShare.PERMIT_COUNT;
 
-  // A window that sees this change knows that several applications are active.
-  private final AtomicLong alternationCount = new AtomicLong();
+  /** CPU time alone never shrinks a window below this, because a cold JVM inflates it. */
+  static final int MIN_CPU_BOUND_SIZE = Math.max(16, 2 * CpuShare.PERMIT_COUNT);
 
-  Window getWindow(int groupId, String application) {
-    if (!application.equals(lastApplication)) {
-      lastApplication = application;
-      alternationCount.incrementAndGet();
-    }
-    return windows.computeIfAbsent(new WindowKey(groupId, application), _ -> new Window());
+  static final Duration DEFAULT_PERIOD = Duration.ofMillis(500);
+
+  private static final double INITIAL_COST = 1.0 / 8;
+  private static final double MIN_COST = 1.0 / 16_384;
+  private static final double SAMPLE_WEIGHT = 1.0 / 8;
+
+  private final Map<String, Window> windowsByApplication = new ConcurrentHashMap<>();
+  private final Executor executor;
+  private final long heapShareBytes;
+  private final Duration period;
+
+  /** A batch that outlasts a whole {@code period} is probably blocked, so it stops counting. */
+  BatchWindows(Executor executor, long heapShareBytes, Duration period) {
+    this.period = period;
+    this.executor = executor;
+    this.heapShareBytes = heapShareBytes;
   }
 
-  /** One application in one partition. */
+  /**
+   * Returns the log bytes that {@code append} counts as. A task is two rows, which its end deletes.
+   */
+  static long computeAppendCost(AppendRequest append) {
+    long rowCount = 0;
+    for (StreamRecord record : append.getRecordsList()) {
+      rowCount += record.getTaskId().isEmpty() ? 1 : 3;
+      for (int index = 0; index < record.getDecisionsCount(); index++) {
+        rowCount += record.getDecisions(index).getKind() == DecisionKind.EMIT_EVENT ? 0 : 2;
+      }
+    }
+    return append.getSerializedSize() + rowCount * ROW_BYTES;
+  }
+
+  Window getWindow(String application, WorkerEnvironment environment) {
+    Window window = windowsByApplication.get(application);
+    return window != null
+        ? window
+        : windowsByApplication.computeIfAbsent(application, _ -> new Window(environment));
+  }
+
+  /** The batches of one application. */
   final class Window {
-    private final Queue<Runnable> waitingBatches = new ArrayDeque<>();
-    private double size = INITIAL_SIZE;
-    private int runningCount;
-    private long periodStartNanos;
-    private long minLatencyNanos;
-    private long previousMinLatencyNanos;
-    private long periodAlternationCount = alternationCount.get();
-    private long previousAlternationCount = periodAlternationCount;
+    private final WorkerEnvironment environment;
+    private final Queue<Entry> waitingEntries = new ArrayDeque<>();
+    private double meanCost = INITIAL_COST;
+
+    // The batches that have started in the current and in the previous period, and still run.
+    private long periodNumber;
+    private int currentCount;
+    private int previousCount;
+    private boolean countsPeriods;
+
+    private Window(WorkerEnvironment environment) {
+      this.environment = environment;
+    }
+
+    Entry createEntry(Runnable batch) {
+      return new Entry(this, batch);
+    }
+
+    private void startWaitingBatches() {
+      while (!waitingEntries.isEmpty()
+          && (currentCount + previousCount == 0
+              || (currentCount + previousCount + 1) * meanCost <= 1)) {
+        Entry entry = waitingEntries.element();
+        executor.execute(entry.batch);
+        waitingEntries.remove().periodNumber = periodNumber;
+        currentCount++;
+      }
+      if (!waitingEntries.isEmpty() && !countsPeriods) {
+        Thread.startVirtualThread(this::countPeriods);
+        countsPeriods = true;
+      }
+    }
+
+    private void countPeriods() {
+      try {
+        do {
+          environment.sleepFor(period);
+        } while (startPeriod());
+      } catch (InterruptedException e) {
+        Thread.currentThread().interrupt();
+      }
+    }
+
+    /** Returns whether batches still wait. */
+    private synchronized boolean startPeriod() {
+      periodNumber++;
+      previousCount = currentCount;
+      currentCount = 0;
+      try {
+        startWaitingBatches();
+      } catch (OutOfMemoryError e) {
+        // Logic has exhausted the heap and is about to fail. The next period starts the batches.
+      }
+      countsPeriods = !waitingEntries.isEmpty();
+      return countsPeriods;
+    }
+
+    private synchronized void addEntry(Entry entry) {
+      waitingEntries.add(entry);
+      try {
+        startWaitingBatches();
+      } catch (OutOfMemoryError e) {
+        // The caller fails a batch that has not started, so it must not start later.
+        if (waitingEntries.remove(entry)) {
+          throw e;
+        }
+      }
+    }
+
+    private synchronized void removeEntry(Entry entry, double cost) {
+      if (cost > 0) {
+        meanCost += SAMPLE_WEIGHT * (Math.clamp(cost, MIN_COST, 1) - meanCost);
+      }
+      currentCount -= entry.periodNumber == periodNumber ? 1 : 0;
+      previousCount -= entry.periodNumber == periodNumber - 1 ? 1 : 0;
+      startWaitingBatches();
+    }
+  }
+
+  /** One batch in its window. */
+  final class Entry {
+    private final Window window;
+    private final Runnable batch;
+    private long periodNumber;
+
+    private Entry(Window window, Runnable batch) {
+      this.window = window;
+      this.batch = batch;
+    }
+
+    /** Executes the batch when there is room. It must then call {@link #endBatch}. */
+    void startBatch() {
+      window.addEntry(this);
+    }
 
     /**
-     * Passes {@code batch} to {@code executor} when there is room. It must then call {@link
-     * #endBatch}.
+     * Records what the batch has used. One that has neither run logic nor appended is no sample.
      */
-    synchronized void startBatch(Runnable batch, Executor executor) {
-      waitingBatches.add(batch);
-      startWaitingBatches(executor);
-    }
-
-    /** {@code latencyNanos} is negative unless the batch has appended. */
-    synchronized void endBatch(long latencyNanos, long nowNanos, Executor executor) {
-      if (latencyNanos >= 0) {
-        adjustSize(latencyNanos, nowNanos);
-      }
-      runningCount--;
-      startWaitingBatches(executor);
-    }
-
-    private void adjustSize(long latencyNanos, long nowNanos) {
-      if (Math.abs(nowNanos - periodStartNanos) >= PERIOD_NANOS) {
-        periodStartNanos = nowNanos;
-        previousMinLatencyNanos = minLatencyNanos;
-        minLatencyNanos = latencyNanos;
-        previousAlternationCount = periodAlternationCount;
-        periodAlternationCount = alternationCount.get();
-      }
-      minLatencyNanos = Math.min(minLatencyNanos, latencyNanos);
-      long delayNanos = latencyNanos - Math.min(minLatencyNanos, previousMinLatencyNanos);
-      if (delayNanos > TARGET_DELAY_NANOS && alternationCount.get() != previousAlternationCount) {
-        size = Math.max(MIN_SIZE, size - 0.5);
-      } else if (!waitingBatches.isEmpty() || size < INITIAL_SIZE) {
-        size += 0.5;
-      }
-    }
-
-    private void startWaitingBatches(Executor executor) {
-      while (runningCount < size && !waitingBatches.isEmpty()) {
-        executor.execute(waitingBatches.element());
-        waitingBatches.remove();
-        runningCount++;
-      }
+    void endBatch(long logicNanos, long logBytes, long heapBytes) {
+      double cpuCost = Math.min((double) logicNanos / CPU_SHARE_NANOS, 1.0 / MIN_CPU_BOUND_SIZE);
+      double workCost = Math.max(cpuCost, (double) logBytes / LOG_SHARE_BYTES);
+      window.removeEntry(
+          this, workCost == 0 ? 0 : Math.max(workCost, (double) heapBytes / heapShareBytes));
     }
   }
 }

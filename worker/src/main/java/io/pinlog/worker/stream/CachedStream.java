@@ -6,6 +6,7 @@ import io.pinlog.api.Tasks;
 import io.pinlog.api.v1.Snapshot;
 import io.pinlog.api.v1.StreamHead;
 import io.pinlog.api.v1.StreamRecord;
+import io.pinlog.engine.WorkflowInstance;
 import io.pinlog.worker.logic.HydratedState;
 import java.util.ArrayList;
 import java.util.List;
@@ -19,6 +20,7 @@ import org.jspecify.annotations.Nullable;
 final class CachedStream {
   private static final int BASE_WEIGHT = 400;
   private static final int STATE_BASE_WEIGHT = 400;
+  private static final long TASK_WEIGHT = 400;
   private static final int HEAP_BYTES_PER_JSON_BYTE = 3;
 
   static final int TYPICAL_WEIGHT = BASE_WEIGHT + STATE_BASE_WEIGHT;
@@ -174,8 +176,18 @@ final class CachedStream {
   int estimateWeight() {
     long weight = BASE_WEIGHT + 2L * streamId.length();
     for (HydratedState state : states) {
-      weight += STATE_BASE_WEIGHT + HEAP_BYTES_PER_JSON_BYTE * state.getStateBytes();
+      weight += estimateWeight(state);
     }
     return Math.clamp(weight, 1, Integer.MAX_VALUE);
+  }
+
+  static long estimateWeight(HydratedState state) {
+    return estimateWeight(state.getInstance(), state.getStateBytes());
+  }
+
+  static long estimateWeight(WorkflowInstance instance, long stateBytes) {
+    return STATE_BASE_WEIGHT
+        + HEAP_BYTES_PER_JSON_BYTE * stateBytes
+        + TASK_WEIGHT * instance.getPendingTaskCount();
   }
 }

@@ -3,8 +3,10 @@ package io.pinlog.worker.stream;
 import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
+import io.pinlog.api.Failures;
 import io.pinlog.api.HeadSnapshots;
 import io.pinlog.api.PinlogException;
+import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.api.v1.Failure;
 import io.pinlog.api.v1.Pin;
 import io.pinlog.api.v1.Snapshot;
@@ -205,6 +207,13 @@ final class StepExecution {
       return new StepResult.Refused(e.getFailure());
     }
     StepResult result = runStep(servingState.getRelease(), instance, input);
+    if (result instanceof StepResult.Accepted accepted && exceedsStateLimit(accepted.instance())) {
+      return new StepResult.Refused(
+          Failures.createFailure(
+              ErrorCode.LOGIC_FAILED,
+              "Stream %s at position %d: expected a state and pending tasks that need at most %d bytes, a 16th of --worker-heap, found more"
+                  .formatted(session.streamId, instance.getNextPosition(), getStateLimitBytes())));
+    }
     WorkflowInstance shadow = shadowInstance;
     if (shadow != null) {
       StepResult shadowResult = runStep(requireNonNull(shadowState).getRelease(), shadow, input);
@@ -223,6 +232,16 @@ final class StepExecution {
       byteCount += accepted.record().getSerializedSize();
     }
     return result;
+  }
+
+  /** A state that is already too large may still have the steps that do not enlarge it. */
+  private boolean exceedsStateLimit(WorkflowInstance next) {
+    long weight = CachedStream.estimateWeight(next, next.getMeasuredStateBytes());
+    return weight > getStateLimitBytes() && weight > CachedStream.estimateWeight(servingState);
+  }
+
+  private long getStateLimitBytes() {
+    return session.services.watchdog().getHeapShareBytes();
   }
 
   /** Appends the steps atomically. Returns false if one of their request IDs is already stored. */

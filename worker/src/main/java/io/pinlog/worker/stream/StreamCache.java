@@ -1,12 +1,17 @@
 package io.pinlog.worker.stream;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.protobuf.ByteString;
 import io.pinlog.api.v1.StreamHead;
 import io.pinlog.worker.logic.ReleaseCache;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.Iterator;
+import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -23,6 +28,8 @@ final class StreamCache {
   private static final int MAX_REUSE_COUNT = 3;
   private static final int MAX_SPARED_COUNT = 64;
   private static final long EXPIRY_INTERVAL_NANOS = Duration.ofMinutes(1).toNanos();
+  private static final int MIN_LARGE_WEIGHT = 1 << 20;
+  private static final long LARGE_IDLE_NANOS = Duration.ofSeconds(10).toNanos();
 
   private final Map<String, CachedStream> streams;
   private final long maxWeight;
@@ -32,6 +39,7 @@ final class StreamCache {
 
   // Guarded by this, like every change of streams and of a cachedWeight.
   private long totalWeight;
+  private final Set<String> largeStreamIds = new LinkedHashSet<>();
   private Iterator<CachedStream> clockHand = Collections.emptyIterator();
 
   StreamCache(long maxBytes) {
@@ -84,7 +92,9 @@ final class StreamCache {
     stream.lastUseNanos = nowNanos;
     int weight = stream.estimateWeight();
     int cachedWeight = stream.cachedWeight;
-    if (stream.getHead().getNextPosition() == 0 || weight > maxWeight) {
+    if (stream.getHead().getNextPosition() == 0
+        || weight > maxWeight
+        || (weight >= MIN_LARGE_WEIGHT && !admitLargeStream(stream, weight))) {
       removeStream(stream);
     } else if (Math.abs(weight - cachedWeight) > cachedWeight / 4) {
       putStream(stream, weight);
@@ -106,6 +116,26 @@ final class StreamCache {
 
   private void removeStreams(Predicate<CachedStream> filter) {
     streams.values().stream().filter(filter).forEach(this::removeStream);
+  }
+
+  /**
+   * Large states get a quarter of the cache, and replace only idle ones. Otherwise they would evict
+   * every other application's states, and the collector would pause all steps to copy them.
+   */
+  private synchronized boolean admitLargeStream(CachedStream stream, int weight) {
+    largeStreamIds.removeIf(id -> id.equals(stream.streamId) || !streams.containsKey(id));
+    List<CachedStream> others =
+        largeStreamIds.stream().map(id -> requireNonNull(streams.get(id))).toList();
+    long otherWeight = others.stream().mapToLong(other -> other.cachedWeight).sum();
+    long maxOtherWeight = Math.max(0, maxWeight / 4 - weight);
+    for (CachedStream other : others) {
+      if (otherWeight > maxOtherWeight
+          && stream.lastUseNanos - other.lastUseNanos > LARGE_IDLE_NANOS) {
+        otherWeight -= other.cachedWeight;
+        removeStream(other);
+      }
+    }
+    return otherWeight <= maxOtherWeight && largeStreamIds.add(stream.streamId);
   }
 
   private synchronized void putStream(CachedStream stream, int weight) {

@@ -67,8 +67,7 @@ final class StreamMachine implements HandoffWaiters.Waiter, Runnable {
   private @Nullable StreamSession session;
   private @Nullable StepBatch steps;
   private long appendStartNanos;
-  private BatchWindows.@Nullable Window window;
-  private long windowEntryNanos;
+  private BatchWindows.@Nullable Entry windowEntry;
 
   StreamMachine(StreamScheduler scheduler, String streamId, OwnedPartition partition) {
     this.scheduler = scheduler;
@@ -115,24 +114,29 @@ final class StreamMachine implements HandoffWaiters.Waiter, Runnable {
     if (application == null) {
       services.watchdog().getStepExecutor().execute(this);
     } else {
-      BatchWindows.Window entered =
-          scheduler.windows.getWindow(
-              current.getGroupId(), application.deployment().getApplication());
-      window = entered;
-      entered.startBatch(this, services.watchdog().getStepExecutor());
+      BatchWindows.Entry entry =
+          scheduler
+              .windows
+              .getWindow(application.deployment().getApplication(), current.getEnvironment())
+              .createEntry(this);
+      windowEntry = entry;
+      try {
+        entry.startBatch();
+      } catch (OutOfMemoryError e) {
+        windowEntry = null;
+        throw e;
+      }
     }
   }
 
-  /** A batch that blocks may wait for anything, so it must not keep other streams waiting. */
   private void leaveWindow() {
-    BatchWindows.Window entered = window;
-    if (entered != null) {
-      window = null;
-      long nowNanos = partition.getEnvironment().getNanoTime();
-      entered.endBatch(
-          state == State.APPENDING ? nowNanos - windowEntryNanos : -1,
-          nowNanos,
-          services.watchdog().getStepExecutor());
+    BatchWindows.Entry entry = windowEntry;
+    windowEntry = null;
+    if (entry != null && session != null) {
+      entry.endBatch(
+          session.runner.getCallNanos(), session.getAppendCost(), session.stream.estimateWeight());
+    } else if (entry != null) {
+      entry.endBatch(0, 0, 0);
     }
   }
 
@@ -171,9 +175,6 @@ final class StreamMachine implements HandoffWaiters.Waiter, Runnable {
   }
 
   private void startLoading() {
-    if (window != null) {
-      windowEntryNanos = partition.getEnvironment().getNanoTime();
-    }
     takeOperations();
     partition.checkNotRevoked();
     String streamType = StreamIds.getType(streamId);
@@ -245,7 +246,6 @@ final class StreamMachine implements HandoffWaiters.Waiter, Runnable {
   }
 
   private void startBlocking() {
-    leaveWindow();
     state = State.BLOCKING;
     Thread.startVirtualThread(this);
   }

@@ -14,7 +14,7 @@ final class StreamScheduler {
 
   final StreamServices services;
   final StreamCache cache;
-  final BatchWindows windows = new BatchWindows();
+  final BatchWindows windows;
   final HandoffWaiters handoffWaiters = new HandoffWaiters();
 
   // A stream has an entry exactly while it has operations.
@@ -23,6 +23,11 @@ final class StreamScheduler {
   StreamScheduler(StreamServices services, StreamCache cache) {
     this.services = services;
     this.cache = cache;
+    windows =
+        new BatchWindows(
+            services.watchdog().getStepExecutor(),
+            services.watchdog().getHeapShareBytes(),
+            BatchWindows.DEFAULT_PERIOD);
   }
 
   void submitOperation(OwnedPartition partition, String streamId, Operation operation) {

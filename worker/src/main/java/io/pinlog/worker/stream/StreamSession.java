@@ -49,6 +49,9 @@ final class StreamSession {
   private static final int MAX_ATTEMPT_COUNT = 16;
   private static final int MAX_REASON_LENGTH = 1000;
 
+  /** A snapshot's size understates the heap use of a state that has many small values. */
+  private static final int MAX_UNMEASURED_BYTES = 4 << 10;
+
   /** Whatever reads the records is computed before the append, while they are in the CPU cache. */
   private record PendingAppend(
       List<StreamRecord> records,
@@ -75,6 +78,7 @@ final class StreamSession {
   private int attemptCount;
   private boolean hasRequiredParking;
   private boolean storeAnswered;
+  private long appendCost;
   // The store has confirmed the head during this session, which began after its requests arrived.
   private boolean headConfirmed;
 
@@ -314,7 +318,7 @@ final class StreamSession {
 
   /** Caches a state that was replayed to the head, and writes its snapshot if one is due. */
   void cacheState(HydratedState state) {
-    if (state.getTailRecordCount() > 0) {
+    if (state.getTailRecordCount() > 0 || state.getSnapshotBytes() > MAX_UNMEASURED_BYTES) {
       var key = new LogicRunner.CallKey(LogicRunner.CallKind.REPLAY, state.getRelease());
       state.advanceTo(runner.runLogic(key, state.getInstance()::measureState), 0);
     }
@@ -384,6 +388,12 @@ final class StreamSession {
             getHead().hasParking(),
             Tasks.createsTasks(records),
             startWrite(() -> services.link().appendRecords(slot, request, answers)));
+    appendCost += BatchWindows.computeAppendCost(request);
+  }
+
+  /** Returns the sum of {@link BatchWindows#computeAppendCost} over this session's appends. */
+  long getAppendCost() {
+    return appendCost;
   }
 
   @Nullable CompletableFuture<StoreLink.AppendOutcome> findPendingAppend() {

@@ -24,6 +24,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import org.slf4j.Logger;
@@ -48,11 +49,16 @@ public final class TaskScanner {
 
   private static final long MIN_FULL_SCAN_INTERVAL_NANOS = Duration.ofMillis(10).toNanos();
 
-  private static final int BACKLOG_TIMER_COUNT = 1000;
+  private static final int BACKLOG_TIMER_COUNT = 256;
+  private static final int MAX_RECENT_SCAN_COUNT = 2;
   private static final int UNPACED_PAUSE_FACTOR = 4;
 
   private final OwnedPartition partition;
   private final StoreClient store;
+
+  /** Lists tasks without a read barrier, which takes as long as a commit. */
+  private final StoreClient localStore;
+
   private final TaskRunner runner;
   private final TaskDispatcher dispatcher;
   private final WorkerEnvironment environment;
@@ -65,6 +71,7 @@ public final class TaskScanner {
   public TaskScanner(
       OwnedPartition partition,
       RequestExecutor executor,
+      RequestExecutor localExecutor,
       StreamService streams,
       EffectRunner effects) {
     this.partition = partition;
@@ -72,6 +79,7 @@ public final class TaskScanner {
     this.scanRequests = new WakeupSignal(environment);
     this.dueTimeChanges = new WakeupSignal(environment);
     this.store = new StoreClient(executor);
+    this.localStore = new StoreClient(localExecutor);
     TimerRunner timers = new TimerRunner(partition, streams, store);
     this.runner =
         new TaskRunner(partition, streams, effects, timers, new WorkflowClient(executor), store);
@@ -136,6 +144,7 @@ public final class TaskScanner {
 
   private void runRecentScans() throws InterruptedException {
     long scannedTimeMs = environment.getTimeMs();
+    Semaphore scanPermits = new Semaphore(MAX_RECENT_SCAN_COUNT);
     while (!partition.isRevoked()) {
       long nowMs = environment.getTimeMs();
       long dueTimeMs = nextDueTimeMs.get();
@@ -145,11 +154,25 @@ public final class TaskScanner {
             Duration.ofMillis(Math.min(dueTimeMs, nowMs + IDLE_SCAN_INTERVAL.toMillis()) - nowMs));
         continue;
       }
-      if (scanTasks(Math.min(scannedTimeMs, nextDueTimeMs.getAndSet(Long.MAX_VALUE)), nowMs)) {
-        recordDueTime(nowMs);
-      }
+      long minDueTimeMs = Math.min(scannedTimeMs + 1, nextDueTimeMs.getAndSet(Long.MAX_VALUE));
+      // Skipping a burst takes many pages, for which later timers must not wait.
+      scanPermits.acquire();
+      partition.startThread(
+          () -> {
+            try {
+              if (scanTasks(localStore, minDueTimeMs, nowMs)) {
+                recordDueTime(nowMs + 1);
+              }
+            } finally {
+              scanPermits.release();
+            }
+          });
       scannedTimeMs = nowMs;
       environment.sleepFor(RECENT_SCAN_INTERVAL);
+      if (scanPermits.availablePermits() < MAX_RECENT_SCAN_COUNT) {
+        // The running scan has not found the next due time yet.
+        recordDueTime(nowMs + 1);
+      }
     }
   }
 
@@ -165,7 +188,7 @@ public final class TaskScanner {
     while (!partition.isRevoked()) {
       scanRequests.awaitWakeup(tasksPending ? FULL_SCAN_INTERVAL : IDLE_SCAN_INTERVAL);
       long startNanos = environment.getNanoTime();
-      tasksPending = scanTasks(Long.MIN_VALUE, environment.getTimeMs());
+      tasksPending = scanTasks(store, Long.MIN_VALUE, environment.getTimeMs());
       // A large backlog is scanned for at most half of the time.
       environment.sleepFor(
           Duration.ofNanos(
@@ -179,9 +202,11 @@ public final class TaskScanner {
   }
 
   /** Returns false if no task is due in the range, and true if one is or the scan fails. */
-  private boolean scanTasks(long minDueTimeMs, long maxDueTimeMs) throws InterruptedException {
+  private boolean scanTasks(StoreClient source, long minDueTimeMs, long maxDueTimeMs)
+      throws InterruptedException {
     Map<String, Integer> timerCounts = new HashMap<>();
     return readTasks(
+        source,
         minDueTimeMs,
         maxDueTimeMs,
         "",
@@ -209,6 +234,7 @@ public final class TaskScanner {
     AtomicBoolean hasWaited = new AtomicBoolean();
     try {
       readTasks(
+          store,
           Long.MIN_VALUE,
           environment.getTimeMs(),
           streamType,
@@ -250,7 +276,11 @@ public final class TaskScanner {
    * #scanTasks} does.
    */
   private boolean readTasks(
-      long minDueTimeMs, long maxDueTimeMs, String backlogType, TaskVisitor visitor)
+      StoreClient source,
+      long minDueTimeMs,
+      long maxDueTimeMs,
+      String backlogType,
+      TaskVisitor visitor)
       throws InterruptedException {
     if (partition.getApplications().isEmpty()) {
       return false;
@@ -260,14 +290,15 @@ public final class TaskScanner {
       var request =
           ListDueTasksRequest.newBuilder()
               .setMinDueTimeMs(minDueTimeMs)
-              .setMaxDueTimeMs(maxDueTimeMs);
+              .setMaxDueTimeMs(maxDueTimeMs)
+              .setMaxTaskCount(BACKLOG_TIMER_COUNT);
       do {
         request.clearSkippedTimerTypes();
         timerBacklogs.keySet().stream()
             .filter(type -> !type.equals(backlogType))
             .forEach(request::addSkippedTimerTypes);
         ListDueTasksResponse page =
-            Futures.await(store.listDueTasks(partition.getGroupId(), request.build()));
+            Futures.await(source.listDueTasks(partition.getGroupId(), request.build()));
         for (Task task : page.getTasksList()) {
           visitor.visitTask(task);
         }
@@ -275,7 +306,8 @@ public final class TaskScanner {
         if (page.hasNextDueTimeMs()) {
           recordDueTime(page.getNextDueTimeMs());
         }
-        request.setCursor(page.getCursor());
+        // Only the first page is short, so that a burst is skipped as soon as it is recognized.
+        request.setCursor(page.getCursor()).clearMaxTaskCount();
       } while (!request.getCursor().isEmpty());
       return found;
     } catch (PinlogException | OutOfMemoryError e) {

@@ -2,9 +2,13 @@ package io.pinlog.worker.stream;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
 import io.pinlog.api.v1.StreamHead;
+import io.pinlog.engine.WorkflowInstance;
+import io.pinlog.worker.logic.HydratedState;
 import io.pinlog.worker.logic.ReleaseCache;
 import java.time.Duration;
+import java.util.List;
 import java.util.stream.IntStream;
 import org.awaitility.Awaitility;
 import org.junit.jupiter.api.Test;
@@ -32,6 +36,24 @@ class StreamCacheTest {
   }
 
   @Test
+  void largeStatesKeepTheSmallOnesAndReplaceOnlyIdleOnes() {
+    StreamCache shared = new StreamCache(30 << 20);
+    retainState(shared, "type/small", 100, 0);
+    List<String> largeIds = IntStream.range(0, 100).mapToObj(index -> "type/" + index).toList();
+
+    largeIds.forEach(streamId -> retainState(shared, streamId, 1 << 20, 0));
+    assertThat(largeIds)
+        .filteredOn(streamId -> shared.findStream(streamId) != null)
+        .containsExactly("type/0");
+
+    retainState(shared, "type/1", 1 << 20, Duration.ofSeconds(30).toNanos());
+    assertThat(largeIds)
+        .filteredOn(streamId -> shared.findStream(streamId) != null)
+        .containsExactly("type/1");
+    assertThat(shared.findStream("type/small")).isNotNull();
+  }
+
+  @Test
   void idleStreamExpires() {
     useStream("type/idle", 0);
     useStream("type/active", ReleaseCache.IDLE_TIMEOUT.toNanos() + 1);
@@ -40,6 +62,18 @@ class StreamCacheTest {
         .atMost(Duration.ofSeconds(60))
         .untilAsserted(() -> assertThat(cache.findStream("type/idle")).isNull());
     assertThat(cache.findStream("type/active")).isNotNull();
+  }
+
+  private static void retainState(
+      StreamCache target, String streamId, long stateBytes, long nowNanos) {
+    CachedStream stream = target.getOrCreateStream(streamId);
+    stream.replaceHead(StreamHead.newBuilder().setNextPosition(1).build());
+    stream.addState(
+        new HydratedState(
+            ByteString.copyFromUtf8("release"),
+            WorkflowInstance.createEmpty(streamId),
+            stateBytes));
+    target.retainStream(stream, nowNanos);
   }
 
   private CachedStream useStream(String streamId, long nowNanos) {
