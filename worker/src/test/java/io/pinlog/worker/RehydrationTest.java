@@ -65,6 +65,8 @@ class RehydrationTest extends WorkerTestBase {
     worker.sendDeposit(STREAM, 0);
     startTimersUntilLarge();
     appendHistory();
+    // A large snapshot is written after its steps have been answered.
+    waitUntil(() -> partition.loadStream(STREAM, ORIGINAL).getRecordsCount() < 256);
     restartWorker();
 
     assertThat(worker.getBalance(STREAM)).isEqualTo(RECORD_COUNT);
@@ -96,8 +98,8 @@ class RehydrationTest extends WorkerTestBase {
 
     assertThat(worker.getBalance(STREAM)).isEqualTo(RECORD_COUNT);
     assertThat(worker.readRecordCount).hasValue(RECORD_COUNT);
-    assertThat(partition.loadStream(STREAM, FIXED).getSnapshot().getPosition())
-        .isEqualTo(RECORD_COUNT - 1);
+    waitUntil(
+        () -> partition.loadStream(STREAM, FIXED).getSnapshot().getPosition() == RECORD_COUNT - 1);
   }
 
   @Test

@@ -41,6 +41,7 @@ final class LogEntryTest {
     assertThat(append.stream().toBytes()).isEqualTo(STREAM.toBytes());
     assertThat(append.epoch()).isEqualTo(6);
     assertThat(append.expectedPosition()).isEqualTo(7);
+    assertThat(append.headSnapshots().toStringUtf8()).isEqualTo("s");
     EncodedRecord encoded = append.records().getFirst();
     assertThat(encoded.requestId()).isEqualTo(record.getRequestIdBytes());
     StreamRecord.Builder expected = record.toBuilder().clearPosition().clearEpoch().clearLogIndex();
@@ -93,6 +94,7 @@ final class LogEntryTest {
             .setStreamId(STREAM.getStreamId())
             .setEpoch(6)
             .setExpectedPosition(7)
+            .setHeadSnapshots(ByteString.copyFromUtf8("s"))
             .addRecords(record);
     return Request.newBuilder()
         .setCallId(1)
