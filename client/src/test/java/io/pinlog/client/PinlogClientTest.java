@@ -180,6 +180,20 @@ class PinlogClientTest {
   }
 
   @Test
+  void sendsTheBacklogToAnAnnouncedLeaderBeforeItsFirstAnswer() throws InterruptedException {
+    ScriptedNode successor = nodes.get(1);
+    CompletableFuture<Boolean> execution = new CompletableFuture<>();
+    successor.handler = request -> execution.thenApply(done -> createSuccess(successor, request));
+    nodes.get(0).stopNode();
+    // Probes alone would take minutes to send these.
+    List<CompletableFuture<Response>> responses = sendRequests(2_000);
+    successor.announcedGroupIds = List.of(1);
+    await().until(() -> successor.requestCount.get() >= responses.size());
+    execution.complete(true);
+    assertAnsweredBy(1, responses);
+  }
+
+  @Test
   void doesNotResendToALeaderThatWasOnlySilent() {
     ScriptedNode leader = nodes.get(0);
     CompletableFuture<Boolean> execution = new CompletableFuture<>();

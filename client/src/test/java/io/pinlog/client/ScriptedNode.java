@@ -15,6 +15,7 @@ import io.pinlog.api.v1.ResponseBatch;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
@@ -29,6 +30,7 @@ public final class ScriptedNode extends ExchangeServiceGrpc.ExchangeServiceImplB
   volatile ClusterMap map = ClusterMap.getDefaultInstance();
   public volatile Function<Request, CompletableFuture<Response>> handler;
 
+  volatile List<Integer> announcedGroupIds = List.of();
   private final int port;
   private Server server;
   private volatile int stalledStreamCount;
@@ -88,7 +90,7 @@ public final class ScriptedNode extends ExchangeServiceGrpc.ExchangeServiceImplB
       }
 
       private synchronized void sendBatch(ResponseBatch.Builder batch) {
-        stream.onNext(batch.build());
+        stream.onNext(batch.addAllNewlyLedGroupIds(announcedGroupIds).build());
       }
 
       @Override

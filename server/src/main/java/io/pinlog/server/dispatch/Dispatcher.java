@@ -7,6 +7,7 @@ import io.pinlog.api.Protocol;
 import io.pinlog.api.RequestValidator;
 import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.api.v1.Identity;
+import io.pinlog.api.v1.LedGroup;
 import io.pinlog.api.v1.Request;
 import io.pinlog.api.v1.RequestBatch;
 import io.pinlog.api.v1.Response;
@@ -71,6 +72,10 @@ public final class Dispatcher {
     this.access = access;
     this.storeBudget = storeBudget;
     this.metrics = new RequestMetrics(registry);
+  }
+
+  public List<LedGroup> getLedGroups() {
+    return node.getLedGroups();
   }
 
   /** Returns the ID of this node's cluster; empty if it is not in one yet. */

@@ -1,10 +1,12 @@
 package io.pinlog.server.grpc;
 
+import com.google.common.collect.Lists;
 import io.grpc.Status;
 import io.grpc.stub.ServerCallStreamObserver;
 import io.grpc.stub.StreamObserver;
 import io.pinlog.api.v1.ExchangeServiceGrpc;
 import io.pinlog.api.v1.Identity;
+import io.pinlog.api.v1.LedGroup;
 import io.pinlog.api.v1.RequestBatch;
 import io.pinlog.api.v1.Response;
 import io.pinlog.api.v1.ResponseBatch;
@@ -13,6 +15,7 @@ import io.pinlog.server.dispatch.Dispatcher;
 import io.pinlog.server.dispatch.ResponseSink;
 import io.pinlog.server.limits.MemoryBudget;
 import io.pinlog.server.limits.StallTimer;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.function.Supplier;
@@ -57,6 +60,7 @@ public final class ExchangeService extends ExchangeServiceGrpc.ExchangeServiceIm
     private final MessageBatcher<Response> batcher;
     private final StallTimer stallTimer;
     private String clusterId = "";
+    private List<LedGroup> announcedGroups = List.of();
     private long pendingCount;
     private long lastWriteNanos;
     private boolean readRequested;
@@ -105,7 +109,9 @@ public final class ExchangeService extends ExchangeServiceGrpc.ExchangeServiceIm
       }
       // A ping may be queued behind many requests. If the stream is not ready, a message is on its
       // way.
-      if ((batch.getRequestsCount() == 0 || System.nanoTime() - lastWriteNanos > MAX_SILENCE_NANOS)
+      if ((batch.getRequestsCount() == 0
+              || System.nanoTime() - lastWriteNanos > MAX_SILENCE_NANOS
+              || !announcedGroups.equals(dispatcher.getLedGroups()))
           && stream.isReady()) {
         sendMessage(List.of());
       }
@@ -162,6 +168,7 @@ public final class ExchangeService extends ExchangeServiceGrpc.ExchangeServiceIm
       lastWriteNanos = System.nanoTime();
       stream.onNext(
           ResponseBatch.newBuilder()
+              .addAllNewlyLedGroupIds(takeNewlyLedGroupIds())
               .addAllResponses(responses)
               .setCreditBytes(dispatcher.computeCreditBytes())
               .setSlotCreditBytes(dispatcher.getSlotCreditBytes())
@@ -169,6 +176,18 @@ public final class ExchangeService extends ExchangeServiceGrpc.ExchangeServiceIm
       if (!stream.isReady()) {
         stallTimer.startTimer();
       }
+    }
+
+    private List<Integer> takeNewlyLedGroupIds() {
+      List<LedGroup> previous = announcedGroups;
+      announcedGroups = dispatcher.getLedGroups();
+      if (announcedGroups.equals(previous)) {
+        return List.of();
+      }
+      List<Integer> groupIds =
+          new ArrayList<>(Lists.transform(announcedGroups, LedGroup::getGroupId));
+      groupIds.removeAll(Lists.transform(previous, LedGroup::getGroupId));
+      return groupIds;
     }
 
     /** A client that does not read its responses is not read from either. */

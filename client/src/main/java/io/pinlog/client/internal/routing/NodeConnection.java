@@ -255,6 +255,8 @@ public final class NodeConnection {
         call.addAbandonedAttempts(-1);
       }
     }
+    // After the responses, whose refusals may predate the election.
+    batch.getNewlyLedGroupIdsList().forEach(groupId -> router.handleNewLeader(groupId, this));
     sendWaitingCalls();
   }
 

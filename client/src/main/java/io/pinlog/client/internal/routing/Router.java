@@ -177,6 +177,12 @@ public final class Router {
     }
   }
 
+  /** Sends the group's backlog without waiting for a probe's result, which needs a first step. */
+  void handleNewLeader(int groupId, NodeConnection node) {
+    loop.execute(
+        () -> table.findListedRoute(groupId).ifPresent(route -> confirmLeader(route, node)));
+  }
+
   /** Thread-safe. */
   void handleFailure(Call call, NodeConnection node, Failure failure) {
     GroupRoute route = call.route;

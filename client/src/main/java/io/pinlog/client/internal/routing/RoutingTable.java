@@ -12,6 +12,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -50,6 +51,11 @@ final class RoutingTable {
       case GROUP_ID -> findGroupRoute(request.getGroupId());
       case TARGET_NOT_SET -> anyNodeRoute;
     };
+  }
+
+  /** Unlike {@link #findRoute}, finds nothing for a child that the cached map lacks. */
+  Optional<GroupRoute> findListedRoute(int groupId) {
+    return Optional.ofNullable(routesByGroupId.get(groupId));
   }
 
   /** Returns false, and changes nothing, unless {@code map} is newer than the cached one. */
