@@ -35,12 +35,11 @@ public final class JvmOptions {
     findCacheFile()
         .filter(Files::exists)
         .ifPresent(
-            file ->
-                command.addAll(
-                    List.of(
-                        "-XX:AOTCache=" + file,
-                        "-Xlog:aot=off",
-                        "-D" + CACHE_FILE_PROPERTY + "=" + file)));
+            file -> {
+              command.addAll(
+                  List.of("-XX:AOTCache=" + file, "-D" + CACHE_FILE_PROPERTY + "=" + file));
+              command.addAll(readOptions("cache"));
+            });
     return command;
   }
 

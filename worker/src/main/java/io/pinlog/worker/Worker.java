@@ -1,5 +1,6 @@
 package io.pinlog.worker;
 
+import com.google.protobuf.ByteString;
 import io.pinlog.client.Credentials;
 import io.pinlog.client.PinlogClient;
 import io.pinlog.client.ReleaseClient;
@@ -9,11 +10,14 @@ import io.pinlog.worker.link.StoreSocket;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 
 /** A worker that is connected to its node over the network. */
 public final class Worker implements AutoCloseable {
   private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(30);
+  private static final Duration INITIAL_LOAD_TIMEOUT = Duration.ofSeconds(2);
 
   private final PinlogClient client;
   private final StoreSocket socket;
@@ -42,10 +46,25 @@ public final class Worker implements AutoCloseable {
   /** Returns once it has connected. The worker becomes available in the background. */
   public static Worker start(WorkerConfig config, Path linkSocket, Credentials credentials)
       throws IOException {
+    return start(config, linkSocket, credentials, List.of());
+  }
+
+  /**
+   * Also loads {@code initialReleases} from its node. That needs no leader, so after a power
+   * failure it overlaps the elections and the replay of the log.
+   */
+  public static Worker start(
+      WorkerConfig config,
+      Path linkSocket,
+      Credentials credentials,
+      List<ByteString> initialReleases)
+      throws IOException {
     Worker worker = new Worker(config, linkSocket, credentials);
+    CompletableFuture<?> loads = worker.loadReleases(initialReleases);
     Thread.startVirtualThread(
         () -> {
           if (new RuntimeCheck(worker.client, worker.runtime.getContext()).admitsWorker()) {
+            loads.join();
             worker.socket.startThreads(worker.runtime.getLink());
           }
         });
@@ -64,5 +83,19 @@ public final class Worker implements AutoCloseable {
     socket.close();
     runtime.close();
     client.close();
+  }
+
+  /** The result never fails: a release that is slow or refused affects only its own streams. */
+  private CompletableFuture<?> loadReleases(List<ByteString> releases) {
+    return CompletableFuture.allOf(
+            releases.stream()
+                .map(
+                    release ->
+                        CompletableFuture.supplyAsync(
+                            () -> runtime.getContext().getRelease(release),
+                            Thread::startVirtualThread))
+                .toArray(CompletableFuture<?>[]::new))
+        .orTimeout(INITIAL_LOAD_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)
+        .handle((_, _) -> true);
   }
 }

@@ -8,6 +8,7 @@ import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.cli.TopLevelCommand;
 import io.pinlog.cli.imports.RegistryImportMonitor;
 import io.pinlog.cli.warmup.OptimizeCommand;
+import io.pinlog.cli.warmup.Precompiler;
 import io.pinlog.cli.warmup.ScratchWarmUp;
 import io.pinlog.client.Addresses;
 import io.pinlog.client.Credentials;
@@ -26,7 +27,9 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
 import picocli.CommandLine.Command;
@@ -109,6 +112,8 @@ public final class NodeCommand implements TopLevelCommand, Callable<Integer> {
               + " Default: ${DEFAULT-VALUE}.")
   private int stepTimeoutMs = 5000;
 
+  private final CompletableFuture<NodeServer> startedServer = new CompletableFuture<>();
+
   @Override
   public Integer call() throws InterruptedException {
     if (!workerHeap.matches("(?i)[1-9][0-9]*([0-9]m|g)")) {
@@ -147,13 +152,27 @@ public final class NodeCommand implements TopLevelCommand, Callable<Integer> {
     return 0;
   }
 
-  private NodeServer startServer(NodeConfig config) {
+  /** After a failure, the worker exits with this process. */
+  private NodeServer startServer(NodeConfig config) throws InterruptedException {
+    WorkerSupervisor supervisor =
+        inProcessWorker
+            ? null
+            : new WorkerSupervisor(
+                () ->
+                    WorkerCommand.createCommand(
+                        listenAddress, workerHeap, stepTimeoutMs, securityDirectory),
+                WorkerSupervisor.DEFAULT_SILENCE_TIMEOUT);
+    Precompiler.compileTrainedMethods(
+        inProcessWorker ? Precompiler.Role.STORE_AND_WORKER : Precompiler.Role.STORE);
     try {
-      return new NodeServer(
-          config,
-          (address, credentials, link) -> startWorker(config, address, credentials, link),
-          new RegistryImportMonitor(),
-          NodeCommand::haltProcess);
+      startedServer.complete(
+          new NodeServer(
+              config,
+              (address, credentials, link) ->
+                  startWorker(config, supervisor, address, credentials, link),
+              new RegistryImportMonitor(),
+              NodeCommand::haltProcess));
+      return startedServer.resultNow();
     } catch (IOException e) {
       // The message of a FileSystemException is often only a path.
       String cause = e instanceof FileSystemException ? e.toString() : e.getMessage();
@@ -162,26 +181,34 @@ public final class NodeCommand implements TopLevelCommand, Callable<Integer> {
   }
 
   private AutoCloseable startWorker(
-      NodeConfig config, String localAddress, Credentials credentials, WorkerLink link)
+      NodeConfig config,
+      @Nullable WorkerSupervisor supervisor,
+      String localAddress,
+      Credentials credentials,
+      WorkerLink link)
       throws IOException {
-    if (inProcessWorker) {
+    if (supervisor == null) {
       configureWarmUp(config, link, this::startInProcessWorker);
       return startInProcessWorker(localAddress, credentials, link);
     }
-    WorkerSupervisor supervisor =
-        new WorkerSupervisor(
-            () ->
-                WorkerCommand.createCommand(
-                    localAddress, link.openSocket(), workerHeap, stepTimeoutMs, securityDirectory),
-            link::isAvailable,
-            WorkerSupervisor.DEFAULT_SILENCE_TIMEOUT);
+    var _ =
+        startedServer.thenAccept(
+            server ->
+                supervisor.setLink(
+                    () ->
+                        WorkerCommand.formatAttachment(
+                            localAddress,
+                            server.getClusterNode().getReferencedReleases(),
+                            link.openSocket()),
+                    link::isAvailable));
     link.setCpuTimeSupplier(supervisor::readCpuNanos);
     configureWarmUp(
         config,
         link,
         (scratchAddress, _, scratchLink) -> {
           scratchLink.setCpuTimeSupplier(supervisor::readCpuNanos);
-          supervisor.sendLine(scratchAddress + " " + scratchLink.openSocket());
+          supervisor.sendLine(
+              WorkerCommand.formatAttachment(scratchAddress, Set.of(), scratchLink.openSocket()));
           // A scratch worker stops when its link closes.
           return () -> {};
         });

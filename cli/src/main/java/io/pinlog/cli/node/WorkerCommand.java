@@ -5,9 +5,12 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.google.auto.service.AutoService;
 import com.google.common.base.CharMatcher;
 import com.google.common.base.Splitter;
+import com.google.protobuf.ByteString;
+import io.pinlog.api.Hashes;
 import io.pinlog.api.JvmOptions;
 import io.pinlog.cli.Main;
 import io.pinlog.cli.TopLevelCommand;
+import io.pinlog.cli.warmup.Precompiler;
 import io.pinlog.cli.warmup.ScratchLogFilter;
 import io.pinlog.server.security.NodeSecurity;
 import io.pinlog.worker.Worker;
@@ -21,7 +24,9 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.Callable;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
 import picocli.CommandLine.Command;
@@ -29,18 +34,18 @@ import picocli.CommandLine.Option;
 
 /**
  * The worker process, which only a node starts. It exits when its standard input ends. Each line of
- * that input is the address and the socket of a scratch node, to which it attaches another worker.
+ * that input is the address and the socket of a node to attach a worker to: first its own, then
+ * scratch nodes.
  */
 @AutoService(TopLevelCommand.class)
 @Command(name = "worker", hidden = true, description = "Run a node's worker.")
 public final class WorkerCommand implements TopLevelCommand, Callable<Integer> {
   private static final String JAVA_OPTIONS_VARIABLE = "PINLOG_WORKER_JAVA_OPTIONS";
+  private static final int MAX_INITIAL_RELEASE_COUNT = 16;
 
+  @SuppressWarnings("UnusedVariable") // It identifies the worker in process listings.
   @Option(names = "--node", required = true, paramLabel = "HOST:PORT")
   private String nodeAddress = "";
-
-  @Option(names = "--link", required = true, paramLabel = "SOCKET")
-  private Path linkSocket = Path.of("");
 
   @Option(names = "--step-timeout-ms", required = true)
   private int stepTimeoutMs;
@@ -50,11 +55,7 @@ public final class WorkerCommand implements TopLevelCommand, Callable<Integer> {
 
   /** Returns the command line of a worker that uses this process's JVM and class path. */
   static List<String> createCommand(
-      String nodeAddress,
-      Path linkSocket,
-      String heapSize,
-      int stepTimeoutMs,
-      @Nullable Path securityDirectory) {
+      String nodeAddress, String heapSize, int stepTimeoutMs, @Nullable Path securityDirectory) {
     List<String> command = new ArrayList<>(JvmOptions.createJavaCommand());
     command.add("-Xmx" + heapSize);
     command.addAll(JvmOptions.readNodeOptions());
@@ -66,27 +67,41 @@ public final class WorkerCommand implements TopLevelCommand, Callable<Integer> {
         .forEach(command::add);
     command.addAll(List.of("-cp", System.getProperty("java.class.path"), Main.class.getName()));
     command.addAll(List.of("worker", "--node", nodeAddress, "--step-timeout-ms=" + stepTimeoutMs));
-    command.add("--link=" + linkSocket);
     if (securityDirectory != null) {
       command.add("--security-dir=" + securityDirectory);
     }
     return command;
   }
 
+  /** Returns the input line that attaches a worker, which first loads some of {@code releases}. */
+  static String formatAttachment(String nodeAddress, Set<ByteString> releases, Path linkSocket) {
+    return String.join(
+        " ",
+        nodeAddress,
+        releases.stream()
+            .limit(MAX_INITIAL_RELEASE_COUNT)
+            .map(Hashes::formatHex)
+            .collect(Collectors.joining(",")),
+        linkSocket.toString());
+  }
+
   @Override
-  public Integer call() throws IOException {
+  public Integer call() throws IOException, InterruptedException {
     // Workflow code must not be able to close or consume the pipe from the store process.
-    InputStream storePipe = System.in;
+    BufferedReader storePipe = new BufferedReader(new InputStreamReader(System.in, UTF_8));
     System.setIn(InputStream.nullInputStream());
     NodeSecrets.redactStandardStreams();
-    Worker worker = startWorker(nodeAddress, linkSocket);
+    Precompiler.compileTrainedMethods(Precompiler.Role.WORKER);
+    String firstLine = storePipe.readLine();
+    if (firstLine == null) {
+      return 1;
+    }
+    Worker worker = startWorker(firstLine);
     // The node starts a new worker process.
     worker.getRestartRequest().whenComplete((_, _) -> Runtime.getRuntime().halt(1));
     Runtime.getRuntime().addShutdownHook(new Thread(worker::close, "worker-shutdown"));
     try {
-      new BufferedReader(new InputStreamReader(storePipe, UTF_8))
-          .lines()
-          .forEach(line -> Thread.startVirtualThread(() -> runScratchWorker(line)));
+      storePipe.lines().forEach(line -> Thread.startVirtualThread(() -> runScratchWorker(line)));
     } finally {
       // The store has died. Shutdown hooks are skipped, because workflow code can block them.
       Runtime.getRuntime().halt(1);
@@ -96,20 +111,25 @@ public final class WorkerCommand implements TopLevelCommand, Callable<Integer> {
 
   /** Returns when the scratch node has stopped. */
   private void runScratchWorker(String line) {
-    List<String> fields = Splitter.on(' ').limit(2).splitToList(line);
     try (ScratchLogFilter _ = new ScratchLogFilter();
-        Worker worker = startWorker(fields.get(0), Path.of(fields.get(1)))) {
+        Worker worker = startWorker(line)) {
       worker.getRestartRequest().join();
     } catch (IOException e) {
       LoggerFactory.getLogger(WorkerCommand.class).warn("Cannot attach to a scratch node", e);
     }
   }
 
-  private Worker startWorker(String address, Path socket) throws IOException {
+  private Worker startWorker(String line) throws IOException {
+    List<String> fields = Splitter.on(' ').limit(3).splitToList(line);
     return Worker.start(
-        WorkerConfig.createForProcess(address, Duration.ofMillis(stepTimeoutMs)),
-        socket,
+        WorkerConfig.createForProcess(fields.get(0), Duration.ofMillis(stepTimeoutMs)),
+        Path.of(fields.get(2)),
         NodeSecurity.getCredentials(
-            securityDirectory == null ? null : new NodeSecurity(securityDirectory)));
+            securityDirectory == null ? null : new NodeSecurity(securityDirectory)),
+        Splitter.on(',')
+            .omitEmptyStrings()
+            .splitToStream(fields.get(1))
+            .map(ByteString::fromHex)
+            .toList());
   }
 }

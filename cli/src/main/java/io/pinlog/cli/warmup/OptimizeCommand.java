@@ -53,7 +53,8 @@ import picocli.CommandLine.Option;
         "Create the JVM cache that shortens starts now. A running node creates a missing one by itself.")
 public final class OptimizeCommand implements TopLevelCommand, Callable<Integer> {
   private static final int STREAM_COUNT = 1_000;
-  private static final int HTTP_SIGNAL_COUNT = 3;
+  private static final int HTTP_SIGNAL_COUNT = 300;
+  private static final int HTTP_CONNECTION_COUNT = 30;
   private static final int STEPS_PER_SECOND = 500;
 
   /**
@@ -170,11 +171,14 @@ public final class OptimizeCommand implements TopLevelCommand, Callable<Integer>
               "-XX:AOTMode=record",
               configurationOption,
               TRAINING_COMPILER_OPTION,
+              Precompiler.createLogOption(path.resolve("classes.log")),
               Examples.createJavaOption()),
           "optimize",
           "--training-dir=" + path.resolve("cluster"));
       runProcess(
           path, List.of("-XX:AOTMode=create", configurationOption, "-XX:AOTCache=" + partialFile));
+      Files.write(
+          Precompiler.getListFile(cacheFile), Precompiler.listClasses(path.resolve("classes.log")));
       Files.move(partialFile, cacheFile, StandardCopyOption.ATOMIC_MOVE);
       directory.markSucceeded();
     } finally {
@@ -192,6 +196,7 @@ public final class OptimizeCommand implements TopLevelCommand, Callable<Integer>
   private static void sendHttpRequests(String address) {
     String workflowUrl = "http://" + address + "/v1/workflows/counter/http";
     try (HttpClient http = NodeHttp.createClient()) {
+      List<CompletableFuture<?>> responses = new ArrayList<>();
       for (int index = 0; index < HTTP_SIGNAL_COUNT; index++) {
         String signal =
             "{\"requestId\":\"%d\",\"type\":\"Add\",\"schemaVersion\":1,\"data\":{\"amount\":1}}"
@@ -202,7 +207,10 @@ public final class OptimizeCommand implements TopLevelCommand, Callable<Integer>
                     .POST(BodyPublishers.ofString(signal)),
                 HttpRequest.newBuilder(URI.create(workflowUrl)),
                 HttpRequest.newBuilder(URI.create(workflowUrl.replace("workflows", "streams"))))) {
-          await(http.sendAsync(request.build(), BodyHandlers.discarding()));
+          responses.add(http.sendAsync(request.build(), BodyHandlers.discarding()));
+        }
+        if (responses.size() % HTTP_CONNECTION_COUNT == 0) {
+          responses.forEach(CompletableFuture::join);
         }
       }
     }
@@ -210,7 +218,8 @@ public final class OptimizeCommand implements TopLevelCommand, Callable<Integer>
 
   /** Processes that have mapped a cache keep their copy. */
   private static void deleteCaches(Path directory) throws IOException {
-    try (DirectoryStream<Path> files = Files.newDirectoryStream(directory, "pinlog-*.aot")) {
+    try (DirectoryStream<Path> files =
+        Files.newDirectoryStream(directory, "pinlog-*.aot{,.classes}")) {
       for (Path file : files) {
         Files.delete(file);
       }

@@ -11,7 +11,10 @@ import java.io.OutputStream;
 import java.lang.ProcessBuilder.Redirect;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
 import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -31,23 +34,29 @@ public final class WorkerSupervisor implements AutoCloseable {
   private static final Backoff RESTART_BACKOFF = new Backoff(50, 5_000);
   private static final Duration STOP_TIMEOUT = Duration.ofSeconds(3);
 
-  private final CommandFactory commands;
-  private final BooleanSupplier availability;
+  private final Supplier<List<String>> commands;
+  private final CompletableFuture<Link> pendingLink = new CompletableFuture<>();
   private final long silenceTimeoutMs;
   private final Thread thread;
   private volatile @Nullable Process latestProcess;
 
-  /** Creates the command of each worker process. */
-  public interface CommandFactory {
-    List<String> createCommand() throws IOException;
+  /** Creates the first input line of each worker process, which tells it where to attach. */
+  public interface LinkOpener {
+    String openLink() throws IOException;
   }
 
-  public WorkerSupervisor(
-      CommandFactory commands, BooleanSupplier availability, Duration silenceTimeout) {
+  private record Link(LinkOpener opener, BooleanSupplier availability) {}
+
+  /** Starts the first process at once, so that it initializes while the store recovers. */
+  public WorkerSupervisor(Supplier<List<String>> commands, Duration silenceTimeout) {
     this.commands = commands;
-    this.availability = availability;
     this.silenceTimeoutMs = silenceTimeout.toMillis();
     thread = Thread.ofPlatform().name("worker-supervisor").daemon().start(this::superviseWorkers);
+  }
+
+  /** Lets the current worker process, and every later one, attach to the node. */
+  public void setLink(LinkOpener opener, BooleanSupplier availability) {
+    pendingLink.complete(new Link(opener, availability));
   }
 
   /** Returns the CPU time of the current worker process, or 0 if it is unknown. */
@@ -88,7 +97,7 @@ public final class WorkerSupervisor implements AutoCloseable {
     Process process;
     try {
       process =
-          new ProcessBuilder(commands.createCommand())
+          new ProcessBuilder(commands.get())
               .redirectOutput(Redirect.INHERIT)
               .redirectError(Redirect.INHERIT)
               .start();
@@ -99,12 +108,14 @@ public final class WorkerSupervisor implements AutoCloseable {
     latestProcess = process;
     LOG.info("Started worker process {}", process.pid());
     try {
+      Link link = pendingLink.get();
+      sendLine(link.opener().openLink());
       boolean attached = false;
       // Counted in polls, so that a pause of the whole node does not count.
       long silenceMs = 0;
       while (!process.waitFor(POLL_INTERVAL_MS, MILLISECONDS)) {
         silenceMs += POLL_INTERVAL_MS;
-        if (availability.getAsBoolean()) {
+        if (link.availability().getAsBoolean()) {
           attached = true;
           silenceMs = 0;
         } else if (silenceMs >= (attached ? silenceTimeoutMs : START_TIMEOUT_MS)) {
@@ -114,6 +125,9 @@ public final class WorkerSupervisor implements AutoCloseable {
       }
       LOG.warn("Worker process {} exited with status {}", process.pid(), process.exitValue());
       return attached;
+    } catch (IOException | ExecutionException e) {
+      LOG.error("Cannot attach worker process {}: {}", process.pid(), e.toString());
+      return false;
     } finally {
       process.toHandle().destroy();
       if (!process.waitFor(STOP_TIMEOUT)) {

@@ -16,11 +16,15 @@ class WorkerSupervisorTest {
   @Test
   void replacesSilentWorkerAndStopsTheLastOneOnClose(@TempDir Path directory) throws IOException {
     Path pidFile = Files.createFile(directory.resolve("pids"));
-    List<String> command = List.of("sh", "-c", "echo $$ >> \"$0\"; exec cat", pidFile.toString());
+    List<String> command =
+        List.of(
+            "sh",
+            "-c",
+            "read link; [ $link = socket ] && echo $$ >> \"$0\"; exec cat",
+            pidFile.toString());
     AtomicBoolean firstPoll = new AtomicBoolean(true);
-    try (WorkerSupervisor supervisor =
-        new WorkerSupervisor(
-            () -> command, () -> firstPoll.getAndSet(false), Duration.ofSeconds(1))) {
+    try (WorkerSupervisor supervisor = new WorkerSupervisor(() -> command, Duration.ofSeconds(1))) {
+      supervisor.setLink(() -> "socket", () -> firstPoll.getAndSet(false));
       await().atMost(Duration.ofMinutes(1)).until(() -> Files.readAllLines(pidFile).size() == 2);
     }
     assertThat(Files.readAllLines(pidFile))

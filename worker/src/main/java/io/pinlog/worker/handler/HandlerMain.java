@@ -41,7 +41,7 @@ public final class HandlerMain {
   /** The worker's options that affect user code. A management port cannot be bound twice. */
   private static final Pattern INHERITED_OPTION =
       Pattern.compile(
-          "(-D(?!com\\.sun\\.management)|--|-Xss|-Xlog:aot|-XX:AOTCache=|-XX:-OmitStackTrace).*");
+          "(-D(?!com\\.sun\\.management)|--|-Xss|-Xlog:aot|-XX:AOTCache=|-XX:Tier2|-XX:-OmitStackTrace).*");
 
   private static final int MAX_ADDED_CARRIERS = 4;
   private static final int MAX_RESPONSE_BYTES = 64 << 20;
@@ -87,6 +87,8 @@ public final class HandlerMain {
   static List<String> createCommand(Path socket, Duration stepTimeout, String name) {
     Runtime runtime = Runtime.getRuntime();
     List<String> command = new ArrayList<>();
+    // No client waits for a handler, so on a saturated machine it yields to steps.
+    command.addAll(List.of("nice", "-n", "5"));
     command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
     ManagementFactory.getRuntimeMXBean().getInputArguments().stream()
         .filter(INHERITED_OPTION.asMatchPredicate())

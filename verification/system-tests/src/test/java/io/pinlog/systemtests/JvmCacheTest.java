@@ -1,0 +1,82 @@
+package io.pinlog.systemtests;
+
+import static io.pinlog.client.Futures.await;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.pinlog.api.JvmOptions;
+import io.pinlog.client.DeployClient;
+import io.pinlog.client.PinlogClient;
+import io.pinlog.local.cluster.CliProcess;
+import io.pinlog.local.cluster.Examples;
+import io.pinlog.local.cluster.LocalCluster;
+import io.pinlog.local.cluster.LocalClusterOptions;
+import io.pinlog.local.cluster.LocalNode;
+import io.pinlog.local.load.CounterWorkload;
+import io.pinlog.local.load.LoadGenerator;
+import io.pinlog.local.load.StoreHistoryReader;
+import io.pinlog.local.load.Violations;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class JvmCacheTest {
+  private static final String CLASS_PATH_PROPERTY = "pinlog.class.path";
+
+  /** The JVM creates no cache for a class path with directories. */
+  @BeforeEach
+  void selectPackagedJars() {
+    System.setProperty(
+        CLASS_PATH_PROPERTY, System.getProperty("pinlog.root") + "/cli/target/lib/*");
+  }
+
+  @AfterEach
+  void restoreClassPath() {
+    System.clearProperty(CLASS_PATH_PROPERTY);
+  }
+
+  @Test
+  void eachProcessCompilesItsOwnStepPathBeforeTheFirstStep(@TempDir Path directory) {
+    Path cacheFile = directory.resolve("pinlog-test.aot");
+    String cacheProperty = "-D" + JvmOptions.CACHE_FILE_PROPERTY + "=" + cacheFile;
+    try (CliProcess optimize =
+        new CliProcess(
+            directory, Map.of(), List.of(cacheProperty, Examples.createJavaOption()), "optimize")) {
+      optimize.awaitResult(Duration.ofMinutes(10)).requireSuccess();
+    }
+
+    String logOption = "-Xlog:jit+compilation=debug:file=" + directory.resolve("%p.log");
+    LocalClusterOptions options =
+        new LocalClusterOptions(directory.resolve("cluster"))
+            .setNodeCount(1)
+            .addJavaOptions("-XX:AOTCache=" + cacheFile, cacheProperty, logOption)
+            .putEnvironmentVariable("PINLOG_WORKER_JAVA_OPTIONS", logOption);
+    try (LocalCluster cluster = LocalCluster.start(options);
+        PinlogClient client = cluster.connectClient()) {
+      LocalNode node = cluster.getNode(0);
+      assertThat(directory.resolve(node.findStoreProcess().orElseThrow().pid() + ".log"))
+          .content()
+          .contains("StepDriver::flushBatch")
+          .doesNotContain("StreamMachine::");
+      assertThat(directory.resolve(node.findWorkerProcess().orElseThrow().pid() + ".log"))
+          .content()
+          .contains("StreamMachine::run")
+          .doesNotContain("StepDriver::");
+
+      // The classes that were initialized early must still work.
+      await(new DeployClient(client).deployRelease(Examples.getReleaseJar("counter-v1")));
+      Violations violations = new Violations();
+      try (LoadGenerator load =
+          new LoadGenerator(new CounterWorkload(client, "cache", 10, 1), 1, violations)) {
+        load.preloadStreams(_ -> 2);
+        assertThat(load.auditHistories(new StoreHistoryReader(client))).isEqualTo(20);
+      }
+      assertThat(violations.getDescriptions()).isEmpty();
+      assertThat(node.getLogFile()).content().doesNotContain("Cannot precompile");
+    }
+  }
+}
