@@ -40,6 +40,7 @@
     <!-- A release is identified by its SHA-256, so JARs must be reproducible. -->
     <project.build.outputTimestamp>2027-01-01T00:00:00Z</project.build.outputTimestamp>
     <maven.compiler.release>25</maven.compiler.release>
+    <skipTests>false</skipTests>
     <protobuf.version>4.36.2</protobuf.version>
     <grpc.version>1.85.1</grpc.version>
     <micrometer.version>1.18.0</micrometer.version>
@@ -168,6 +169,8 @@
         <configuration>
           <argLine>-Xmx2g --enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow</argLine>
           <failIfNoSpecifiedTests>false</failIfNoSpecifiedTests>
+          <!-- One JVM for every eight cores, and at least one. -->
+          <forkCount>0.125C</forkCount>
           <redirectTestOutputToFile>true</redirectTestOutputToFile>
           <systemPropertyVariables>
             <pinlog.root>${maven.multiModuleProjectDirectory}</pinlog.root>

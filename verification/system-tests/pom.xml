@@ -10,6 +10,9 @@
   </parent>
   <artifactId>pinlog-system-tests</artifactId>
   <description>Multi-process tests.</description>
+  <properties>
+    <skipSystemTests>${skipTests}</skipSystemTests>
+  </properties>
   <dependencies>
     <dependency><groupId>io.pinlog</groupId><artifactId>pinlog-api</artifactId><scope>test</scope></dependency>
     <dependency><groupId>io.pinlog</groupId><artifactId>pinlog-cli</artifactId><scope>test</scope></dependency>
@@ -50,6 +53,7 @@
         <configuration>
           <!-- One cluster for every five cores, and at least one. -->
           <forkCount>0.2C</forkCount>
+          <skipTests>${skipSystemTests}</skipTests>
         </configuration>
       </plugin>
     </plugins>

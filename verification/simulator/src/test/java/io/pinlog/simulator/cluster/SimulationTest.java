@@ -2,7 +2,7 @@ package io.pinlog.simulator.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.pinlog.simulator.kernel.Coverage;
+import io.pinlog.simulator.SeedChecks;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -10,17 +10,7 @@ import org.junit.jupiter.api.Test;
 class SimulationTest {
   @Test
   void fixedSeedsPassAndReachEveryFaultAndRecoveryPath() {
-    Coverage coverage = new Coverage();
-    for (long seed = 1; seed <= 500; seed++) {
-      try {
-        coverage.addCounts(Simulation.runSeed(seed, null));
-      } catch (RuntimeException e) {
-        throw new AssertionError(
-            "Reproduce with: scripts/simulate --trace --first-seed " + seed, e);
-      }
-    }
-    assertThat(coverage.getCounts())
-        .allSatisfy((name, count) -> assertThat(count).as(name).isPositive());
+    new SeedChecks("", Simulation::runSeed).assertSeedsPassAndReachEveryPath(500);
   }
 
   @Test

@@ -1,27 +1,16 @@
 package io.pinlog.simulator.imports;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 
-import io.pinlog.simulator.kernel.Coverage;
+import io.pinlog.simulator.SeedChecks;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 class ImportSimulationTest {
   @Test
   void fixedSeedsPassAndReachEveryPath() {
-    Coverage coverage = new Coverage(List.of());
-    LongStream.rangeClosed(1, 80)
-        .forEach(
-            seed ->
-                coverage.addCounts(
-                    assertDoesNotThrow(
-                        () -> ImportSimulation.runSeed(seed, null),
-                        "Reproduce with: scripts/simulate --imports --trace --first-seed "
-                            + seed)));
-    assertThat(coverage.getCounts()).doesNotContainValue(0L);
+    new SeedChecks("--imports", ImportSimulation::runSeed).assertSeedsPassAndReachEveryPath(80);
   }
 
   @Test

@@ -1,5 +1,6 @@
 package io.pinlog.simulator.workflow;
 
+import io.pinlog.simulator.SeedChecks;
 import org.junit.jupiter.api.Test;
 
 class WorkflowSimulationTest {

@@ -1,10 +1,11 @@
-package io.pinlog.simulator.workflow;
+package io.pinlog.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.pinlog.simulator.kernel.Coverage;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
@@ -14,22 +15,25 @@ import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /** The tests of a simulation that {@code option} selects in {@code scripts/simulate}. */
-record SeedChecks(String option, BiFunction<Long, @Nullable Consumer<String>, Coverage> runner) {
-  void assertSeedsPassAndReachEveryPath(int seedCount) {
+public record SeedChecks(
+    String option, BiFunction<Long, @Nullable Consumer<String>, Coverage> runner) {
+  private static final int THREAD_COUNT =
+      Math.clamp(Runtime.getRuntime().availableProcessors() / 8, 1, 4);
+
+  public void assertSeedsPassAndReachEveryPath(int seedCount) {
     Coverage coverage = new Coverage(List.of());
-    for (long seed = 1; seed <= seedCount; seed++) {
-      try {
-        coverage.addCounts(runner.apply(seed, null));
-      } catch (RuntimeException e) {
-        throw new AssertionError(
-            "Reproduce with: scripts/simulate " + option + " --trace --first-seed " + seed, e);
-      }
+    try (ExecutorService executor = Executors.newFixedThreadPool(THREAD_COUNT)) {
+      LongStream.rangeClosed(1, seedCount)
+          .mapToObj(seed -> CompletableFuture.supplyAsync(() -> runSeed(seed), executor))
+          .toList()
+          .forEach(run -> coverage.addCounts(run.join()));
     }
     assertThat(coverage.getCounts())
+        .isNotEmpty()
         .allSatisfy((name, count) -> assertThat(count).as(name).isPositive());
   }
 
-  void assertSeedsDetermineTheirTraces(int seedCount) throws Exception {
+  public void assertSeedsDetermineTheirTraces(int seedCount) throws Exception {
     try (ExecutorService executor = Executors.newFixedThreadPool(3)) {
       List<Future<List<String>>> concurrentTraces =
           LongStream.range(0, seedCount)
@@ -44,6 +48,15 @@ record SeedChecks(String option, BiFunction<Long, @Nullable Consumer<String>, Co
     assertThat(recordTrace(1))
         .anyMatch(line -> line.contains("digest"))
         .isNotEqualTo(recordTrace(2));
+  }
+
+  private Coverage runSeed(long seed) {
+    try {
+      return runner.apply(seed, null);
+    } catch (RuntimeException e) {
+      throw new AssertionError(
+          "Reproduce with: scripts/simulate --trace --first-seed " + seed + " " + option, e);
+    }
   }
 
   private List<String> recordTrace(long seed) {
