@@ -4,9 +4,11 @@ import static io.pinlog.client.Futures.await;
 
 import com.google.protobuf.ByteString;
 import io.pinlog.api.Deliveries;
+import io.pinlog.api.PinlogException;
 import io.pinlog.api.RequestExecutor;
 import io.pinlog.api.v1.Delivery;
 import io.pinlog.api.v1.DeliveryId;
+import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.api.v1.FindRecordRequest;
 import io.pinlog.api.v1.FindRecordResponse;
 import io.pinlog.api.v1.TableEntry;
@@ -53,7 +55,19 @@ final class LateRefusals {
         .toList();
   }
 
+  /** A sender that has been deleted needs no refusal: the final cut has its tombstone. */
   private boolean isRecorded(DeliveryId id, ToLongFunction<String> cutIndexByStreamId) {
+    try {
+      return hasOutcome(id, cutIndexByStreamId);
+    } catch (PinlogException e) {
+      if (e.getCode() != ErrorCode.STREAM_DELETED) {
+        throw e;
+      }
+      return false;
+    }
+  }
+
+  private boolean hasOutcome(DeliveryId id, ToLongFunction<String> cutIndexByStreamId) {
     FindRecordResponse outcome =
         await(
             store.findRecord(

@@ -18,6 +18,7 @@ import io.pinlog.testsupport.faults.FaultKind;
 import io.pinlog.testsupport.faults.ProxyNetwork;
 import io.pinlog.testsupport.faults.StallMonitor;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -125,7 +126,11 @@ public final class AuditMain implements Callable<Integer> {
       boolean usesPostgres = cluster != null && LocalPostgres.isInstalled();
       LOG.info(
           "Import sources: {}", usesPostgres ? "PostgreSQL and a change log" : "a change log only");
-      load.startClients(directory, sink.getUrl(), usesPostgres);
+      String archiveUrl =
+          cluster == null
+              ? ""
+              : Files.createDirectory(directory.resolve("archive")).toUri().toString();
+      load.startClients(directory, sink.getUrl(), archiveUrl, usesPostgres);
       if (cluster == null || faultCount == 0) {
         LOG.info("The load runs for {} s", loadSeconds);
         sleepFor(Duration.ofSeconds(loadSeconds));

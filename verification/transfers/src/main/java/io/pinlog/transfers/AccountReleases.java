@@ -1,21 +1,31 @@
 package io.pinlog.transfers;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.io.Resources;
 import com.google.protobuf.ByteString;
+import io.pinlog.api.Hashes;
 import io.pinlog.api.v1.VersionAssignment;
+import io.pinlog.testkit.ReleaseCompiler;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
 
-/** Every release of both applications. Immutable. */
+/** Every release of both account applications, and that of the tickets. Immutable. */
 public final class AccountReleases {
   private final List<String> applications;
+  private final String ticketApplication;
+  private final ByteString ticketJar;
   private final Map<ByteString, AccountRelease> releasesById = new LinkedHashMap<>();
 
   /** Compiles the releases. Each application and its stream type end in {@code nameSuffix}. */
   public AccountReleases(String nameSuffix) {
+    ticketApplication = "ticket" + nameSuffix;
+    ticketJar = compileTickets(ticketApplication);
     applications = List.of("bank" + nameSuffix, "shop" + nameSuffix);
     for (String application : applications) {
       for (int version = 1; version <= AccountRelease.MAX_VERSION; version++) {
@@ -32,7 +42,17 @@ public final class AccountReleases {
   }
 
   public List<ByteString> listJars() {
-    return releasesById.values().stream().map(AccountRelease::jar).toList();
+    return Stream.concat(
+            releasesById.values().stream().map(AccountRelease::jar), Stream.of(ticketJar))
+        .toList();
+  }
+
+  String getTicketApplication() {
+    return ticketApplication;
+  }
+
+  ByteString getTicketRelease() {
+    return Hashes.computeSha256(ticketJar.toByteArray());
   }
 
   AccountRelease getRelease(ByteString releaseId) {
@@ -56,5 +76,17 @@ public final class AccountReleases {
         .filter(release -> !release.isEmpty())
         .map(release -> getRelease(release).variant())
         .toList();
+  }
+
+  private static ByteString compileTickets(String application) {
+    try {
+      String source =
+          Resources.toString(
+              Resources.getResource(AccountReleases.class, "Ticket.java.txt"), UTF_8);
+      return ByteString.copyFrom(
+          ReleaseCompiler.compileRelease(source.replace("$TYPE", application)));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 }

@@ -2,6 +2,7 @@ package io.pinlog.transfers;
 
 import static io.pinlog.client.Futures.await;
 
+import com.google.protobuf.ByteString;
 import io.pinlog.api.Deployments;
 import io.pinlog.api.PinlogException;
 import io.pinlog.api.Protocol;
@@ -48,6 +49,14 @@ final class ApplicationOperator {
 
   void deployFirstRelease() {
     deployRelease(1, Variant.ORIGINAL, DeployOptions.newBuilder());
+  }
+
+  /** Deploys a release that has no account logic. */
+  void deployOtherRelease(ByteString release) {
+    requireCompletion(
+        runRollout(
+            "deploy",
+            RolloutRequest.newBuilder().setDeploy(DeployOptions.newBuilder().setRelease(release))));
   }
 
   void runRandomOperation(RandomGenerator random) {

@@ -4,7 +4,6 @@ import static io.pinlog.client.Futures.await;
 
 import io.pinlog.api.PinlogException;
 import io.pinlog.api.RequestExecutor;
-import io.pinlog.api.Splits;
 import io.pinlog.api.v1.Payload;
 import io.pinlog.api.v1.ReadChangesRequest;
 import io.pinlog.api.v1.ReadChangesResponse;
@@ -12,9 +11,7 @@ import io.pinlog.api.v1.ReadStreamRequest;
 import io.pinlog.api.v1.ReadStreamResponse;
 import io.pinlog.api.v1.StreamChange;
 import io.pinlog.api.v1.SubscriptionCursor;
-import io.pinlog.client.ClusterClient;
 import io.pinlog.client.StoreClient;
-import io.pinlog.client.internal.Partitions;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -30,15 +27,15 @@ final class Subscriber {
   private static final int PAGE_RECORD_COUNT = 100;
 
   private final RunContext context;
-  private final RequestExecutor executor;
+
   private final StoreClient store;
-  private final List<SubscriptionCursor> cursors = new ArrayList<>();
+  private final PartitionCursors cursors;
   private final Map<String, Long> receivedCounts = new HashMap<>();
   private final List<StreamChange> changes = new ArrayList<>();
 
   Subscriber(RunContext context, RequestExecutor executor) {
     this.context = context;
-    this.executor = executor;
+    cursors = new PartitionCursors(executor);
     store = new StoreClient(executor);
   }
 
@@ -98,26 +95,7 @@ final class Subscriber {
   }
 
   private void pollPartitions(int maxRecordCount) {
-    if (cursors.isEmpty()) {
-      await(new ClusterClient(executor).listPartitions())
-          .forEach(
-              partition ->
-                  cursors.add(
-                      SubscriptionCursor.newBuilder().setSlots(partition.getSlots()).build()));
-    }
-    for (int index = 0; index < cursors.size(); index++) {
-      SubscriptionCursor cursor = cursors.get(index);
-      try {
-        cursors.set(index, readPage(cursor, maxRecordCount));
-      } catch (PinlogException e) {
-        if (!Partitions.hasSplit(e, cursor.getSlots())) {
-          throw e;
-        }
-        cursors.set(
-            index, cursor.toBuilder().setSlots(Splits.getLowerHalf(cursor.getSlots())).build());
-        cursors.add(cursor.toBuilder().setSlots(Splits.getUpperHalf(cursor.getSlots())).build());
-      }
-    }
+    cursors.advanceCursors(cursor -> readPage(cursor, maxRecordCount));
   }
 
   private SubscriptionCursor readPage(SubscriptionCursor cursor, int maxRecordCount) {

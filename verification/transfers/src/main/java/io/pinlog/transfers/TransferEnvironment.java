@@ -1,5 +1,6 @@
 package io.pinlog.transfers;
 
+import io.pinlog.api.v1.RetentionPolicy;
 import java.util.function.Supplier;
 
 /** The clock of a run, and the receiver of its results. Any client's thread may call it. */
@@ -13,6 +14,14 @@ public interface TransferEnvironment {
   void checkCondition(TransferInvariant invariant, boolean condition, Supplier<String> description);
 
   default void countPath(TransferPath path) {}
+
+  /**
+   * Returns the archive and the notice period of the tickets' policy. The default trims notices in
+   * a short run.
+   */
+  default RetentionPolicy.Builder createPolicyTemplate() {
+    return RetentionPolicy.newBuilder().setNoticePeriodMs(3_000);
+  }
 
   void writeTrace(Supplier<String> line);
 

@@ -32,6 +32,22 @@ public enum TransferInvariant {
   WITHDRAWN_RELEASE_STAYS_WITHDRAWN,
   /** P12: a rollback completes, whatever the withdrawn release has stored. */
   ROLLBACK_COMPLETES,
+  /**
+   * Once a client has seen a stream deleted, every read and write of it fails with STREAM_DELETED.
+   */
+  DELETED_STREAM_STAYS_DELETED,
+  /**
+   * A workflow that is open, was reopened or has a pending task keeps every acknowledged record, as
+   * does an archive.
+   */
+  RETAINED_HISTORY_IS_COMPLETE,
+  /** No delivery that its receiver has applied is refused because of that receiver's deletion. */
+  DELETION_REFUSES_NO_APPLIED_SIGNAL,
+  /**
+   * A policy deletes only what a projection has applied. Projections and subscribers end with the
+   * existing streams.
+   */
+  CONSUMERS_FOLLOW_DELETIONS,
   /** A request fails only with a code that its cause explains. */
   FAILURE_HAS_A_CAUSE
 }

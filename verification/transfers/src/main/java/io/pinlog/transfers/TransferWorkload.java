@@ -11,6 +11,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 
@@ -20,6 +22,7 @@ import java.util.random.RandomGenerator;
  */
 public final class TransferWorkload {
   private static final int CUSTOMER_COUNT = 4;
+  private static final int TICKET_CLIENT_COUNT = 2;
 
   /** A blocking action, and the mean delay between its repetitions. */
   public record Client(String name, long intervalMillis, Consumer<RandomGenerator> action) {}
@@ -29,8 +32,13 @@ public final class TransferWorkload {
   private final Customer customer;
   private final Subscriber subscriber;
   private final DeliveryOperator deliveries;
+  private final TicketClient tickets;
+  private final TicketConsumers ticketConsumers;
   private final List<ApplicationOperator> operators = new ArrayList<>();
   private final List<ProjectionReader> readers = new ArrayList<>();
+
+  /** Adds to a restored run's client what was known when the last successful backup began. */
+  private volatile Consumer<TicketClient> backedUpTickets = _ -> {};
 
   public TransferWorkload(
       TransferEnvironment environment, AccountReleases releases, RequestExecutor executor) {
@@ -39,11 +47,27 @@ public final class TransferWorkload {
     customer = new Customer(context, executor);
     deliveries = new DeliveryOperator(context, executor);
     subscriber = new Subscriber(context, executor);
+    tickets = new TicketClient(context, executor);
+    ticketConsumers = new TicketConsumers(context, executor, tickets);
     for (String application : releases.listApplications()) {
       operators.add(new ApplicationOperator(context, executor, application));
       for (String suffix : List.of("-balances", "-channels")) {
         readers.add(new ProjectionReader(context, executor, application, application + suffix));
       }
+    }
+  }
+
+  /** Runs {@code backup}, which returns whether it has succeeded. */
+  public void runBackup(BooleanSupplier backup) {
+    List<String> deletedIds = List.copyOf(tickets.deletedIds);
+    Map<String, Long> keptCounts = new TreeMap<>();
+    tickets.keptCounts.forEach(keptCounts::put);
+    if (backup.getAsBoolean()) {
+      backedUpTickets =
+          restored -> {
+            restored.deletedIds.addAll(deletedIds);
+            restored.keptCounts.putAll(keptCounts);
+          };
     }
   }
 
@@ -55,11 +79,14 @@ public final class TransferWorkload {
     restored.context.sequence.set(context.sequence.get());
     restored.context.failedDeliveryIds.addAll(context.failedDeliveryIds);
     restored.context.resetAccountIds.addAll(context.resetAccountIds);
+    restored.tickets.requestedIds.addAll(tickets.requestedIds);
+    backedUpTickets.accept(restored.tickets);
     return restored;
   }
 
   public void deployApplications() {
     operators.forEach(ApplicationOperator::deployFirstRelease);
+    tickets.deployApplication();
   }
 
   public List<Client> listClients() {
@@ -76,6 +103,10 @@ public final class TransferWorkload {
     clients.add(
         new Client(
             "reset operator", 1_000, new ResetOperator(context, executor)::resetRandomAccount));
+    clients.addAll(
+        Collections.nCopies(
+            TICKET_CLIENT_COUNT, new Client("ticket client", 500, tickets::runRandomScript)));
+    clients.add(new Client("ticket subscriber", 1_500, ticketConsumers::pollSubscription));
     return clients;
   }
 
@@ -97,6 +128,7 @@ public final class TransferWorkload {
     operators.forEach(operator -> operator.checkRollbacks(ledger));
     readers.forEach(reader -> reader.checkReads(ledger));
     subscriber.checkChanges(ledger);
+    ticketConsumers.checkConsumers(tickets.finishTickets());
   }
 
   private Ledger drainCluster() {

@@ -3,7 +3,9 @@ package io.pinlog.worker.projection;
 import static io.pinlog.client.Futures.await;
 
 import io.pinlog.api.Hashes;
+import io.pinlog.api.PinlogException;
 import io.pinlog.api.v1.AppliedHistory;
+import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.api.v1.ProjectionBuild;
 import io.pinlog.api.v1.ReadChangesRequest;
 import io.pinlog.api.v1.ReadChangesResponse;
@@ -55,7 +57,8 @@ final class AppliedHistories {
             .setCursor(
                 SubscriptionCursor.newBuilder()
                     .setSlots(slots)
-                    .setLowIndex(Math.max(confirmedIndex, history.getLogIndex())))
+                    .setLowIndex(Math.max(confirmedIndex, history.getLogIndex()))
+                    .setDeletionIndex(build.getCursor().getDeletionIndex()))
             .setMaxLogIndex(build.getCursor().getLowIndex())
             .addStreamTypes(build.getStreamType())
             .setMaxRecordCount(1);
@@ -69,13 +72,21 @@ final class AppliedHistories {
     return true;
   }
 
+  /** A tombstone stands in for every record of its stream. */
   private static boolean hasRecord(StoreClient store, AppliedHistory history) {
     String streamId = history.getStreamId();
-    return await(store.loadHead(streamId)).getHead().getNextPosition() > history.getPosition()
-        && store
-            .scanRecords(streamId, history.getPosition())
-            .limit(1)
-            .anyMatch(record -> computeChecksum(record) == history.getChecksum());
+    try {
+      return await(store.loadHead(streamId)).getHead().getNextPosition() > history.getPosition()
+          && store
+              .scanRecords(streamId, history.getPosition())
+              .limit(1)
+              .anyMatch(record -> computeChecksum(record) == history.getChecksum());
+    } catch (PinlogException e) {
+      if (e.getCode() != ErrorCode.STREAM_DELETED) {
+        throw e;
+      }
+      return true;
+    }
   }
 
   private static AppliedHistory getHistory(ProjectionBuild build) {

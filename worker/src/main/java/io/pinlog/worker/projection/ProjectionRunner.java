@@ -5,6 +5,7 @@ import static io.pinlog.client.Futures.await;
 import com.google.common.primitives.Longs;
 import com.google.protobuf.ByteString;
 import io.pinlog.api.PinlogException;
+import io.pinlog.api.RetentionPolicies;
 import io.pinlog.api.Suppliers;
 import io.pinlog.api.v1.Deployment;
 import io.pinlog.api.v1.ErrorCode;
@@ -186,9 +187,16 @@ abstract class ProjectionRunner implements AutoCloseable {
   }
 
   private boolean hasUnappliedRecords(ProjectionBuild build) {
-    ReadChangesResponse page =
-        readChanges(build.getStreamType(), build.getCursor(), Long.MAX_VALUE, 1);
-    return page.getChangesCount() > 0 || !page.getCaughtUp();
+    try {
+      ReadChangesResponse page =
+          readChanges(build.getStreamType(), build.getCursor(), Long.MAX_VALUE, 1);
+      return page.getChangesCount() > 0 || !page.getCaughtUp();
+    } catch (PinlogException e) {
+      if (!e.getFailure().getReason().equals(RetentionPolicies.DELETIONS_MISSED)) {
+        throw e;
+      }
+      return true;
+    }
   }
 
   long computeLagMs(ProjectionBuild build) {

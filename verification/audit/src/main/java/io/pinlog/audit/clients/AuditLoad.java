@@ -69,7 +69,8 @@ public final class AuditLoad implements AutoCloseable {
   }
 
   /** Deploys the first releases, and returns once every client is running. */
-  public void startClients(Path directory, String sinkUrl, boolean usesPostgres) {
+  public void startClients(
+      Path directory, String sinkUrl, String archiveUrl, boolean usesPostgres) {
     backups.checkApplications();
     Releases releases = new Releases(directory.resolve("releases"), sinkUrl, record);
     UpgradeScript upgrades = new UpgradeScript(client, record, releases, accountType);
@@ -77,11 +78,14 @@ public final class AuditLoad implements AutoCloseable {
     ImportScript imports = new ImportScript(client, record, accountType, directory, usesPostgres);
     await(new StoreClient(client.getClient()).declareStreamType(ledgerType));
     accounts.createStreams();
-    transfers.deployApplications();
+    transfers.deployApplications(archiveUrl);
 
     transfers.startClients(scheduler);
     scheduler.repeatAction(
-        "backups", Duration.ofSeconds(20), 1, _ -> backups.createBackup(directory));
+        "backups",
+        Duration.ofSeconds(20),
+        1,
+        _ -> transfers.runBackup(() -> backups.createBackup(directory)));
     repeatAtRate("signals", 150, accounts::sendSignal);
     repeatAtRate("repeated signals", 30, accounts::repeatSignal);
     repeatAtRate("timed signals", 60, accounts::timeSignal);

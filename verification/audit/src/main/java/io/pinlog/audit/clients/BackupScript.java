@@ -32,7 +32,7 @@ final class BackupScript {
 
   /** The applications of this and earlier audits. Each name ends in a time in base 36. */
   private static final Pattern AUDIT_APPLICATION =
-      Pattern.compile("(account|parking|bank|shop|faulty|healthy)-[0-9a-z]{8,9}");
+      Pattern.compile("(account|parking|bank|shop|ticket|faulty|healthy)-[0-9a-z]{8,9}");
 
   private final RecordingClient client;
   private final AuditRecord record;
@@ -70,14 +70,17 @@ final class BackupScript {
     }
   }
 
-  /** A fault or a cutover may make the backup unavailable, and the next call then repeats it. */
-  void createBackup(Path directory) {
+  /**
+   * Returns whether it succeeded. A fault or a cutover may make the backup unavailable, and the
+   * next call then repeats it.
+   */
+  boolean createBackup(Path directory) {
     Map<String, Long> counts;
     try {
       counts = countRecords(client.getClient());
     } catch (PinlogException e) {
       if (e.isRetryable()) {
-        return;
+        return false;
       }
       throw e;
     }
@@ -88,6 +91,7 @@ final class BackupScript {
     if (result.exitCode() == 0 || !result.errorOutput().contains(ErrorCode.UNAVAILABLE.name())) {
       probeCommand(result);
     }
+    return result.exitCode() == 0;
   }
 
   /** Restores onto one local node, compares the records, and passes a client to {@code checks}. */

@@ -3,6 +3,7 @@ package io.pinlog.audit.clients;
 import static io.pinlog.client.Futures.await;
 
 import io.pinlog.api.Deployments;
+import io.pinlog.api.v1.RetentionPolicy;
 import io.pinlog.audit.record.AuditRecord;
 import io.pinlog.audit.record.Check;
 import io.pinlog.audit.record.Probe;
@@ -17,6 +18,7 @@ import io.pinlog.transfers.TransferWorkload;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -29,6 +31,7 @@ final class TransferLoad implements TransferEnvironment {
   private final PinlogClient client;
   private final AccountReleases releases;
   private final TransferWorkload workload;
+  private volatile String archiveUrl = "";
 
   TransferLoad(PinlogClient client, AuditRecord record, String runId) {
     this.record = record;
@@ -41,7 +44,9 @@ final class TransferLoad implements TransferEnvironment {
     return releases.listApplications();
   }
 
-  void deployApplications() {
+  /** With an empty {@code archiveUrl}, expired tickets are not archived. */
+  void deployApplications(String archiveUrl) {
+    this.archiveUrl = archiveUrl;
     uploadReleases(client);
     workload.deployApplications();
   }
@@ -54,6 +59,10 @@ final class TransferLoad implements TransferEnvironment {
           1,
           each.action()::accept);
     }
+  }
+
+  void runBackup(BooleanSupplier backup) {
+    workload.runBackup(backup);
   }
 
   void finishRun() {
@@ -69,6 +78,14 @@ final class TransferLoad implements TransferEnvironment {
         .forEach(release -> await(jars.downloadRelease(release)));
     uploadReleases(restoredClient);
     probeCompletion("restored transfers", workload.createRestoredRun(restoredClient));
+  }
+
+  /** The notice period exceeds the duration of a backup under faults. */
+  @Override
+  public RetentionPolicy.Builder createPolicyTemplate() {
+    return RetentionPolicy.newBuilder()
+        .setArchiveUrl(archiveUrl)
+        .setNoticePeriodMs(Duration.ofMinutes(2).toMillis());
   }
 
   @Override

@@ -18,6 +18,7 @@ public enum Promise {
   P13(
       "Isolation: one application's code, backlog or clients delay another's steps by at most 2 s."),
   BACKUPS("A backup under load and faults restores every record that preceded it."),
+  RETENTION("A deleted stream never returns, its consumers learn of it, and nothing else is lost."),
   SUBSCRIPTIONS("A subscription delivers every record once, in each stream's order."),
   OPERATIONS(
       "Rollouts finish despite faults, and each error is one that the docs give for its cause.");

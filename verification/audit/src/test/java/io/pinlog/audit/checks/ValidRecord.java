@@ -47,6 +47,10 @@ final class ValidRecord {
   static final Set<Check> PROBED_CHECKS =
       Set.of(
           Check.REPLICAS_ARE_EQUAL,
+          Check.DELETED_STREAM_STAYS_DELETED,
+          Check.RETAINED_HISTORY_IS_COMPLETE,
+          Check.DELETION_REFUSES_NO_APPLIED_SIGNAL,
+          Check.CONSUMERS_FOLLOW_DELETIONS,
           Check.OTHER_STEPS_ARE_ON_TIME,
           Check.OTHER_TIMERS_ARE_ON_TIME,
           Check.FAULTY_CODE_IS_REPLACED,
