@@ -25,6 +25,9 @@ public final class Deliveries {
       Comparator.comparingLong(DeliveryId::getPosition)
           .thenComparingInt(DeliveryId::getDecisionIndex);
 
+  /** The table of values in which a receiver's owner stores refusals at feature level 1. */
+  public static final String FIRST_LEVEL_REFUSAL_TABLE = "refused-deliveries";
+
   private static final Pattern ID_PATTERN = Pattern.compile("([0-9]{1,18}):([0-9]{1,9})");
 
   private Deliveries() {}

@@ -66,6 +66,27 @@ final class DeliveryOutcomes {
     return refusal;
   }
 
+  /**
+   * They stay until the partition's first delivery at level 2, and a reason may quote the
+   * receiver's state.
+   */
+  static void deleteFirstLevelRefusals(HistoryTransaction transaction, StreamKey receiver) {
+    transaction.scanPrefix(
+        Tables.VALUES,
+        new KeyBuilder()
+            .addString(Deliveries.FIRST_LEVEL_REFUSAL_TABLE)
+            .addSlot(receiver.getSlot())
+            .build(),
+        (key, value) -> {
+          if (StoredMessages.parseMessage(Delivery.parser(), value)
+              .getReceiverId()
+              .equals(receiver.getStreamId())) {
+            transaction.deleteValue(Tables.VALUES, key);
+          }
+          return true;
+        });
+  }
+
   /** Returns the last delivery from each of at most {@code maxCount} senders. */
   static List<DeliveryId> listLastApplied(
       HistoryReader reader, StreamKey receiver, String afterSenderId, int maxCount) {

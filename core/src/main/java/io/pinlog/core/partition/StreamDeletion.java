@@ -120,6 +120,9 @@ final class StreamDeletion {
     if (isImported(context.getCatalog(), stream)) {
       ImportedStreams.eraseQuarantinedChanges(transaction, stream);
     }
+    if (!tombstone.getExpired()) {
+      DeliveryOutcomes.deleteFirstLevelRefusals(transaction, stream);
+    }
     STREAM_TABLES.forEach(table -> transaction.deletePrefix(table, stream.toBytes()));
     transaction.deleteStream(stream, tombstone.toByteString());
     DeletionNotices.addNotice(context, stream, tombstone, timeMs);

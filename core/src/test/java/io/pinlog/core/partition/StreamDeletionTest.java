@@ -3,16 +3,20 @@ package io.pinlog.core.partition;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import io.pinlog.api.Deliveries;
 import io.pinlog.api.RetentionPolicies;
+import io.pinlog.api.Slots;
 import io.pinlog.api.v1.ClosedStreamSource;
 import io.pinlog.api.v1.Decision;
 import io.pinlog.api.v1.DecisionKind;
 import io.pinlog.api.v1.DeleteStreamsCommand;
+import io.pinlog.api.v1.Delivery;
 import io.pinlog.api.v1.DeliveryId;
 import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.api.v1.IndexStreamsCommand;
 import io.pinlog.api.v1.InspectStreamRequest;
 import io.pinlog.api.v1.InspectionPage;
+import io.pinlog.api.v1.KeyValue;
 import io.pinlog.api.v1.ListClosedStreamsRequest;
 import io.pinlog.api.v1.LoadStreamRequest;
 import io.pinlog.api.v1.PutSnapshotsRequest;
@@ -31,6 +35,7 @@ import io.pinlog.api.v1.StreamInspection;
 import io.pinlog.api.v1.SubscriptionCursor;
 import io.pinlog.api.v1.Tombstone;
 import io.pinlog.api.v1.TrimNoticesCommand;
+import io.pinlog.api.v1.WriteValuesRequest;
 import io.pinlog.core.history.HistoryView;
 import io.pinlog.core.history.Table;
 import java.util.ArrayList;
@@ -56,6 +61,16 @@ class StreamDeletionTest extends PartitionFixture {
     Request start = createAppend(CLAIM, epoch, 0, createStep("a").setDeliveryId(delivery));
     applySuccessfully(start);
     applySuccessfully(DeliveryOutcomesTest.createRefusal(CLAIM, 1, "reason"));
+    var firstLevelRefusal =
+        WriteValuesRequest.newBuilder()
+            .setApplication("freight")
+            .setOwner("worker")
+            .setTable(Deliveries.FIRST_LEVEL_REFUSAL_TABLE)
+            .addEntries(
+                KeyValue.newBuilder()
+                    .setSlot(Slots.computeSlot(CLAIM))
+                    .setValue(Delivery.newBuilder().setReceiverId(CLAIM).build().toByteString()));
+    applySuccessfully(createRequest(StoreCommand.newBuilder().setWriteValues(firstLevelRefusal)));
     Request snapshot =
         createRequest(
             StoreCommand.newBuilder()
@@ -75,7 +90,7 @@ class StreamDeletionTest extends PartitionFixture {
             createMigration("b"),
             createStep("c", COMPLETION).setRelease(RELEASE_B).setPin(createPin(2))));
     assertThat(inspectStream(CLAIM).getLastDeliveriesList()).containsExactly(delivery);
-    assertThat(listTablesThatName(CLAIM)).hasSize(5);
+    assertThat(listTablesThatName(CLAIM)).hasSize(6);
 
     assertThat(deleteStream(CLAIM).getRecordCount()).isEqualTo(3);
 

@@ -14,6 +14,7 @@ import io.pinlog.benchmarks.imports.ImportScenario;
 import io.pinlog.benchmarks.interfaces.InterfacesScenario;
 import io.pinlog.benchmarks.placement.ControlPlaneScenario;
 import io.pinlog.benchmarks.placement.ResizeScenario;
+import io.pinlog.benchmarks.retention.ExpiryScenario;
 import io.pinlog.benchmarks.throughput.AppendScenario;
 import io.pinlog.benchmarks.throughput.CapacityScenario;
 import io.pinlog.benchmarks.throughput.HotStreamScenario;
@@ -35,6 +36,7 @@ import picocli.CommandLine.ScopeType;
     subcommands = {
       AppendScenario.class,
       BackupScenario.class,
+      ExpiryScenario.class,
       CapacityScenario.class,
       ControlPlaneScenario.class,
       DeployScenario.class,

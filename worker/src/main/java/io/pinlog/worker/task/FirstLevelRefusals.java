@@ -30,7 +30,7 @@ import java.util.function.UnaryOperator;
  * check appends against them, so the owner must. Thread-safe, and no method blocks.
  */
 final class FirstLevelRefusals {
-  private static final String TABLE = "refused-deliveries";
+  private static final String TABLE = Deliveries.FIRST_LEVEL_REFUSAL_TABLE;
 
   private final StoreClient store;
   private final Cache<OwnedPartition, Boolean> convertedPartitions =
