@@ -78,7 +78,7 @@ public final class PolicyCommand implements TopLevelCommand {
               .setArchiveUrl(getArchiveUrl())
               .setNoticePeriodMs(noticePeriod.toMillis())
               .build();
-      RetentionClient retention = new RetentionClient(client);
+      RetentionClient retention = new RetentionClient(client); warnOfKeyedProjections(client);
       if (dryRun) {
         RetentionPreview preview = await(retention.previewPolicy(policy));
         printResult(
