@@ -13,6 +13,7 @@ import io.pinlog.api.v1.RetentionStatusList;
 import io.pinlog.cli.ClientCommand;
 import io.pinlog.cli.TextTable;
 import io.pinlog.cli.TopLevelCommand;
+import io.pinlog.client.DeployClient;
 import io.pinlog.client.PinlogClient;
 import io.pinlog.client.RetentionClient;
 import io.pinlog.server.http.ApiJson;
@@ -78,7 +79,8 @@ public final class PolicyCommand implements TopLevelCommand {
               .setArchiveUrl(getArchiveUrl())
               .setNoticePeriodMs(noticePeriod.toMillis())
               .build();
-      RetentionClient retention = new RetentionClient(client); warnOfKeyedProjections(client);
+      RetentionClient retention = new RetentionClient(client);
+      warnOfKeyedProjections(client);
       if (dryRun) {
         RetentionPreview preview = await(retention.previewPolicy(policy));
         printResult(
@@ -106,6 +108,20 @@ public final class PolicyCommand implements TopLevelCommand {
             ErrorCode.INVALID_ARGUMENT, "Expected a URL after --archive, found an empty value");
       }
       return archive.startsWith("/") ? Path.of(archive).toUri().toString() : archive;
+    }
+
+    private void warnOfKeyedProjections(PinlogClient client) {
+      await(new DeployClient(client).listApplications()).stream()
+          .flatMap(application -> application.getDeployment().getProjectionsList().stream())
+          .filter(
+              projection ->
+                  projection.getStreamType().equals(streamType)
+                      && projection.getJdbcSecret().isEmpty())
+          .forEach(
+              projection ->
+                  printProgress(
+                      "Projection %s will omit expired workflows after a rebuild, a partition split or a restore."
+                          .formatted(projection.getName())));
     }
   }
 

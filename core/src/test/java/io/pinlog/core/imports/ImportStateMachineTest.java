@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import io.pinlog.api.Digests;
+import io.pinlog.api.FeatureLevels;
 import io.pinlog.api.Imports;
 import io.pinlog.api.Protocol;
 import io.pinlog.api.Slots;
@@ -14,6 +15,7 @@ import io.pinlog.api.v1.Baseline;
 import io.pinlog.api.v1.BucketPhase;
 import io.pinlog.api.v1.BucketState;
 import io.pinlog.api.v1.DeclareStreamTypeRequest;
+import io.pinlog.api.v1.Empty;
 import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.api.v1.FeedRecord;
 import io.pinlog.api.v1.FenceAttempt;
@@ -21,10 +23,12 @@ import io.pinlog.api.v1.FenceMarker;
 import io.pinlog.api.v1.HandoffRequest;
 import io.pinlog.api.v1.ImportCommand;
 import io.pinlog.api.v1.ImportNamespace;
+import io.pinlog.api.v1.ImportQuery;
 import io.pinlog.api.v1.LoadSliceRequest;
 import io.pinlog.api.v1.OpenSliceRequest;
 import io.pinlog.api.v1.Payload;
 import io.pinlog.api.v1.Pin;
+import io.pinlog.api.v1.ReadQuarantineRequest;
 import io.pinlog.api.v1.ReadStreamRequest;
 import io.pinlog.api.v1.Request;
 import io.pinlog.api.v1.RequestBatch;
@@ -275,6 +279,47 @@ final class ImportStateMachineTest {
                 acquireBucket(NAMESPACE.toBuilder().setStreamPrefix("claim").build())))
         .extracting(response -> response.getFailure().getCode())
         .containsOnly(ErrorCode.INVALID_ARGUMENT);
+  }
+
+  @Test
+  void streamIsDeletedOnlyAfterItsImportAndLosesItsQuarantinedChanges() {
+    loadSlice();
+    applyCommand(ImportCommand.newBuilder().setArm(createAttempt(1)));
+    appendMarker(1, 1);
+    appendFeed(2, createChange(2, 200));
+    partition.applyCommand(
+        partition.getAppliedIndex() + 1,
+        RequestBatch.newBuilder()
+            .setFormatVersion(Protocol.FORMAT_VERSION)
+            .setFeatureLevel(FeatureLevels.SECOND_LEVEL)
+            .build()
+            .toByteArray());
+    Request.Builder deletion = Request.newBuilder();
+    deletion
+        .getStoreCommandBuilder()
+        .getRetentionBuilder()
+        .getDeleteStreamsBuilder()
+        .addTargetsBuilder()
+        .setStreamId(PREFIX + 1);
+    Request quarantine =
+        Request.newBuilder()
+            .setImportQuery(
+                ImportQuery.newBuilder()
+                    .setImportName("test")
+                    .setReadQuarantine(ReadQuarantineRequest.getDefaultInstance()))
+            .build();
+
+    assertThat(applyRequest(deletion).getStore().getInspections().getStreams(0).hasTombstone())
+        .isFalse();
+    assertThat(
+            partition.executeQuery(quarantine).getImportResponse().getQuarantinedChange().getData())
+        .isNotEmpty();
+    applyCommand(ImportCommand.newBuilder().setComplete(Empty.getDefaultInstance()));
+    assertThat(applyRequest(deletion).getStore().getInspections().getStreams(0).hasTombstone())
+        .isTrue();
+    assertThat(partition.executeQuery(quarantine).getImportResponse().getQuarantinedChange())
+        .isEqualTo(
+            FeedRecord.newBuilder().setPosition(SourcePosition.newBuilder().setOffset(2)).build());
   }
 
   private Response acquireBucket(ImportNamespace namespace) {

@@ -207,7 +207,10 @@ final class TicketClient {
     environment.checkEqual(
         TransferInvariant.DELETED_STREAM_STAYS_DELETED,
         ticketId + " refuses its first signal, a reset and a read",
-        true, sendSignal(ticketId, "Open", ImmutableMap.of()) == 0 && isDeleted(() -> workflows.resetWorkflow(createReset(ticketId))) && isDeleted(() -> store.readStream(ticketId, 0)));
+        true,
+        sendSignal(ticketId, "Open", ImmutableMap.of()) == 0
+            && isDeleted(() -> workflows.resetWorkflow(createReset(ticketId)))
+            && isDeleted(() -> store.readStream(ticketId, 0)));
   }
 
   /** A ticket that no request has deleted was opened and closed. */

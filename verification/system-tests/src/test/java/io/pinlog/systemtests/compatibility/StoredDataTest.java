@@ -9,11 +9,15 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import io.pinlog.api.FeatureLevels;
 import io.pinlog.api.Hashes;
+import io.pinlog.api.PinlogException;
 import io.pinlog.api.v1.AppendRequest;
+import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.api.v1.RecordKind;
 import io.pinlog.api.v1.StreamRecord;
 import io.pinlog.client.PinlogClient;
+import io.pinlog.client.RetentionClient;
 import io.pinlog.client.StoreClient;
+import io.pinlog.client.WorkflowClient;
 import io.pinlog.local.cluster.CliProcess;
 import io.pinlog.local.cluster.LocalCluster;
 import io.pinlog.local.cluster.LocalClusterOptions;
@@ -66,7 +70,12 @@ class StoredDataTest {
       assertThatThrownBy(() -> await(new StoreClient(client).appendRecords(reset.build())))
           .hasMessageContaining("needs feature level 2");
 
+      RetentionClient retention = new RetentionClient(client);
+      await(new WorkflowClient(client).cancelWorkflow("wallet/completed:1", "cancel", ""));
+      assertThatThrownBy(() -> await(retention.deleteWorkflow("wallet/completed:1")))
+          .hasMessageContaining("finalize-upgrade");
       runCommand(cluster, "cluster", "finalize-upgrade");
+      runCommand(cluster, "retention", "set", "wallet", "--closed-after", "1s");
       Files.writeString(
           directory.resolve("unfinished.jsonl"),
           "{\"pinlog\":\"fence\"}\n",
@@ -76,6 +85,16 @@ class StoredDataTest {
       AccountClient wallets = new AccountClient(client);
       // One imported row, and the transfer that was pending.
       waitUntil(() -> wallets.getBalance("wallet/unfinished:1") == 31);
+      waitUntil(
+          () ->
+              await(
+                  new StoreClient(client)
+                      .loadHead("wallet/completed:1")
+                      .handle(
+                          (_, error) ->
+                              error != null
+                                  && PinlogException.from(error).getCode()
+                                      == ErrorCode.STREAM_DELETED)));
       runCommand(cluster, "finalize", "wallet");
       runCommand(cluster, "replay");
       assertThat(Files.getPosixFilePermissions(directory.resolve("node-1")))
