@@ -56,6 +56,7 @@ final class RuntimeContext implements WorkerContext {
   // Has permits of its own, so rehydration for a waiting request never queues behind it.
   private final HistoryReplayer replayer;
   private final ComparingReplayer comparingReplayer;
+  private final HistoryReplayer foregroundReplayer;
 
   RuntimeContext(
       WorkerEnvironment environment,
@@ -66,7 +67,8 @@ final class RuntimeContext implements WorkerContext {
       LogicWatchdog watchdog,
       HandlerExecutors handlers,
       StreamService streams,
-      HistoryReplayer replayer) {
+      HistoryReplayer replayer,
+      HistoryReplayer foregroundReplayer) {
     this.environment = environment;
     this.executor = executor;
     this.owner = owner;
@@ -77,6 +79,7 @@ final class RuntimeContext implements WorkerContext {
     this.streams = streams;
     this.replayer = replayer;
     comparingReplayer = new ComparingReplayer(replayer, watchdog);
+    this.foregroundReplayer = foregroundReplayer;
   }
 
   @Override
@@ -165,14 +168,16 @@ final class RuntimeContext implements WorkerContext {
       List<String> streamIds,
       int logicVersion,
       ByteString release,
+      boolean urgent,
       BiFunction<StreamHead, HydratedState, T> inspection) {
+    HistoryReplayer selected = urgent ? foregroundReplayer : replayer;
     List<Replay> replays =
-        replayer.replayStreams(
+        selected.replayStreams(
             Lists.transform(streamIds, streamId -> HistoryReplayer.createStart(streamId, release)),
             (_, page, runner) ->
                 page.head().getPin().getLogicVersion() == logicVersion
-                    ? replayer.startRehydration(page, release, runner)
-                    : replayer.skipStream(page.head()));
+                    ? selected.startRehydration(page, release, runner)
+                    : selected.skipStream(page.head()));
     CallKey key = new CallKey(CallKind.QUERY, release);
     return watchdog.runCalls(
         runner ->

@@ -119,14 +119,16 @@ public final class WorkerRuntime implements AutoCloseable {
             environment,
             standbyStates,
             Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, maxPageCount));
+    HistoryReplayer foregroundReplayer =
+        new HistoryReplayer(
+            linkedStore, releases, watchdog, maxPageCount, maxPageCount, Runnable::run);
     streams =
         new StreamService(
             link,
             linkedStore,
             releases,
             watchdog,
-            new HistoryReplayer(
-                linkedStore, releases, watchdog, maxPageCount, maxPageCount, Runnable::run),
+            foregroundReplayer,
             backgroundReplayer,
             throttle,
             standbyStates,
@@ -143,7 +145,8 @@ public final class WorkerRuntime implements AutoCloseable {
             watchdog,
             handlers,
             streams,
-            backgroundReplayer);
+            backgroundReplayer,
+            foregroundReplayer);
     workflowHandler =
         new WorkflowRequestHandler(
             partitions,

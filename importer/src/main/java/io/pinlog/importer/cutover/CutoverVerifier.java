@@ -169,10 +169,8 @@ public final class CutoverVerifier {
     if (!markerRequested) {
       checkRecentChanges(states);
       markerRequested = true;
-      mapping.setKeepsCheckpoints(true);
-      return;
-    }
-    if (backgroundCheck != null) {
+      mapping.setMarkerExpected(true);
+    } else if (backgroundCheck != null) {
       backgroundCheck.throwIfFailed();
     } else if (mapping.hasMixedReleases()) {
       backgroundCheck = new BackgroundMappingCheck(buckets, states, checkFactory);
@@ -192,7 +190,7 @@ public final class CutoverVerifier {
   void endMarkerRequest() {
     stopBackgroundCheck();
     markerRequested = false;
-    mapping.setKeepsCheckpoints(false);
+    mapping.setMarkerExpected(false);
   }
 
   private void stopBackgroundCheck() {

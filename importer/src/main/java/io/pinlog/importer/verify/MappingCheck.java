@@ -56,7 +56,7 @@ public final class MappingCheck {
   private final int threadCount;
   private volatile int batchStreamCount = 8;
   private volatile @Nullable String waitDescription;
-  private volatile boolean keepsCheckpoints;
+  private volatile boolean markerExpected;
   private volatile boolean hasMixedReleases;
 
   /** {@code latestStateByBucket} returns a state that the bucket has reached. */
@@ -119,15 +119,16 @@ public final class MappingCheck {
   }
 
   /**
-   * While {@code keeps} is set, a check folds only the changed streams even after a change of
-   * release. The first check after that folds the affected buckets as a whole.
+   * While a manual marker is expected, writes may be waiting. Checks are then urgent, and fold only
+   * the changed streams even after a change of release. The first check after that folds the
+   * affected buckets as a whole.
    */
-  public void setKeepsCheckpoints(boolean keeps) {
-    keepsCheckpoints = keeps;
+  public void setMarkerExpected(boolean expected) {
+    markerExpected = expected;
     hasMixedReleases = false;
   }
 
-  /** Returns whether a release has changed since {@link #setKeepsCheckpoints}. */
+  /** Returns whether a release has changed since {@link #setMarkerExpected}. */
   public boolean hasMixedReleases() {
     return hasMixedReleases;
   }
@@ -271,7 +272,7 @@ public final class MappingCheck {
           (version, checksum) -> {
             if (checkpoint.getReleaseChecksumsOrDefault(version, checksum) == checksum) {
               checkpoint.putReleaseChecksums(version, checksum);
-            } else if (keepsCheckpoints) {
+            } else if (markerExpected) {
               checkpoint.putReleaseChecksums(version, MIXED_RELEASES_CHECKSUM);
               hasMixedReleases = true;
             } else {
@@ -299,7 +300,8 @@ public final class MappingCheck {
               run.getFirst(),
               createRequest()
                   .addAllLogicVersions(checkpoint.getReleaseChecksumsMap().keySet())
-                  .addAllStreamIds(streamIds));
+                  .addAllStreamIds(streamIds)
+                  .setUrgent(markerExpected));
       if (response.hasFailure()) {
         run.forEach(store::clearMappingCheckpoint);
         throw new MappingException(run.getFirst(), response);

@@ -105,11 +105,14 @@ public interface WorkerContext {
    * Rehydrates streams of one partition read-only, and passes each head and state to {@code
    * inspection}, which runs as user code. A stream that is not on {@code logicVersion} has an empty
    * state.
+   *
+   * @param urgent replays like a waiting request, instead of as throttled background work
    */
   <T> List<T> inspectStreams(
       List<String> streamIds,
       int logicVersion,
       ByteString release,
+      boolean urgent,
       BiFunction<StreamHead, HydratedState, T> inspection);
 
   /** The arguments of {@link #prepareStream}. */

@@ -59,6 +59,7 @@ public final class ImportedStreamQuery {
             List.of(streamId),
             logicVersion,
             getRelease(streamId, logicVersion),
+            /* urgent= */ false,
             (head, state) -> {
               if (!state.getInstance().needsImportCompleted()) {
                 throw new PinlogException(

@@ -67,7 +67,7 @@ public final class MappingCheckExtension implements WorkerExtension {
     Deployment deployment = getDeployment(context, request.getSlot(), check.getStreamType());
     CheckMappingResponse.Builder response =
         CheckMappingResponse.newBuilder().setGeneration(deployment.getGeneration());
-    TypeCheck typeCheck = new TypeCheck(deployment, check.getStreamType(), response);
+    TypeCheck typeCheck = new TypeCheck(deployment, check, response);
     check.getLogicVersionsList().forEach(typeCheck::reportAssignment);
     try {
       typeCheck.checkStreams(check.getStreamIdsList(), check.getLogicVersions(0));
@@ -103,11 +103,14 @@ public final class MappingCheckExtension implements WorkerExtension {
   private final class TypeCheck {
     private final Deployment deployment;
     private final String streamType;
+    private final boolean urgent;
     private final CheckMappingResponse.Builder response;
 
-    TypeCheck(Deployment deployment, String streamType, CheckMappingResponse.Builder response) {
+    TypeCheck(
+        Deployment deployment, CheckMappingRequest request, CheckMappingResponse.Builder response) {
       this.deployment = deployment;
-      this.streamType = streamType;
+      this.streamType = request.getStreamType();
+      this.urgent = request.getUrgent();
       this.response = response;
     }
 
@@ -130,7 +133,8 @@ public final class MappingCheckExtension implements WorkerExtension {
       if (assignment.getRelease().isEmpty()) {
         throw ImportedStreamQuery.createUnservedError(streamIds.getFirst(), logicVersion);
       }
-      List<FoldResult> results = foldStreams(streamIds, logicVersion, assignment.getRelease());
+      List<FoldResult> results =
+          foldStreams(streamIds, logicVersion, assignment.getRelease(), urgent);
       response.setFoldedBytes(
           response.getFoldedBytes() + results.stream().mapToLong(FoldResult::foldedBytes).sum());
       if (!assignment.getShadowRelease().isEmpty()) {
@@ -148,7 +152,7 @@ public final class MappingCheckExtension implements WorkerExtension {
 
     private void foldUnderShadow(List<String> streamIds, VersionAssignment assignment) {
       try {
-        foldStreams(streamIds, assignment.getLogicVersion(), assignment.getShadowRelease());
+        foldStreams(streamIds, assignment.getLogicVersion(), assignment.getShadowRelease(), urgent);
       } catch (PinlogException e) {
         throw !HistoryReplayer.isReplayFailure(e)
             ? e
@@ -162,9 +166,9 @@ public final class MappingCheckExtension implements WorkerExtension {
   }
 
   private List<FoldResult> foldStreams(
-      List<String> streamIds, int logicVersion, ByteString release) {
+      List<String> streamIds, int logicVersion, ByteString release, boolean urgent) {
     List<FoldResult> results =
-        context.inspectStreams(streamIds, logicVersion, release, this::completeImport);
+        context.inspectStreams(streamIds, logicVersion, release, urgent, this::completeImport);
     for (FoldResult result : results) {
       Snapshot snapshot = result.snapshot();
       if (snapshot != null && snapshot.getSerializedSize() <= RequestValidator.MAX_SNAPSHOT_BYTES) {

@@ -35,7 +35,9 @@ import java.sql.SQLException;
 import java.sql.Statement;
 import java.time.Duration;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -211,6 +213,7 @@ final class MappingVerificationTest {
     name = "redeployed";
     AtomicBoolean blocksListings = new AtomicBoolean();
     CompletableFuture<Response> blockedListing = new CompletableFuture<>();
+    Set<String> urgentStreamIds = ConcurrentHashMap.newKeySet();
     CompletableFuture<Boolean> listingStarted = new CompletableFuture<>();
     ImportAdministrator administrator =
         startUntilMarkerRequest(
@@ -218,6 +221,9 @@ final class MappingVerificationTest {
               if (blocksListings.get() && request.getStoreQuery().hasListStreams()) {
                 listingStarted.complete(true);
                 return blockedListing;
+              }
+              if (request.getCheckMapping().getUrgent()) {
+                urgentStreamIds.addAll(request.getCheckMapping().getStreamIdsList());
               }
               return CLUSTER.getClient().execute(request);
             });
@@ -231,6 +237,7 @@ final class MappingVerificationTest {
     await()
         .atMost(Duration.ofSeconds(30))
         .until(() -> administrator.getStatus().liveBucketCount() == 256);
+    assertThat(urgentStreamIds).containsExactly("redeployed/row:2");
 
     // As after a deploy that follows the cutover, the shadow reverts the faulty takeover.
     StoreClient store = new StoreClient(CLUSTER.getClient());
