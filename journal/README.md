@@ -92,6 +92,7 @@ Each entry records a decision, its options and its failed attempts. Its figures 
 | [A model of what applications see](transfer-model.md) | Holds |
 | [Fault runs with fresh seeds](fault-runs.md) | Past measurements |
 | [Failures of other systems, and the tests of their kinds](peer-failures.md) | Holds |
+| [Modules, packages and the suite's duration](structure.md) | Holds |
 | [Fuzzing the decoders](fuzzing.md) | Holds |
 | [Baseline](baseline.md) | Past measurements |
 | [Measuring throughput beside PostgreSQL](throughput-benchmarks.md) | Holds |

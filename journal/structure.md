@@ -9,7 +9,7 @@ classes, package cycles in seven modules, and 89 files that used Guava without a
 
 | Question | Chosen | Rejected |
 |---|---|---|
-| Where to divide a package | Along the layers of the symbol references that javac resolves. Only members used across the new boundary became public: one for `core.replica.host`, about 170 for `storage.runs`. | Separating the resets of `engine`, which would have formed a cycle. |
+| Where to divide a package | Along the layers of the symbol references that javac resolves. Only members used across the new boundary became public: one for `core.replica.host`, about 190 for `storage.runs`. | Separating the resets of `engine`, which would have formed a cycle. |
 | Where the in-memory store lives | In the test JAR of `core`. It is built even with `maven.test.skip`, because Maven still resolves it. | Its own module: the tests of `core` need it, and it needs `core`. |
 | How to mark the API | A list in docs/architecture.md, `client.internal`, and a check of every public signature. `sdk` and `testkit` had no public internal class. | Moving `Release` out of `engine`, which would break existing tests of workflows. |
 | Where `ArchitectureTest` runs | In a module that depends on all others. | In `system-tests`, whose nodes would then get RocksDB and the simulator. |
@@ -26,5 +26,5 @@ modules had not finished after 20 minutes: the simulator's transfer, workflow an
 Independent modules now run side by side, with one JVM and one seed for every eight cores. The system tests still run alone, because they
 have time limits. The gain has not been measured on a quiet machine.
 
-With four JVMs and a load average of 60, `ParkingTest` once made no progress for 7 minutes. The cause is unknown, and 19 repetitions of
-the suspected test passed. `worker` therefore keeps one JVM.
+With four JVMs and a load average of 60, `ParkingTest` once made no progress for 7 minutes. I wrongly suspected the virtual thread
+scheduler. `TestWorker` was waiting on the link of a closed worker, which is fixed.

@@ -25,13 +25,4 @@
     <dependency><groupId>io.pinlog</groupId><artifactId>pinlog-testkit</artifactId><scope>test</scope></dependency>
     <dependency><groupId>ch.qos.logback</groupId><artifactId>logback-classic</artifactId><scope>test</scope></dependency>
   </dependencies>
-  <build>
-    <plugins>
-      <plugin>
-        <artifactId>maven-surefire-plugin</artifactId>
-        <!-- ParkingTest once hung with four JVMs (journal/structure.md). -->
-        <configuration><forkCount>1</forkCount></configuration>
-      </plugin>
-    </plugins>
-  </build>
 </project>
