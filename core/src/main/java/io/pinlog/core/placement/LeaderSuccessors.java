@@ -12,9 +12,11 @@ final class LeaderSuccessors {
   /** The plan changes rarely, because followers that disagree about it split their votes. */
   private static final long PLAN_INTERVAL_MILLIS = 5_000;
 
+  private static final int CPU_TOLERANCE_PERCENT = 12;
+  private static final int MIN_PENALTY_CPU_PERCENT = 70;
+
   private Map<Integer, Long> successorIds = Map.of();
   private List<?> plannedInputs = List.of();
-
   private long nextPlanMillis;
 
   LeaderSuccessors(long nowMillis) {
@@ -55,20 +57,36 @@ final class LeaderSuccessors {
         partitions.stream()
             .sorted(Comparator.comparingLong(HostedGroup::bytesPerSecond).reversed())
             .toList()) {
-
       long load = LeaderLoads.computeLoad(partition.bytesPerSecond());
+      List<Long> targetIds = node.listTargetIds(partition);
+      int minCpuPercent =
+          targetIds.stream().mapToInt(id -> node.getReport(id).getCpuPercent()).min().orElse(0);
       long successorId =
-          node.listTargetIds(partition).stream()
+          targetIds.stream()
               .min(
                   Comparator.comparing(
                           (Long id) ->
                               LeaderLoads.saturatesNode(
                                   loads.getOrDefault(id, 0L) + load, node.getReport(id)))
-                      .thenComparing(id -> loads.getOrDefault(id, 0L)))
+                      .thenComparingLong(
+                          id ->
+                              loads.getOrDefault(id, 0L)
+                                  + computeCpuPenalty(node, id, minCpuPercent)))
               .orElse(0L);
       plan.put(partition.getId(), successorId);
       loads.merge(successorId, load, Long::sum);
     }
     return plan;
+  }
+
+  /**
+   * A slow or cold node may lead little and still have no CPU time. Beyond the tolerance, each
+   * further tolerance above the other target's use counts like all of this leader's load.
+   */
+  private static long computeCpuPenalty(NodeObservation node, long targetId, int minCpuPercent) {
+    int excessPercent =
+        node.getReport(targetId).getCpuPercent()
+            - Math.max(minCpuPercent + CPU_TOLERANCE_PERCENT, MIN_PENALTY_CPU_PERCENT);
+    return node.sumLedLoads() * Math.max(0, excessPercent) / CPU_TOLERANCE_PERCENT;
   }
 }

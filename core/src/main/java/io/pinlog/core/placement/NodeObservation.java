@@ -118,6 +118,13 @@ public record NodeObservation(
     return LedPartitionLoad.getDefaultInstance();
   }
 
+  long sumLedLoads() {
+    return listLedGroups().stream()
+        .filter(HostedGroup::isPartition)
+        .mapToLong(group -> LeaderLoads.computeLoad(group.bytesPerSecond()))
+        .sum();
+  }
+
   List<HostedGroup> listLedGroups() {
     return groups.stream().filter(group -> group.status().isLeader()).toList();
   }

@@ -220,7 +220,7 @@ final class PartitionOffers {
   /** Moving a partition to a node that it does not fit would only move its backlog. */
   private static List<Long> listShedTargetIds(NodeObservation node, HostedGroup group) {
     long load = LeaderLoads.computeLoad(group.bytesPerSecond());
-    long localPercent = LeaderLoads.estimateCpuPercent(load, sumLedLoads(node), node.cpuPercent());
+    long localPercent = LeaderLoads.estimateCpuPercent(load, node.sumLedLoads(), node.cpuPercent());
     return node.listTargetIds(group).stream()
         .filter(
             id -> {
@@ -237,16 +237,9 @@ final class PartitionOffers {
         .toList();
   }
 
-  private static long sumLedLoads(NodeObservation node) {
-    return node.listLedGroups().stream()
-        .filter(HostedGroup::isPartition)
-        .mapToLong(group -> LeaderLoads.computeLoad(group.bytesPerSecond()))
-        .sum();
-  }
-
   private void recordSaturation(NodeObservation node, long nowMillis) {
     overload = null;
-    saturationLoad = sumLedLoads(node);
+    saturationLoad = node.sumLedLoads();
     saturation.recordMove(SATURATION_BACKOFF_FACTOR, nowMillis);
   }
 }

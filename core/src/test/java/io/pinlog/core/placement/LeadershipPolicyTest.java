@@ -246,6 +246,14 @@ final class LeadershipPolicyTest {
   }
 
   @Test
+  void successorsAvoidANodeThatLeadsNothingButHasNoCpuTime() {
+    leaderIds.putAll(Map.of(2, A, 5, A, 8, A));
+    cpuPercents.put(C, 99);
+    runFor(6_000);
+    assertThat(listSuccessorIds(A)).containsOnly(B);
+  }
+
+  @Test
   void nodeWhoseWorkerDiesYieldsAtOnceAlthoughEveryPeerHasABacklog() {
     delays.putAll(Map.of(B, 5_000L, C, 5_000L));
     runFor(2_000);

@@ -10,8 +10,9 @@ import java.util.Set;
 
 /**
  * Measures the use of the cores on which the node may run, by all processes and by the hypervisor.
- * Work at a lowered priority, such as the creation of the JVM cache, counts as idle time, which the
- * JDK's own figure does not distinguish. It reports 0 without Linux's /proc. Not thread-safe.
+ * Other processes' work at a lowered priority, such as the creation of the JVM cache, counts as
+ * idle time, which the JDK's own figure does not distinguish. It reports 0 without Linux's /proc.
+ * Not thread-safe.
  */
 final class CpuSampler {
   private static final long SAMPLE_MILLIS = 500;
@@ -23,10 +24,15 @@ final class CpuSampler {
 
   private static final int COLUMN_COUNT = 8;
 
+  // Of the fields after the command name in /proc/self/stat.
+  private static final int USER_TIME_INDEX = 11;
+  private static final int NICENESS_INDEX = 16;
+
   private final Path procDirectory;
   private long nextSampleMillis = Long.MIN_VALUE;
   private long sampledBusyTicks;
   private long sampledTicks;
+
   private int percent;
 
   CpuSampler(Path procDirectory) {
@@ -64,6 +70,7 @@ final class CpuSampler {
         }
       }
     }
+    busyTicks += readOwnNiceTicks();
     if (sampledTicks > 0 && ticks > sampledTicks) {
       int current =
           Math.clamp(100 * (busyTicks - sampledBusyTicks) / (ticks - sampledTicks), 0, 100);
@@ -71,6 +78,15 @@ final class CpuSampler {
     }
     sampledBusyTicks = busyTicks;
     sampledTicks = ticks;
+  }
+
+  /** Returns the store's user time if it runs at a lowered priority, as it does on one core. */
+  private long readOwnNiceTicks() throws IOException {
+    String line = Files.readString(procDirectory.resolve("self/stat"));
+    List<String> fields = Splitter.on(' ').splitToList(line.substring(line.lastIndexOf(')') + 2));
+    return Integer.parseInt(fields.get(NICENESS_INDEX)) > 0
+        ? Long.parseLong(fields.get(USER_TIME_INDEX))
+        : 0;
   }
 
   private BigInteger readAllowedCores() throws IOException {

@@ -12,7 +12,7 @@ class CpuSamplerTest {
   @TempDir Path directory;
 
   @Test
-  void countsStolenTimeButNotLowPriorityWorkOrOtherCores() throws IOException {
+  void countsStolenTimeButNotOtherCoresOrLowPriorityWorkOfOtherProcesses() throws IOException {
     Files.writeString(
         Files.createDirectory(directory.resolve("self")).resolve("status"),
         "Cpus_allowed:\t00000000,00000002\nCpus_allowed_list:\t1\n");
@@ -23,9 +23,12 @@ class CpuSamplerTest {
           directory.resolve("stat"),
           "cpu  0 0 0 0 0 0 0 0 0 0\ncpu0 %d 0 0 0 0 0 0 0 0 0\ncpu1 %d %d 0 0 0 0 0 %d 0 0\nctxt 7\n"
               .formatted(100 * second, 30 * second, 60 * second, 10 * second));
+      Files.writeString(
+          directory.resolve("self/stat"),
+          "7 (a b) S 1 7 7 0 -1 0 0 0 0 0 %d 0 0 0 26 6 30 0\n".formatted(20 * second));
       percent = sampler.samplePercent(1_000L * second);
     }
-    assertThat(percent).isBetween(39, 40);
+    assertThat(percent).isBetween(59, 60);
   }
 
   @Test
