@@ -81,6 +81,28 @@ class PinlogClientTest {
   }
 
   @Test
+  void busyClientKeepsTheNodesBatchInterval() throws InterruptedException {
+    ScriptedNode node = nodes.get(0);
+    node.batchIntervalMs = 100;
+    assertAnsweredBy(0, sendRequests(1));
+    node.handler = request -> new CompletableFuture<>();
+    sendRequests(200);
+    await().until(() -> node.requestCount.get() >= 202);
+
+    node.batchCount.set(0);
+    long startNanos = System.nanoTime();
+    for (int count = 0; count < 100; count++) {
+      sendRequests(1);
+      Thread.sleep(2);
+    }
+    await().until(() -> node.requestCount.get() >= 302);
+
+    // Each interval may also have a ping.
+    assertThat((long) node.batchCount.get())
+        .isLessThanOrEqualTo(4 + Duration.ofNanos(System.nanoTime() - startNanos).toMillis() / 50);
+  }
+
+  @Test
   void followsLeaderChange() {
     leaderBySlot = slot -> 2;
     assertAnsweredBy(2, sendRequests(100));

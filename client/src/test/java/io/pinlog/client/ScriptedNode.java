@@ -27,6 +27,7 @@ public final class ScriptedNode extends ExchangeServiceGrpc.ExchangeServiceImplB
   public final AtomicInteger openedStreamCount = new AtomicInteger();
   public final AtomicInteger cancelledStreamCount = new AtomicInteger();
   public final String address;
+  volatile int batchIntervalMs;
   volatile ClusterMap map = ClusterMap.getDefaultInstance();
   public volatile Function<Request, CompletableFuture<Response>> handler;
 
@@ -90,7 +91,11 @@ public final class ScriptedNode extends ExchangeServiceGrpc.ExchangeServiceImplB
       }
 
       private synchronized void sendBatch(ResponseBatch.Builder batch) {
-        stream.onNext(batch.addAllNewlyLedGroupIds(announcedGroupIds).build());
+        stream.onNext(
+            batch
+                .addAllNewlyLedGroupIds(announcedGroupIds)
+                .setBatchIntervalMs(batchIntervalMs)
+                .build());
       }
 
       @Override

@@ -148,6 +148,9 @@ public final class NodeCommand implements TopLevelCommand, Callable<Integer> {
             server.getClusterNode()::getConfigurationIndexes));
     Runtime.getRuntime().addShutdownHook(new Thread(server::close, "node-shutdown"));
     OptimizeCommand.scheduleIfMissing();
+    if (!inProcessWorker) {
+      ThreadPriorities.lowerStoreThreads();
+    }
     Thread.currentThread().join();
     return 0;
   }

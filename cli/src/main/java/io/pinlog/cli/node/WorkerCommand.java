@@ -92,6 +92,7 @@ public final class WorkerCommand implements TopLevelCommand, Callable<Integer> {
     System.setIn(InputStream.nullInputStream());
     NodeSecrets.redactStandardStreams();
     Precompiler.compileTrainedMethods(Precompiler.Role.WORKER);
+    ThreadPriorities.lowerCompilerThreads();
     String firstLine = storePipe.readLine();
     if (firstLine == null) {
       return 1;

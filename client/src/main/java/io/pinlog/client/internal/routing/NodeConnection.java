@@ -71,6 +71,7 @@ public final class NodeConnection {
   private volatile String lastError;
   private @Nullable Stream stream;
   private long nextCallId;
+  private int batchIntervalMs;
   private long tickCount;
   private int ticksSinceResponse;
 
@@ -197,8 +198,13 @@ public final class NodeConnection {
     if (!acquired.isEmpty()) {
       writeCalls(acquired);
     }
-    if (sentCalls.size() >= PACING_CALL_COUNT) {
-      batcher.deferNextBatch(flush -> loop.schedule(flush, PACING_MS, MILLISECONDS));
+    // A caller that waits for each response is never delayed.
+    int pacingMs =
+        Math.max(
+            sentCalls.size() >= PACING_CALL_COUNT ? PACING_MS : 0,
+            Math.min(batchIntervalMs, sentCalls.size() / 2));
+    if (pacingMs > 0) {
+      batcher.deferNextBatch(flush -> loop.schedule(flush, pacingMs, MILLISECONDS));
     }
   }
 
@@ -232,6 +238,7 @@ public final class NodeConnection {
   }
 
   private void receiveBatch(ResponseBatch batch) {
+    batchIntervalMs = batch.getBatchIntervalMs();
     ticksSinceResponse = 0;
     earlyReconnectTicks = UNRESPONSIVE_TICKS;
     responsive = true;

@@ -1,0 +1,61 @@
+package io.pinlog.cli.node;
+
+import java.io.IOException;
+import java.lang.ProcessBuilder.Redirect;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Gives the worker its share of a single core. Linux divides a core equally between threads, so the
+ * worker's only step thread would get about an eighth, and the store's would spend the rest on
+ * small batches (journal/fleet.md). A new thread or process inherits its creator's priority.
+ */
+final class ThreadPriorities {
+  /** About a quarter of the default weight. */
+  private static final int NICENESS = 6;
+
+  private ThreadPriorities() {}
+
+  /** Exempts the collector, and the thread that starts workers. Linux truncates the names. */
+  static void lowerStoreThreads() {
+    lowerThreads(name -> !name.startsWith("VM Thread") && !name.startsWith("worker-super"));
+  }
+
+  static void lowerCompilerThreads() {
+    lowerThreads(name -> name.contains("Compiler"));
+  }
+
+  private static void lowerThreads(Predicate<String> nameFilter) {
+    if (Runtime.getRuntime().availableProcessors() > 1) {
+      return;
+    }
+    List<String> command = new ArrayList<>(List.of("renice", Integer.toString(NICENESS), "-p"));
+    try (Stream<Path> threads = Files.list(Path.of("/proc/self/task"))) {
+      threads
+          .filter(thread -> hasMatchingName(thread, nameFilter))
+          .forEach(thread -> command.add(String.valueOf(thread.getFileName())));
+      new ProcessBuilder(command)
+          .redirectErrorStream(true)
+          .redirectOutput(Redirect.DISCARD)
+          .start()
+          .onExit()
+          .join();
+    } catch (IOException e) {
+      LoggerFactory.getLogger(ThreadPriorities.class)
+          .warn("Cannot set thread priorities: {}", e.toString());
+    }
+  }
+
+  private static boolean hasMatchingName(Path thread, Predicate<String> nameFilter) {
+    try {
+      return nameFilter.test(Files.readString(thread.resolve("comm")));
+    } catch (IOException e) {
+      return false; // The thread has exited.
+    }
+  }
+}
