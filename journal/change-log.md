@@ -54,4 +54,21 @@ but replacing it saved at most a tenth of the CPU time, so the gain is the paral
 timed separately. The benchmark's log has no `schema` wrapper, so the schema cache is not measured.
 
 The goal of 250 ms is missed for a change log. Its one fence contains the last mapping check of all 256
-buckets, where a PostgreSQL wave checks 16. The fence's parts were not timed separately.
+buckets, where a PostgreSQL wave checks 16.
+
+## The parts of the fence
+
+`scripts/bench import --no-comparisons --cases CHANGE_LOG --log-rows 100000 --backlog 20000 --change-rate 3000 --rate 1000 --heap 1g`,
+with three nodes, the importer and the load on eight virtual cores. Each run is a cluster's first cutover.
+
+The guess was cold code. Timestamps showed the last fold instead: workers throttled it as background replay, down to a tenth
+of the time, because the refused writers' retries slowed the other appends.
+
+| Variant | Longest unwritable time, alternating |
+|---|---|
+| Throttled | 5.0, 8.1 and 11.1 s. Four earlier runs took 1.0 to 4.9 s |
+| Not throttled once the marker is expected (chosen) | 1.2 and 0.8 s. The first run overlapped another and timed out after a fence of 1.3 s |
+| Also more catch-up rounds, and a fold during the comparison of the totals | 0.3, 1.2 and 0.8 s. No clear gain, so deleted. While throttled: 6.2, 2.9 and 7.2 s |
+
+In the two complete runs of the chosen variant, reading and comparing the marker took 70 to 80 ms, the last fold 340 to 580 ms, the
+activation 80 to 120 ms, and a claim's first signal 260 to 390 ms. The goal is still missed on this machine.
