@@ -90,7 +90,7 @@ public final class HistoryArchiver {
     VersionAssignment assignment = VersionAssignment.getDefaultInstance();
     long partBytes = 0;
     for (Iterator<ByteString> records =
-            scanRecordBytes(new StoreClient(context.getExecutor()), head);
+            scanRecordBytes(new StoreClient(context.getExecutor()), head, 0);
         records.hasNext(); ) {
       ByteString bytes = records.next();
       StreamRecord record = FirstPage.parseRecords(List.of(bytes)).getFirst();
@@ -139,10 +139,11 @@ public final class HistoryArchiver {
   }
 
   /** Returns the serialized records up to {@code head}, and reads them a page at a time. */
-  public static Iterator<ByteString> scanRecordBytes(StoreClient store, StreamHead head) {
+  public static Iterator<ByteString> scanRecordBytes(
+      StoreClient store, StreamHead head, long fromPosition) {
     return Iterators.concat(
         new AbstractIterator<Iterator<ByteString>>() {
-          private long position;
+          private long position = fromPosition;
 
           @Override
           protected @Nullable Iterator<ByteString> computeNext() {

@@ -1,7 +1,5 @@
 package io.pinlog.worker.retention;
 
-import com.google.common.collect.Streams;
-import com.google.protobuf.ByteString;
 import io.pinlog.api.FeatureLevels;
 import io.pinlog.api.PinlogException;
 import io.pinlog.api.Protocol;
@@ -9,33 +7,24 @@ import io.pinlog.api.RetentionPolicies;
 import io.pinlog.api.Slots;
 import io.pinlog.api.v1.ArchiveLocation;
 import io.pinlog.api.v1.Assignment;
-import io.pinlog.api.v1.ClosedStreamSource;
 import io.pinlog.api.v1.DeleteStreamRequest;
 import io.pinlog.api.v1.DeleteStreamResponse;
 import io.pinlog.api.v1.ErrorCode;
-import io.pinlog.api.v1.InspectionPage;
 import io.pinlog.api.v1.LedGroup;
-import io.pinlog.api.v1.ListClosedStreamsRequest;
-import io.pinlog.api.v1.PreviewPage;
 import io.pinlog.api.v1.ReadStreamRequest;
 import io.pinlog.api.v1.Request;
 import io.pinlog.api.v1.Response;
 import io.pinlog.api.v1.RetentionCommand;
-import io.pinlog.api.v1.RetentionPreview;
 import io.pinlog.api.v1.RetentionRequest;
 import io.pinlog.api.v1.RetentionResponse;
 import io.pinlog.api.v1.RetentionStatusList;
 import io.pinlog.api.v1.StreamInspection;
 import io.pinlog.api.v1.Tombstone;
 import io.pinlog.api.v1.TypeRetention;
-import io.pinlog.client.StoreClient;
 import io.pinlog.worker.archive.Archive;
 import io.pinlog.worker.archive.ArchivedHistory;
-import io.pinlog.worker.archive.HistoryArchiver;
-import io.pinlog.worker.environment.WorkerEnvironment;
 import io.pinlog.worker.extension.WorkerContext;
 import io.pinlog.worker.extension.WorkerExtension;
-import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Objects;
@@ -45,7 +34,6 @@ import java.util.Objects;
  * leads.
  */
 public final class RetentionExtension implements WorkerExtension {
-  private static final Duration MAX_PREVIEW_PAGE_TIME = Duration.ofSeconds(1);
 
   private final WorkerContext context;
   private final DeletionHolds holds;
@@ -93,7 +81,9 @@ public final class RetentionExtension implements WorkerExtension {
           response.setStatuses(listStatuses(job, store, request.getGetStatus().getStreamType()));
       case SET_POLICY ->
           store.executeCommand(RetentionCommand.newBuilder().setSetPolicy(request.getSetPolicy()));
-      case PREVIEW -> response.setPreview(previewPage(store, request.getPreview()));
+      case PREVIEW ->
+          response.setPreview(
+              PolicyPreview.countPage(context.getEnvironment(), store, request.getPreview()));
       case CREATE_ARCHIVE ->
           openArchive(ArchiveLocation.newBuilder().setUrl(request.getCreateArchive()).build())
               .createMarker();
@@ -194,48 +184,5 @@ public final class RetentionExtension implements WorkerExtension {
                 .map(job::getStatus)
                 .toList())
         .build();
-  }
-
-  private PreviewPage previewPage(RetentionStore store, ListClosedStreamsRequest request) {
-    WorkerEnvironment environment = context.getEnvironment();
-    long startNanos = environment.getNanoTime();
-    InspectionPage page =
-        store.listClosedStreams(request.toBuilder().setSource(ClosedStreamSource.ALL_HEADS));
-    PreviewPage.Builder result = PreviewPage.newBuilder();
-    if (page.hasNext()) {
-      result.setNext(page.getNext());
-    }
-    for (StreamInspection stream : page.getStreamsList()) {
-      if (result.hasCounts()
-          && environment.getNanoTime() - startNanos > MAX_PREVIEW_PAGE_TIME.toNanos()) {
-        result.getNextBuilder().setStreamId(stream.getHead().getStreamId());
-        break;
-      }
-      countStream(stream, result.getCountsBuilder());
-    }
-    return result.build();
-  }
-
-  private void countStream(StreamInspection stream, RetentionPreview.Builder counts) {
-    if (stream.hasRefusal() || stream.getHead().hasParking()) {
-      counts.setBlockedCount(counts.getBlockedCount() + 1);
-      return;
-    }
-    try {
-      long byteCount =
-          Streams.stream(
-                  HistoryArchiver.scanRecordBytes(
-                      new StoreClient(context.getExecutor()), stream.getHead()))
-              .mapToLong(ByteString::size)
-              .sum();
-      counts
-          .setStreamCount(counts.getStreamCount() + 1)
-          .setRecordCount(counts.getRecordCount() + stream.getHead().getNextPosition())
-          .setByteCount(counts.getByteCount() + byteCount);
-    } catch (PinlogException e) {
-      if (e.getCode() != ErrorCode.STREAM_DELETED) {
-        throw e;
-      }
-    }
   }
 }
