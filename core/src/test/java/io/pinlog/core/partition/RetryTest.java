@@ -107,6 +107,22 @@ class RetryTest extends PartitionFixture {
             .setFailedCount(1);
         yield createRequest(command);
       }
+      case RETENTION -> {
+        applySuccessfully(
+            createAppend(
+                CLAIM,
+                epoch,
+                1,
+                createStep("b", createDecision(DecisionKind.COMPLETE_WORKFLOW, "", 0))));
+        StoreCommand.Builder command = StoreCommand.newBuilder();
+        command
+            .getRetentionBuilder()
+            .getDeleteStreamsBuilder()
+            .addTargetsBuilder()
+            .setStreamId(CLAIM)
+            .setRecordCount(2);
+        yield createRequest(command);
+      }
       case WRITE_VALUES ->
           createRequest(
               StoreCommand.newBuilder()

@@ -54,7 +54,7 @@ final class PolicyRunner {
   private static final long MAX_COMMIT_DELAY_MS = 10_000;
 
   /** A rescan finds what a slower commit or a clock step has added behind the position. */
-  private static final Duration RESCAN_INTERVAL = Duration.ofMinutes(10);
+  private static final Duration RESCAN_INTERVAL = Duration.ofMinutes(1);
 
   /** The log index that the slowest projection has applied, and its name. */
   record Watermark(long logIndex, String projection) {}
