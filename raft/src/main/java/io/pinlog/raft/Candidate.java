@@ -12,6 +12,7 @@ final class Candidate implements Requester {
   /** The health with which each voter granted its vote in this round. */
   private final Map<Long, Health> grants = new HashMap<>();
 
+  private final long priorityEndMs;
   private long round;
   private long deadlineMillis;
   private long resendMs;
@@ -19,6 +20,7 @@ final class Candidate implements Requester {
   Candidate(RaftContext context, boolean preVote) {
     this.context = context;
     this.preVote = preVote;
+    priorityEndMs = context.getTimeMillis() + 3L * context.options.heartbeatMillis();
     deadlineMillis = context.getTimeMillis() + context.drawElectionTimeout();
   }
 
@@ -52,6 +54,14 @@ final class Candidate implements Requester {
     } else if (now >= resendMs) {
       sendRequests();
     }
+  }
+
+  /**
+   * Returns whether to refuse the pre-vote of a rival with an equal log. If both granted, they
+   * would split the vote. The priority expires, because this node may be unable to reach a quorum.
+   */
+  boolean hasPriorityOver(long rivalId) {
+    return preVote && context.nodeId < rivalId && context.getTimeMillis() < priorityEndMs;
   }
 
   void onVoteResponse(long voterId, Health health, boolean granted) {

@@ -328,6 +328,11 @@ public final class RaftNode {
       granted &=
           !(state instanceof Leader
               || (state instanceof Follower follower && follower.hasActiveLeader()));
+      granted &=
+          !(request.lastTerm() == lastTerm
+              && request.lastIndex() == log.getLastIndex()
+              && state instanceof Candidate candidate
+              && candidate.hasPriorityOver(candidateId));
     } else {
       HardState vote = new HardState(getTerm(), candidateId, message.nonce());
       granted &= context.getHardState().votedFor() == 0 || context.getHardState().equals(vote);

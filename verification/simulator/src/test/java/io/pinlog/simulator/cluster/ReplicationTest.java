@@ -312,6 +312,20 @@ class ReplicationTest {
   }
 
   @Test
+  void simultaneousPreVotesElectALeaderInOneTerm() {
+    Scenario current = new Scenario(3);
+    long initialTerm = current.getStatus(A).term();
+    current.pauseNode(A, 60_000);
+    current.getProcess(B).host.reportPeerDown(A);
+    current.getProcess(C).host.reportPeerDown(A);
+    current.getReplica(B).startElection();
+    current.getReplica(C).startElection();
+    current.waitUntil(() -> current.getStatus(B).isLeader() || current.getStatus(C).isLeader());
+
+    assertThat(current.getStatus(B).term()).isEqualTo(initialTerm + 1);
+  }
+
+  @Test
   void preferredSuccessorReplacesAPausedOrIneligibleLeader() {
     for (long successorId : List.of(B, C)) {
       for (boolean paused : List.of(true, false)) {
