@@ -53,6 +53,7 @@ import picocli.CommandLine.ScopeType;
       ReplayScenario.class,
       ResizeScenario.class,
       RestartScenario.class,
+RetentionScenario.class,
       StepsScenario.class,
       UpgradeScenario.class,
       VersionsScenario.class,

@@ -10,15 +10,12 @@ import java.util.regex.Pattern;
 
 /** Measures the memory of local JVMs. */
 final class ProcessMemory {
-  private static final Pattern HISTOGRAM_TOTAL_BYTES =
-      Pattern.compile("Total\\s+[0-9]+\\s+([0-9]+)");
-
   private record Usage(long peakRssMiB, long liveHeapMiB) {}
 
   private ProcessMemory() {}
 
   /** Forces a full collection in each process, so latency must not be measured meanwhile. */
-  static void reportMemory(ScenarioRun run, ProcessHandle importer) throws IOException {
+  static void reportMemory(ScenarioRun run, ProcessHandle importer) {
     run.putResult("importerMemory", measureUsage(importer));
     LocalCluster cluster = run.localCluster();
     if (cluster != null) {
@@ -29,18 +26,9 @@ final class ProcessMemory {
     }
   }
 
-  private static Usage measureUsage(ProcessHandle process) throws IOException {
+  private static Usage measureUsage(ProcessHandle process) {
     long peakRssKib =
         Long.parseLong(ProcessUsage.findField(process, "status", "VmHWM").orElseThrow());
-    String histogram = Commands.runJcmd(process, "GC.class_histogram");
-    return new Usage(peakRssKib >> 10, findNumber(HISTOGRAM_TOTAL_BYTES, histogram) >> 20);
-  }
-
-  private static long findNumber(Pattern pattern, String text) throws IOException {
-    Matcher matcher = pattern.matcher(text);
-    if (!matcher.find()) {
-      throw new IOException("Expected %s, found %.500s".formatted(pattern, text));
-    }
-    return Long.parseLong(matcher.group(1));
+    return new Usage(peakRssKib >> 10, ProcessUsage.measureLiveHeapBytes(process) >> 20);
   }
 }

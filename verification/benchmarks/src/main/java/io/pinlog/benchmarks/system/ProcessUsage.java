@@ -57,6 +57,16 @@ public record ProcessUsage(long cpuMicros, long writtenBytes, long rssBytes) {
     return new ProcessUsage(cpuTicks * MICROS_PER_TICK, writtenBytes, rssKib << 10);
   }
 
+  /** Forces a full collection in the JVM {@code process}. */
+  public static long measureLiveHeapBytes(ProcessHandle process) {
+    String histogram = Commands.runJcmd(process, "GC.class_histogram");
+    Matcher total = Pattern.compile("Total\\s+[0-9]+\\s+([0-9]+)").matcher(histogram);
+    if (!total.find()) {
+      throw new IllegalStateException("Expected a class histogram, found %.500s".formatted(histogram));
+    }
+    return Long.parseLong(total.group(1));
+  }
+
   /** Returns the first word of the line {@code fieldName} in a /proc file of {@code process}. */
   public static Optional<String> findField(
       ProcessHandle process, String fileName, String fieldName) {
