@@ -1,6 +1,5 @@
 package io.pinlog.client;
 
-import io.pinlog.api.PinlogException;
 import io.pinlog.api.Protocol;
 import io.pinlog.api.RequestExecutor;
 import io.pinlog.api.Splits;
@@ -11,37 +10,26 @@ import io.pinlog.api.v1.ClusterResponse;
 import io.pinlog.api.v1.ClusterStatus;
 import io.pinlog.api.v1.DrainNode;
 import io.pinlog.api.v1.Empty;
-import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.api.v1.GroupInfo;
 import io.pinlog.api.v1.InitializeCluster;
 import io.pinlog.api.v1.NodeStatus;
 import io.pinlog.api.v1.PlacementSettings;
 import io.pinlog.api.v1.PurgeReport;
-import io.pinlog.api.v1.PurgeRequest;
 import io.pinlog.api.v1.RemoveNode;
 import io.pinlog.api.v1.Request;
 import io.pinlog.api.v1.Response;
 import io.pinlog.api.v1.ScrubReport;
 import io.pinlog.api.v1.ScrubRequest;
 import io.pinlog.api.v1.SplitUpdate;
-import java.time.Duration;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executor;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 
 /** Cluster administration. Thread-safe and non-blocking; every operation is idempotent. */
 public final class ClusterClient {
-  private static final Executor PURGE_POLL_DELAY =
-      CompletableFuture.delayedExecutor(500, TimeUnit.MILLISECONDS);
-
-  /** Longer than an election or a restart, neither of which should fail a purge. */
-  private static final Duration PURGE_PROBLEM_TIMEOUT = Duration.ofSeconds(10);
-
   private final RequestExecutor executor;
 
   public ClusterClient(RequestExecutor executor) {
@@ -173,51 +161,13 @@ public final class ClusterClient {
 
   /**
    * Starts a purge, or awaits the one with {@code requestId}. Fails with {@code UNAVAILABLE}, and
-   * names the cause, if a node is down or a group has no leader for 10 s.
+   * names the cause, if for 10 s a node is down, a group has no leader or a projection fails.
    *
    * @param listener receives the report of each poll, and must not block
    */
   public CompletableFuture<PurgeReport> purgeCluster(
       String requestId, Consumer<PurgeReport> listener) {
-    CompletableFuture<PurgeReport> result = new CompletableFuture<>();
-    pollPurge(
-        PurgeRequest.newBuilder().setRequestId(requestId).build(),
-        listener,
-        System.nanoTime(),
-        result);
-    return result;
-  }
-
-  /** {@code progressNanos} is the time of the last report without a problem. */
-  private void pollPurge(
-      PurgeRequest request,
-      Consumer<PurgeReport> listener,
-      long progressNanos,
-      CompletableFuture<PurgeReport> result) {
-    execute(ClusterRequest.newBuilder().setPurge(request))
-        .thenApply(ClusterResponse::getPurge)
-        .thenAccept(
-            report -> {
-              listener.accept(report);
-              long nextProgressNanos =
-                  report.getProblemsCount() == 0 ? System.nanoTime() : progressNanos;
-              if (report.getDone()) {
-                result.complete(report);
-              } else if (System.nanoTime() - nextProgressNanos > PURGE_PROBLEM_TIMEOUT.toNanos()) {
-                throw new PinlogException(
-                    ErrorCode.UNAVAILABLE,
-                    "The purge is incomplete. " + String.join(". ", report.getProblemsList()));
-              } else if (!result.isDone()) {
-                PURGE_POLL_DELAY.execute(
-                    () -> pollPurge(request, listener, nextProgressNanos, result));
-              }
-            })
-        .whenComplete(
-            (completion, error) -> {
-              if (error != null) {
-                result.completeExceptionally(PinlogException.from(error));
-              }
-            });
+    return new PurgePoller(executor, requestId, listener).runPurge();
   }
 
   private CompletableFuture<ClusterMap> updateMap(ClusterMapUpdate.Builder update) {

@@ -40,12 +40,11 @@ public final class PurgeCommand extends ClientCommand {
     String progress = String.join("\n", report.getProblemsList());
     if (progress.isEmpty() && report.getPendingWorkCount() > 0) {
       progress =
-          "%d of %d nodes and %d MiB of runs remain. %s"
+          "%s (%d tasks and %d MiB of runs remain)"
               .formatted(
+                  report.getPendingWork(0),
                   report.getPendingWorkCount(),
-                  report.getNodeCount(),
-                  report.getRemainingBytes() >> 20,
-                  report.getPendingWork(0));
+                  report.getRemainingBytes() >> 20);
     }
     if (!progress.isEmpty() && !progress.equals(lastProgress)) {
       lastProgress = progress;

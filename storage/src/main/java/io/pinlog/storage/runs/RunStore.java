@@ -251,7 +251,7 @@ final class RunStore implements HistoryStore {
     }
   }
 
-  /** Merges see only flushed tombstones, so an idle store must not keep one in its memtable. */
+  /** Merges see a tombstone or a split only after its flush, which an idle store never starts. */
   void scheduleDeletionFlush(Memtable memtable) {
     if (memtable.flushScheduled) {
       return;

@@ -194,7 +194,7 @@ final class RunTransaction extends RunReader implements HistoryTransaction {
             slots,
             base.applyWrites(writes, tables)));
     releaseLayout();
-    if (streamDeleted) {
+    if (streamDeleted || !slots.equals(commit.slots())) {
       store.scheduleDeletionFlush(memtable);
     }
     store.onCommit(writtenBytes);

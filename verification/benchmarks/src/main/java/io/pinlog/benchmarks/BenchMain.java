@@ -15,6 +15,7 @@ import io.pinlog.benchmarks.interfaces.InterfacesScenario;
 import io.pinlog.benchmarks.placement.ControlPlaneScenario;
 import io.pinlog.benchmarks.placement.ResizeScenario;
 import io.pinlog.benchmarks.retention.ExpiryScenario;
+import io.pinlog.benchmarks.retention.RetentionScenario;
 import io.pinlog.benchmarks.throughput.AppendScenario;
 import io.pinlog.benchmarks.throughput.CapacityScenario;
 import io.pinlog.benchmarks.throughput.HotStreamScenario;
@@ -53,7 +54,7 @@ import picocli.CommandLine.ScopeType;
       ReplayScenario.class,
       ResizeScenario.class,
       RestartScenario.class,
-RetentionScenario.class,
+      RetentionScenario.class,
       StepsScenario.class,
       UpgradeScenario.class,
       VersionsScenario.class,

@@ -173,6 +173,9 @@ abstract class ProjectionRunner implements AutoCloseable {
             .setVersion(build.getVersion())
             .setWatermark(build.getCursor().getLowIndex())
             .setRebuilding(builds.hasPending())
+            .setHasStaleRows(
+                builds.getObsoleteBuildIdsCount() > 0
+                    || !Checkpoints.listInheritedBuilds(builds).isEmpty())
             .setReadyVersion(isPendingReady(builds) ? builds.getPending().getVersion() : 0)
             .setReadyWatermark(
                 isPendingReady(builds) ? builds.getPending().getCursor().getLowIndex() : 0)

@@ -1,12 +1,8 @@
 package io.pinlog.benchmarks.imports;
 
 import io.pinlog.benchmarks.scenario.ScenarioRun;
-import io.pinlog.benchmarks.system.Commands;
 import io.pinlog.benchmarks.system.ProcessUsage;
 import io.pinlog.local.cluster.LocalCluster;
-import java.io.IOException;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 
 /** Measures the memory of local JVMs. */
 final class ProcessMemory {

@@ -1,8 +1,39 @@
 package io.pinlog.benchmarks.retention;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
+
+import com.google.protobuf.ByteString;
+import io.pinlog.api.PinlogException;
+import io.pinlog.api.v1.Payload;
+import io.pinlog.api.v1.SignalResponse;
+import io.pinlog.benchmarks.scenario.ScenarioRun;
+import io.pinlog.client.DeployClient;
+import io.pinlog.client.Futures;
+import io.pinlog.client.WorkflowClient;
+import io.pinlog.local.load.RandomBytes;
+import io.pinlog.local.load.Violations;
+import io.pinlog.local.load.ZipfSampler;
+import io.pinlog.testkit.ReleaseCompiler;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Base64;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicReferenceArray;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.Consumer;
 import org.HdrHistogram.Histogram;
 import org.HdrHistogram.Recorder;
+import org.jspecify.annotations.Nullable;
 
 /**
  * An open loop of 512-byte signals to workflows that close at their eighth. The open workflows get
@@ -33,14 +64,16 @@ final class TicketLoad {
           return next.commentCount() == %d ? context.completeWorkflow(next) : next;
         }
       }
-      """.formatted(STREAM_TYPE, SIGNALS_PER_WORKFLOW);
+      """
+          .formatted(STREAM_TYPE, SIGNALS_PER_WORKFLOW);
 
   /** A workflow, and what its signals were answered with. */
   static final class Ticket {
     final long number;
 
     /** By signal index; null until the signal is acknowledged. */
-    final AtomicReferenceArray<@Nullable SignalResponse> responses = new AtomicReferenceArray<>(SIGNALS_PER_WORKFLOW);
+    final AtomicReferenceArray<@Nullable SignalResponse> responses =
+        new AtomicReferenceArray<>(SIGNALS_PER_WORKFLOW);
 
     private final AtomicInteger acknowledgedCount = new AtomicInteger();
     private int sentCount;
@@ -66,7 +99,8 @@ final class TicketLoad {
     this.run = run;
     workflows = new WorkflowClient(run.client());
     random = new SplittableRandom(run.seed());
-    Path jar = Files.write(run.directory().resolve("ticket.jar"), ReleaseCompiler.compileRelease(SOURCE));
+    Path jar =
+        Files.write(run.directory().resolve("ticket.jar"), ReleaseCompiler.compileRelease(SOURCE));
     Futures.await(new DeployClient(run.client()).deployRelease(jar));
   }
 
@@ -85,17 +119,27 @@ final class TicketLoad {
 
   /** The key has the length of a UUID. */
   String getStreamId(long number) {
-    return STREAM_TYPE + "/" + new UUID(new SplittableRandom(run.seed() + number).nextLong(), number);
+    return STREAM_TYPE
+        + "/"
+        + new UUID(new SplittableRandom(run.seed() + number).nextLong(), number);
   }
 
   Payload createPayload(long number, int signalIndex) {
-    byte[] note = RandomBytes.createBytes(run.seed() + number * SIGNALS_PER_WORKFLOW + signalIndex, NOTE_RANDOM_BYTES);
-    return Payload.newBuilder().setType("Comment").setSchemaVersion(1)
-        .setData(ByteString.copyFrom("{\"note\":\"" + Base64.getUrlEncoder().encodeToString(note) + "\"}", US_ASCII)).build();
+    byte[] note =
+        RandomBytes.createBytes(
+            run.seed() + number * SIGNALS_PER_WORKFLOW + signalIndex, NOTE_RANDOM_BYTES);
+    return Payload.newBuilder()
+        .setType("Comment")
+        .setSchemaVersion(1)
+        .setData(
+            ByteString.copyFrom(
+                "{\"note\":\"" + Base64.getUrlEncoder().encodeToString(note) + "\"}", US_ASCII))
+        .build();
   }
 
   CompletableFuture<SignalResponse> sendSignal(long number, int signalIndex) {
-    return workflows.sendSignal(getStreamId(number), "signal-" + signalIndex, createPayload(number, signalIndex));
+    return workflows.sendSignal(
+        getStreamId(number), "signal-" + signalIndex, createPayload(number, signalIndex));
   }
 
   /**
@@ -113,15 +157,18 @@ final class TicketLoad {
         LockSupport.parkNanos(intendedNanos - System.nanoTime());
       }
       permits.acquireUninterruptibly();
-      sendNextSignal(closeListener).whenComplete((_, error) -> {
-        if (error == null) {
-          latencies.recordValue((System.nanoTime() - intendedNanos) / 1_000);
-          acknowledgedCount.increment();
-        } else {
-          run.violations().addViolation(Violations.Kind.FAILED, PinlogException.from(error).toString());
-        }
-        permits.release();
-      });
+      sendNextSignal(closeListener)
+          .whenComplete(
+              (_, error) -> {
+                if (error == null) {
+                  latencies.recordValue((System.nanoTime() - intendedNanos) / 1_000);
+                  acknowledgedCount.increment();
+                } else {
+                  run.violations()
+                      .addViolation(Violations.Kind.FAILED, PinlogException.from(error).toString());
+                }
+                permits.release();
+              });
     }
     permits.acquireUninterruptibly(MAX_IN_FLIGHT_COUNT);
     return latencies.getIntervalHistogram();
@@ -135,11 +182,13 @@ final class TicketLoad {
       openTicketsByRank.remove(rank);
     }
     ticket.lastSendNanos = System.nanoTime();
-    return sendSignal(ticket.number, signalIndex).thenAccept(response -> {
-      ticket.responses.set(signalIndex, response);
-      if (ticket.acknowledgedCount.incrementAndGet() == SIGNALS_PER_WORKFLOW) {
-        closeListener.accept(ticket);
-      }
-    });
+    return sendSignal(ticket.number, signalIndex)
+        .thenAccept(
+            response -> {
+              ticket.responses.set(signalIndex, response);
+              if (ticket.acknowledgedCount.incrementAndGet() == SIGNALS_PER_WORKFLOW) {
+                closeListener.accept(ticket);
+              }
+            });
   }
 }

@@ -8,6 +8,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
@@ -62,7 +63,8 @@ public record ProcessUsage(long cpuMicros, long writtenBytes, long rssBytes) {
     String histogram = Commands.runJcmd(process, "GC.class_histogram");
     Matcher total = Pattern.compile("Total\\s+[0-9]+\\s+([0-9]+)").matcher(histogram);
     if (!total.find()) {
-      throw new IllegalStateException("Expected a class histogram, found %.500s".formatted(histogram));
+      throw new IllegalStateException(
+          "Expected a class histogram, found %.500s".formatted(histogram));
     }
     return Long.parseLong(total.group(1));
   }

@@ -1,0 +1,189 @@
+package io.pinlog.client;
+
+import io.pinlog.api.PinlogException;
+import io.pinlog.api.Protocol;
+import io.pinlog.api.RequestExecutor;
+import io.pinlog.api.v1.ClusterRequest;
+import io.pinlog.api.v1.DeployRequest;
+import io.pinlog.api.v1.Empty;
+import io.pinlog.api.v1.ErrorCode;
+import io.pinlog.api.v1.GroupInfo;
+import io.pinlog.api.v1.ProjectionManifest;
+import io.pinlog.api.v1.ProjectionResponse;
+import io.pinlog.api.v1.PurgeReport;
+import io.pinlog.api.v1.PurgeRequest;
+import io.pinlog.api.v1.Request;
+import io.pinlog.client.internal.Partitions;
+import java.time.Duration;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+
+/**
+ * Runs one purge. Projectors remove a deleted stream's rows in the background, so the nodes start
+ * only after every projection has passed the deletions.
+ */
+final class PurgePoller {
+  private static final Executor POLL_DELAY =
+      CompletableFuture.delayedExecutor(500, TimeUnit.MILLISECONDS);
+
+  /** Longer than an election or a restart, neither of which should fail a purge. */
+  private static final Duration PROBLEM_TIMEOUT = Duration.ofSeconds(10);
+
+  /** A projection's rows in a partition, which must reach {@code logIndex}. */
+  private record Target(String projectionName, GroupInfo partition, long logIndex) {}
+
+  private final RequestExecutor executor;
+  private final Request request;
+  private final Consumer<PurgeReport> listener;
+  private final CompletableFuture<PurgeReport> result = new CompletableFuture<>();
+  private final Set<Target> pendingTargets = ConcurrentHashMap.newKeySet();
+
+  /** The time of the last report without a problem. */
+  private long progressNanos = System.nanoTime();
+
+  PurgePoller(RequestExecutor executor, String requestId, Consumer<PurgeReport> listener) {
+    this.executor = executor;
+    this.listener = listener;
+    request =
+        Request.newBuilder()
+            .setCluster(
+                ClusterRequest.newBuilder()
+                    .setPurge(PurgeRequest.newBuilder().setRequestId(requestId)))
+            .build();
+  }
+
+  CompletableFuture<PurgeReport> runPurge() {
+    continueWith(listProjectionNames().thenCompose(this::addTargets), added -> pollProgress());
+    return result;
+  }
+
+  /** The rows of a JDBC projection are in no file of a node. */
+  private CompletableFuture<List<String>> listProjectionNames() {
+    return executor
+        .execute(
+            Request.newBuilder()
+                .setGroupId(Protocol.METADATA_GROUP_ID)
+                .setDeploy(
+                    DeployRequest.newBuilder().setListApplications(Empty.getDefaultInstance()))
+                .build())
+        .thenApply(
+            response ->
+                response.getDeploy().getApplications().getApplicationsList().stream()
+                    .flatMap(
+                        application -> application.getDeployment().getProjectionsList().stream())
+                    .filter(projection -> projection.getJdbcSecret().isEmpty())
+                    .map(ProjectionManifest::getName)
+                    .toList());
+  }
+
+  private CompletableFuture<List<GroupInfo>> addTargets(List<String> projectionNames) {
+    if (projectionNames.isEmpty()) {
+      return CompletableFuture.completedFuture(List.of());
+    }
+    return new ClusterClient(executor)
+        .listPartitions()
+        .thenCompose(
+            partitions ->
+                Partitions.callEach(
+                    partitions, partition -> addTargets(projectionNames, partition)));
+  }
+
+  private CompletableFuture<GroupInfo> addTargets(
+      List<String> projectionNames, GroupInfo partition) {
+    return new StoreClient(Partitions.requireSlots(executor, partition.getSlots()))
+        .getPartitionState(partition.getGroupId())
+        .thenApply(
+            state -> {
+              projectionNames.forEach(
+                  name -> pendingTargets.add(new Target(name, partition, state.getAppliedIndex())));
+              return partition;
+            });
+  }
+
+  private void pollProgress() {
+    if (!result.isDone()) {
+      continueWith(
+          pendingTargets.isEmpty()
+              ? executor.execute(request).thenApply(response -> response.getCluster().getPurge())
+              : pollProjections(),
+          this::handleReport);
+    }
+  }
+
+  private CompletableFuture<PurgeReport> pollProjections() {
+    return Futures.collectResults(pendingTargets.stream().map(this::pollTarget).toList())
+        .thenApply(
+            reports -> {
+              PurgeReport.Builder total = PurgeReport.newBuilder();
+              reports.forEach(total::mergeFrom);
+              return total.build();
+            });
+  }
+
+  private CompletableFuture<PurgeReport> pollTarget(Target target) {
+    return Partitions.callEach(
+            List.of(target.partition()),
+            partition ->
+                new ProjectionClient(Partitions.requireSlots(executor, partition.getSlots()))
+                    .getPartitionStatus(target.projectionName(), partition.getGroupId()))
+        .thenApply(
+            statuses -> {
+              PurgeReport.Builder report = PurgeReport.newBuilder();
+              for (ProjectionResponse status : statuses) {
+                if (!hasReached(status, target.logIndex())) {
+                  String subject =
+                      "Projection %s in partition %d"
+                          .formatted(target.projectionName(), status.getGroupId());
+                  report.addPendingWork(subject + " is catching up");
+                  if (!status.getError().isEmpty()) {
+                    report.addProblems(subject + " cannot apply deletions: " + status.getError());
+                  }
+                }
+              }
+              if (report.getPendingWorkCount() == 0) {
+                pendingTargets.remove(target);
+              }
+              return report.build();
+            });
+  }
+
+  /**
+   * A pending build that is ready is not behind the live one. Any other build no longer advances.
+   */
+  private static boolean hasReached(ProjectionResponse status, long logIndex) {
+    return (status.getWatermark() >= logIndex || status.getLagMs() == 0)
+        && (!status.getRebuilding() || status.getReadyVersion() != 0)
+        && !status.getHasStaleRows();
+  }
+
+  private void handleReport(PurgeReport report) {
+    listener.accept(report);
+    if (report.getProblemsCount() == 0) {
+      progressNanos = System.nanoTime();
+    }
+    if (report.getDone()) {
+      result.complete(report);
+    } else if (System.nanoTime() - progressNanos > PROBLEM_TIMEOUT.toNanos()) {
+      throw new PinlogException(
+          ErrorCode.UNAVAILABLE,
+          "The purge is incomplete. " + String.join(". ", report.getProblemsList()));
+    } else {
+      POLL_DELAY.execute(this::pollProgress);
+    }
+  }
+
+  private <T> void continueWith(CompletableFuture<T> step, Consumer<T> action) {
+    step.thenAccept(action)
+        .whenComplete(
+            (completion, error) -> {
+              if (error != null) {
+                result.completeExceptionally(PinlogException.from(error));
+              }
+            });
+  }
+}

@@ -1,0 +1,169 @@
+package io.pinlog.systemtests.retention;
+
+import static io.pinlog.client.Futures.await;
+import static io.pinlog.systemtests.retention.TicketApplication.waitUntilEqual;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.primitives.Bytes;
+import io.pinlog.api.Slots;
+import io.pinlog.client.ClusterClient;
+import io.pinlog.client.RetentionClient;
+import io.pinlog.local.cluster.LocalCluster;
+import io.pinlog.local.cluster.LocalNode;
+import io.pinlog.systemtests.ClusterExtension;
+import io.pinlog.systemtests.cluster.AuditedLoad;
+import java.io.ByteArrayOutputStream;
+import java.io.File;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.UUID;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import net.jpountz.lz4.LZ4Factory;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+
+/** Searches every file of every node for a deleted payload, before and after a purge. */
+final class PurgeTest {
+  @RegisterExtension
+  final ClusterExtension extension =
+      new ClusterExtension(
+          options ->
+              options
+                  .setPartitionCount(1)
+                  .addJavaOptions("-Dpinlog.wal.retentionBytes=" + (4 << 20)));
+
+  private final TicketApplication tickets = new TicketApplication(extension, "ticket");
+
+  @Test
+  void erasesDeletedPayloadsFromEveryFile() throws IOException {
+    LocalCluster cluster = extension.getCluster();
+    tickets.deployVersion(1, TicketApplication.ROW_PROJECTION);
+    AuditedLoad.deployCounter(extension.getClient());
+    List<String> secrets = Stream.generate(() -> UUID.randomUUID().toString()).limit(40).toList();
+    for (int index = 0; index < secrets.size(); index++) {
+      await(
+          tickets.startSignal(
+              "t" + index, "start", "Note", "{'text':'" + secrets.get(index).repeat(40) + "'}"));
+      await(tickets.startSignal("t" + index, "close", "Close", "{}"));
+    }
+    // The child compresses its half of the records. The idle parent keeps both halves for a while.
+    int childId = extension.splitPartition(1);
+    Map<Integer, List<Integer>> indexesByGroup =
+        IntStream.range(0, secrets.size())
+            .boxed()
+            .collect(Collectors.groupingBy(this::findGroupId));
+    int childIndex = indexesByGroup.get(childId).getFirst();
+    int lateIndex = indexesByGroup.get(childId).getLast();
+    int parentIndex = indexesByGroup.get(1).getFirst();
+    waitUntilEqual(
+        () -> extension.runCommand("cluster", "status").output().contains("\nticket "), true);
+    deleteTicket(childIndex);
+
+    LocalNode node = cluster.getNode(2);
+    node.stop();
+    tickets.assertCommandFails(node.getAddress() + ")", "cluster", "purge");
+    // The node misses this deletion, and quarantines the files of its other store.
+    deleteTicket(parentIndex);
+    Files.writeString(
+        node.getDataDirectory().resolve("groups/" + childId + "/manifest"), "corrupt");
+    node.start();
+    waitUntilEqual(
+        () -> findLocations(secrets.get(childIndex)).contains("quarantined compressed records.run"),
+        true);
+    assertThat(findLocations(secrets.get(childIndex))).contains("wal", "compressed records.run");
+    assertThat(findLocations(secrets.get(parentIndex))).contains("wal", "state.run");
+
+    extension.runCommand("cluster", "purge").requireSuccess();
+
+    assertThat(findLocations(secrets.get(childIndex))).isEmpty();
+    assertThat(findLocations(secrets.get(parentIndex))).isEmpty();
+
+    try (AuditedLoad load = new AuditedLoad(extension.getClient(), "load")) {
+      assertThat(findLocations(secrets.get(lateIndex)))
+          .contains("state.run", "compressed records.run");
+      // The projection has yet to delete its row when the purge starts.
+      deleteTicket(lateIndex);
+      await(new ClusterClient(extension.getClient()).purgeCluster());
+      assertThat(findLocations(secrets.get(lateIndex))).isEmpty();
+
+      cluster.getNodes().forEach(LocalNode::kill);
+      cluster.getNodes().forEach(LocalNode::start);
+      cluster.waitUntilHealthy();
+      load.assertNoViolations();
+    }
+    assertThat(tickets.readRows()).hasSize(secrets.size() - 3);
+    assertThat(
+            IntStream.range(0, secrets.size())
+                .filter(index -> !tickets.readDeletionReason("t" + index).isEmpty()))
+        .containsExactlyInAnyOrder(childIndex, parentIndex, lateIndex);
+    assertThat(extension.runCommand("cluster", "scrub").requireSuccess().output())
+        .contains(": 0 repaired");
+  }
+
+  private void deleteTicket(int index) {
+    await(new RetentionClient(extension.getClient()).deleteWorkflow("ticket/t" + index));
+  }
+
+  private int findGroupId(int ticketIndex) {
+    int slot = Slots.computeSlot("ticket/t" + ticketIndex);
+    return await(new ClusterClient(extension.getClient()).listPartitions()).stream()
+        .filter(partition -> Slots.containsSlot(partition.getSlots(), slot))
+        .findAny()
+        .orElseThrow()
+        .getGroupId();
+  }
+
+  /** Describes the kinds of files, the nodes' own logs included, that contain {@code secret}. */
+  private Set<String> findLocations(String secret) throws IOException {
+    Set<String> locations = new TreeSet<>();
+    byte[] pattern = secret.getBytes(UTF_8);
+    for (LocalNode node : extension.getCluster().getNodes()) {
+      List<File> roots = List.of(node.getDataDirectory().toFile(), node.getLogFile().toFile());
+      for (File file : com.google.common.io.Files.fileTraverser().breadthFirst(roots)) {
+        String prefix = file.getName().startsWith("corrupt-") ? "quarantined " : "";
+        String kind = file.getName().replaceFirst("^(corrupt-\\d+\\.)?\\p{XDigit}+\\.", "");
+        byte[] content = readIfPresent(file);
+        if (Bytes.indexOf(content, pattern) >= 0) {
+          locations.add(prefix + kind);
+        }
+        if (kind.endsWith(".run") && Bytes.indexOf(decompressFrames(content), pattern) >= 0) {
+          locations.add(prefix + "compressed " + kind);
+        }
+      }
+    }
+    return locations;
+  }
+
+  private static byte[] readIfPresent(File file) throws IOException {
+    try {
+      return file.isFile() ? Files.readAllBytes(file.toPath()) : new byte[0];
+    } catch (NoSuchFileException e) {
+      return new byte[0];
+    }
+  }
+
+  /** Follows docs/formats/store.md. The last frame of an unfinished run may be incomplete. */
+  private static byte[] decompressFrames(byte[] run) {
+    ByteArrayOutputStream output = new ByteArrayOutputStream();
+    for (ByteBuffer frames = ByteBuffer.wrap(run); frames.remaining() >= 3 * Integer.BYTES; ) {
+      int length = frames.position(frames.position() + Integer.BYTES).getInt();
+      int rawLength = frames.getInt();
+      byte[] content = new byte[Math.min(length, frames.remaining())];
+      frames.get(content);
+      if (rawLength > 0 && content.length == length) {
+        output.writeBytes(
+            LZ4Factory.safeInstance().safeDecompressor().decompress(content, rawLength));
+      }
+    }
+    return output.toByteArray();
+  }
+}
