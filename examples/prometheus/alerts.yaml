@@ -80,6 +80,13 @@ groups:
         annotations:
           summary: "The free space of {{ $labels.instance }} is less than three times its reserve."
 
+      - alert: PinlogDiskFillingUp
+        expr: pinlog_disk_days_until_full < 14
+        for: 1h
+        labels: {severity: warning}
+        annotations:
+          summary: "The disk of {{ $labels.instance }} will be full within two weeks. Add nodes or set a retention policy."
+
       - alert: PinlogDiskFull
         expr: pinlog_disk_full == 1
         labels: {severity: critical}

@@ -38,6 +38,10 @@ function createNodeStatus(index, groups) {
     ready: true,
     replicas,
     disk: { freeBytes: (index + 1) * 2 ** 30, syncLatencyMs: 2 },
+    diskUsage: {
+      daysUntilFull: index === 1 ? 41.52 : undefined,
+      streamTypes: [{ streamType: index < 3 ? "claim" : "order", sizeBytes: 2 ** 30 }],
+    },
   };
 }
 

@@ -12,6 +12,8 @@ testPage("1000 nodes", async (page) => {
   assert.equal((await readRows(getCard(page, "Groups")))[0][2], "Degraded");
   await waitForText(page, "999 of 1,000");
   await waitForText(page, "One more failure stops 6 of 2,048 partitions");
+  await waitForText(getCard(page, "Nodes"), "41.5 days");
+  assert.match((await readRows(getCard(page, "Disk use"))).join(" "), /^order,996.* claim,3.*GiB$/);
   assert.ok((await page.locator("*").count()) < 1000);
 });
 

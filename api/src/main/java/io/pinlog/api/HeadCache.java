@@ -253,7 +253,8 @@ public final class HeadCache {
     int ringBytes =
         (int) Longs.constrainToRange(2L * ring.length, MIN_RING_BYTES, getMaxRingBytes());
     if (ringBytes > ring.length + ring.length / 8) {
-      extendRing(ringBytes);
+      // A ring of mostly deleted streams is compacted instead.
+      extendRing(sumLiveBytes() < ring.length / 4 ? ring.length : ringBytes);
     } else if (writtenBytes > OFFSET_MASK / 2) {
       resizeRing(ringBytes);
     } else {
@@ -262,6 +263,13 @@ public final class HeadCache {
       passStart += ring.length;
       writtenBytes = passStart;
     }
+  }
+
+  private long sumLiveBytes() {
+    return Arrays.stream(slots)
+        .filter(this::isIntact)
+        .map(slotValue -> getEntryBytes(ring, getEntry(slotValue)))
+        .sum();
   }
 
   /** Copies the entries in the order of their offsets, so that the reads are sequential. */

@@ -80,6 +80,16 @@ class HeadCacheTest {
     assertThat(missCount).isLessThan(1000);
   }
 
+  @Test
+  void reusesTheSpaceOfRemovedEntriesInsteadOfGrowing() {
+    for (int stream = 0; stream < 100_000; stream++) {
+      cache.putState(
+          createKey(stream), hashKey(stream), ByteString.copyFrom(Longs.toByteArray(stream)));
+      cache.removeState(hashKey(stream - 100));
+    }
+    assertThat(cache.isFull()).isFalse();
+  }
+
   private static byte[] createKey(int stream) {
     // A store key has four bytes besides the stream ID.
     return ByteString.copyFromUtf8("....shipment/" + stream).toByteArray();

@@ -51,7 +51,7 @@ public final class RetentionScenario extends Scenario {
   private int intervalSeconds = 300;
 
   @Option(names = "--warm-up-seconds")
-  private int warmUpSeconds = 90;
+  private int warmUpSeconds = 180;
 
   @Option(
       names = "--closed-after-seconds",

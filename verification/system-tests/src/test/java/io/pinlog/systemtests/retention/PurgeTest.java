@@ -11,6 +11,7 @@ import io.pinlog.client.ClusterClient;
 import io.pinlog.client.RetentionClient;
 import io.pinlog.local.cluster.LocalCluster;
 import io.pinlog.local.cluster.LocalNode;
+import io.pinlog.local.cluster.NodeHttp;
 import io.pinlog.systemtests.ClusterExtension;
 import io.pinlog.systemtests.cluster.AuditedLoad;
 import java.io.ByteArrayOutputStream;
@@ -66,6 +67,11 @@ final class PurgeTest {
     int parentIndex = indexesByGroup.get(1).getFirst();
     waitUntilEqual(
         () -> extension.runCommand("cluster", "status").output().contains("\nticket "), true);
+    waitUntilEqual(
+        () ->
+            NodeHttp.fetchText(cluster.getNode(0).getAddress(), "/metrics")
+                .contains("pinlog_stream_type_bytes{stream_type=\"ticket\"}"),
+        true);
     deleteTicket(childIndex);
 
     LocalNode node = cluster.getNode(2);
