@@ -134,10 +134,10 @@ final class NodeMetrics implements AutoCloseable {
     Supplier<DiskUsage> usage = () -> node.getNodeStatus().getDiskUsage();
     addGauge(
         "pinlog.disk.days.until.full",
-        "The days until the free space reaches the reserve; +Inf without growth",
+        "The days until the free space reaches the reserve; NaN without growth",
         () -> {
           DiskUsage current = usage.get();
-          return current.hasDaysUntilFull() ? current.getDaysUntilFull() : Double.POSITIVE_INFINITY;
+          return current.hasDaysUntilFull() ? current.getDaysUntilFull() : Double.NaN;
         });
     GaugeWithCallback.builder()
         .name("pinlog_stream_type_bytes")
