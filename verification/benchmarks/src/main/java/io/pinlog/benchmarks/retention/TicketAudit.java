@@ -12,6 +12,7 @@ import io.pinlog.local.load.Violations;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -34,7 +35,7 @@ final class TicketAudit {
   private final TicketLoad load;
   private final StoreClient store;
   private final Duration closedAfter;
-  private final Set<CompletableFuture<?>> pendingReads = ConcurrentHashMap.newKeySet();
+  private final Map<Ticket, CompletableFuture<?>> pendingReads = new ConcurrentHashMap<>();
 
   TicketAudit(ScenarioRun run, TicketLoad load, Duration closedAfter) {
     this.run = run;
@@ -51,14 +52,14 @@ final class TicketAudit {
           CompletableFuture.supplyAsync(
                   () -> ticket, CompletableFuture.delayedExecutor(delayNanos, TimeUnit.NANOSECONDS))
               .thenCompose(this::checkHistory);
-      pendingReads.add(read);
-      read.thenRun(() -> pendingReads.remove(read));
+      pendingReads.put(ticket, read);
+      read.thenRun(() -> pendingReads.remove(ticket));
     }
   }
 
   /** Awaits the scheduled reads, and returns the size of the open tickets' records. */
   long checkOpenTickets() {
-    List.copyOf(pendingReads).forEach(CompletableFuture::join);
+    List.copyOf(pendingReads.values()).forEach(CompletableFuture::join);
     LongAdder sizeBytes = new LongAdder();
     runChecks(
         load.getOpenTickets().stream(), ticket -> checkHistory(ticket).thenAccept(sizeBytes::add));
