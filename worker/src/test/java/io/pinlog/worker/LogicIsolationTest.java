@@ -5,11 +5,13 @@ import static io.pinlog.worker.TestPartition.assignVersion;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.protobuf.ByteString;
 import io.pinlog.api.PinlogException;
 import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.api.v1.Failure;
 import io.pinlog.api.v1.SignalResponse;
 import io.pinlog.client.Futures;
+import io.pinlog.worker.extension.WorkerContext;
 import io.pinlog.worker.logic.CpuShare;
 import java.time.Duration;
 import java.util.List;
@@ -135,6 +137,23 @@ class LogicIsolationTest extends WorkerTestBase {
 
     assertThat(failure.getMessage()).contains(STREAM, "--worker-heap");
     assertThat(worker.sendDeposit(STREAM, 1).getPosition()).isEqualTo(1);
+  }
+
+  @Test
+  void jobsReplayLargeStatesOneAtATime() {
+    partition.deployVersions(assignVersion(1, AccountReleases.WITH_PADDING));
+    List<String> streamIds = List.of(STREAM, OTHER_STREAM);
+    streamIds.forEach(
+        streamId -> worker.sendDeposit(streamId, Runtime.getRuntime().maxMemory() / 500));
+    WorkerContext context = worker.runtime.getContext();
+
+    assertThatThrownBy(
+            () ->
+                context.verifyStreams(
+                    streamIds, (_, _) -> AccountReleases.WITH_PADDING, _ -> ByteString.EMPTY))
+        .hasMessageContaining("share of the heap");
+    assertThat(context.verifyStream(STREAM, _ -> AccountReleases.WITH_PADDING).recordCount())
+        .isEqualTo(1);
   }
 
   @Test

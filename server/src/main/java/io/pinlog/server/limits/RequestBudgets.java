@@ -2,6 +2,7 @@ package io.pinlog.server.limits;
 
 import io.pinlog.api.PinlogException;
 import io.pinlog.api.v1.ErrorCode;
+import io.pinlog.client.Futures;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -94,7 +95,11 @@ public final class RequestBudgets {
             .thenRun(() -> executingBytes.release(permitCount));
     long startNanos = System.nanoTime();
     try {
-      return operation.get();
+      // Parsing would keep a carrier from the virtual threads of small requests.
+      return Futures.await(
+          CompletableFuture.supplyAsync(
+              operation,
+              task -> Thread.ofPlatform().name("pinlog-large-request").daemon().start(task)));
     } finally {
       var _ =
           turnEnd.completeOnTimeout(
