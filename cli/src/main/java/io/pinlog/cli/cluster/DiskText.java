@@ -20,14 +20,14 @@ final class DiskText {
     TextTable table =
         new TextTable(
             "ADDRESS",
-            "STORED",
             "FREE",
             "RESERVE",
-            "FULL IN",
             "FSYNC",
             "DISK",
             "LAST SCRUB",
-            "REPAIRS");
+            "REPAIRS",
+            "STORED",
+            "FULL IN");
     StringBuilder findings = new StringBuilder();
     for (NodeStatus node : status.getNodesList().stream().filter(NodeStatus::hasDisk).toList()) {
       String address = node.getNode().getAddress();
@@ -36,14 +36,14 @@ final class DiskText {
       long scrubSeconds = scrub.getLastCompletionTimeMs() / 1000;
       table.addRow(
           address,
-          node.hasDiskUsage() ? (node.getDiskUsage().getStoredBytes() >> 20) + " MiB" : "-",
           (disk.getFreeBytes() >> 20) + " MiB",
           (disk.getReserveBytes() >> 20) + " MiB",
-          formatDaysUntilFull(node.getDiskUsage()),
           disk.getSyncLatencyMs() + " ms",
           formatDiskState(disk),
           scrubSeconds == 0 ? "-" : Instant.ofEpochSecond(scrubSeconds),
-          scrub.getCorruptionCount() + scrub.getDivergenceCount());
+          scrub.getCorruptionCount() + scrub.getDivergenceCount(),
+          node.hasDiskUsage() ? (node.getDiskUsage().getStoredBytes() >> 20) + " MiB" : "-",
+          formatDaysUntilFull(node.getDiskUsage()));
       if (!scrub.getLastRepair().isEmpty()) {
         findings.append("\nLast repair on %s: %s".formatted(address, scrub.getLastRepair()));
       }

@@ -12,27 +12,25 @@ import java.util.Deque;
  * a daily load, so the difference of two samples would mislead. One thread adds samples.
  */
 public final class GrowthTrend {
-  private static final long WINDOW_MILLIS = Duration.ofDays(1).toMillis();
-  private static final long SAMPLE_INTERVAL_MILLIS = 10_000;
+  private static final long WINDOW_MS = Duration.ofDays(1).toMillis();
+  private static final long SAMPLE_INTERVAL_MS = 10_000;
   private static final int MIN_SAMPLE_COUNT = 4;
 
-  private record Sample(long timeMillis, long sizeBytes) {}
+  private record Sample(long timeMs, long sizeBytes) {}
 
   private final Deque<Sample> samples = new ArrayDeque<>();
   private volatile long bytesPerDay;
 
   /** Ignores a sample that follows the previous one by less than 10 s. */
-  public void addSample(long timeMillis, long sizeBytes) {
-    if (!samples.isEmpty()
-        && timeMillis - samples.getLast().timeMillis() < SAMPLE_INTERVAL_MILLIS) {
+  public void addSample(long timeMs, long sizeBytes) {
+    if (!samples.isEmpty() && timeMs - samples.getLast().timeMs() < SAMPLE_INTERVAL_MS) {
       return;
     }
-    samples.add(new Sample(timeMillis, sizeBytes));
-    samples.removeIf(sample -> timeMillis - sample.timeMillis() > WINDOW_MILLIS);
+    samples.add(new Sample(timeMs, sizeBytes));
+    samples.removeIf(sample -> timeMs - sample.timeMs() > WINDOW_MS);
     PairedStatsAccumulator points = new PairedStatsAccumulator();
     for (Sample sample : samples) {
-      points.add(
-          (double) (sample.timeMillis() - timeMillis) / WINDOW_MILLIS, (double) sample.sizeBytes());
+      points.add((double) (sample.timeMs() - timeMs) / WINDOW_MS, (double) sample.sizeBytes());
     }
     bytesPerDay =
         samples.size() < MIN_SAMPLE_COUNT ? 0 : Math.round(points.leastSquaresFit().slope());
