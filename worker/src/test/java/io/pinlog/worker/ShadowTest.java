@@ -10,7 +10,10 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.google.protobuf.ByteString;
 import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.client.Futures;
+import io.pinlog.worker.extension.ReplaySummary;
+import io.pinlog.worker.extension.WorkerContext;
 import io.pinlog.worker.stream.ShadowMismatch;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class ShadowTest extends WorkerTestBase {
@@ -95,8 +98,7 @@ class ShadowTest extends WorkerTestBase {
   @Test
   void tailThatTheNewReleaseCannotReplayIsAMismatch() {
     worker.sendDeposit(STREAM, 13);
-    assertThatThrownBy(() -> worker.runtime.getContext().prepareStream(STREAM, 1, DIVERGENT))
-        .hasMessageContaining("position 0");
+    assertThatThrownBy(() -> prepareStream(DIVERGENT)).hasMessageContaining("position 0");
     deployTakeover(DIVERGENT);
 
     assertFailure(worker.startDeposit(STREAM, "r", 1), ErrorCode.STREAM_PARKED);
@@ -106,14 +108,23 @@ class ShadowTest extends WorkerTestBase {
   @Test
   void preparationReturnsASnapshotOnlyIfOneIsDue() {
     worker.sendDeposit(STREAM, 1);
-    assertThat(worker.runtime.getContext().prepareStream(STREAM, 1, FIXED).snapshot()).isNull();
+    assertThat(prepareStream(FIXED).snapshot()).isNull();
     for (int index = 0; index < 20; index++) {
       worker.sendDeposit(STREAM, 1);
     }
-    assertThat(worker.runtime.getContext().prepareStream(STREAM, 1, FIXED).snapshot()).isNotNull();
+    assertThat(prepareStream(FIXED).snapshot()).isNotNull();
   }
 
   private void deployTakeover(ByteString release) {
     partition.deployVersions(assignVersion(1, release).setShadowRelease(ORIGINAL));
+  }
+
+  private ReplaySummary prepareStream(ByteString release) {
+    return worker
+        .runtime
+        .getContext()
+        .prepareStreams(
+            List.of(new WorkerContext.Preparation(STREAM, 1, release)), _ -> ByteString.EMPTY)
+        .getFirst();
   }
 }

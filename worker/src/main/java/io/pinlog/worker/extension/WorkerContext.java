@@ -91,17 +91,6 @@ public interface WorkerContext {
       Function<StreamHead, ByteString> baselineByHead);
 
   /**
-   * Like {@link #verifyStream}, but starts at the release's own snapshot, skips the segments under
-   * earlier pins, and returns a new snapshot, if one is due, for the caller to store. A stream that
-   * has migrated away from {@code logicVersion} is not replayed.
-   */
-  default ReplaySummary prepareStream(String streamId, int logicVersion, ByteString release) {
-    return prepareStreams(
-            List.of(new Preparation(streamId, logicVersion, release)), _ -> ByteString.EMPTY)
-        .getFirst();
-  }
-
-  /**
    * Rehydrates streams of one partition read-only, and passes each head and state to {@code
    * inspection}, which runs as user code. A stream that is not on {@code logicVersion} has an empty
    * state.
@@ -130,7 +119,9 @@ public interface WorkerContext {
   }
 
   /**
-   * Like {@link #prepareStream} for several streams of one partition. Fails if any of them does.
+   * Like {@link #verifyStreams}, but starts at the release's own snapshots, skips the segments
+   * under earlier pins, and returns the snapshots that are due, for the caller to store. A stream
+   * that has migrated away from its preparation's logic version is not replayed.
    *
    * @param baselineByHead as in {@link #verifyStreams}
    */

@@ -86,7 +86,7 @@ final class PartitionStandby {
   void followPartition() throws InterruptedException {
     while (!stopped) {
       try {
-        ReadChangesRequest.Builder request = loadDeployments();
+        ReadChangesRequest.Builder request = readDeployments();
         while (!stopped) {
           long startNanos = service.environment.getNanoTime();
           if (request.getStreamTypesCount() > 0) {
@@ -103,8 +103,8 @@ final class PartitionStandby {
     }
   }
 
-  /** Loads the current releases, and returns a request for the changes that follow. */
-  private ReadChangesRequest.Builder loadDeployments() {
+  /** Reads the shadow releases, and returns a request for the changes that follow. */
+  private ReadChangesRequest.Builder readDeployments() {
     PartitionState state = Futures.await(replica.getPartitionState(groupId));
     var request =
         ReadChangesRequest.newBuilder()
@@ -125,7 +125,6 @@ final class PartitionStandby {
             .forEach(
                 version -> shadowsByRelease.put(version.getRelease(), version.getShadowRelease()));
       }
-      listReleases(deployment.getCurrentRelease()).forEach(service.releases::getRelease);
     }
     return request;
   }
@@ -264,7 +263,9 @@ final class PartitionStandby {
 
   /** Only a stream's owner may park it. Any other failure must keep the round from passing. */
   private static void skipStream(Activity activity, PinlogException error) {
-    if (!HistoryReplayer.isReplayFailure(error) && error.getCode() != ErrorCode.NOT_FOUND) {
+    if (!HistoryReplayer.isReplayFailure(error)
+        && error.getCode() != ErrorCode.NOT_FOUND
+        && error.getCode() != ErrorCode.STREAM_DELETED) {
       throw error;
     }
     LOG.debug("The standby skips stream {}", activity.streamId(), error);
