@@ -67,8 +67,8 @@ public final class LeadershipPolicy {
   private boolean hasServed;
 
   public LeadershipPolicy(long nowMillis) {
-    offers = new PartitionOffers(nowMillis);
     requests = new PartitionRequests(nowMillis);
+    offers = new PartitionOffers(requests::recordShedding, nowMillis);
     lowDelayStartMillis = nowMillis;
     retentionEndMillis = nowMillis + RETENTION_MILLIS;
   }
@@ -120,6 +120,7 @@ public final class LeadershipPolicy {
         if (group.isBusy()) {
           lowDelayStartMillis = nowMillis;
           requests.recordGain();
+          offers.recordGain();
         }
       }
     }

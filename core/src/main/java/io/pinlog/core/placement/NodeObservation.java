@@ -33,6 +33,9 @@ public record NodeObservation(
 
   private static final long MIN_BUSY_ENTRIES_PER_SECOND = 5;
 
+  /** A saturated leader commits few entries, but large ones. */
+  private static final long MIN_BUSY_BYTES_PER_SECOND = 16 << 10;
+
   /**
    * One local replica.
    *
@@ -60,7 +63,9 @@ public record NodeObservation(
 
     boolean isBusy() {
       return isPartition()
-          && (entriesPerSecond == UNKNOWN_RATE || entriesPerSecond >= MIN_BUSY_ENTRIES_PER_SECOND);
+          && (entriesPerSecond == UNKNOWN_RATE
+              || entriesPerSecond >= MIN_BUSY_ENTRIES_PER_SECOND
+              || bytesPerSecond >= MIN_BUSY_BYTES_PER_SECOND);
     }
   }
 
@@ -82,6 +87,11 @@ public record NodeObservation(
 
   LeadershipReport getLeaderReport(HostedGroup group) {
     return getReport(group.status().leaderId());
+  }
+
+  /** Like {@link HostedGroup#isBusy} for a follower, which accepts no commands itself. */
+  boolean isFollowedGroupBusy(HostedGroup group) {
+    return group.isBusy() || getReportedLoad(group) >= MIN_BUSY_BYTES_PER_SECOND;
   }
 
   boolean isLeaderOverloaded(HostedGroup group) {

@@ -19,6 +19,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** The leader's half of the {@link LeadershipPolicy}: it offers groups and grants requests. */
@@ -33,20 +34,28 @@ final class PartitionOffers {
   /**
    * The last sample of an overload, which is {@code persistent} if the one before was no higher.
    */
-  private record Overload(long timeMillis, long delayMillis, boolean persistent) {}
+  private record Overload(
+      long startMillis, long timeMillis, long delayMillis, boolean persistent) {}
 
   private final MoveBackoff saturation =
       new MoveBackoff(MIN_SATURATION_MILLIS, MAX_SATURATION_MILLIS);
   private final Map<Integer, MoveBackoff> grantBackoffs = new HashMap<>();
   private final Map<Integer, Long> leavingSinceMillis = new HashMap<>();
   private final LeaderSuccessors successors;
+  private final LongConsumer sheddingListener;
   private long saturationLoad;
   private long nextBusyReturnMillis;
   private @Nullable Overload overload;
 
-  PartitionOffers(long nowMillis) {
+  /** {@code sheddingListener} gets the time at which the node sheds a partition. */
+  PartitionOffers(LongConsumer sheddingListener, long nowMillis) {
+    this.sheddingListener = sheddingListener;
     successors = new LeaderSuccessors(nowMillis);
     nextBusyReturnMillis = nowMillis;
+  }
+
+  void recordGain() {
+    overload = null;
   }
 
   boolean isSaturated(long nowMillis) {
@@ -115,7 +124,7 @@ final class PartitionOffers {
             && node.getReport(preferredId).getState() == LeadershipState.LEADERSHIP_SATURATED;
     // Release 0.1.0 requests all its groups at once.
     if ((!group.isBusy()
-            || (nowMillis >= nextBusyReturnMillis && (!overloadsBoth || mustShed(node))))
+            || (nowMillis >= nextBusyReturnMillis && (!overloadsBoth || mustShed(node, nowMillis))))
         && tryGrantRequest(node, group, preferredId, nowMillis)) {
       if (group.isBusy()) {
         nextBusyReturnMillis = nowMillis + OBSERVATION_MILLIS;
@@ -133,7 +142,7 @@ final class PartitionOffers {
           node.listTargetIds(group),
           "its standby is ready to replace this node",
           nowMillis);
-    } else if (offer == OFFER_OPTIONAL && mustShed(node)) {
+    } else if (offer == OFFER_OPTIONAL && mustShed(node, nowMillis)) {
       String reason = "work waits for %d ms on this node".formatted(node.delayMillis());
       Optional<Transfer> transfer =
           grantAnyRequest(node, group, listShedTargetIds(node, group), reason, nowMillis);
@@ -191,8 +200,15 @@ final class PartitionOffers {
         .map(MoveStep::nodeId);
   }
 
-  private boolean mustShed(NodeObservation node) {
-    return overload != null && overload.persistent() && node.delayMillis() >= OVERLOAD_DELAY_MILLIS;
+  /**
+   * A delay that is longer than this overload came with a partition, so the node gets as long to
+   * drain it.
+   */
+  private boolean mustShed(NodeObservation node, long nowMillis) {
+    return overload != null
+        && overload.persistent()
+        && node.delayMillis() >= OVERLOAD_DELAY_MILLIS
+        && node.delayMillis() - OVERLOAD_DELAY_MILLIS <= nowMillis - overload.startMillis();
   }
 
   private void sampleOverload(long delayMillis, long nowMillis) {
@@ -202,6 +218,7 @@ final class PartitionOffers {
           delayMillis < OVERLOAD_DELAY_MILLIS
               ? null
               : new Overload(
+                  previous == null ? nowMillis : previous.startMillis(),
                   nowMillis,
                   delayMillis,
                   previous != null && delayMillis >= previous.delayMillis());
@@ -240,6 +257,7 @@ final class PartitionOffers {
   private void recordSaturation(NodeObservation node, long nowMillis) {
     overload = null;
     saturationLoad = node.sumLedLoads();
+    sheddingListener.accept(nowMillis);
     saturation.recordMove(SATURATION_BACKOFF_FACTOR, nowMillis);
   }
 }

@@ -33,6 +33,11 @@ final class PartitionRequests {
   /** After a pause or a network partition, the node must first catch up, and its peers drain. */
   private static final long LOSS_DELAY_MILLIS = 5_000;
 
+  /**
+   * Until the backlog that moved with a shed partition has drained, no rate or delay is typical.
+   */
+  private static final long SHEDDING_DELAY_MILLIS = 30_000;
+
   /** Nodes that share a machine sample the same CPU use at different times. */
   private static final int CPU_TOLERANCE_PERCENT = 5;
 
@@ -50,10 +55,16 @@ final class PartitionRequests {
   private final Map<Integer, Long> passingSinceMillis = new HashMap<>();
   private List<Integer> standbyGroupIds = List.of();
   private long nextTrialMillis;
+  private long nextRequestMillis;
   private @Nullable Trial trial;
 
   PartitionRequests(long nowMillis) {
     nextTrialMillis = nowMillis;
+    nextRequestMillis = nowMillis;
+  }
+
+  void recordShedding(long nowMillis) {
+    nextRequestMillis = nowMillis + SHEDDING_DELAY_MILLIS;
   }
 
   void recordLoss(long nowMillis) {
@@ -75,7 +86,10 @@ final class PartitionRequests {
     List<HostedGroup> required = new ArrayList<>();
     List<HostedGroup> optional = new ArrayList<>();
     for (HostedGroup group : listOfferedGroups(node, report.getState())) {
-      if (!group.isBusy()) {
+      if (nowMillis < nextRequestMillis && group.isPartition()) {
+        continue;
+      }
+      if (!node.isFollowedGroupBusy(group)) {
         report.addRequestedGroupIds(group.getId());
       } else if (!wouldSaturateNode(node, group, report)) {
         (node.getOffer(group) == OFFER_REQUIRED ? required : optional).add(group);

@@ -158,11 +158,22 @@ final class LeadershipPolicyTest {
   void shedPartitionReturnsAsSoonAsTheLoadHasFallen() {
     loads.putAll(Map.of(3, 100_000L, 6, 100_000L, 9, 100_000L));
     shedOnePartition(A);
-    runFor(10_000);
+    runFor(40_000);
     assertThat(moves).isEmpty();
     loads.replaceAll((_, load) -> load / 2);
     runFor(2_000);
     assertThat(moves).extracting(Move::targetId).containsExactly(A);
+  }
+
+  @Test
+  void backlogThatMovesWithAShedPartitionNeitherReturnsItNorMovesItOn() {
+    shedOnePartition(A);
+    cpuPercents.put(A, 20);
+    delays.put(requireNonNull(leaderIds.get(9)), 10_000L);
+    loads.putAll(Map.of(3, 100_000L, 6, 100_000L, 9, 100_000L));
+    entriesPerSecond = 1;
+    runFor(9_000);
+    assertThat(moves).isEmpty();
   }
 
   @Test

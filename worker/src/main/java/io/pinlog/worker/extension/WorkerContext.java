@@ -104,7 +104,7 @@ public interface WorkerContext {
       boolean urgent,
       BiFunction<StreamHead, HydratedState, T> inspection);
 
-  /** The arguments of {@link #prepareStream}. */
+  /** The arguments of {@link #prepareStreams}. */
   record Preparation(String streamId, int logicVersion, ByteString release) {
     public static List<Preparation> createAll(List<StreamHead> heads, VersionReleases targets) {
       return heads.stream()

@@ -35,7 +35,7 @@ final class ModelCluster {
 
   ModelCluster(Scheduler scheduler) {
     this.scheduler = scheduler;
-    loadCost = CpuModel.STEP_COST * scheduler.random.nextDouble(0.2, 2);
+    loadCost = CpuModel.STEP_COST * scheduler.random.nextDouble(0.2, 8);
     int nodeCount = scheduler.random.nextInt(REPLICA_COUNT, MAX_NODE_COUNT + 1);
     for (long nodeId = 1; nodeId <= nodeCount; nodeId++) {
       nodes.add(new ModelNode(nodeId, scheduler.random.nextDouble(0.5, 1), this));
