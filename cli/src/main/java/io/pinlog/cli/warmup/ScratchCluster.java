@@ -11,8 +11,11 @@ import io.pinlog.server.node.NodeConfig;
 import io.pinlog.server.node.NodeServer;
 import io.pinlog.server.security.NodeSecurity;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.net.InetAddress;
 import java.net.ServerSocket;
+import java.net.Socket;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -30,6 +33,8 @@ final class ScratchCluster implements AutoCloseable {
 
   /** Small, so that stores flush and merge, and rehydration reads files. */
   private static final long MEMORY_BYTES = 64 << 20;
+
+  private static final int HEALTH_CHECK_TIMEOUT_MS = 30_000;
 
   private final Path directory;
   private final @Nullable NodeSecurity security;
@@ -86,6 +91,21 @@ final class ScratchCluster implements AutoCloseable {
     nodes.get(1 - leaderIndex).getClusterNode().setLeadershipEligible(true);
     nodes.get(leaderIndex).getClusterNode().setLeadershipEligible(false);
     leaderIndex = 1 - leaderIndex;
+  }
+
+  /**
+   * A process's first HTTP request loads classes on an I/O thread, which stalls steps for up to a
+   * second on one core.
+   */
+  void sendHealthCheck() throws IOException {
+    HostAndPort address = HostAndPort.fromString(getFirstAddress());
+    try (Socket socket = new Socket(InetAddress.getLoopbackAddress(), address.getPort())) {
+      socket.setSoTimeout(HEALTH_CHECK_TIMEOUT_MS);
+      String request =
+          "GET /health/ready HTTP/1.1\r\nHost: " + address + "\r\nConnection: close\r\n\r\n";
+      socket.getOutputStream().write(request.getBytes(StandardCharsets.US_ASCII));
+      socket.getInputStream().transferTo(OutputStream.nullOutputStream());
+    }
   }
 
   void restartFirstNode() throws IOException {

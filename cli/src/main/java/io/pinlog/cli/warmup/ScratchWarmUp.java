@@ -100,6 +100,7 @@ public final class ScratchWarmUp implements WarmUp {
         ScratchCluster cluster =
             new ScratchCluster(directory, security, launcher, REQUEST_TIMEOUT)) {
       cluster.startNodes();
+      cluster.sendHealthCheck();
       ScratchLoad load = new ScratchLoad(cluster);
       load.deployRelease(directory.resolve("release.jar"));
       boolean settled = false;

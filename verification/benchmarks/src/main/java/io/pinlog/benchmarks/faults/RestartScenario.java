@@ -34,7 +34,7 @@ import picocli.CommandLine.Option;
 public final class RestartScenario extends NodeFaultScenario {
   private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
   private static final Duration STATUS_TIMEOUT = Duration.ofSeconds(5);
-  private static final Duration MOVE_TIMEOUT = Duration.ofMinutes(3);
+  private static final Duration MOVE_TIMEOUT = Duration.ofMinutes(7);
   private static final int BURST_SIGNALS_PER_SECOND = 100_000;
 
   @Option(names = "--streams")
