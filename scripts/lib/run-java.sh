@@ -32,7 +32,7 @@ run_java() {
     io.pinlog.cli.Main*) java_options=(-XX:TieredStopAtLevel=1 "${java_options[@]}") ;;
   esac
   if [ "$class_path" = "$node_class_path" ] && [ -r "$aot_cache_file" ]; then
-    java_options=(-XX:AOTCache="$aot_cache_file" "@$options_directory/cache.options" "${java_options[@]}")
+    java_options=(-XX:AOTCache="$aot_cache_file" -Xlog:aot=off "${java_options[@]}")
   fi
   # The JVM decodes arguments and paths with the locale's charset.
   [[ $(locale charmap 2>/dev/null) == UTF-8 ]] || export LC_ALL=C.UTF-8

@@ -35,11 +35,12 @@ public final class JvmOptions {
     findCacheFile()
         .filter(Files::exists)
         .ifPresent(
-            file -> {
-              command.addAll(
-                  List.of("-XX:AOTCache=" + file, "-D" + CACHE_FILE_PROPERTY + "=" + file));
-              command.addAll(readOptions("cache"));
-            });
+            file ->
+                command.addAll(
+                    List.of(
+                        "-XX:AOTCache=" + file,
+                        "-Xlog:aot=off",
+                        "-D" + CACHE_FILE_PROPERTY + "=" + file)));
     return command;
   }
 

@@ -1,7 +1,7 @@
 package io.pinlog.cli.warmup;
 
 import com.google.common.collect.Lists;
-import com.google.common.io.MoreFiles;
+import com.google.common.util.concurrent.Uninterruptibles;
 import io.pinlog.api.JvmOptions;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
@@ -14,7 +14,6 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
-import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -35,9 +34,15 @@ public final class Precompiler {
 
   private static final Duration POLL_INTERVAL = Duration.ofMillis(10);
   private static final Duration TIMEOUT = Duration.ofSeconds(15);
-  private static final Path THREAD_DIRECTORY = Path.of("/proc/self/task");
-  private static final Pattern COMPILER_THREAD_STATE =
-      Pattern.compile("\\((?:C1 CompilerThre|Training replay)\\) (.)");
+
+  /**
+   * A restart's backlog makes thousands of methods hot at once. While C2's queue is long, the JVM
+   * also keeps them in unprofiled C1 code.
+   */
+  private static final Duration CONFINEMENT_DURATION =
+      Duration.ofSeconds(10);
+
+  private static final Duration CONFINEMENT_INTERVAL = Duration.ofMillis(200);
 
   // Neither matches a hidden class, which has no name to be loaded by.
   private static final Pattern INITIALIZED_CLASS = Pattern.compile("Initializing '([\\w$/]+)'");
@@ -75,6 +80,7 @@ public final class Precompiler {
       return;
     }
     long startNanos = System.nanoTime();
+    CompilerThreads compilers = new CompilerThreads();
     try {
       List<String> classNames = new ArrayList<>(Files.readAllLines(listFile.get()));
       classNames.removeIf(name -> role.unusedPrefix.matcher(name).lookingAt());
@@ -82,9 +88,8 @@ public final class Precompiler {
         for (String className : batch) {
           Class.forName(className);
         }
-        List<Path> threads = listCompilerThreads();
-        while (threads.stream().anyMatch(thread -> readCompilerState(thread).equals("R"))
-            && System.nanoTime() - startNanos < TIMEOUT.toNanos()) {
+        compilers.confineOptimizers();
+        while (compilers.isFirstTierBusy() && System.nanoTime() - startNanos < TIMEOUT.toNanos()) {
           Thread.sleep(POLL_INTERVAL);
         }
       }
@@ -97,6 +102,7 @@ public final class Precompiler {
       LOG.warn(
           "Cannot precompile from {}; run `pinlog optimize`: {}", listFile.get(), e.toString());
     }
+    Thread.ofPlatform().name("pinlog-compilers").daemon().start(() -> confineOptimizers(compilers));
   }
 
   /** Returns the file with the classes to initialize, one per line. */
@@ -131,24 +137,11 @@ public final class Precompiler {
         .toList();
   }
 
-  /**
-   * Returns nothing without Linux's {@code /proc}; compilation then continues in the background.
-   */
-  private static List<Path> listCompilerThreads() throws IOException {
-    return Files.isDirectory(THREAD_DIRECTORY)
-        ? MoreFiles.listFiles(THREAD_DIRECTORY).stream()
-            .filter(thread -> !readCompilerState(thread).isEmpty())
-            .toList()
-        : List.of();
-  }
-
-  /** Returns the scheduler state of a compiler thread, or "" for another or an exited thread. */
-  private static String readCompilerState(Path thread) {
-    try {
-      Matcher state = COMPILER_THREAD_STATE.matcher(Files.readString(thread.resolve("stat")));
-      return state.find() ? state.group(1) : "";
-    } catch (IOException e) {
-      return "";
+  private static void confineOptimizers(CompilerThreads compilers) {
+    for (long count = CONFINEMENT_DURATION.dividedBy(CONFINEMENT_INTERVAL); count > 0; count--) {
+      Uninterruptibles.sleepUninterruptibly(CONFINEMENT_INTERVAL);
+      compilers.confineOptimizers();
     }
+    compilers.releaseOptimizers();
   }
 }

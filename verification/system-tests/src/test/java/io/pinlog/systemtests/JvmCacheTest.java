@@ -3,6 +3,7 @@ package io.pinlog.systemtests;
 import static io.pinlog.client.Futures.await;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.io.MoreFiles;
 import io.pinlog.api.JvmOptions;
 import io.pinlog.client.DeployClient;
 import io.pinlog.client.PinlogClient;
@@ -15,10 +16,15 @@ import io.pinlog.local.load.CounterWorkload;
 import io.pinlog.local.load.LoadGenerator;
 import io.pinlog.local.load.StoreHistoryReader;
 import io.pinlog.local.load.Violations;
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import org.awaitility.Awaitility;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -77,6 +83,22 @@ class JvmCacheTest {
       }
       assertThat(violations.getDescriptions()).isEmpty();
       assertThat(node.getLogFile()).content().doesNotContain("Cannot precompile");
+      for (ProcessHandle process : node.listProcesses()) {
+        Awaitility.await("release of the C2 threads")
+            .atMost(Duration.ofMinutes(1))
+            .ignoreExceptionsInstanceOf(IOException.class)
+            .until(() -> readAffinities(process).size() == 1);
+      }
     }
+  }
+
+  private static Set<String> readAffinities(ProcessHandle process) throws IOException {
+    Set<String> affinities = new HashSet<>();
+    for (Path thread : MoreFiles.listFiles(Path.of("/proc/" + process.pid() + "/task"))) {
+      Files.readAllLines(thread.resolve("status")).stream()
+          .filter(line -> line.startsWith("Cpus_allowed:"))
+          .forEach(affinities::add);
+    }
+    return affinities;
   }
 }

@@ -41,7 +41,7 @@ public final class HandlerMain {
   /** The worker's options that affect user code. A management port cannot be bound twice. */
   private static final Pattern INHERITED_OPTION =
       Pattern.compile(
-          "(-D(?!com\\.sun\\.management)|--|-Xss|-Xlog:aot|-XX:AOTCache=|-XX:Tier2|-XX:-OmitStackTrace).*");
+          "(-D(?!com\\.sun\\.management)|--|-Xss|-Xlog:aot|-XX:AOTCache=|-XX:-OmitStackTrace).*");
 
   private static final int MAX_ADDED_CARRIERS = 4;
   private static final int MAX_RESPONSE_BYTES = 64 << 20;
@@ -97,6 +97,8 @@ public final class HandlerMain {
         List.of(
             "-Xmx" + (runtime.maxMemory() >> 20) + "m",
             "-Xms16m",
+            // Otherwise starting the process alone sends hundreds of methods to C2.
+            "-XX:Tier2InvokeNotifyFreqLog=16",
             "-XX:+UseSerialGC",
             "-XX:+ExitOnOutOfMemoryError",
             "-XX:ActiveProcessorCount=" + Math.max(1, runtime.availableProcessors() / 2)));
