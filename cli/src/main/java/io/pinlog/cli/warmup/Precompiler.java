@@ -39,8 +39,7 @@ public final class Precompiler {
    * A restart's backlog makes thousands of methods hot at once. While C2's queue is long, the JVM
    * also keeps them in unprofiled C1 code.
    */
-  private static final Duration CONFINEMENT_DURATION =
-      Duration.ofSeconds(10);
+  private static final Duration CONFINEMENT_DURATION = Duration.ofSeconds(10);
 
   private static final Duration CONFINEMENT_INTERVAL = Duration.ofMillis(200);
 
