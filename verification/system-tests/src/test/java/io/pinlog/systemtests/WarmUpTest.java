@@ -43,6 +43,9 @@ class WarmUpTest {
       assertThat(waitUntil(() -> node.readLogTail(100).contains("Warming up"), TIMEOUT)).isTrue();
       assertThat(node.isReady()).isFalse();
       extension.getCluster().waitUntilHealthy();
+      assertThat(waitUntil(() -> node.readLogTail(100).contains("Acquired"), TIMEOUT))
+          .as("a standby keeps up, so that a busy partition returns")
+          .isTrue();
       load.auditHistories(new StoreHistoryReader(client));
     }
 
