@@ -218,6 +218,10 @@ public final class HistoryReplayer {
           ? new HydratedState(release.getId(), instance, snapshot.getState().size())
           : null;
     } catch (PinlogException e) {
+      if (e.isRetryable()) {
+        // The application has used its share of CPU time, and a replay would use more.
+        throw e;
+      }
       LOG.warn(
           "Stream {}: replaying without its snapshot: {}", snapshot.getStreamId(), e.getMessage());
       return null;

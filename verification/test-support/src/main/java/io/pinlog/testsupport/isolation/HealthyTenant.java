@@ -65,6 +65,16 @@ final class HealthyTenant implements AutoCloseable {
     return latenciesMs.stream().map(Futures::await).sorted().toList();
   }
 
+  /** Forgets the delays of the signals and timers so far. */
+  void resetDelays() {
+    maxSendDelayMs = 0;
+    Payload reset = TenantRelease.createCommand("reset", 0, "");
+    IntStream.range(0, STREAM_COUNT)
+        .mapToObj(index -> workflows.sendSignal(streamType + "/" + index, "reset", reset))
+        .toList()
+        .forEach(Futures::await);
+  }
+
   /** Returns the longest time by which this process has sent a signal late. */
   long getMaxSendDelayMs() {
     return maxSendDelayMs;

@@ -66,6 +66,7 @@ public record IsolationTrial(
       Path fix = buildRelease(faultyType, false);
       healthy.measureSteps(
           new CompletableFuture<>().completeOnTimeout(true, warmUpSeconds, TimeUnit.SECONDS));
+      healthy.resetDelays();
       FaultyTenant faulty =
           new FaultyTenant(
               faultyClient, addresses, faultyType, sizePercent, duration.plus(DEPLOY_OVERLAP));

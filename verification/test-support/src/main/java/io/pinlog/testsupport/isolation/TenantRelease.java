@@ -50,6 +50,7 @@ final class TenantRelease {
             case "grow" -> {
               for (long index = 0; IS_FAULTY && index < command.value(); index++) state.items.add(new ArrayList<>());
             }
+            case "reset" -> state.maxDelayMs = 0;
             case "failed" -> {}
             case "timers" -> {
               for (int index = Integer.parseInt(command.text()); index > 0; index--) {
