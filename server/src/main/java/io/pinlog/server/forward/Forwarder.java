@@ -50,6 +50,7 @@ import io.pinlog.client.StreamPager;
 import io.pinlog.client.VersionCounts;
 import io.pinlog.client.WorkflowClient;
 import io.pinlog.server.limits.MemoryBudget;
+import io.pinlog.server.limits.RequestBudgets;
 import java.time.Duration;
 import java.util.List;
 import java.util.UUID;
@@ -70,8 +71,14 @@ public final class Forwarder {
   private final RequestExecutor executor;
   private final MemoryBudget budget;
   private final MemoryBudget subscriptionBudget;
+  private final RequestBudgets pacing;
 
-  Forwarder(PinlogClient executor, MemoryBudget budget, MemoryBudget subscriptionBudget) {
+  Forwarder(
+      PinlogClient executor,
+      MemoryBudget budget,
+      MemoryBudget subscriptionBudget,
+      RequestBudgets pacing) {
+    this.pacing = pacing;
     this.executor = executor;
     this.subscriptionBudget = subscriptionBudget;
     deploys = new DeployClient(executor);
@@ -146,7 +153,7 @@ public final class Forwarder {
   }
 
   public SubscriptionReader openSubscription(SubscribeRequest request) {
-    return new SubscriptionReader(executor, subscriptionBudget, request);
+    return new SubscriptionReader(executor, subscriptionBudget, pacing, request);
   }
 
   /** Returns when the rollout has ended. */

@@ -9,6 +9,7 @@ import io.pinlog.api.v1.Identity;
 import io.pinlog.api.v1.TokenRole;
 import io.pinlog.client.PinlogClient;
 import io.pinlog.server.limits.MemoryBudget;
+import io.pinlog.server.limits.RequestBudgets;
 import io.pinlog.server.security.AccessControl;
 import io.pinlog.server.security.Identities;
 import java.nio.file.Path;
@@ -28,6 +29,7 @@ public final class ForwarderFactory {
       AccessControl access,
       MemoryBudget forwardingBudget,
       MemoryBudget subscriptionBudget,
+      RequestBudgets pacing,
       Path spoolDirectory) {
     this.spoolDirectory = spoolDirectory;
     forwarders =
@@ -40,7 +42,8 @@ public final class ForwarderFactory {
                             client.withInterceptor(
                                 executor -> access.restrictExecutor(caller, executor)),
                             forwardingBudget,
-                            subscriptionBudget)));
+                            subscriptionBudget,
+                            pacing)));
   }
 
   public Forwarder getForwarder(Identity caller) {

@@ -4,14 +4,17 @@ import io.pinlog.api.PinlogException;
 import io.pinlog.api.RequestExecutor;
 import io.pinlog.api.SerializedRecords;
 import io.pinlog.api.v1.ErrorCode;
+import io.pinlog.api.v1.ReadChangesRequest;
 import io.pinlog.api.v1.ReadChangesResponse;
 import io.pinlog.api.v1.Request;
 import io.pinlog.api.v1.Response;
 import io.pinlog.api.v1.StreamChange;
 import io.pinlog.api.v1.SubscribeRequest;
 import io.pinlog.api.v1.SubscriptionPage;
+import io.pinlog.client.Futures;
 import io.pinlog.client.Subscription;
 import io.pinlog.server.limits.MemoryBudget;
+import io.pinlog.server.limits.RequestBudgets;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -30,6 +33,7 @@ public final class SubscriptionReader implements AutoCloseable {
   private static final Duration SCAN_TIMEOUT = Duration.ofSeconds(5);
 
   private final MemoryBudget budget;
+  private final RequestBudgets pacing;
   private final RequestExecutor executor;
   private final boolean upcast;
   private MeteredExecutor metered = new MeteredExecutor();
@@ -38,7 +42,10 @@ public final class SubscriptionReader implements AutoCloseable {
 
   /** Opens the subscription. Blocks. */
   public SubscriptionReader(
-      RequestExecutor executor, MemoryBudget budget, SubscribeRequest request) {
+      RequestExecutor executor,
+      MemoryBudget budget,
+      RequestBudgets pacing,
+      SubscribeRequest request) {
     List<String> types = request.getStreamTypesList();
     List<String> checkpointTypes = request.getCheckpoint().getStreamTypesList();
     if (request.hasCheckpoint() && !types.isEmpty() && !types.equals(checkpointTypes)) {
@@ -47,6 +54,7 @@ public final class SubscriptionReader implements AutoCloseable {
           "Expected the checkpoint's stream types %s, found %s".formatted(checkpointTypes, types));
     }
     this.budget = budget;
+    this.pacing = pacing;
     this.executor = executor;
     upcast = request.getUpcast();
     subscription =
@@ -120,11 +128,38 @@ public final class SubscriptionReader implements AutoCloseable {
   /** Charges the pages of one {@link Subscription}. */
   private final class MeteredExecutor implements RequestExecutor {
     private long chargedBytes;
-    private boolean closed;
+    private volatile boolean closed;
 
     @Override
     public CompletableFuture<Response> execute(Request query) {
-      return executor.execute(query).thenApply(this::chargeResponse);
+      if (!query.getStoreQuery().hasReadChanges()) {
+        return executor.execute(query).thenApply(this::chargeResponse);
+      }
+      ReadChangesRequest read = query.getStoreQuery().getReadChanges();
+      String readKey =
+          read.getCursor().getSlots().getStart() + "/" + read.getStreamTypesList().hashCode();
+      CompletableFuture<Response> page =
+          pacing.isReadLarge(readKey)
+              ? CompletableFuture.supplyAsync(
+                  () ->
+                      pacing.executeRead(
+                          readKey, () -> readUnlessClosed(query), Response::getSerializedSize),
+                  Thread::startVirtualThread)
+              : executor
+                  .execute(query)
+                  .thenApply(
+                      response -> {
+                        pacing.recordRead(readKey, response.getSerializedSize());
+                        return response;
+                      });
+      return page.thenApply(this::chargeResponse);
+    }
+
+    private Response readUnlessClosed(Request query) {
+      if (closed) {
+        throw new PinlogException(ErrorCode.UNAVAILABLE, "The subscription is closed");
+      }
+      return Futures.await(executor.execute(query));
     }
 
     synchronized void releaseCharge() {

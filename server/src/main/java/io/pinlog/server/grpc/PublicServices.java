@@ -8,10 +8,12 @@ import io.grpc.stub.ServerCalls;
 import io.grpc.stub.StreamObserver;
 import io.netty.channel.Channel;
 import io.pinlog.api.PinlogException;
+import io.pinlog.api.StreamIds;
 import io.pinlog.api.v1.ClusterServiceGrpc;
 import io.pinlog.api.v1.DeployServiceGrpc;
 import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.api.v1.ProjectionServiceGrpc;
+import io.pinlog.api.v1.ReadStreamRequest;
 import io.pinlog.api.v1.ReleaseManifest;
 import io.pinlog.api.v1.RetentionServiceGrpc;
 import io.pinlog.api.v1.RetentionStatusList;
@@ -195,7 +197,13 @@ public final class PublicServices {
         () -> {
           try {
             R response =
-                budgets.executeRequest(request.getSerializedSize(), () -> operation.apply(request));
+                request instanceof ReadStreamRequest read
+                    ? budgets.executeRead(
+                        StreamIds.getType(read.getStreamId()),
+                        () -> operation.apply(request),
+                        Message::getSerializedSize)
+                    : budgets.executeRequest(
+                        request.getSerializedSize(), () -> operation.apply(request));
             chargeResponse(response.getSerializedSize(), channel, connectionBudget, ended);
             call.onNext(response);
             call.onCompleted();

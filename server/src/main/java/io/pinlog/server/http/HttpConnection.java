@@ -15,6 +15,7 @@ import io.netty.handler.codec.http.DefaultLastHttpContent;
 import io.netty.handler.codec.http.FullHttpResponse;
 import io.netty.handler.codec.http.HttpContent;
 import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpObject;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpResponseStatus;
@@ -33,6 +34,7 @@ import io.pinlog.server.limits.StallTimer;
 import io.pinlog.server.security.NodeSecurity;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -178,10 +180,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
       context.channel().config().setAutoRead(false);
       Thread.startVirtualThread(
           () -> {
-            FullHttpResponse response =
-                budgets.executeRequest(
-                    admitted.upload() == null ? completeBody.size() : 0,
-                    () -> routes.executeRequest(admitted, completeBody));
+            FullHttpResponse response = executeRequest(admitted, completeBody);
             admitted.closeUpload();
             context.executor().execute(() -> writeResponse(context, admitted.head(), response));
           });
@@ -192,6 +191,18 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
     } else if (body.size() >= SPOOL_CHUNK_BYTES) {
       spoolBody(context, admitted.upload());
     }
+  }
+
+  /** Blocks. */
+  private FullHttpResponse executeRequest(AdmittedRequest admitted, ByteString completeBody) {
+    Supplier<FullHttpResponse> operation = () -> routes.executeRequest(admitted, completeBody);
+    String readType =
+        admitted.head().method().equals(HttpMethod.GET)
+            ? LargeBodyPacer.findStreamType(admitted.head())
+            : "";
+    return readType.isEmpty()
+        ? budgets.executeRequest(admitted.upload() == null ? completeBody.size() : 0, operation)
+        : budgets.executeRead(readType, operation, response -> response.content().readableBytes());
   }
 
   /** Stops reading until the buffered part of the body is on disk. */

@@ -31,6 +31,12 @@ final class LargeBodyPacer {
     this.channel = channel;
   }
 
+  /** Returns an empty string if the path names no stream. */
+  static String findStreamType(HttpRequest head) {
+    Matcher matcher = STREAM_TYPE.matcher(head.uri());
+    return matcher.lookingAt() ? matcher.group(1) : "";
+  }
+
   /**
    * Reserves the whole body of a large request once its transfer has begun, so that an excess is
    * refused early. Throws {@code OVERLOADED}.
@@ -41,8 +47,7 @@ final class LargeBodyPacer {
     }
     long declaredBytes = HttpUtil.getContentLength(head, 0L);
     if (Math.max(declaredBytes, receivedBytes) >= RequestBudgets.MIN_PACED_BYTES) {
-      Matcher matcher = STREAM_TYPE.matcher(head.uri());
-      streamType = matcher.find() ? matcher.group(1) : "";
+      streamType = findStreamType(head);
       long bodyBytes = declaredBytes > 0 ? declaredBytes : Protocol.MAX_EVENT_BYTES;
       budgets.reserveShare(streamType, bodyBytes);
       reservedBytes = bodyBytes;

@@ -1,5 +1,6 @@
 package io.pinlog.server.limits;
 
+import com.google.common.cache.CacheBuilder;
 import io.pinlog.api.PinlogException;
 import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.client.Futures;
@@ -9,18 +10,21 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
+import java.util.function.ToIntFunction;
 
 /**
- * Keeps the large requests of HTTP and the public gRPC services from delaying small ones. Small
- * messages have a budget of their own. Large requests are read at a bounded rate and take turns,
- * because every partition's commits queue behind their bytes on the same threads, connections and
- * disks. Thread-safe.
+ * Keeps the large requests and responses of HTTP and the public gRPC services from delaying small
+ * ones. Small messages have a budget of their own. Large requests are read at a bounded rate and
+ * take turns, because every partition's commits queue behind their bytes on the same threads,
+ * connections and disks. Thread-safe.
  */
 public final class RequestBudgets {
   /** A request of this size is large. */
   public static final int MIN_PACED_BYTES = 256 << 10;
 
   private static final int MAX_SMALL_BYTES = 64 << 10;
+  private static final int MAX_UNPACED_READ_BYTES = 2 << 20;
+  private static final int MAX_READ_KEY_COUNT = 4096;
   private static final int CORE_COUNT = Runtime.getRuntime().availableProcessors();
   private static final int MAX_EXECUTING_BYTES = Math.min(CORE_COUNT, 8) << 20;
 
@@ -36,6 +40,8 @@ public final class RequestBudgets {
   private final MemoryBudget smallBudget;
   private final MemoryBudget largeBudget;
   private final Semaphore executingBytes = new Semaphore(MAX_EXECUTING_BYTES, true);
+  private final Map<String, Integer> largeReadBytes =
+      CacheBuilder.newBuilder().maximumSize(MAX_READ_KEY_COUNT).<String, Integer>build().asMap();
 
   // Guarded by this.
   private final Map<String, Long> reservedBytesByType = new HashMap<>();
@@ -79,6 +85,34 @@ public final class RequestBudgets {
     long delayNanos = Math.max(0, nextReadNanos - nowNanos);
     nextReadNanos = nowNanos + delayNanos + byteCount * NANOS_PER_READ_BYTE;
     return delayNanos;
+  }
+
+  /** Returns whether recent reads with {@code readKey} have returned more than an ordinary page. */
+  public boolean isReadLarge(String readKey) {
+    return largeReadBytes.containsKey(readKey);
+  }
+
+  /** A few small responses end the pacing of {@code readKey}. */
+  public void recordRead(String readKey, int responseBytes) {
+    if (responseBytes <= MAX_UNPACED_READ_BYTES && !isReadLarge(readKey)) {
+      return;
+    }
+    largeReadBytes.compute(
+        readKey,
+        (_, previousBytes) -> {
+          int expectedBytes =
+              Math.max(responseBytes, previousBytes == null ? 0 : previousBytes / 8 * 7);
+          return expectedBytes > MAX_UNPACED_READ_BYTES ? expectedBytes : null;
+        });
+  }
+
+  /**
+   * Like {@link #executeRequest}, with the size that recent reads with {@code readKey} have had.
+   */
+  public <T> T executeRead(String readKey, Supplier<T> read, ToIntFunction<T> sizeFunction) {
+    T response = executeRequest(largeReadBytes.getOrDefault(readKey, 0), read);
+    recordRead(readKey, sizeFunction.applyAsInt(response));
+    return response;
   }
 
   /** Blocks for the turn of a request of {@code requestBytes}, and then runs {@code operation}. */

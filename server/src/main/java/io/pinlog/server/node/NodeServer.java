@@ -193,6 +193,7 @@ public final class NodeServer implements AutoCloseable {
             access,
             forwardingBudget,
             metrics.createBudget("subscriptions"),
+            requestBudgets,
             config.dataDirectory());
     services.addAll(new PublicServices(forwarders, requestBudgets).createServices());
     services.replaceAll(
