@@ -15,17 +15,23 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
 
-/** Every release of both account applications, and that of the tickets. Immutable. */
+/** Every release of both account applications, and those of the tickets. Immutable. */
 public final class AccountReleases {
   private final List<String> applications;
   private final String ticketApplication;
-  private final ByteString ticketJar;
+
+  /** Both make the same decisions. */
+  private final List<ByteString> ticketJars;
+
   private final Map<ByteString, AccountRelease> releasesById = new LinkedHashMap<>();
 
   /** Compiles the releases. Each application and its stream type end in {@code nameSuffix}. */
   public AccountReleases(String nameSuffix) {
     ticketApplication = "ticket" + nameSuffix;
-    ticketJar = compileTickets(ticketApplication);
+    ticketJars =
+        List.of(
+            compileTickets(ticketApplication, "state"),
+            compileTickets(ticketApplication, "new Open()"));
     applications = List.of("bank" + nameSuffix, "shop" + nameSuffix);
     for (String application : applications) {
       for (int version = 1; version <= AccountRelease.MAX_VERSION; version++) {
@@ -43,7 +49,7 @@ public final class AccountReleases {
 
   public List<ByteString> listJars() {
     return Stream.concat(
-            releasesById.values().stream().map(AccountRelease::jar), Stream.of(ticketJar))
+            releasesById.values().stream().map(AccountRelease::jar), ticketJars.stream())
         .toList();
   }
 
@@ -51,8 +57,8 @@ public final class AccountReleases {
     return ticketApplication;
   }
 
-  ByteString getTicketRelease() {
-    return Hashes.computeSha256(ticketJar.toByteArray());
+  ByteString getTicketRelease(int index) {
+    return Hashes.computeSha256(ticketJars.get(index % ticketJars.size()).toByteArray());
   }
 
   AccountRelease getRelease(ByteString releaseId) {
@@ -78,13 +84,14 @@ public final class AccountReleases {
         .toList();
   }
 
-  private static ByteString compileTickets(String application) {
+  private static ByteString compileTickets(String application, String finalState) {
     try {
       String source =
           Resources.toString(
               Resources.getResource(AccountReleases.class, "Ticket.java.txt"), UTF_8);
       return ByteString.copyFrom(
-          ReleaseCompiler.compileRelease(source.replace("$TYPE", application)));
+          ReleaseCompiler.compileRelease(
+              source.replace("$TYPE", application).replace("$FINAL_STATE", finalState)));
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

@@ -51,12 +51,14 @@ final class ApplicationOperator {
     deployRelease(1, Variant.ORIGINAL, DeployOptions.newBuilder());
   }
 
-  /** Deploys a release that has no account logic. */
+  /** Deploys a release that has no account logic, and finalizes its takeover. Neither may fail. */
   void deployOtherRelease(ByteString release) {
     requireCompletion(
         runRollout(
             "deploy",
-            RolloutRequest.newBuilder().setDeploy(DeployOptions.newBuilder().setRelease(release))));
+            RolloutRequest.newBuilder()
+                .setDeploy(DeployOptions.newBuilder().setRelease(release).setTakeover(true))));
+    requireCompletion(finalizeTakeover());
   }
 
   void runRandomOperation(RandomGenerator random) {

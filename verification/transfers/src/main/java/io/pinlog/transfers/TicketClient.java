@@ -30,6 +30,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 
@@ -55,6 +56,7 @@ final class TicketClient {
   private final StoreClient store;
   private final WorkflowClient workflows;
   private final RetentionClient retention;
+  private final AtomicInteger deployCount = new AtomicInteger();
 
   TicketClient(RunContext context, RequestExecutor executor) {
     this.context = context;
@@ -67,8 +69,7 @@ final class TicketClient {
   }
 
   void deployApplication() {
-    new ApplicationOperator(context, executor, application)
-        .deployOtherRelease(context.releases.getTicketRelease());
+    deployNextRelease();
     RetentionPolicy policy =
         environment
             .createPolicyTemplate()
@@ -76,6 +77,12 @@ final class TicketClient {
             .setClosedAfterMs(CLOSED_AFTER_MS)
             .build();
     context.retryRequest(() -> await(retention.setPolicy(policy)));
+  }
+
+  /** A takeover replays tickets that are being deleted. Calls must be serialized. */
+  void deployNextRelease() {
+    new ApplicationOperator(context, executor, application)
+        .deployOtherRelease(context.releases.getTicketRelease(deployCount.getAndIncrement()));
   }
 
   void runRandomScript(RandomGenerator random) {

@@ -106,6 +106,7 @@ public final class TransferWorkload {
     clients.addAll(
         Collections.nCopies(
             TICKET_CLIENT_COUNT, new Client("ticket client", 500, tickets::runRandomScript)));
+    clients.add(new Client("ticket operator", 10_000, _ -> tickets.deployNextRelease()));
     clients.add(new Client("ticket subscriber", 1_500, ticketConsumers::pollSubscription));
     return clients;
   }

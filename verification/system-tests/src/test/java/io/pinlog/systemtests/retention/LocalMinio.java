@@ -13,7 +13,7 @@ import java.util.List;
 import java.util.Map;
 import org.awaitility.Awaitility;
 
-/** An S3-compatible server on a loopback port, with one versioned bucket. */
+/** An S3-compatible server on a loopback port, with one bucket. */
 final class LocalMinio implements AutoCloseable {
   static final String BUCKET = "histories";
   private static final String USER = "test-user";
@@ -73,6 +73,9 @@ final class LocalMinio implements AutoCloseable {
         .atMost(Duration.ofMinutes(1))
         .ignoreExceptions()
         .until(() -> client.path(BUCKET).method(HttpMethod.PUT).response().isOk());
+  }
+
+  void enableVersioning() {
     client
         .path(BUCKET)
         .query("versioning", "")

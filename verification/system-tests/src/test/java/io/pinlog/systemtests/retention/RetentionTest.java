@@ -274,6 +274,10 @@ class RetentionTest {
     assertThat(await(retention.replayArchivedStream("uploaded/a")).getDigest())
         .isEqualTo(records.getLast().getDigest());
     await(retention.deleteWorkflow("uploaded/a"));
+    MINIO.enableVersioning();
+    tickets.closeTicket("c");
+    tickets.waitUntilDeleted("c", "ARCHIVED");
+    await(retention.deleteWorkflow("uploaded/c"));
     assertThat(MINIO.listKeys())
         .filteredOn(key -> key.endsWith(".gz"))
         .singleElement()
