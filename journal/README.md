@@ -56,6 +56,7 @@ Each entry records a decision, its options and its failed attempts. Its figures 
 | [Deciding a workflow signal in the receiver's log](delivery.md) | Holds |
 | [Isolation of applications](isolation.md) | Holds |
 | [Resetting workflows](reset.md) | Holds |
+| [Deleting streams: commands, policies and archives](retention.md) | Holds |
 | [Where projection rows live](projections.md) | Amended by [projection-consistency](projection-consistency.md) |
 | [Keeping consumers consistent with the logic](projection-consistency.md) | Holds |
 

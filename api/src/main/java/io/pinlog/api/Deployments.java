@@ -5,6 +5,7 @@ import io.pinlog.api.v1.ApplicationOwnership;
 import io.pinlog.api.v1.ApplicationState;
 import io.pinlog.api.v1.Deployment;
 import io.pinlog.api.v1.HandoffRequest;
+import io.pinlog.api.v1.ProjectionManifest;
 import io.pinlog.api.v1.SnapshotKey;
 import io.pinlog.api.v1.StreamTypeDeployment;
 import io.pinlog.api.v1.VersionAssignment;
@@ -146,5 +147,13 @@ public final class Deployments {
                 .orElse(0))
         .setNewOwner(newOwner)
         .setGeneration(stored.getDeployments(stored.getDeploymentsCount() - 1).getGeneration());
+  }
+
+  /** Returns whether two declarations of a projection share their stored rows. */
+  public static boolean haveSameRows(ProjectionManifest left, ProjectionManifest right) {
+    return left.toBuilder()
+        .setForgetsDeletedStreams(right.getForgetsDeletedStreams())
+        .build()
+        .equals(right);
   }
 }

@@ -86,6 +86,7 @@ public final class ProjectionDefinition {
             .setStreamType(annotation.type())
             .setVersion(annotation.version())
             .setJdbcSecret(annotation.jdbcSecret())
+            .setForgetsDeletedStreams(annotation.forgetsDeletedStreams())
             .build();
     constructor = UserCode.findConstructor(type);
     Class<?> sdkInterface = isJdbc ? JdbcProjector.class : Projector.class;

@@ -21,4 +21,11 @@ public @interface Projection {
 
   /** For a {@link JdbcProjector}: the name of the secret that holds its PostgreSQL JDBC URL. */
   String jdbcSecret() default "";
+
+  /**
+   * Declares that keyed rows need not include deleted streams. A partition split rebuilds the rows
+   * from the remaining records, so without this, a partition that has deleted a stream of the type
+   * never splits.
+   */
+  boolean forgetsDeletedStreams() default false;
 }

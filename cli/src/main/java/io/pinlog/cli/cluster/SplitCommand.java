@@ -51,7 +51,7 @@ public final class SplitCommand extends ClientCommand {
           ErrorCode.CONFLICT,
           "Cannot split group "
               + groupId
-              + ": it is being restored, or is a single bucket of an import that has not completed");
+              + ": it is being restored, is a single bucket of an import that has not completed, or has deleted streams of a keyed projection that does not declare forgetsDeletedStreams");
     }
     GroupInfo child = Splits.listHalves(parent).getLast();
     SlotRange slots = child.getSlots();

@@ -116,11 +116,12 @@ public final class PolicyCommand implements TopLevelCommand {
           .filter(
               projection ->
                   projection.getStreamType().equals(streamType)
-                      && projection.getJdbcSecret().isEmpty())
+                      && projection.getJdbcSecret().isEmpty()
+                      && !projection.getForgetsDeletedStreams())
           .forEach(
               projection ->
                   printProgress(
-                      "Projection %s will omit expired workflows after a rebuild, a partition split or a restore."
+                      "A rebuild of projection %s will omit expired workflows. Partitions that have deleted one no longer split, unless it declares forgetsDeletedStreams."
                           .formatted(projection.getName())));
     }
   }

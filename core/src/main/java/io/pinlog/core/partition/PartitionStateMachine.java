@@ -114,7 +114,8 @@ public final class PartitionStateMachine extends HistoryStateMachine {
       return Splits.isDivisible(readSlots(view))
           && Splits.computeChildId(childSlots) == childId
           && !loadCatalog(view).getStored().getRestoring()
-          && importHandler.canSplit(view, childSlots);
+          && importHandler.canSplit(view, childSlots)
+          && !RetentionCommands.hasRowsOfDeletedStreams(view, loadCatalog(view));
     }
   }
 

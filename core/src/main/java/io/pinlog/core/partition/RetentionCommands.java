@@ -71,6 +71,22 @@ final class RetentionCommands {
         .orElseGet(() -> RetentionPolicy.newBuilder().setStreamType(streamType).build());
   }
 
+  /**
+   * Returns whether a split, which rebuilds keyed rows from the records, would lose part of them.
+   */
+  static boolean hasRowsOfDeletedStreams(HistoryView view, Catalog catalog) {
+    return catalog.getStored().getApplicationsList().stream()
+        .flatMap(
+            application -> application.getDeploymentsList().getLast().getProjectionsList().stream())
+        .filter(
+            projection ->
+                projection.getJdbcSecret().isEmpty() && !projection.getForgetsDeletedStreams())
+        .anyMatch(
+            projection ->
+                RetentionTables.getType(view, projection.getStreamType()).getLastDeletionIndex()
+                    > 0);
+  }
+
   private static void setPolicy(CommandContext context, RetentionPolicy policy) {
     String type = policy.getStreamType();
     RetentionPolicy stored = getPolicy(context.getCatalog(), type);

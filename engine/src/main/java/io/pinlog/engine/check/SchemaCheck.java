@@ -1,6 +1,7 @@
 package io.pinlog.engine.check;
 
 import com.google.protobuf.ByteString;
+import io.pinlog.api.Deployments;
 import io.pinlog.api.Suppliers;
 import io.pinlog.api.v1.DecisionKind;
 import io.pinlog.api.v1.Deployment;
@@ -308,7 +309,7 @@ public final class SchemaCheck {
         .flatMap(
             supplier ->
                 findProjector(environment.getManifest(supplier), projection.getName()).stream())
-        .filter(candidate -> candidate.getProjection().equals(projection))
+        .filter(candidate -> Deployments.haveSameRows(candidate.getProjection(), projection))
         .forEach(
             candidate -> checkedEvents.addAll(SchemaKey.collectKeys(candidate.getEventsList())));
     for (DeployedLogic version : versions) {

@@ -58,7 +58,13 @@ final class ApplicationOperator {
             "deploy",
             RolloutRequest.newBuilder()
                 .setDeploy(DeployOptions.newBuilder().setRelease(release).setTakeover(true))));
-    requireCompletion(finalizeTakeover());
+    Rollout finalization = finalizeTakeover();
+    // After a clock jump, the automatic finalization can start first.
+    while (finalization.getFailure().getCode() == ErrorCode.CONFLICT) {
+      environment.sleepFor(500);
+      finalization = finalizeTakeover();
+    }
+    requireCompletion(finalization);
   }
 
   void runRandomOperation(RandomGenerator random) {

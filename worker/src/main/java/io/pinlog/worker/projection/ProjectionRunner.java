@@ -4,6 +4,7 @@ import static io.pinlog.client.Futures.await;
 
 import com.google.common.primitives.Longs;
 import com.google.protobuf.ByteString;
+import io.pinlog.api.Deployments;
 import io.pinlog.api.PinlogException;
 import io.pinlog.api.RetentionPolicies;
 import io.pinlog.api.Suppliers;
@@ -238,7 +239,7 @@ abstract class ProjectionRunner implements AutoCloseable {
       context
           .getRelease(release)
           .findProjection(manifest.getName())
-          .filter(projector -> projector.getManifest().equals(expected))
+          .filter(projector -> Deployments.haveSameRows(projector.getManifest(), expected))
           .ifPresent(projector -> fallbacks.put(release, projector));
     }
     fallbacks.remove(build.getRelease());

@@ -15,6 +15,7 @@ import io.grpc.health.v1.HealthGrpc;
 import io.grpc.reflection.v1.ServerReflectionGrpc;
 import io.grpc.reflection.v1.ServerReflectionRequest;
 import io.grpc.reflection.v1.ServiceResponse;
+import io.grpc.stub.BlockingClientCall;
 import io.pinlog.api.Protocol;
 import io.pinlog.api.v1.AcquireStreamRequest;
 import io.pinlog.api.v1.AppendRequest;
@@ -32,6 +33,8 @@ import io.pinlog.api.v1.ProjectionServiceGrpc;
 import io.pinlog.api.v1.ReadStreamRequest;
 import io.pinlog.api.v1.Request;
 import io.pinlog.api.v1.RequestBatch;
+import io.pinlog.api.v1.Response;
+import io.pinlog.api.v1.ResponseBatch;
 import io.pinlog.api.v1.SignalRequest;
 import io.pinlog.api.v1.StreamHead;
 import io.pinlog.api.v1.StreamRecord;
@@ -180,11 +183,9 @@ class GrpcApiTest {
     RequestBatch.Builder batch =
         RequestBatch.newBuilder().addRequests(Request.getDefaultInstance());
     exchange.write(batch.setFormatVersion(Protocol.FORMAT_VERSION + 1).build());
-    assertThat(exchange.read().getResponses(0).getFailure().getCode())
-        .isEqualTo(ErrorCode.UNKNOWN_VERSION);
+    assertThat(readResponse(exchange).getFailure().getCode()).isEqualTo(ErrorCode.UNKNOWN_VERSION);
     exchange.write(batch.setFormatVersion(Protocol.FORMAT_VERSION).build());
-    assertThat(exchange.read().getResponses(0).getFailure().getCode())
-        .isEqualTo(ErrorCode.INVALID_ARGUMENT);
+    assertThat(readResponse(exchange).getFailure().getCode()).isEqualTo(ErrorCode.INVALID_ARGUMENT);
     exchange.write(batch.setClusterId("other").build());
     assertThatThrownBy(exchange::read).hasMessageContaining("Expected cluster other");
   }
@@ -224,5 +225,12 @@ class GrpcApiTest {
     assertThat(Status.fromThrowable(error).getCode()).as("%s", error).isEqualTo(status);
     var key = Metadata.Key.of("pinlog-error-code", Metadata.ASCII_STRING_MARSHALLER);
     assertThat(Status.trailersFromThrowable(error).get(key)).isEqualTo(errorCode);
+  }
+
+  /** Skips the empty batches that a node sends while a request is slow. */
+  private static Response readResponse(BlockingClientCall<RequestBatch, ResponseBatch> exchange)
+      throws Exception {
+    ResponseBatch batch = exchange.read();
+    return batch.getResponsesCount() > 0 ? batch.getResponses(0) : readResponse(exchange);
   }
 }

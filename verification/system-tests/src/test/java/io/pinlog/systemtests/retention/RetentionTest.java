@@ -174,13 +174,18 @@ class RetentionTest {
         .requireSuccess();
     tickets.waitForProblem("Projection expiring");
     assertThat(keys).allMatch(key -> tickets.readDeletionReason(key).isEmpty());
-    tickets.deployVersion(2, TicketApplication.ROW_PROJECTION);
+    tickets.deployVersion(
+        2, TicketApplication.ROW_PROJECTION.replace("Streams = true", "Streams = false"));
     keys.forEach(key -> tickets.waitUntilDeleted(key, "EXPIRED"));
     waitUntilEqual(
         () -> tickets.readRows().stream().filter(row -> row.startsWith("expired note")).count(),
         10L);
     waitUntilEqual(() -> sendHttp("GET", "changes?types=expiring", "").contains("DELETED"), false);
 
+    // A split would rebuild the rows without the expired tickets.
+    tickets.assertCommandFails("forgetsDeletedStreams", "cluster", "split", "1");
+    assertThat(tickets.readRows()).hasSize(keys.size() + 2);
+    tickets.deployVersion(3, TicketApplication.ROW_PROJECTION);
     CLUSTER.splitPartition(1);
     keys.forEach(key -> tickets.closeTicket("late-" + key));
     keys.forEach(key -> tickets.waitUntilDeleted("late-" + key, "EXPIRED"));

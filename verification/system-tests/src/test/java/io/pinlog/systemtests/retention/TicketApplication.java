@@ -34,7 +34,7 @@ record TicketApplication(ClusterExtension cluster, String name) {
   /** Keeps each ticket's last note, which an expiry only marks. */
   static final String ROW_PROJECTION =
       """
-      @Projection(type = "$NAME", name = "$NAME")
+      @Projection(type = "$NAME", name = "$NAME", forgetsDeletedStreams = true)
       class Notes implements Projector<Note, String> {
         public void applyEvent(Note note, RecordInfo record, Rows<String> rows) {
           rows.putRow(record.streamId(), note.text());

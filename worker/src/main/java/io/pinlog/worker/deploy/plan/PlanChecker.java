@@ -208,7 +208,8 @@ public final class PlanChecker {
   private void checkProjections(Deployment next) {
     for (ProjectionManifest projection : current.getProjectionsList()) {
       String name = projection.getName();
-      if (next.getProjectionsList().contains(projection)) {
+      if (next.getProjectionsList().stream()
+          .anyMatch(other -> Deployments.haveSameRows(other, projection))) {
         String storedShape = getRowShape(current, name);
         if (Shapes.hasFieldMismatch(storedShape, getRowShape(next, name))) {
           violations.add(

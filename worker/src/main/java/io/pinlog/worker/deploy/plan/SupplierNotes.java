@@ -122,7 +122,7 @@ final class SupplierNotes {
       ProjectionManifest previousProjection = previousProjections.remove(name);
       if (previousProjection == null) {
         notes.add("Projection %s: added at version %d.".formatted(name, projection.getVersion()));
-      } else if (!previousProjection.equals(projection)) {
+      } else if (!Deployments.haveSameRows(previousProjection, projection)) {
         notes.add(
             "Projection %s: changes from %s to %s."
                 .formatted(

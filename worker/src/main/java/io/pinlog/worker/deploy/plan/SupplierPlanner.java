@@ -194,7 +194,7 @@ final class SupplierPlanner {
     Set<SchemaKey> newEvents = SchemaKey.collectKeys(newer.getEventsList());
     newEvents.retainAll(events);
     newEvents.removeAll(SchemaKey.collectKeys(projector.getEventsList()));
-    if (newer.getProjection().equals(projector.getProjection())) {
+    if (Deployments.haveSameRows(newer.getProjection(), projector.getProjection())) {
       // No rebuild follows, so the rows keep the newer shape and a skipped event stays skipped.
       return !newEvents.isEmpty()
           || newerRelease.equals(
@@ -207,7 +207,7 @@ final class SupplierPlanner {
   }
 
   private static boolean canShareRows(ProjectorManifest left, ProjectorManifest right) {
-    return left.getProjection().equals(right.getProjection())
+    return Deployments.haveSameRows(left.getProjection(), right.getProjection())
         && left.getRowShape().equals(right.getRowShape());
   }
 
