@@ -31,7 +31,7 @@ run_java() {
     *" import start" | *" import verify" | *" stream export" | *" backup "*) ;;
     io.pinlog.cli.Main*) java_options=(-XX:TieredStopAtLevel=1 "${java_options[@]}") ;;
   esac
-  if [ "$class_path" = "$node_class_path" ] && [ -r "$aot_cache_file" ]; then
+  if [ "$class_path" = "$node_class_path" ] && [ -r "$aot_cache_file" ] && [ -r "$aot_cache_file.classes" ]; then
     java_options=(-XX:AOTCache="$aot_cache_file" -Xlog:aot=off "${java_options[@]}")
   fi
   # The JVM decodes arguments and paths with the locale's charset.

@@ -33,7 +33,7 @@ public final class JvmOptions {
     command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
     command.addAll(readOptions("common"));
     findCacheFile()
-        .filter(Files::exists)
+        .filter(JvmOptions::isCacheComplete)
         .ifPresent(
             file ->
                 command.addAll(
@@ -61,6 +61,18 @@ public final class JvmOptions {
   /** Returns the path of the cache, which may not exist yet, if the launcher has set one. */
   public static Optional<Path> findCacheFile() {
     return Optional.ofNullable(System.getProperty(CACHE_FILE_PROPERTY)).map(Path::of);
+  }
+
+  /** Returns the file with the classes that a node precompiles, one per line. */
+  public static Path getClassListFile(Path cacheFile) {
+    return Path.of(cacheFile + ".classes");
+  }
+
+  /**
+   * Without its class list, a cache would queue all trained methods at once, which takes minutes.
+   */
+  public static boolean isCacheComplete(Path cacheFile) {
+    return Files.exists(cacheFile) && Files.exists(getClassListFile(cacheFile));
   }
 
   private static List<String> readOptions(String name) {

@@ -91,7 +91,7 @@ public final class OptimizeCommand implements TopLevelCommand, Callable<Integer>
         .execute(
             () ->
                 JvmOptions.findCacheFile()
-                    .filter(Files::notExists)
+                    .filter(file -> !JvmOptions.isCacheComplete(file))
                     .ifPresent(OptimizeCommand::startInBackground));
   }
 
@@ -122,7 +122,7 @@ public final class OptimizeCommand implements TopLevelCommand, Callable<Integer>
                 StandardOpenOption.CREATE,
                 StandardOpenOption.WRITE);
         FileLock _ = lockFile.lock()) {
-      if (nodePid == 0 || Files.notExists(cacheFile)) {
+      if (nodePid == 0 || !JvmOptions.isCacheComplete(cacheFile)) {
         deleteCaches(cacheDirectory);
         createCache(cacheFile);
       }
@@ -178,7 +178,8 @@ public final class OptimizeCommand implements TopLevelCommand, Callable<Integer>
       runProcess(
           path, List.of("-XX:AOTMode=create", configurationOption, "-XX:AOTCache=" + partialFile));
       Files.write(
-          Precompiler.getListFile(cacheFile), Precompiler.listClasses(path.resolve("classes.log")));
+          JvmOptions.getClassListFile(cacheFile),
+          Precompiler.listClasses(path.resolve("classes.log")));
       Files.move(partialFile, cacheFile, StandardCopyOption.ATOMIC_MOVE);
       directory.markSucceeded();
     } finally {

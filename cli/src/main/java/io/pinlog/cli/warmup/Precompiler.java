@@ -33,7 +33,9 @@ public final class Precompiler {
   private static final int BATCH_CLASS_COUNT = 100;
 
   private static final Duration POLL_INTERVAL = Duration.ofMillis(10);
-  private static final Duration TIMEOUT = Duration.ofSeconds(15);
+
+  /** A batch takes about 0.1 s. A slow machine must wait too, or its queue would take minutes. */
+  private static final Duration BATCH_TIMEOUT = Duration.ofSeconds(10);
 
   /**
    * A restart's backlog makes thousands of methods hot at once. While C2's queue is long, the JVM
@@ -74,7 +76,9 @@ public final class Precompiler {
    */
   public static void compileTrainedMethods(Role role) throws InterruptedException {
     Optional<Path> listFile =
-        JvmOptions.findCacheFile().filter(Files::exists).map(Precompiler::getListFile);
+        JvmOptions.findCacheFile()
+            .filter(JvmOptions::isCacheComplete)
+            .map(JvmOptions::getClassListFile);
     if (listFile.isEmpty()) {
       return;
     }
@@ -88,7 +92,9 @@ public final class Precompiler {
           Class.forName(className);
         }
         compilers.confineOptimizers();
-        while (compilers.isFirstTierBusy() && System.nanoTime() - startNanos < TIMEOUT.toNanos()) {
+        long batchStartNanos = System.nanoTime();
+        while (compilers.isFirstTierBusy()
+            && System.nanoTime() - batchStartNanos < BATCH_TIMEOUT.toNanos()) {
           Thread.sleep(POLL_INTERVAL);
         }
       }
@@ -102,11 +108,6 @@ public final class Precompiler {
           "Cannot precompile from {}; run `pinlog optimize`: {}", listFile.get(), e.toString());
     }
     Thread.ofPlatform().name("pinlog-compilers").daemon().start(() -> confineOptimizers(compilers));
-  }
-
-  /** Returns the file with the classes to initialize, one per line. */
-  static Path getListFile(Path cacheFile) {
-    return Path.of(cacheFile + ".classes");
   }
 
   /** Returns the JVM option with which the training writes the input of {@link #listClasses}. */
