@@ -21,7 +21,6 @@ import io.pinlog.api.v1.VersionAssignment;
 import io.pinlog.api.v1.VersionCount;
 import io.pinlog.client.ClusterClient;
 import io.pinlog.client.DeployClient;
-import io.pinlog.client.Futures;
 import io.pinlog.client.PinlogClient;
 import io.pinlog.client.StoreClient;
 import io.pinlog.worker.extension.WorkerContext;
@@ -29,8 +28,10 @@ import io.pinlog.worker.logic.HistoryReplayer;
 import java.io.File;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
@@ -127,19 +128,42 @@ final class RuntimeCheck {
     return samples.get(Math.floorMod(nodeId, samples.size()));
   }
 
-  /** A partition that does not answer has no owner to compare with. */
+  /**
+   * A partition that does not answer has no owner to compare with. After a power failure, one that
+   * this node already leads must not wait for the elections of the others.
+   */
   private boolean hasOtherRuntime(List<GroupInfo> partitions) {
     StoreClient detector = new StoreClient(client.withTimeout(DETECTION_TIMEOUT));
-    List<CompletableFuture<Boolean>> results =
-        partitions.stream()
-            .map(
-                partition ->
-                    detector
-                        .getPartitionState(partition.getGroupId())
-                        .thenApply(RuntimeCheck::hasOwnerOnOtherRuntime)
-                        .exceptionally(_ -> false))
-            .toList();
-    return results.stream().anyMatch(Futures::await);
+    Map<Integer, CompletableFuture<Boolean>> pendingResults = new HashMap<>();
+    for (GroupInfo partition : partitions) {
+      pendingResults.put(
+          partition.getGroupId(),
+          detector
+              .getPartitionState(partition.getGroupId())
+              .thenApply(RuntimeCheck::hasOwnerOnOtherRuntime)
+              .exceptionally(_ -> false));
+    }
+
+    Set<Integer> answeredIds = new HashSet<>();
+    while (!pendingResults.isEmpty() && !leadsAnyPartition(answeredIds)) {
+      await(CompletableFuture.anyOf(pendingResults.values().toArray(CompletableFuture<?>[]::new)));
+      for (var result : pendingResults.entrySet()) {
+        if (result.getValue().isDone()) {
+          if (result.getValue().resultNow()) {
+            return true;
+          }
+          answeredIds.add(result.getKey());
+        }
+      }
+      pendingResults.keySet().removeAll(answeredIds);
+    }
+    return false;
+  }
+
+  private boolean leadsAnyPartition(Set<Integer> groupIds) {
+    return !groupIds.isEmpty()
+        && await(new ClusterClient(client).getNodeStatus()).getReplicasList().stream()
+            .anyMatch(replica -> replica.getServing() && groupIds.contains(replica.getGroupId()));
   }
 
   private static boolean hasOwnerOnOtherRuntime(PartitionState state) {
