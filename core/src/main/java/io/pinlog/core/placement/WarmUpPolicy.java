@@ -3,6 +3,7 @@ package io.pinlog.core.placement;
 import io.pinlog.core.placement.NodeObservation.HostedGroup;
 import io.pinlog.core.replica.ReplicaStatus;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 
 /** Decides whether a node with a new worker compiles the code of a leader before it leads. */
 public final class WarmUpPolicy {
@@ -31,18 +32,27 @@ public final class WarmUpPolicy {
       return Action.RUN;
     }
     // Voters catch up first, because that restores redundancy.
-    long entriesPerSecond = NodeObservation.UNKNOWN_RATE;
+    LongSummaryStatistics rates = new LongSummaryStatistics();
+    // A new node gets its replicas a few at a time, and will host about as many as its peers.
+    int expectedCount = partitions.size();
     for (HostedGroup partition : partitions) {
       if (partition.entriesPerSecond() != NodeObservation.UNKNOWN_RATE) {
-        entriesPerSecond = Math.max(0, entriesPerSecond) + partition.entriesPerSecond();
+        rates.accept(partition.entriesPerSecond());
+        expectedCount =
+            Math.max(
+                expectedCount,
+                partition.info().getReplicaNodeIdsCount()
+                    * node.getLeaderReport(partition).getLedPartitionsCount());
       } else if (partition.status().configuration().isVoter(node.nodeId())) {
         return Action.WAIT;
       }
     }
-    if (entriesPerSecond == NodeObservation.UNKNOWN_RATE) {
+    if (rates.getCount() == 0) {
       return Action.WAIT;
     }
-    return entriesPerSecond >= MIN_ENTRIES_PER_SECOND ? Action.RUN : Action.CANCEL;
+    return rates.getAverage() * expectedCount >= MIN_ENTRIES_PER_SECOND
+        ? Action.RUN
+        : Action.CANCEL;
   }
 
   /** Returns the load of the node's preferred partitions, and at least that of any one it hosts. */

@@ -302,6 +302,17 @@ final class LeadershipPolicyTest {
     assertThat(decideWarmUp(true)).as("no warm peer").isEqualTo(WarmUpPolicy.Action.CANCEL);
   }
 
+  @Test
+  void newNodeWarmsUpForTheReplicasThatAreStillToCome() {
+    leaderIds.putAll(Map.of(3, B, 6, C, 9, B));
+    entriesPerSecond = 20;
+    runFor(TICK_MILLIS);
+    NodeObservation node = observeNode(A);
+    var newNode =
+        new NodeObservation(A, true, true, 0, 0, node.groups().subList(0, 1), node.peers());
+    assertThat(WarmUpPolicy.decideAction(newNode, false)).isEqualTo(WarmUpPolicy.Action.RUN);
+  }
+
   private void shedOnePartition(long nodeId) {
     runFor(7_000);
     delays.put(nodeId, 1_000L);
