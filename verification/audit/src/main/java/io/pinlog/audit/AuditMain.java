@@ -108,6 +108,7 @@ public final class AuditMain implements Callable<Integer> {
         return 0;
       }
       report.writeEvidence(directory.getPath().resolve("evidence.txt"));
+      report.writeDelays(directory.getPath().resolve("delays.csv"));
       return 1;
     }
   }

@@ -22,10 +22,12 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.stream.Stream;
 
 /** Presents the verdicts, and the evidence of violations. */
 record Report(AuditRecord record, Findings findings) {
   private static final int MAX_PRINTED_LENGTH = 600;
+  private static final long MIN_LISTED_DELAY_MS = 250;
 
   boolean isPassing() {
     return Arrays.stream(Promise.values())
@@ -77,6 +79,17 @@ record Report(AuditRecord record, Findings findings) {
     }
     items.addFirst("nanoTime " + System.nanoTime() + " is " + Instant.now());
     Files.write(file, items.stream().map(Report::formatLine).toList());
+  }
+
+  /** Lists the slow writes by time of day, which relates them to faults that others injected. */
+  void writeDelays(Path file) throws IOException {
+    WriteDelay.writeCsv(
+        Stream.of(record.writeDelays, record.appendDelays, record.importWriteDelays)
+            .flatMap(List::stream)
+            .filter(delay -> delay.getDurationMs() >= MIN_LISTED_DELAY_MS)
+            .sorted(Comparator.comparingLong(WriteDelay::startNanos))
+            .toList(),
+        file);
   }
 
   private void printCheck(Check check) {
