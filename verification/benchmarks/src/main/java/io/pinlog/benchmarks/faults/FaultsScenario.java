@@ -7,6 +7,7 @@ import io.pinlog.api.v1.GroupStatus;
 import io.pinlog.benchmarks.imports.ImportFaults;
 import io.pinlog.benchmarks.scenario.Scenario;
 import io.pinlog.benchmarks.scenario.ScenarioRun;
+import io.pinlog.client.Addresses;
 import io.pinlog.client.ClusterClient;
 import io.pinlog.client.DeployClient;
 import io.pinlog.client.PinlogClient;
@@ -27,6 +28,7 @@ import io.pinlog.testsupport.faults.ProxyNetwork;
 import io.pinlog.testsupport.faults.StallMonitor;
 import io.pinlog.testsupport.faults.WriteDelay;
 import java.io.IOException;
+import java.net.InetAddress;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -85,7 +87,8 @@ public final class FaultsScenario extends Scenario {
 
   @Option(
       names = "--no-import",
-      description = "Omits the import and its faults, which run if PostgreSQL is installed.")
+      description =
+          "Omits the import and its faults, which run if PostgreSQL is installed and the nodes are local.")
   private boolean omitsImport;
 
   /** With five nodes, some partitions keep a quorum while the metadata group has none. */
@@ -126,7 +129,7 @@ public final class FaultsScenario extends Scenario {
           measureFaultFreeLoad(run, load, faultFreeSeconds);
           workload.startTiming();
           try (ImportFaults legacyImport =
-              omitsImport || !LocalPostgres.isInstalled()
+              omitsImport || !LocalPostgres.isInstalled() || !areLoopbackAddresses(run.addresses())
                   ? null
                   : new ImportFaults(run.withClient(client))) {
             List<FaultRecord> faults = runFaults(run, client);
@@ -143,6 +146,17 @@ public final class FaultsScenario extends Scenario {
         return importedCount + load.auditHistories(new StoreHistoryReader(client));
       }
     }
+  }
+
+  /** A cutover waits until every node reaches the source, which listens on loopback only. */
+  static boolean areLoopbackAddresses(String addresses) throws IOException {
+    for (String address : Addresses.splitAddresses(addresses)) {
+      if (!InetAddress.getAllByName(Addresses.parseAddress(address).getHost())[0]
+          .isLoopbackAddress()) {
+        return false;
+      }
+    }
+    return true;
   }
 
   static void reportMaxFailover(ScenarioRun run, long maxFailoverMs) {
