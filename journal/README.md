@@ -30,8 +30,9 @@ Each entry records a decision, its options and its failed attempts. Its figures 
 | [The placement controller](placement.md) | Holds for replicas. [leadership-policy](leadership-policy.md) moves leaders |
 | [Splitting a partition](splits.md) | Holds |
 | [Requests to every partition](fan-out.md) | Holds |
-| [One leadership policy](leadership-policy.md) | Holds |
-| [Warming a node before it leads](warm-up.md) | Holds |
+| [One leadership policy](leadership-policy.md) | Amended by [leadership-standby](leadership-standby.md) |
+| [A standby before each planned move](leadership-standby.md) | Holds |
+| [Warming a node before it leads](warm-up.md) | Holds. [leadership-standby](leadership-standby.md) extends its time limit |
 | [Cold starts on a saturated machine](cold-starts.md) | Partly replaced by [warm-up](warm-up.md) |
 | [Failover under load](failover.md) | The elections hold. [warm-up](warm-up.md) and [leadership-policy](leadership-policy.md) replace the warming and the returns |
 | [The backlog of a failover](failover-backlog.md) | [step-path](step-path.md) replaces its recovery queue and limiter |

@@ -17,7 +17,7 @@ import java.util.Map;
 
 /**
  * Decides every planned change of leadership that concerns one node, from measurements
- * (journal/leadership-policy.md). It has no clock and no I/O. Not thread-safe.
+ * (journal/leadership-standby.md). It has no clock and no I/O. Not thread-safe.
  *
  * <p>Every move of a busy partition has the same three steps. Its leader offers it ({@link
  * PartitionOffers}), the target follows it as a standby, and the target requests it once it has
