@@ -35,9 +35,9 @@ import org.slf4j.LoggerFactory;
  *
  * <p>A task that is due when its step commits is offered at once. One thread reads the tasks that
  * have just become due, so timers are punctual behind any backlog; it sleeps until the next known
- * due time. Another reads all overdue tasks, which alone guarantees that every task runs. A backlog
- * of one stream type's timers, or of one effect, gets a third thread, which reads them as fast as
- * they run. The other scans skip such timers meanwhile.
+ * due time. Another reads all overdue tasks, which alone guarantees that every task runs. A stream
+ * type with a backlog of timers gets a third thread, which reads them as fast as they fire. The
+ * other scans skip them meanwhile.
  */
 public final class TaskScanner {
   private static final Logger LOG = LoggerFactory.getLogger(TaskScanner.class);
@@ -65,8 +65,8 @@ public final class TaskScanner {
   private final WakeupSignal scanRequests;
   private final WakeupSignal dueTimeChanges;
   private final AtomicLong nextDueTimeMs = new AtomicLong(Long.MAX_VALUE);
-  // By getBacklogKey. Each signal wakes the thread that reads those tasks.
-  private final Map<String, WakeupSignal> backlogs = new ConcurrentHashMap<>();
+  // By stream type. Each signal wakes the thread that reads the type's timers.
+  private final Map<String, WakeupSignal> timerBacklogs = new ConcurrentHashMap<>();
 
   public TaskScanner(
       OwnedPartition partition,
@@ -189,18 +189,15 @@ public final class TaskScanner {
       scanRequests.awaitWakeup(tasksPending ? FULL_SCAN_INTERVAL : IDLE_SCAN_INTERVAL);
       long startNanos = environment.getNanoTime();
       tasksPending = scanTasks(store, Long.MIN_VALUE, environment.getTimeMs());
-      // Scans take at most half of the time, and less while a backlog has a scan of its own.
-      int pauseFactor = backlogs.isEmpty() ? 1 : UNPACED_PAUSE_FACTOR;
+      // A large backlog is scanned for at most half of the time.
       environment.sleepFor(
           Duration.ofNanos(
-              Math.max(
-                  MIN_FULL_SCAN_INTERVAL_NANOS,
-                  pauseFactor * (environment.getNanoTime() - startNanos))));
+              Math.max(MIN_FULL_SCAN_INTERVAL_NANOS, environment.getNanoTime() - startNanos)));
     }
   }
 
   private void resumeScan(Task finished) {
-    WakeupSignal backlog = backlogs.get(getBacklogKey(finished));
+    WakeupSignal backlog = isTimer(finished) ? timerBacklogs.get(getStreamType(finished)) : null;
     (backlog == null ? scanRequests : backlog).wakeUp();
   }
 
@@ -215,23 +212,23 @@ public final class TaskScanner {
         "",
         task -> {
           boolean admitted = dispatcher.offerTask(task);
-          if ((!admitted && task.getDecision().getKind() != DecisionKind.SEND_SIGNAL)
-              || (isTimer(task)
-                  && timerCounts.merge(getBacklogKey(task), 1, Integer::sum)
+          if (isTimer(task)
+              && (!admitted
+                  || timerCounts.merge(getStreamType(task), 1, Integer::sum)
                       >= BACKLOG_TIMER_COUNT)) {
-            startBacklogScan(getBacklogKey(task));
+            startBacklogScan(getStreamType(task));
           }
         });
   }
 
-  private void startBacklogScan(String backlogKey) {
+  private void startBacklogScan(String streamType) {
     WakeupSignal quotaReleases = new WakeupSignal(environment);
-    if (backlogs.putIfAbsent(backlogKey, quotaReleases) == null) {
-      partition.startThread(() -> scanBacklog(backlogKey, quotaReleases));
+    if (timerBacklogs.putIfAbsent(streamType, quotaReleases) == null) {
+      partition.startThread(() -> scanBacklog(streamType, quotaReleases));
     }
   }
 
-  private void scanBacklog(String backlogKey, WakeupSignal quotaReleases)
+  private void scanBacklog(String streamType, WakeupSignal quotaReleases)
       throws InterruptedException {
     long startNanos = environment.getNanoTime();
     AtomicBoolean hasWaited = new AtomicBoolean();
@@ -240,9 +237,11 @@ public final class TaskScanner {
           store,
           Long.MIN_VALUE,
           environment.getTimeMs(),
-          backlogKey,
+          streamType,
           task -> {
-            while (getBacklogKey(task).equals(backlogKey) && !dispatcher.offerTask(task)) {
+            while (isTimer(task)
+                && getStreamType(task).equals(streamType)
+                && !dispatcher.offerTask(task)) {
               hasWaited.set(true);
               quotaReleases.awaitWakeup(RECENT_SCAN_INTERVAL);
             }
@@ -255,7 +254,7 @@ public final class TaskScanner {
               Math.clamp(
                   pauseNanos, RECENT_SCAN_INTERVAL.toNanos(), FULL_SCAN_INTERVAL.toNanos())));
     } finally {
-      backlogs.remove(backlogKey);
+      timerBacklogs.remove(streamType);
       requestFullScan();
     }
   }
@@ -264,10 +263,8 @@ public final class TaskScanner {
     return task.getDecision().getKind() == DecisionKind.START_TIMER;
   }
 
-  /** Returns the stream type for a timer. Any other key has a slash, so that it equals no type. */
-  private static String getBacklogKey(Task task) {
-    String type = StreamIds.getType(task.getStreamId());
-    return isTimer(task) ? type : type + "/" + task.getDecision().getName();
+  private static String getStreamType(Task task) {
+    return StreamIds.getType(task.getStreamId());
   }
 
   private interface TaskVisitor {
@@ -275,14 +272,14 @@ public final class TaskScanner {
   }
 
   /**
-   * Skips every backlog of timers except that of {@code backlogKey}. Returns what {@link
+   * Skips every backlog of timers except that of {@code backlogType}. Returns what {@link
    * #scanTasks} does.
    */
   private boolean readTasks(
       StoreClient source,
       long minDueTimeMs,
       long maxDueTimeMs,
-      String backlogKey,
+      String backlogType,
       TaskVisitor visitor)
       throws InterruptedException {
     if (partition.getApplications().isEmpty()) {
@@ -297,8 +294,8 @@ public final class TaskScanner {
               .setMaxTaskCount(BACKLOG_TIMER_COUNT);
       do {
         request.clearSkippedTimerTypes();
-        backlogs.keySet().stream()
-            .filter(key -> !key.equals(backlogKey) && !key.contains("/"))
+        timerBacklogs.keySet().stream()
+            .filter(type -> !type.equals(backlogType))
             .forEach(request::addSkippedTimerTypes);
         ListDueTasksResponse page =
             Futures.await(source.listDueTasks(partition.getGroupId(), request.build()));
