@@ -31,9 +31,47 @@ are in [performance.md](../docs/performance.md#isolation).
 - The task map was not the only quadratic cost. Each batch of 512 timers read the record with all 50,000 decisions.
 - Timers that were 30 s late looked like a request timeout. The logs showed partitions moving away from the loaded node and back,
   and each new owner held its timers for 5 s while any requests were queued.
-- Truncation ended the elections that a long append caused, but not the delay of `LARGE_REQUESTS`. Its cause is unknown. With the large
-  HTTP clients in a process of their own, and no long append, the worst step is 0.5 s, so the benchmark's own JVM and the disk are candidates.
-- Early throttling has no measurable gain.
-- During `TIMER_BURST`, workers miss heartbeats and lose partitions. The cache's weights omit pending tasks, so the collector is a candidate.
+- Truncation ended the elections that a long append caused, but not the delay of `LARGE_REQUESTS`.
+- Early throttling had no measurable gain, and was removed.
 - A takeover must replay the histories that the faulty code wrote, and runs that code to compare queries. Its duration follows their cost.
 - On one core, a permit of each kind leaves too little for everything else. A share below one thread needs pauses between calls.
+
+## Shares of measured cost
+
+A temporary trace gave the time of each slow healthy step in each state of its `StreamMachine`, beside the collectors' logs and the CPU time
+of each process. Figures are the worst step and the worst timer of single runs of 30 to 60 s. Most rows have several changes, which were not separated.
+
+| Fault and machine | Where the step waited | Change | Before | After |
+|---|---|---|---|---|
+| `EXPENSIVE_LOGIC`, 4 cores | Not traced. Throttled batches left their window | One window per node, by measured CPU time and bytes. Blocking batches stay in it | 2.0 s, 1.2 s | 0.7 s, 0.5 s |
+| `TIMER_BURST`, 4 cores | | The same | 3.4 s, 5.1 s | **4.8 s, 6.8 s; 6.4 s, 11.8 s** |
+| | The append, for 2 to 3 s | Rows count too | 6.4 s, 11.8 s | 1.1 s, 1.8 s |
+| | The scan | No read barrier, and a short first page | 1.1 s, 1.8 s | 1.1 s, 1.0 s |
+| | The previous scan | Two recent scans may overlap | 1.1 s, 1.0 s | 1.3 s, 1.6 s: no gain shown |
+| `LARGE_REQUESTS`, 1 core | Elections, and the retries after them | Paced reads, one turn at a time, a share per type | 65 s, 46 s | 8.5 s, 1.6 s |
+| | Only HTTP steps: the only carrier was parsing 4 MiB | Large requests run on a platform thread | 4.6 s, 0.9 s | 1.9 s, 1.1 s |
+| `STALLED_CLIENTS`, 1 core, 300 s | Not traced | Reads of large pages take turns | 14 s, 7.1 s | 2.5 s, 0.9 s |
+| `HOT_STREAM`, 4 cores | The first burst | Slot credit | 3.6 s, 2.4 s | 1.7 s, 0.9 s |
+| `HOT_STREAM`, 1 core | | The same | 1.0 s, 0.3 s | 1.1 s, 0.1 s |
+| `LARGE_STATES`, 4 cores | Full collections, with 850 MB live | Weights count values and tasks; limits for a state, the cache and a job's batch | 105 elections | 6 elections; 3.1 s, 2.4 s |
+
+The takeover of `EXPENSIVE_LOGIC` ran the old code over every history to compare query results. Restoring its snapshots instead, which small
+states now have at every step, took that from 195 s to 8.8 s.
+
+| Option | Result | Kept |
+|---|---|---|
+| Windows that follow latency | Replaced. They started at 64 per partition, and any other cause of latency shrinks a healthy application's window too | No |
+| Worker on ZGC | `LARGE_STATES`: steps of 8 s, and 338 elections | No |
+| A young generation of 32 MiB | `LARGE_STATES`: 1.4 s instead of 3.1 s, on another machine. Peak on one core: 20,400, 19,300 and 17,500 steps/s against 29,300, 26,800 and 26,800 | As an option |
+| A scan of its own for a backlog of effects | 0.86, 0.59 and 1.01 of release 0.1.0's rate, against 0.88, 0.72 and 0.79 without | No |
+| Handler processes without C2 | 4 s of CPU time instead of 7, of about 60 for the node. The rate did not change | No |
+| No short time slices | `EXPENSIVE_LOGIC` p99 577, 484 and 280 ms against 1,314, 609 and 497, on a machine that became faster with each run | The slices stay for their [gain in appends](append-path.md) |
+
+Wrong guesses and open problems:
+
+- Logic time does not predict the store's work: a step that starts ten timers writes 21 rows on three replicas.
+- Part of `LARGE_REQUESTS` was the generator. It stalled for 4.2 s, and its healthy HTTP clients shared carriers with the faulty ones.
+- The handler process uses only a tenth of the CPU time of effects that do nothing. The store and the worker use the rest.
+- The new faults found two bugs. A preempted replay reused its iterator and failed, and a restore that got no permit discarded its snapshot.
+- On one-core nodes, a faulty backlog counts as the node's delay, so partitions move away and back. A young collection took up to 1.8 s on the slowest machine.
+- A one-core machine was lost during a third run of `TIMER_BURST`. Whether it ran out of memory is unknown.
