@@ -65,6 +65,7 @@ The hot stream's worst step is in the burst of 8,000 signals, which such a core 
 
 `scripts/simulate --load` found thrashing in seeds 63 and 82: a partition that fitted no node went round all its replicas, and displaced others on the way. A target must now have
 room by an estimate. One of the next 1,000 seeds showed the inherited backlog above, in the same minutes as the real cluster. After both fixes, 1,500 seeds passed.
+The second fix also hides the first: without the estimate, 1,000 seeds now pass too. It stays, because the runs on machines had it.
 
 Its costs are invented, not calibrated. With state loads of up to 8 steps' CPU time, which it uses, 250 seeds detect neither a shutdown without standbys nor a client that resends outstanding calls.
 With up to 20 steps' time, 5 of 109 seeds exceed 2 s without the standby, **and 5 of 263 with it**. In the one that was read, the states did not load within the shutdown's 10 s.

@@ -177,6 +177,19 @@ final class LeadershipPolicyTest {
   }
 
   @Test
+  void partitionIsShedOnlyToAPeerThatItFits() {
+    leaderIds.putAll(Map.of(6, B, 9, C));
+    loads.put(3, 1_000_000L);
+    cpuPercents.putAll(Map.of(A, 100, B, 70, C, 70));
+    delays.put(A, 3_000L);
+    runFor(10_000);
+    assertThat(moves).isEmpty();
+    cpuPercents.put(C, 40);
+    runFor(2_000);
+    assertThat(moves).extracting(Move::targetId).containsExactly(C);
+  }
+
+  @Test
   void overloadedNodeShedsNothingToPeersWithoutSpareCpuTime() {
     cpuPercents.putAll(Map.of(A, 100, B, 90, C, 90));
     delays.put(A, 3_000L);
