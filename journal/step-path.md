@@ -64,5 +64,60 @@ had 9 in apply, 5 in flushes, 4 in Raft and the log, 6 in the store's I/O thread
 No method of the worker exceeds 4%; its samples are cache misses on the 20 or so objects that one step allocates and revisits after the commit.
 The worker's young collections pause for about 17 ms, which sets p99 from 100,000/s.
 
-Not tried: a shared-memory ring, several appends in flight per stream, a state kept in the stream's head, and records encoded without
-protobuf objects. The last two address what the profile shows. [Performance](../docs/performance.md) has the final figures.
+## Small states in the head, and as bytes in the cache
+
+The collector's log of a worker with 330,000 cached counters showed two costs. In a steady state, a young collection scanned 41,000 cards in
+50 ms of CPU time, because each step stores new objects in an old one. While the cache grew, it also copied about 800 bytes per new stream.
+Fewer objects per stream would have removed only the second cost.
+
+- An append now stores a snapshot of up to 256 bytes in the stream's head, which the store rewrites anyway. If a later append has none
+  for that release, the store moves it to the snapshot table. Otherwise a takeover's shadow could lose its only snapshot, and replay 60 MB.
+- The worker keeps such streams in the ring that the store uses for heads, and restores the state for each batch. A young collection
+  then took about 10 ms of CPU time. Every step now runs the code of a cold step, so we deleted the sampled evictions.
+
+Three alternating runs, each beside two other clusters on an otherwise idle machine, with data in memory and without an audit.
+The host stole 17 and 14 s of CPU time in the first and third run before the change, so only the second is a fair comparison.
+The two changes were not timed separately.
+
+| | Before | After |
+|---|---|---|
+| p99 at 80,000/s | 181, **41**, 55 ms | 23, 25, 28 ms |
+| p99 at 120,000/s | 1,196, **120**, 823 ms | 244, 105, 257 ms |
+| Served of 240,000/s | 120,000, **136,000**, 96,000 | 125,000, 144,000, 136,000 |
+
+So the tail at a moderate load improved, and the peak did not. Larger states gain nothing.
+
+The same runs had two more variants of the new build:
+
+| JVM options | First 20 s | Served of 240,000/s |
+|---|---|---|
+| Ours | 123,000, 126,000, 119,000/s | as above |
+| Default inlining | 89,000, 90,000, 88,000 | 178,000, 155,000, 168,000 |
+| That, and the parallel collector | 90,000, 84,000, 73,000 | 181,000, 167,000, 175,000 |
+
+The right column overstates their gain, because they probably ran their last trial after the first cluster had ended. We kept our options:
+P6 depends on how fast a restarted node warms up, and the peak is only a goal.
+
+## The mix
+
+`steps --mix` keeps 5.3 to 5.6 of 6 cores busy at any rate from 4,000/s, because queries and tasks start rounds of their own. We guessed that
+the responses to read barriers, which skip the linger, were the cause. Three simultaneous runs of each variant showed no gain, so neither stayed.
+
+| At 8,000 signals/s | CPU time per signal | p99 |
+|---|---|---|
+| Unchanged | 703, 693, 686 µs | 81, 25, 22 ms |
+| Those responses wait for the linger | 704, 696, 692 µs | 39, 34, 28 ms |
+| They do not, but carry no new requests | 698, 697, 691 µs | 33, 25, 30 ms |
+
+## What remains
+
+At the peak, the worker has 33% of the samples, applying 21%, the store's I/O threads 17%, flushes and merges 12%, Raft and the log 8%, and the
+store's compilers 6%. No leaf of the call tree exceeds 4%.
+
+Not built:
+
+- **A shared-memory ring.** Reading and writing the socket is 2 to 3% of the samples, and a ring would keep its copies.
+- **Several appends in flight per stream.** It would save a busy stream one round trip of latency, but shrink its batches.
+- **Records without protobuf objects**, which is the only candidate that the profile supports for the peak.
+
+[Performance](../docs/performance.md) has the final figures.
