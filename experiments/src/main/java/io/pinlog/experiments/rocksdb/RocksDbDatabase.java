@@ -150,6 +150,14 @@ final class RocksDbDatabase implements KeyValueDatabase {
 
   @Override
   public void close() {
+    // Closing cancels a running flush, and does not repeat it if the active memtable is empty.
+    try (FlushOptions options = new FlushOptions().setWaitForFlush(true)) {
+      if (!deleted && database.getAggregatedLongProperty("rocksdb.num-immutable-mem-table") > 0) {
+        database.flush(options, families);
+      }
+    } catch (RocksDBException e) {
+      // The replica's log still holds every unflushed entry.
+    }
     references.release();
   }
 
