@@ -30,7 +30,10 @@ final class PartitionRequests {
   /** An optional move that has not happened after this time is tried again later. */
   static final long TRIAL_TIMEOUT_MILLIS = 15_000;
 
-  /** After a pause or a network partition, the node must first catch up, and its peers drain. */
+  /**
+   * After a pause or a network partition, the node first catches up, unless its peers are
+   * overloaded.
+   */
   private static final long LOSS_DELAY_MILLIS = 5_000;
 
   /**
@@ -153,10 +156,13 @@ final class PartitionRequests {
       trialBackoff.recordMove(2, nowMillis);
       trial = null;
     }
-    if (trial == null && nowMillis >= nextTrialMillis) {
+    if (trial == null) {
       trial =
           candidates.stream()
-              .filter(group -> !trialBackoff.isActive(nowMillis) || node.isLeaderOverloaded(group))
+              .filter(
+                  group ->
+                      (nowMillis >= nextTrialMillis && !trialBackoff.isActive(nowMillis))
+                          || node.isLeaderOverloaded(group))
               .map(HostedGroup::getId)
               .min(Comparator.comparingInt(failedGroupIds::indexOf))
               .map(groupId -> new Trial(groupId, nowMillis))
