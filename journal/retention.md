@@ -66,3 +66,17 @@ after a split, which a growing cluster starts by itself, with no error.
 | Fold each history into residual rows before its deletion | Keeps the totals, but the residual stays in one half, where a later erasure in the other cannot reach it. Not built |
 | Keep the rows in the lower half, and start the child empty at the same cursor | Exact only for a projector that never reads, replaces or deletes a row. Not built; it would let such totals split |
 | Refuse the split in the state machine, unless the projection allows the loss | Chosen. The price is that such a partition cannot be divided |
+
+That left the opposite order: a deletion on request removed a stream that the rebuild after a split had not read yet. The worker now refuses it until the new rows have the
+stream, and its command names the partition's slots, so a split between the check and the command refuses it too. Making every deletion wait for projections would be simpler,
+but a failing projector would then block all erasure, and a plain stream whose writer never pauses might never be deleted.
+
+## Archives of a restored cluster
+
+At first a restored cluster used the backup's archives as its own, so `workflow delete` in a trial restore erased the original cluster's only copy.
+
+| Option | Outcome |
+|---|---|
+| Never erase objects under another cluster's ID | After a real disaster, nobody could erase a customer |
+| Any `retention set` takes over all of the type's archives | Pointing a trial at a temporary archive would expose the original one |
+| The restore marks each type and URL read-only, until a policy names that URL | Chosen. A deletion lists the read-only archives, and fails only if one has a copy |

@@ -26,6 +26,7 @@
     <dependency><groupId>io.pinlog</groupId><artifactId>pinlog-storage</artifactId><scope>test</scope></dependency>
     <dependency><groupId>io.pinlog</groupId><artifactId>pinlog-test-support</artifactId><scope>test</scope></dependency>
     <dependency><groupId>io.pinlog</groupId><artifactId>pinlog-testkit</artifactId><scope>test</scope></dependency>
+    <dependency><groupId>io.pinlog</groupId><artifactId>pinlog-worker</artifactId><scope>test</scope></dependency>
     <dependency><groupId>com.fasterxml.jackson.core</groupId><artifactId>jackson-databind</artifactId><scope>test</scope></dependency>
     <dependency><groupId>com.fasterxml.jackson.dataformat</groupId><artifactId>jackson-dataformat-yaml</artifactId><scope>test</scope></dependency>
     <dependency><groupId>com.github.davidmoten</groupId><artifactId>aws-lightweight-client-java</artifactId><scope>test</scope></dependency>

@@ -1,5 +1,6 @@
 package io.pinlog.api;
 
+import io.pinlog.api.v1.ArchiveLocation;
 import io.pinlog.api.v1.DeletionTarget;
 import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.api.v1.Failure;
@@ -35,6 +36,11 @@ public final class RetentionPolicies {
     return policy.getNoticePeriodMs() == 0
         ? DEFAULT_NOTICE_PERIOD.toMillis()
         : policy.getNoticePeriodMs();
+  }
+
+  /** Returns the entry that stands for an archive in {@code read_only_archives}. */
+  public static ArchiveLocation createArchiveKey(String streamType, String url) {
+    return ArchiveLocation.newBuilder().setStreamType(streamType).setUrl(url).build();
   }
 
   /** Throws {@code INVALID_ARGUMENT} unless {@code policy} is active and within the limits. */

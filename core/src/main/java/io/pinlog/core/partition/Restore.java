@@ -168,6 +168,9 @@ final class Restore {
               .setRevision(current.getRevision())
               .setBackupId(current.getBackupId())
               .setConfigurationIndex(epoch)
+              // The original cluster may still depend on its archives.
+              .clearReadOnlyArchives()
+              .addAllReadOnlyArchives(RetentionCommands.listArchiveKeys(backup.getCatalog()))
               .addLogIndexGaps(
                   LogIndexGap.newBuilder().setStart(backup.getLogIndex()).setEnd(offset));
           catalog

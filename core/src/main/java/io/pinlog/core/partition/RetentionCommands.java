@@ -5,6 +5,7 @@ import static io.pinlog.core.partition.Refusals.createRefusal;
 import io.pinlog.api.RetentionPolicies;
 import io.pinlog.api.v1.ArchiveLocation;
 import io.pinlog.api.v1.ErrorCode;
+import io.pinlog.api.v1.ProjectionManifest;
 import io.pinlog.api.v1.RetentionCommand;
 import io.pinlog.api.v1.RetentionPolicy;
 import io.pinlog.api.v1.RetentionQuery;
@@ -17,7 +18,9 @@ import io.pinlog.api.v1.TypeRetention;
 import io.pinlog.core.history.HistoryView;
 import io.pinlog.core.history.StreamKey;
 import io.pinlog.core.imports.ImportedStreams;
+import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 
 /** Routes the commands and queries of deletion.proto, and stores the policies in the catalog. */
 final class RetentionCommands {
@@ -75,16 +78,39 @@ final class RetentionCommands {
    * Returns whether a split, which rebuilds keyed rows from the records, would lose part of them.
    */
   static boolean hasRowsOfDeletedStreams(HistoryView view, Catalog catalog) {
+    return listRowRetainingProjections(catalog).stream()
+        .anyMatch(
+            projection ->
+                RetentionTables.getType(view, projection.getStreamType()).getLastDeletionIndex()
+                    > 0);
+  }
+
+  /** Returns each archive that {@code catalog} has used, or that one of its policies would use. */
+  static List<ArchiveLocation> listArchiveKeys(StoredCatalog catalog) {
+    return Stream.concat(
+            catalog.getArchivesList().stream()
+                .map(
+                    archive ->
+                        RetentionPolicies.createArchiveKey(
+                            archive.getStreamType(), archive.getUrl())),
+            catalog.getRetentionPoliciesList().stream().map(RetentionCommands::getArchiveKey))
+        .filter(key -> !key.getUrl().isEmpty())
+        .distinct()
+        .toList();
+  }
+
+  private static ArchiveLocation getArchiveKey(RetentionPolicy policy) {
+    return RetentionPolicies.createArchiveKey(policy.getStreamType(), policy.getArchiveUrl());
+  }
+
+  private static List<ProjectionManifest> listRowRetainingProjections(Catalog catalog) {
     return catalog.getStored().getApplicationsList().stream()
         .flatMap(
             application -> application.getDeploymentsList().getLast().getProjectionsList().stream())
         .filter(
             projection ->
                 projection.getJdbcSecret().isEmpty() && !projection.getForgetsDeletedStreams())
-        .anyMatch(
-            projection ->
-                RetentionTables.getType(view, projection.getStreamType()).getLastDeletionIndex()
-                    > 0);
+        .toList();
   }
 
   private static void setPolicy(CommandContext context, RetentionPolicy policy) {
@@ -118,6 +144,11 @@ final class RetentionCommands {
                     ? catalog.addRetentionPolicies(policy)
                     : catalog.setRetentionPolicies(index, policy))
                 .setConfigurationIndex(context.logIndex));
+    int archiveIndex =
+        context.getCatalog().getStored().getReadOnlyArchivesList().indexOf(getArchiveKey(policy));
+    if (archiveIndex >= 0) {
+      context.updateCatalog(catalog -> catalog.removeReadOnlyArchives(archiveIndex));
+    }
     context.checkCatalogSize();
   }
 
@@ -133,7 +164,9 @@ final class RetentionCommands {
     RetentionState.Builder state =
         RetentionState.newBuilder()
             .setConfigurationIndex(stored.getConfigurationIndex())
-            .addAllArchives(stored.getArchivesList());
+            .addAllArchives(stored.getArchivesList())
+            .addAllReadOnlyArchives(stored.getReadOnlyArchivesList())
+            .addAllRowRetainingProjections(listRowRetainingProjections(catalog));
     Map<String, StoredRetention> types = RetentionTables.readTypes(view);
     stored
         .getRetentionPoliciesList()

@@ -79,6 +79,12 @@ public final class Archive {
     }
   }
 
+  /** Returns whether any attempt has left a part of the stream. */
+  public boolean hasHistory(String streamId) {
+    checkMarker();
+    return callStore(() -> store.hasObjects(getHistoryPrefix(streamId)));
+  }
+
   /** Deletes every part that any attempt has written for the stream. */
   public void deleteHistory(String streamId) {
     checkMarker();

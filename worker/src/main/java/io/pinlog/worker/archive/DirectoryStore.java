@@ -2,6 +2,7 @@ package io.pinlog.worker.archive;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.ImmutableList;
 import io.pinlog.api.PrivateFiles;
 import java.io.IOException;
 import java.nio.channels.Channels;
@@ -12,6 +13,7 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
+import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
 
@@ -52,20 +54,31 @@ record DirectoryStore(Path root) implements ObjectStore {
   }
 
   @Override
+  public boolean hasObjects(String namePrefix) throws IOException {
+    return !listFiles(root.resolve(namePrefix)).isEmpty();
+  }
+
+  @Override
   public void deleteObjects(String namePrefix) throws IOException {
     Path prefix = root.resolve(namePrefix);
-    Path directory = requireNonNull(prefix.getParent());
-    if (Files.notExists(directory)) {
-      return;
+    for (Path file : listFiles(prefix)) {
+      Files.deleteIfExists(file);
     }
+    Path directory = requireNonNull(prefix.getParent());
+    if (!Files.notExists(directory)) {
+      syncDirectory(directory);
+    }
+  }
+
+  private static List<Path> listFiles(Path prefix) throws IOException {
     try (DirectoryStream<Path> files =
         Files.newDirectoryStream(
-            directory, file -> file.toString().startsWith(prefix.toString()))) {
-      for (Path file : files) {
-        Files.deleteIfExists(file);
-      }
+            requireNonNull(prefix.getParent()),
+            file -> file.toString().startsWith(prefix.toString()))) {
+      return ImmutableList.copyOf(files);
+    } catch (NoSuchFileException e) {
+      return List.of();
     }
-    syncDirectory(directory);
   }
 
   /** Never creates the root, whose absence may mean that its file system is not mounted. */

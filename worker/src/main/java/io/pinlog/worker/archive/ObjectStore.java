@@ -10,6 +10,9 @@ interface ObjectStore {
 
   Optional<byte[]> findObject(String name) throws IOException;
 
+  /** Returns whether {@link #deleteObjects} would delete anything. */
+  boolean hasObjects(String namePrefix) throws IOException;
+
   /** Durably deletes the objects of one directory whose names start with {@code namePrefix}. */
   void deleteObjects(String namePrefix) throws IOException;
 }

@@ -69,20 +69,17 @@ final class S3Store implements ObjectStore {
         : Optional.of(checkStatus(response).content());
   }
 
+  @Override
+  public boolean hasObjects(String namePrefix) throws IOException {
+    return !listVersions(namePrefix).childrenWithName("Version").isEmpty();
+  }
+
   /** Deletes every version, because a versioned bucket keeps the content of a deleted key. */
   @Override
   public void deleteObjects(String namePrefix) throws IOException {
     XmlElement page;
     do {
-      page =
-          XmlElement.parse(
-              checkStatus(
-                      sendRequest(
-                          client
-                              .path(bucket)
-                              .query("versions", "")
-                              .query("prefix", keyPrefix + namePrefix)))
-                  .contentUtf8());
+      page = listVersions(namePrefix);
       for (XmlElement version : page.childrenWithName("Version")) {
         checkStatus(
             sendRequest(
@@ -93,6 +90,13 @@ final class S3Store implements ObjectStore {
       }
     } while (page.content("IsTruncated").equals("true")
         && !page.childrenWithName("Version").isEmpty());
+  }
+
+  /** Returns the first page. */
+  private XmlElement listVersions(String namePrefix) throws IOException {
+    Request request =
+        client.path(bucket).query("versions", "").query("prefix", keyPrefix + namePrefix);
+    return XmlElement.parse(checkStatus(sendRequest(request)).contentUtf8());
   }
 
   private static Response sendRequest(Request request) throws IOException {

@@ -101,6 +101,9 @@ final class PolicyRunner {
       indexPage(stored.getNextUnindexedId());
       return Duration.ofNanos(environment.getNanoTime() - startNanos);
     } else if (!policy.getArchiveUrl().isEmpty()
+        && ReadOnlyArchives.isReadOnly(state, getLocation())) {
+      throw ReadOnlyArchives.createRefusal(getLocation());
+    } else if (!policy.getArchiveUrl().isEmpty()
         && !state.getArchivesList().contains(getLocation())) {
       // Before the first upload, so that a deletion on request knows every archive with a copy.
       store.executeCommand(RetentionCommand.newBuilder().setAddArchive(getLocation()));

@@ -146,7 +146,8 @@ public final class RetentionExtension implements WorkerExtension {
           ErrorCode.OVERLOADED, "Deletions are paused until a backup has finished");
     }
     try {
-      return new StreamEraser(context, request.getStreamId()).eraseStream(expectsWorkflow);
+      return new StreamEraser(context, job.getGroup(), request.getStreamId())
+          .eraseStream(expectsWorkflow);
     } finally {
       job.wakeUp();
     }

@@ -1,7 +1,5 @@
 package io.pinlog.worker.retention;
 
-import static io.pinlog.client.Futures.await;
-
 import com.google.common.base.Suppliers;
 import com.google.common.collect.Comparators;
 import io.pinlog.api.FeatureLevels;
@@ -10,9 +8,7 @@ import io.pinlog.api.RetentionPolicies;
 import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.api.v1.LedGroup;
 import io.pinlog.api.v1.ProjectionManifest;
-import io.pinlog.api.v1.ProjectionRequest;
 import io.pinlog.api.v1.ProjectionResponse;
-import io.pinlog.api.v1.Request;
 import io.pinlog.api.v1.RetentionCommand;
 import io.pinlog.api.v1.RetentionPolicy;
 import io.pinlog.api.v1.RetentionState;
@@ -69,6 +65,10 @@ final class RetentionJob implements AutoCloseable {
       configurationIndex = index;
       wakeUp();
     }
+  }
+
+  LedGroup getGroup() {
+    return group;
   }
 
   void wakeUp() {
@@ -180,17 +180,7 @@ final class RetentionJob implements AutoCloseable {
       return 0;
     }
     ProjectionResponse status =
-        await(
-                context
-                    .getExecutor()
-                    .execute(
-                        Request.newBuilder()
-                            .setGroupId(group.getGroupId())
-                            .setPartitionSlots(group.getSlots())
-                            .setProjection(
-                                ProjectionRequest.newBuilder().setName(projection.getName()))
-                            .build()))
-            .getProjection();
+        store.readProjectionStatus(group.getGroupId(), projection.getName());
     int version = status.getRebuilding() ? status.getReadyVersion() : status.getVersion();
     long watermark =
         status.getRebuilding()

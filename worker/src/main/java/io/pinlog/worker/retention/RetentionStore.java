@@ -15,6 +15,8 @@ import io.pinlog.api.v1.Failure;
 import io.pinlog.api.v1.InspectStreamRequest;
 import io.pinlog.api.v1.InspectionPage;
 import io.pinlog.api.v1.ListClosedStreamsRequest;
+import io.pinlog.api.v1.ProjectionRequest;
+import io.pinlog.api.v1.ProjectionResponse;
 import io.pinlog.api.v1.Request;
 import io.pinlog.api.v1.RetentionCommand;
 import io.pinlog.api.v1.RetentionQuery;
@@ -57,6 +59,17 @@ record RetentionStore(RequestExecutor executor, SlotRange slots) {
 
   InspectionPage listClosedStreams(ListClosedStreamsRequest.Builder request) {
     return executeQuery(RetentionQuery.newBuilder().setListClosedStreams(request)).getInspections();
+  }
+
+  ProjectionResponse readProjectionStatus(int groupId, String name) {
+    return await(
+            executor.execute(
+                Request.newBuilder()
+                    .setGroupId(groupId)
+                    .setPartitionSlots(slots)
+                    .setProjection(ProjectionRequest.newBuilder().setName(name))
+                    .build()))
+        .getProjection();
   }
 
   /**

@@ -8,8 +8,10 @@ import io.pinlog.api.v1.DeleteStreamResponse;
 import io.pinlog.api.v1.DeleteStreamsCommand;
 import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.api.v1.Failure;
+import io.pinlog.api.v1.LedGroup;
 import io.pinlog.api.v1.RetentionState;
 import io.pinlog.api.v1.StreamInspection;
+import io.pinlog.worker.archive.Archive;
 import io.pinlog.worker.extension.WorkerContext;
 import java.util.List;
 import java.util.Map;
@@ -22,12 +24,14 @@ final class StreamEraser {
   private static final Logger LOG = LoggerFactory.getLogger(StreamEraser.class);
 
   private final WorkerContext context;
+  private final LedGroup group;
   private final RetentionStore store;
   private final String streamId;
 
-  StreamEraser(WorkerContext context, String streamId) {
+  StreamEraser(WorkerContext context, LedGroup group, String streamId) {
     StreamIds.validateStreamId(streamId);
     this.context = context;
+    this.group = group;
     this.streamId = streamId;
     store = RetentionStore.forSlot(context.getExecutor(), Slots.computeSlot(streamId));
   }
@@ -43,23 +47,50 @@ final class StreamEraser {
       if (refusal.isPresent()) {
         throw new PinlogException(refusal.get());
       }
+      RetentionState state = store.readState();
       int archiveNumber = stream.getTombstone().getArchiveNumber();
       if (archiveNumber > 0) {
-        RetentionExtension.openArchive(store.readState().getArchives(archiveNumber - 1))
-            .deleteHistory(streamId);
+        deleteCopy(state, state.getArchives(archiveNumber - 1));
       }
-      store.deleteStreams(
-          DeleteStreamsCommand.newBuilder()
-              .setTimeMs(context.getEnvironment().getTimeMs())
-              .setArchiveNumber(archiveNumber),
-          List.of(stream),
-          Map.of());
+      deleteFromPartition(state, stream);
       stream = store.inspectStream(streamId);
     }
     deleteUnreferencedCopies(store.readState());
     return DeleteStreamResponse.newBuilder()
         .setRecordCount(stream.getTombstone().getRecordCount())
         .build();
+  }
+
+  /** The command names all of the group's slots, so that a split after the check refuses it. */
+  private void deleteFromPartition(RetentionState state, StreamInspection stream) {
+    try {
+      if (!stream.hasTombstone()) {
+        new SplitRebuildCheck(context.getExecutor(), group).checkDeletable(state, stream);
+      }
+      new RetentionStore(context.getExecutor(), group.getSlots())
+          .deleteStreams(
+              DeleteStreamsCommand.newBuilder()
+                  .setTimeMs(context.getEnvironment().getTimeMs())
+                  .setArchiveNumber(stream.getTombstone().getArchiveNumber()),
+              List.of(stream),
+              Map.of());
+    } catch (PinlogException e) {
+      throw e.getCode() == ErrorCode.WRONG_PARTITION
+          ? new PinlogException(
+              ErrorCode.UNAVAILABLE,
+              "Partition " + group.getGroupId() + " split during the deletion of " + streamId,
+              e)
+          : e;
+    }
+  }
+
+  private void deleteCopy(RetentionState state, ArchiveLocation location) {
+    Archive archive = RetentionExtension.openArchive(location);
+    if (!ReadOnlyArchives.isReadOnly(state, location)) {
+      archive.deleteHistory(streamId);
+    } else if (archive.hasHistory(streamId)) {
+      throw ReadOnlyArchives.createRefusal(location);
+    }
   }
 
   private void checkKind(StreamInspection stream, boolean expectsWorkflow) {
@@ -76,8 +107,9 @@ final class StreamEraser {
   }
 
   /**
-   * An expiry that was interrupted after its upload leaves a copy that no tombstone names. A former
-   * archive may no longer exist, so only the current one can fail the request.
+   * An expiry that was interrupted after its upload leaves a copy that no tombstone names, and so
+   * does an expiry in the original cluster after a backup. A former archive may no longer exist, so
+   * only the current one must be reachable.
    */
   private void deleteUnreferencedCopies(RetentionState state) {
     for (ArchiveLocation location : state.getArchivesList()) {
@@ -85,15 +117,17 @@ final class StreamEraser {
         continue;
       }
       try {
-        RetentionExtension.openArchive(location).deleteHistory(streamId);
+        deleteCopy(state, location);
       } catch (PinlogException e) {
-        if (state.getTypesList().stream()
-            .anyMatch(type -> type.getPolicy().getArchiveUrl().equals(location.getUrl()))) {
+        if (e.getFailure().getReason().equals(ReadOnlyArchives.REASON)
+            || state.getTypesList().stream()
+                .anyMatch(type -> type.getPolicy().getArchiveUrl().equals(location.getUrl()))) {
           throw new PinlogException(
-              e.getCode(),
-              "Stream %s is deleted, but its archive may have a copy; repeat the request. %s"
-                  .formatted(streamId, e.getMessage()),
-              e);
+              e.getFailure().toBuilder()
+                  .setMessage(
+                      "Stream %s is deleted, but its archive may have a copy; repeat the request. %s"
+                          .formatted(streamId, e.getFailure().getMessage()))
+                  .build());
         }
         LOG.warn(
             "Cannot search a former archive for copies of a deleted stream: {}", e.getMessage());

@@ -2,7 +2,9 @@ package io.pinlog.systemtests.retention;
 
 import static io.pinlog.client.Futures.await;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.pinlog.api.PinlogException;
 import io.pinlog.api.v1.ListStreamsRequest;
 import io.pinlog.api.v1.RetentionPolicy;
 import io.pinlog.api.v1.StreamHead;
@@ -12,6 +14,7 @@ import io.pinlog.client.StoreClient;
 import io.pinlog.client.Subscription;
 import io.pinlog.client.VersionCounts;
 import io.pinlog.systemtests.ClusterExtension;
+import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -19,6 +22,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.extension.RegisterExtension;
@@ -99,6 +103,72 @@ class DeletionBackupTest {
     assertThat(streamIds).contains("ticket/kept").hasSizeLessThanOrEqualTo(2);
     VersionCount count = await(VersionCounts.fetchCounts(target.getClient())).getCount("ticket", 1);
     assertThat(count.getOpenCount() + count.getClosedCount()).isEqualTo(streamIds.size());
+  }
+
+  @Test
+  void restoredClusterChangesNoArchiveUntilAPolicyNamesItAgain() throws Exception {
+    var tickets = new TicketApplication(source, "ticket");
+    tickets.deployVersion(1, "");
+    Path archive = Files.createDirectory(directory.resolve("archive"));
+    setPolicy(source, archive);
+    tickets.closeTicket("before");
+    tickets.waitUntilDeleted("before", "ARCHIVED");
+    await(tickets.startTicket("after"));
+    createBackup();
+    tickets.closeTicket("after");
+    tickets.waitUntilDeleted("after", "ARCHIVED");
+    List<Path> originalFiles = listFiles(archive);
+    target.runCommand("backup", "restore", directory.resolve("backup").toString()).requireSuccess();
+
+    var restored = new TicketApplication(target, "ticket");
+    var retention = new RetentionClient(target.getClient());
+    restored.closeTicket("after");
+    restored.closeTicket("overdue");
+    RetentionPolicy longerPolicy =
+        RetentionPolicy.newBuilder().setStreamType("ticket").setClosedAfterMs(3000).build();
+    TicketApplication.waitUntilEqual(
+        () -> await(retention.previewPolicy(longerPolicy)).getStreamCount(), 2L);
+    restored.waitForProblem("pinlog retention set ticket");
+    await(retention.deleteWorkflow(restored.closeTicket("unarchived")));
+    assertErasureIsRefused(retention);
+    assertThat(restored.readDeletionReason("overdue")).isEmpty();
+    assertThat(new StoreClient(target.getClient()).scanArchivedRecords("ticket/before", 0))
+        .hasSize(2);
+
+    // Another archive resumes expiry, but does not take over the original one.
+    setPolicy(target, Files.createDirectory(directory.resolve("trial")));
+    restored.waitUntilDeleted("overdue", "ARCHIVED");
+    assertErasureIsRefused(retention);
+    assertThat(listFiles(archive)).isEqualTo(originalFiles);
+
+    setPolicy(target, archive);
+    await(retention.deleteWorkflow("ticket/before"));
+    await(retention.deleteWorkflow("ticket/after"));
+    assertThat(listFiles(archive)).noneMatch(file -> file.toString().endsWith(".gz"));
+    restored.closeTicket("new");
+    restored.waitUntilDeleted("new", "ARCHIVED");
+  }
+
+  private static void assertErasureIsRefused(RetentionClient retention) {
+    for (String streamId : List.of("ticket/before", "ticket/after")) {
+      assertThatThrownBy(() -> await(retention.deleteWorkflow(streamId)))
+          .isInstanceOfSatisfying(
+              PinlogException.class,
+              e -> assertThat(e.getFailure().getReason()).isEqualTo("ARCHIVE_READ_ONLY"));
+    }
+  }
+
+  private static void setPolicy(ClusterExtension cluster, Path archive) {
+    cluster
+        .runCommand(
+            "retention", "set", "ticket", "--closed-after", "1s", "--archive", archive.toString())
+        .requireSuccess();
+  }
+
+  private static List<Path> listFiles(Path root) throws IOException {
+    try (Stream<Path> files = Files.walk(root)) {
+      return files.sorted().toList();
+    }
   }
 
   private void createBackup() {

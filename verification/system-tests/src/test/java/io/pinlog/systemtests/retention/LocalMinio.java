@@ -37,10 +37,17 @@ final class LocalMinio implements AutoCloseable {
   }
 
   void configureNodes(LocalClusterOptions options) {
-    options
-        .putEnvironmentVariable("PINLOG_S3_ENDPOINT", "http://" + address)
-        .putEnvironmentVariable("PINLOG_S3_ACCESS_KEY_ID", USER)
-        .putEnvironmentVariable("PINLOG_S3_SECRET_ACCESS_KEY", PASSWORD);
+    getVariables().forEach(options::putEnvironmentVariable);
+  }
+
+  Map<String, String> getVariables() {
+    return Map.of(
+        "PINLOG_S3_ENDPOINT",
+        "http://" + address,
+        "PINLOG_S3_ACCESS_KEY_ID",
+        USER,
+        "PINLOG_S3_SECRET_ACCESS_KEY",
+        PASSWORD);
   }
 
   void startServer(Path directory) throws IOException {

@@ -16,12 +16,14 @@ import io.pinlog.api.v1.Payload;
 import io.pinlog.api.v1.ResetWorkflowRequest;
 import io.pinlog.api.v1.RetentionPolicy;
 import io.pinlog.api.v1.StreamRecord;
+import io.pinlog.client.ClusterClient;
 import io.pinlog.client.ProjectionClient;
 import io.pinlog.client.RetentionClient;
 import io.pinlog.client.StoreClient;
 import io.pinlog.client.WorkflowClient;
 import io.pinlog.local.postgres.LocalPostgres;
 import io.pinlog.systemtests.ClusterExtension;
+import io.pinlog.worker.archive.Archive;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.URI;
@@ -289,6 +291,10 @@ class RetentionTest {
         .asString()
         .startsWith("pinlog/prod/");
     assertThat(store.scanArchivedRecords("uploaded/b", 0)).hasSize(2);
+    String clusterId = await(new ClusterClient(CLUSTER.getClient()).getClusterMap()).getClusterId();
+    Archive archive = new Archive(policy.getArchiveUrl(), clusterId, MINIO.getVariables());
+    assertThat(Stream.of("uploaded/a", "uploaded/b", "uploaded/c").filter(archive::hasHistory))
+        .containsExactly("uploaded/b");
 
     MINIO.close();
     assertThatThrownBy(() -> await(retention.deleteWorkflow("uploaded/b")))

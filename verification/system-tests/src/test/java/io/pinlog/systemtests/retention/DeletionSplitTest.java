@@ -1,0 +1,58 @@
+package io.pinlog.systemtests.retention;
+
+import static io.pinlog.client.Futures.await;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.pinlog.api.Slots;
+import io.pinlog.api.Splits;
+import io.pinlog.api.v1.DeleteStreamResponse;
+import io.pinlog.client.ProjectionClient;
+import io.pinlog.client.RetentionClient;
+import io.pinlog.systemtests.ClusterExtension;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.awaitility.Awaitility;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.extension.RegisterExtension;
+
+@Timeout(300)
+class DeletionSplitTest {
+  /** A row outlives its stream. */
+  private static final String PROJECTION =
+      TicketApplication.ROW_PROJECTION
+          .replace("Streams = true", "Streams = false")
+          .replace("if (deletion.expired())", "if (true)");
+
+  @RegisterExtension
+  final ClusterExtension cluster = new ClusterExtension(options -> options.setPartitionCount(1));
+
+  @Test
+  void deletionWaitsUntilTheRebuildAfterASplitHasAppliedTheStream() throws Exception {
+    var tickets = new TicketApplication(cluster, "ticket");
+    tickets.deployVersion(1, PROJECTION);
+    List<String> keys = IntStream.range(0, 8).mapToObj(String::valueOf).toList();
+    List<String> streamIds = keys.stream().map(tickets::closeTicket).toList();
+    assertThat(streamIds)
+        .extracting(id -> Slots.containsSlot(Splits.getUpperHalf(Slots.ALL), Slots.computeSlot(id)))
+        .contains(true, false);
+    TicketApplication.waitUntilEqual(() -> tickets.readRows().size(), keys.size());
+
+    // A projector that throws stalls the rebuild in both halves.
+    tickets.deployVersion(2, PROJECTION.replace("note.text()", "note.text().substring(100)"));
+    cluster.splitPartition(1);
+    await(new ProjectionClient(cluster.getClient()).getStatus("ticket"));
+    List<CompletableFuture<DeleteStreamResponse>> deletions =
+        streamIds.stream().map(new RetentionClient(cluster.getClient())::deleteWorkflow).toList();
+    Awaitility.await()
+        .during(Duration.ofSeconds(2))
+        .untilAsserted(() -> assertThat(deletions).noneMatch(CompletableFuture::isDone));
+
+    tickets.deployVersion(3, PROJECTION);
+    deletions.forEach(deletion -> assertThat(await(deletion).getRecordCount()).isEqualTo(2));
+    TicketApplication.waitUntilEqual(
+        tickets::readRows, keys.stream().map(key -> "expired note of " + key).toList());
+  }
+}
