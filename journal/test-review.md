@@ -92,3 +92,33 @@ Read by a model that wrote none of these changes.
 | The audit's `CONFLICT` rule | Stricter: a conflict is required exactly when the stored type differs |
 | The transfer model waits 7 s | Accepted. The simulator delays a message by up to 6 s, and no check changed |
 | The transfer model accepts a rollout's `CONFLICT` | Looser. It accepts any conflict, without evidence of an automatic finalization. The final repairs must still complete, and the audit's own rollouts accept none |
+
+## Deletion, head snapshots, standbys and isolation windows
+
+A model that wrote none of these changes read every modified or deleted test, audit check, model and benchmark scenario after `326c0575`.
+No seed, seed count, fault kind, fault duration or 2 s limit changed, and no test was disabled. The S3 test is skipped without MinIO.
+
+| Looser | What it can hide |
+|---|---|
+| `bench restart` waits 7 minutes for a partition's return instead of 3 (67fa3bd2) | A slow return. A warm-up may now take 5 minutes, but the commit gives no reason. `returnSeconds` still reports the time |
+| Isolation trials forget the timer delays of their warm-up (d8ca859f) | Late timers on cold nodes. P13 does not cover those, since no faulty application runs yet, and the warm-up's steps were never counted |
+| The counter's state now fits its stream's head, with no change to any scenario | `bench failover`, `restart`, `faults` and `upgrade` replay no tail at feature level 2. Their times do not apply to states above 256 bytes |
+| `FailoverBacklogTest` expects a follower to load a release, no longer to replay with it | Nothing that still exists: the preloader's replay was removed. An unplanned failover has no standby, so it meets that code cold |
+| `RehydrationTest` expects over 500 of 1,000 streams to be loaded again, not over 900 records | Little: packed entries are smaller, so more fit. All 1,000 balances are still checked |
+| The transfer model excuses a refusal that names a reset of its sender, even if that reset was not stored | A reset that refuses a signal and is then interrupted, as docs/repair.md allows. Conservation of money still counts it |
+| The ticket operator repeats a finalization while it gets `CONFLICT` | A permanent conflict stalls the run instead of naming its cause |
+| The audit's resets accept any `CONFLICT` | A false conflict outside a takeover. The check has no evidence, and so fails, only if every reset is refused |
+
+| As strict or stricter | Reason |
+|---|---|
+| Each cancellation of the transfer model has its own request ID (aedfdcb6) | P10 requires the cluster to answer a reused ID as a retry, also after a reset. No check changed |
+| The audit compares reset digests by value, and omits the reset's summary over HTTP (3a8b0e0b) | The old probe could not pass. The target now comes from the stored record. Over HTTP, the payload and the digest are still compared |
+| `RehydrationTest` waits for a snapshot; `LogicIsolationTest` and `FailoverBacklogTest` delete one | The same position, of an asynchronous write. Without the deletion, the other two would not replay at all |
+| The states of the audit and the wallet have padding | Stricter: they use both snapshot stores. It made every migration of the audit fail until 4d1072a1, which shows that no test runs the audit's migration |
+| `LeadershipPolicyTest`, `LoadTrackerTest`, `BatchWindowsTest` and `StreamCacheTest` expect other times and sizes | They specify new policies. The backoff test no longer asserts the targets of its moves, only their intervals |
+| `WarmUpTest` has 5 s instead of 10 | That sets the warm-up's duration, and is no timeout. It now also requires a partition to return |
+| `ChangeLogIdentityTest` adds a clock to the accepted logs | The logs without one must now be refused, and must then succeed with distinct positions |
+| `LARGE_REQUESTS` uses sockets, and the healthy HTTP client no virtual threads | The sizes, counts and the retry interval of 25 ms are the same. The generator's own delay still counts |
+| `ProjectionOperationsTest` replaces tables only on request; `GrpcApiTest` skips empty batches | The first also asserts that nothing changes before. The second keeps its error codes |
+| `SeedChecks` runs seeds in parallel; `HistoryAudit` has more readers | The same seeds, coverage assertions and streams |
+| `EvictionSamplerTest` | Deleted with its code |
