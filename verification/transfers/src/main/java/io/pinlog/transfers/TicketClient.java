@@ -70,6 +70,10 @@ final class TicketClient {
 
   void deployApplication() {
     deployNextRelease();
+    setPolicy();
+  }
+
+  void setPolicy() {
     RetentionPolicy policy =
         environment
             .createPolicyTemplate()

@@ -71,6 +71,11 @@ public final class TransferWorkload {
     }
   }
 
+  /** A restored cluster's archive is read-only, and nothing expires, until a policy names it. */
+  public void takeOverArchive() {
+    tickets.setPolicy();
+  }
+
   /** Returns a run whose {@link #finishRun} checks a cluster restored from this run's backup. */
   public TransferWorkload createRestoredRun(RequestExecutor restoredExecutor) {
     TransferWorkload restored =

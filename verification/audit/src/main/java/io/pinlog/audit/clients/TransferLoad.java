@@ -77,7 +77,11 @@ final class TransferLoad implements TransferEnvironment {
         .flatMap(state -> Deployments.getRetainedReleases(state).stream())
         .forEach(release -> await(jars.downloadRelease(release)));
     uploadReleases(restoredClient);
-    probeCompletion("restored transfers", workload.createRestoredRun(restoredClient));
+    TransferWorkload restored = workload.createRestoredRun(restoredClient);
+    if (!archiveUrl.isEmpty()) {
+      restored.takeOverArchive();
+    }
+    probeCompletion("restored transfers", restored);
   }
 
   /** The notice period exceeds the duration of a backup under faults. */
