@@ -67,3 +67,20 @@ The earlier stall in minute 7 did not recur, so **its cause is unknown, and noth
 - Returning a group adds about 1 s, because its old requests then wait for a second rehydration.
 - Above about 120,000 queued signals per node (a sixteenth of a 3 GiB heap), the node refuses. Refused requests back off while new ones do not,
   so a 5 s backlog became a worst latency of 16 s, with 22 retries. Shedding by age would let one flooded stream starve the others, so it was not built.
+
+## After the new step path: three changes without a gain
+
+These runs used three nodes of 2 pinned cores on a machine whose other cores and disk ran builds and tests, at 70% of a peak of 85,000 to 119,000 steps/s.
+Five runs of the unchanged code gave 1.0, 1.5, **3.9**, 1.1 and 1.1 s for the pause, and 0.7, **2.8**, **5.5**, **4.9** and 1.3 s for the kill.
+
+Cold states no longer matter for small states ([step-path.md](step-path.md)). The limit is capacity: two survivors serve 65 to 75% of the peak of three.
+A restarted node needs about 35 s to catch up and warm up, so a deficit of 5% becomes 2 s. After a pause, the survivors also compile again
+for 10 to 20% of their time, and their workers' heaps grow into memory that these virtual machines have not backed yet.
+
+| Change | Why we tried it | Pause; kill (s) | Kept |
+|---|---|---|---|
+| Defer merges of records while the delay is 300 ms or more | Background threads rose from 5% to 12-22% of a node | 5.4; 6.9. The guess was wrong: a profile showed flushes in `write`, and merges at a tenth of that | No |
+| Flush records with direct I/O under that condition | That profile | 2.2, 2.9, 3.4; 1.6, 1.1, 1.2. The alternating runs without it: 2.1, 3.0, 3.5; 1.1, 1.4 | No |
+| Return partitions from an overloaded leader without the 5 s loss delay | The resumed node was idle for 6 s while its peers were 1.4 s behind | The last two pairs of the previous row, so probably worse | No |
+
+The runs of the last two rows were not audited.

@@ -30,10 +30,7 @@ final class PartitionRequests {
   /** An optional move that has not happened after this time is tried again later. */
   static final long TRIAL_TIMEOUT_MILLIS = 15_000;
 
-  /**
-   * After a pause or a network partition, the node first catches up, unless its peers are
-   * overloaded.
-   */
+  /** After a pause or a network partition, the node must first catch up, and its peers drain. */
   private static final long LOSS_DELAY_MILLIS = 5_000;
 
   /**
@@ -156,13 +153,10 @@ final class PartitionRequests {
       trialBackoff.recordMove(2, nowMillis);
       trial = null;
     }
-    if (trial == null) {
+    if (trial == null && nowMillis >= nextTrialMillis) {
       trial =
           candidates.stream()
-              .filter(
-                  group ->
-                      (nowMillis >= nextTrialMillis && !trialBackoff.isActive(nowMillis))
-                          || node.isLeaderOverloaded(group))
+              .filter(group -> !trialBackoff.isActive(nowMillis) || node.isLeaderOverloaded(group))
               .map(HostedGroup::getId)
               .min(Comparator.comparingInt(failedGroupIds::indexOf))
               .map(groupId -> new Trial(groupId, nowMillis))

@@ -139,20 +139,6 @@ final class LeadershipPolicyTest {
   }
 
   @Test
-  void lostPartitionReturnsEarlyOnlyFromAnOverloadedLeader() {
-    runFor(7_000);
-    leaderIds.putAll(Map.of(3, B, 6, C));
-    delays.put(B, 800L);
-
-    runFor(4_000);
-
-    assertThat(moves)
-        .filteredOn(move -> getPreferredId(move.groupId()) == A && move.targetId() == A)
-        .extracting(Move::groupId)
-        .containsExactly(3);
-  }
-
-  @Test
   void nodeAvoidsTheLoadThatOverloadedItForAGrowingTime() {
     runFor(7_000);
     leaderIds.put(3, C);
