@@ -39,6 +39,9 @@ The first three were cut short, and not audited.
 | Offers go to all followers. The warm-up continues after readiness | 110 s | **4.0, 6.1, 6.1** | **3.6** | The streams were still being created. The hot ones also made the rebalancer move over 70 replicas, and each copy cancelled its node's warm-up, because it knew no voters yet |
 | That is fixed, and load moves no replicas during restarts | 120 s | 1.9, 0.8, 1.7, 0.6, 1.4, **2.3** | **2.1, 3.2** | Each time, a node that had just warmed up led little, and so got three or four partitions at once. In both kills, a peer used about 60% of its core |
 | Successors by CPU use too. Also new: states in the head, and thread priorities | 120 s | 1.7, 1.5, 1.2, 1.4, 1.5, 0.6, 1.0, 1.0, 0.7 | 1.4, 1.3, 0.9 | Several maxima coincide with a node's first HTTP request, and one readiness check failed. The hot streams' audit passed; the other ran out of memory |
+| The warm-up sends an HTTP request | 120 s | 1.0, 0.9, 1.1, 0.7, 0.9 | 1.2 | A virtual machine disappeared during the sixth restart. Its eight partitions had no quorum for the rest of the run, and about 300,000 steps failed. The hot streams had no replica there: they stayed within 0.9 s in all twelve phases, and their audit passed |
+
+Before the last run's first phase, a step took 2.2 s while the hot streams were created at full speed on new JVMs.
 
 ## Wrong guesses
 
