@@ -150,7 +150,12 @@ class EnvelopeAuthorizationTest {
         token -> {
           CompletableFuture<Message> call =
               probe.callMethod(
-                  token, ExchangeServiceGrpc.getExchangeMethod().getFullMethodName(), batch);
+                  token,
+                  ExchangeServiceGrpc.getExchangeMethod().getFullMethodName(),
+                  batch,
+                  // A batch may only announce leaderships.
+                  message ->
+                      message.getUnknownFields().hasField(ResponseBatch.RESPONSES_FIELD_NUMBER));
           if (call.isCompletedExceptionally()) {
             return SecuredCluster.getOutcome(call);
           }

@@ -14,11 +14,18 @@ import io.pinlog.api.v1.Empty;
 import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.client.Credentials;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 
 /** Calls any gRPC method with one message. */
 record GrpcProbe(ManagedChannel channel) {
   /** Yields the first response. Its fields are kept as the unknown fields of an {@code Empty}. */
   CompletableFuture<Message> callMethod(String token, String methodName, Message request) {
+    return callMethod(token, methodName, request, _ -> true);
+  }
+
+  /** Skips the messages that {@code isResult} rejects. */
+  CompletableFuture<Message> callMethod(
+      String token, String methodName, Message request, Predicate<Message> isResult) {
     MethodDescriptor.Marshaller<Message> marshaller =
         ProtoUtils.marshaller(Empty.getDefaultInstance());
     ClientCall<Message, Message> call =
@@ -37,7 +44,11 @@ record GrpcProbe(ManagedChannel channel) {
         new ClientCall.Listener<>() {
           @Override
           public void onMessage(Message response) {
-            result.complete(response);
+            if (isResult.test(response)) {
+              result.complete(response);
+            } else {
+              call.request(1);
+            }
           }
 
           @Override
