@@ -14,14 +14,14 @@ final class Candidate implements Requester {
 
   private final long priorityEndMs;
   private long round;
-  private long deadlineMillis;
+  private long deadlineMs;
   private long resendMs;
 
   Candidate(RaftContext context, boolean preVote) {
     this.context = context;
     this.preVote = preVote;
-    priorityEndMs = context.getTimeMillis() + 3L * context.options.heartbeatMillis();
-    deadlineMillis = context.getTimeMillis() + context.drawElectionTimeout();
+    priorityEndMs = context.getTimeMillis() + 3L * context.options.heartbeatMs();
+    deadlineMs = context.getTimeMillis() + context.drawElectionTimeout();
   }
 
   @Override
@@ -48,8 +48,8 @@ final class Candidate implements Requester {
     long now = context.getTimeMillis();
     if (!context.isHardStateDurable()) {
       // The requests have not been sent yet.
-      deadlineMillis = now + context.drawElectionTimeout();
-    } else if (now >= deadlineMillis) {
+      deadlineMs = now + context.drawElectionTimeout();
+    } else if (now >= deadlineMs) {
       context.becomeCandidate(/* preVote= */ true);
     } else if (now >= resendMs) {
       sendRequests();
@@ -70,16 +70,15 @@ final class Candidate implements Requester {
       countVotes();
     } else if (!preVote) {
       // The vote is probably split, so retry well before the election timeout.
-      int heartbeatMillis = context.options.heartbeatMillis();
-      long delayMillis =
-          context.environment.getRandom().nextInt(heartbeatMillis / 2, 3 * heartbeatMillis);
-      deadlineMillis = Math.min(deadlineMillis, context.getTimeMillis() + delayMillis);
+      int heartbeatMs = context.options.heartbeatMs();
+      long delayMillis = context.environment.getRandom().nextInt(heartbeatMs / 2, 3 * heartbeatMs);
+      deadlineMs = Math.min(deadlineMs, context.getTimeMillis() + delayMillis);
     }
   }
 
   /** Asks recovering voters again, because they may have become healthy. */
   private void sendRequests() {
-    resendMs = context.getTimeMillis() + context.options.heartbeatMillis();
+    resendMs = context.getTimeMillis() + context.options.heartbeatMs();
     LogMetadata log = context.log.getMetadata();
     for (long voter : log.getConfiguration().voters()) {
       if (voter != context.nodeId && grants.get(voter) != Health.HEALTHY) {

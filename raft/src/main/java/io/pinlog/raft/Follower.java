@@ -42,7 +42,7 @@ final class Follower implements RoleState {
   boolean hasActiveLeader() {
     return leaderId != 0
         && context.getTimeMillis() - leaderContactMs
-            < context.options.minElectionMs() - context.options.heartbeatMillis();
+            < context.options.minElectionMs() - context.options.heartbeatMs();
   }
 
   void resetElectionTimer() {
@@ -77,8 +77,8 @@ final class Follower implements RoleState {
       long rank =
           Math.floorMod(voters.indexOf(context.nodeId) + rotation, voters.size())
               + (context.isLeadershipAvoided() ? voters.size() : 0L);
-      int heartbeatMillis = context.options.heartbeatMillis();
-      scheduleElection(heartbeatMillis / 5 + rank * heartbeatMillis);
+      int heartbeatMs = context.options.heartbeatMs();
+      scheduleElection(heartbeatMs / 5 + rank * heartbeatMs);
     }
   }
 

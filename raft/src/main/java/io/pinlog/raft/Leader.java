@@ -167,7 +167,7 @@ public final class Leader implements Requester {
     long now = context.getTimeMillis();
     maybeCompletePromotion();
     // Periods are aligned to the clock, so the heartbeats of all groups share a frame.
-    long period = now / options.heartbeatMillis();
+    long period = now / options.heartbeatMs();
     if (period == heartbeatPeriod) {
       return;
     }
@@ -176,7 +176,7 @@ public final class Leader implements Requester {
         Math.max(
             quorumContactMs,
             computeQuorumValue(log.getConfiguration(), now, follower -> follower.responseMs));
-    if (now - quorumContactMs > options.minElectionMs() + options.heartbeatMillis()) {
+    if (now - quorumContactMs > options.minElectionMs() + options.heartbeatMs()) {
       context.environment.reportLeadershipEvent(
           "stepping down, because no quorum responded for %d ms".formatted(now - quorumContactMs));
       stepDown();

@@ -7,7 +7,7 @@ package io.pinlog.raft;
  * @param maxInFlightBytes the leader stops sending to a follower at this many unacknowledged bytes
  */
 public record RaftOptions(
-    int heartbeatMillis,
+    int heartbeatMs,
     int minElectionMs,
     int maxElectionMs,
     int maxBatchBytes,
@@ -15,12 +15,10 @@ public record RaftOptions(
   public static final RaftOptions DEFAULT = new RaftOptions(100, 600, 900, 1 << 20, 4 << 20);
 
   public RaftOptions {
-    if (heartbeatMillis <= 0
-        || minElectionMs <= 2 * heartbeatMillis
-        || maxElectionMs <= minElectionMs) {
+    if (heartbeatMs <= 0 || minElectionMs <= 2 * heartbeatMs || maxElectionMs <= minElectionMs) {
       throw new IllegalArgumentException(
-          "Expected 0 < 2 * heartbeatMillis < minElectionMs < maxElectionMs, found %d, %d and %d"
-              .formatted(heartbeatMillis, minElectionMs, maxElectionMs));
+          "Expected 0 < 2 * heartbeatMs < minElectionMs < maxElectionMs, found %d, %d and %d"
+              .formatted(heartbeatMs, minElectionMs, maxElectionMs));
     }
     if (maxBatchBytes <= 0 || maxInFlightBytes <= 0) {
       throw new IllegalArgumentException(

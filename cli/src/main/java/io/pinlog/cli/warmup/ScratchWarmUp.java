@@ -106,15 +106,15 @@ public final class ScratchWarmUp implements WarmUp {
       boolean settled = false;
       while (!settled && load.getStepCount() < MAX_STEP_COUNT && !ended.getAsBoolean()) {
         long startNanos = System.nanoTime();
-        long initialCompilationMillis = compilers.getTotalCompilationTime();
+        long initialCompilationMs = compilers.getTotalCompilationTime();
         long sentBytes = load.runRound();
-        long roundMillis = (System.nanoTime() - startNanos) / 1_000_000;
-        long compilationMillis = compilers.getTotalCompilationTime() - initialCompilationMillis;
+        long roundMs = (System.nanoTime() - startNanos) / 1_000_000;
+        long compilationMs = compilers.getTotalCompilationTime() - initialCompilationMs;
         long loadFactor = overdue.getAsBoolean() ? 1 : LOAD_FACTOR;
         settled =
             load.getStepCount() >= MIN_STEP_COUNT
-                && (100 * compilationMillis <= MAX_COMPILATION_PERCENT * roundMillis
-                    || sentBytes * 1_000 >= loadFactor * bytesPerSecond * roundMillis);
+                && (100 * compilationMs <= MAX_COMPILATION_PERCENT * roundMs
+                    || sentBytes * 1_000 >= loadFactor * bytesPerSecond * roundMs);
       }
       load.awaitResponses();
       return load.getStepCount();

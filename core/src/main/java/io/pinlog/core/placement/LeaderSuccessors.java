@@ -10,17 +10,17 @@ import java.util.Map;
 /** Chooses the replica that takes each partition if its leader fails or yields. Not thread-safe. */
 final class LeaderSuccessors {
   /** The plan changes rarely, because followers that disagree about it split their votes. */
-  private static final long PLAN_INTERVAL_MILLIS = 5_000;
+  private static final long PLAN_INTERVAL_MS = 5_000;
 
   private static final int CPU_TOLERANCE_PERCENT = 12;
   private static final int MIN_PENALTY_CPU_PERCENT = 70;
 
   private Map<Integer, Long> successorIds = Map.of();
   private List<?> plannedInputs = List.of();
-  private long nextPlanMillis;
+  private long nextPlanMs;
 
-  LeaderSuccessors(long nowMillis) {
-    nextPlanMillis = nowMillis;
+  LeaderSuccessors(long nowMs) {
+    nextPlanMs = nowMs;
   }
 
   /** Returns 0 if no other voter is warm. */
@@ -28,7 +28,7 @@ final class LeaderSuccessors {
     return successorIds.getOrDefault(groupId, 0L);
   }
 
-  void updatePlan(NodeObservation node, long nowMillis) {
+  void updatePlan(NodeObservation node, long nowMs) {
     List<HostedGroup> partitions =
         node.listLedGroups().stream().filter(HostedGroup::isPartition).toList();
     List<?> inputs =
@@ -38,10 +38,9 @@ final class LeaderSuccessors {
                 .toList(),
             node.peers().values().stream().mapToLong(LeadershipReport::getSaturationLoad).sum());
     boolean changed = !inputs.equals(plannedInputs);
-    if (changed || nowMillis >= nextPlanMillis) {
+    if (changed || nowMs >= nextPlanMs) {
       // The load of a new partition is known only after a sample.
-      nextPlanMillis =
-          nowMillis + (changed ? LeadershipPolicy.OBSERVATION_MILLIS : PLAN_INTERVAL_MILLIS);
+      nextPlanMs = nowMs + (changed ? LeadershipPolicy.OBSERVATION_MS : PLAN_INTERVAL_MS);
       plannedInputs = inputs;
       successorIds = planSuccessors(node, partitions);
     }

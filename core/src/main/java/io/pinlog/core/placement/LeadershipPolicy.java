@@ -25,21 +25,21 @@ import java.util.Map;
  */
 public final class LeadershipPolicy {
   /** A partition that must leave the node moves without a request after this time. */
-  public static final long REQUIRED_OFFER_TIMEOUT_MILLIS = 10_000;
+  public static final long REQUIRED_OFFER_TIMEOUT_MS = 10_000;
 
   /** How long a condition must hold before a node acts on it. */
-  static final long OBSERVATION_MILLIS = 1_000;
+  static final long OBSERVATION_MS = 1_000;
 
-  static final long MAX_READY_DELAY_MILLIS = 300;
+  static final long MAX_READY_DELAY_MS = 300;
 
   /** Above 500 ms, which one blocked stream can cause on an idle node. */
-  static final long OVERLOAD_DELAY_MILLIS = 750;
+  static final long OVERLOAD_DELAY_MS = 750;
 
   /** A node has CPU time to spare below this use. */
   static final int MAX_CPU_PERCENT = 85;
 
   /** How long a node that was elected without a worker waits for a ready peer. */
-  private static final long RETENTION_MILLIS = 5_000;
+  private static final long RETENTION_MS = 5_000;
 
   /** A transfer of one group, with its reason for the log. */
   public record Transfer(long targetId, String reason) {}
@@ -62,30 +62,30 @@ public final class LeadershipPolicy {
   private final PartitionRequests requests;
   // In the order in which the node became their leader.
   private final List<Integer> ledGroupIds = new ArrayList<>();
-  private long lowDelayStartMillis;
-  private long retentionEndMillis;
+  private long lowDelayStartMs;
+  private long retentionEndMs;
   private boolean hasServed;
 
-  public LeadershipPolicy(long nowMillis) {
-    requests = new PartitionRequests(nowMillis);
-    offers = new PartitionOffers(requests::recordShedding, nowMillis);
-    lowDelayStartMillis = nowMillis;
-    retentionEndMillis = nowMillis + RETENTION_MILLIS;
+  public LeadershipPolicy(long nowMs) {
+    requests = new PartitionRequests(nowMs);
+    offers = new PartitionOffers(requests::recordShedding, nowMs);
+    lowDelayStartMs = nowMs;
+    retentionEndMs = nowMs + RETENTION_MS;
   }
 
   /** Call it about ten times a second under load, and after each change of eligibility. */
-  public Decision decideMoves(NodeObservation node, boolean warmingUp, long nowMillis) {
-    trackLedGroups(node, nowMillis);
+  public Decision decideMoves(NodeObservation node, boolean warmingUp, long nowMs) {
+    trackLedGroups(node, nowMs);
     LeadershipReport.Builder report =
         LeadershipReport.newBuilder()
             .setDelayMs(node.delayMillis())
             .setCpuPercent(node.cpuPercent());
-    Map<Integer, Transfer> transfers = offers.offerGroups(node, ledGroupIds, report, nowMillis);
-    report.setState(updateState(node, warmingUp, nowMillis));
-    List<Integer> standbyGroupIds = requests.requestGroups(node, report, nowMillis);
+    Map<Integer, Transfer> transfers = offers.offerGroups(node, ledGroupIds, report, nowMs);
+    report.setState(updateState(node, warmingUp, nowMs));
+    List<Integer> standbyGroupIds = requests.requestGroups(node, report, nowMs);
     boolean awaitsStandby = hasRequiredOffer(report);
     return new Decision(
-        report.build(), transfers, standbyGroupIds, decideYield(node, nowMillis) && !awaitsStandby);
+        report.build(), transfers, standbyGroupIds, decideYield(node, nowMs) && !awaitsStandby);
   }
 
   /** Returns whether a partition that must leave the node still waits for its target's standby. */
@@ -108,17 +108,17 @@ public final class LeadershipPolicy {
                 });
   }
 
-  private void trackLedGroups(NodeObservation node, long nowMillis) {
+  private void trackLedGroups(NodeObservation node, long nowMs) {
     List<NodeObservation.HostedGroup> ledGroups = node.listLedGroups();
     if (ledGroupIds.retainAll(
         ledGroups.stream().map(NodeObservation.HostedGroup::getId).toList())) {
-      requests.recordLoss(nowMillis);
+      requests.recordLoss(nowMs);
     }
     for (NodeObservation.HostedGroup group : ledGroups) {
       if (!ledGroupIds.contains(group.getId())) {
         ledGroupIds.add(group.getId());
         if (group.isBusy()) {
-          lowDelayStartMillis = nowMillis;
+          lowDelayStartMs = nowMs;
           requests.recordGain();
           offers.recordGain();
         }
@@ -126,34 +126,32 @@ public final class LeadershipPolicy {
     }
   }
 
-  private LeadershipState updateState(NodeObservation node, boolean warmingUp, long nowMillis) {
-    if (!node.eligible() || warmingUp || node.delayMillis() >= MAX_READY_DELAY_MILLIS) {
-      lowDelayStartMillis = nowMillis;
+  private LeadershipState updateState(NodeObservation node, boolean warmingUp, long nowMs) {
+    if (!node.eligible() || warmingUp || node.delayMillis() >= MAX_READY_DELAY_MS) {
+      lowDelayStartMs = nowMs;
     }
     if (!node.eligible()) {
       return LEADERSHIP_INELIGIBLE;
     } else if (warmingUp) {
       return LEADERSHIP_WARMING_UP;
-    } else if (offers.isSaturated(nowMillis)) {
+    } else if (offers.isSaturated(nowMs)) {
       return LEADERSHIP_SATURATED;
     }
-    return nowMillis - lowDelayStartMillis >= OBSERVATION_MILLIS
-        ? LEADERSHIP_READY
-        : LEADERSHIP_BUSY;
+    return nowMs - lowDelayStartMs >= OBSERVATION_MS ? LEADERSHIP_READY : LEADERSHIP_BUSY;
   }
 
   /**
    * After a power failure, nodes are elected before their workers have started. Such a node waits
    * for a ready peer, or the first worker would get every group and its backlog.
    */
-  private boolean decideYield(NodeObservation node, long nowMillis) {
+  private boolean decideYield(NodeObservation node, long nowMs) {
     hasServed |= node.canServe() && !ledGroupIds.isEmpty();
     if (node.peers().keySet().stream().noneMatch(node::isWarm)) {
-      retentionEndMillis = nowMillis + RETENTION_MILLIS;
+      retentionEndMs = nowMs + RETENTION_MS;
     }
     return !node.eligible()
         && (hasServed
-            || nowMillis >= retentionEndMillis
+            || nowMs >= retentionEndMs
             || node.peers().values().stream()
                 .anyMatch(peer -> peer.getState() == LEADERSHIP_READY));
   }

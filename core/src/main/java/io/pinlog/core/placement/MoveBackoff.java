@@ -2,31 +2,28 @@ package io.pinlog.core.placement;
 
 /** A delay that grows with each move, until a minute has passed without one. Not thread-safe. */
 final class MoveBackoff {
-  private static final long RESET_MILLIS = 60_000;
+  private static final long RESET_MS = 60_000;
 
-  private final long initialMillis;
-  private final long maxMillis;
+  private final long initialMs;
+  private final long maxMs;
   private long delayMillis;
-  private long endMillis = Long.MIN_VALUE;
+  private long endMs = Long.MIN_VALUE;
 
-  MoveBackoff(long initialMillis, long maxMillis) {
-    this.maxMillis = maxMillis;
-    this.initialMillis = initialMillis;
+  MoveBackoff(long initialMs, long maxMs) {
+    this.maxMs = maxMs;
+    this.initialMs = initialMs;
   }
 
-  boolean isActive(long nowMillis) {
-    return nowMillis < endMillis;
+  boolean isActive(long nowMs) {
+    return nowMs < endMs;
   }
 
   /** Ignores a move during the delay, which belongs to the same event. */
-  void recordMove(int factor, long nowMillis) {
-    if (isActive(nowMillis)) {
+  void recordMove(int factor, long nowMs) {
+    if (isActive(nowMs)) {
       return;
     }
-    delayMillis =
-        nowMillis - RESET_MILLIS > endMillis
-            ? initialMillis
-            : Math.min(factor * delayMillis, maxMillis);
-    endMillis = nowMillis + delayMillis;
+    delayMillis = nowMs - RESET_MS > endMs ? initialMs : Math.min(factor * delayMillis, maxMs);
+    endMs = nowMs + delayMillis;
   }
 }

@@ -41,14 +41,14 @@ public record NodeObservation(
    *
    * @param entriesPerSecond the growth of its log, or {@link #UNKNOWN_RATE}
    * @param bytesPerSecond the commands that it accepts as the leader
-   * @param standbyLagMillis the age of the newest changes that its standby has replayed completely
+   * @param standbyLagMs the age of the newest changes that its standby has replayed completely
    */
   public record HostedGroup(
       GroupInfo info,
       ReplicaStatus status,
       long entriesPerSecond,
       long bytesPerSecond,
-      long standbyLagMillis) {
+      long standbyLagMs) {
     public int getId() {
       return info.getGroupId();
     }
@@ -95,7 +95,7 @@ public record NodeObservation(
   }
 
   boolean isLeaderOverloaded(HostedGroup group) {
-    return getLeaderReport(group).getDelayMs() >= LeadershipPolicy.OVERLOAD_DELAY_MILLIS;
+    return getLeaderReport(group).getDelayMs() >= LeadershipPolicy.OVERLOAD_DELAY_MS;
   }
 
   /** Returns the bytes per second that the group's leader reports, if that is a peer. */

@@ -4,8 +4,8 @@ import static io.pinlog.api.v1.PartitionOffer.OFFER_NONE;
 import static io.pinlog.api.v1.PartitionOffer.OFFER_OPTIONAL;
 import static io.pinlog.api.v1.PartitionOffer.OFFER_REQUIRED;
 import static io.pinlog.core.placement.LeadershipPolicy.MAX_CPU_PERCENT;
-import static io.pinlog.core.placement.LeadershipPolicy.OBSERVATION_MILLIS;
-import static io.pinlog.core.placement.LeadershipPolicy.OVERLOAD_DELAY_MILLIS;
+import static io.pinlog.core.placement.LeadershipPolicy.OBSERVATION_MS;
+import static io.pinlog.core.placement.LeadershipPolicy.OVERLOAD_DELAY_MS;
 
 import io.pinlog.api.v1.LeadershipReport;
 import io.pinlog.api.v1.LeadershipState;
@@ -27,39 +27,37 @@ final class PartitionOffers {
   /** A slow machine stays slow, and each attempt to load it again delays steps. */
   private static final int SATURATION_BACKOFF_FACTOR = 4;
 
-  private static final long MIN_SATURATION_MILLIS = 60_000;
-  private static final long MAX_SATURATION_MILLIS = 60 * 60_000;
-  private static final long MAX_RETURN_BACKOFF_MILLIS = 16_000;
+  private static final long MIN_SATURATION_MS = 60_000;
+  private static final long MAX_SATURATION_MS = 60 * 60_000;
+  private static final long MAX_RETURN_BACKOFF_MS = 16_000;
 
   /**
    * The last sample of an overload, which is {@code persistent} if the one before was no higher.
    */
-  private record Overload(
-      long startMillis, long timeMillis, long delayMillis, boolean persistent) {}
+  private record Overload(long startMs, long timeMs, long delayMillis, boolean persistent) {}
 
-  private final MoveBackoff saturation =
-      new MoveBackoff(MIN_SATURATION_MILLIS, MAX_SATURATION_MILLIS);
+  private final MoveBackoff saturation = new MoveBackoff(MIN_SATURATION_MS, MAX_SATURATION_MS);
   private final Map<Integer, MoveBackoff> grantBackoffs = new HashMap<>();
-  private final Map<Integer, Long> leavingSinceMillis = new HashMap<>();
+  private final Map<Integer, Long> leavingSinceMs = new HashMap<>();
   private final LeaderSuccessors successors;
   private final LongConsumer sheddingListener;
   private long saturationLoad;
-  private long nextBusyReturnMillis;
+  private long nextBusyReturnMs;
   private @Nullable Overload overload;
 
   /** {@code sheddingListener} gets the time at which the node sheds a partition. */
-  PartitionOffers(LongConsumer sheddingListener, long nowMillis) {
+  PartitionOffers(LongConsumer sheddingListener, long nowMs) {
     this.sheddingListener = sheddingListener;
-    successors = new LeaderSuccessors(nowMillis);
-    nextBusyReturnMillis = nowMillis;
+    successors = new LeaderSuccessors(nowMs);
+    nextBusyReturnMs = nowMs;
   }
 
   void recordGain() {
     overload = null;
   }
 
-  boolean isSaturated(long nowMillis) {
-    return saturation.isActive(nowMillis);
+  boolean isSaturated(long nowMs) {
+    return saturation.isActive(nowMs);
   }
 
   /**
@@ -71,26 +69,26 @@ final class PartitionOffers {
       NodeObservation node,
       List<Integer> ledGroupIds,
       LeadershipReport.Builder report,
-      long nowMillis) {
+      long nowMs) {
     grantBackoffs.keySet().retainAll(node.groups().stream().map(HostedGroup::getId).toList());
     List<Integer> leavingIds =
         node.listLedGroups().stream()
             .filter(group -> !node.eligible() || findReplacementId(node, group).isPresent())
             .map(HostedGroup::getId)
             .toList();
-    leavingSinceMillis.keySet().retainAll(leavingIds);
-    leavingIds.forEach(groupId -> leavingSinceMillis.putIfAbsent(groupId, nowMillis));
-    successors.updatePlan(node, nowMillis);
-    sampleOverload(node.delayMillis(), nowMillis);
+    leavingSinceMs.keySet().retainAll(leavingIds);
+    leavingIds.forEach(groupId -> leavingSinceMs.putIfAbsent(groupId, nowMs));
+    successors.updatePlan(node, nowMs);
+    sampleOverload(node.delayMillis(), nowMs);
     int shedGroupId = overload == null ? -1 : selectShedGroupId(node, ledGroupIds);
 
     Map<Integer, Transfer> transfers = new TreeMap<>();
     for (HostedGroup group : node.listLedGroups()) {
       PartitionOffer offer =
-          awaitsStandby(node, group, nowMillis)
+          awaitsStandby(node, group, nowMs)
               ? OFFER_REQUIRED
               : group.getId() == shedGroupId ? OFFER_OPTIONAL : OFFER_NONE;
-      decideTransfer(node, group, offer, nowMillis)
+      decideTransfer(node, group, offer, nowMs)
           .ifPresent(transfer -> transfers.put(group.getId(), transfer));
       if (group.isPartition()) {
         report
@@ -101,21 +99,21 @@ final class PartitionOffers {
             .setOffer(offer);
       }
     }
-    report.setSaturationLoad(isSaturated(nowMillis) ? saturationLoad : 0);
+    report.setSaturationLoad(isSaturated(nowMs) ? saturationLoad : 0);
     return transfers;
   }
 
-  private boolean awaitsStandby(NodeObservation node, HostedGroup group, long nowMillis) {
-    Long startMillis = leavingSinceMillis.get(group.getId());
-    return startMillis != null
-        && nowMillis - startMillis < LeadershipPolicy.REQUIRED_OFFER_TIMEOUT_MILLIS
+  private boolean awaitsStandby(NodeObservation node, HostedGroup group, long nowMs) {
+    Long startMs = leavingSinceMs.get(group.getId());
+    return startMs != null
+        && nowMs - startMs < LeadershipPolicy.REQUIRED_OFFER_TIMEOUT_MS
         && node.canServe()
         && group.isBusy()
         && successors.getSuccessorId(group.getId()) != 0;
   }
 
   private Optional<Transfer> decideTransfer(
-      NodeObservation node, HostedGroup group, PartitionOffer offer, long nowMillis) {
+      NodeObservation node, HostedGroup group, PartitionOffer offer, long nowMs) {
     long preferredId = group.getPreferredId();
 
     // A partition that overloads both nodes stays with its preferred leader.
@@ -124,12 +122,12 @@ final class PartitionOffers {
             && node.getReport(preferredId).getState() == LeadershipState.LEADERSHIP_SATURATED;
     // Release 0.1.0 requests all its groups at once.
     if ((!group.isBusy()
-            || (nowMillis >= nextBusyReturnMillis && (!overloadsBoth || mustShed(node, nowMillis))))
-        && tryGrantRequest(node, group, preferredId, nowMillis)) {
+            || (nowMs >= nextBusyReturnMs && (!overloadsBoth || mustShed(node, nowMs))))
+        && tryGrantRequest(node, group, preferredId, nowMs)) {
       if (group.isBusy()) {
-        nextBusyReturnMillis = nowMillis + OBSERVATION_MILLIS;
+        nextBusyReturnMs = nowMs + OBSERVATION_MS;
         if (overloadsBoth) {
-          recordSaturation(node, nowMillis);
+          recordSaturation(node, nowMs);
         }
         overload = null;
       }
@@ -141,12 +139,12 @@ final class PartitionOffers {
           group,
           node.listTargetIds(group),
           "its standby is ready to replace this node",
-          nowMillis);
-    } else if (offer == OFFER_OPTIONAL && mustShed(node, nowMillis)) {
+          nowMs);
+    } else if (offer == OFFER_OPTIONAL && mustShed(node, nowMs)) {
       String reason = "work waits for %d ms on this node".formatted(node.delayMillis());
       Optional<Transfer> transfer =
-          grantAnyRequest(node, group, listShedTargetIds(node, group), reason, nowMillis);
-      transfer.ifPresent(_ -> recordSaturation(node, nowMillis));
+          grantAnyRequest(node, group, listShedTargetIds(node, group), reason, nowMs);
+      transfer.ifPresent(_ -> recordSaturation(node, nowMs));
       return transfer;
     }
     return findReplacementId(node, group)
@@ -158,13 +156,9 @@ final class PartitionOffers {
   }
 
   private Optional<Transfer> grantAnyRequest(
-      NodeObservation node,
-      HostedGroup group,
-      List<Long> targetIds,
-      String reason,
-      long nowMillis) {
+      NodeObservation node, HostedGroup group, List<Long> targetIds, String reason, long nowMs) {
     for (long targetId : targetIds) {
-      if (tryGrantRequest(node, group, targetId, nowMillis)) {
+      if (tryGrantRequest(node, group, targetId, nowMs)) {
         return Optional.of(new Transfer(targetId, reason));
       }
     }
@@ -173,7 +167,7 @@ final class PartitionOffers {
 
   /** The backoff is kept here, because a preferred leader that keeps restarting forgets its own. */
   private boolean tryGrantRequest(
-      NodeObservation node, HostedGroup group, long targetId, long nowMillis) {
+      NodeObservation node, HostedGroup group, long targetId, long nowMs) {
     ReplicaStatus status = group.status();
     // A transfer during a split would leave the child without a leader until its election timeout.
     if (!node.getReport(targetId).getRequestedGroupIdsList().contains(group.getId())
@@ -185,11 +179,11 @@ final class PartitionOffers {
     }
     MoveBackoff backoff =
         grantBackoffs.computeIfAbsent(
-            group.getId(), _ -> new MoveBackoff(OBSERVATION_MILLIS, MAX_RETURN_BACKOFF_MILLIS));
-    if (backoff.isActive(nowMillis) && !leavingSinceMillis.containsKey(group.getId())) {
+            group.getId(), _ -> new MoveBackoff(OBSERVATION_MS, MAX_RETURN_BACKOFF_MS));
+    if (backoff.isActive(nowMs) && !leavingSinceMs.containsKey(group.getId())) {
       return false;
     }
-    backoff.recordMove(2, nowMillis);
+    backoff.recordMove(2, nowMs);
     return true;
   }
 
@@ -204,22 +198,22 @@ final class PartitionOffers {
    * A delay that is longer than this overload came with a partition, so the node gets as long to
    * drain it.
    */
-  private boolean mustShed(NodeObservation node, long nowMillis) {
+  private boolean mustShed(NodeObservation node, long nowMs) {
     return overload != null
         && overload.persistent()
-        && node.delayMillis() >= OVERLOAD_DELAY_MILLIS
-        && node.delayMillis() - OVERLOAD_DELAY_MILLIS <= nowMillis - overload.startMillis();
+        && node.delayMillis() >= OVERLOAD_DELAY_MS
+        && node.delayMillis() - OVERLOAD_DELAY_MS <= nowMs - overload.startMs();
   }
 
-  private void sampleOverload(long delayMillis, long nowMillis) {
+  private void sampleOverload(long delayMillis, long nowMs) {
     Overload previous = overload;
-    if (previous == null || nowMillis - previous.timeMillis() >= OBSERVATION_MILLIS) {
+    if (previous == null || nowMs - previous.timeMs() >= OBSERVATION_MS) {
       overload =
-          delayMillis < OVERLOAD_DELAY_MILLIS
+          delayMillis < OVERLOAD_DELAY_MS
               ? null
               : new Overload(
-                  previous == null ? nowMillis : previous.startMillis(),
-                  nowMillis,
+                  previous == null ? nowMs : previous.startMs(),
+                  nowMs,
                   delayMillis,
                   previous != null && delayMillis >= previous.delayMillis());
     }
@@ -254,10 +248,10 @@ final class PartitionOffers {
         .toList();
   }
 
-  private void recordSaturation(NodeObservation node, long nowMillis) {
+  private void recordSaturation(NodeObservation node, long nowMs) {
     overload = null;
     saturationLoad = node.sumLedLoads();
-    sheddingListener.accept(nowMillis);
-    saturation.recordMove(SATURATION_BACKOFF_FACTOR, nowMillis);
+    sheddingListener.accept(nowMs);
+    saturation.recordMove(SATURATION_BACKOFF_FACTOR, nowMs);
   }
 }

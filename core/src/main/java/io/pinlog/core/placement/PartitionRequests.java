@@ -3,9 +3,9 @@ package io.pinlog.core.placement;
 import static io.pinlog.api.v1.PartitionOffer.OFFER_NONE;
 import static io.pinlog.api.v1.PartitionOffer.OFFER_REQUIRED;
 import static io.pinlog.core.placement.LeadershipPolicy.MAX_CPU_PERCENT;
-import static io.pinlog.core.placement.LeadershipPolicy.MAX_READY_DELAY_MILLIS;
-import static io.pinlog.core.placement.LeadershipPolicy.OBSERVATION_MILLIS;
-import static io.pinlog.core.placement.LeadershipPolicy.OVERLOAD_DELAY_MILLIS;
+import static io.pinlog.core.placement.LeadershipPolicy.MAX_READY_DELAY_MS;
+import static io.pinlog.core.placement.LeadershipPolicy.OBSERVATION_MS;
+import static io.pinlog.core.placement.LeadershipPolicy.OVERLOAD_DELAY_MS;
 
 import io.pinlog.api.v1.LeadershipReport;
 import io.pinlog.api.v1.LeadershipState;
@@ -25,68 +25,66 @@ import org.jspecify.annotations.Nullable;
  */
 final class PartitionRequests {
   /** A standby pauses for 200 ms between rounds, so it must be idle for half of the time. */
-  static final long MAX_STANDBY_LAG_MILLIS = 600;
+  static final long MAX_STANDBY_LAG_MS = 600;
 
   /** An optional move that has not happened after this time is tried again later. */
-  static final long TRIAL_TIMEOUT_MILLIS = 15_000;
+  static final long TRIAL_TIMEOUT_MS = 15_000;
 
   /** After a pause or a network partition, the node must first catch up, and its peers drain. */
-  private static final long LOSS_DELAY_MILLIS = 5_000;
+  private static final long LOSS_DELAY_MS = 5_000;
 
   /**
    * Until the backlog that moved with a shed partition has drained, no rate or delay is typical.
    */
-  private static final long SHEDDING_DELAY_MILLIS = 30_000;
+  private static final long SHEDDING_DELAY_MS = 30_000;
 
   /** Nodes that share a machine sample the same CPU use at different times. */
   private static final int CPU_TOLERANCE_PERCENT = 5;
 
   /** Lets a follower with spare CPU time take a required offer first. */
-  private static final long BUSY_OBSERVATION_MILLIS = 2_500;
+  private static final long BUSY_OBSERVATION_MS = 2_500;
 
-  private static final long MAX_TRIAL_BACKOFF_MILLIS = 5 * 60_000;
+  private static final long MAX_TRIAL_BACKOFF_MS = 5 * 60_000;
 
-  private record Trial(int groupId, long startMillis) {}
+  private record Trial(int groupId, long startMs) {}
 
-  private final MoveBackoff trialBackoff =
-      new MoveBackoff(OBSERVATION_MILLIS, MAX_TRIAL_BACKOFF_MILLIS);
+  private final MoveBackoff trialBackoff = new MoveBackoff(OBSERVATION_MS, MAX_TRIAL_BACKOFF_MS);
   // The candidates whose trials have timed out, the most recent last.
   private final List<Integer> failedGroupIds = new ArrayList<>();
-  private final Map<Integer, Long> passingSinceMillis = new HashMap<>();
+  private final Map<Integer, Long> passingSinceMs = new HashMap<>();
   private List<Integer> standbyGroupIds = List.of();
-  private long nextTrialMillis;
-  private long nextRequestMillis;
+  private long nextTrialMs;
+  private long nextRequestMs;
   private @Nullable Trial trial;
 
-  PartitionRequests(long nowMillis) {
-    nextTrialMillis = nowMillis;
-    nextRequestMillis = nowMillis;
+  PartitionRequests(long nowMs) {
+    nextTrialMs = nowMs;
+    nextRequestMs = nowMs;
   }
 
-  void recordShedding(long nowMillis) {
-    nextRequestMillis = nowMillis + SHEDDING_DELAY_MILLIS;
+  void recordShedding(long nowMs) {
+    nextRequestMs = nowMs + SHEDDING_DELAY_MS;
   }
 
-  void recordLoss(long nowMillis) {
-    nextTrialMillis = nowMillis + LOSS_DELAY_MILLIS;
+  void recordLoss(long nowMs) {
+    nextTrialMs = nowMs + LOSS_DELAY_MS;
     trial = null;
   }
 
   /** The next request needs measurements that include the new partition's load. */
   void recordGain() {
-    passingSinceMillis.clear();
+    passingSinceMs.clear();
   }
 
   /**
    * Adds the requests to {@code report}, which has the node's state and led partitions. Returns the
    * IDs of the partitions that need a standby.
    */
-  List<Integer> requestGroups(
-      NodeObservation node, LeadershipReport.Builder report, long nowMillis) {
+  List<Integer> requestGroups(NodeObservation node, LeadershipReport.Builder report, long nowMs) {
     List<HostedGroup> required = new ArrayList<>();
     List<HostedGroup> optional = new ArrayList<>();
     for (HostedGroup group : listOfferedGroups(node, report.getState())) {
-      if (nowMillis < nextRequestMillis && group.isPartition()) {
+      if (nowMs < nextRequestMs && group.isPartition()) {
         continue;
       }
       if (!node.isFollowedGroupBusy(group)) {
@@ -96,16 +94,15 @@ final class PartitionRequests {
       }
     }
     List<HostedGroup> trialGroups =
-        updateTrial(node, required.isEmpty() ? optional : List.of(), nowMillis);
+        updateTrial(node, required.isEmpty() ? optional : List.of(), nowMs);
     List<HostedGroup> followed =
         (required.isEmpty() ? trialGroups : required)
             .stream()
                 // A standby must not deepen the node's own backlog.
-                .filter(
-                    group -> node.delayMillis() < OVERLOAD_DELAY_MILLIS || hasCapacity(node, group))
+                .filter(group -> node.delayMillis() < OVERLOAD_DELAY_MS || hasCapacity(node, group))
                 .toList();
     standbyGroupIds = listIds(followed);
-    selectPassedGroupId(node, followed, nowMillis)
+    selectPassedGroupId(node, followed, nowMs)
         .or(() -> selectUrgentGroupId(node, optional, report.getState()))
         .ifPresent(report::addRequestedGroupIds);
     report.setDefersReturns(
@@ -142,24 +139,24 @@ final class PartitionRequests {
 
   /** Returns the candidate, if any, that the node follows now. */
   private List<HostedGroup> updateTrial(
-      NodeObservation node, List<HostedGroup> candidates, long nowMillis) {
+      NodeObservation node, List<HostedGroup> candidates, long nowMs) {
     List<Integer> candidateIds = listIds(candidates);
     failedGroupIds.retainAll(candidateIds);
     if (trial != null && !candidateIds.contains(trial.groupId())) {
       trial = null;
-    } else if (trial != null && nowMillis - trial.startMillis() >= TRIAL_TIMEOUT_MILLIS) {
+    } else if (trial != null && nowMs - trial.startMs() >= TRIAL_TIMEOUT_MS) {
       failedGroupIds.removeAll(List.of(trial.groupId()));
       failedGroupIds.add(trial.groupId());
-      trialBackoff.recordMove(2, nowMillis);
+      trialBackoff.recordMove(2, nowMs);
       trial = null;
     }
-    if (trial == null && nowMillis >= nextTrialMillis) {
+    if (trial == null && nowMs >= nextTrialMs) {
       trial =
           candidates.stream()
-              .filter(group -> !trialBackoff.isActive(nowMillis) || node.isLeaderOverloaded(group))
+              .filter(group -> !trialBackoff.isActive(nowMs) || node.isLeaderOverloaded(group))
               .map(HostedGroup::getId)
               .min(Comparator.comparingInt(failedGroupIds::indexOf))
-              .map(groupId -> new Trial(groupId, nowMillis))
+              .map(groupId -> new Trial(groupId, nowMs))
               .orElse(null);
     }
     // A standby starts only on a node with capacity, and its own load does not stop it.
@@ -170,20 +167,20 @@ final class PartitionRequests {
   }
 
   private Optional<Integer> selectPassedGroupId(
-      NodeObservation node, List<HostedGroup> followed, long nowMillis) {
+      NodeObservation node, List<HostedGroup> followed, long nowMs) {
     List<Integer> passingIds =
         followed.stream()
-            .filter(group -> group.standbyLagMillis() < MAX_STANDBY_LAG_MILLIS)
+            .filter(group -> group.standbyLagMs() < MAX_STANDBY_LAG_MS)
             .filter(group -> hasCapacity(node, group))
             .map(HostedGroup::getId)
             .toList();
-    passingSinceMillis.keySet().retainAll(passingIds);
-    passingIds.forEach(groupId -> passingSinceMillis.putIfAbsent(groupId, nowMillis));
+    passingSinceMs.keySet().retainAll(passingIds);
+    passingIds.forEach(groupId -> passingSinceMs.putIfAbsent(groupId, nowMs));
     return followed.stream()
         .filter(
             group ->
-                nowMillis - passingSinceMillis.getOrDefault(group.getId(), nowMillis)
-                    >= (hasCpuTime(node, group) ? OBSERVATION_MILLIS : BUSY_OBSERVATION_MILLIS))
+                nowMs - passingSinceMs.getOrDefault(group.getId(), nowMs)
+                    >= (hasCpuTime(node, group) ? OBSERVATION_MS : BUSY_OBSERVATION_MS))
         .map(HostedGroup::getId)
         .min(Comparator.naturalOrder());
   }
@@ -196,14 +193,14 @@ final class PartitionRequests {
             group ->
                 state == LeadershipState.LEADERSHIP_READY
                     && group.getPreferredId() == node.nodeId()
-                    && node.getLeaderReport(group).getDelayMs() >= 2 * OVERLOAD_DELAY_MILLIS)
+                    && node.getLeaderReport(group).getDelayMs() >= 2 * OVERLOAD_DELAY_MS)
         .map(HostedGroup::getId)
         .min(Comparator.naturalOrder());
   }
 
   private static boolean hasCapacity(NodeObservation node, HostedGroup group) {
-    long leaderDelayMillis = node.getLeaderReport(group).getDelayMs();
-    return node.delayMillis() < Math.max(MAX_READY_DELAY_MILLIS, leaderDelayMillis / 2)
+    long leaderDelayMs = node.getLeaderReport(group).getDelayMs();
+    return node.delayMillis() < Math.max(MAX_READY_DELAY_MS, leaderDelayMs / 2)
         && (hasCpuTime(node, group) || node.getOffer(group) == OFFER_REQUIRED);
   }
 

@@ -91,12 +91,12 @@ final class ControlPlaneSimulation {
 
   /** Returns the elapsed virtual time. */
   long runUntil(BooleanSupplier condition) {
-    long startMillis = nowMs;
+    long startMs = nowMs;
     do {
-      assertThat(nowMs - startMillis).as("virtual milliseconds").isLessThan(600_000);
+      assertThat(nowMs - startMs).as("virtual milliseconds").isLessThan(600_000);
       runStep();
     } while (!condition.getAsBoolean());
-    return nowMs - startMillis;
+    return nowMs - startMs;
   }
 
   /** Counts messages from zero. */
@@ -105,8 +105,8 @@ final class ControlPlaneSimulation {
       node.messageCount = 0;
       node.byteCount = 0;
     }
-    long endMillis = nowMs + seconds * 1_000L;
-    runUntil(() -> nowMs >= endMillis);
+    long endMs = nowMs + seconds * 1_000L;
+    runUntil(() -> nowMs >= endMs);
   }
 
   private void startNode(long nodeId) {

@@ -31,9 +31,9 @@ final class LeadershipPolicyTest {
   private static final long C = 3;
   private static final List<Long> NODE_IDS = List.of(A, B, C);
   private static final int PARTITION_COUNT = 9;
-  private static final long TICK_MILLIS = 100;
+  private static final long TICK_MS = 100;
 
-  private record Move(int groupId, long targetId, long timeMillis) {}
+  private record Move(int groupId, long targetId, long timeMs) {}
 
   private final Map<Long, LeadershipPolicy> policies = new HashMap<>();
   private final Map<Long, LeadershipPolicy.Decision> decisions = new HashMap<>();
@@ -49,7 +49,7 @@ final class LeadershipPolicyTest {
   private final Set<Integer> laggingGroupIds = new HashSet<>();
   private final List<Move> moves = new ArrayList<>();
   private long entriesPerSecond = 100;
-  private long nowMillis = -2_000_000;
+  private long nowMs = -2_000_000;
 
   LeadershipPolicyTest() {
     for (int groupId = 1; groupId <= PARTITION_COUNT; groupId++) {
@@ -64,8 +64,8 @@ final class LeadershipPolicyTest {
     runFor(5_000);
     assertThat(moves).extracting(Move::groupId).containsExactly(9, 6, 3);
     for (int index = 1; index < moves.size(); index++) {
-      assertThat(moves.get(index).timeMillis() - moves.get(index - 1).timeMillis())
-          .isGreaterThanOrEqualTo(LeadershipPolicy.OBSERVATION_MILLIS);
+      assertThat(moves.get(index).timeMs() - moves.get(index - 1).timeMs())
+          .isGreaterThanOrEqualTo(LeadershipPolicy.OBSERVATION_MS);
     }
   }
 
@@ -73,7 +73,7 @@ final class LeadershipPolicyTest {
   void idlePartitionsReturnAtOnce() {
     entriesPerSecond = 0;
     leaderIds.putAll(Map.of(3, B, 6, C, 9, B));
-    runFor(2 * TICK_MILLIS);
+    runFor(2 * TICK_MS);
     assertThat(moves).hasSize(3);
   }
 
@@ -104,7 +104,7 @@ final class LeadershipPolicyTest {
   void partitionThatCannotMoveDoesNotBlockTheOthers() {
     leaderIds.putAll(Map.of(3, B, 6, C));
     laggingGroupIds.add(3);
-    runFor(PartitionRequests.TRIAL_TIMEOUT_MILLIS + 5_000);
+    runFor(PartitionRequests.TRIAL_TIMEOUT_MS + 5_000);
     assertThat(moves).extracting(Move::groupId).containsExactly(6);
   }
 
@@ -144,14 +144,14 @@ final class LeadershipPolicyTest {
     leaderIds.put(3, C);
     while (moves.size() < 7) {
       delays.put(A, Objects.equals(leaderIds.get(3), A) ? 1_000L : 0L);
-      runFor(TICK_MILLIS);
-      assertThat(nowMillis).isNegative();
+      runFor(TICK_MS);
+      assertThat(nowMs).isNegative();
     }
     assertThat(moves).extracting(Move::groupId).containsOnly(3);
-    assertThat(getIntervalMillis(0)).isLessThan(1_500);
-    assertThat(getIntervalMillis(1)).isBetween(60_000L, 62_000L);
-    assertThat(getIntervalMillis(3)).isBetween(240_000L, 242_000L);
-    assertThat(getIntervalMillis(5)).isBetween(960_000L, 962_000L);
+    assertThat(getIntervalMs(0)).isLessThan(1_500);
+    assertThat(getIntervalMs(1)).isBetween(60_000L, 62_000L);
+    assertThat(getIntervalMs(3)).isBetween(240_000L, 242_000L);
+    assertThat(getIntervalMs(5)).isBetween(960_000L, 962_000L);
   }
 
   @Test
@@ -216,9 +216,9 @@ final class LeadershipPolicyTest {
     runFor(2_000);
     slowStandbyIds.addAll(NODE_IDS);
     stoppingIds.add(A);
-    runFor(LeadershipPolicy.REQUIRED_OFFER_TIMEOUT_MILLIS);
+    runFor(LeadershipPolicy.REQUIRED_OFFER_TIMEOUT_MS);
     assertThat(getDecision(A).yieldsGroups()).isFalse();
-    runFor(TICK_MILLIS);
+    runFor(TICK_MS);
     assertThat(getDecision(A).yieldsGroups()).isTrue();
   }
 
@@ -231,9 +231,9 @@ final class LeadershipPolicyTest {
     runFor(1_500);
     slowStandbyIds.addAll(NODE_IDS);
     retiringGroupIds.add(6);
-    runFor(LeadershipPolicy.REQUIRED_OFFER_TIMEOUT_MILLIS);
+    runFor(LeadershipPolicy.REQUIRED_OFFER_TIMEOUT_MS);
     assertThat(moves).extracting(Move::groupId).containsExactly(3);
-    runFor(TICK_MILLIS);
+    runFor(TICK_MS);
     assertThat(moves).extracting(Move::targetId).containsExactly(B, B);
   }
 
@@ -253,7 +253,7 @@ final class LeadershipPolicyTest {
   void drainingBacklogOrOneBlockedStreamMovesNothing() {
     for (long delayMillis = 3_000; delayMillis >= 500; delayMillis -= 10) {
       delays.put(A, delayMillis);
-      runFor(TICK_MILLIS);
+      runFor(TICK_MS);
     }
     runFor(60_000);
     assertThat(moves).isEmpty();
@@ -265,7 +265,7 @@ final class LeadershipPolicyTest {
     runFor(6_000);
     assertThat(listSuccessorIds(A)).containsExactly(C, B, B);
     warmingIds.add(C);
-    runFor(2 * TICK_MILLIS);
+    runFor(2 * TICK_MS);
     assertThat(listSuccessorIds(A)).containsOnly(B);
   }
 
@@ -282,7 +282,7 @@ final class LeadershipPolicyTest {
     delays.putAll(Map.of(B, 5_000L, C, 5_000L));
     runFor(2_000);
     ineligibleIds.add(A);
-    runFor(TICK_MILLIS);
+    runFor(TICK_MS);
     assertThat(getDecision(A).yieldsGroups()).isTrue();
   }
 
@@ -300,7 +300,7 @@ final class LeadershipPolicyTest {
 
   @Test
   void warmUpRunsOnlyWhileWarmPeersLeadUnderLoad() {
-    runFor(TICK_MILLIS);
+    runFor(TICK_MS);
     assertThat(decideWarmUp(true)).as("leads").isEqualTo(WarmUpPolicy.Action.CANCEL);
     leaderIds.putAll(Map.of(3, B, 6, C, 9, B));
     assertThat(decideWarmUp(false)).isEqualTo(WarmUpPolicy.Action.RUN);
@@ -311,7 +311,7 @@ final class LeadershipPolicyTest {
     assertThat(decideWarmUp(true)).isEqualTo(WarmUpPolicy.Action.RUN);
     ineligibleIds.add(B);
     warmingIds.add(C);
-    runFor(TICK_MILLIS);
+    runFor(TICK_MS);
     assertThat(decideWarmUp(true)).as("no warm peer").isEqualTo(WarmUpPolicy.Action.CANCEL);
   }
 
@@ -319,7 +319,7 @@ final class LeadershipPolicyTest {
   void newNodeWarmsUpForTheReplicasThatAreStillToCome() {
     leaderIds.putAll(Map.of(3, B, 6, C, 9, B));
     entriesPerSecond = 20;
-    runFor(TICK_MILLIS);
+    runFor(TICK_MS);
     NodeObservation node = observeNode(A);
     var newNode =
         new NodeObservation(A, true, true, 0, 0, node.groups().subList(0, 1), node.peers());
@@ -339,8 +339,8 @@ final class LeadershipPolicyTest {
     return WarmUpPolicy.decideAction(observeNode(A), running);
   }
 
-  private long getIntervalMillis(int moveIndex) {
-    return moves.get(moveIndex + 1).timeMillis() - moves.get(moveIndex).timeMillis();
+  private long getIntervalMs(int moveIndex) {
+    return moves.get(moveIndex + 1).timeMs() - moves.get(moveIndex).timeMs();
   }
 
   private List<Long> listSuccessorIds(long nodeId) {
@@ -353,22 +353,20 @@ final class LeadershipPolicyTest {
     return requireNonNull(decisions.get(nodeId));
   }
 
-  private void runFor(long durationMillis) {
-    for (long endMillis = nowMillis + durationMillis;
-        nowMillis < endMillis;
-        nowMillis += TICK_MILLIS) {
+  private void runFor(long durationMs) {
+    for (long endMs = nowMs + durationMs; nowMs < endMs; nowMs += TICK_MS) {
       for (long nodeId : NODE_IDS) {
         LeadershipPolicy.Decision decision =
             policies
-                .computeIfAbsent(nodeId, _ -> new LeadershipPolicy(nowMillis))
-                .decideMoves(observeNode(nodeId), warmingIds.contains(nodeId), nowMillis);
+                .computeIfAbsent(nodeId, _ -> new LeadershipPolicy(nowMs))
+                .decideMoves(observeNode(nodeId), warmingIds.contains(nodeId), nowMs);
         decisions.put(nodeId, decision);
         decision
             .transfers()
             .forEach(
                 (groupId, transfer) -> {
                   leaderIds.put(groupId, transfer.targetId());
-                  moves.add(new Move(groupId, transfer.targetId(), nowMillis));
+                  moves.add(new Move(groupId, transfer.targetId(), nowMs));
                 });
       }
     }

@@ -89,8 +89,8 @@ final class MapSynchronizer {
       if (membership.isInitialized()) {
         maps.fetchMap(node);
       } else {
-        long intervalMillis = maps.announceNode(node) * POLL_MS_PER_WAITING_NODE;
-        nextPollNanos = drawDeadlineNanos(Math.max(POLL_INTERVAL_MS, intervalMillis));
+        long intervalMs = maps.announceNode(node) * POLL_MS_PER_WAITING_NODE;
+        nextPollNanos = drawDeadlineNanos(Math.max(POLL_INTERVAL_MS, intervalMs));
       }
     } catch (PinlogException e) {
       LOG.debug("Cannot fetch the cluster map: {}", e.getMessage());

@@ -74,7 +74,7 @@ import org.slf4j.event.Level;
 
 /** Wires the parts of a node together, and closes them in reverse order. */
 final class NodeRuntime implements ClusterNode, PeerListener {
-  private static final Logger LOGGER = LoggerFactory.getLogger(NodeRuntime.class);
+  private static final Logger LOG = LoggerFactory.getLogger(NodeRuntime.class);
   private static final Duration TICK_INTERVAL = Duration.ofMillis(20);
   private static final Duration CONTROL_INTERVAL = Duration.ofMillis(100);
   private static final Duration IDLE_CONTROL_INTERVAL = Duration.ofSeconds(1);
@@ -132,7 +132,7 @@ final class NodeRuntime implements ClusterNode, PeerListener {
                 log,
                 transport,
                 threads::runOnLoop,
-                NodeRuntime::getClockMillis,
+                NodeRuntime::getClockMs,
                 random,
                 config.fatalErrorHandler()));
     host.addEventListener(NodeRuntime::logEvent);
@@ -163,11 +163,9 @@ final class NodeRuntime implements ClusterNode, PeerListener {
     ScrubService scrubs = closer.register(disk.getScrubService());
     scrubs.addTarget(new LogScrubTarget(log.getScrubber()));
     scrubs.addTarget((_, report) -> report.addAllRepairs(directory.repairNodeFiles()));
-    leadership =
-        new LeadershipManager(membership, groups, transport, host, threads, getClockMillis());
+    leadership = new LeadershipManager(membership, groups, transport, host, threads, getClockMs());
     gossip =
-        new GossipService(
-            membership, groups, disk, leadership, transport, NodeRuntime::getClockMillis);
+        new GossipService(membership, groups, disk, leadership, transport, NodeRuntime::getClockMs);
     statuses = new StatusReporter(membership, groups, control, disk, leadership);
     controlPlane =
         new ControlPlane(
@@ -344,7 +342,7 @@ final class NodeRuntime implements ClusterNode, PeerListener {
     membership.setChangeListener(() -> threads.runOnLoop(this::onMembershipChange));
     threads.repeatOnLoop(
         TICK_INTERVAL,
-        Duration.ofMillis(ReplicaOptions.DEFAULT.raft().heartbeatMillis()),
+        Duration.ofMillis(ReplicaOptions.DEFAULT.raft().heartbeatMs()),
         this::runTick);
     disk.startTasks();
     replicas.openRecoveredReplicas();
@@ -357,8 +355,8 @@ final class NodeRuntime implements ClusterNode, PeerListener {
         CONTROL_INTERVAL,
         IDLE_CONTROL_INTERVAL,
         () -> {
-          leadership.applyPolicy(getClockMillis());
-          leadership.startElections(getClockMillis());
+          leadership.applyPolicy(getClockMs());
+          leadership.startElections(getClockMs());
         });
     threads.repeatWhileActive("Opening replicas", CONTROL_INTERVAL, replicas::openHostedReplicas);
     threads.repeatWhileActive(
@@ -371,7 +369,7 @@ final class NodeRuntime implements ClusterNode, PeerListener {
     threads.repeatWhileActive(
         "Planning placement",
         PlacementController.INTERVAL,
-        () -> placement.updatePlacement(getClockMillis()));
+        () -> placement.updatePlacement(getClockMs()));
     threads.repeatWhileActive(
         "Splitting partitions",
         CONTROL_INTERVAL,
@@ -400,7 +398,7 @@ final class NodeRuntime implements ClusterNode, PeerListener {
   private void onMembershipChange() {
     threads.reportActivity();
     host.setLostNodes(membership.getLostPeerIds());
-    leadership.applyPolicy(getClockMillis());
+    leadership.applyPolicy(getClockMs());
     host.setMoveRate(
         (long) ClusterMaps.resolveSettings(membership.getMap()).getMoveMibPerSecond() << 20);
     groups.publishLedGroups();
@@ -436,7 +434,7 @@ final class NodeRuntime implements ClusterNode, PeerListener {
     }
   }
 
-  private static long getClockMillis() {
+  private static long getClockMs() {
     return TimeUnit.NANOSECONDS.toMillis(System.nanoTime());
   }
 
@@ -448,6 +446,6 @@ final class NodeRuntime implements ClusterNode, PeerListener {
               Level.INFO;
           default -> Level.WARN;
         };
-    LOGGER.atLevel(level).log("Group {}: {}: {}", event.groupId(), event.kind(), event.detail());
+    LOG.atLevel(level).log("Group {}: {}: {}", event.groupId(), event.kind(), event.detail());
   }
 }

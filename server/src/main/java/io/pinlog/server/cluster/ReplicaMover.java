@@ -21,7 +21,7 @@ import org.slf4j.LoggerFactory;
  * moved away. It keeps no state, so any later leader resumes a move. Runs on one background thread.
  */
 final class ReplicaMover {
-  private static final Logger LOGGER = LoggerFactory.getLogger(ReplicaMover.class);
+  private static final Logger LOG = LoggerFactory.getLogger(ReplicaMover.class);
 
   private final Membership membership;
   private final GroupTable groups;
@@ -81,7 +81,7 @@ final class ReplicaMover {
     step.executeOn(replica, () -> completeMove(group))
         .thenRun(
             () ->
-                LOGGER.info(
+                LOG.info(
                     "Group {}: {} for node {}",
                     group.getGroupId(),
                     step.action(),

@@ -45,7 +45,7 @@ import org.slf4j.LoggerFactory;
  * except those of {@link SplitHandler}.
  */
 public final class ReplicaManager implements AutoCloseable, SplitHandler {
-  private static final Logger LOGGER = LoggerFactory.getLogger(ReplicaManager.class);
+  private static final Logger LOG = LoggerFactory.getLogger(ReplicaManager.class);
 
   private final Membership membership;
   private final NodeThreads threads;
@@ -141,7 +141,7 @@ public final class ReplicaManager implements AutoCloseable, SplitHandler {
     synchronized (this) {
       requireNonNull(stores.remove(groupId)).close();
     }
-    LOGGER.info("Deleted the replica of group {}, which has moved to another node", groupId);
+    LOG.info("Deleted the replica of group {}, which has moved to another node", groupId);
   }
 
   @Override
@@ -200,7 +200,7 @@ public final class ReplicaManager implements AutoCloseable, SplitHandler {
     replica.addStatusListener(
         status -> {
           if (status.leaderReady() && loggedTerm.getAndSet(status.term()) != status.term()) {
-            LOGGER.info("Leading group {} in term {}", groupId, status.term());
+            LOG.info("Leading group {} in term {}", groupId, status.term());
           }
         });
     groups.addGroup(

@@ -15,7 +15,7 @@ import java.util.Set;
  * Not thread-safe.
  */
 final class CpuSampler {
-  private static final long SAMPLE_MILLIS = 500;
+  private static final long SAMPLE_MS = 500;
   private static final String MASK_PREFIX = "Cpus_allowed:";
   private static final String CORE_PREFIX = "cpu";
 
@@ -29,7 +29,7 @@ final class CpuSampler {
   private static final int NICENESS_INDEX = 16;
 
   private final Path procDirectory;
-  private long nextSampleMillis = Long.MIN_VALUE;
+  private long nextSampleMs = Long.MIN_VALUE;
   private long sampledBusyTicks;
   private long sampledTicks;
 
@@ -40,9 +40,9 @@ final class CpuSampler {
   }
 
   /** Returns the mean of about the last second. */
-  int samplePercent(long nowMillis) {
-    if (nowMillis >= nextSampleMillis) {
-      nextSampleMillis = nowMillis + SAMPLE_MILLIS;
+  int samplePercent(long nowMs) {
+    if (nowMs >= nextSampleMs) {
+      nextSampleMs = nowMs + SAMPLE_MS;
       try {
         readCounters();
       } catch (IOException e) {

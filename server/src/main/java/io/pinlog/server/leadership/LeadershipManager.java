@@ -34,14 +34,14 @@ import org.slf4j.LoggerFactory;
  */
 public final class LeadershipManager {
   /** Lets the preferred leaders win after a power failure, which spreads the backlog evenly. */
-  private static final long START_ELECTION_DELAY_MILLIS = 2_000;
+  private static final long START_ELECTION_DELAY_MS = 2_000;
 
   /** Below the delay at which a node sheds partitions, because a replica under repair lags too. */
-  private static final long MAX_APPLY_LAG_MILLIS = 500;
+  private static final long MAX_APPLY_LAG_MS = 500;
 
-  private static final Logger LOGGER = LoggerFactory.getLogger(LeadershipManager.class);
+  private static final Logger LOG = LoggerFactory.getLogger(LeadershipManager.class);
   private static final Duration OFFER_TIMEOUT =
-      Duration.ofMillis(LeadershipPolicy.REQUIRED_OFFER_TIMEOUT_MILLIS);
+      Duration.ofMillis(LeadershipPolicy.REQUIRED_OFFER_TIMEOUT_MS);
   private static final Duration HANDOFF_TIMEOUT = Duration.ofSeconds(3);
   private static final Duration HANDOFF_POLL_INTERVAL = Duration.ofMillis(5);
 
@@ -56,7 +56,7 @@ public final class LeadershipManager {
   private final AtomicReference<@Nullable WarmUp> requiredWarmUp = new AtomicReference<>();
   private @Nullable WarmUp startedWarmUp;
   private volatile @Nullable WarmUp overdueWarmUp;
-  private long startMillis = Long.MAX_VALUE;
+  private long startMs = Long.MAX_VALUE;
   private final CpuSampler cpu = new CpuSampler(Path.of("/proc"));
   private List<Integer> standbyGroupIds = List.of();
   private volatile WorkerMonitor worker = WorkerMonitor.ABSENT;
@@ -69,13 +69,13 @@ public final class LeadershipManager {
       PeerTransport transport,
       ReplicaHost host,
       NodeThreads threads,
-      long nowMillis) {
+      long nowMs) {
     this.membership = membership;
     this.groups = groups;
     this.transport = transport;
     this.host = host;
     this.threads = threads;
-    policy = new LeadershipPolicy(nowMillis);
+    policy = new LeadershipPolicy(nowMs);
   }
 
   public void setWorkerMonitor(WorkerMonitor monitor) {
@@ -104,11 +104,11 @@ public final class LeadershipManager {
   }
 
   /** Runs on the event loop. */
-  public void applyPolicy(long nowMillis) {
-    NodeObservation node = observeNode(nowMillis);
+  public void applyPolicy(long nowMs) {
+    NodeObservation node = observeNode(nowMs);
     advanceWarmUp(node);
     boolean warmingUp = isWarmingUp();
-    LeadershipPolicy.Decision decision = policy.decideMoves(node, warmingUp, nowMillis);
+    LeadershipPolicy.Decision decision = policy.decideMoves(node, warmingUp, nowMs);
     LeadershipReport previous = report;
     report = decision.report();
     if (LeadershipPolicy.isUrgentChange(previous, report)) {
@@ -121,7 +121,7 @@ public final class LeadershipManager {
       worker.setStandbyGroupIds(standbyGroupIds);
     }
     if (report.getDefersReturns() && !previous.getDefersReturns()) {
-      LOGGER.info(
+      LOG.info(
           "Leaving partitions with their current leaders: this node's CPU use is {}% and its delay {} ms",
           node.cpuPercent(), node.delayMillis());
     }
@@ -146,8 +146,8 @@ public final class LeadershipManager {
   /**
    * Lets the preferred leader of a new or restarted group campaign first. Runs on the event loop.
    */
-  public void startElections(long nowMillis) {
-    startMillis = Math.min(startMillis, nowMillis);
+  public void startElections(long nowMs) {
+    startMs = Math.min(startMs, nowMs);
     for (GroupInfo group : membership.getHostedGroups()) {
       GroupRuntime runtime = groups.findGroup(group.getGroupId());
       if (runtime == null) {
@@ -160,7 +160,7 @@ public final class LeadershipManager {
           && status.configuration().isVoter(preferredId)) {
         if (preferredId == membership.getNodeId()) {
           runtime.getReplica().startElection();
-        } else if (nowMillis - startMillis < START_ELECTION_DELAY_MILLIS) {
+        } else if (nowMs - startMs < START_ELECTION_DELAY_MS) {
           runtime.getReplica().postponeElection();
         }
       }
@@ -205,10 +205,10 @@ public final class LeadershipManager {
     }
   }
 
-  private NodeObservation observeNode(long nowMillis) {
+  private NodeObservation observeNode(long nowMs) {
     List<GroupInfo> infos = membership.getHostedGroups();
     List<NodeObservation.HostedGroup> hostedGroups = new ArrayList<>();
-    long delayMillis = worker.getQueueDelayMillis();
+    long delayMillis = worker.getQueueDelayMs();
     for (GroupInfo info : infos) {
       GroupRuntime runtime = groups.findGroup(info.getGroupId());
       if (runtime == null) {
@@ -222,14 +222,13 @@ public final class LeadershipManager {
               info,
               status,
               runtime.getAcceptedBytes(),
-              worker.getStandbyLagMillis(info.getGroupId()),
-              nowMillis));
+              worker.getStandbyLagMs(info.getGroupId()),
+              nowMs));
       // A node that is catching up in any group has no CPU time to lead another.
       if (status.configuration().isVoter(membership.getNodeId())) {
         delayMillis =
             Math.max(
-                delayMillis,
-                Math.min(sampler.sampleApplyLagMillis(status, nowMillis), MAX_APPLY_LAG_MILLIS));
+                delayMillis, Math.min(sampler.sampleApplyLagMs(status, nowMs), MAX_APPLY_LAG_MS));
       }
     }
     samplers.keySet().removeIf(groupId -> groups.findGroup(groupId) == null);
@@ -238,7 +237,7 @@ public final class LeadershipManager {
         membership.canServe(),
         membership.isLeadershipEligible(),
         delayMillis,
-        cpu.samplePercent(nowMillis),
+        cpu.samplePercent(nowMs),
         hostedGroups,
         LeadershipReports.readReports(transport.getHeartbeats(), infos));
   }

@@ -15,7 +15,7 @@ public final class LeadershipReports {
   /**
    * Release 0.1.0 reports a shorter delay as 0, and returns no group to a node with a longer one.
    */
-  private static final long MIN_BACKLOG_MILLIS = 300;
+  private static final long MIN_BACKLOG_MS = 300;
 
   private LeadershipReports() {}
 
@@ -23,7 +23,7 @@ public final class LeadershipReports {
     return heartbeat
         .setLeadership(report)
         .setWarmingUp(report.getState() == LeadershipState.LEADERSHIP_WARMING_UP)
-        .setBacklogMs(report.getDelayMs() >= MIN_BACKLOG_MILLIS ? report.getDelayMs() : 0)
+        .setBacklogMs(report.getDelayMs() >= MIN_BACKLOG_MS ? report.getDelayMs() : 0)
         .build();
   }
 

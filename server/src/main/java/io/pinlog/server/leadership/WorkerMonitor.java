@@ -8,7 +8,7 @@ public interface WorkerMonitor {
   WorkerMonitor ABSENT =
       new WorkerMonitor() {
         @Override
-        public long getQueueDelayMillis() {
+        public long getQueueDelayMs() {
           return 0;
         }
 
@@ -16,13 +16,13 @@ public interface WorkerMonitor {
         public void setStandbyGroupIds(List<Integer> groupIds) {}
 
         @Override
-        public long getStandbyLagMillis(int groupId) {
+        public long getStandbyLagMs(int groupId) {
           return 0;
         }
       };
 
   /** Returns how long workflow requests currently wait on this node. */
-  long getQueueDelayMillis();
+  long getQueueDelayMs();
 
   /** Sets the partitions that the worker follows in the local replicas. */
   void setStandbyGroupIds(List<Integer> groupIds);
@@ -31,5 +31,5 @@ public interface WorkerMonitor {
    * Returns the time since the partition's standby began its last complete round, or {@link
    * Long#MAX_VALUE} before the first.
    */
-  long getStandbyLagMillis(int groupId);
+  long getStandbyLagMs(int groupId);
 }

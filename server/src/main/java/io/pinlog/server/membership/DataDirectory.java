@@ -30,7 +30,7 @@ import org.slf4j.LoggerFactory;
  * identity.
  */
 public final class DataDirectory implements Closeable {
-  private static final Logger LOGGER = LoggerFactory.getLogger(DataDirectory.class);
+  private static final Logger LOG = LoggerFactory.getLogger(DataDirectory.class);
   private static final int FORMAT_VERSION = 1;
 
   /**
@@ -98,7 +98,7 @@ public final class DataDirectory implements Closeable {
           return NodeFile.parseFrom(content);
         }
       } catch (CorruptDataException e) {
-        LOGGER.warn(e.getMessage());
+        LOG.warn(e.getMessage());
       }
     }
     if (Files.exists(getLogDirectory()) || Files.exists(path.resolve("groups"))) {

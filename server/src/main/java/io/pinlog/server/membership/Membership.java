@@ -32,7 +32,7 @@ import org.slf4j.LoggerFactory;
  * a map change that concerns this node, is durable before it becomes visible.
  */
 public final class Membership {
-  private static final Logger LOGGER = LoggerFactory.getLogger(Membership.class);
+  private static final Logger LOG = LoggerFactory.getLogger(Membership.class);
 
   /** How often a map is saved for changes that concern only other nodes. */
   private static final Duration SAVE_INTERVAL = Duration.ofMinutes(1);
@@ -234,7 +234,7 @@ public final class Membership {
         return;
       }
       saveView(updated);
-      LOGGER.info(
+      LOG.info(
           "Adopted map version {} of cluster {}, with {} nodes",
           map.getVersion(),
           map.getClusterId(),
@@ -254,7 +254,7 @@ public final class Membership {
   public synchronized void recordLostNode(long nodeId) {
     if (!isExcluded(nodeId)) {
       saveView(new View(view.file().toBuilder().addLostNodeIds(nodeId).build()));
-      LOGGER.warn("Node {} was declared lost", ClusterMaps.describeNode(getMap(), nodeId));
+      LOG.warn("Node {} was declared lost", ClusterMaps.describeNode(getMap(), nodeId));
     }
   }
 

@@ -56,7 +56,7 @@ final class NodeMetrics implements AutoCloseable {
     addGauge(
         "pinlog.queue.delay.seconds",
         "How long steps wait for the worker",
-        () -> workerLink.getQueueDelayMillis() / 1000.0);
+        () -> workerLink.getQueueDelayMs() / 1000.0);
     addBufferGauge("worker_requests", workerLink::getAdmittedBytes);
     addGauge(
         "pinlog.replicas.leading",

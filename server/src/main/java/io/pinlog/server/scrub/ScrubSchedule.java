@@ -13,18 +13,18 @@ final class ScrubSchedule {
   /** A starting node, and a failed scrub, wait for this fraction of the interval. */
   private static final int DELAY_DIVISOR = 100;
 
-  private final long intervalMillis;
-  private final long startMillis;
+  private final long intervalMs;
+  private final long startMs;
   private final Map<Long, Long> dueMsBySubject = new ConcurrentHashMap<>();
 
-  ScrubSchedule(long intervalMillis, long startMillis) {
-    this.intervalMillis = intervalMillis;
-    this.startMillis = startMillis;
+  ScrubSchedule(long intervalMs, long startMs) {
+    this.intervalMs = intervalMs;
+    this.startMs = startMs;
   }
 
   boolean isDue(long subject, long nowMs) {
     long dueMs = dueMsBySubject.computeIfAbsent(subject, _ -> findNextTime(subject, nowMs));
-    return nowMs >= Math.max(dueMs, startMillis + intervalMillis / DELAY_DIVISOR);
+    return nowMs >= Math.max(dueMs, startMs + intervalMs / DELAY_DIVISOR);
   }
 
   void recordSuccess(long subject, long nowMs) {
@@ -32,11 +32,11 @@ final class ScrubSchedule {
   }
 
   void recordFailure(long subject, long nowMs) {
-    dueMsBySubject.put(subject, nowMs + intervalMillis / DELAY_DIVISOR);
+    dueMsBySubject.put(subject, nowMs + intervalMs / DELAY_DIVISOR);
   }
 
   private long findNextTime(long subject, long nowMs) {
-    long offsetMs = new SplittableRandom(subject).nextLong(intervalMillis);
-    return nowMs + intervalMillis - Math.floorMod(nowMs - offsetMs, intervalMillis);
+    long offsetMs = new SplittableRandom(subject).nextLong(intervalMs);
+    return nowMs + intervalMs - Math.floorMod(nowMs - offsetMs, intervalMs);
   }
 }

@@ -251,7 +251,7 @@ final class NodeStepHost implements StepHost {
   }
 
   /** Thread-safe. */
-  long getStandbyLagMillis(int groupId) {
+  long getStandbyLagMs(int groupId) {
     Long startNanos = standbyRoundStartNanos.get(groupId);
     return startNanos == null
         ? Long.MAX_VALUE

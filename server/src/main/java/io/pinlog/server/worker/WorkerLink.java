@@ -140,7 +140,7 @@ public final class WorkerLink implements WorkerMonitor, AutoCloseable {
 
   /** Returns {@link NodeStepHost#sampleDelayNanos} as of the last tick. */
   @Override
-  public long getQueueDelayMillis() {
+  public long getQueueDelayMs() {
     return delayNanos / 1_000_000;
   }
 
@@ -171,8 +171,8 @@ public final class WorkerLink implements WorkerMonitor, AutoCloseable {
   }
 
   @Override
-  public long getStandbyLagMillis(int groupId) {
-    return host.getStandbyLagMillis(groupId);
+  public long getStandbyLagMs(int groupId) {
+    return host.getStandbyLagMs(groupId);
   }
 
   public void forwardCalls(List<WorkerCall> calls) {

@@ -31,7 +31,7 @@ import org.slf4j.LoggerFactory;
  * {@link StoreState}.
  */
 final class RunStore implements HistoryStore {
-  private static final Logger LOGGER = LoggerFactory.getLogger(RunStore.class);
+  private static final Logger LOG = LoggerFactory.getLogger(RunStore.class);
   private static final long DELETION_FLUSH_DELAY_NANOS = Duration.ofSeconds(30).toNanos();
 
   final StoreFiles files;
@@ -311,7 +311,7 @@ final class RunStore implements HistoryStore {
   void reportFailure(Exception cause) {
     RuntimeException failure = recordFailure(cause);
     if (failure instanceof CorruptDataException) {
-      LOGGER.error("The store {} is corrupt", files.directory, failure);
+      LOG.error("The store {} is corrupt", files.directory, failure);
     } else {
       files.environment.reportFatalError(failure);
     }

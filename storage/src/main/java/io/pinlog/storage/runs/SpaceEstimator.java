@@ -11,7 +11,7 @@ import org.slf4j.LoggerFactory;
 
 /** Samples the runs of one store after each change of its manifest. Calls are serialized. */
 final class SpaceEstimator {
-  private static final Logger LOGGER = LoggerFactory.getLogger(SpaceEstimator.class);
+  private static final Logger LOG = LoggerFactory.getLogger(SpaceEstimator.class);
 
   private final RunStore store;
   private final Map<RunFile, RunSample> samples = new HashMap<>();
@@ -47,7 +47,7 @@ final class SpaceEstimator {
         }
       } catch (CorruptDataException e) {
         // No answer depends on an estimate, so the repair is left to a read, a merge or a scrub.
-        LOGGER.warn("Cannot estimate the content of {}: {}", run, e.getMessage());
+        LOG.warn("Cannot estimate the content of {}: {}", run, e.getMessage());
         samples.put(run, RunSample.EMPTY);
       }
     }

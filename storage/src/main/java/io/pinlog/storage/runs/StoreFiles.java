@@ -34,7 +34,7 @@ import org.slf4j.LoggerFactory;
 final class StoreFiles {
   static final String MANIFEST_NAME = "manifest";
 
-  private static final Logger LOGGER = LoggerFactory.getLogger(StoreFiles.class);
+  private static final Logger LOG = LoggerFactory.getLogger(StoreFiles.class);
   private static final String REJECTED_NAME = "rejected";
   private static final Pattern RUN_NAME = Pattern.compile("([0-9]{1,18})\\.[a-z]+\\.run");
 
@@ -81,7 +81,7 @@ final class StoreFiles {
         return manifest;
       }
     } catch (CorruptDataException e) {
-      LOGGER.error(
+      LOG.error(
           "Renamed the files of the corrupt store {} to {}*",
           directory,
           quarantineFiles(runNames),

@@ -29,7 +29,7 @@ import org.slf4j.LoggerFactory;
  * checksums and all I/O run on the executor.
  */
 public final class SegmentedLog implements WriteAheadLog, Closeable {
-  private static final Logger LOGGER = LoggerFactory.getLogger(SegmentedLog.class);
+  private static final Logger LOG = LoggerFactory.getLogger(SegmentedLog.class);
   private static final int READ_AHEAD_BYTES = 128 << 10;
   private static final int MAX_ENTRIES_PER_READ = 16_384;
 
@@ -76,7 +76,7 @@ public final class SegmentedLog implements WriteAheadLog, Closeable {
         if (!options.repairable()) {
           throw new CorruptDataException(message);
         }
-        LOGGER.warn("{}. Later records are discarded, and restored from peers", message);
+        LOG.warn("{}. Later records are discarded, and restored from peers", message);
       }
       SegmentPool pool = new SegmentPool(directory, options);
       for (String name : recovery.getRejectedNames().reversed()) {

@@ -100,9 +100,9 @@ final class Customer {
   }
 
   /** A late copy of a transfer that was refused meanwhile would then be accepted by the logic. */
-  private void freezeAccount(String accountId, long durationMillis) {
+  private void freezeAccount(String accountId, long durationMs) {
     sendSignal(accountId, _ -> Entry.createPayload("Freeze", 1, ImmutableMap.of("frozen", true)));
-    context.environment.sleepFor(durationMillis);
+    context.environment.sleepFor(durationMs);
     sendSignal(accountId, _ -> Entry.createPayload("Freeze", 1, ImmutableMap.of("frozen", false)));
   }
 
@@ -121,9 +121,9 @@ final class Customer {
               "id", id, "target", targetId, "cents", cents, "count", random.nextInt(1, 4)));
     } else if (percentile < 55) {
       // Multiples of one interval make equal due times likely.
-      long intervalMillis = RunContext.drawElement(random, List.of(1L, 30L, 700L));
+      long intervalMs = RunContext.drawElement(random, List.of(1L, 30L, 700L));
       List<Long> delaysMillis =
-          random.longs(3, 0, 4).mapToObj(factor -> factor * intervalMillis).toList();
+          random.longs(3, 0, 4).mapToObj(factor -> factor * intervalMs).toList();
       return Entry.createPayload(
           "Lend", 1, ImmutableMap.of("id", id, "cents", cents, "delaysMs", delaysMillis));
     }

@@ -34,7 +34,7 @@ final class ProjectionReader {
     }
   }
 
-  private record Read(long timeMillis, ProjectionView view, Map<String, Row> rows) {
+  private record Read(long timeMs, ProjectionView view, Map<String, Row> rows) {
     Row getRow(String key) {
       return rows.getOrDefault(key, Row.EMPTY);
     }
@@ -50,7 +50,7 @@ final class ProjectionReader {
 
     @Override
     public String toString() {
-      return "%s, read at %d ms".formatted(view.getName(), timeMillis);
+      return "%s, read at %d ms".formatted(view.getName(), timeMs);
     }
   }
 

@@ -22,9 +22,9 @@ final class RunContext {
   /** The key of an account that is never opened. */
   static final String MISSING_KEY = "missing";
 
-  private static final long TIMEOUT_MILLIS = 150_000;
-  private static final long RETRY_DELAY_MILLIS = 100;
-  private static final long MAX_POLL_INTERVAL_MILLIS = 4_000;
+  private static final long TIMEOUT_MS = 150_000;
+  private static final long RETRY_DELAY_MS = 100;
+  private static final long MAX_POLL_INTERVAL_MS = 4_000;
 
   /** A signal that was sent at {@code startSequence} and acknowledged at {@code endSequence}. */
   record Acknowledgement(
@@ -81,27 +81,25 @@ final class RunContext {
 
   /** Repeats {@code request} after each retryable failure, until the timeout. */
   <T> T retryRequest(Supplier<T> request) {
-    long deadlineMillis = environment.getTimeMillis() + TIMEOUT_MILLIS;
+    long deadlineMs = environment.getTimeMillis() + TIMEOUT_MS;
     while (true) {
       try {
         return request.get();
       } catch (PinlogException e) {
-        if (!e.isRetryable() || environment.getTimeMillis() > deadlineMillis) {
+        if (!e.isRetryable() || environment.getTimeMillis() > deadlineMs) {
           throw e;
         }
-        environment.sleepFor(RETRY_DELAY_MILLIS);
+        environment.sleepFor(RETRY_DELAY_MS);
       }
     }
   }
 
   /** Polls until {@code backlog} describes nothing. A timeout is a violation, and ends the run. */
   void awaitDrained(Supplier<Optional<String>> backlog) {
-    long deadlineMillis = environment.getTimeMillis() + TIMEOUT_MILLIS;
-    for (long delayMillis = 500;
-        ;
-        delayMillis = Math.min(2 * delayMillis, MAX_POLL_INTERVAL_MILLIS)) {
+    long deadlineMs = environment.getTimeMillis() + TIMEOUT_MS;
+    for (long delayMillis = 500; ; delayMillis = Math.min(2 * delayMillis, MAX_POLL_INTERVAL_MS)) {
       Optional<String> description = retryRequest(backlog);
-      if (description.isEmpty() || environment.getTimeMillis() > deadlineMillis) {
+      if (description.isEmpty() || environment.getTimeMillis() > deadlineMs) {
         environment.checkCondition(
             TransferInvariant.BACKLOG_DRAINS, description.isEmpty(), description::orElseThrow);
         if (description.isPresent()) {

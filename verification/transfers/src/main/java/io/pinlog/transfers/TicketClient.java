@@ -37,7 +37,7 @@ import java.util.random.RandomGenerator;
 /** Creates tickets that a policy or a request deletes, and others that must stay. Thread-safe. */
 final class TicketClient {
   private static final long CLOSED_AFTER_MS = 1_000;
-  private static final long DELETION_RETRY_MILLIS = 20;
+  private static final long DELETION_RETRY_MS = 20;
   private static final int MAX_DELETION_ATTEMPT_COUNT = 50;
 
   /** The tickets that some response has shown to be deleted. */
@@ -200,7 +200,7 @@ final class TicketClient {
           context.checkFailure(
               "the deletion of " + ticketId, e.getFailure(), reason.equals("WORKFLOW_OPEN"));
         }
-        environment.sleepFor(Math.min(attempt, DELETION_RETRY_MILLIS));
+        environment.sleepFor(Math.min(attempt, DELETION_RETRY_MS));
       }
     }
   }

@@ -25,7 +25,7 @@ public final class TransferWorkload {
   private static final int TICKET_CLIENT_COUNT = 2;
 
   /** A blocking action, and the mean delay between its repetitions. */
-  public record Client(String name, long intervalMillis, Consumer<RandomGenerator> action) {}
+  public record Client(String name, long intervalMs, Consumer<RandomGenerator> action) {}
 
   private final RunContext context;
   private final RequestExecutor executor;

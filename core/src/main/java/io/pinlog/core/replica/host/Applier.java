@@ -55,7 +55,7 @@ final class Applier<R> {
   }
 
   void applyCommittedEntries() {
-    group.applyMs = applying ? group.host.timeMillis - batchStartMs : 0;
+    group.applyMs = applying ? group.host.timeMs - batchStartMs : 0;
     RaftLog log = group.log;
     long firstIndex = group.dispatchedIndex + 1;
     if (reading
@@ -116,12 +116,12 @@ final class Applier<R> {
    */
   void flushOldEntries() {
     if (intervalBytes < MIN_FLUSH_BYTES
-        || group.host.timeMillis - intervalStartMs < FLUSH_INTERVAL_MS
+        || group.host.timeMs - intervalStartMs < FLUSH_INTERVAL_MS
         || !isStateUsable()) {
       return;
     }
     long startIndex = intervalStartIndex;
-    intervalStartMs = group.host.timeMillis;
+    intervalStartMs = group.host.timeMs;
     intervalStartIndex = group.dispatchedIndex;
     intervalBytes = 0;
     group.runOnExecutor(
@@ -141,7 +141,7 @@ final class Applier<R> {
 
   /** No request waits for a follower, so its small batches share the wakeup of the next tick. */
   private boolean deferBatch() {
-    long nowMs = group.host.timeMillis;
+    long nowMs = group.host.timeMs;
     boolean deferred =
         node.getRole() == Role.FOLLOWER
             && node.getHealth() == Health.HEALTHY
@@ -169,7 +169,7 @@ final class Applier<R> {
       steps.add(new Step<>(entry, checkpoint, requests.takeProposal(entry)));
     }
     applying = true;
-    batchStartMs = group.host.timeMillis;
+    batchStartMs = group.host.timeMs;
     group.dispatchedIndex = entries.getLast().index();
     group.runOnExecutor(
         () -> {

@@ -196,7 +196,7 @@ final class Group implements RaftEnvironment {
 
   @Override
   public long getTimeMillis() {
-    return host.timeMillis;
+    return host.timeMs;
   }
 
   @Override
@@ -219,7 +219,7 @@ final class Group implements RaftEnvironment {
   public boolean isLeadershipAvoided() {
     return findTransferReason() != null
         || host.successionAvoided
-        || host.timeMillis < host.slowDiskAvoidanceUntilMs
+        || host.timeMs < host.slowDiskAvoidanceUntilMs
         || 2 * applyMs > STALL_FACTOR * host.options.slowDiskMs();
   }
 
@@ -231,7 +231,7 @@ final class Group implements RaftEnvironment {
     if (importing) {
       return "this replica is importing a state";
     }
-    if (host.timeMillis < host.slowDiskTransferUntilMs) {
+    if (host.timeMs < host.slowDiskTransferUntilMs) {
       return "an fsync of the log has stalled";
     }
     return applyMs > STALL_FACTOR * host.options.slowDiskMs()

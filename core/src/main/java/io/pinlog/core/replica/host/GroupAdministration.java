@@ -13,7 +13,7 @@ final class GroupAdministration {
       long term, Configuration target, CompletableFuture<Configuration> future) {}
 
   private record PendingTransfer(
-      long targetId, long deadlineMillis, CompletableFuture<ReplicaStatus> future) {}
+      long targetId, long deadlineMs, CompletableFuture<ReplicaStatus> future) {}
 
   private final Group group;
   private @Nullable PendingChange pendingChange;
@@ -82,7 +82,7 @@ final class GroupAdministration {
     pendingTransfer =
         new PendingTransfer(
             nodeId,
-            group.host.timeMillis + 2L * group.host.options.raft().minElectionMs(),
+            group.host.timeMs + 2L * group.host.options.raft().minElectionMs(),
             new CompletableFuture<>());
     return pendingTransfer.future();
   }
@@ -109,7 +109,7 @@ final class GroupAdministration {
       if (status.leaderId() == transfer.targetId()) {
         pendingTransfer = null;
         transfer.future().complete(status);
-      } else if (group.isClosed() || group.host.timeMillis >= transfer.deadlineMillis()) {
+      } else if (group.isClosed() || group.host.timeMs >= transfer.deadlineMs()) {
         pendingTransfer = null;
         transfer
             .future()

@@ -31,7 +31,7 @@ final class HostContext {
   final AtomicLong pendingBytes = new AtomicLong();
 
   /** Advances with ticks and excludes the time during which this process was paused. */
-  long timeMillis = 1;
+  long timeMs = 1;
 
   boolean leadershipAvoided;
   boolean successionAvoided;

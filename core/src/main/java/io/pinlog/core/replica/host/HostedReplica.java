@@ -177,8 +177,8 @@ final class HostedReplica<R> implements Replica<R> {
   /** Indexes are refreshed once per tick and member lists once per heartbeat; the rest at once. */
   private boolean isStatusOutdated() {
     ReplicaStatus last = status;
-    long ageMs = group.host.timeMillis - statusMs;
-    return ageMs >= group.host.options.raft().heartbeatMillis()
+    long ageMs = group.host.timeMs - statusMs;
+    return ageMs >= group.host.options.raft().heartbeatMs()
         || hasRaftStateChanged(last)
         || (ageMs > 0
             && (last.lastIndex() != group.log.getLastIndex()
@@ -200,7 +200,7 @@ final class HostedReplica<R> implements Replica<R> {
     ReplicaStatus last = status;
     ReplicaStatus current = createStatus();
     status = current;
-    statusMs = group.host.timeMillis;
+    statusMs = group.host.timeMs;
     if (hasRaftStateChanged(last)
         || !last.awaitedVoters().equals(current.awaitedVoters())
         || !last.caughtUpMembers().equals(current.caughtUpMembers())) {

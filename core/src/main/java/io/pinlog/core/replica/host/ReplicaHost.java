@@ -296,22 +296,22 @@ public final class ReplicaHost {
   /** A pause or a clock jump counts as one heartbeat: the peers' messages may still be unread. */
   private void advanceTime() {
     long clockMs = context.environment.clockMs().getAsLong();
-    context.timeMillis += Math.clamp(clockMs - lastClockMs, 0, options.raft().heartbeatMillis());
+    context.timeMs += Math.clamp(clockMs - lastClockMs, 0, options.raft().heartbeatMs());
     lastClockMs = clockMs;
     // Avoidance starts earlier and ends later, so equally slow nodes do not trade leadership.
-    long syncMs = syncing ? context.timeMillis - syncStartMs : 0;
+    long syncMs = syncing ? context.timeMs - syncStartMs : 0;
     long penaltyMs = SLOW_DISK_PENALTY_FACTOR * options.slowDiskMs();
     if (2 * syncMs > options.slowDiskMs()) {
-      context.slowDiskAvoidanceUntilMs = context.timeMillis + penaltyMs;
+      context.slowDiskAvoidanceUntilMs = context.timeMs + penaltyMs;
     }
     if (syncMs > options.slowDiskMs()) {
-      context.slowDiskTransferUntilMs = context.timeMillis + penaltyMs / 2;
+      context.slowDiskTransferUntilMs = context.timeMs + penaltyMs / 2;
     }
   }
 
   private void maybeCompactLogs() {
-    if (!stopped && context.timeMillis - compactionMs >= options.compactionIntervalMs()) {
-      compactionMs = context.timeMillis;
+    if (!stopped && context.timeMs - compactionMs >= options.compactionIntervalMs()) {
+      compactionMs = context.timeMs;
       replicas.values().forEach(HostedReplica::flushOldEntries);
       new TreeMap<>(log.getCompactionTargets())
           .forEach(
@@ -340,7 +340,7 @@ public final class ReplicaHost {
       return;
     }
     syncing = true;
-    syncStartMs = context.timeMillis;
+    syncStartMs = context.timeMs;
     List<Group> groups = drainCollection(context.unsyncedGroups);
     List<Runnable> callbacks = drainCollection(syncCallbacks);
     groups.forEach(group -> group.node.beginSync());

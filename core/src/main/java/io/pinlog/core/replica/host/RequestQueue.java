@@ -78,7 +78,7 @@ final class RequestQueue<R> {
     if (leader == null) {
       // After a transfer, a short wait yields a leader hint and decides the appended proposals.
       boolean recentlyLed =
-          group.host.timeMillis - lastLeaderMs <= 2L * group.host.options.raft().heartbeatMillis();
+          group.host.timeMs - lastLeaderMs <= 2L * group.host.options.raft().heartbeatMs();
       if (!recentlyLed || group.node.getLeaderId() != 0) {
         refuseNewRequests();
       }
@@ -88,7 +88,7 @@ final class RequestQueue<R> {
       }
       return;
     }
-    lastLeaderMs = group.host.timeMillis;
+    lastLeaderMs = group.host.timeMs;
     if (group.node.isStateRequired()) {
       refuseNewRequests();
       return;

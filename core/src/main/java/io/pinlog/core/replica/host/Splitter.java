@@ -70,7 +70,7 @@ final class Splitter {
   }
 
   boolean isExportAllowed() {
-    return group.host.timeMillis >= exportAllowedMs && !isChildIncomplete();
+    return group.host.timeMs >= exportAllowedMs && !isChildIncomplete();
   }
 
   /** Flushes first, so that the copy has little left to flush while writes wait. */
@@ -139,7 +139,7 @@ final class Splitter {
 
   private void startPreparation(int childId, Checkpoint origin) {
     preparing = true;
-    preparationStartMs = group.host.timeMillis;
+    preparationStartMs = group.host.timeMs;
     Leader leader = node.getLeader();
     if (leader != null) {
       // The heartbeat carries the commit index, so the followers open the child now.
@@ -218,11 +218,11 @@ final class Splitter {
   private void startChild(Group child, Checkpoint origin) {
     child.dispatchedIndex = origin.index();
     child.node.onStateImported(origin);
-    child.splitter.exportAllowedMs = group.host.timeMillis + CHILD_EXPORT_DELAY_MS;
+    child.splitter.exportAllowedMs = group.host.timeMs + CHILD_EXPORT_DELAY_MS;
     child.publishEvent(
         Kind.CHILD_CREATED,
         "at index %d of group %d, in %d ms"
-            .formatted(origin.index(), group.groupId, group.host.timeMillis - preparationStartMs));
+            .formatted(origin.index(), group.groupId, group.host.timeMs - preparationStartMs));
     if (node.getLeader() != null) {
       child.node.startElection();
     }

@@ -33,7 +33,7 @@ final class StateReceiver {
     this.offer = offer;
     term = group.node.getTerm();
     nonce = group.node.getNonce();
-    progressMs = group.host.timeMillis;
+    progressMs = group.host.timeMs;
     group.importing = true;
     Checkpoint checkpoint = offer.checkpoint();
     group.runOnExecutor(
@@ -58,7 +58,7 @@ final class StateReceiver {
       return;
     }
     receivedSequence++;
-    progressMs = group.host.timeMillis;
+    progressMs = group.host.timeMs;
     if (chunk.last()) {
       endImport(/* commit= */ true);
       return;
@@ -77,7 +77,7 @@ final class StateReceiver {
   void abortIfStale() {
     if (group.node.getTerm() != term
         || group.node.getNonce() != nonce
-        || group.host.timeMillis - progressMs > group.host.options.stateTransferTimeoutMs()) {
+        || group.host.timeMs - progressMs > group.host.options.stateTransferTimeoutMs()) {
       endImport(/* commit= */ false);
     }
   }

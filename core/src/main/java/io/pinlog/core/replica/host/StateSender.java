@@ -18,7 +18,7 @@ final class StateSender {
   private final long peerId;
   private final StateOffer offer;
   private final long term;
-  private final long startMillis;
+  private final long startMs;
 
   /** The unacknowledged messages: first only the offer, then chunks. */
   private final List<Message.Body> window = new ArrayList<>();
@@ -38,8 +38,8 @@ final class StateSender {
     this.group = group;
     this.peerId = peerId;
     term = group.node.getTerm();
-    startMillis = group.host.timeMillis;
-    progressMs = startMillis;
+    startMs = group.host.timeMs;
+    progressMs = startMs;
     // The executor is serial, so the export sees exactly the entries dispatched so far.
     offer =
         new StateOffer(
@@ -59,7 +59,7 @@ final class StateSender {
   }
 
   long getElapsedMs() {
-    return group.host.timeMillis - startMillis;
+    return group.host.timeMs - startMs;
   }
 
   boolean isFinished() {
@@ -67,7 +67,7 @@ final class StateSender {
         || group.node.getLeader() == null
         || group.node.getTerm() != term
         || group.node.getPeerNonce(peerId) != offer.recipientNonce()
-        || group.host.timeMillis - progressMs > group.host.options.stateTransferTimeoutMs();
+        || group.host.timeMs - progressMs > group.host.options.stateTransferTimeoutMs();
   }
 
   void onAck(StateAck ack) {
@@ -79,12 +79,12 @@ final class StateSender {
       acknowledgedSequence++;
       window.removeFirst();
       sentCount = Math.max(0, sentCount - 1);
-      progressMs = group.host.timeMillis;
+      progressMs = group.host.timeMs;
     }
   }
 
   void sendChunks() {
-    long now = group.host.timeMillis;
+    long now = group.host.timeMs;
     if (now - Math.max(sendMs, progressMs) > group.host.options.raft().minElectionMs()) {
       sentCount = 0;
     }
@@ -123,9 +123,9 @@ final class StateSender {
    */
   private boolean isReadAllowed() {
     HostContext host = group.host;
-    return host.moveRateLimiter.isSendAllowed(host.timeMillis)
+    return host.moveRateLimiter.isSendAllowed(host.timeMs)
         || !isMove()
-        || host.timeMillis - progressMs > host.options.stateTransferTimeoutMs() / 4;
+        || host.timeMs - progressMs > host.options.stateTransferTimeoutMs() / 4;
   }
 
   private boolean isMove() {
@@ -136,7 +136,7 @@ final class StateSender {
 
   private void addChunk(byte @Nullable [] data) {
     if (data != null && isMove()) {
-      group.host.moveRateLimiter.recordSend(data.length, group.host.timeMillis);
+      group.host.moveRateLimiter.recordSend(data.length, group.host.timeMs);
     }
     reading = false;
     exhausted = data == null;

@@ -67,7 +67,7 @@ final class StateTransfers {
 
   /** Returns the index beyond which compaction would force another transfer. */
   long getCompactionLimit() {
-    long limit = host.timeMillis < retainUntilMs ? retainedIndex : Long.MAX_VALUE;
+    long limit = host.timeMs < retainUntilMs ? retainedIndex : Long.MAX_VALUE;
     for (StateSender sender : senders.values()) {
       limit = Math.min(limit, sender.getIndex());
     }
@@ -133,8 +133,7 @@ final class StateTransfers {
         host.exportCount--;
         retainedIndex = sender.getIndex();
         retainUntilMs =
-            host.timeMillis
-                + Math.max(sender.getElapsedMs(), host.options.stateTransferTimeoutMs());
+            host.timeMs + Math.max(sender.getElapsedMs(), host.options.stateTransferTimeoutMs());
       }
     }
   }

@@ -55,7 +55,7 @@ final class TransferLoad implements TransferEnvironment {
     for (TransferWorkload.Client each : workload.listClients()) {
       scheduler.repeatAction(
           "transfer " + each.name(),
-          Duration.ofMillis(each.intervalMillis()),
+          Duration.ofMillis(each.intervalMs()),
           1,
           each.action()::accept);
     }

@@ -43,13 +43,13 @@ final class SlowRequests implements RequestExecutor {
     NavigableMap<Integer, Integer> groupIdsByFirstSlot = new TreeMap<>();
     partitions.forEach(
         group -> groupIdsByFirstSlot.put(group.getSlots().getStart(), group.getGroupId()));
-    Map<Integer, Long> maxMillis = new TreeMap<>();
+    Map<Integer, Long> maxMs = new TreeMap<>();
     for (int slot : List.copyOf(maxMsBySlot.keySet())) {
-      maxMillis.merge(
+      maxMs.merge(
           requireNonNull(groupIdsByFirstSlot.floorEntry(slot)).getValue(),
           maxMsBySlot.remove(slot),
           Math::max);
     }
-    return maxMillis;
+    return maxMs;
   }
 }

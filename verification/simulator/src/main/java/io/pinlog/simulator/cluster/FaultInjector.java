@@ -28,17 +28,17 @@ final class FaultInjector {
   private final List<Fault> enabledFaults = new ArrayList<>();
   private final Map<Long, List<Disk>> backups = new HashMap<>();
   private final int maxIntervalMs;
-  private final long endMillis;
+  private final long endMs;
 
   /** For each damaged node, the time before which its damage may still be undetected. */
   private final Map<Long, Long> damagedNodes = new TreeMap<>();
 
   private int activeFaultCount;
 
-  FaultInjector(Cluster cluster, Operator operator, long endMillis) {
+  FaultInjector(Cluster cluster, Operator operator, long endMs) {
     this.cluster = cluster;
     this.operator = operator;
-    this.endMillis = endMillis;
+    this.endMs = endMs;
     scheduler = cluster.scheduler;
     for (int count = scheduler.random.nextInt(2, 16); count > 0; count--) {
       enabledFaults.add(scheduler.drawElement(List.of(Fault.values())));
@@ -53,7 +53,7 @@ final class FaultInjector {
   }
 
   boolean isFinished() {
-    return activeFaultCount == 0 && scheduler.getTimeMillis() >= endMillis;
+    return activeFaultCount == 0 && scheduler.getTimeMillis() >= endMs;
   }
 
   private void scheduleFault() {
@@ -69,7 +69,7 @@ final class FaultInjector {
     scheduler.scheduleTask(
         1 + scheduler.random.nextInt(maxIntervalMs),
         () -> {
-          if (scheduler.getTimeMillis() < endMillis) {
+          if (scheduler.getTimeMillis() < endMs) {
             Fault fault = scheduler.drawElement(enabledFaults);
             GroupHistory group = scheduler.drawElement(cluster.groups);
             List<Node> leaders = cluster.findLeaders(group.groupId);

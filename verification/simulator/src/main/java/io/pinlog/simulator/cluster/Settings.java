@@ -52,7 +52,7 @@ record Settings(
     RaftOptions defaults = RaftOptions.DEFAULT;
     RaftOptions raft =
         new RaftOptions(
-            defaults.heartbeatMillis(),
+            defaults.heartbeatMs(),
             defaults.minElectionMs(),
             defaults.maxElectionMs(),
             scheduler.drawElement(List.of(1, 1 << 10, 1 << 20)),

@@ -105,10 +105,10 @@ public final class Simulation {
   }
 
   private static void waitUntil(Cluster cluster, String description, BooleanSupplier condition) {
-    long deadlineMillis = cluster.scheduler.getTimeMillis() + RECOVERY_TIMEOUT_MS;
+    long deadlineMs = cluster.scheduler.getTimeMillis() + RECOVERY_TIMEOUT_MS;
     while (!condition.getAsBoolean()) {
       Invariant.LIVENESS.checkCondition(
-          cluster.scheduler.getTimeMillis() < deadlineMillis,
+          cluster.scheduler.getTimeMillis() < deadlineMs,
           () -> "timed out waiting until " + description + describeReplicas(cluster));
       cluster.scheduler.runFor(100);
     }

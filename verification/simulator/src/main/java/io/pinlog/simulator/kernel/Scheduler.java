@@ -10,11 +10,11 @@ import org.jspecify.annotations.Nullable;
 
 /** The simulated clock, the event queue and the only source of randomness of a run. */
 public final class Scheduler {
-  private record Event(long timeMillis, long sequence, Runnable task) implements Comparable<Event> {
+  private record Event(long timeMs, long sequence, Runnable task) implements Comparable<Event> {
     @Override
     public int compareTo(Event other) {
-      return timeMillis != other.timeMillis
-          ? Long.compare(timeMillis, other.timeMillis)
+      return timeMs != other.timeMs
+          ? Long.compare(timeMs, other.timeMs)
           : Long.compare(sequence, other.sequence);
     }
   }
@@ -25,7 +25,7 @@ public final class Scheduler {
 
   private final PriorityQueue<Event> events = new PriorityQueue<>();
   private final @Nullable Consumer<String> traceOutput;
-  private long timeMillis;
+  private long timeMs;
   private long eventCount;
 
   public Scheduler(long seed, @Nullable Consumer<String> traceOutput) {
@@ -34,12 +34,12 @@ public final class Scheduler {
   }
 
   public long getTimeMillis() {
-    return timeMillis;
+    return timeMs;
   }
 
   /** Tasks with the same due time run in the order of scheduling. */
   public void scheduleTask(long delayMillis, Runnable task) {
-    events.add(new Event(timeMillis + delayMillis, eventCount++, task));
+    events.add(new Event(timeMs + delayMillis, eventCount++, task));
   }
 
   public void runFor(long durationMs) {
@@ -48,19 +48,19 @@ public final class Scheduler {
 
   /** Evaluates {@code condition} after every event. Returns false after the timeout. */
   public boolean runUntil(BooleanSupplier condition, long timeoutMs) {
-    long deadlineMillis = timeMillis + timeoutMs;
+    long deadlineMs = timeMs + timeoutMs;
     int simultaneousCount = 0;
     while (!condition.getAsBoolean()) {
       Event event = events.peek();
-      if (event == null || event.timeMillis() > deadlineMillis) {
-        timeMillis = deadlineMillis;
+      if (event == null || event.timeMs() > deadlineMs) {
+        timeMs = deadlineMs;
         return false;
       }
-      simultaneousCount = event.timeMillis() == timeMillis ? simultaneousCount + 1 : 0;
+      simultaneousCount = event.timeMs() == timeMs ? simultaneousCount + 1 : 0;
       if (simultaneousCount > MAX_EVENTS_PER_MILLISECOND) {
         throw new Violation(Invariant.LIVENESS, "tasks keep scheduling each other without delay");
       }
-      timeMillis = event.timeMillis();
+      timeMs = event.timeMs();
       events.remove().task().run();
     }
     return true;
@@ -74,14 +74,14 @@ public final class Scheduler {
     return elements.get(random.nextInt(elements.size()));
   }
 
-  /** Draws log-uniformly from 1 to {@code maxMillis}, so that every time scale is likely. */
-  public long drawDuration(long maxMillis) {
-    return (long) StrictMath.pow((double) maxMillis, random.nextDouble());
+  /** Draws log-uniformly from 1 to {@code maxMs}, so that every time scale is likely. */
+  public long drawDuration(long maxMs) {
+    return (long) StrictMath.pow((double) maxMs, random.nextDouble());
   }
 
   public void writeTrace(Supplier<String> line) {
     if (traceOutput != null) {
-      traceOutput.accept("%6d %s".formatted(timeMillis, line.get()));
+      traceOutput.accept("%6d %s".formatted(timeMs, line.get()));
     }
   }
 }

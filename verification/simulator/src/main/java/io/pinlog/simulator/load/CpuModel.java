@@ -34,10 +34,10 @@ final class CpuModel {
   }
 
   /** Unused time is lost, and work that exceeded the last tick continues in this one. */
-  void startTick(long durationMillis) {
+  void startTick(long durationMs) {
     idleBudget += Math.max(0, budget);
-    sampledBudget += durationMillis * speed;
-    budget = Math.min(0, budget) + durationMillis * speed;
+    sampledBudget += durationMs * speed;
+    budget = Math.min(0, budget) + durationMs * speed;
   }
 
   double getBudget() {

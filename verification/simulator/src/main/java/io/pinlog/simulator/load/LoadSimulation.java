@@ -12,17 +12,17 @@ import org.jspecify.annotations.Nullable;
  * One run: a constant load below 90% of the capacity, and a few disturbances, each with a recovery.
  */
 public final class LoadSimulation {
-  private static final long TICK_MILLIS = 5;
+  private static final long TICK_MS = 5;
   private static final int DISTURBANCE_COUNT = 2;
   private static final double MAX_UTILIZATION = 0.9;
-  private static final long DRAINED_BACKLOG_MILLIS = 500;
-  private static final long MAX_PLANNED_LATENCY_MILLIS = 2_000;
+  private static final long DRAINED_BACKLOG_MS = 500;
+  private static final long MAX_PLANNED_LATENCY_MS = 2_000;
 
   /** At 90%, each second of backlog takes nine to drain. */
-  private static final long DRAIN_TIMEOUT_MILLIS = 300_000;
+  private static final long DRAIN_TIMEOUT_MS = 300_000;
 
-  private static final long OBSERVATION_MILLIS = 30_000;
-  private static final long SATURATION_MILLIS = 90_000;
+  private static final long OBSERVATION_MS = 30_000;
+  private static final long SATURATION_MS = 90_000;
 
   private final Scheduler scheduler;
   private final ModelCluster cluster;
@@ -56,11 +56,11 @@ public final class LoadSimulation {
   }
 
   private void runTick() {
-    scheduler.scheduleTask(TICK_MILLIS, this::runTick);
-    clients.runTick(TICK_MILLIS);
+    scheduler.scheduleTask(TICK_MS, this::runTick);
+    clients.runTick(TICK_MS);
     for (ModelNode node : cluster.nodes) {
       if (node.isRunning()) {
-        node.runTick(TICK_MILLIS);
+        node.runTick(TICK_MS);
       }
     }
     if (scheduler.getTimeMillis() % 1_000 == 0) {
@@ -99,16 +99,16 @@ public final class LoadSimulation {
                             partition ->
                                 partition.leaderId == peer.nodeId
                                     || partition.leaderId == node.nodeId));
-    var _ = clients.takeMaxLatencyMillis();
+    var _ = clients.takeMaxLatencyMs();
     node.status = ModelNode.Status.STOPPING;
-    scheduler.runUntil(() -> node.status == ModelNode.Status.DOWN, OBSERVATION_MILLIS);
+    scheduler.runUntil(() -> node.status == ModelNode.Status.DOWN, OBSERVATION_MS);
     startNode(node);
     checkRecovery();
     if (hasHeadroom) {
       cluster.coverage.incrementCount(LoadPath.RESTART_LATENCY_CHECKED);
-      long latencyMillis = clients.takeMaxLatencyMillis();
+      long latencyMs = clients.takeMaxLatencyMs();
       LoadInvariant.PLANNED_MOVE_LATENCY.checkCondition(
-          latencyMillis < MAX_PLANNED_LATENCY_MILLIS, () -> "a step took " + latencyMillis + " ms");
+          latencyMs < MAX_PLANNED_LATENCY_MS, () -> "a step took " + latencyMs + " ms");
     }
   }
 
@@ -141,7 +141,7 @@ public final class LoadSimulation {
     clients.rate = 3 * cluster.computeCapacity();
     clients.maxInFlightCount =
         (int) (cluster.computeCapacity() * scheduler.random.nextDouble(0.5, 3));
-    checkMoveCount(SATURATION_MILLIS, cluster.partitions.size());
+    checkMoveCount(SATURATION_MS, cluster.partitions.size());
     clients.rate = rate;
     clients.maxInFlightCount = Integer.MAX_VALUE;
     checkRecovery();
@@ -149,30 +149,29 @@ public final class LoadSimulation {
 
   private void checkRecovery() {
     checkBacklogDrains();
-    checkMoveCount(OBSERVATION_MILLIS, cluster.partitions.size());
+    checkMoveCount(OBSERVATION_MS, cluster.partitions.size());
     checkBacklogDrains();
   }
 
   private void checkBacklogDrains() {
     LoadInvariant.BACKLOG_DRAINS.checkCondition(
-        scheduler.runUntil(
-            () -> clients.getBacklogMillis() < DRAINED_BACKLOG_MILLIS, DRAIN_TIMEOUT_MILLIS),
+        scheduler.runUntil(() -> clients.getBacklogMs() < DRAINED_BACKLOG_MS, DRAIN_TIMEOUT_MS),
         this::describeCluster);
   }
 
-  private void checkMoveCount(long durationMillis, int maxCount) {
+  private void checkMoveCount(long durationMs, int maxCount) {
     int initialCount = cluster.moveCount;
-    scheduler.runFor(durationMillis);
+    scheduler.runFor(durationMs);
     int count = cluster.moveCount - initialCount;
     LoadInvariant.NO_THRASHING.checkCondition(
         count <= maxCount,
         () ->
             "%d partitions moved %d times in %d ms"
-                .formatted(cluster.partitions.size(), count, durationMillis));
+                .formatted(cluster.partitions.size(), count, durationMs));
   }
 
   private String describeCluster() {
-    StringBuilder text = new StringBuilder("backlog " + clients.getBacklogMillis() + " ms");
+    StringBuilder text = new StringBuilder("backlog " + clients.getBacklogMs() + " ms");
     for (ModelNode node : cluster.nodes) {
       LeadershipReport report = node.report;
       text.append(

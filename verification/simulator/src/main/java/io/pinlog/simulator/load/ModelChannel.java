@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 
 /** A client's connection to one node. It carries one Exchange stream, in order. */
 final class ModelChannel extends ManagedChannel {
-  private static final long LATENCY_MILLIS = 1;
+  private static final long LATENCY_MS = 1;
 
   private final Scheduler scheduler;
   private final ModelNode node;
@@ -44,7 +44,7 @@ final class ModelChannel extends ManagedChannel {
       flushRequested = false;
       ResponseBatch batch = responses.setCreditBytes(creditBytes).build();
       responses.clear();
-      scheduler.scheduleTask(LATENCY_MILLIS, () -> listener.onMessage(batch));
+      scheduler.scheduleTask(LATENCY_MS, () -> listener.onMessage(batch));
     }
   }
 
@@ -52,7 +52,7 @@ final class ModelChannel extends ManagedChannel {
     if (!closed) {
       closed = true;
       scheduler.scheduleTask(
-          LATENCY_MILLIS, () -> listener.onClose(Status.UNAVAILABLE, new Metadata()));
+          LATENCY_MS, () -> listener.onClose(Status.UNAVAILABLE, new Metadata()));
     }
   }
 
@@ -102,7 +102,7 @@ final class ModelChannel extends ManagedChannel {
     @Override
     public void sendMessage(RequestBatch batch) {
       if (!closed) {
-        scheduler.scheduleTask(LATENCY_MILLIS, () -> node.receiveBatch(ModelChannel.this, batch));
+        scheduler.scheduleTask(LATENCY_MS, () -> node.receiveBatch(ModelChannel.this, batch));
       }
     }
 

@@ -34,11 +34,11 @@ final class ModelClients implements ClientEnvironment {
   private final Scheduler scheduler;
   private final EmbeddedChannel loopOwner = new EmbeddedChannel();
   private final List<Router> routers = new ArrayList<>();
-  private final SequencedMap<Long, Long> startMillisBySignal = new LinkedHashMap<>();
+  private final SequencedMap<Long, Long> startMsBySignal = new LinkedHashMap<>();
   private final double hotShare;
   private double dueCount;
   private long signalCount;
-  private long maxLatencyMillis;
+  private long maxLatencyMs;
 
   ModelClients(ModelCluster cluster) {
     this.cluster = cluster;
@@ -52,26 +52,26 @@ final class ModelClients implements ClientEnvironment {
   }
 
   /** Returns how long the oldest outstanding signal has waited. */
-  long getBacklogMillis() {
-    return startMillisBySignal.isEmpty()
+  long getBacklogMs() {
+    return startMsBySignal.isEmpty()
         ? 0
-        : scheduler.getTimeMillis() - startMillisBySignal.firstEntry().getValue();
+        : scheduler.getTimeMillis() - startMsBySignal.firstEntry().getValue();
   }
 
   /** Returns the worst latency since the previous call. */
-  long takeMaxLatencyMillis() {
-    long latencyMillis = Math.max(maxLatencyMillis, getBacklogMillis());
-    maxLatencyMillis = 0;
-    return latencyMillis;
+  long takeMaxLatencyMs() {
+    long latencyMs = Math.max(maxLatencyMs, getBacklogMs());
+    maxLatencyMs = 0;
+    return latencyMs;
   }
 
-  void runTick(long durationMillis) {
-    for (dueCount += rate * durationMillis / 1_000; dueCount >= 1; dueCount--) {
-      if (startMillisBySignal.size() < maxInFlightCount) {
+  void runTick(long durationMs) {
+    for (dueCount += rate * durationMs / 1_000; dueCount >= 1; dueCount--) {
+      if (startMsBySignal.size() < maxInFlightCount) {
         sendSignal(drawStreamId());
       }
     }
-    loopOwner.advanceTimeBy(durationMillis, TimeUnit.MILLISECONDS);
+    loopOwner.advanceTimeBy(durationMs, TimeUnit.MILLISECONDS);
     loopOwner.runPendingTasks();
     loopOwner.checkException();
   }
@@ -112,8 +112,8 @@ final class ModelClients implements ClientEnvironment {
 
   private void sendSignal(String streamId) {
     long number = ++signalCount;
-    long startMillis = scheduler.getTimeMillis();
-    startMillisBySignal.put(number, startMillis);
+    long startMs = scheduler.getTimeMillis();
+    startMsBySignal.put(number, startMs);
     Router router = scheduler.drawElement(routers);
     WorkflowClient client =
         new WorkflowClient(
@@ -127,9 +127,8 @@ final class ModelClients implements ClientEnvironment {
             .sendSignal(streamId, "r" + number, Payload.newBuilder().setType("Add").build())
             .whenComplete(
                 (_, error) -> {
-                  startMillisBySignal.remove(number);
-                  maxLatencyMillis =
-                      Math.max(maxLatencyMillis, scheduler.getTimeMillis() - startMillis);
+                  startMsBySignal.remove(number);
+                  maxLatencyMs = Math.max(maxLatencyMs, scheduler.getTimeMillis() - startMs);
                   cluster.coverage.incrementCount(LoadPath.STEP_ACKNOWLEDGED);
                   if (error != null) {
                     // The future would swallow the exception.

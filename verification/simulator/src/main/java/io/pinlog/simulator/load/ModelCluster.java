@@ -19,8 +19,8 @@ final class ModelCluster {
   private static final int MAX_NODE_COUNT = 6;
   private static final int PARTITIONS_PER_NODE = 3;
   private static final int STREAMS_PER_PARTITION = 100;
-  private static final long ELECTION_MILLIS = 650;
-  private static final long TRANSFER_MILLIS = 30;
+  private static final long ELECTION_MS = 650;
+  private static final long TRANSFER_MS = 30;
 
   final Scheduler scheduler;
   final Coverage coverage = new Coverage(List.of(LoadPath.values()));
@@ -119,17 +119,17 @@ final class ModelCluster {
             : transfer.targetId() == partition.getPreferredId()
                 ? LoadPath.PARTITION_RETURNED
                 : LoadPath.PARTITION_SHED);
-    changeLeader(partition, transfer.targetId(), TRANSFER_MILLIS, transfer.reason());
+    changeLeader(partition, transfer.targetId(), TRANSFER_MS, transfer.reason());
   }
 
   void finishShutdown(ModelNode node) {
-    electSuccessors(node, TRANSFER_MILLIS, "its leader has yielded");
+    electSuccessors(node, TRANSFER_MS, "its leader has yielded");
     node.stopProcess();
   }
 
   /** Call it when {@code node} has stopped running. */
   void failOver(ModelNode node) {
-    electSuccessors(node, ELECTION_MILLIS, "its leader has failed");
+    electSuccessors(node, ELECTION_MS, "its leader has failed");
   }
 
   private void electSuccessors(ModelNode leader, long delayMillis, String reason) {

@@ -22,10 +22,10 @@ import java.util.function.Consumer;
 
 /** One machine: its core, its connections, its replicas and the production leadership policy. */
 final class ModelNode {
-  private static final long POLICY_INTERVAL_MILLIS = 100;
-  private static final long SAMPLE_MILLIS = 500;
-  private static final long HEARTBEAT_MILLIS = 1_000;
-  private static final long MAX_APPLY_LAG_MILLIS = 500;
+  private static final long POLICY_INTERVAL_MS = 100;
+  private static final long SAMPLE_MS = 500;
+  private static final long HEARTBEAT_MS = 1_000;
+  private static final long MAX_APPLY_LAG_MS = 500;
   private static final long BUSY_ENTRIES_PER_SECOND = 50;
 
   /** Ten times a real step's, like its CPU time. */
@@ -79,7 +79,7 @@ final class ModelNode {
 
   boolean isCaughtUp(ModelPartition partition) {
     return isRunning()
-        && getReplica(partition).getApplyLagMillis(cluster.getTimeMillis()) < MAX_APPLY_LAG_MILLIS;
+        && getReplica(partition).getApplyLagMs(cluster.getTimeMillis()) < MAX_APPLY_LAG_MS;
   }
 
   void stopProcess() {
@@ -140,28 +140,28 @@ final class ModelNode {
   }
 
   /** Each kind of work gets at most half of what the previous kinds have left of the tick. */
-  void runTick(long durationMillis) {
-    long nowMillis = cluster.getTimeMillis();
-    cpu.startTick(durationMillis);
+  void runTick(long durationMs) {
+    long nowMs = cluster.getTimeMillis();
+    cpu.startTick(durationMs);
     while (!inbox.isEmpty()) {
       admitBatch(inbox.remove());
     }
     double applyReserve = Math.max(0, cpu.getBudget() / 2);
     replicas.values().forEach(replica -> replica.applyChanges(cpu, applyReserve));
     double standbyReserve = Math.max(0, cpu.getBudget() / 2);
-    replicas.values().forEach(replica -> replica.runStandby(cpu, standbyReserve, nowMillis));
+    replicas.values().forEach(replica -> replica.runStandby(cpu, standbyReserve, nowMs));
     host.runWorker();
     for (ModelReplica replica : replicas.values()) {
       replica.applyChanges(cpu, 0);
-      replica.runStandby(cpu, 0, nowMillis);
+      replica.runStandby(cpu, 0, nowMs);
     }
-    if (nowMillis % SAMPLE_MILLIS == 0) {
+    if (nowMs % SAMPLE_MS == 0) {
       cpu.sampleUse();
-      replicas.values().forEach(replica -> replica.sampleRate(SAMPLE_MILLIS));
+      replicas.values().forEach(replica -> replica.sampleRate(SAMPLE_MS));
     }
-    if (nowMillis % POLICY_INTERVAL_MILLIS == 0) {
+    if (nowMs % POLICY_INTERVAL_MS == 0) {
       host.driver.expireCalls();
-      applyPolicy(nowMillis);
+      applyPolicy(nowMs);
     }
     channels.forEach(channel -> channel.flushResponses(host.computeCreditBytes()));
   }
@@ -182,11 +182,9 @@ final class ModelNode {
     host.driver.admitCalls(calls);
   }
 
-  private void applyPolicy(long nowMillis) {
-    LeadershipPolicy.Decision decision =
-        policy.decideMoves(observeNode(nowMillis), warmingUp, nowMillis);
-    if (nowMillis % HEARTBEAT_MILLIS == 0
-        || LeadershipPolicy.isUrgentChange(report, decision.report())) {
+  private void applyPolicy(long nowMs) {
+    LeadershipPolicy.Decision decision = policy.decideMoves(observeNode(nowMs), warmingUp, nowMs);
+    if (nowMs % HEARTBEAT_MS == 0 || LeadershipPolicy.isUrgentChange(report, decision.report())) {
       if (decision.report().getDefersReturns() && !report.getDefersReturns()) {
         cluster.coverage.incrementCount(LoadPath.RETURN_DEFERRED);
       }
@@ -194,7 +192,7 @@ final class ModelNode {
     }
     replicas.forEach(
         (groupId, replica) -> {
-          if (replica.setFollowing(decision.standbyGroupIds().contains(groupId), nowMillis)) {
+          if (replica.setFollowing(decision.standbyGroupIds().contains(groupId), nowMs)) {
             cluster.coverage.incrementCount(LoadPath.STANDBY_STARTED);
           }
           LeadershipPolicy.Transfer transfer = decision.transfers().get(groupId);
@@ -207,7 +205,7 @@ final class ModelNode {
     }
   }
 
-  private NodeObservation observeNode(long nowMillis) {
+  private NodeObservation observeNode(long nowMs) {
     long delayMillis = host.driver.getDelayNanos() / 1_000_000;
     List<NodeObservation.HostedGroup> groups = new ArrayList<>();
     for (ModelReplica replica : replicas.values()) {
@@ -222,10 +220,8 @@ final class ModelNode {
               partition.createStatus(nodeId, caughtUpIds),
               BUSY_ENTRIES_PER_SECOND,
               replica.getStepsPerSecond() * STEP_BYTES,
-              replica.getStandbyLagMillis(nowMillis)));
-      delayMillis =
-          Math.max(
-              delayMillis, Math.min(replica.getApplyLagMillis(nowMillis), MAX_APPLY_LAG_MILLIS));
+              replica.getStandbyLagMs(nowMs)));
+      delayMillis = Math.max(delayMillis, Math.min(replica.getApplyLagMs(nowMs), MAX_APPLY_LAG_MS));
     }
     Map<Long, LeadershipReport> peers = new TreeMap<>();
     cluster.nodes.stream()

@@ -7,10 +7,10 @@ import java.util.Set;
 
 /** What one process holds of one partition: its cached states, its standby and its backlog. */
 final class ModelReplica {
-  private static final long ROUND_INTERVAL_MILLIS = 200;
+  private static final long ROUND_INTERVAL_MS = 200;
 
   /** A committed step. */
-  record Change(String streamId, long timeMillis) {}
+  record Change(String streamId, long timeMs) {}
 
   final ModelPartition partition;
   final Queue<Change> unappliedChanges = new ArrayDeque<>();
@@ -18,8 +18,8 @@ final class ModelReplica {
   private final Set<String> cachedStreamIds = new HashSet<>();
   private final double loadCost;
   private boolean following;
-  private long roundStartMillis;
-  private long completedRoundMillis = -1;
+  private long roundStartMs;
+  private long completedRoundMs = -1;
   private int sampledStepCount;
   private long stepsPerSecond;
 
@@ -43,8 +43,8 @@ final class ModelReplica {
   }
 
   /** Rates fall slowly, as in the server. */
-  void sampleRate(long elapsedMillis) {
-    stepsPerSecond = Math.max(stepsPerSecond * 3 / 4, sampledStepCount * 1_000L / elapsedMillis);
+  void sampleRate(long elapsedMs) {
+    stepsPerSecond = Math.max(stepsPerSecond * 3 / 4, sampledStepCount * 1_000L / elapsedMs);
     sampledStepCount = 0;
   }
 
@@ -53,23 +53,23 @@ final class ModelReplica {
   }
 
   /** Returns whether a standby has started. */
-  boolean setFollowing(boolean follows, long nowMillis) {
+  boolean setFollowing(boolean follows, long nowMs) {
     if (follows == following) {
       return false;
     }
     following = follows;
     standbyChanges.clear();
-    roundStartMillis = nowMillis;
-    completedRoundMillis = -1;
+    roundStartMs = nowMs;
+    completedRoundMs = -1;
     return follows;
   }
 
-  long getStandbyLagMillis(long nowMillis) {
-    return completedRoundMillis < 0 ? Long.MAX_VALUE : nowMillis - completedRoundMillis;
+  long getStandbyLagMs(long nowMs) {
+    return completedRoundMs < 0 ? Long.MAX_VALUE : nowMs - completedRoundMs;
   }
 
-  long getApplyLagMillis(long nowMillis) {
-    return unappliedChanges.isEmpty() ? 0 : nowMillis - unappliedChanges.element().timeMillis();
+  long getApplyLagMs(long nowMs) {
+    return unappliedChanges.isEmpty() ? 0 : nowMs - unappliedChanges.element().timeMs();
   }
 
   /** Another leader's step outdates the cached state, unless a standby replays it. */
@@ -85,16 +85,16 @@ final class ModelReplica {
     }
   }
 
-  void runStandby(CpuModel cpu, double reservedBudget, long nowMillis) {
-    if (!following || nowMillis < roundStartMillis) {
+  void runStandby(CpuModel cpu, double reservedBudget, long nowMs) {
+    if (!following || nowMs < roundStartMs) {
       return;
     }
     while (!standbyChanges.isEmpty() && cpu.getBudget() > reservedBudget) {
       cpu.useTime(CpuModel.STANDBY_COST + loadState(standbyChanges.remove().streamId()));
     }
     if (standbyChanges.isEmpty()) {
-      completedRoundMillis = roundStartMillis;
-      roundStartMillis = nowMillis + ROUND_INTERVAL_MILLIS;
+      completedRoundMs = roundStartMs;
+      roundStartMs = nowMs + ROUND_INTERVAL_MS;
     }
   }
 }

@@ -26,7 +26,7 @@ final class ModelStepHost implements StepHost {
   private static final int CAPACITY_BYTES = 4 << 20;
 
   private static final int WINDOW_BYTES = CAPACITY_BYTES / 64;
-  private static final long LINGER_MILLIS = 20;
+  private static final long LINGER_MS = 20;
 
   private record Step(long callId, int slot, String streamId) {}
 
@@ -35,7 +35,7 @@ final class ModelStepHost implements StepHost {
   private final ModelCluster cluster;
   private final Queue<Step> steps = new ArrayDeque<>();
   private final LinkWriter output = new LinkWriter();
-  private long nextBatchMillis;
+  private long nextBatchMs;
 
   ModelStepHost(ModelNode node, ModelCluster cluster) {
     this.node = node;
@@ -50,7 +50,7 @@ final class ModelStepHost implements StepHost {
   /** Uses the rest of the tick. A batch starts when the previous one has ended. */
   void runWorker() {
     while (node.cpu.getBudget() > 0) {
-      if (steps.isEmpty() && cluster.getTimeMillis() >= nextBatchMillis) {
+      if (steps.isEmpty() && cluster.getTimeMillis() >= nextBatchMs) {
         driver.flushBatch();
       }
       Step step = steps.poll();
@@ -81,7 +81,7 @@ final class ModelStepHost implements StepHost {
     }
     if (!steps.isEmpty()) {
       node.cpu.useLeaderTime(CpuModel.BATCH_COST);
-      nextBatchMillis = cluster.getTimeMillis() + LINGER_MILLIS;
+      nextBatchMs = cluster.getTimeMillis() + LINGER_MS;
     }
   }
 

@@ -65,7 +65,7 @@ public final class TransferSimulation {
   }
 
   private static void runClient(WorkflowCluster cluster, TransferWorkload.Client client) {
-    long maxDelayMs = client.intervalMillis() * cluster.scheduler.random.nextInt(1, 4);
+    long maxDelayMs = client.intervalMs() * cluster.scheduler.random.nextInt(1, 4);
     long minEndMs = cluster.scheduler.getTimeMillis() + MIN_LOAD_MS;
     while (cluster.isInFaultPhase() || cluster.scheduler.getTimeMillis() < minEndMs) {
       cluster.sleepFor(1 + cluster.scheduler.random.nextLong(maxDelayMs));

@@ -152,9 +152,9 @@ final class WorkflowCluster {
   }
 
   void waitUntil(BooleanSupplier condition, long timeoutMs, Supplier<String> failureDescription) {
-    long deadlineMillis = scheduler.getTimeMillis() + timeoutMs;
+    long deadlineMs = scheduler.getTimeMillis() + timeoutMs;
     while (!condition.getAsBoolean()) {
-      if (scheduler.getTimeMillis() >= deadlineMillis) {
+      if (scheduler.getTimeMillis() >= deadlineMs) {
         throw new Violation(WorkflowInvariant.LIVENESS, failureDescription.get());
       }
       scheduler.runFor(100);

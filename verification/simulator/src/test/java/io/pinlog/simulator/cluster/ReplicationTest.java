@@ -38,7 +38,7 @@ class ReplicationTest {
   void writesResumeAfterTheLeaderStops(boolean paused) {
     for (long seed = 1; seed <= 200; seed++) {
       Scenario failover = new Scenario(3, seed);
-      long startMillis = failover.getTimeMillis();
+      long startMs = failover.getTimeMillis();
       if (paused) {
         failover.pauseNode(A, 10_000);
       } else {
@@ -47,7 +47,7 @@ class ReplicationTest {
       failover.waitUntil(
           () -> failover.getStatus(B).leaderReady() || failover.getStatus(C).leaderReady());
       failover.commitWrite(failover.getStatus(B).leaderId());
-      assertThat(failover.getTimeMillis() - startMillis).as("seed %d", seed).isLessThan(1_500);
+      assertThat(failover.getTimeMillis() - startMs).as("seed %d", seed).isLessThan(1_500);
     }
   }
 
@@ -304,11 +304,11 @@ class ReplicationTest {
 
   @Test
   void reportedLeaderCrashShortensTheElection() {
-    long startMillis = scenario.getTimeMillis();
+    long startMs = scenario.getTimeMillis();
     scenario.crashNode(A);
     List.of(B, C).forEach(nodeId -> scenario.getProcess(nodeId).host.reportPeerDown(A));
     scenario.waitUntil(() -> scenario.getStatus(B).leaderReady());
-    assertThat(scenario.getTimeMillis() - startMillis).isLessThan(150);
+    assertThat(scenario.getTimeMillis() - startMs).isLessThan(150);
   }
 
   @Test
