@@ -80,7 +80,7 @@ for 10 to 20% of their time, and their workers' heaps grow into memory that thes
 | Change | Why we tried it | Pause; kill (s) | Kept |
 |---|---|---|---|
 | Defer merges of records while the delay is 300 ms or more | Background threads rose from 5% to 12-22% of a node | 5.4; 6.9. The guess was wrong: a profile showed flushes in `write`, and merges at a tenth of that | No |
-| Flush records with direct I/O under that condition | That profile | 2.2, 2.9, 3.4; 1.6, 1.1, 1.2. The alternating runs without it: 2.1, 3.0, 3.5; 1.1, 1.4 | No |
-| Return partitions from an overloaded leader without the 5 s loss delay | The resumed node was idle for 6 s while its peers were 1.4 s behind | The last two pairs of the previous row, so probably worse | No |
+| Flush records with direct I/O under that condition | That profile | 2.2, 2.9, 3.4, 2.9; 1.6, 1.1, 1.2, 0.9. The alternating runs without it: 2.1, 3.0, 3.5; 1.1, 1.4, 0.9 | No |
+| Return partitions from an overloaded leader without the 5 s loss delay | The resumed node was idle for 6 s while its peers were 1.4 s behind | All but the first pair of the previous row, so probably worse | No |
 
 The runs of the last two rows were not audited.

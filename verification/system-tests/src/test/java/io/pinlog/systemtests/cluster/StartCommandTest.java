@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.pinlog.local.cluster.CliProcess;
 import io.pinlog.local.cluster.ClusterFile;
+import io.pinlog.local.cluster.FreePorts;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -29,7 +30,8 @@ class StartCommandTest {
   @Test
   void existingClusterKeepsItsNodeAndPartitionCounts() {
     String directoryOption = "--data-dir=" + directory;
-    runCommand("cluster", "start", directoryOption, "--nodes=1", "--partitions=4", "--base-port=0")
+    runCommand(
+            "cluster", "start", directoryOption, "--nodes=1", "--partitions=4", reserveBasePort())
         .requireSuccess();
 
     JsonNode nodes =
@@ -51,7 +53,8 @@ class StartCommandTest {
   @Test
   void restartUsesTheCurrentBuild() throws IOException {
     String directoryOption = "--data-dir=" + directory;
-    runCommand("cluster", "start", directoryOption, "--nodes=1", "--base-port=0").requireSuccess();
+    runCommand("cluster", "start", directoryOption, "--nodes=1", reserveBasePort())
+        .requireSuccess();
     runCommand("cluster", "stop", directoryOption).requireSuccess();
     ClusterFile.Node original = ClusterFile.readFrom(directory).nodes().getFirst();
     String classPath = original.command().get(original.command().indexOf("-cp") + 1);
@@ -69,5 +72,10 @@ class StartCommandTest {
 
   private CliProcess.Result runCommand(String... arguments) {
     return new CliProcess(directory, Map.of(), arguments).awaitResult(Duration.ofMinutes(5));
+  }
+
+  /** The command's own reservation would end with it, and another test could then take the port. */
+  private static String reserveBasePort() {
+    return "--base-port=" + FreePorts.reservePort();
   }
 }
