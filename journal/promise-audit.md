@@ -91,3 +91,70 @@ No run found lost data or a wrong answer. The stalls on eight cores are not diag
 | Nine machines for 75 s: one-way partitions, a clock jump, a pause and a power loss | 84391 | No violation. The command still fails, because `--address` takes no backup |
 | Five nodes on 32 cores, final code, 25 faults | 441989085 | Stopped after 11 minutes, before its verdict |
 | The same with 6 faults, beside the demo and an upgrade benchmark | 441989085 | P6 violated: 2.9 s in a network partition |
+
+## Nine machines, with deletion and standbys
+
+A model that wrote none of the product's code repeated the audit. **No run on nine machines passed, and the last commit, e3284fd6, was not audited.**
+It differs from 187e2375 by a reverted leadership delay, renames and tests. No completed run found lost data or a wrong answer.
+
+Nine virtual machines with two cores each formed three zones with 32 partitions and an 8 MiB log. A tenth, with six cores, ran both commands below,
+and split a partition every 45 s. Runs 2 and 3 also purged repeatedly. The audit supplies the ramps, rollbacks and cutovers.
+
+```sh
+scripts/audit --address NODES --seconds SECONDS --seed SEED --sink-host HOST --allow-other-applications
+scripts/bench faults --address NODES --seconds SECONDS --seed SEED --rate 1000 --streams 2000
+```
+
+| | Run 1 | Run 2 | Run 3 | One machine |
+|---|---|---|---|---|
+| Commit, seed | 5e07b36b, 20151 | 4d1072a1, 20152 | 187e2375, 20153 | 187e2375, 20154 |
+| Load | 570 s, 490,986 calls | 300 s, 265,211 calls | 340 s | About 35 s, 30,596 calls, three nodes |
+| Splits, cutovers, purges | 12, 20, 0 | 6, 10, 7 | 6, 12, 5 | 1, 3, 0 |
+| Faults | Power loss of nodes and a zone, one-way partitions, pauses, slow disks, clocks ±1 h, a replaced machine | Power loss of one and of all nodes, a zone's graceful restart, an empty disk | Power loss of a zone, one-way partitions, a pause, a slow disk, a clock +1 h, a replaced machine | An empty disk, a split, a kill |
+| P1-P3, P5, P7-P10, P12, backups, retention, subscriptions | Hold | Hold | No verdict | Hold |
+| P4 | No evidence for migrations | Holds | No verdict | Holds |
+| P6 | **Violated** | **Violated** | **Violated** | Holds |
+| Slowest timed signal, plain append, counter step | 3.4 s, 1.05 s, 4.2 s | 18.6 s, 16.8 s, 21.2 s | Counter step 3.5 s | 0.31 s, 0.16 s |
+| P11 | Holds | Holds | The drain check failed; see below | Holds |
+| P13 | **Violated:** 5.5 s | **Violated:** 3.0 s | Not reached | Holds |
+| Operations | Failed, from the test | Failed, from the test | No verdict | Holds |
+
+Run 3 was stopped before its report, when its machine time ended. In run 1 the clients' machine was overloaded, at a load average of up to 13.
+
+| Miss | What is known |
+|---|---|
+| A replaced node: 4.2 s in run 1 | It skipped its warm-up, which 4cdea197 fixed. In run 3 it warmed up, but steps took 3.4 s while it created its JVM cache in the background and got its first partition |
+| A one-way partition: 3.5 s in run 3 | Two elections ended about 2.5 s after the fault began, on JVMs that had had 30 s of load. Not diagnosed. Run 1's three took at most 1.7 s |
+| Power loss of all nodes, in run 2 | About 12 s of the wait had no quorum. Workers became available 4 to 5 s after the first elections, and the backlog took about 5 s more |
+| 2.0 to 2.6 s, a few times in each run | Mostly within 40 s after a fault had ended. Not diagnosed |
+| `STALLED_CLIENTS`, the only trial that failed P13 | Both runs predate 0d0ed87c, which paces large pages. That fix is unverified here. New subscribers also scan other applications' records, which an empty benchmark cluster hides |
+| The drain check in run 3 | The reported account had a timer from while its leader's clock was an hour ahead, so it was due an hour later. Keep forward jumps well below the drain timeout |
+
+`bench faults` ends by replaying every application, and reported one mismatch in run 2, and up to 19 in run 3. The one example that each run printed
+had the decisions of a release that the audit deploys as faulty on purpose, while those deploys were still running. The others were not examined.
+In run 2, the audit's own final replay found none. Do not overlap the two commands' ends.
+
+`bench upgrade --from` release 0.1.0, with `--nodes 3 --streams 20000 --rate 2000 --steady-seconds 3`, upgrades, returns, upgrades under faults and finalizes.
+On a shared machine it had no violation on 5e07b36b or 187e2375, and its worst steps took 1,046 and 967 ms. In a mixed cluster, a new leader's refused
+deliveries reached the old replicas' logs. After the upgrade the replicas scrubbed equal, and the refusals were listed.
+
+### Found by reading and by use
+
+| Defect | Outcome |
+|---|---|
+| P9: after 10 of 20 workflows had expired, a split lowered a keyed total from 20 to 10, with higher watermarks and no error. The audit's projector deletes its rows, so it cannot see this | Such a split is cancelled (acd2846d), and the total then stayed. The controller retries every 30 s without a log line, and the cluster is never `balanced` |
+| The audit's migration did not read, and then dropped, a new field of its state | Fixed. Every audit had failed meanwhile, and no test of the suite noticed |
+| A restored archive became read-only, so the audit's restored tickets could never expire | The audit takes the archive over |
+| `bench faults --address` waited forever for remote nodes to reach its loopback PostgreSQL | It omits that import |
+| With `--address`, nothing related a slow write to a fault | `delays.csv` |
+| A leader whose clock is ahead expires workflows early, which only an archive makes recoverable | Documented, and not fixed. It is the one place where a clock can lose data |
+
+### Promised, but not audited
+
+Only other tests cover these:
+
+- Erasure. The audit reads no files. One manual purge left no trace of a deleted payload.
+- Projections in PostgreSQL, totals across deletions, the public gRPC services, security, full disks, resizing and S3 archives.
+- Feature level 1 under the audit's clients. `bench upgrade` sends only counter signals.
+- With `--address`: archives and imports from PostgreSQL. So no power loss has tested an archive's fsyncs.
+- P6 at half of the peak load. The audit's own rate is about 700 requests a second.
