@@ -67,10 +67,13 @@ Load was counted in commands, but a busy stream commits up to 1,500 steps in one
 
 Splitting around a busy slot was not built. A node leads two to four partitions, and the leader of a busy one already gives away the others.
 A split would remove at most half of the ordinary load that is left, and partitions never merge.
+The second 400-node run, below, had 14 streams of about 600 signals/s. Their partitions had 7 of its 282 episodes above 2 s, and their nodes
+2 of the 59 that affected all clients without a move. So a split had little to gain there. No split was timed.
 
 ## What broke at each size
 
-docs/sizing.md has the figures. Every run's audit passed. This build was not run on 48, 400 or 1,000 machines.
+These runs precede the changes of the next section. Every audit passed. On the same 24 nodes, p99 at 300 steps/s was 45 ms, against 118 for 0.1.0 and 25 for the floor.
+One stream took 10,000 of 15,000 offered signals/s, against 1,200. With 45,000/s offered to it, the other streams' worst step took 1.8 s, against 11 s.
 
 | Nodes | Finding | Status |
 |---|---|---|
@@ -85,3 +88,54 @@ docs/sizing.md has the figures. Every run's audit passed. This build was not run
 | 24 | With the final warm-up, 6 of 9 zone restarts exceeded 2 s. The three worst, 7.8, 3.2 and 3.1 s, coincide with overloads of one slow machine, whose warm-ups had only 11,000 and 16,000 steps. It took back a partition that it had to shed again. In the worst case, the next zone then handed it two more. The other three took 2.0 to 2.1 s. | Open. A stopping node should avoid a successor that has just shed a partition |
 | 24 | The readiness check of `scripts/fleet` failed 11 of 96 restarts. It ran at the instant at which the next zone stopped. The seven whose logs were read had finished their warm-up over 30 s earlier. | Probably a race in the check |
 | 36 | Under saturation, leaderships moved 267 times in three minutes, and workers missed their heartbeats 21 times. Each move loads a partition's streams again. | Open, and the probable reason that throughput per node falls with size |
+
+## Sharing one core
+
+Each thread's CPU time was sampled every 2 s, and the load logged which partitions were slow. That isolated five causes.
+
+| Symptom | Cause | Change | Result |
+|---|---|---|---|
+| A takeover delayed steps by 2.4 s, with a p99 of 970 ms | `ReplayThrottle`'s minimum of 50 pages/s assumed pages of 2 ms, so it limited nothing on a cold, slow core | Intervals grow with the measured page time | 0.85 s and 300 ms, but 49 s instead of about 33. Measured together with the next row, on 12 nodes instead of 24, and with uniform load and the JVM cache, which the first run lacked |
+| Frequent collections | The serial collector keeps a young generation of 20 MB | A larger initial heap | On alternate nodes of one cluster, a takeover's pauses totalled 6 s instead of 35 s. The longest pauses did not shrink |
+| Steps waited 3.2 s after a network partition had ended | Leadership returned before the client's TCP connection retransmitted | The client replaces a silent connection when a peer names that node as leader | 0.76 s, but see 400 nodes below |
+| A collection of 50 ms of CPU time took 380 ms. A saturated worker's step thread got 8 to 15% of the core | Linux shares the core equally between threads, and the store has many | The store and the compilers run at niceness 6 | Below |
+| A node was 67% busy at 300 steps/s, and 93% at 2,000 | Each client message costs wakeups in the tunnel and the store | The node asks clients for up to 12 ms between batches | Below |
+
+An experimental build changed its mode every 6 s, on two clusters of 12 nodes. The JVMs were still getting faster. Each cell lists the rotations in order.
+
+| Mode | Closed loop, thousand steps/s | p99 in ms at 2,000 steps/s per node | p50 in ms at 300 |
+|---|---|---|---|
+| Before | 26, 27, 29, 36, 44 | 635, 362 | 23, 24 |
+| **The worker's priority 6 above the store's** | **47, 43, 35, 46, 53** | 291, 1,130 | 23, 24 |
+| **12 ms between a client's batches** | 30, 36, 33, 39, 43 | **180, 268** | 30, 30 |
+| 6 ms | 27, 44, 35, 38, 48 | 319, 291 | 26, 27 |
+| A linger of 48 ms | 26, 42, 26, 31, 42 | 459, 598 | 35, 34 |
+| A linger of 12 ms | 28, 28, 27, 37, 40 | 387, 373 | 20, 20 |
+| `SCHED_BATCH` | 33, 30, 29, 35, 37 | 1,057, 420 | 22, 23 |
+| Priority, 12 ms, a linger of 48 ms and `SCHED_BATCH` | 30, 42, 46, 61, 51 | 143, 203 | 39, 40 |
+
+The first rotation at 2,000 steps/s is omitted, because one backlog spanned its modes. The client's wait grows with its outstanding requests,
+to avoid most of the cost at 300 steps/s. C2 at niceness 10 gained nothing, on one of two clusters side by side.
+
+The takeover of six streams with 1M records, the flooded stream and the floor were not measured again.
+
+## The full schedule
+
+docs/sizing.md has the figures, and [the plot](fleet-latency.svg) is that of 400 nodes.
+
+| Nodes | Finding | Status |
+|---|---|---|
+| 24 | The first run's worst step was 1.5 s, but one node was ready only 93 s after its restart | Zones are now 110 s apart |
+| 24 | The second reached 4.0 s and was stopped. The test had copied the JVM cache without its class list, so eager compilation kept C1 busy for four minutes | The third run, with the list, passed |
+| 48 | A closed loop served 1,700 steps/s per node. A slow machine shed a partition and got it back within seconds, and one step waited 86 s | [Fixed](leadership-policy.md). With half as many steps in flight, then 2,800, which is 75% of six nodes' rate at the same age |
+| 400 | **195 of 282 episodes above 2 s, and the worst ones, followed a leadership move** | Open; see below |
+| 400 | 59 affected all clients without a move, on 21 machines. 53 machines were already over 90% busy at 300 steps/s, and a takeover adds replay and compilation | Open. Placement gives a slow machine as many replicas as a fast one |
+| 400 | 28 affected only some load machines without a move, nearly all of them one machine at one moment, for up to 8 s | Cause unknown |
+| 400 | A takeover had prepared 99% of the streams after about a minute, but handed off after 160 s | Open. The rest were probably the long histories, which replay page by page under the throttle |
+
+An episode is one partition's consecutive seconds with a slow step, counted from 10 s after the last zone's upgrade began. The streams were still being created during the first 30 s of the upgrade.
+
+In the worst episodes, a partition had returned to a restarted node whose core was full. In one, two of the 14 clients were served within 1.4 s throughout, and the others got their first
+answer after 8 to 14 s. So they were waiting for connections. The first guess was the tunnel, but its first packet to an idle peer took only 100 ms. A
+probable amplifier is the reconnection above. In that build it aborted a handshake after 0.5, 1, 2 and 4 s, which a test reproduces, and each attempt costs the node CPU time.
+The node's own two clients used another 8 to 15% of its core meanwhile. The 24-node runs had one load client, and could not show this. Untried: letting clients connect during the standby.

@@ -64,3 +64,22 @@ code only. A third run timed out after 170 s, while the virtual CPUs waited as l
 | Change log: unwritable, ms | 466; 481 | 250: **missed** |
 
 The earlier code had 315 to 403 ms, but after a PostgreSQL cutover had compiled that path, so these runs show no gain.
+
+## 50M rows on 48 and 400 machines
+
+`scripts/fleet`, with PostgreSQL and the importer on 8-core machines of their own. One run each. Neither reached its audit, but both passed the importer's verification.
+
+| Nodes; buckets; connections | Copy, rows/s | Verification, rows/s | Cutover |
+|---|---|---|---|
+| 48; 256; 4 | 225,000 | About 240,000 | Stopped by the schedule's deadline at 48 buckets |
+| 400; 2,048; 8 | **317,000**, of 330,000 allowed | 331,000 | **421 buckets in eight minutes** |
+
+The source made only about 9,000 and 10,500 of the requested 15,000 changes/s during the copies. On 24 nodes, two audited cutovers of 256 buckets took 32 and 40 s, and
+left a claim unwritable for 1.0 and 1.3 s.
+
+On 400 nodes, the import started late, so its cutover ran during the rolling restart. Each restart stopped it until the nodes had probed the source again, and slow partitions failed whole waves.
+The longest fence was 2,066 ms. The lag then grew by about a second per second, and each wave first had to catch up. It fell from 47 to 5 s in the 15 s for which one restart
+blocked the waves. That points to `FeedSender`, which allows only 128 KiB in flight for all other buckets while a wave catches up, at any cluster size. The
+host also stole over two of the importer's cores from about the time at which the lag began to grow, so this is not confirmed. 16 GB of retained WAL finally filled the source's disk.
+
+This is open. The limit should probably be per node.
