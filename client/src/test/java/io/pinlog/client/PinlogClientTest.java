@@ -144,6 +144,25 @@ class PinlogClientTest {
   }
 
   @Test
+  void keepsANewConnectionToALeaderThatAnswersSlowly() throws Exception {
+    ScriptedNode node = nodes.get(0);
+    node.stopNode();
+    leaderBySlot = slot -> 1;
+    assertAnsweredBy(1, sendRequests(1));
+    node.pauseNode();
+    node.restartNode();
+    int streamCount = node.openedStreamCount.get();
+
+    leaderBySlot = slot -> 0;
+    List<CompletableFuture<Response>> responses = sendRequests(1);
+    Thread.sleep(2_000);
+    node.resumeNode();
+
+    assertAnsweredBy(0, responses);
+    assertThat(node.openedStreamCount).hasValue(streamCount + 1);
+  }
+
+  @Test
   void lateRejectionDoesNotFailACallWhoseRetrySucceeds() {
     CompletableFuture<Response> retryResponse = new CompletableFuture<>();
     CompletableFuture<Response> response = sendSignalToPausedLeader(retryResponse);

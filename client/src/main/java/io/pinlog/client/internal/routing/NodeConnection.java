@@ -44,6 +44,7 @@ public final class NodeConnection {
   private static final int UNRESPONSIVE_TICKS = 10;
   private static final int RECONNECT_TICKS = 200;
   private static final int EXPIRY_TICKS = 4;
+  private static final long LEADER_REPORT_GAP_NANOS = 1_000_000_000;
 
   /** With this many calls in flight, a short wait for larger batches saves both sides much CPU. */
   private static final int PACING_CALL_COUNT = 32;
@@ -75,11 +76,10 @@ public final class NodeConnection {
   private long tickCount;
   private int ticksSinceResponse;
 
-  /** Doubles with each reconnection, so that a slow handshake eventually completes. */
-  private int earlyReconnectTicks = UNRESPONSIVE_TICKS;
-
+  private long leaderReportNanos = System.nanoTime() - LEADER_REPORT_GAP_NANOS;
   private boolean tickScheduled;
   private boolean probeRequested;
+  private boolean silentSinceFirstReport;
   private boolean closed;
 
   NodeConnection(String address, EventLoop loop, Router router) {
@@ -144,8 +144,15 @@ public final class NodeConnection {
   void probeReportedLeader() {
     loop.execute(
         () -> {
-          if (stream != null && sentCalls.isEmpty() && ticksSinceResponse >= earlyReconnectTicks) {
-            earlyReconnectTicks *= 2;
+          boolean silent = stream != null && ticksSinceResponse >= UNRESPONSIVE_TICKS;
+          // A connection that falls silent after the first report may be a slow node's handshake.
+          silentSinceFirstReport =
+              silent
+                  && (silentSinceFirstReport
+                      || System.nanoTime() - leaderReportNanos >= LEADER_REPORT_GAP_NANOS);
+          leaderReportNanos = System.nanoTime();
+          if (silentSinceFirstReport && sentCalls.isEmpty()) {
+            silentSinceFirstReport = false;
             closeStream(createSilenceFailure());
           }
         });
@@ -240,7 +247,6 @@ public final class NodeConnection {
   private void receiveBatch(ResponseBatch batch) {
     batchIntervalMs = batch.getBatchIntervalMs();
     ticksSinceResponse = 0;
-    earlyReconnectTicks = UNRESPONSIVE_TICKS;
     responsive = true;
     disconnected = false;
     window.setSlotCreditBytes(batch.getSlotCreditBytes());
