@@ -49,3 +49,22 @@ Seven mutations, each of one such rule in the store or the log, all fail a test.
 node, drains, splits, 3 s pauses and SIGKILLs under load. They took 4 to 31 s, and none left the payload in a file.
 
 The forecast was first exported as `+Inf`. That is valid for Prometheus, but `Double.parseDouble` refuses it, so it is `NaN`.
+
+## Results
+
+[Performance](../docs/performance.md#retention) has the two one-hour runs. The data directory grew by about 45 bytes per deleted
+workflow, and the live heaps by about 4. Resident memory still rose by about 40 MiB in the second half hour.
+
+| Run | p99 with retention | Controls, before and after | Ratio |
+|---|---|---|---|
+| One hour, 5,000 signals/s | 26.4 ms | 21.6, 21.8 | **1.22** |
+| One hour, 8,000 signals/s, another machine | 18.4 ms | 39.8, 19.0 | 0.56 |
+| Two minutes, 5,000 signals/s, a third machine | 12.2 ms | 14.9, 11.6 | 0.90 |
+| The same again | 10.4 ms | 10.4, 15.6 | 0.76 |
+| The same again | 9.0 ms | 13.6, 11.5 | 0.72 |
+
+The first run misses the goal. Its median moved between 4.3 and 9.2 ms under a constant load, which suggests the host, but nothing
+measured proves that. The controls are short, because an hour without retention did not fit on the disk.
+
+The two-minute runs held 102 to 110 bytes per tombstone, and 61 after a purge. That figure includes the open workflows' heads and
+the garbage beside their records, which only 127,000 tombstones shared. No benchmark reached a run of 1 GiB, or purged a large store.
