@@ -85,8 +85,10 @@ class ParkingTest extends WorkerTestBase {
     try {
       worker = partition.startWorker(Duration.ofSeconds(4), 256 << 20);
       IntStream.range(0, 2).forEach(index -> worker.sendDeposit("account/" + index, 1));
+      // An application's long calls get half of the cores, and further ones are refused.
+      int loopCount = Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, 2);
       var loops =
-          IntStream.range(0, 2)
+          IntStream.range(0, loopCount)
               .mapToObj(
                   index -> worker.startSignal("account/" + index, "r", "Fail", "{'mode':'loop'}"))
               .toList();
