@@ -33,7 +33,8 @@ Each entry records a decision, its options and its failed attempts. Its figures 
 | [One leadership policy](leadership-policy.md) | Amended by [leadership-standby](leadership-standby.md) |
 | [A standby before each planned move](leadership-standby.md) | Holds |
 | [Warming a node before it leads](warm-up.md) | Holds. [leadership-standby](leadership-standby.md) extends its time limit |
-| [Cold starts on a saturated machine](cold-starts.md) | Partly replaced by [warm-up](warm-up.md) |
+| [Compiling before the backlog arrives](precompilation.md) | Holds |
+| [Cold starts on a saturated machine](cold-starts.md) | Partly replaced by [warm-up](warm-up.md) and [precompilation](precompilation.md) |
 | [Failover under load](failover.md) | The elections hold. [warm-up](warm-up.md) and [leadership-policy](leadership-policy.md) replace the warming and the returns |
 | [The backlog of a failover](failover-backlog.md) | [step-path](step-path.md) replaces its recovery queue and limiter |
 | [Client routing and failover](client-routing.md) | Probing holds. [step-path](step-path.md) changes resending and overload |
