@@ -239,3 +239,39 @@ Waits include the outage, so these two runs cannot pass P6.
 |---|---|---|
 | `bench faults --address --rate 3000 --no-import` | 175038784 | 403,591 writes, none lost or wrong; 10,904 ms |
 | `audit --address`, at the same time | 2039074549 | 96,053 calls; all but P6 hold; 11,090 ms |
+
+## After precompilation
+
+Twenty runs of `scripts/bench faults` started at a411f7ed, two on each of ten 8-core AMD EPYC virtual machines. Two machines were lost with their results.
+**Of the other sixteen runs, ten passed and six missed only the 2 s of P6.** None of their 10,354,529 acknowledged writes was lost, duplicated or wrong.
+That build included a change to the return of partitions, daca4137, which was then reverted.
+
+| Seed | Acknowledged writes | `maxFailoverMs` | `maxOutageMs` | That wait began after |
+|---|---|---|---|---|
+| 1131386560 | 409,506 | 844 | 12,727 | `PARTITION_PEERS` |
+| 1927757351 | 515,844 | 1,027 | 15,665 | `POWER_OFF` |
+| 825201500 | 643,877 | 1,092 | 23,055 | `RESTORE_DISK` |
+| 911734698 | 606,894 | 1,103 | 20,412 | `PARTITION_NODE` |
+| 1162086914 | 631,568 | 1,117 | 14,044 | `PARTITION_INBOUND` |
+| 55225922 | 666,954 | 1,119 | 16,023 | `KILL_DURING_MOVE` |
+| 783232741 | 446,217 | 1,173 | 10,734 | `KILL_DURING_SPLIT` |
+| 2027271003 | 775,215 | 1,366 | 18,660 | `KILL_DURING_SPLIT` |
+| 2114746802 | 622,176 | 1,369 | 17,249 | `ROLLING_UPGRADE` |
+| 1845576323 | 653,646 | 1,802 | 21,415 | `PARTITION_PEERS` |
+| 378689401 | 664,095 | 2,144 | 20,437 | `KILL_STORE`, just after a power failure |
+| 2145553579 | 678,537 | 2,265 | 27,765 | `RESTORE_WITH_LAGGING_PEER` |
+| 623668132 | 743,244 | 2,439 | 25,507 | `KILL_WORKER`, just after a power failure |
+| 947792068 | 796,980 | 2,624 | 21,922 | `PARTITION_OUTBOUND`, just after a power failure |
+| 712859851 | 805,321 | 2,659 | 26,787 | `KILL_DURING_SPLIT`, just after a power failure |
+| 637249765 | 694,455 | 4,787 | 23,600 | `KILL_STORE`, with a corrupt block as in note 1; also 3,220 ms just after a power failure |
+
+**All three audits of that build failed.** The two that reached their checks found no lost or wrong data. Their long waits were not traced.
+
+| Seed | Longest wait with a quorum | Other violations |
+|---|---|---|
+| 1683319890 | 4,000 ms in `ROLLING_UPGRADE`; over 2 s in 4 of 25 faults | P13: a timer was 1,055 ms late. P11 and operations: the audit did not yet take its restored cluster's archive over |
+| 27909526 | 5,316 ms in `MOVE_REPLICAS`; over 2 s in 7 of 25 faults | The same, with 1,437 ms |
+| 1846352214 | No verdict | In `ROLLING_UPGRADE`, a worker refused itself and its node never became ready. Earlier, a cutover had not finished within 3 minutes |
+
+That worker's `RuntimeCheck` failed on a stream while others of its type were parking after a rollback. Probably the stream had diverged but was not parked yet:
+the check replays it on the serving release, and the owner on the withdrawn one. This is open.

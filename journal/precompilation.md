@@ -70,5 +70,7 @@ None of these was timed alone.
 
 Flushing memtables every 2 s instead of 10, less inlining in C1, two collector threads, and no huge pages.
 `-XX:ActiveProcessorCount=2` helped the audit (2.2, 2.6, 3.1) but not the counters, and a node cannot know that it shares its machine.
+Under the audit's load, removing the applications' batch windows made it worse (2.6 to 3.8 s against 1.3 to 2.0 s). Also delaying handler processes by 8 s gave 1.8 to 2.5 s.
+In traces of those runs, each round trip to the store took 100 to 500 ms, and a cold stream needed three to five.
 
 Reporting `healthy` only after the backlog has drained would pass the tests, but would shorten no wait.
