@@ -94,8 +94,8 @@ No run found lost data or a wrong answer. The stalls on eight cores are not diag
 
 ## Nine machines, with deletion and standbys
 
-A model that wrote none of the product's code repeated the audit. **No run on nine machines passed, and the last commit, e3284fd6, was not audited.**
-It differs from 187e2375 by a reverted leadership delay, renames and tests. No completed run found lost data or a wrong answer.
+A model that wrote none of the product's code repeated the audit. **No run on nine machines passed.**
+[The last](#run-4-on-e3284fd6) violated only P6. No completed run found lost data or a wrong answer.
 
 Nine virtual machines with two cores each formed three zones with 32 partitions and an 8 MiB log. A tenth, with six cores, ran both commands below,
 and split a partition every 45 s. Runs 2 and 3 also purged repeatedly. The audit supplies the ramps, rollbacks and cutovers.
@@ -127,7 +127,7 @@ Run 3 was stopped before its report, when its machine time ended. In run 1 the c
 | A one-way partition: 3.5 s in run 3 | Two elections ended about 2.5 s after the fault began, on JVMs that had had 30 s of load. Not diagnosed. Run 1's three took at most 1.7 s |
 | Power loss of all nodes, in run 2 | About 12 s of the wait had no quorum. Workers became available 4 to 5 s after the first elections, and the backlog took about 5 s more |
 | 2.0 to 2.6 s, a few times in each run | Mostly within 40 s after a fault had ended. Not diagnosed |
-| `STALLED_CLIENTS`, the only trial that failed P13 | Both runs predate 0d0ed87c, which paces large pages. That fix is unverified here. New subscribers also scan other applications' records, which an empty benchmark cluster hides |
+| `STALLED_CLIENTS`, the only trial that failed P13 | Both runs predate 0d0ed87c, which paces large pages. With it, the trial's slowest step took 1.5 s in run 4. New subscribers also scan other applications' records, which an empty benchmark cluster hides |
 | The drain check in run 3 | The reported account had a timer from while its leader's clock was an hour ahead, so it was due an hour later. Keep forward jumps well below the drain timeout |
 
 `bench faults` ends by replaying every application, and reported one mismatch in run 2, and up to 19 in run 3. The one example that each run printed
@@ -137,6 +137,55 @@ In run 2, the audit's own final replay found none. Do not overlap the two comman
 `bench upgrade --from` release 0.1.0, with `--nodes 3 --streams 20000 --rate 2000 --steady-seconds 3`, upgrades, returns, upgrades under faults and finalizes.
 On a shared machine it had no violation on 5e07b36b or 187e2375, and its worst steps took 1,046 and 967 ms. In a mixed cluster, a new leader's refused
 deliveries reached the old replicas' logs. After the upgrade the replicas scrubbed equal, and the refusals were listed.
+
+### Run 4, on e3284fd6
+
+A second model, which also wrote none of the code, repeated run 3 once, with the same seed, workload, limits and fault schedule.
+The clock jumped by 5 s instead of an hour, and the clients' machine had eight cores, at a load average of at most 4.8.
+**Both commands failed.** Neither found lost data or a wrong answer. The later change to the client's reconnection, 5b116214, was not in the build.
+
+The audit recorded 307,105 calls in 340 s, with 6 splits, 15 cutovers and 6 purges. Two more purges reported unreachable nodes. `bench faults` had 345,655 acknowledged writes.
+
+| Promise | Verdict |
+|---|---|
+| P1-P5, P7-P12, backups, retention, subscriptions, operations | Hold |
+| P6 | **Violated** by 15 of 20,174 timed signals, and by 214 counter steps. The slowest plain append took 1,161 ms, and the slowest write during an import 1,619 ms |
+| P13 | Holds. The slowest step took 1,454 ms (`STALLED_CLIENTS`), and a timer was at most 999 ms late (`LARGE_STATES`) |
+
+Times count from the start of the audit's load. No fault took a partition's majority. Traffic between the virtual machines went through tunnels that used their cores.
+
+| Time | Fault | Timed signals over 2 s | Counter steps over 2 s |
+|---|---|---|---|
+| 2-3 s | None. The audit's clients and first rollouts started on a cluster that was 45 s old | 11, from 2,139 to 2,444 ms | 16, up to 2,181 ms |
+| 9-15 s | None. The first purge had started at 4 s | 3,062 and 2,546 ms | 198, up to 2,893 ms |
+| 19 s | A node could not send to its peers for 8 s | 0 | 0 |
+| 44 s | A pause of 8 s | 0 | 0 |
+| 61 s | A clock jumped 5 s forward, and back after 8 s | 0 | 0 |
+| 74 s | A disk had 20 operations a second for 12 s | 0 | 0 |
+| 99 s | A node received nothing from its peers for 8 s | 0 | 0 |
+| 129 s | Power loss of a zone, which restarted after 6 s | 0 | 0 |
+| 181 s | A machine was replaced. Its empty node started at 192 s | 0 | 0 |
+| 210 s | That node was receiving its last replicas and warming up, just after a split | 2,018 ms | 0 |
+| 261 s | That node had led the stream's partition for 5 s, and was creating its JVM cache in the background | 2,591 ms | 0 |
+
+The table shows what coincided with each delay; none was profiled. The last row repeats run 3's miss on a replaced node.
+Run 3's miss in the first one-way partition did not recur, but the delays before any fault suggest that cold JVMs contributed to it.
+The nodes had little spare CPU: in one sample at 217 s, five of the nine were at 96% or more.
+
+The two commands' ends overlapped again, and `bench faults` reported one replay mismatch: a withdrawal without its fee.
+The release history shows an unfinalized takeover at that time, and that the cluster refused to finalize it because of the same record.
+After the audit had repaired its deployments, `pinlog replay` found no mismatch in the 4,524 streams of its five stream types, that stream included. Ten had diverged by rollbacks.
+
+The same model read six test changes, without running those tests. None relaxes an assertion or a limit.
+
+| Commit | Finding |
+|---|---|
+| a411f7ed | The migration keeps a field. In run 4 the migration check ran 12,301 times |
+| 187e2375 | The restored run's checks are unchanged, and `DeletionBackupTest` covers the read-only archive. `--address` does not reach this code |
+| 25fe9a64 | Local runs are unchanged. With remote nodes, neither the log nor the result says that the import was omitted |
+| 0eea9ea5 | It skips only batches without a response. A stream that ends without one still yields an error |
+| e3284fd6 | The assertions are unchanged, but no test passes `--base-port=0` to the command any more |
+| 470cb77c | With fewer than four cores, one stream loops instead of two. That still equals the test's one carrier thread, but only larger machines test more loops than carriers there |
 
 ### Found by reading and by use
 
