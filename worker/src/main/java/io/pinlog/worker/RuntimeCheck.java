@@ -207,7 +207,7 @@ final class RuntimeCheck {
         || !hasTimeLeft()) {
       return true;
     }
-    ByteString release =
+    VersionAssignment assignment =
         state.getApplicationsList().stream()
             .flatMap(
                 application ->
@@ -216,19 +216,24 @@ final class RuntimeCheck {
                             application.getDeploymentsList().getLast(),
                             version.streamType(),
                             version.logicVersion())))
-            .map(VersionAssignment::getRelease)
             .findAny()
-            .orElse(ByteString.EMPTY);
+            .orElse(VersionAssignment.getDefaultInstance());
+    ByteString release = assignment.getRelease();
     if (release.isEmpty()) {
       return true;
     }
     sampleCounts.merge(version, 1, Integer::sum);
     try {
-      context.verifyStream(streamId, pin -> pin.equals(head.getPin()) ? release : ByteString.EMPTY);
+      verifySegment(head, release);
       return true;
     } catch (PinlogException e) {
       if (!HistoryReplayer.isReplayFailure(e)) {
         throw e;
+      }
+      // The owner, too, replays a diverged stream only on a withdrawn release.
+      if (assignment.getWithdrawnReleasesList().stream()
+          .anyMatch(withdrawn -> canReplay(head, withdrawn))) {
+        return true;
       }
       ReplayJob job = ReplayJob.newBuilder().setStreamId(streamId).build();
       if (await(new DeployClient(client).replayStreams(job, _ -> {})).getFailureCount() > 0) {
@@ -239,6 +244,23 @@ final class RuntimeCheck {
           e.getMessage());
       return false;
     }
+  }
+
+  private boolean canReplay(StreamHead head, ByteString release) {
+    try {
+      verifySegment(head, release);
+      return true;
+    } catch (PinlogException e) {
+      if (!HistoryReplayer.isReplayFailure(e)) {
+        throw e;
+      }
+      return false;
+    }
+  }
+
+  private void verifySegment(StreamHead head, ByteString release) {
+    context.verifyStream(
+        head.getStreamId(), pin -> pin.equals(head.getPin()) ? release : ByteString.EMPTY);
   }
 
   private boolean needsSample(Version version) {
