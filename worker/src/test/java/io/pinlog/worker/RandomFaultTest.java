@@ -51,11 +51,15 @@ class RandomFaultTest extends WorkerTestBase {
     Random random = new Random(seed);
     workers.forEach(each -> each.network = request -> executeWithFaults(request, random));
 
-    try (ExecutorService threads = Executors.newFixedThreadPool(CLIENT_COUNT)) {
-      IntStream.range(0, CLIENT_COUNT)
-          .mapToObj(index -> threads.submit(() -> runClient(index, new Random(seed * 100 + index))))
-          .toList()
-          .forEach(Futures::await);
+    // Thread timing decides whether an append meets a handoff, so the load continues until one has.
+    for (int round = 0; round < 20 && partition.getState().getStaleAppendCount() == 0; round++) {
+      try (ExecutorService threads = Executors.newFixedThreadPool(CLIENT_COUNT)) {
+        IntStream.range(round * CLIENT_COUNT, (round + 1) * CLIENT_COUNT)
+            .mapToObj(
+                index -> threads.submit(() -> runClient(index, new Random(seed * 100 + index))))
+            .toList()
+            .forEach(Futures::await);
+      }
     }
 
     STREAM_IDS.forEach(streamId -> histories.put(streamId, partition.readRecords(streamId)));
