@@ -15,14 +15,17 @@ public final class FeatureLevels {
   /** The level of every map, log entry and replica that names none. */
   public static final int FIRST_LEVEL = 1;
 
-  /** The level of every format and state machine change since release 0.1.0. */
+  /** The level of the format and state machine changes of release 0.2.0. */
   public static final int SECOND_LEVEL = 2;
+
+  /** The level of every format and state machine change since release 0.2.0. */
+  public static final int THIRD_LEVEL = 3;
 
   public static final BuildInfo CURRENT_BUILD =
       BuildInfo.newBuilder()
           .setVersion(readVersion())
           .setMinFeatureLevel(FIRST_LEVEL)
-          .setMaxFeatureLevel(SECOND_LEVEL)
+          .setMaxFeatureLevel(THIRD_LEVEL)
           .build();
 
   private FeatureLevels() {}
