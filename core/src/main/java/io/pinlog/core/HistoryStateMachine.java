@@ -15,6 +15,7 @@ import io.pinlog.core.command.LogEntry;
 import io.pinlog.core.history.HistoryStore;
 import io.pinlog.core.history.HistoryTransaction;
 import io.pinlog.core.history.HistoryView;
+import io.pinlog.core.history.MeteredTransaction;
 import io.pinlog.core.replica.CorruptDataException;
 import io.pinlog.core.replica.StateExport;
 import io.pinlog.core.replica.StateImport;
@@ -36,6 +37,13 @@ import org.jspecify.annotations.Nullable;
 public abstract class HistoryStateMachine implements GroupStateMachine {
   /** A transaction spans a batch of entries, unless it grows beyond this size. */
   private static final long MAX_TRANSACTION_BYTES = 4 << 20;
+
+  /** From feature level 3, an entry that has written this much defers its other commands. */
+  private static final long ENTRY_BUDGET_BYTES = 64 << 20;
+
+  private static final Response DEFERRED_RESPONSE =
+      Failures.createResponse(
+          ErrorCode.OVERLOADED, "Earlier commands of the log entry have written too much; retry");
 
   private record Marker(long markerId, CompletableFuture<HistoryView> view) {}
 
@@ -97,6 +105,9 @@ public abstract class HistoryStateMachine implements GroupStateMachine {
   /** Answers a query on any thread. An exception becomes the response. */
   protected abstract Response answerQuery(HistoryView view, Request query);
 
+  /** Writes the state that commands have changed only in memory. */
+  protected void prepareCommit(HistoryTransaction transaction) {}
+
   /** Called after a transaction has become visible to queries. */
   protected void onCommit() {}
 
@@ -124,10 +135,16 @@ public abstract class HistoryStateMachine implements GroupStateMachine {
       }
     }
     List<Supplier<Response>> responses = new ArrayList<>(entry.commands().size());
+    MeteredTransaction metered = new MeteredTransaction(current);
+    boolean hasBudget = featureLevel >= FeatureLevels.THIRD_LEVEL;
     for (Command command : entry.commands()) {
+      if (metered.isExhausted() || (hasBudget && metered.getWrittenBytes() > ENTRY_BUDGET_BYTES)) {
+        responses.add(() -> DEFERRED_RESPONSE);
+        continue;
+      }
       current.setSavepoint();
       try {
-        responses.add(applyDecodedCommand(current, index, command));
+        responses.add(applyDecodedCommand(metered, index, command));
       } catch (CorruptDataException | UncheckedIOException e) {
         // Storage errors are local to this replica, so they must not decide a replicated result.
         storageFailure = e;
@@ -168,6 +185,7 @@ public abstract class HistoryStateMachine implements GroupStateMachine {
   @Override
   public final void finishBatch() {
     if (appliedIndex != store.getAppliedIndex()) {
+      prepareCommit(getTransaction());
       getTransaction().commit(appliedIndex, descriptor);
       transaction = null;
       onCommit();

@@ -27,6 +27,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
 import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
@@ -116,6 +117,8 @@ public final class NodeCommand implements TopLevelCommand, Callable<Integer> {
 
   @Override
   public Integer call() throws InterruptedException {
+    // Replicas store formatted messages, whose digits must be the same on every node.
+    Locale.setDefault(Locale.Category.FORMAT, Locale.ROOT);
     if (!workerHeap.matches("(?i)[1-9][0-9]*([0-9]m|g)")) {
       throw new PinlogException(
           ErrorCode.INVALID_ARGUMENT,

@@ -23,6 +23,7 @@ import io.pinlog.core.history.Keys;
 import io.pinlog.core.history.StoredMessages;
 import io.pinlog.core.history.Table;
 import java.util.HashSet;
+import java.util.Locale;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Predicate;
@@ -156,8 +157,13 @@ public final class MetadataStateMachine extends HistoryStateMachine {
       if (storedRevision != write.getRevision()) {
         return Failures.createResponse(
             ErrorCode.CONFLICT,
-            "Metadata key %s: expected revision %d, found %d"
-                .formatted(write.getKey(), write.getRevision(), storedRevision));
+            // The response is stored, so its digits must not depend on the node's locale.
+            String.format(
+                Locale.ROOT,
+                "Metadata key %s: expected revision %d, found %d",
+                write.getKey(),
+                write.getRevision(),
+                storedRevision));
       }
     }
     for (MetadataEntry write : command.getEntriesList()) {

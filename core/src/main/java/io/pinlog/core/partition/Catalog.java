@@ -111,12 +111,14 @@ final class Catalog {
     return restricted.build();
   }
 
-  /** Stores {@code content} as the next revision. */
-  static Catalog saveCatalog(HistoryTransaction transaction, StoredCatalog.Builder content) {
-    StoredCatalog stored = content.setRevision(content.getRevision() + 1).build();
+  /** Returns {@code content} as the next revision, which is not stored yet. */
+  static Catalog createRevision(StoredCatalog.Builder content, SlotRange storeSlots) {
+    return new Catalog(content.setRevision(content.getRevision() + 1).build(), storeSlots);
+  }
+
+  void saveCatalog(HistoryTransaction transaction) {
     transaction.putValue(Tables.CATALOG, CONTENT_KEY, stored.toByteString());
     transaction.putValue(Tables.CATALOG, REVISION_KEY, Keys.encodeLong(stored.getRevision()));
-    return new Catalog(stored, transaction.getSlots());
   }
 
   StoredCatalog getStored() {

@@ -53,7 +53,7 @@ final class CommandContext {
   void updateCatalog(Consumer<StoredCatalog.Builder> update) {
     StoredCatalog.Builder content = catalog.getStored().toBuilder();
     update.accept(content);
-    catalog = Catalog.saveCatalog(transaction, content);
+    catalog = Catalog.createRevision(content, transaction.getSlots());
   }
 
   /** Called by commands that add to the catalog, so that a failover is never refused for size. */

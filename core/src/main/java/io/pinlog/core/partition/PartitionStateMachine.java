@@ -58,6 +58,9 @@ public final class PartitionStateMachine extends HistoryStateMachine {
   /** Includes the open transaction. Null if the stored catalog was unreadable. */
   private @Nullable Catalog appliedCatalog;
 
+  /** The catalog is stored whole, so a transaction writes only its last revision. */
+  private @Nullable Catalog unsavedCatalog;
+
   private volatile Catalog committedCatalog = Catalog.EMPTY;
   private volatile SlotRange appliedSlots;
   private volatile @Nullable SplitOrigin lastSplit;
@@ -163,6 +166,9 @@ public final class PartitionStateMachine extends HistoryStateMachine {
           }
         };
     appliedCatalog = context.getCatalog();
+    if (!appliedCatalog.equals(catalog)) {
+      unsavedCatalog = appliedCatalog;
+    }
     return response;
   }
 
@@ -189,6 +195,14 @@ public final class PartitionStateMachine extends HistoryStateMachine {
   }
 
   @Override
+  protected void prepareCommit(HistoryTransaction transaction) {
+    if (unsavedCatalog != null) {
+      unsavedCatalog.saveCatalog(transaction);
+      unsavedCatalog = null;
+    }
+  }
+
+  @Override
   protected void onCommit() {
     if (appliedCatalog != null) {
       committedCatalog = appliedCatalog;
@@ -198,6 +212,7 @@ public final class PartitionStateMachine extends HistoryStateMachine {
   @Override
   protected void onStateReplaced(HistoryView view) {
     entryIndex = 0;
+    unsavedCatalog = null;
     appliedSlots = readSlots(view);
     appliedCatalog = loadCachedState(view);
     committedCatalog = appliedCatalog;

@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import io.pinlog.api.Hashes;
 import io.pinlog.api.StreamIds;
 import io.pinlog.api.Tasks;
+import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.api.v1.ListDueTasksRequest;
 import io.pinlog.api.v1.ListDueTasksResponse;
 import io.pinlog.api.v1.RecordAttemptsRequest;
@@ -26,9 +27,16 @@ final class PendingTasks implements Tasks.Listener {
   private static final long LOOKAHEAD_MS = 10_000;
   private static final int MAX_SKIPPED_COUNT = 20_000;
 
+  /** Each task repeats its stream's key, so this bounds what one command on the stream writes. */
+  private static final int MAX_STREAM_KEY_BYTES = 64 << 20;
+
+  private static final int TASK_OVERHEAD_BYTES = 32;
+
   private final HistoryTransaction transaction;
   private final StreamKey stream;
   private long taskCount;
+  private long putCount;
+  private boolean limited;
 
   PendingTasks(HistoryTransaction transaction, StreamKey stream, long taskCount) {
     this.transaction = transaction;
@@ -107,6 +115,11 @@ final class PendingTasks implements Tasks.Listener {
     }
   }
 
+  /** Limits the stream's pending tasks, and those that this command creates or replaces. */
+  void enableLimit() {
+    limited = true;
+  }
+
   long getTaskCount() {
     return taskCount;
   }
@@ -117,7 +130,13 @@ final class PendingTasks implements Tasks.Listener {
 
   @Override
   public void putTask(Task task) {
+    long previousCount = taskCount;
     deleteTask(task.getTaskId());
+    putCount++;
+    if (limited) {
+      // A stream that exceeded the limit at an earlier feature level can still replace a timer.
+      checkTaskCount(taskCount < previousCount ? putCount : Math.max(putCount, taskCount + 1));
+    }
     transaction.putValue(Tables.TASKS, createTaskKey(task.getTaskId()), task.toByteString());
     scheduleTask(task);
     taskCount++;
@@ -146,6 +165,17 @@ final class PendingTasks implements Tasks.Listener {
   /** Adds every task to the due index, or removes every task from it. */
   void setScheduled(boolean scheduled) {
     visitTasks("", scheduled ? this::scheduleTask : this::unscheduleTask);
+  }
+
+  private void checkTaskCount(long count) {
+    int maxCount = MAX_STREAM_KEY_BYTES / (stream.toBytes().size() + TASK_OVERHEAD_BYTES);
+    if (count > maxCount) {
+      throw Refusals.createRefusal(
+          ErrorCode.LIMIT_EXCEEDED,
+          "Stream %s: expected at most %d timers, effects and outgoing signals for an ID of this length, found more",
+          stream,
+          maxCount);
+    }
   }
 
   private void removeTask(Task task) {

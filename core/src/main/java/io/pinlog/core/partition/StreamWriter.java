@@ -46,6 +46,11 @@ final class StreamWriter {
     this.originalCategory =
         state.getNextPosition() == 0 ? null : Statistics.Category.fromState(state);
     this.tasks = new PendingTasks(context.transaction, stream, state.getTaskCount());
+    // A backup may hold more tasks, from an earlier feature level.
+    if (context.featureLevel >= FeatureLevels.THIRD_LEVEL
+        && !context.getCatalog().getStored().getRestoring()) {
+      tasks.enableLimit();
+    }
     if (originalCategory == null) {
       StreamDeletion.checkNotDeleted(context.transaction, stream);
     }

@@ -15,6 +15,7 @@ import io.pinlog.api.v1.RequestBatch;
 import io.pinlog.api.v1.Response;
 import io.pinlog.core.history.keyvalue.InMemoryHistoryStore;
 import java.util.List;
+import java.util.Locale;
 import org.junit.jupiter.api.Test;
 
 final class MetadataStateMachineTest {
@@ -32,6 +33,18 @@ final class MetadataStateMachineTest {
         .isEqualTo("Metadata key a: expected revision 0, found 1");
     assertThat(listEntries("", "").getEntriesList())
         .containsExactly(createEntry("a", "old", revision));
+  }
+
+  @Test
+  void storedConflictDoesNotDependOnTheLocale() {
+    Locale original = Locale.getDefault(Locale.Category.FORMAT);
+    Locale.setDefault(Locale.Category.FORMAT, Locale.forLanguageTag("ar-EG"));
+    try {
+      assertThat(writeEntries("1", createEntry("a", "", 7)).getFailure().getMessage())
+          .isEqualTo("Metadata key a: expected revision 7, found 0");
+    } finally {
+      Locale.setDefault(Locale.Category.FORMAT, original);
+    }
   }
 
   @Test

@@ -91,7 +91,9 @@ public final class RunEnvironment {
     blockCache = new BlockCache(options.indexCacheBytes());
     pagePool =
         new PagePool(
-            Math.clamp(Long.highestOneBit(options.memtableBytes() / 1024), 1 << 10, 128 << 10));
+            Math.clamp(Long.highestOneBit(options.memtableBytes() / 1024), 1 << 10, 128 << 10),
+            // Writers wait only after a commit, so ordinary load can exceed the budget slightly.
+            options.memtableBytes() / 4 * 5);
     mergeQueues = RunKind.ALL.stream().map(kind -> new MergeQueue(this, kind)).toList();
   }
 

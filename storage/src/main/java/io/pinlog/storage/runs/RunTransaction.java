@@ -22,6 +22,9 @@ import org.jspecify.annotations.Nullable;
  * Writes into the active memtable, above the limits of every view. A rollback unlinks the writes.
  */
 final class RunTransaction extends RunReader implements HistoryTransaction {
+  /** A transaction that writes more to the queue rebuilds the cache instead of updating it. */
+  private static final long MAX_QUEUE_WRITE_BYTES = 8 << 20;
+
   private record QueueWrite(ByteString key, @Nullable ByteString value) {}
 
   private final Memtable memtable;
@@ -29,6 +32,7 @@ final class RunTransaction extends RunReader implements HistoryTransaction {
   private final AppendPrefetcher prefetcher;
   private final long startBytes;
   private final List<QueueWrite> queueWrites = new ArrayList<>();
+  private long queueWriteBytes;
   private SlotRange slots;
   private boolean streamDeleted;
 
@@ -178,12 +182,12 @@ final class RunTransaction extends RunReader implements HistoryTransaction {
   public void commit(long appliedIndex, ByteString descriptor) {
     checkOpen();
     NavigableMap<byte[], byte @Nullable []> writes = new TreeMap<>(Arrays::compareUnsigned);
-    for (QueueWrite write : queueWrites) {
+    for (QueueWrite write : isQueueCacheValid() ? queueWrites : List.<QueueWrite>of()) {
       writes.put(
           RunKeys.createKey(Table.QUEUE.id(), write.key()),
           write.value() == null ? null : write.value().toByteArray());
     }
-    QueueCache base = slots.equals(commit.slots()) ? commit.queueCache() : QueueCache.EMPTY;
+    QueueCache base = isQueueCacheValid() ? commit.queueCache() : QueueCache.EMPTY;
     long writtenBytes = getSizeBytes();
     store.state.commitTransaction(
         new Commit(
@@ -230,9 +234,12 @@ final class RunTransaction extends RunReader implements HistoryTransaction {
 
   @Override
   QueueCache getQueueCache() {
-    return queueWrites.isEmpty() && slots.equals(commit.slots())
-        ? commit.queueCache()
-        : QueueCache.EMPTY;
+    return queueWrites.isEmpty() && isQueueCacheValid() ? commit.queueCache() : QueueCache.EMPTY;
+  }
+
+  /** Returns whether the last commit's cache and {@code queueWrites} together give the queue. */
+  private boolean isQueueCacheValid() {
+    return slots.equals(commit.slots()) && queueWriteBytes <= MAX_QUEUE_WRITE_BYTES;
   }
 
   private void rollBack(int valueLimit, int rowLimit, int keptChangedCount) {
@@ -258,7 +265,10 @@ final class RunTransaction extends RunReader implements HistoryTransaction {
     byte[] bytes = RunKeys.createKey(table.id(), key);
     memtable.values.addValue(memtable.keys.internKey(bytes, hashKey(bytes)), value);
     if (table.id() == Table.QUEUE.id()) {
-      queueWrites.add(new QueueWrite(key, value));
+      queueWriteBytes += bytes.length;
+      if (queueWriteBytes <= MAX_QUEUE_WRITE_BYTES) {
+        queueWrites.add(new QueueWrite(key, value));
+      }
     }
   }
 }

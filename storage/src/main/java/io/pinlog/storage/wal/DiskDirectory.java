@@ -14,6 +14,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.List;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -31,10 +32,16 @@ public final class DiskDirectory implements LogDirectory {
     this.path = path;
   }
 
-  /** Opens {@code path}, after durably creating it and its missing parents. */
+  /**
+   * Opens {@code path}, after durably creating it and its missing parents. An existing directory
+   * and its entries are made durable too, because a process may have died before it synced them.
+   */
   public static DiskDirectory open(Path path) throws IOException {
     Path parent = path.toAbsolutePath().getParent();
-    if (!Files.isDirectory(path) && parent != null) {
+    if (Files.isDirectory(path)) {
+      syncIfWritable(path);
+      syncIfWritable(parent);
+    } else if (parent != null) {
       DiskDirectory parentDirectory = open(parent);
       DiskSpace.retryWhileFull(parent, () -> PrivateFiles.createDirectories(path));
       parentDirectory.syncDirectory();
@@ -94,6 +101,13 @@ public final class DiskDirectory implements LogDirectory {
   @Override
   public String toString() {
     return path.toString();
+  }
+
+  /** Without write access, no earlier process has changed {@code directory}, and fsync may fail. */
+  private static void syncIfWritable(@Nullable Path directory) throws IOException {
+    if (directory != null && Files.isWritable(directory) && Files.isReadable(directory)) {
+      new DiskDirectory(directory).syncDirectory();
+    }
   }
 
   private FileChannel openChannel(String name, OpenOption... options) throws IOException {

@@ -1,12 +1,17 @@
 package io.pinlog.storage.runs.memtable;
 
 import com.google.protobuf.ByteString;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.lang.foreign.Arena;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * An append-only address space on off-heap pages. One thread writes. Others may read an address
@@ -23,6 +28,14 @@ final class PagedBuffer {
 
   @SuppressWarnings("VolatileArrayField") // Elements are published with the addresses in them.
   private volatile ByteBuffer[] pages = new ByteBuffer[0];
+
+  private final List<ByteBuffer> pooledPages = new ArrayList<>();
+
+  /**
+   * Holds the pages that the pool could not supply. A committed log entry must apply whatever it
+   * writes, and an arena is not subject to the JVM's limit on direct memory.
+   */
+  private @Nullable Arena overflowArena;
 
   private int pageCount;
   private int sizeBytes;
@@ -44,7 +57,13 @@ final class PagedBuffer {
   /** Returns the address, a multiple of 8, of {@code length} bytes with undefined content. */
   int allocateBytes(int length) {
     int address = sizeBytes;
-    sizeBytes = Math.addExact(address, alignLength(length));
+    if (alignLength(length) > Integer.MAX_VALUE - address) {
+      // The address depends on this replica's flushes, so this must not become a command's result.
+      throw new UncheckedIOException(
+          new IOException(
+              "Expected a memtable below 2 GiB, found %d + %d bytes".formatted(address, length)));
+    }
+    sizeBytes = address + alignLength(length);
     if ((sizeBytes - 1) >> pageShift >= pageCount) {
       addPages();
     }
@@ -124,9 +143,11 @@ final class PagedBuffer {
 
   /** Any later access fails, instead of reading another memtable's data. */
   void releasePages() {
-    List<ByteBuffer> released = Arrays.asList(pages).subList(0, pageCount);
     pages = new ByteBuffer[0];
-    pool.releasePages(released);
+    pool.releasePages(pooledPages);
+    if (overflowArena != null) {
+      overflowArena.close();
+    }
   }
 
   private int getRemainingInPage(int address) {
@@ -138,8 +159,24 @@ final class PagedBuffer {
     ByteBuffer[] extended =
         requiredCount <= pages.length ? pages : Arrays.copyOf(pages, 2 * requiredCount);
     while (pageCount < requiredCount) {
-      extended[pageCount++] = pool.acquirePage();
+      extended[pageCount++] = acquirePage();
     }
     pages = extended;
+  }
+
+  @SuppressWarnings("MustBeClosedChecker") // releasePages closes the arena.
+  private ByteBuffer acquirePage() {
+    ByteBuffer page = pool.acquirePage();
+    if (page != null) {
+      pooledPages.add(page);
+      return page;
+    }
+    if (overflowArena == null) {
+      overflowArena = Arena.ofShared();
+    }
+    return overflowArena
+        .allocate(pool.pageBytes, Long.BYTES)
+        .asByteBuffer()
+        .order(ByteOrder.nativeOrder());
   }
 }

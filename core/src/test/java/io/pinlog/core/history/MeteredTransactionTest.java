@@ -1,0 +1,36 @@
+package io.pinlog.core.history;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.common.reflect.Reflection;
+import com.google.protobuf.ByteString;
+import io.pinlog.api.PinlogException;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class MeteredTransactionTest {
+  @Test
+  void refusesEveryWriteFromTheOneThatNoMemtableCouldHold() {
+    List<String> calls = new ArrayList<>();
+    MeteredTransaction transaction =
+        new MeteredTransaction(
+            Reflection.newProxy(
+                HistoryTransaction.class, (_, method, _) -> calls.add(method.getName())));
+    ByteString value = ByteString.copyFrom(new byte[1 << 20]);
+    for (int index = 1; index < MeteredTransaction.MAX_ENTRY_BYTES >> 20; index++) {
+      transaction.putValue(Table.QUEUE, ByteString.EMPTY, value);
+    }
+    transaction.rollbackToSavepoint();
+    calls.clear();
+
+    assertThatThrownBy(() -> transaction.putValue(Table.QUEUE, ByteString.EMPTY, value))
+        .isInstanceOf(PinlogException.class);
+    assertThatThrownBy(() -> transaction.deleteValue(Table.QUEUE, ByteString.EMPTY))
+        .isInstanceOf(PinlogException.class);
+
+    assertThat(calls).isEmpty();
+    assertThat(transaction.isExhausted()).isTrue();
+  }
+}
