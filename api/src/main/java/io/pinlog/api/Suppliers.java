@@ -2,6 +2,7 @@ package io.pinlog.api;
 
 import com.google.protobuf.ByteString;
 import io.pinlog.api.v1.Deployment;
+import io.pinlog.api.v1.ProjectionChange;
 import io.pinlog.api.v1.StreamTypeDeployment;
 import io.pinlog.api.v1.Supplier;
 import io.pinlog.api.v1.SupplierKind;
@@ -32,7 +33,7 @@ public final class Suppliers {
                 && supplier.getName().equals(eventName)
                 && supplier.getStreamType().equals(streamType),
         releases);
-    addImplicitSuppliers(deployment, streamType, releases);
+    addImplicitSuppliers(deployment, streamType, /* includesStartVersion= */ true, releases);
     return listNonEmpty(releases);
   }
 
@@ -72,8 +73,31 @@ public final class Suppliers {
     releases.add(getProjectorRelease(deployment, projectionName));
     addSuppliers(
         deployment, matchName(SupplierKind.SUPPLIER_FALLBACK_PROJECTOR, projectionName), releases);
-    addImplicitSuppliers(deployment, streamType, releases);
+    // The start version's release may be older than the current one, which replaced its projector.
+    addImplicitSuppliers(deployment, streamType, /* includesStartVersion= */ false, releases);
     return listNonEmpty(releases);
+  }
+
+  /** Returns the releases whose projectors {@code rollback --park} has suspended. */
+  public static List<ByteString> listSuspendedReleases(Deployment deployment, String streamType) {
+    StreamTypeDeployment type = Deployments.findStreamType(deployment, streamType);
+    return type == null
+        ? List.of()
+        : type.getSuspendedVersionsList().stream()
+            .filter(assignment -> assignment.getLogicVersion() > type.getStartVersion())
+            .map(VersionAssignment::getRelease)
+            .toList();
+  }
+
+  /**
+   * Returns the last generation that changed the rows of a projection, or 0 if none is recorded.
+   */
+  public static long getChangeGeneration(Deployment deployment, String projectionName) {
+    return deployment.getProjectionChangesList().stream()
+        .filter(change -> change.getName().equals(projectionName))
+        .mapToLong(ProjectionChange::getGeneration)
+        .findAny()
+        .orElse(0);
   }
 
   private static Predicate<Supplier> matchName(SupplierKind kind, String name) {
@@ -94,14 +118,18 @@ public final class Suppliers {
    * versions have the schemas that its current release lacks.
    */
   private static void addImplicitSuppliers(
-      Deployment deployment, String streamType, Set<ByteString> releases) {
+      Deployment deployment,
+      String streamType,
+      boolean includesStartVersion,
+      Set<ByteString> releases) {
     StreamTypeDeployment type = Deployments.findStreamType(deployment, streamType);
     if (type == null || deployment.getSuppliersCount() > 0) {
       return;
     }
     List<VersionAssignment> assignments = type.getVersionsList();
     for (int index = assignments.size() - 1; index >= 0; index--) {
-      if (assignments.get(index).getLogicVersion() >= type.getStartVersion()) {
+      if (assignments.get(index).getLogicVersion()
+          >= type.getStartVersion() + (includesStartVersion ? 0 : 1)) {
         releases.add(assignments.get(index).getRelease());
       }
     }

@@ -81,9 +81,14 @@ public final class ProjectionClient {
         ProjectionRequest.newBuilder().setName(name).setListRows(page).build(), maxRowCount);
   }
 
-  /** Starts a rebuild. It has finished once no partition reports {@code rebuilding}. */
+  /**
+   * Starts a rebuild. It has finished once no partition reports {@code rebuilding}. Fails with
+   * {@code LOGIC_FAILED} if it would omit deleted streams that the projection must not forget.
+   */
   public CompletableFuture<ProjectionView> startRebuild(String name) {
-    return readView(createRebuild(name).build(), 0);
+    // No partition starts unless all can.
+    return readView(ProjectionRequest.newBuilder().setName(name).setCheckRebuild(true).build(), 0)
+        .thenCompose(checked -> readView(createRebuild(name).build(), 0));
   }
 
   /**

@@ -1,8 +1,11 @@
 package io.pinlog.engine;
 
 import com.google.protobuf.ByteString;
+import io.pinlog.api.Hashes;
+import io.pinlog.api.PinlogException;
 import io.pinlog.api.v1.Decision;
 import io.pinlog.api.v1.DecisionKind;
+import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.api.v1.Payload;
 import io.pinlog.api.v1.RecordKind;
 import io.pinlog.api.v1.StreamRecord;
@@ -26,6 +29,16 @@ public final class EventConverter {
   public interface Environment {
     /** Returns the releases that may convert {@code payload}, in order of preference. May block. */
     List<Release> listConverterReleases(Payload payload);
+
+    /** Returns whether a ramping, withdrawn or suspended logic stored {@code record}. May block. */
+    default boolean isFromNewerLogic(String streamId, StreamRecord record) {
+      return false;
+    }
+
+    /** Returns whether {@code projector} must not run, so that the records that need it wait. */
+    default boolean isSuspended(ProjectionDefinition projector) {
+      return false;
+    }
 
     default <T> T runLogic(Supplier<T> logic) {
       return logic.get();
@@ -121,7 +134,13 @@ public final class EventConverter {
       return new ProjectionStep(preferred, streamId, record, payloads);
     }
     ProjectionDefinition projector =
-        selectProjector(record, inputs, payloads, preferred, fallbacks);
+        selectProjector(streamId, record, inputs, payloads, preferred, fallbacks);
+    if (!projector.equals(preferred) && environment.isSuspended(projector)) {
+      throw new PinlogException(
+          ErrorCode.UNKNOWN_VERSION,
+          "the record needs the projector of release %.12s, which `rollback --park` has suspended; deploy a release that reads it"
+              .formatted(Hashes.formatHex(projector.getReleaseId())));
+    }
     List<Payload> events = new ArrayList<>();
     for (Payload payload : payloads) {
       // The downcaster that ran on admission may no longer have a supplier. Its result must not be
@@ -139,10 +158,12 @@ public final class EventConverter {
 
   /**
    * A projector that reads a payload as stored is preferred to a downcaster, which loses fields. An
-   * emitted event to which only a fallback subscribes selects it only for its own release's
-   * records, so that a withdrawn projector does not keep applying those of every version.
+   * emitted event to which only a fallback subscribes selects it only for the records of its own
+   * release or of a newer logic, so that a withdrawn projector does not keep applying those of
+   * every version.
    */
-  private static ProjectionDefinition selectProjector(
+  private ProjectionDefinition selectProjector(
+      String streamId,
       StreamRecord record,
       List<Payload> inputs,
       List<Payload> payloads,
@@ -157,7 +178,10 @@ public final class EventConverter {
               .filter(payload -> !preferred.canReadPayload(payload))
               .anyMatch(
                   payload ->
-                      isWriter || preferred.subscribesTo(payload) || inputs.contains(payload))) {
+                      isWriter
+                          || preferred.subscribesTo(payload)
+                          || inputs.contains(payload)
+                          || environment.isFromNewerLogic(streamId, record))) {
         return candidate;
       }
     }

@@ -23,9 +23,9 @@ public @interface Projection {
   String jdbcSecret() default "";
 
   /**
-   * Declares that keyed rows need not include deleted streams. A partition split rebuilds the rows
-   * from the remaining records, so without this, a partition that has deleted a stream of the type
-   * never splits.
+   * Declares that the rows need not include deleted streams. A rebuild has only the remaining
+   * records, so without this, the projection is not rebuilt once a stream of the type has been
+   * deleted. A split rebuilds keyed rows too, so that stream's partition then never splits.
    */
   boolean forgetsDeletedStreams() default false;
 }

@@ -8,7 +8,6 @@ import io.pinlog.api.RequestExecutor;
 import io.pinlog.api.v1.Deployment;
 import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.api.v1.ProjectionManifest;
-import io.pinlog.api.v1.ProjectionResponse;
 import io.pinlog.api.v1.ReleaseManifest;
 import io.pinlog.client.ProjectionClient;
 
@@ -20,11 +19,19 @@ final class ProjectionUsage {
   static void checkReleaseUnused(
       RequestExecutor executor, Deployment deployment, ReleaseManifest release) {
     for (ProjectionManifest deployed : deployment.getProjectionsList()) {
-      if (release.getProjectionsList().stream().anyMatch(own -> isOtherVersion(own, deployed))
+      boolean hasOtherVersion =
+          release.getProjectionsList().stream().anyMatch(own -> isOtherVersion(own, deployed));
+      // The live rows may also be those of a withdrawn release with the deployed version number.
+      if (release.getProjectionsList().stream()
+              .anyMatch(own -> own.getName().equals(deployed.getName()))
           && await(new ProjectionClient(executor).getStatus(deployed.getName()))
               .getPartitionsList()
               .stream()
-              .anyMatch(ProjectionResponse::getRebuilding)) {
+              .anyMatch(
+                  status ->
+                      status.getRebuilding()
+                          && (hasOtherVersion
+                              || status.getLiveRelease().equals(release.getRelease())))) {
         throw new PinlogException(
             ErrorCode.CONFLICT,
             "Release %.12s cannot be retired: projection %s has not finished building version %d"

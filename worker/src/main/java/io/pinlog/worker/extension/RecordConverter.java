@@ -63,6 +63,32 @@ public final class RecordConverter {
     }
 
     @Override
+    public boolean isFromNewerLogic(String streamId, StreamRecord record) {
+      StreamTypeDeployment type = Deployments.findStreamType(deployment, streamType);
+      if (type == null) {
+        return false;
+      }
+      List<VersionAssignment> assignments = Deployments.listAssignments(type);
+      if (assignments.stream()
+          .anyMatch(version -> version.getWithdrawnReleasesList().contains(record.getRelease()))) {
+        return true;
+      }
+      return assignments.stream()
+              .anyMatch(version -> version.getLogicVersion() > type.getStartVersion())
+          && findSegment(streamId, record.getPosition()).pin().getLogicVersion()
+              > type.getStartVersion();
+    }
+
+    @Override
+    public boolean isSuspended(ProjectionDefinition projector) {
+      ByteString release = projector.getReleaseId();
+      return Suppliers.listSuspendedReleases(deployment, streamType).contains(release)
+          && !Suppliers.listProjectorReleases(
+                  deployment, streamType, projector.getManifest().getName())
+              .contains(release);
+    }
+
+    @Override
     public <T> T runLogic(Supplier<T> logic) {
       return context.runLogic(logic);
     }
@@ -74,6 +100,7 @@ public final class RecordConverter {
   private final String streamType;
   private final EventConverter converter;
   private final Map<ByteString, List<WorkflowDefinition>> servedWorkflows = new HashMap<>();
+  private final Map<String, StreamHead> heads = new HashMap<>();
 
   public RecordConverter(WorkerContext context, Deployment deployment, String streamType) {
     this.context = context;
@@ -133,7 +160,7 @@ public final class RecordConverter {
     } else if (!mayHaveDroppedEvents(record)) {
       return List.of(record.getPayload());
     }
-    Segment segment = findSegment(change);
+    Segment segment = findSegment(change.getStreamId(), record.getPosition());
     VersionAssignment assignment =
         Deployments.findReplayAssignment(deployment, streamType, segment.pin().getLogicVersion());
     ByteString release = assignment == null ? record.getRelease() : assignment.getRelease();
@@ -149,14 +176,13 @@ public final class RecordConverter {
   }
 
   /** A reset can reopen a completed workflow, so the record need not be in the last segment. */
-  private Segment findSegment(StreamChange change) {
-    StreamHead head = await(store.loadHead(change.getStreamId())).getHead();
-    long position = change.getRecord().getPosition();
+  private Segment findSegment(String streamId, long position) {
+    StreamHead head = heads.computeIfAbsent(streamId, id -> await(store.loadHead(id)).getHead());
     if (head.getPinPosition() <= position) {
       return new Segment(head.getPin(), head.getPinPosition());
     }
     return store
-        .scanRecords(change.getStreamId(), 0)
+        .scanRecords(streamId, 0)
         .limit(position + 1)
         .filter(StreamRecord::hasPin)
         .map(start -> new Segment(start.getPin(), start.getPosition()))

@@ -255,8 +255,10 @@ final class JdbcCatalog {
   /**
    * Ensures that a build of the deployed version exists, unless a later generation has already done
    * so for its own. A new, nonempty {@code rebuildRequestId} always starts a build.
+   *
+   * @param withdrawnBuildIds builds that do not count, even if they have the deployed version
    */
-  void configureBuilds(String rebuildRequestId, BuildPlan plan) {
+  void configureBuilds(String rebuildRequestId, long[] withdrawnBuildIds, BuildPlan plan) {
     runFenced(
         () -> {
           long generation = ownership.deployment().getGeneration();
@@ -282,22 +284,26 @@ final class JdbcCatalog {
           session.executeSql(
               """
               UPDATE pinlog_projections.builds SET state = 'obsolete'
-              WHERE name = ? AND state = 'pending' AND (? OR version <> ? OR stream_type <> ?)
+              WHERE name = ? AND state = 'pending'
+                AND (? OR version <> ? OR stream_type <> ? OR build_id = ANY (?))
               """,
               name,
               rebuild,
               manifest.getVersion(),
-              manifest.getStreamType());
+              manifest.getStreamType(),
+              withdrawnBuildIds);
           if (rebuild
               || session
                   .queryLongs(
                       """
               SELECT build_id FROM pinlog_projections.builds
               WHERE name = ? AND state <> 'obsolete' AND version = ? AND stream_type = ?
+                AND build_id <> ALL (?)
               """,
                       name,
                       manifest.getVersion(),
-                      manifest.getStreamType())
+                      manifest.getStreamType(),
+                      withdrawnBuildIds)
                   .isEmpty()) {
             createBuild(plan);
           }
@@ -331,6 +337,7 @@ final class JdbcCatalog {
                   expected.toByteArray());
           if (!states.isEmpty()) {
             session.executeStatements(
+                next.getBuildId(),
                 states.contains("live") ? quoteLiveSchema() : getBuildSchema(next.getBuildId()),
                 statements);
           }
@@ -393,7 +400,7 @@ final class JdbcCatalog {
         FROM pinlog_projections.checkpoints WHERE build_id = %2$d
         """
             .formatted(schema, buildId));
-    session.executeStatements(schema, plan.statements());
+    session.executeStatements(buildId, schema, plan.statements());
     for (Map.Entry<Integer, ProjectionBuild> entry : plan.checkpoints().entrySet()) {
       SlotRange slots = entry.getValue().getCursor().getSlots();
       session.executeSql(

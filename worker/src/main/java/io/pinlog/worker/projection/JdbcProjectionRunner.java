@@ -79,10 +79,11 @@ final class JdbcProjectionRunner extends ProjectionRunner {
         checkOwnership();
         catalog.replaceTables(clusterId.get(), request.getRebuild(), planBuild());
         refreshBuilds();
+      } else {
+        checkRebuild();
       }
       loadBuilds();
-      catalog.configureBuilds(request.getRebuild(), planBuild());
-      refreshBuilds();
+      configureBuilds(request.getRebuild());
       loop.wakeUp();
     } else if (request.getOperationCase() != ProjectionRequest.OperationCase.OPERATION_NOT_SET) {
       throw new PinlogException(
@@ -202,9 +203,10 @@ final class JdbcProjectionRunner extends ProjectionRunner {
 
   @Override
   Optional<ProjectionBuild> maintainBuilds() {
-    if (!builds.hasLive() || builds.getLive().getBuildId() != configuredLiveId) {
-      catalog.configureBuilds("", planBuild());
-      refreshBuilds();
+    // A database that went back in time may have lost the pending build.
+    if (builds.getLive().getBuildId() != configuredLiveId
+        || !matchesManifest(builds.hasPending() ? builds.getPending() : builds.getLive())) {
+      configureBuilds("");
       configuredLiveId = builds.getLive().getBuildId();
     }
     ProjectionCheckpoint current = builds;
@@ -251,6 +253,13 @@ final class JdbcProjectionRunner extends ProjectionRunner {
   private Page applyPage(ProjectionBuild stored, Optional<ProjectionBuild> pending) {
     ProjectionBuild.Builder next = adoptRelease(stored).toBuilder();
     Page page = readPage(next, pending, MAX_PAGE_RECORD_COUNT);
+    if (stored.getBuildId() == builds.getPending().getBuildId()) {
+      checkPendingBuild(next);
+    } else if (page.changes().stream().anyMatch(ProjectionRunner::isDeletion)
+        && stored.getCursor().getLowIndex() < reportedWatermark.readWatermark().orElse(0)) {
+      // The database has lost commits, on which the deletion may have relied.
+      next.setOmitsDeletedStreams(true);
+    }
     next.setHistory(AppliedHistories.addChanges(stored, page.changes(), next.getCursor()));
     List<SqlStatement> statements =
         projector.createStatements(createSteps(next.build(), page.changes()));
@@ -263,14 +272,31 @@ final class JdbcProjectionRunner extends ProjectionRunner {
   private void refreshBuilds() {
     refreshLock.lock();
     try {
-      builds = catalog.readBuilds();
+      ProjectionCheckpoint stored = catalog.readBuilds();
+      ProjectionBuild reported = reportedBuild;
+      if (reported != null
+          && stored.getLive().getCursor().getLowIndex() < reported.getCursor().getLowIndex()) {
+        reportedBuild = null;
+      }
+      builds = stored;
     } finally {
       refreshLock.unlock();
     }
   }
 
-  private JdbcCatalog.BuildPlan planBuild() {
+  private void configureBuilds(String rebuildRequestId) {
+    ProjectionCheckpoint current = builds;
+    catalog.configureBuilds(
+        rebuildRequestId,
+        Stream.of(current.getLive(), current.getPending())
+            .filter(this::isWithdrawn)
+            .mapToLong(ProjectionBuild::getBuildId)
+            .toArray(),
+        planBuild());
+    refreshBuilds();
+  }
 
+  private JdbcCatalog.BuildPlan planBuild() {
     return new JdbcCatalog.BuildPlan(
         projector.createSchemaStatements(createBuild(ownership.slots()).getRelease()),
         await(new ClusterClient(context.getExecutor()).listPartitions()).stream()

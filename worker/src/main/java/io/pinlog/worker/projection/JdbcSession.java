@@ -139,10 +139,14 @@ final class JdbcSession implements AutoCloseable {
   }
 
   /** Executes a projector's statements in {@code schema}, several per round trip. */
-  void executeStatements(String schema, List<SqlStatement> statements) throws SQLException {
+  void executeStatements(long buildId, String schema, List<SqlStatement> statements)
+      throws SQLException {
     if (statements.isEmpty()) {
       return;
     }
+    // The driver caches statements by their text, with the parameter types of the tables that they
+    // first met. Another session may have given the schema's name to other tables since.
+    String prefix = "/* build " + buildId + " */ ";
     // The driver sets the session's time zone to the node's.
     executeSql(
         "SET LOCAL TIME ZONE 'UTC'; SET LOCAL search_path = " + schema + "; SAVEPOINT projector");
@@ -151,7 +155,7 @@ final class JdbcSession implements AutoCloseable {
         List<@Nullable Object> parameters = new ArrayList<>();
         pipeline.forEach(statement -> parameters.addAll(statement.parameters()));
         executeSql(
-            pipeline.stream().map(SqlStatement::sql).collect(Collectors.joining("\n;")),
+            pipeline.stream().map(SqlStatement::sql).collect(Collectors.joining("\n;", prefix, "")),
             parameters);
       }
     } catch (SQLException pipelineError) {
@@ -164,7 +168,7 @@ final class JdbcSession implements AutoCloseable {
       }
       for (SqlStatement statement : statements) {
         try {
-          executeSql(statement.sql(), statement.parameters());
+          executeSql(prefix + statement.sql(), statement.parameters());
         } catch (SQLException e) {
           throw new SQLException(statement.origin() + ": " + e.getMessage(), e.getSQLState(), e);
         }

@@ -57,6 +57,9 @@ public final class ProjectionExtension implements WorkerExtension {
     }
     ProjectionRunner runner = runners.get(new RunnerKey(request.getGroupId(), name));
     if (runner != null && matchesSlots(runner.getOwnership(), request)) {
+      if (request.getProjection().getCheckRebuild()) {
+        runner.checkRebuild();
+      }
       return Response.newBuilder()
           .setProjection(runner.handleRequest(request.getProjection()))
           .build();

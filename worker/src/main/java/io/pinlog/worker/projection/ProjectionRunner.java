@@ -2,6 +2,7 @@ package io.pinlog.worker.projection;
 
 import static io.pinlog.client.Futures.await;
 
+import com.google.common.collect.Iterables;
 import com.google.common.primitives.Longs;
 import com.google.protobuf.ByteString;
 import io.pinlog.api.Deployments;
@@ -11,12 +12,14 @@ import io.pinlog.api.Suppliers;
 import io.pinlog.api.v1.Deployment;
 import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.api.v1.ProjectionBuild;
+import io.pinlog.api.v1.ProjectionBuildOrBuilder;
 import io.pinlog.api.v1.ProjectionCheckpoint;
 import io.pinlog.api.v1.ProjectionManifest;
 import io.pinlog.api.v1.ProjectionRequest;
 import io.pinlog.api.v1.ProjectionResponse;
 import io.pinlog.api.v1.ReadChangesRequest;
 import io.pinlog.api.v1.ReadChangesResponse;
+import io.pinlog.api.v1.RecordKind;
 import io.pinlog.api.v1.SlotRange;
 import io.pinlog.api.v1.StreamChange;
 import io.pinlog.api.v1.StreamRecord;
@@ -47,6 +50,8 @@ abstract class ProjectionRunner implements AutoCloseable {
   static final Duration STATUS_TIMEOUT = Duration.ofSeconds(2);
 
   private static final Duration MIN_POLL_INTERVAL = Duration.ofMillis(20);
+  private static final String FORGETTING_ADVICE =
+      "To accept that, deploy it with @Projection(forgetsDeletedStreams = true)";
 
   /** {@code isLast} means that the build cannot advance further at present. */
   record Page(List<StreamChange> changes, boolean isLast) {}
@@ -138,6 +143,12 @@ abstract class ProjectionRunner implements AutoCloseable {
     ReadChangesResponse page = readChanges(build.getStreamType(), cursor, maxIndex, maxRecordCount);
     long watermark = page.getCursor().getLowIndex();
     build.setCursor(page.getCursor());
+    List<StreamChange> changes = page.getChangesList();
+    if (cursor.getLowIndex() == 0 && cursor.getLastKey().isEmpty()) {
+      // The build has applied no record yet, so a stream that is already deleted is unknown to it.
+      build.setOmitsDeletedStreams(page.getCursor().getDeletionIndex() > 0);
+      changes = changes.stream().filter(change -> !isDeletion(change)).toList();
+    }
     if (page.getCaughtUp()) {
       build.setWatermarkTimeMs(readTimeMs);
     } else if (watermark == maxIndex) {
@@ -156,7 +167,33 @@ abstract class ProjectionRunner implements AutoCloseable {
     if (page.getChangesCount() > 0) {
       pollInterval = MIN_POLL_INTERVAL;
     }
-    return new Page(page.getChangesList(), page.getCaughtUp() || watermark == maxIndex);
+    return new Page(changes, page.getCaughtUp() || watermark == maxIndex);
+  }
+
+  static boolean isDeletion(StreamChange change) {
+    return change.getRecord().getKind() == RecordKind.DELETED;
+  }
+
+  /** Throws if a build that starts now could not replace the live one. */
+  void checkRebuild() {
+    ProjectionBuild.Builder build = createBuild(ownership.slots());
+    ReadChangesResponse page =
+        readChanges(build.getStreamType(), build.getCursor(), Long.MAX_VALUE, 1);
+    checkPendingBuild(build.setOmitsDeletedStreams(page.getCursor().getDeletionIndex() > 0));
+  }
+
+  /** The live rows are the only copy of what deleted streams contributed. */
+  void checkPendingBuild(ProjectionBuildOrBuilder pending) {
+    if (isIncomplete(pending)) {
+      throw new PinlogException(
+          ErrorCode.LOGIC_FAILED,
+          "Projection %s keeps its rows, because a rebuild would omit the deleted streams of type %s. %s"
+              .formatted(manifest.getName(), pending.getStreamType(), FORGETTING_ADVICE));
+    }
+  }
+
+  private boolean isIncomplete(ProjectionBuildOrBuilder build) {
+    return build.getOmitsDeletedStreams() && !manifest.getForgetsDeletedStreams();
   }
 
   /**
@@ -181,10 +218,19 @@ abstract class ProjectionRunner implements AutoCloseable {
             .setReadyWatermark(
                 isPendingReady(builds) ? builds.getPending().getCursor().getLowIndex() : 0)
             .setError(loop.getLastError());
+    boolean isRunning = response.getError().isEmpty();
+    if (isRunning && isIncomplete(build)) {
+      response.setError(
+          "The rows of projection %s may be incomplete: streams were deleted before it applied their records. %s"
+              .formatted(manifest.getName(), FORGETTING_ADVICE));
+    }
+    if (builds.hasPending()) {
+      response.setLiveRelease(builds.getLive().getRelease());
+    }
     if (!hasUnappliedRecords(scanned)) {
       return response;
     }
-    if (response.getError().isEmpty()) {
+    if (isRunning) {
       loop.wakeUp();
     }
     return response.setLagMs(computeLagMs(scanned));
@@ -233,9 +279,12 @@ abstract class ProjectionRunner implements AutoCloseable {
   private Map<ByteString, ProjectionDefinition> findFallbackProjectors(ProjectionBuild build) {
     ProjectionManifest expected = getDefinition(build).getManifest();
     Map<ByteString, ProjectionDefinition> fallbacks = new LinkedHashMap<>();
+    // A suspended projector comes last. It never runs, but identifies the records that must wait.
     for (ByteString release :
-        Suppliers.listProjectorReleases(
-            ownership.deployment(), build.getStreamType(), manifest.getName())) {
+        Iterables.concat(
+            Suppliers.listProjectorReleases(
+                ownership.deployment(), build.getStreamType(), manifest.getName()),
+            Suppliers.listSuspendedReleases(ownership.deployment(), build.getStreamType()))) {
       context
           .getRelease(release)
           .findProjection(manifest.getName())
@@ -252,19 +301,30 @@ abstract class ProjectionRunner implements AutoCloseable {
         .setVersion(manifest.getVersion())
         .setStreamType(manifest.getStreamType())
         .setRelease(getProjectorRelease())
+        .setGeneration(ownership.deployment().getGeneration())
         .setCursor(SubscriptionCursor.newBuilder().setSlots(slots))
         .setWatermarkTimeMs(context.getEnvironment().getTimeMs());
   }
 
   boolean matchesManifest(ProjectionBuild build) {
     return build.getVersion() == manifest.getVersion()
-        && build.getStreamType().equals(manifest.getStreamType());
+        && build.getStreamType().equals(manifest.getStreamType())
+        && !isWithdrawn(build);
+  }
+
+  /** Returns whether other code computed {@code build} before the last change of version. */
+  boolean isWithdrawn(ProjectionBuild build) {
+    return build.getGeneration() > 0
+        && build.getGeneration()
+            < Suppliers.getChangeGeneration(ownership.deployment(), manifest.getName())
+        && !build.getRelease().equals(getProjectorRelease());
   }
 
   /** Moves a build of the deployed version to its supplier. Any other keeps its release. */
   ProjectionBuild adoptRelease(ProjectionBuild build) {
-    return matchesManifest(build)
-        ? build.toBuilder().setRelease(getProjectorRelease()).build()
+    long generation = ownership.deployment().getGeneration();
+    return matchesManifest(build) && build.getGeneration() <= generation
+        ? build.toBuilder().setRelease(getProjectorRelease()).setGeneration(generation).build()
         : build;
   }
 

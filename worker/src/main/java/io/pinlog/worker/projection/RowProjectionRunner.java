@@ -189,6 +189,7 @@ final class RowProjectionRunner extends ProjectionRunner {
   private void startRebuild(String requestId) {
     loadBuilds();
     if (!checkpoint.getRebuildRequestId().equals(requestId)) {
+      checkRebuild();
       ProjectionCheckpoint.Builder next = checkpoint.toBuilder().setRebuildRequestId(requestId);
       Checkpoints.discardPendingBuild(next);
       commitRows(next.setPending(createNextBuild(checkpoint)), 0, Map.of());
@@ -298,6 +299,9 @@ final class RowProjectionRunner extends ProjectionRunner {
     Page page = readPage(build, pending, pageRecordCount);
     List<StreamChange> changes = page.changes();
     long buildId = build.getBuildId();
+    if (buildId == checkpoint.getPending().getBuildId()) {
+      checkPendingBuild(build);
+    }
     if (changes.isEmpty() && page.isLast() && caughtUpBuildIds.contains(buildId)) {
       ProjectionCheckpoint stored = requireNonNull(storedCheckpoint);
       checkpoint = next.build();

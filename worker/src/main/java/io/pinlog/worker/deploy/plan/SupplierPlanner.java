@@ -50,7 +50,7 @@ final class SupplierPlanner {
     this.base = base;
     this.request = request;
     this.manifests = manifests;
-    next = planned.toBuilder().clearSuppliers().clearProjections();
+    next = planned.toBuilder().clearSuppliers().clearProjections().clearProjectionChanges();
     versions =
         DeployedLogic.listVersions(planned, manifests).reversed().stream()
             .filter(version -> version.isServed() && !version.assignment().getRetiring())
@@ -142,9 +142,7 @@ final class SupplierPlanner {
     Set<SchemaKey> events = new LinkedHashSet<>();
     Map<ReleaseManifest, ProjectorManifest> candidates = new LinkedHashMap<>();
     for (ReleaseManifest release : newerReleases) {
-      release.getLogicList().stream()
-          .filter(logic -> logic.getStreamType().equals(streamType))
-          .forEach(logic -> events.addAll(DeployedLogic.listStoredSchemas(logic)));
+      events.addAll(listStoredSchemas(release, streamType));
       SchemaCheck.findProjector(release, name)
           .filter(candidate -> candidate.getProjection().getStreamType().equals(streamType))
           .ifPresent(candidate -> candidates.put(release, candidate));
@@ -165,15 +163,45 @@ final class SupplierPlanner {
           createSupplier(SupplierKind.SUPPLIER_PROJECTOR, streamType, name, replacement));
     }
     next.addProjections(projector.getProjection());
+    recordChange(projector.getProjection());
     events.removeAll(SchemaKey.collectKeys(projector.getEventsList()));
+    List<ByteString> newerLogicReleases = listServingReleases(DeployedLogic::isAboveStartVersion);
     for (Map.Entry<ReleaseManifest, ProjectorManifest> candidate : candidates.entrySet()) {
-      if (canShareRows(projector, candidate.getValue())
-          && events.removeAll(SchemaKey.collectKeys(candidate.getValue().getEventsList()))) {
+      Set<SchemaKey> suppliedEvents = SchemaKey.collectKeys(candidate.getValue().getEventsList());
+      if (isNewCurrentRelease() && !newerLogicReleases.contains(candidate.getKey().getRelease())) {
+        // The new projector replaces the candidate for every event that its own release stores.
+        suppliedEvents.removeAll(listStoredSchemas(current, streamType));
+      }
+      if (canShareRows(projector, candidate.getValue()) && events.removeAll(suppliedEvents)) {
         next.addSuppliers(
             createSupplier(
                 SupplierKind.SUPPLIER_FALLBACK_PROJECTOR, streamType, name, candidate.getKey()));
       }
     }
+  }
+
+  private static Set<SchemaKey> listStoredSchemas(ReleaseManifest release, String streamType) {
+    Set<SchemaKey> schemas = new LinkedHashSet<>();
+    release.getLogicList().stream()
+        .filter(logic -> logic.getStreamType().equals(streamType))
+        .forEach(logic -> schemas.addAll(DeployedLogic.listStoredSchemas(logic)));
+    return schemas;
+  }
+
+  /** A version number can be used again, so it does not tell a withdrawn build from a new one. */
+  private void recordChange(ProjectionManifest projection) {
+    long generation =
+        previous.getProjectionsList().stream()
+                .anyMatch(other -> Deployments.haveSameRows(other, projection))
+            ? Suppliers.getChangeGeneration(previous, projection.getName())
+            : previous.getGeneration() + 1;
+    if (generation > 1) {
+      next.addProjectionChangesBuilder().setName(projection.getName()).setGeneration(generation);
+    }
+  }
+
+  private boolean isNewCurrentRelease() {
+    return request.hasDeploy() && !next.getCurrentRelease().equals(previous.getCurrentRelease());
   }
 
   /** Returns whether {@code projector} would stop, and {@code newer} cannot run beside it. */
@@ -184,11 +212,9 @@ final class SupplierPlanner {
       Set<SchemaKey> events) {
     int versionOrder =
         Integer.compare(newer.getProjection().getVersion(), projector.getProjection().getVersion());
-    boolean isNewCurrentRelease =
-        request.hasDeploy() && !next.getCurrentRelease().equals(previous.getCurrentRelease());
     if (canShareRows(projector, newer)
         || versionOrder < 0
-        || (versionOrder == 0 && isNewCurrentRelease)) {
+        || (versionOrder == 0 && isNewCurrentRelease())) {
       return false;
     }
     Set<SchemaKey> newEvents = SchemaKey.collectKeys(newer.getEventsList());

@@ -1,0 +1,394 @@
+package io.pinlog.systemtests.deploy;
+
+import static io.pinlog.client.Futures.await;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.protobuf.ByteString;
+import io.pinlog.api.v1.DeployOptions;
+import io.pinlog.api.v1.Payload;
+import io.pinlog.api.v1.ProjectionResponse;
+import io.pinlog.api.v1.RollbackOptions;
+import io.pinlog.api.v1.SignalResponse;
+import io.pinlog.client.DeployClient;
+import io.pinlog.client.ProjectionClient;
+import io.pinlog.client.RetentionClient;
+import io.pinlog.client.WorkflowClient;
+import io.pinlog.local.cluster.Polling;
+import io.pinlog.local.postgres.LocalPostgres;
+import io.pinlog.systemtests.ClusterExtension;
+import io.pinlog.testkit.ReleaseCompiler;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/**
+ * The rows are what the deployed projector computes from all records, or the status says why not.
+ */
+class ProjectionExactnessTest {
+  @AutoClose private static final LocalPostgres POSTGRES = startPostgres();
+
+  @RegisterExtension
+  static final ClusterExtension CLUSTER =
+      new ClusterExtension(
+          options ->
+              options
+                  .setNodeCount(1)
+                  .setPartitionCount(1)
+                  .putEnvironmentVariable(
+                      "PINLOG_SECRET_REPORTS",
+                      POSTGRES.getJdbcUrl() + "?user=" + LocalPostgres.USER));
+
+  private static final Duration TIMEOUT = Duration.ofSeconds(60);
+
+  /** The amount of a payment that completes its workflow. */
+  private static final long LAST_AMOUNT = 1000;
+
+  private static final String FEE_CLASS = "record Fee(long amount) implements Revenue {}";
+  private static final String EMIT_FEE = "context.emitEvent(new Fee(1));";
+  private static final String ADD_AMOUNT = "rows.mergeRow(\"all\", event.amount());";
+  private static final String FORGETTING = ", forgetsDeletedStreams = true";
+
+  private final DeployClient deploys = new DeployClient(CLUSTER.getClient());
+  private final ProjectionClient projections = new ProjectionClient(CLUSTER.getClient());
+  private final RetentionClient retention =
+      new RetentionClient(CLUSTER.getClient().withTimeout(TIMEOUT));
+
+  /** Names the application, its stream type and its projection. */
+  private String name;
+
+  @Test
+  void secondRampProjectsTheEmittedEventsOfTheFirst() throws IOException {
+    name = "ramps";
+    deployRelease(formatLogic(1, "", "") + formatProjector(1, "", "Revenue", ADD_AMOUNT));
+    String projector = formatProjector(1, "", "Revenue", ADD_AMOUNT);
+    deployRelease(formatLogic(2, FEE_CLASS, EMIT_FEE) + projector, 50);
+    String key =
+        IntStream.range(0, 100)
+            .mapToObj(String::valueOf)
+            .filter(candidate -> sendPayment(candidate, 0).getLogicVersion() == 2)
+            .findFirst()
+            .orElseThrow();
+    assertThat(readTotal()).isEqualTo(1);
+
+    deployRelease(formatLogic(3, FEE_CLASS, EMIT_FEE) + projector, 50);
+    sendPayment(key, 100);
+    assertThat(readTotal()).isEqualTo(102);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"current", "ramping"})
+  void replacedProjectorStopsRunning(String role) throws IOException {
+    name = "replaced" + role;
+    String logic = formatLogic(2, FEE_CLASS, EMIT_FEE);
+    boolean isRamping = role.equals("ramping");
+    if (isRamping) {
+      deployRelease(formatLogic(1, "", "") + formatProjector(1, "", "Pay", ADD_AMOUNT));
+    }
+    deployRelease(logic + formatProjector(1, "", "Revenue", ADD_AMOUNT), isRamping ? 50 : 100);
+    deployRelease(logic + formatProjector(1, "", "Pay", ADD_AMOUNT));
+
+    sendPayment("a", 100);
+    assertThat(readTotal()).isEqualTo(100);
+  }
+
+  @Test
+  void recordThatNeedsASuspendedProjectorWaits() throws IOException {
+    name = "parked";
+    String projector = formatProjector(1, "", "Revenue", ADD_AMOUNT);
+    deployRelease(formatLogic(1, "", "") + projector);
+    Path second = buildRelease(formatLogic(2, FEE_CLASS, EMIT_FEE) + projector);
+    await(deploys.deployRelease(second));
+    sendPayment("a", 100);
+    assertThat(readTotal()).isEqualTo(101);
+
+    RollbackOptions park = RollbackOptions.newBuilder().setPark(true).build();
+    await(deploys.rollBackApplication(name, park, false, _ -> {}));
+    await(projections.startRebuild(name));
+    waitForStatus(status -> status.getError().contains("suspended"));
+    await(deploys.deployRelease(second));
+    assertThat(readTotal()).isEqualTo(101);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"keyed", "sql"})
+  void fixUnderAWithdrawnVersionNumberIsRebuilt(String storage) throws IOException {
+    name = "reused" + storage;
+    boolean isKeyed = storage.equals("keyed");
+    // Version 1 fails on every payment, so the rollback's rebuild cannot finish.
+    deployRelease(formatScalingRelease(isKeyed, 1, "1 / 0"));
+    deployRelease(formatScalingRelease(isKeyed, 2, "10"));
+    waitForStatus(status -> status.getVersion() == 2);
+    sendPayment("a", 1);
+    assertThat(readTotal()).isEqualTo(10);
+
+    await(deploys.rollBackApplication(name));
+    deployRelease(formatScalingRelease(isKeyed, 2, "100"));
+    sendPayment("a", 1);
+    assertThat(readTotal()).isEqualTo(200);
+  }
+
+  @Test
+  void tablesOfARemovedProjectionAreRebuiltByOtherCode() throws IOException {
+    name = "returned";
+    deployRelease(formatLogic(1, "", ""));
+    deployRelease(formatScalingRelease(false, 1, "10"));
+    sendPayment("a", 1);
+    assertThat(readTotal()).isEqualTo(10);
+
+    await(deploys.rollBackApplication(name));
+    deployRelease(formatScalingRelease(false, 1, "100"));
+    sendPayment("a", 1);
+    assertThat(readTotal()).isEqualTo(200);
+  }
+
+  @Test
+  void statementsOfAnotherBuildGetItsParameterTypes() throws IOException {
+    name = "retyped";
+    String insert =
+        "sql.addStatement(\"INSERT INTO payments VALUES (?)\", String.valueOf(event.amount()));";
+    deployRelease(formatLogic(1, "", "") + formatSqlProjector(1, "real", insert));
+    // The driver prepares a statement on the server from its fifth execution.
+    for (int count = 0; count < 8; count++) {
+      sendPayment("a", 0);
+      assertThat(readTotal()).isZero();
+    }
+
+    // Has the effect of a switch by another node's session. Byte 1 of a build is its ID.
+    changeDatabase(
+        """
+        INSERT INTO pinlog_projections.builds VALUES (127, 'NAME', 'live', 1, 'NAME');
+        UPDATE pinlog_projections.checkpoints SET build_id = 127, progress = set_byte(progress, 1, 127)
+        WHERE build_id IN (SELECT build_id FROM pinlog_projections.builds WHERE name = 'NAME');
+        DELETE FROM pinlog_projections.builds WHERE name = 'NAME' AND build_id <> 127;
+        ALTER TABLE NAME.payments ALTER amount TYPE numeric
+        """);
+    sendPayment("a", 123_456_789);
+    assertThat(readTotal()).isEqualTo(123_456_789);
+  }
+
+  @Test
+  void rebuildOmitsDeletedStreamsOnlyIfDeclared() throws IOException {
+    name = "forgetting";
+    String logic = formatLogic(1, "", "");
+    deployRelease(logic + formatProjector(1, "", "Pay", ADD_AMOUNT));
+    sendPayment("open", 1);
+    sendPayment("closed", LAST_AMOUNT);
+    assertThat(readTotal()).isEqualTo(1001);
+    await(retention.deleteWorkflow(name + "/closed"));
+
+    assertThatThrownBy(() -> await(projections.startRebuild(name)))
+        .hasMessageContaining("forgetsDeletedStreams");
+    assertThat(readTotal()).isEqualTo(1001);
+    deployRelease(logic + formatProjector(2, "", "Pay", ADD_AMOUNT));
+    assertThat(waitForStatus(status -> status.getError().contains("would omit")).getVersion())
+        .isEqualTo(1);
+    deployRelease(logic + formatProjector(2, FORGETTING, "Pay", ADD_AMOUNT));
+    assertThat(readTotal()).isEqualTo(1);
+  }
+
+  @Test
+  void firstBuildReportsDeletedStreamsAndDoesNotApplyTheirDeletions() throws IOException {
+    name = "unseen";
+    String logic = formatLogic(1, "", "");
+    deployRelease(logic);
+    sendPayment("open", 1);
+    sendPayment("closed", LAST_AMOUNT);
+    await(retention.deleteWorkflow(name + "/closed"));
+
+    String subtraction =
+        """
+        } public void applyDeletion(Deletion deletion, RecordInfo record, Rows<Long> rows) {
+          rows.mergeRow("all", -1000L);
+        """;
+    deployRelease(logic + formatProjector(1, "", "Pay", ADD_AMOUNT + subtraction));
+    assertThat(readTotal()).isEqualTo(1);
+    waitForStatus(status -> status.getError().contains("incomplete"));
+  }
+
+  @Test
+  void pendingBuildThatTheDatabaseLostStartsAgain() throws IOException {
+    name = "lostbuild";
+    deployRelease(formatScalingRelease(false, 1, "1"));
+    sendPayment("a", 1);
+    assertThat(readTotal()).isEqualTo(1);
+    deployRelease(formatScalingRelease(false, 2, "(SELECT factor FROM public.lostbuild)"));
+    waitForStatus(status -> status.getError().contains("public.lostbuild"));
+
+    changeDatabase(
+        """
+        DELETE FROM pinlog_projections.builds WHERE name = 'NAME' AND state = 'pending';
+        CREATE TABLE public.NAME AS SELECT 10 AS factor
+        """);
+    assertThat(readTotal()).isEqualTo(10);
+  }
+
+  @Test
+  void restoredDatabaseLagsAndReportsWhatWasDeletedMeanwhile() throws IOException {
+    name = "restored";
+    new SqlLedger(POSTGRES, name).queryColumn("CREATE TABLE public.restored AS SELECT 1 AS factor");
+    deployRelease(formatScalingRelease(false, 1, "(SELECT factor FROM public.restored)"));
+    sendPayment("open", 1);
+    assertThat(readTotal()).isEqualTo(1);
+    changeDatabase(
+        """
+        CREATE TABLE public.saved AS SELECT build_id, progress FROM pinlog_projections.checkpoints
+        JOIN pinlog_projections.builds USING (build_id) WHERE name = 'NAME'
+        """);
+    sendPayment("open", 10);
+    sendPayment("closed", LAST_AMOUNT);
+    assertThat(readTotal()).isEqualTo(1011);
+    await(retention.deleteWorkflow(name + "/closed"));
+    assertThat(readTotal()).isEqualTo(1011);
+
+    changeDatabase(
+        """
+        UPDATE pinlog_projections.checkpoints SET progress = saved.progress
+        FROM public.saved WHERE saved.build_id = checkpoints.build_id;
+        DELETE FROM NAME.payments WHERE amount > 1;
+        DROP TABLE public.NAME
+        """);
+    assertThat(waitForStatus(status -> status.getError().contains("public.restored")).getLagMs())
+        .isPositive();
+    changeDatabase("CREATE TABLE public.NAME AS SELECT 1 AS factor");
+    assertThat(readTotal()).isEqualTo(11);
+    waitForStatus(status -> status.getError().contains("incomplete"));
+  }
+
+  private String formatLogic(int version, String classes, String statements) {
+    return """
+        import io.pinlog.sdk.*;
+        sealed interface Revenue { long amount(); }
+        record Pay(long amount) implements Revenue {}
+        record Account() {}
+        %s
+        @Workflow(type = "%s", version = %d, startsOn = Pay.class)
+        class AccountLogic implements Logic<Account, Pay> {
+          public Account applyEvent(Account account, Pay pay, Context context) {
+            %s
+            return pay.amount() == %d ? context.completeWorkflow(new Account()) : new Account();
+          }
+        }
+        """
+        .formatted(classes, name, version, statements, LAST_AMOUNT);
+  }
+
+  private String formatProjector(int version, String options, String event, String statements) {
+    return """
+        @Projection(type = "%1$s", name = "%1$s", version = %2$d%3$s)
+        class Totals implements Projector<%4$s, Long> {
+          public void applyEvent(%4$s event, RecordInfo record, Rows<Long> rows) { %5$s }
+          public Long mergeRows(Long left, Long right) { return left + right; }
+        }
+        """
+        .formatted(name, version, options, event, statements);
+  }
+
+  private String formatSqlProjector(int version, String columnType, String statements) {
+    return """
+        @Projection(type = "%1$s", name = "%1$s", version = %2$d, jdbcSecret = "reports")
+        class Totals implements JdbcProjector<Pay> {
+          public void createTables(SqlBatch sql) { sql.addStatement("CREATE TABLE payments (amount %3$s)"); }
+          public void applyEvent(Pay event, RecordInfo record, SqlBatch sql) { %4$s }
+        }
+        """
+        .formatted(name, version, columnType, statements);
+  }
+
+  /** Returns a release whose projection sums the amounts times {@code factor}, in Java or SQL. */
+  private String formatScalingRelease(boolean isKeyed, int version, String factor) {
+    return formatLogic(1, "", "")
+        + (isKeyed
+            ? formatProjector(
+                version,
+                "",
+                "Pay",
+                "rows.mergeRow(\"all\", event.amount() * %s);".formatted(factor))
+            : formatSqlProjector(
+                version,
+                "bigint",
+                "sql.addStatement(\"INSERT INTO payments VALUES (? * %s)\", event.amount());"
+                    .formatted(factor)));
+  }
+
+  private void deployRelease(String source) throws IOException {
+    deployRelease(source, 100);
+  }
+
+  private void deployRelease(String source, int rampPercent) throws IOException {
+    DeployOptions options = DeployOptions.newBuilder().setRampPercent(rampPercent).build();
+    await(deploys.deployRelease(buildRelease(source), options, false, _ -> {}));
+  }
+
+  private Path buildRelease(String source) throws IOException {
+    return Files.write(
+        Files.createTempFile(CLUSTER.getCluster().getDirectory(), name, ".jar"),
+        ReleaseCompiler.compileRelease(source));
+  }
+
+  private SignalResponse sendPayment(String key, long amount) {
+    Payload payload =
+        Payload.newBuilder()
+            .setType("Pay")
+            .setSchemaVersion(1)
+            .setData(ByteString.copyFromUtf8("{\"amount\":" + amount + "}"))
+            .build();
+    return await(
+        new WorkflowClient(CLUSTER.getClient())
+            .sendSignal(name + "/" + key, UUID.randomUUID().toString(), payload));
+  }
+
+  /** Executes {@code sql} between two transactions of the projection, whose name replaces NAME. */
+  private void changeDatabase(String sql) {
+    String lock = "SELECT FROM pinlog_projections.projections WHERE name = 'NAME' FOR UPDATE;";
+    new SqlLedger(POSTGRES, name)
+        .queryColumn(("BEGIN;" + lock + sql + ";COMMIT").replace("NAME", name));
+  }
+
+  /** Waits until the projection has neither lag nor a pending build. */
+  private long readTotal() {
+    if (waitForStatus(status -> status.getLagMs() == 0 && !status.getRebuilding())
+        .getSqlSchema()
+        .isEmpty()) {
+      return Long.parseLong(
+          await(projections.getRow(name, "all")).getRows(0).getValue().toStringUtf8());
+    }
+    List<String> totals =
+        new SqlLedger(POSTGRES, name)
+            .queryColumn("SELECT sum(amount)::bigint FROM " + name + ".payments");
+    return Long.parseLong(totals.getFirst());
+  }
+
+  private ProjectionResponse waitForStatus(Predicate<ProjectionResponse> condition) {
+    ProjectionResponse.Builder status = ProjectionResponse.newBuilder();
+    boolean isReached =
+        Polling.waitUntil(
+            () -> {
+              status.clear().mergeFrom(await(projections.getStatus(name)).getPartitions(0));
+              return condition.test(status.build());
+            },
+            TIMEOUT);
+    assertThat(isReached).as(status::toString).isTrue();
+    return status.build();
+  }
+
+  private static LocalPostgres startPostgres() {
+    try {
+      return LocalPostgres.start(Map.of());
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+}
