@@ -146,6 +146,7 @@ final class Execution implements Tasks.Listener {
   private void checkState(WorkflowDefinition workflow) {
     try {
       stateBytes = workflow.getStateCodec().measureJson(state);
+      workflow.getStateCodec().checkCopy(state);
     } catch (JsonException e) {
       throw new PinlogException(
           ErrorCode.LOGIC_FAILED, "the new state cannot be encoded: " + e.getMessage(), e);

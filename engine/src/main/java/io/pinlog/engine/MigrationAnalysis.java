@@ -34,11 +34,16 @@ final class MigrationAnalysis {
   /** Above this many fields, each removed or reset subtree is altered as a whole. */
   private static final int MAX_PROBED_FIELD_COUNT = 256;
 
+  @SuppressWarnings("UnnecessaryLambda") // The probe recognizes this instance.
+  private static final UnaryOperator<JsonValue> NULL_ALTERATION = value -> JsonValue.NULL;
+
   private static final List<UnaryOperator<JsonValue>> ALTERATIONS =
       List.of(
           MigrationAnalysis::incrementScalar,
-          value -> JsonValue.NULL,
-          MigrationAnalysis::resetNumber);
+          NULL_ALTERATION,
+          MigrationAnalysis::resetScalar,
+          value ->
+              value.isNumber() || value.isBoolean() ? value : JsonValue.of("0" + value.asString()));
 
   private final WorkflowDefinition target;
   private final int sourceVersion;
@@ -155,8 +160,10 @@ final class MigrationAnalysis {
             || e.getCause() instanceof VirtualMachineError) {
           throw e;
         }
-        // The migration has read the field.
-        return false;
+        // Any read can throw on null, even one whose result is discarded.
+        if (!alteration.equals(NULL_ALTERATION)) {
+          return false;
+        }
       }
     }
     return altered;
@@ -175,7 +182,10 @@ final class MigrationAnalysis {
         : JsonValue.of(value.asString() + "0");
   }
 
-  private static JsonValue resetNumber(JsonValue value) {
-    return value.isNumber() ? JsonValue.of(0) : value;
+  private static JsonValue resetScalar(JsonValue value) {
+    if (value.isNumber()) {
+      return JsonValue.of(0);
+    }
+    return value.isBoolean() ? value : JsonValue.of("");
   }
 }

@@ -6,6 +6,7 @@ import com.google.protobuf.ByteString;
 import io.pinlog.api.PinlogException;
 import io.pinlog.api.v1.FieldChange;
 import io.pinlog.engine.json.JsonField;
+import io.pinlog.engine.loading.InterruptChecks;
 import io.pinlog.engine.loading.UserCode;
 import java.util.List;
 
@@ -21,9 +22,13 @@ public final class StateComparison {
     }
     WorkflowDefinition.View view;
     try {
-      view = UserCode.callLogic(() -> baseline.getDefinition().encodeView(state));
+      view =
+          LargeStack.callWithRetry(
+              () -> UserCode.callLogic(() -> baseline.getDefinition().encodeView(state)));
     } catch (PinlogException e) {
-      if (e.getCause() instanceof Error) {
+      // These errors may not recur, so they do not show that the baseline's view is faulty.
+      if (e.getCause() instanceof OutOfMemoryError
+          || e.getCause() instanceof InterruptChecks.DeadlineExceededError) {
         throw e;
       }
       // The baseline has no query result to preserve, and the other release may be its fix.

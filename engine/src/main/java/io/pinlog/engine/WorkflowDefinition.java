@@ -38,6 +38,19 @@ import org.jspecify.annotations.Nullable;
 public final class WorkflowDefinition {
   private record MigrationRange(int from, int through, Codec source, Converter converter) {}
 
+  /** Whether a class or one of its supertypes is {@link Internal}. */
+  private static final ClassValue<Boolean> INTERNAL_CLASSES =
+      new ClassValue<>() {
+        @Override
+        protected Boolean computeValue(Class<?> type) {
+          return type.isAnnotationPresent(Internal.class)
+              || Stream.concat(
+                      Stream.<Class<?>>ofNullable(type.getSuperclass()),
+                      Stream.of(type.getInterfaces()))
+                  .anyMatch(this::get);
+        }
+      };
+
   private final Release release;
   private final Codecs codecs;
   private final String streamType;
@@ -226,7 +239,7 @@ public final class WorkflowDefinition {
   }
 
   static void checkSignalClass(Class<?> type) {
-    if (type.isAnnotationPresent(Internal.class)) {
+    if (INTERNAL_CLASSES.get(type)) {
       throw new PinlogException(
           ErrorCode.INVALID_ARGUMENT,
           "expected a signal, found the @Internal event " + type.getSimpleName());

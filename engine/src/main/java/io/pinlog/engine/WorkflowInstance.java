@@ -11,7 +11,11 @@ import io.pinlog.api.v1.StreamStatus;
 import io.pinlog.api.v1.Task;
 import io.pinlog.engine.json.JsonException;
 import io.pinlog.engine.loading.UserCode;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Function;
 import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -103,12 +107,26 @@ public final class WorkflowInstance {
    * copied once per call, so pass whole pages.
    */
   public WorkflowInstance replayRecords(List<StreamRecord> records, WorkflowResolver resolver) {
+    // A resolver may count its calls, so a second attempt reuses the results of the first.
+    Map<Long, Optional<WorkflowDefinition>> definitionsByPosition = new HashMap<>();
+    return LargeStack.callWithRetry(
+        () ->
+            replayOnce(
+                records,
+                record ->
+                    definitionsByPosition.computeIfAbsent(
+                        record.getPosition(),
+                        position ->
+                            Optional.ofNullable(resolver.resolveWorkflow(record.getPin())))));
+  }
+
+  private WorkflowInstance replayOnce(
+      List<StreamRecord> records, Function<StreamRecord, Optional<WorkflowDefinition>> resolver) {
     Execution execution = new Execution(progress, definition, state);
     for (StreamRecord record : records) {
       try {
         // Outside callLogic: a failure to fetch a release is not a failure of the logic.
-        WorkflowDefinition next =
-            record.hasPin() ? resolver.resolveWorkflow(record.getPin()) : null;
+        WorkflowDefinition next = record.hasPin() ? resolver.apply(record).orElse(null) : null;
         UserCode.callLogic(() -> execution.replayRecord(record, next));
       } catch (PinlogException e) {
         throw UserCode.addLocation(getStreamId(), record.getPosition(), e);
@@ -179,7 +197,8 @@ public final class WorkflowInstance {
       Object current = state;
       return current == null
           ? ByteString.copyFromUtf8("null")
-          : UserCode.callLogic(() -> workflow.encodeView(current).json());
+          : LargeStack.callWithRetry(
+              () -> UserCode.callLogic(() -> workflow.encodeView(current).json()));
     } catch (PinlogException e) {
       throw UserCode.addLocation(getStreamId(), getNextPosition() - 1, e);
     }

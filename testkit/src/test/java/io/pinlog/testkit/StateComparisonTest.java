@@ -59,6 +59,7 @@ class StateComparisonTest {
           order.status = Status.HELD;                                                       | CHANGED status
           order.total = 0; order.due = null;                                                | DROPPED due, DROPPED total
           order.status = new Order().status;                                                | DROPPED status
+          order.items = order.items.stream().map(i -> { i.name().strip(); return new Item("", i.price()); }).toList(); | DROPPED items.name
           order.fees = Map.of();                                                            | DROPPED fees
           order.items = order.items.stream().map(i -> new Item(null, i.price())).toList();  | DROPPED items.name
           """)
@@ -86,6 +87,15 @@ class StateComparisonTest {
     assertThat(migrateOrderTo("Wrapper", "new Wrapper(order)"))
         .contains("ADDED order")
         .doesNotContain("DROPPED");
+  }
+
+  @Test
+  void baselineViewThatThrowsAnErrorHasNoResultToPreserve() {
+    WorkflowInstance baseline =
+        startOrder(
+            "",
+            "return order; } public Object createView(Order order) { if (true) throw new AssertionError();");
+    assertThat(StateComparison.compareViews(baseline, ORIGINAL)).isEmpty();
   }
 
   private static String migrateOrderTo(String stateClass, String expression) {

@@ -5,6 +5,7 @@ import com.google.protobuf.ByteString;
 import io.pinlog.api.Hashes;
 import io.pinlog.api.PinlogException;
 import io.pinlog.api.RequestExecutor;
+import io.pinlog.api.RequestValidator;
 import io.pinlog.api.Slots;
 import io.pinlog.api.v1.Assignment;
 import io.pinlog.api.v1.ErrorCode;
@@ -15,6 +16,7 @@ import io.pinlog.api.v1.StreamRecord;
 import io.pinlog.api.v1.VersionRelease;
 import io.pinlog.client.Futures;
 import io.pinlog.engine.Release;
+import io.pinlog.engine.WorkflowInstance;
 import io.pinlog.worker.deploy.job.Waits;
 import io.pinlog.worker.environment.WorkerEnvironment;
 import io.pinlog.worker.extension.ReplaySummary;
@@ -37,6 +39,7 @@ import io.pinlog.worker.ownership.OwnedPartition;
 import io.pinlog.worker.stream.Standby;
 import io.pinlog.worker.stream.StreamService;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
@@ -243,14 +246,27 @@ final class RuntimeContext implements WorkerContext {
     HydratedState state = result.state();
     long recordCount = state.getTailRecordCount();
     CallKey key = new CallKey(CallKind.SNAPSHOT, state.getRelease());
-    // Creating a snapshot checks that the state survives a round trip, so it is never skipped.
+    // Creating a snapshot checks that the state can be encoded, so it is never skipped.
     Snapshot snapshot =
         recordCount == 0 || !state.getInstance().hasDefinition()
             ? null
-            : runner.runLogic(key, state.getInstance()::createSnapshot);
+            : runner.runLogic(key, () -> createStorableSnapshot(state.getInstance())).orElse(null);
     boolean isDue = state.getReplayCost() >= HydratedState.MIN_SNAPSHOT_COST;
     return new ReplaySummary(
         result.head(), recordCount, isDue ? snapshot : null, result.fieldChanges());
+  }
+
+  /** A state that is too large or has no round trip runs without snapshots under any release. */
+  private static Optional<Snapshot> createStorableSnapshot(WorkflowInstance instance) {
+    try {
+      return Optional.of(instance.createSnapshot())
+          .filter(snapshot -> snapshot.getSerializedSize() <= RequestValidator.MAX_SNAPSHOT_BYTES);
+    } catch (PinlogException e) {
+      if (e.getCause() instanceof Error || instance.measureState().getMeasuredStateBytes() == 0) {
+        throw e;
+      }
+      return Optional.empty();
+    }
   }
 
   @Override

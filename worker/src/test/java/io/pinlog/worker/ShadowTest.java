@@ -9,12 +9,17 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
 import io.pinlog.api.v1.ErrorCode;
+import io.pinlog.api.v1.QueryCheck;
 import io.pinlog.client.Futures;
 import io.pinlog.worker.extension.ReplaySummary;
 import io.pinlog.worker.extension.WorkerContext;
 import io.pinlog.worker.stream.ShadowMismatch;
 import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ShadowTest extends WorkerTestBase {
   @Test
@@ -79,6 +84,79 @@ class ShadowTest extends WorkerTestBase {
   }
 
   @Test
+  void mismatchOnAStartSignalFailsNoOtherRequestOfItsBatch() {
+    deployTakeover(DIVERGENT);
+    CompletableFuture<Void> lookupHeld = new CompletableFuture<>();
+    CompletableFuture<Void> lookupReleased = new CompletableFuture<>();
+    worker.interceptNext(
+        request -> request.getStoreQuery().hasFindRequests(),
+        request -> {
+          lookupHeld.complete(null);
+          return lookupReleased.thenCompose(_ -> partition.execute(request));
+        });
+    var refused = worker.startSignal(STREAM, "w", "Withdraw", "{'amount':5}");
+    Futures.await(lookupHeld);
+    var mismatching = worker.startDeposit(STREAM, "mismatching", 13);
+    var valid = worker.startDeposit(STREAM, "valid", 1);
+    var query = worker.client.getWorkflow(STREAM);
+    worker.awaitLink();
+    lookupReleased.complete(null);
+
+    assertFailure(refused, ErrorCode.NOT_FOUND);
+    assertFailure(mismatching, ErrorCode.DIGEST_MISMATCH);
+    assertThat(Futures.await(valid).getPosition()).isZero();
+    assertThat(TestWorker.parseBalance(Futures.await(query))).isEqualTo(1);
+  }
+
+  @Test
+  void migrationCommitsOnlyIfTheShadowComputesTheSameState() {
+    worker.sendDeposit(STREAM, 7);
+    deployMigration("10 * old.getField(\"balance\").asLong()");
+    assertThatThrownBy(this::migrateStream).hasMessageContainingAll("700", "70}", "finalize");
+    assertThat(partition.readRecords(STREAM)).hasSize(1);
+
+    deployMigration("old.getField(\"balance\").asLong() * 50 * 2");
+    migrateStream();
+    assertThat(worker.getBalance(STREAM)).isEqualTo(700);
+  }
+
+  @Test
+  void viewThatThrowsOnlyInTheNewReleaseIsAMismatch() {
+    ByteString release =
+        AccountReleases.compileRelease(
+            AccountReleases.SOURCE.replace(
+                "// MIGRATION",
+                "public Object createView(State state) { throw new IllegalStateException(); }"));
+    worker.sendDeposit(STREAM, 7);
+    partition.deployVersions(
+        assignVersion(1, release)
+            .setShadowRelease(ORIGINAL)
+            .setQueryCheck(QueryCheck.getDefaultInstance()));
+
+    assertThat(worker.getBalance(STREAM)).isEqualTo(7);
+    assertThat(worker.mismatches).extracting(ShadowMismatch::release).containsOnly(release);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "State(long balance, String padding) { State(long balance) { this(balance, \"x\".repeat(balance == 20 ? 15 << 20 : 0)); } }",
+        "State(long balance, long copyCount) { public State { copyCount++; } State(long balance) { this(balance, 0); } }"
+      })
+  void preparationPassesWithoutASnapshotThatCannotBeStored(String stateClass) {
+    for (int index = 0; index < 20; index++) {
+      worker.sendDeposit(STREAM, 1);
+    }
+    ReplaySummary summary =
+        prepareStream(
+            AccountReleases.compileRelease(
+                AccountReleases.SOURCE.replace("State(long balance) {}", stateClass)));
+
+    assertThat(summary.recordCount()).isEqualTo(20);
+    assertThat(summary.snapshot() == null).as("the snapshot is omitted").isTrue();
+  }
+
+  @Test
   void signalThatOnlyTheNewReleaseCanExecuteWaitsForFinalize() {
     worker.sendDeposit(STREAM, 1);
     deployTakeover(FIXED);
@@ -113,6 +191,24 @@ class ShadowTest extends WorkerTestBase {
       worker.sendDeposit(STREAM, 1);
     }
     assertThat(prepareStream(FIXED).snapshot()).isNotNull();
+  }
+
+  private void deployMigration(String balanceExpression) {
+    ByteString release =
+        AccountReleases.compileRelease(
+            AccountReleases.SOURCE
+                .replace("version = 1", "version = 2")
+                .replace(
+                    "// MIGRATION",
+                    "@Migration(from = 1) static State migrateState(JsonValue old) { return new State(%s); }"
+                        .formatted(balanceExpression)));
+    partition.deployVersions(
+        assignVersion(1, ORIGINAL),
+        assignVersion(2, release).setShadowRelease(AccountReleases.SECOND_VERSION));
+  }
+
+  private void migrateStream() {
+    worker.runtime.getContext().migrateStream(STREAM, "migration", Set.of(1), 2, false, _ -> {});
   }
 
   private void deployTakeover(ByteString release) {

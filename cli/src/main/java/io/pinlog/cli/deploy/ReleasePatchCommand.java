@@ -41,7 +41,7 @@ final class ReleasePatchCommand extends ProgressCommand {
       names = "--replace",
       required = true,
       paramLabel = "NAME.jar",
-      description = "The library's file name under lib/ in the releases.")
+      description = "The library's file name under lib/ in the releases, which it keeps.")
   private String oldLibraryName = "";
 
   @Option(
@@ -75,7 +75,7 @@ final class ReleasePatchCommand extends ProgressCommand {
     try {
       for (ByteString release : listReleases(deploys)) {
         await(new ReleaseClient(client).downloadRelease(release, originalJar));
-        if (replaceLibrary(originalJar, patchedJar)) {
+        if (replaceLibrary(release, originalJar, patchedJar)) {
           ByteString patched = await(deploys.uploadRelease(patchedJar)).getRelease();
           request
               .getPatchBuilder()
@@ -111,17 +111,26 @@ final class ReleasePatchCommand extends ProgressCommand {
   }
 
   /** Returns false, and writes nothing, if {@code originalJar} does not contain the library. */
-  private boolean replaceLibrary(Path originalJar, Path patchedJar) throws IOException {
+  private boolean replaceLibrary(ByteString release, Path originalJar, Path patchedJar)
+      throws IOException {
     String oldEntryName = "lib/" + oldLibraryName;
     try (ZipFile original = new ZipFile(originalJar.toFile())) {
       if (original.getEntry(oldEntryName) == null) {
+        List<String> libraries =
+            original.stream()
+                .map(ZipEntry::getName)
+                .filter(name -> name.matches("lib/.+\\.jar"))
+                .toList();
+        printProgress(
+            "Skipped release %s: expected %s, found %s"
+                .formatted(RolloutText.formatRelease(release), oldEntryName, libraries));
         return false;
       }
       try (ZipOutputStream patched = new ZipOutputStream(Files.newOutputStream(patchedJar))) {
         for (ZipEntry entry : Collections.list(original.entries())) {
           boolean replaced = entry.getName().equals(oldEntryName);
-          ZipEntry header =
-              new ZipEntry(replaced ? "lib/" + newLibrary.getFileName() : entry.getName());
+          // The name stays, so that the next patch finds the library in this release too.
+          ZipEntry header = new ZipEntry(entry.getName());
           header.setTimeLocal(ENTRY_TIME);
           patched.putNextEntry(header);
           try (var content =

@@ -10,6 +10,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.objectweb.asm.Opcodes;
 import org.objectweb.asm.Type;
@@ -18,6 +19,7 @@ import org.objectweb.asm.tree.AnnotationNode;
 import org.objectweb.asm.tree.ClassNode;
 import org.objectweb.asm.tree.FieldInsnNode;
 import org.objectweb.asm.tree.FieldNode;
+import org.objectweb.asm.tree.LdcInsnNode;
 import org.objectweb.asm.tree.MethodInsnNode;
 
 /**
@@ -29,6 +31,9 @@ final class DataClassCheck {
       Pattern.compile(
           "L(com/fasterxml/jackson|tools/jackson|com/google/gson|com/squareup/moshi|(javax|jakarta)/json/bind)/");
   private static final Pattern KEY_CLASS = Pattern.compile("Ljava/util/(?:Set|Map)<L([^;<]+)");
+  private static final Pattern JDK_VALUE_CLASS =
+      Pattern.compile(
+          "java/(lang/(String|Character|Short|Integer|Long|Float|Double)|math/Big\\w+|time/(?!(Month|DayOfWeek)$)\\w+|util/(UUID|Optional|List|Set|Map))");
   private static final Pattern STATE_METHOD =
       Pattern.compile(
           "createInitialState|applyEvent|applyRowChange|completeImport|createView|mergeRows");
@@ -74,6 +79,26 @@ final class DataClassCheck {
             && KEY_CLASS.matcher(signature).results().anyMatch(key -> hasOwnOrder(key.group(1)))
             && AbstractValue.containsProperty(
                 values, AbstractValue.Property.NATURAL_ORDER, new HashSet<>()));
+  }
+
+  /** Returns whether {@code instruction} tests the identity of a constant that a state can hold. */
+  boolean comparesWithConstant(MethodFlow flow, AbstractInsnNode instruction) {
+    return (instruction.getOpcode() == Opcodes.IF_ACMPEQ
+            || instruction.getOpcode() == Opcodes.IF_ACMPNE)
+        && Stream.of(0, 1)
+            .flatMap(depth -> flow.getOperandSources(instruction, depth).stream())
+            .anyMatch(
+                source ->
+                    (source instanceof LdcInsnNode literal && literal.cst instanceof String)
+                        || (source.getOpcode() == Opcodes.GETSTATIC
+                            && isCopiedOnRestore(flow.getSourceType(source).getInternalName())));
+  }
+
+  private boolean isCopiedOnRestore(String className) {
+    ClassNode type = dataClasses.get(className);
+    return type == null
+        ? JDK_VALUE_CLASS.matcher(className).matches()
+        : (type.access & Opcodes.ACC_ENUM) == 0;
   }
 
   List<String> findIgnoredAnnotations(Predicate<String> isTrusted) {

@@ -123,6 +123,10 @@ final class DeterminismScan {
           && flow.canReturn(instruction)) {
         return Optional.of(describeViolation(operation, Hazard.EXCEPTION_MESSAGE));
       }
+      if (!method.node().name.equals("equals")
+          && dataClasses.comparesWithConstant(flow, instruction)) {
+        return Optional.of(describeViolation("An == or != operator", Hazard.REFERENCE_COMPARISON));
+      }
       if (catchesResourceError(method, instruction) && flow.canReturn(instruction)) {
         return Optional.of(describeViolation("A catch clause", Hazard.RESOURCE_ERROR));
       }

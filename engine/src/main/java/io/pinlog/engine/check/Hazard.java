@@ -12,6 +12,8 @@ enum Hazard {
   MUTABLE_STATIC(
       "is mutable static state; keep the value in the workflow's state, or make it a constant"),
   IDENTITY_HASH("uses an identity hash code, which differs between JVM runs"),
+  REFERENCE_COMPARISON(
+      "compares a reference with a constant, of which a restored state holds a copy; use equals"),
   DEFAULT_LOCALE("uses the default locale; pass a Locale such as Locale.ROOT"),
   DEFAULT_TIME_ZONE("uses the default time zone; use a ZoneOffset or TimeZones.getRules"),
   TIME_ZONE_RULES(

@@ -24,6 +24,12 @@ final class IterationOrderAnalysis {
   private static final Pattern ORDERED_COLLECTOR =
       Pattern.compile("toList|toUnmodifiableList|joining");
 
+  private static final Pattern REDUCTION =
+      Pattern.compile("java/util/[\\w/]+\\.(min|max|reduce)\\(.*(Comparator|Operator);\\).*");
+  private static final Pattern ORDER_INDEPENDENT_FUNCTION =
+      Pattern.compile(
+          "java/util/(Comparator\\.(natural|reverse)Order|Map\\$Entry\\.comparingByKey)\\(\\)|java/(lang|math|time)/\\w+\\.(compare(To)?|min|max)\\(|java/(lang/(Integer|Long|Math)|math/\\w+)\\.(sum|add|addExact|multiply)\\(");
+
   private IterationOrderAnalysis() {}
 
   static boolean observesOrder(MethodFlow flow, AbstractInsnNode instruction, AbstractCall call) {
@@ -44,7 +50,27 @@ final class IterationOrderAnalysis {
                     source ->
                         source instanceof MethodInsnNode collector
                             && ORDERED_COLLECTOR.matcher(collector.name).matches());
-    return (collectsInOrder || OBSERVING_RECEIVER.matcher(call.name()).matches())
+    boolean reducesInOrder =
+        REDUCTION.matcher(call.formatMember()).matches()
+            && !(instruction instanceof MethodInsnNode
+                && hasOrderIndependentOperand(flow, instruction));
+    return (collectsInOrder || reducesInOrder || OBSERVING_RECEIVER.matcher(call.name()).matches())
         && AbstractValue.hasProperty(call.getArgument(0), Property.UNORDERED);
+  }
+
+  /** Returns whether the last argument is a comparator without ties, or a commutative operator. */
+  private static boolean hasOrderIndependentOperand(MethodFlow flow, AbstractInsnNode call) {
+    return flow.getOperandSources(call, 0).stream()
+        .allMatch(
+            source ->
+                ForbiddenMembers.listReferences(source).stream()
+                        .anyMatch(member -> ORDER_INDEPENDENT_FUNCTION.matcher(member).lookingAt())
+                    || (source instanceof MethodInsnNode chained
+                        && chained.name.equals("thenComparing")
+                        && flow.getOperandSources(source, 0).stream()
+                            .flatMap(last -> ForbiddenMembers.listReferences(last).stream())
+                            .anyMatch(
+                                member ->
+                                    member.startsWith("java/util/Map$Entry.comparingByKey()"))));
   }
 }

@@ -62,6 +62,22 @@ public final class ReleaseChecks {
 
   /** Throws {@code RELEASE_REFUSED}, with call paths, if logic can reach nondeterministic code. */
   public static void checkDeterminism(Release release) {
+    refuseNondeterminism(findViolations(release));
+  }
+
+  /**
+   * Refuses only what {@code patched} adds. The deployed {@code original} may be older than a rule
+   * of the scan, and its source may be gone.
+   */
+  public static void checkPatch(Release original, Release patched) {
+    List<String> violations = new ArrayList<>(findViolations(patched));
+    if (!violations.isEmpty()) {
+      violations.removeAll(findViolations(original));
+    }
+    refuseNondeterminism(violations);
+  }
+
+  private static List<String> findViolations(Release release) {
     List<Class<?>> roots = listRootClasses(release);
     ClassHierarchy hierarchy = new ClassHierarchy(release.getArchive());
     DeterminismScan scan =
@@ -69,7 +85,7 @@ public final class ReleaseChecks {
             hierarchy,
             roots,
             parseTrustedClasses(release.getArchive().readEntry(TRUSTED_CLASSES_RESOURCE)));
-    refuseNondeterminism(scan.findViolations());
+    return scan.findViolations();
   }
 
   /**

@@ -2,6 +2,7 @@ package io.pinlog.engine.check;
 
 import io.pinlog.engine.check.ClassHierarchy.MethodBody;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Deque;
 import java.util.HashMap;
@@ -32,6 +33,7 @@ final class StaticMutationAnalysis {
 
   private final ClassHierarchy hierarchy;
   private final Set<FieldNode> emptyArrayFields = new HashSet<>();
+  private final Map<MethodBody, Set<AbstractInsnNode>> returnedRoots = new HashMap<>();
   private final Map<MethodBody, Set<Integer>> mutatedParameters = new HashMap<>();
 
   StaticMutationAnalysis(ClassHierarchy hierarchy, Map<MethodBody, MethodFlow> flows) {
@@ -41,6 +43,7 @@ final class StaticMutationAnalysis {
     do {
       changed = false;
       for (Map.Entry<MethodBody, MethodFlow> entry : flows.entrySet()) {
+        changed |= recordReturnedRoots(entry.getKey(), entry.getValue());
         changed |= recordMutatedParameters(entry.getKey(), entry.getValue());
       }
     } while (changed);
@@ -103,7 +106,11 @@ final class StaticMutationAnalysis {
 
   /** Returns the sources of the objects that an instruction changes, and of their containers. */
   private Set<AbstractInsnNode> findMutatedRoots(MethodFlow flow, AbstractInsnNode instruction) {
-    Deque<AbstractInsnNode> pending = new ArrayDeque<>(findMutatedOperands(flow, instruction));
+    return findRoots(flow, findMutatedOperands(flow, instruction));
+  }
+
+  private Set<AbstractInsnNode> findRoots(MethodFlow flow, Collection<AbstractInsnNode> sources) {
+    Deque<AbstractInsnNode> pending = new ArrayDeque<>(sources);
     Set<AbstractInsnNode> roots = new LinkedHashSet<>();
     while (!pending.isEmpty()) {
       AbstractInsnNode source = pending.remove();
@@ -112,11 +119,46 @@ final class StaticMutationAnalysis {
           case Opcodes.GETFIELD, Opcodes.CHECKCAST ->
               pending.addAll(flow.getOperandSources(source, 0));
           case Opcodes.AALOAD -> pending.addAll(flow.getOperandSources(source, 1));
-          default -> {}
+          default -> pending.addAll(findReturnedSources(flow, source));
         }
       }
     }
     return roots;
+  }
+
+  /**
+   * Returns the arguments and static fields of which a call, such as an accessor, returns a part.
+   */
+  private List<AbstractInsnNode> findReturnedSources(MethodFlow flow, AbstractInsnNode source) {
+    List<AbstractInsnNode> sources = new ArrayList<>();
+    if (source instanceof MethodInsnNode call) {
+      MethodBody callee = hierarchy.resolveMethod(call.owner, call.name, call.desc);
+      for (AbstractInsnNode root : returnedRoots.getOrDefault(callee, Set.of())) {
+        sources.addAll(
+            root instanceof MethodFlow.ParameterSource parameter
+                ? flow.getArgumentSources(call, parameter.parameterIndex)
+                : Set.of(root));
+      }
+    }
+    return sources;
+  }
+
+  private boolean recordReturnedRoots(MethodBody method, MethodFlow flow) {
+    if (hierarchy.isLibraryClass(method.owner().name)) {
+      return false;
+    }
+    boolean changed = false;
+    for (AbstractInsnNode instruction : method.node().instructions) {
+      if (instruction.getOpcode() == Opcodes.ARETURN) {
+        for (AbstractInsnNode root : findRoots(flow, flow.getOperandSources(instruction, 0))) {
+          if (root instanceof MethodFlow.ParameterSource || root.getOpcode() == Opcodes.GETSTATIC) {
+            changed |=
+                returnedRoots.computeIfAbsent(method, key -> new LinkedHashSet<>()).add(root);
+          }
+        }
+      }
+    }
+    return changed;
   }
 
   private Collection<AbstractInsnNode> findMutatedOperands(

@@ -2,6 +2,8 @@ package io.pinlog.engine.json;
 
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -53,6 +55,40 @@ public abstract class Codec {
    */
   public @Nullable Object normalizeValue(@Nullable Object value, @Nullable Set<Object> reused) {
     return value;
+  }
+
+  /**
+   * Throws {@link JsonException} if a copy of the normalized {@code value} differs from it, as when
+   * a record's constructor changes a list in place. Execution copies more often than replay does.
+   */
+  public final void checkCopy(@Nullable Object value) {
+    if (!isImmutable() && !haveSameJson(value, normalizeValue(value, null))) {
+      throw new JsonException(
+          "a record's constructor changes each copy; expected it to leave its own result unchanged");
+    }
+  }
+
+  /** Compares without building the text of the parts that the values share. */
+  @SuppressWarnings("ReferenceEquality") // A copy shares its immutable parts.
+  final boolean haveSameJson(@Nullable Object left, @Nullable Object right) {
+    return left == right || (left != null && right != null && haveSameContent(left, right));
+  }
+
+  boolean haveSameContent(Object left, Object right) {
+    return formatJson(left).equals(formatJson(right));
+  }
+
+  final boolean haveSameElements(Collection<?> left, Collection<?> right) {
+    if (left.size() != right.size()) {
+      return false;
+    }
+    Iterator<?> others = right.iterator();
+    for (Object item : left) {
+      if (!haveSameJson(item, others.next())) {
+        return false;
+      }
+    }
+    return true;
   }
 
   /** Returns whether {@link #normalizeValue} always returns its argument. */

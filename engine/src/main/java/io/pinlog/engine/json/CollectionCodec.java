@@ -14,6 +14,13 @@ final class CollectionCodec extends Codec {
   /** A list that the engine created. Any other may be a constant that all streams share. */
   private static final class OwnedList extends ArrayList<@Nullable Object> {}
 
+  /** A set that the engine created. A range view has the same comparator, but keeps its bounds. */
+  private static final class OwnedSet extends TreeSet<@Nullable Object> {
+    OwnedSet(Comparator<@Nullable Object> order) {
+      super(order);
+    }
+  }
+
   private final Codec element;
   private final boolean isSet;
   private final Comparator<@Nullable Object> order;
@@ -58,7 +65,7 @@ final class CollectionCodec extends Codec {
     if (element.isImmutable()) {
       boolean isNormalized =
           isSet
-              ? values instanceof TreeSet<?> set && order.equals(set.comparator())
+              ? values instanceof OwnedSet set && order.equals(set.comparator())
               : values instanceof OwnedList;
       return isNormalized && reused != null && reused.add(values) ? values : copyCollection(values);
     }
@@ -69,8 +76,16 @@ final class CollectionCodec extends Codec {
     return copy;
   }
 
+  @Override
+  boolean haveSameContent(Object left, Object right) {
+    return isSet
+        ? element.haveSameElements(
+            copyCollection((Collection<?>) left), copyCollection((Collection<?>) right))
+        : element.haveSameElements((Collection<?>) left, (Collection<?>) right);
+  }
+
   private Collection<@Nullable Object> createCollection() {
-    return isSet ? new TreeSet<@Nullable Object>(order) : new OwnedList();
+    return isSet ? new OwnedSet(order) : new OwnedList();
   }
 
   private Collection<?> copyCollection(Collection<?> values) {

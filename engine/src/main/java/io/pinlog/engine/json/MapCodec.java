@@ -65,6 +65,14 @@ final class MapCodec extends Codec {
     return copy;
   }
 
+  @Override
+  boolean haveSameContent(Object left, Object right) {
+    Map<?, ?> leftEntries = copyMap((Map<?, ?>) left);
+    Map<?, ?> rightEntries = copyMap((Map<?, ?>) right);
+    return keyCodec.haveSameElements(leftEntries.keySet(), rightEntries.keySet())
+        && valueCodec.haveSameElements(leftEntries.values(), rightEntries.values());
+  }
+
   private Map<Object, @Nullable Object> copyMap(Map<?, ?> entries) {
     Map<Object, @Nullable Object> copy = new TreeMap<>(order);
     copy.putAll(entries);

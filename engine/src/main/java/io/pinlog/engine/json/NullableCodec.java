@@ -33,6 +33,11 @@ final class NullableCodec extends Codec {
   }
 
   @Override
+  boolean haveSameContent(Object left, Object right) {
+    return delegate.haveSameContent(left, right);
+  }
+
+  @Override
   int compareValues(Object left, Object right) {
     return delegate.compareValues(left, right);
   }

@@ -207,6 +207,16 @@ final class ObjectCodec extends Codec {
     return copy;
   }
 
+  @Override
+  boolean haveSameContent(Object left, Object right) {
+    for (Property property : properties) {
+      if (!property.codec().haveSameJson(property.getValue(left), property.getValue(right))) {
+        return false;
+      }
+    }
+    return true;
+  }
+
   private Object requireExactType(@Nullable Object value) {
     Object owner = requireValue(value);
     if (owner.getClass() != type) {

@@ -16,6 +16,7 @@ import java.time.LocalTime;
 import java.time.OffsetDateTime;
 import java.time.Period;
 import java.time.ZonedDateTime;
+import java.util.Comparator;
 import java.util.Currency;
 import java.util.HashMap;
 import java.util.List;
@@ -27,6 +28,11 @@ import org.jspecify.annotations.Nullable;
 
 /** An immutable value that is one JSON token, and can therefore also be a map key. */
 final class ScalarCodec extends Codec {
+  private static final Comparator<Period> PERIOD_ORDER =
+      Comparator.comparingInt(Period::getYears)
+          .thenComparingInt(Period::getMonths)
+          .thenComparingInt(Period::getDays);
+
   /** Bounds the cost of arithmetic on input such as 1e999999999. */
   private static final int MAX_DIGIT_COUNT = 900;
 
@@ -261,6 +267,9 @@ final class ScalarCodec extends Codec {
     }
     if (left instanceof Currency currency) {
       return currency.getCurrencyCode().compareTo(((Currency) right).getCurrencyCode());
+    }
+    if (left instanceof Period period) {
+      return PERIOD_ORDER.compare(period, (Period) right);
     }
     int order = ((Comparable<Object>) left).compareTo(right);
     // 1.0 and 1.00 are not equal, so a set must keep both.

@@ -40,6 +40,35 @@ class DeterminismScanTest {
 
   static Stream<Arguments> listViolations() {
     return Stream.of(
+        arguments(
+            Hazard.REFERENCE_COMPARISON,
+            "return add == NONE;",
+            "static final Add NONE = new Add(0);"),
+        arguments(Hazard.REFERENCE_COMPARISON, "return context.getKey() != \"none\";", ""),
+        arguments(
+            Hazard.REFERENCE_COMPARISON,
+            "return new BigDecimal(add.amount()) == BigDecimal.ZERO;",
+            ""),
+        arguments(
+            Hazard.MUTABLE_STATIC,
+            "return EMPTY.items().add(add);",
+            "record Cart(List<Add> items) {} static final Cart EMPTY = new Cart(new ArrayList<>());"),
+        arguments(
+            Hazard.MUTABLE_STATIC,
+            "return getItems().add(add);",
+            "static final List<Add> ITEMS = new ArrayList<>(); static List<Add> getItems() { return ITEMS; }"),
+        arguments(
+            Hazard.ITERATION_ORDER,
+            "return Map.of(1, 5, 2, 5).entrySet().stream().min(Map.Entry.comparingByValue());",
+            ""),
+        arguments(
+            Hazard.ITERATION_ORDER,
+            "return Collections.max(Set.of(\"a\", \"b\"), Comparator.comparing(String::length));",
+            ""),
+        arguments(
+            Hazard.ITERATION_ORDER,
+            "return Set.of(\"a\", \"b\").stream().reduce(String::concat);",
+            ""),
         arguments(Hazard.CLOCK, "return System.nanoTime();", ""),
         arguments(Hazard.CLOCK, "return LocalDate.now();", ""),
         arguments(Hazard.CLOCK, "return new Date();", ""),
@@ -247,6 +276,21 @@ class DeterminismScanTest {
   static Stream<Arguments> listDeterministicCode() {
     return Stream.of(
         arguments(
+            "return Color.values()[add.amount()] == Color.RED && context.getTime().atOffset(ZoneOffset.UTC).getMonth() == Month.MAY;",
+            ""),
+        arguments(
+            "Object value = add; return value == MISSING;",
+            "static final Object MISSING = new Object();"),
+        arguments(
+            "return EMPTY.copyItems().add(add);",
+            "record Cart(List<Add> items) { List<Add> copyItems() { return new ArrayList<>(items); } } static final Cart EMPTY = new Cart(List.of());"),
+        arguments(
+            "return Set.of(1, 2).stream().max(Comparator.naturalOrder()).get() + Set.of(1, 2).stream().reduce(0, Integer::sum) + Collections.min(Set.of(1, 2));",
+            ""),
+        arguments(
+            "return Map.of(1, 5, 2, 5).entrySet().stream().min(Map.Entry.<Integer, Integer>comparingByValue().thenComparing(Map.Entry.comparingByKey()));",
+            ""),
+        arguments(
             "return Objects.hash(add, Color.RED.name(), Color.RED.ordinal()) + Arrays.hashCode(new int[] {1}) + Set.of(\"a\", \"b\").hashCode();",
             ""),
         arguments(
@@ -336,6 +380,16 @@ class DeterminismScanTest {
   void acceptsDeterministicCode(String body, String members) {
     Release release = compileRelease(body, members);
     assertThatCode(() -> ReleaseChecks.checkDeterminism(release)).doesNotThrowAnyException();
+  }
+
+  @Test
+  void patchIsRefusedOnlyForTheViolationsThatItAdds() {
+    String body = "return context.getKey() == \"none\" ? null : readValue();";
+    Release original = compileRelease(body, "long readValue() { return 1; }");
+    ReleaseChecks.checkPatch(original, compileRelease(body, "long readValue() { return 2; }"));
+    Release faulty = compileRelease(body, "long readValue() { return System.nanoTime(); }");
+    assertThatThrownBy(() -> ReleaseChecks.checkPatch(original, faulty))
+        .hasMessageContaining(Hazard.CLOCK.getExplanation());
   }
 
   @Test

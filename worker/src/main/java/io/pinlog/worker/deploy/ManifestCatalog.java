@@ -9,7 +9,9 @@ import io.pinlog.api.Deployments;
 import io.pinlog.api.PinlogException;
 import io.pinlog.api.v1.Deployment;
 import io.pinlog.api.v1.ErrorCode;
+import io.pinlog.api.v1.PatchOptions;
 import io.pinlog.api.v1.ReleaseManifest;
+import io.pinlog.api.v1.RolloutRequest;
 import io.pinlog.engine.Release;
 import io.pinlog.engine.check.ReleaseChecks;
 import java.util.LinkedHashMap;
@@ -76,7 +78,14 @@ final class ManifestCatalog {
     }
   }
 
-  void checkDeterminism(ByteString release) {
-    ReleaseChecks.checkDeterminism(releases.apply(release));
+  /** Scans the releases that {@code request} adds. */
+  void checkDeterminism(RolloutRequest request) {
+    if (request.hasDeploy()) {
+      ReleaseChecks.checkDeterminism(releases.apply(request.getDeploy().getRelease()));
+    }
+    for (PatchOptions.Replacement replacement : request.getPatch().getReplacementsList()) {
+      ReleaseChecks.checkPatch(
+          releases.apply(replacement.getOriginal()), releases.apply(replacement.getPatched()));
+    }
   }
 }

@@ -138,7 +138,7 @@ final class RolloutStarter {
       throw new PinlogException(
           ErrorCode.NOT_FOUND, "Application " + application + " is not deployed");
     }
-    listNewReleases(request).forEach(catalog::checkDeterminism);
+    catalog.checkDeterminism(request);
     return switch (request.getOperationCase()) {
       case DEPLOY -> {
         Plan plan = DeployPlanner.planDeploy(state, request.getDeploy(), catalog::getManifest);

@@ -15,6 +15,7 @@ import io.pinlog.worker.logic.HydratedState;
 import io.pinlog.worker.logic.LogicRunner.CallKey;
 import io.pinlog.worker.logic.LogicRunner.CallKind;
 import java.util.List;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Compares query results while a takeover is not finalized. */
@@ -22,15 +23,48 @@ final class ShadowQueries {
   private ShadowQueries() {}
 
   /**
-   * Returns {@code result}, the serving release's query result, if the shadow agrees with it.
-   * Otherwise returns the shadow's result, and asks for the reversal of the takeover.
+   * Returns the result of {@code query}, which the serving release answers, if the shadow agrees
+   * with it. Otherwise returns the shadow's result, and asks for the reversal of the takeover.
    */
-  static ByteString checkResult(StreamSession session, ByteString result) {
+  static ByteString computeResult(StreamSession session, Supplier<ByteString> query) {
+    ByteString result;
+    try {
+      result = query.get();
+    } catch (PinlogException e) {
+      return replaceError(session, e);
+    }
     HydratedState shadow = findShadowState(session);
     // The result is empty for a closed or parked stream that the new release cannot replay.
     if (shadow == null || (!result.isEmpty() && reportMismatch(session, shadow) == null)) {
       return result;
     }
+    return encodeResult(session, shadow);
+  }
+
+  /**
+   * Returns the shadow's result of a query on which the serving release threw {@code error}, and
+   * asks for the reversal of the takeover. Throws {@code error} if the shadow has no result.
+   */
+  private static ByteString replaceError(StreamSession session, PinlogException error) {
+    HydratedState shadow =
+        error.getCode() == ErrorCode.LOGIC_FAILED ? findShadowState(session) : null;
+    if (shadow == null) {
+      throw error;
+    }
+    ByteString result;
+    try {
+      result = encodeResult(session, shadow);
+    } catch (PinlogException e) {
+      throw error;
+    }
+    // Another stream's logic may have exhausted the heap.
+    if (!(error.getCause() instanceof OutOfMemoryError)) {
+      requestReversal(session, "Only the new release fails a query. " + error.getMessage());
+    }
+    return result;
+  }
+
+  private static ByteString encodeResult(StreamSession session, HydratedState shadow) {
     return session.runner.runLogic(
         new CallKey(CallKind.QUERY, shadow.getRelease()), shadow.getInstance()::getStateJson);
   }
@@ -71,6 +105,11 @@ final class ShadowQueries {
       return null;
     }
     String description = FieldChanges.describeQueryMismatch(session.getHead(), changes);
+    requestReversal(session, description);
+    return description;
+  }
+
+  private static void requestReversal(StreamSession session, String description) {
     Deployment deployment = session.getDeployment();
     session
         .services
@@ -79,9 +118,8 @@ final class ShadowQueries {
             new ShadowMismatch(
                 deployment.getApplication(),
                 deployment.getGeneration(),
-                assignment.getRelease(),
+                requireNonNull(session.findAssignment()).getRelease(),
                 session.streamId,
                 description));
-    return description;
   }
 }

@@ -74,6 +74,9 @@ final class StepBatch {
   // The steps that have been executed, but not yet answered.
   private @Nullable Round round;
 
+  // The step, if any, whose execution made the last phase require parking.
+  private @Nullable Step failedStep;
+
   StepBatch(StreamSession session, List<Step> steps) {
     this.session = session;
     this.pending = steps;
@@ -131,7 +134,18 @@ final class StepBatch {
    * Executes the pending steps and sends their append, or answers those that have been executed.
    */
   void advanceRound() {
-    session.runOperation(this::runPhase);
+    session.runOperation(this::runPhase, this::refuseStart);
+  }
+
+  /** A mismatch quotes its step's data, so no other step gets it. Returns whether steps remain. */
+  private boolean refuseStart(Failure failure) {
+    if (failedStep == null) {
+      refuseAllSteps(failure);
+    } else {
+      answerRefusals(List.of(new Refusal(failedStep, failure)));
+    }
+    pending.removeIf(step -> step.result().isDone());
+    return !pending.isEmpty();
   }
 
   /**
@@ -151,6 +165,7 @@ final class StepBatch {
   private boolean runPhase() {
     Round executed = round;
     round = null;
+    failedStep = null;
     try {
       if (executed == null) {
         executePendingSteps();
@@ -274,6 +289,7 @@ final class StepBatch {
         }
       } catch (ParkingRequiredException e) {
         if (acceptances.isEmpty() && refusals.isEmpty()) {
+          failedStep = step;
           throw e;
         }
         // The earlier steps finish first. This one fails again in the next round.

@@ -39,13 +39,13 @@ final class StreamActions {
     requireRecords(session);
     StepExecution execution = session.isOpen() ? StepExecution.beginUnlessParked(session) : null;
     ByteString state =
-        execution != null
-            ? encodeState(session, execution.getInstance())
-            : readStateIfReplayable(session);
-    return GetWorkflowResponse.newBuilder()
-        .setHead(session.getHead())
-        .setState(ShadowQueries.checkResult(session, state))
-        .build();
+        ShadowQueries.computeResult(
+            session,
+            () ->
+                execution != null
+                    ? encodeState(session, execution.getInstance())
+                    : readStateIfReplayable(session));
+    return GetWorkflowResponse.newBuilder().setHead(session.getHead()).setState(state).build();
   }
 
   /** Needs no release, so that a stream that cannot be replayed can still be closed. */

@@ -1,5 +1,6 @@
 package io.pinlog.worker.stream;
 
+import com.google.protobuf.ByteString;
 import io.pinlog.api.Deployments;
 import io.pinlog.api.PinlogException;
 import io.pinlog.api.v1.ErrorCode;
@@ -102,12 +103,38 @@ final class StreamMigration {
     if (!target.getShadowRelease().isEmpty()) {
       WorkflowDefinition shadow =
           StepExecution.getDefinition(session, target, target.getShadowRelease());
+      WorkflowInstance restored;
       try {
-        watchdog.runLogic(() -> source.replayRecords(List.of(record), _ -> shadow));
+        restored = watchdog.runLogic(() -> source.replayRecords(List.of(record), _ -> shadow));
       } catch (PinlogException e) {
         throw new PinlogException(ShadowComparison.createUnreadableFailure(e.getFailure()));
       }
+      // A shadow without a working migration has no result to preserve.
+      if (watchdog.runLogic(() -> source.migrateTo(shadow, pin, requestId, record.getTimeMs()))
+          instanceof StepResult.Accepted expected) {
+        requireSameState(watchdog, expected.instance(), restored);
+      }
     }
     return record;
+  }
+
+  /**
+   * Both instances belong to the shadow, so a takeover may change the state's layout. A mismatch
+   * reverts nothing: the job's other streams would then migrate with the code that was replaced.
+   */
+  private static void requireSameState(
+      LogicWatchdog watchdog, WorkflowInstance expected, WorkflowInstance found) {
+    ByteString expectedJson = watchdog.runLogic(expected::encodeState).getData();
+    ByteString foundJson = watchdog.runLogic(found::encodeState).getData();
+    if (!expectedJson.equals(foundJson)) {
+      throw new PinlogException(
+          ErrorCode.DIGEST_MISMATCH,
+          "Stream %s: expected the migrated state %.500s as in shadow release %s, found %.500s. If the takeover is meant to change the migration, run `pinlog finalize` first"
+              .formatted(
+                  expected.getStreamId(),
+                  expectedJson.toStringUtf8(),
+                  expected.getDefinition().getRelease(),
+                  foundJson.toStringUtf8()));
+    }
   }
 }

@@ -34,6 +34,7 @@ import io.pinlog.worker.ownership.OwnedPartition;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -107,6 +108,15 @@ final class StreamSession {
    * trusted, because another stream's logic may have exhausted the heap.
    */
   <T> T runOperation(Supplier<T> operation) {
+    return runOperation(
+        operation,
+        failure -> {
+          throw new PinlogException(failure);
+        });
+  }
+
+  /** A stream without records cannot park, so {@code startFailureHandler} gets the cause. */
+  <T> T runOperation(Supplier<T> operation, Function<Failure, T> startFailureHandler) {
     if (!suspended) {
       attemptCount = 0;
       hasRequiredParking = false;
@@ -122,6 +132,9 @@ final class StreamSession {
         } catch (ParkingRequiredException e) {
           if (hasRequiredParking) {
             parkStream(e);
+            if (!hasRecords()) {
+              return startFailureHandler.apply(e.getFailure());
+            }
           }
           hasRequiredParking = true;
           stream.invalidated = true;
@@ -516,9 +529,6 @@ final class StreamSession {
                   assignment.getRelease(),
                   streamId,
                   failure.getMessage()));
-    }
-    if (!hasRecords()) {
-      throw new PinlogException(failure);
     }
   }
 

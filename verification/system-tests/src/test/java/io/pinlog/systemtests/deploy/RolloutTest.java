@@ -242,6 +242,10 @@ class RolloutTest {
     await(deploys.rollBackApplication(application.name));
     assertThat(application.readState().getDeployment())
         .isEqualTo(original.toBuilder().setGeneration(4).build());
+
+    patchLibrary.apply(REFACTORED).requireSuccess();
+    assertThat(patchLibrary.apply("total - -amount").requireSuccess().output())
+        .contains("generation 6", "Prepared 2 streams");
   }
 
   private SampleApplication deployApplication(String name) {

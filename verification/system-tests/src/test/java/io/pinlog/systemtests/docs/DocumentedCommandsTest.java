@@ -9,6 +9,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Map;
+import java.util.zip.ZipFile;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Nested;
 import org.junit.jupiter.api.Test;
@@ -53,10 +54,7 @@ class DocumentedCommandsTest {
   @Test
   void starterProjectIsTestedDeployedChangedAndRolledBack() throws Exception {
     Path project = Files.createDirectory(directory.resolve("a project"));
-    MarkdownScript.runPage(
-        installation.resolve("docs/installation.md"),
-        project,
-        "cluster",
+    Map<String, String> environment =
         Map.of(
             "PINLOG_HOME",
             installation.toString(),
@@ -65,11 +63,20 @@ class DocumentedCommandsTest {
             "MAVEN_OPTS",
             System.getenv().getOrDefault("MAVEN_OPTS", "")
                 + " -Xmx512m -Dmaven.repo.local="
-                + createLocalRepository()));
+                + createLocalRepository());
+    MarkdownScript.runPage(
+        installation.resolve("docs/installation.md"), project, "cluster", environment);
     assertThat(
             project.resolve("order/target/surefire-reports/com.example.order.OrderLogicTest.txt"))
         .content()
         .contains("Tests run: 2, Failures: 0");
+
+    Path libraries = Files.createDirectories(project.resolve("order/target/classes/lib"));
+    Files.createFile(libraries.resolve("removed.jar"));
+    MarkdownScript.runScript("mvn -q -f order -DskipTests package", project, environment);
+    try (ZipFile release = new ZipFile(project.resolve("order/target/order.jar").toFile())) {
+      assertThat(release.getEntry("lib/removed.jar")).isNull();
+    }
   }
 
   @Nested

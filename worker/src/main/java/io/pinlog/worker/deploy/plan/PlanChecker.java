@@ -152,7 +152,28 @@ public final class PlanChecker {
     }
     return generation <= 0 || generation == current.getGeneration()
         ? current
-        : generations.get(Math.toIntExact(generation - 1)).getDeployment();
+        : replaceRetiredSuppliers(generations.get(Math.toIntExact(generation - 1)).getDeployment());
+  }
+
+  /** A release retires only when the current generation has its code from other releases. */
+  private Deployment replaceRetiredSuppliers(Deployment base) {
+    Set<ByteString> retainedReleases = Deployments.getRetainedReleases(state);
+    Deployment.Builder replaced = base.toBuilder().clearSuppliers();
+    List<Supplier> replacements = new ArrayList<>();
+    for (Supplier supplier : base.getSuppliersList()) {
+      if (retainedReleases.contains(supplier.getRelease())) {
+        replaced.addSuppliers(supplier);
+      } else if (!request.getRollback().getPark()) {
+        replacements.add(supplier.toBuilder().setRelease(current.getCurrentRelease()).build());
+        current.getSuppliersList().stream()
+            .filter(
+                other ->
+                    other.getKind() == supplier.getKind()
+                        && other.getName().equals(supplier.getName()))
+            .forEach(replacements::add);
+      }
+    }
+    return replaced.addAllSuppliers(replacements).build();
   }
 
   private Deployment planDeployment(Deployment planned, Deployment base) {

@@ -14,10 +14,13 @@ import io.pinlog.api.v1.ShadowMismatch;
 import io.pinlog.api.v1.StreamTypeDeployment;
 import io.pinlog.api.v1.VersionAssignment;
 import io.pinlog.worker.deploy.plan.DeploymentEditor.VersionKey;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 
@@ -85,16 +88,29 @@ public final class RollbackPlanner {
         // The target generation does not depend on the retired release.
         release = assignment.getShadowRelease();
       }
+      // Otherwise a mismatch would hand the version to a release that the rollback withdraws.
+      boolean endsShadow =
+          !assignment.getShadowRelease().isEmpty()
+              && state.getTakeoverGeneration() > targetGeneration;
       if (release.equals(assignment.getShadowRelease())) {
         editor.revertVersion(key, manifests);
       } else if (!retainedReleases.contains(release)) {
         throw refusal;
-      } else if (!release.equals(assignment.getRelease())) {
+      } else if (!release.equals(assignment.getRelease()) || endsShadow) {
         editor.restoreVersion(key, manifests.apply(release));
       }
-      restoreAvailability(editor, key, target.getDeployment(), served, options.getPark());
-      if (!editor.isSuspended(key)
-          && ReplacedReleases.findSuspendedAssignment(target.getDeployment(), key) != null) {
+      boolean wasSuspended =
+          ReplacedReleases.findSuspendedAssignment(target.getDeployment(), key) != null;
+      // A release that `--park` withdrew serves again only after a deploy of it.
+      boolean restoresSuspendedRelease =
+          wasSuspended && !editor.getAssignment(key).getRelease().equals(assignment.getRelease());
+      restoreAvailability(
+          editor,
+          key,
+          target.getDeployment(),
+          served,
+          options.getPark() || restoresSuspendedRelease);
+      if (!editor.isSuspended(key) && wasSuspended) {
         editor.addNote(
             "Generation %d had parked the streams of %s version %d. To park them again, run `pinlog rollback %s --to %1$d --park`."
                 .formatted(
@@ -104,13 +120,85 @@ public final class RollbackPlanner {
                     current.getApplication()));
       }
     }
-    Plan plan = restoreRouting(editor, current, target);
+    restoreRouting(editor, current, target);
+    if (options.getToGeneration() == 0) {
+      keepReversals(editor, generations, Math.toIntExact(targetGeneration));
+    }
+    Plan plan = editor.buildPlan(target.getParentGeneration());
     if (!retainedReleases.contains(plan.deployment().getCurrentRelease())
         || !plan.deployment().getStreamTypesList().stream()
             .allMatch(RollbackPlanner::servesStartVersions)) {
       throw refusal;
     }
     return plan;
+  }
+
+  /** The target may start streams on a version only because of a takeover that was reverted. */
+  private static void keepReversals(
+      DeploymentEditor editor, List<GenerationRecord> generations, int targetGeneration) {
+    for (int index = targetGeneration; index < generations.size(); index++) {
+      if (generations.get(index).getRequest().hasShadowMismatch()) {
+        Map<VersionKey, Deployment> withdrawals =
+            findWithdrawals(
+                listChangedVersions(generations.get(index)), generations.subList(0, index));
+        withdrawals.values().removeIf(deployment -> deployment.getGeneration() >= targetGeneration);
+        excludeFromRouting(editor, withdrawals.keySet(), generations.subList(0, targetGeneration));
+      }
+    }
+  }
+
+  /**
+   * Selects the {@code versions} that got no new streams before their last change of release in
+   * {@code generations}, each with the deployment before that change.
+   */
+  private static Map<VersionKey, Deployment> findWithdrawals(
+      List<VersionKey> versions, List<GenerationRecord> generations) {
+    Map<VersionKey, Deployment> withdrawals = new TreeMap<>(VersionKey.ORDER);
+    Set<VersionKey> remaining = new HashSet<>(versions);
+    for (int index = generations.size() - 1; index > 0 && !remaining.isEmpty(); index--) {
+      Deployment previous = generations.get(index - 1).getDeployment();
+      for (VersionKey key : listChangedVersions(generations.get(index))) {
+        StreamTypeDeployment type = getStreamTypeOrEmpty(previous, key.streamType());
+        if (remaining.remove(key)
+            && key.logicVersion() != type.getStartVersion()
+            && key.logicVersion() != type.getRampVersion()) {
+          withdrawals.put(key, previous);
+        }
+      }
+    }
+    return withdrawals;
+  }
+
+  private static List<VersionKey> listChangedVersions(GenerationRecord generation) {
+    return generation.getPreviousReleasesList().stream()
+        .map(previous -> new VersionKey(previous.getStreamType(), previous.getLogicVersion()))
+        .toList();
+  }
+
+  /** Moves new streams from {@code versions} to the last other start version that is served. */
+  private static void excludeFromRouting(
+      DeploymentEditor editor, Set<VersionKey> versions, List<GenerationRecord> generations) {
+    for (VersionKey key : versions) {
+      String name = key.streamType();
+      StreamTypeDeployment.Builder type = editor.editStreamType(name);
+      if (type.getRampVersion() == key.logicVersion()) {
+        type.clearRampVersion().clearRampPercent();
+      }
+      if (type.getStartVersion() == key.logicVersion()) {
+        type.setStartVersion(
+            generations.reversed().stream()
+                .map(generation -> getStreamTypeOrEmpty(generation.getDeployment(), name))
+                .map(earlier -> new VersionKey(name, earlier.getStartVersion()))
+                .filter(start -> !versions.contains(start) && editor.containsVersion(start))
+                .filter(
+                    start ->
+                        !editor.isSuspended(start) && !editor.getAssignment(start).getRetiring())
+                .mapToInt(VersionKey::logicVersion)
+                .findFirst()
+                .orElse(0));
+        editor.addNote(describeStartVersion(name, type.getStartVersion()));
+      }
+    }
   }
 
   private static boolean servesStartVersions(StreamTypeDeployment type) {
@@ -139,8 +227,21 @@ public final class RollbackPlanner {
     if (withdrawal.isPresent()) {
       return withdrawal.get();
     }
-    editor.listVersions().forEach(key -> editor.revertVersion(key, manifests));
+    List<VersionKey> shadowedVersions =
+        editor.listVersions().stream()
+            .filter(key -> !editor.getAssignment(key).getShadowRelease().isEmpty())
+            .toList();
+    shadowedVersions.forEach(key -> editor.revertVersion(key, manifests));
     if (state.getTakeoverGeneration() != current.getGeneration()) {
+      // Later deploys stay, but a shadow gets back no more than it had before the takeover.
+      Map<VersionKey, Deployment> withdrawals = findWithdrawals(shadowedVersions, generations);
+      withdrawals.forEach(
+          (key, previous) -> {
+            if (ReplacedReleases.findSuspendedAssignment(previous, key) != null) {
+              editor.withdrawVersion(key, /* suspend= */ true);
+            }
+          });
+      excludeFromRouting(editor, withdrawals.keySet(), generations);
       return editor.buildPlan(state.getParentGeneration());
     }
     GenerationRecord target = getGeneration(generations, current.getGeneration() - 1);
@@ -152,7 +253,8 @@ public final class RollbackPlanner {
       restoreAvailability(
           editor, key, target.getDeployment(), replaced.wasServed(key, editor), suspended);
     }
-    return restoreRouting(editor, current, target);
+    restoreRouting(editor, current, target);
+    return editor.buildPlan(target.getParentGeneration());
   }
 
   /**
@@ -199,12 +301,11 @@ public final class RollbackPlanner {
     }
   }
 
-  private static Plan restoreRouting(
+  private static void restoreRouting(
       DeploymentEditor editor, Deployment current, GenerationRecord targetRecord) {
     Deployment target = targetRecord.getDeployment();
     current.getStreamTypesList().forEach(type -> restoreStartVersions(editor, type, target));
     editor.setCurrentRelease(target.getCurrentRelease(), target.getProjectionsList());
-    return editor.buildPlan(targetRecord.getParentGeneration());
   }
 
   private static int getLatestStartVersion(Deployment deployment, String streamType) {
@@ -222,11 +323,14 @@ public final class RollbackPlanner {
         .setRampVersion(restored.getRampVersion())
         .setRampPercent(restored.getRampPercent());
     if (restored.getStartVersion() != current.getStartVersion()) {
-      editor.addNote(
-          restored.getStartVersion() == 0
-              ? "No new %s stream can start.".formatted(name)
-              : "New %s streams start on version %d.".formatted(name, restored.getStartVersion()));
+      editor.addNote(describeStartVersion(name, restored.getStartVersion()));
     }
+  }
+
+  private static String describeStartVersion(String streamType, int startVersion) {
+    return startVersion == 0
+        ? "No new %s stream can start.".formatted(streamType)
+        : "New %s streams start on version %d.".formatted(streamType, startVersion);
   }
 
   private static StreamTypeDeployment getStreamTypeOrEmpty(

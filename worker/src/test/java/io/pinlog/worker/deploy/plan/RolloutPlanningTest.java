@@ -22,6 +22,8 @@ import java.util.Optional;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class RolloutPlanningTest {
   private final ReleaseManifest.Builder releaseA = createRelease("A", Map.of(1, "original"));
@@ -188,6 +190,60 @@ class RolloutPlanningTest {
     assertThat(model.formatDeployment()).isEqualTo("1=A 3=G/C start=3 current=G");
     model.reportMismatch(4).completeJobs();
     assertThat(model.formatDeployment()).isEqualTo("1=A start=1 current=A");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true, 1=A start=1", "false, 1=A 3=C start=1"})
+  void mismatchAfterLaterDeployWithdrawsTheVersionAgain(boolean park, String expectedVersions) {
+    ReleaseManifest.Builder fix = createRelease("G", Map.of(3, "fixed"));
+    model.startDeploy(releaseC).completeJobs();
+    model.startRollback(0, park).completeJobs();
+    model
+        .startDeploy(fix, DeployOptions.newBuilder().setTakeover(true).setRampPercent(50))
+        .completeJobs();
+    model.startDeploy(fix).completeJobs();
+
+    model.reportMismatch(5).completeJobs();
+    assertThat(model.formatDeployment()).isEqualTo(expectedVersions + " current=G");
+
+    model.startRollback(0, false).completeJobs();
+    assertThat(model.formatDeployment()).isEqualTo(expectedVersions + " current=A");
+    assertThat(model.getStreamType().getRampVersion()).isZero();
+  }
+
+  @Test
+  void rollbackOfAFixDoesNotResumeTheParkedRelease() {
+    model.startDeploy(releaseC).completeJobs();
+    model.startRollback(0, true).completeJobs();
+    model.startTakeover(createRelease("G", Map.of(3, "fixed"))).completeJobs();
+
+    model.startRollback(0, false).completeJobs();
+
+    assertThat(model.formatDeployment()).isEqualTo("1=A start=1 current=A");
+  }
+
+  @Test
+  void rollbackEndsAShadowThatItsTargetLacks() {
+    model.startTakeover(releaseB).completeJobs();
+    model.startFinalization().completeJobs();
+    model.startTakeover(releaseA).completeJobs();
+
+    model.startRollback(1, false).completeJobs();
+    model.reportMismatch(model.state.getDeployment().getGeneration()).completeJobs();
+
+    assertThat(model.formatDeployment()).isEqualTo("1=A 2=B start=1 current=A");
+    assertThat(model.getStreamType().getVersions(0).getWithdrawnReleasesList())
+        .containsExactly(releaseB.getRelease());
+  }
+
+  @Test
+  void rollbackKeepsAShadowThatItsTargetHas() {
+    model.startTakeover(releaseB).completeJobs();
+    model.startDeploy(createRelease("F", Map.of(4, "fourth"))).completeJobs();
+
+    model.startRollback(0, false).completeJobs();
+
+    assertThat(model.formatDeployment()).isEqualTo("1=B/A 2=B 4=F start=2 current=B");
   }
 
   @Test

@@ -84,6 +84,22 @@ class SchemaCompatibilityTest {
   }
 
   @Test
+  void rollbackReplacesARetiredSupplier() {
+    deployRelease(
+        compileRelease(1, PAID_V2, "", UPCASTER).setRelease(ByteString.copyFromUtf8("A")));
+    deployRelease(compileRelease(2, PAID_V2, "", ""));
+    ReleaseManifest.Builder third = compileRelease(3, PAID_V2, "", UPCASTER);
+    deployRelease(third);
+    model.retireRelease("A", (_, _) -> Optional.empty());
+
+    model.startRollback(0, false).completeJobs();
+
+    assertThat(model.state.getDeployment().getSuppliersList())
+        .extracting(Supplier::getRelease)
+        .containsExactly(third.getRelease());
+  }
+
+  @Test
   void acceptsChangedClassThatIsNoOutput() {
     String statements = "List.of(new Local(1)); context.emitEvent(event);";
     deployRelease(compileRelease(1, "record Local(int before) {}", statements, ""));

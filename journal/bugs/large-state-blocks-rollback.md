@@ -1,0 +1,15 @@
+# One large state refused a rollback and every takeover
+
+Found by a model tester of deploys.
+
+**How it showed.** With one open workflow of 15 MB, `rollback` and `deploy --takeover` failed with `LIMIT_EXCEEDED`.
+
+**Cause.** The preparation stored each snapshot without the size check, and the store's refusal failed the job.
+
+**Fix.** `RuntimeContext` omits a snapshot that the store would refuse, for every caller of a preparation.
+
+**Cost.** The stream replays its history after the handoff, as it does after any restart.
+
+**What failed, and what remains.** The gate still refuses a takeover, never a rollback, if such a stream is not cached and has over 4,096 records.
+
+**Test.** `ShadowTest.preparationPassesWithoutASnapshotThatCannotBeStored`.
