@@ -89,15 +89,12 @@ public final class Suppliers {
             .toList();
   }
 
-  /**
-   * Returns the last generation that changed the rows of a projection, or 0 if none is recorded.
-   */
-  public static long getChangeGeneration(Deployment deployment, String projectionName) {
+  /** Returns the last change of a projection, which has generation 0 if none is recorded. */
+  public static ProjectionChange getProjectionChange(Deployment deployment, String projectionName) {
     return deployment.getProjectionChangesList().stream()
         .filter(change -> change.getName().equals(projectionName))
-        .mapToLong(ProjectionChange::getGeneration)
         .findAny()
-        .orElse(0);
+        .orElse(ProjectionChange.getDefaultInstance());
   }
 
   private static Predicate<Supplier> matchName(SupplierKind kind, String name) {

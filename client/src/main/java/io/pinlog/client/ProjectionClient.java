@@ -1,8 +1,11 @@
 package io.pinlog.client;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.protobuf.ByteString;
 import io.pinlog.api.FanOuts;
 import io.pinlog.api.PinlogException;
+import io.pinlog.api.Protocol;
 import io.pinlog.api.RequestExecutor;
 import io.pinlog.api.Slots;
 import io.pinlog.api.v1.ErrorCode;
@@ -23,6 +26,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.UUID;
@@ -39,6 +43,9 @@ public final class ProjectionClient {
   private static final Comparator<String> KEY_ORDER =
       Comparator.comparing(
           ByteString::copyFromUtf8, ByteString.unsignedLexicographicalComparator());
+
+  /** A request passes this by its last row, or to have two rows. */
+  private static final int TARGET_MERGE_BYTES = 2 * Protocol.MAX_EVENT_BYTES;
 
   private static final int MAX_READ_ATTEMPT_COUNT = 4;
   private static final long MIN_POLL_INTERVAL_MS = 2;
@@ -334,18 +341,43 @@ public final class ProjectionClient {
     if (truncated) {
       view.setNextKey(rowsByKey.lastKey());
     }
-    List<ProjectionRow> rows = rowsByKey.values().stream().flatMap(List::stream).toList();
-    if (rows.size() == rowsByKey.size()) {
-      return CompletableFuture.completedFuture(view.addAllRows(rows).build());
+    return mergeRows(name, pages.get(0), rowsByKey)
+        .thenApply(rows -> view.addAllRows(rows).build());
+  }
+
+  /** Has {@code merger} combine the rows of equal keys, in as many requests as their size needs. */
+  private CompletableFuture<List<ProjectionRow>> mergeRows(
+      String name, ProjectionResponse merger, Map<String, List<ProjectionRow>> rowsByKey) {
+    ProjectionRows.Builder batch = ProjectionRows.newBuilder();
+    long batchBytes = 0;
+    for (List<ProjectionRow> shares : rowsByKey.values()) {
+      int count = 0;
+      while (shares.size() > 1
+          && count < shares.size()
+          && (batchBytes < TARGET_MERGE_BYTES || batch.getRowsCount() < 2)) {
+        batchBytes += shares.get(count).getSerializedSize();
+        batch.addRows(shares.get(count++));
+      }
+      shares.subList(0, count).clear();
+    }
+    if (batch.getRowsCount() == 0) {
+      return CompletableFuture.completedFuture(
+          rowsByKey.values().stream().flatMap(List::stream).toList());
     }
     ProjectionRequest merge =
         ProjectionRequest.newBuilder()
             .setName(name)
-            .setVersion(pages.get(0).getVersion())
-            .setMergeRows(ProjectionRows.newBuilder().addAllRows(rows))
+            .setVersion(merger.getVersion())
+            .setMergeRows(batch)
             .build();
-    return callPartition(pages.get(0).getGroupId(), merge)
-        .thenApply(merged -> view.addAllRows(merged.getRowsList()).build());
+    return callPartition(merger.getGroupId(), merge)
+        .thenCompose(
+            merged -> {
+              for (ProjectionRow row : merged.getRowsList()) {
+                requireNonNull(rowsByKey.get(row.getKey())).add(0, row);
+              }
+              return mergeRows(name, merger, rowsByKey);
+            });
   }
 
   private CompletableFuture<ProjectionResponse> callPartition(

@@ -18,9 +18,11 @@ import io.pinlog.api.v1.SubscriptionCursor;
 import io.pinlog.client.internal.Partitions;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.PriorityQueue;
 import java.util.Queue;
+import java.util.Random;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
@@ -133,6 +135,15 @@ public final class Subscription {
    */
   public void setSingleRound(int recordCount) {
     singleRoundRecordCount = Math.max(MIN_PAGE_RECORD_COUNT, recordCount / partitions.size());
+    // The caller may stop before the round ends, so each checkpoint gives another order.
+    List<Partition> order = new ArrayList<>(partitions);
+    Collections.shuffle(order, new Random(getCheckpoint().toByteString().hashCode()));
+    long dueNanos = System.nanoTime();
+    idlePartitions.clear();
+    for (Partition partition : order) {
+      partition.nextReadNanos = dueNanos--;
+      idlePartitions.add(partition);
+    }
   }
 
   /** Returns whether each partition is caught up, or has returned its records of a single round. */

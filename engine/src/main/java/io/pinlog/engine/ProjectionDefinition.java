@@ -46,6 +46,9 @@ import org.jspecify.annotations.Nullable;
 
 /** A projection, as one release implements it. Thread-safe. */
 public final class ProjectionDefinition {
+  /** Fits the longest stream ID with a prefix, and the store's key limit in UTF-8. */
+  private static final int MAX_ROW_KEY_LENGTH = 2 * Protocol.MAX_KEY_LENGTH;
+
   private final ByteString releaseId;
   private final Codecs codecs;
   private final ProjectionManifest manifest;
@@ -359,10 +362,10 @@ public final class ProjectionDefinition {
     }
 
     private static String checkKey(String key) {
-      if (key.length() > Protocol.MAX_KEY_LENGTH) {
+      if (key.length() > MAX_ROW_KEY_LENGTH) {
         throw new IllegalArgumentException(
             "Expected a row key of at most %s characters, found %s"
-                .formatted(Protocol.MAX_KEY_LENGTH, key.length()));
+                .formatted(MAX_ROW_KEY_LENGTH, key.length()));
       }
       return key;
     }

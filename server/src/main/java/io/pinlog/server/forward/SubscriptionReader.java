@@ -66,13 +66,13 @@ public final class SubscriptionReader implements AutoCloseable {
 
   /** Returns the next changes. Once caught up, waits at most {@code idleTimeout} for one. */
   public SubscriptionPage readPage(Duration idleTimeout) {
-    return fillPage(idleTimeout, TARGET_PAGE_BYTES);
+    return fillPage(idleTimeout, /* isSinglePage= */ false);
   }
 
   /** Like {@link #readPage}, for a caller that reads no further page. */
   public SubscriptionPage readSinglePage(Duration idleTimeout) {
     subscription.setSingleRound(SINGLE_PAGE_RECORD_COUNT);
-    return fillPage(idleTimeout, SINGLE_PAGE_BYTES);
+    return fillPage(idleTimeout, /* isSinglePage= */ true);
   }
 
   /** Frees the budget that a stalled client holds. The next page reads those changes again. */
@@ -86,7 +86,8 @@ public final class SubscriptionReader implements AutoCloseable {
     }
   }
 
-  private SubscriptionPage fillPage(Duration idleTimeout, int targetBytes) {
+  private SubscriptionPage fillPage(Duration idleTimeout, boolean isSinglePage) {
+    int targetBytes = isSinglePage ? SINGLE_PAGE_BYTES : TARGET_PAGE_BYTES;
     hasPolled = true;
     SubscriptionPage.Builder page = SubscriptionPage.newBuilder();
     long startNanos = System.nanoTime();
@@ -109,7 +110,8 @@ public final class SubscriptionReader implements AutoCloseable {
       }
     } catch (PinlogException e) {
       // Polled changes must be delivered. If the failure persists, the next call reports it.
-      if (pageBytes == 0) {
+      // A single page has no next call, and its caller still has the checkpoint before it.
+      if (pageBytes == 0 || (isSinglePage && !e.isRetryable())) {
         throw e;
       }
     } catch (InterruptedException e) {

@@ -20,6 +20,7 @@ import io.pinlog.client.internal.MetadataClient;
 import io.pinlog.engine.SqlStatement;
 import io.pinlog.worker.extension.WorkerContext;
 import io.pinlog.worker.ownership.OwnedApplication;
+import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
@@ -38,6 +39,10 @@ final class JdbcProjectionRunner extends ProjectionRunner {
   /** Bounds the log entries that the next owner scans to check an idle projection's history. */
   private static final int MAX_UNREPORTED_ENTRY_COUNT = 10_000;
 
+  /** How long status requests wait for the first checkpoint, before they report without it. */
+  private static final Duration LOAD_TIMEOUT = Duration.ofSeconds(5);
+
+  private final long startNanos = context.getEnvironment().getNanoTime();
   private final JdbcCatalog catalog;
   private final JdbcProjectorClient projector;
   private final Supplier<String> clusterId = Suppliers.memoize(this::readClusterId);
@@ -67,8 +72,7 @@ final class JdbcProjectionRunner extends ProjectionRunner {
     projector =
         new JdbcProjectorClient(
             context, ownership.deployment().getApplication(), manifest.getName());
-    reportedWatermark =
-        new ReportedWatermark(store, context.getOwner(), ownership, manifest.getName());
+    reportedWatermark = new ReportedWatermark(store, context, ownership, manifest.getName());
     loop.start();
   }
 
@@ -96,10 +100,10 @@ final class JdbcProjectionRunner extends ProjectionRunner {
     ProjectionBuild scanned = reportedBuild;
     OptionalLong reported = reportedWatermark.readWatermark();
     ProjectionCheckpoint current = builds;
-    if (!current.hasLive() && loop.getLastError().isEmpty()) {
-      throw new PinlogException(
-          ErrorCode.UNAVAILABLE,
-          "Projection " + manifest.getName() + " has not read its checkpoint yet");
+    boolean isLoading = !current.hasLive() && loop.getLastError().isEmpty();
+    String loadingMessage = "Projection " + manifest.getName() + " has not read its checkpoint yet";
+    if (isLoading && context.getEnvironment().getNanoTime() - startNanos < LOAD_TIMEOUT.toNanos()) {
+      throw new PinlogException(ErrorCode.UNAVAILABLE, loadingMessage);
     }
     checkOwnership();
     // Without a checkpoint, the lag has no tighter bound.
@@ -119,7 +123,13 @@ final class JdbcProjectionRunner extends ProjectionRunner {
                       .setHighIndex(watermark))
               .build();
     }
-    return describeProgress(current, live, scanned == null ? live : scanned)
+    ProjectionResponse.Builder response =
+        describeProgress(current, live, scanned == null ? live : scanned);
+    if (isLoading) {
+      response.setError(
+          loadingMessage + ": database " + manifest.getJdbcSecret() + " does not answer");
+    }
+    return response
         .setRebuilding(current.hasPending() || !matchesManifest(current.getLive()))
         .setSqlSchema(catalog.getLiveSchema())
         .build();
@@ -254,7 +264,7 @@ final class JdbcProjectionRunner extends ProjectionRunner {
     ProjectionBuild.Builder next = adoptRelease(stored).toBuilder();
     Page page = readPage(next, pending, MAX_PAGE_RECORD_COUNT);
     if (stored.getBuildId() == builds.getPending().getBuildId()) {
-      checkPendingBuild(next);
+      checkPendingPage(builds, next, page);
     } else if (page.changes().stream().anyMatch(ProjectionRunner::isDeletion)
         && stored.getCursor().getLowIndex() < reportedWatermark.readWatermark().orElse(0)) {
       // The database has lost commits, on which the deletion may have relied.

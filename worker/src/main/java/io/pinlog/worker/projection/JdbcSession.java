@@ -7,6 +7,7 @@ import io.pinlog.api.PinlogException;
 import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.engine.SqlStatement;
 import io.pinlog.worker.environment.NodeSecrets;
+import java.net.SocketTimeoutException;
 import java.sql.Connection;
 import java.sql.Driver;
 import java.sql.DriverManager;
@@ -60,6 +61,9 @@ final class JdbcSession implements AutoCloseable {
   private final ReentrantLock lock = new ReentrantLock(true);
   private volatile @Nullable Connection connection;
   private volatile boolean closed;
+
+  /** The socket timeout covers a whole pipeline, so slow statements lower this. Guarded by lock. */
+  private int pipelineStatementCount = PIPELINE_STATEMENT_COUNT;
 
   JdbcSession(String secretName) {
     this.secretName = secretName;
@@ -151,7 +155,7 @@ final class JdbcSession implements AutoCloseable {
     executeSql(
         "SET LOCAL TIME ZONE 'UTC'; SET LOCAL search_path = " + schema + "; SAVEPOINT projector");
     try {
-      for (List<SqlStatement> pipeline : Lists.partition(statements, PIPELINE_STATEMENT_COUNT)) {
+      for (List<SqlStatement> pipeline : Lists.partition(statements, pipelineStatementCount)) {
         List<@Nullable Object> parameters = new ArrayList<>();
         pipeline.forEach(statement -> parameters.addAll(statement.parameters()));
         executeSql(
@@ -159,6 +163,9 @@ final class JdbcSession implements AutoCloseable {
             parameters);
       }
     } catch (SQLException pipelineError) {
+      if (pipelineError.getCause() instanceof SocketTimeoutException) {
+        pipelineStatementCount = 1;
+      }
       // The error does not identify the statement, so they execute again one at a time.
       try {
         executeSql("ROLLBACK TO projector");

@@ -182,8 +182,19 @@ abstract class ProjectionRunner implements AutoCloseable {
     checkPendingBuild(build.setOmitsDeletedStreams(page.getCursor().getDeletionIndex() > 0));
   }
 
+  /** Checks {@code pending}, which has read {@code page} since it was stored in {@code builds}. */
+  void checkPendingPage(ProjectionCheckpoint builds, ProjectionBuild.Builder pending, Page page) {
+    // A deletion waits until the build has caught up, unless its check preceded the build's start.
+    boolean wasReady = pending.getHasCaughtUp() || isPendingReady(builds);
+    if (!wasReady && page.changes().stream().anyMatch(ProjectionRunner::isDeletion)) {
+      pending.setOmitsDeletedStreams(true);
+    }
+    pending.setHasCaughtUp(wasReady || hasCaughtUp(pending.build(), builds.getLive().getCursor()));
+    checkPendingBuild(pending);
+  }
+
   /** The live rows are the only copy of what deleted streams contributed. */
-  void checkPendingBuild(ProjectionBuildOrBuilder pending) {
+  private void checkPendingBuild(ProjectionBuildOrBuilder pending) {
     if (isIncomplete(pending)) {
       throw new PinlogException(
           ErrorCode.LOGIC_FAILED,
@@ -316,7 +327,8 @@ abstract class ProjectionRunner implements AutoCloseable {
   boolean isWithdrawn(ProjectionBuild build) {
     return build.getGeneration() > 0
         && build.getGeneration()
-            < Suppliers.getChangeGeneration(ownership.deployment(), manifest.getName())
+            < Suppliers.getProjectionChange(ownership.deployment(), manifest.getName())
+                .getGeneration()
         && !build.getRelease().equals(getProjectorRelease());
   }
 

@@ -22,6 +22,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import java.util.stream.Collectors;
 
 /**
@@ -52,11 +54,13 @@ final class ProjectionTables {
 
   /** Returns every projection of the application that has ever had rows in the partition. */
   static List<String> listRegisteredNames(StoreClient store, OwnedApplication ownership) {
-    return readEntries(
-            store, ownership, ReadValuesRequest.newBuilder().setTable(getRegistryTable(ownership)))
-        .stream()
-        .map(entry -> entry.getKey().toStringUtf8())
-        .toList();
+    List<String> names = new ArrayList<>();
+    readEntries(
+        store,
+        ownership,
+        ReadValuesRequest.newBuilder().setTable(getRegistryTable(ownership)),
+        entry -> names.add(entry.getKey().toStringUtf8()));
+    return names;
   }
 
   /** Records the name, so that the rows can be found once the projection is no longer deployed. */
@@ -116,12 +120,17 @@ final class ProjectionTables {
 
   /** Returns the rows that exist among {@code keys}, which must not be empty. */
   Map<String, ByteString> readRows(long buildId, Collection<String> keys) {
+    Map<String, ByteString> rows = new HashMap<>();
+    readRows(buildId, keys, rows::put);
+    return rows;
+  }
+
+  /** Like {@link #readRows(long, Collection)}, but holds only one page of the rows at a time. */
+  void readRows(long buildId, Collection<String> keys, BiConsumer<String, ByteString> visitor) {
     ReadValuesRequest.Builder request = ReadValuesRequest.newBuilder().setTable(table);
     keys.forEach(key -> request.addKeys(createEntry(buildId, key)));
-    Map<String, ByteString> rows = new HashMap<>();
-    readEntries(store, ownership, request)
-        .forEach(entry -> rows.put(decodeRowKey(entry), entry.getValue()));
-    return rows;
+    readEntries(
+        store, ownership, request, entry -> visitor.accept(decodeRowKey(entry), entry.getValue()));
   }
 
   RowPage listRows(long buildId, ListRowsRequest request) {
@@ -184,15 +193,16 @@ final class ProjectionTables {
         .setTable(tableName);
   }
 
-  private static List<KeyValue> readEntries(
-      StoreClient store, OwnedApplication ownership, ReadValuesRequest.Builder request) {
-    List<KeyValue> entries = new ArrayList<>();
+  private static void readEntries(
+      StoreClient store,
+      OwnedApplication ownership,
+      ReadValuesRequest.Builder request,
+      Consumer<KeyValue> visitor) {
     do {
       ReadValuesResponse page = await(store.readValues(ownership.groupId(), request.build()));
-      entries.addAll(page.getEntriesList());
+      page.getEntriesList().forEach(visitor);
       request.setCursor(page.getCursor());
     } while (!request.getCursor().isEmpty());
-    return entries;
   }
 
   private static String getRegistryTable(OwnedApplication ownership) {

@@ -4,11 +4,16 @@ import static io.pinlog.client.Futures.await;
 
 import com.google.common.primitives.Longs;
 import com.google.protobuf.ByteString;
+import io.pinlog.api.Slots;
+import io.pinlog.api.v1.GroupInfo;
 import io.pinlog.api.v1.KeyValue;
 import io.pinlog.api.v1.ReadValuesRequest;
 import io.pinlog.api.v1.WriteValuesRequest;
+import io.pinlog.client.ClusterClient;
 import io.pinlog.client.StoreClient;
+import io.pinlog.worker.extension.WorkerContext;
 import io.pinlog.worker.ownership.OwnedApplication;
+import java.util.List;
 import java.util.OptionalLong;
 
 /**
@@ -19,38 +24,69 @@ final class ReportedWatermark {
   private static final String TABLE = "projection-watermarks";
 
   private final StoreClient store;
-  private final String owner;
+  private final WorkerContext context;
   private final OwnedApplication ownership;
-  private final KeyValue key;
+  private final String name;
 
-  ReportedWatermark(StoreClient store, String owner, OwnedApplication ownership, String name) {
+  ReportedWatermark(
+      StoreClient store, WorkerContext context, OwnedApplication ownership, String name) {
     this.store = store;
-    this.owner = owner;
+    this.context = context;
     this.ownership = ownership;
-    key =
-        KeyValue.newBuilder()
-            .setSlot(ownership.slots().getStart())
-            .setKey(ByteString.copyFromUtf8(name))
-            .build();
+    this.name = name;
   }
 
+  /** The new half of a split has the last watermark that an ancestor reported for all its slots. */
   OptionalLong readWatermark() {
+    int firstSlot = ownership.slots().getStart();
+    OptionalLong watermark = readEntry(store, ownership.groupId(), createKey(firstSlot, name));
+    if (watermark.isPresent() || firstSlot == 0) {
+      return watermark;
+    }
+    List<GroupInfo> partitions = await(new ClusterClient(context.getExecutor()).listPartitions());
+    StoreClient clusterStore = new StoreClient(context.getExecutor());
+    for (int slotCount = 2 * Slots.countSlots(ownership.slots());
+        slotCount <= Slots.COUNT && watermark.isEmpty();
+        slotCount *= 2) {
+      int start = firstSlot - firstSlot % slotCount;
+      for (GroupInfo partition : partitions) {
+        if (partition.getSlots().getStart() == start) {
+          watermark =
+              readEntry(clusterStore, partition.getGroupId(), createRangeKey(start, slotCount));
+        }
+      }
+    }
+    return watermark;
+  }
+
+  private KeyValue.Builder createRangeKey(int firstSlot, int slotCount) {
+    return createKey(firstSlot, name + "/" + slotCount);
+  }
+
+  private static KeyValue.Builder createKey(int slot, String key) {
+    return KeyValue.newBuilder().setSlot(slot).setKey(ByteString.copyFromUtf8(key));
+  }
+
+  private static OptionalLong readEntry(StoreClient store, int groupId, KeyValue.Builder key) {
     ReadValuesRequest request = ReadValuesRequest.newBuilder().setTable(TABLE).addKeys(key).build();
-    return await(store.readValues(ownership.groupId(), request)).getEntriesList().stream()
+    return await(store.readValues(groupId, request)).getEntriesList().stream()
         .mapToLong(entry -> Longs.fromByteArray(entry.getValue().toByteArray()))
         .findFirst();
   }
 
   void writeWatermark(long watermark) {
+    int firstSlot = ownership.slots().getStart();
+    ByteString value = ByteString.copyFrom(Longs.toByteArray(watermark));
     await(
         store.writeValues(
             ownership.groupId(),
             WriteValuesRequest.newBuilder()
                 .setApplication(ownership.deployment().getApplication())
-                .setOwner(owner)
+                .setOwner(context.getOwner())
                 .setTable(TABLE)
+                .addEntries(createKey(firstSlot, name).setValue(value))
                 .addEntries(
-                    key.toBuilder().setValue(ByteString.copyFrom(Longs.toByteArray(watermark))))
+                    createRangeKey(firstSlot, Slots.countSlots(ownership.slots())).setValue(value))
                 .build()));
   }
 }

@@ -14,8 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.function.Function;
-import java.util.stream.Collectors;
+import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,6 +24,22 @@ import org.jspecify.annotations.Nullable;
  * loaded reads as absent; the record's result is then discarded, and it runs again with that row.
  */
 final class RowBatch {
+  private static final int TARGET_COMMIT_BYTES = 1 << 20;
+  private static final int MAX_READ_BYTES = 8 << 20;
+
+  /** Approximates the memory that a key needs besides its characters. */
+  private static final int KEY_OVERHEAD_BYTES = 64;
+
+  /** The page has several records, and reads or changes too many bytes. */
+  static final class PageSizeException extends RuntimeException {
+    private static final long serialVersionUID = 1;
+  }
+
+  /** Passes the stored rows among {@code keys} to {@code visitor}, as they arrive. */
+  interface RowReader {
+    void readRows(Set<String> keys, BiConsumer<String, ByteString> visitor);
+  }
+
   /** One execution of one record. An empty value is an absent or deleted row. */
   private final class Attempt implements RowStore {
     final Set<String> missingKeys = new HashSet<>();
@@ -55,29 +70,68 @@ final class RowBatch {
   private final WorkerContext context;
   private final Map<String, Optional<ByteString>> loadedRows = new HashMap<>();
   private final Map<String, Optional<ByteString>> changedRows = new HashMap<>();
+  private final List<ProjectionStep> steps;
+  private final RowReader reader;
+  private long readBytes;
+  private long changedBytes;
 
-  RowBatch(WorkerContext context) {
+  RowBatch(WorkerContext context, List<ProjectionStep> steps, RowReader reader) {
     this.context = context;
+    this.steps = steps;
+    this.reader = reader;
   }
 
-  /** Returns the changed rows, where an empty value is a deletion. */
-  Map<String, Optional<ByteString>> applySteps(
-      List<ProjectionStep> steps, Function<Set<String>, Map<String, ByteString>> readRows) {
+  /**
+   * Returns the changed rows, where an empty value is a deletion.
+   *
+   * @throws PageSizeException as soon as a limit is passed, so that no page exhausts the heap
+   */
+  Map<String, Optional<ByteString>> applySteps() {
     // A first pass finds most keys, so that they take one round trip instead of one each.
-    loadRows(
-        steps.stream()
-            .flatMap(step -> runAttempt(step).missingKeys.stream())
-            .collect(Collectors.toSet()),
-        readRows);
+    Set<String> keys = new HashSet<>();
+    steps.forEach(step -> addKeys(runAttempt(step), keys));
+    loadRows(keys);
     for (ProjectionStep step : steps) {
       Attempt attempt = runAttempt(step);
       while (!attempt.missingKeys.isEmpty()) {
-        loadRows(attempt.missingKeys, readRows);
+        keys.clear();
+        addKeys(attempt, keys);
+        loadRows(keys);
         attempt = runAttempt(step);
       }
-      changedRows.putAll(attempt.writtenRows);
+      attempt.writtenRows.forEach(this::changeRow);
+      checkSize();
     }
     return changedRows;
+  }
+
+  /** Returns whether a page of twice the size would probably fit. */
+  boolean isSmall() {
+    return changedBytes < TARGET_COMMIT_BYTES / 2 && readBytes < MAX_READ_BYTES / 2;
+  }
+
+  private void addKeys(Attempt attempt, Set<String> keys) {
+    for (String key : attempt.missingKeys) {
+      if (keys.add(key)) {
+        readBytes += key.length() + KEY_OVERHEAD_BYTES;
+      }
+    }
+    checkSize();
+  }
+
+  private void changeRow(String key, Optional<ByteString> row) {
+    Optional<ByteString> previous = changedRows.put(key, row);
+    changedBytes += getSize(row) + (previous == null ? key.length() : -getSize(previous));
+  }
+
+  private static int getSize(Optional<ByteString> row) {
+    return row.map(ByteString::size).orElse(0);
+  }
+
+  private void checkSize() {
+    if (steps.size() > 1 && (changedBytes > TARGET_COMMIT_BYTES || readBytes > MAX_READ_BYTES)) {
+      throw new PageSizeException();
+    }
   }
 
   private Attempt runAttempt(ProjectionStep step) {
@@ -96,10 +150,16 @@ final class RowBatch {
     }
   }
 
-  private void loadRows(Set<String> keys, Function<Set<String>, Map<String, ByteString>> readRows) {
+  private void loadRows(Set<String> keys) {
     if (!keys.isEmpty()) {
-      Map<String, ByteString> rows = readRows.apply(keys);
-      keys.forEach(key -> loadedRows.put(key, Optional.ofNullable(rows.get(key))));
+      keys.forEach(key -> loadedRows.put(key, Optional.empty()));
+      reader.readRows(
+          keys,
+          (key, row) -> {
+            loadedRows.put(key, Optional.of(row));
+            readBytes += row.size();
+            checkSize();
+          });
     }
   }
 

@@ -46,8 +46,6 @@ import org.jspecify.annotations.Nullable;
  * Reads use only the stored checkpoint and write nothing, so they work on full disks.
  */
 final class RowProjectionRunner extends ProjectionRunner {
-  private static final int TARGET_COMMIT_BYTES = 1 << 20;
-
   /** Each has its own interval: the inherited rows may be needed until the switch. */
   private enum Poll {
     SWITCH,
@@ -300,7 +298,7 @@ final class RowProjectionRunner extends ProjectionRunner {
     List<StreamChange> changes = page.changes();
     long buildId = build.getBuildId();
     if (buildId == checkpoint.getPending().getBuildId()) {
-      checkPendingBuild(build);
+      checkPendingPage(checkpoint, build, page);
     }
     if (changes.isEmpty() && page.isLast() && caughtUpBuildIds.contains(buildId)) {
       ProjectionCheckpoint stored = requireNonNull(storedCheckpoint);
@@ -310,20 +308,20 @@ final class RowProjectionRunner extends ProjectionRunner {
               stored.getLive(), checkpoint.getLive(), stored.getPending(), checkpoint.getPending());
       return;
     }
-    Map<String, Optional<ByteString>> rows =
-        new RowBatch(context)
-            .applySteps(
-                createSteps(build.build(), changes), keys -> tables.readRows(buildId, keys));
-    long rowBytes =
-        rows.entrySet().stream()
-            .mapToLong(
-                row -> row.getKey().length() + row.getValue().map(ByteString::size).orElse(0))
-            .sum();
-    if (rowBytes > TARGET_COMMIT_BYTES && changes.size() > 1) {
+    RowBatch batch =
+        new RowBatch(
+            context,
+            createSteps(build.build(), changes),
+            (keys, visitor) -> tables.readRows(buildId, keys, visitor));
+    Map<String, Optional<ByteString>> rows;
+    try {
+      rows = batch.applySteps();
+    } catch (RowBatch.PageSizeException _) {
       pageRecordCount = changes.size() / 2;
-      applyPage(selectBuild, pending);
+      loop.wakeUp();
       return;
-    } else if (rowBytes < TARGET_COMMIT_BYTES / 2) {
+    }
+    if (batch.isSmall()) {
       pageRecordCount = Math.min(2 * pageRecordCount, MAX_PAGE_RECORD_COUNT);
     }
     commitRows(next, buildId, rows);

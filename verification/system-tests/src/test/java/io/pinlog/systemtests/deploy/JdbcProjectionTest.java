@@ -152,6 +152,25 @@ class JdbcProjectionTest {
   }
 
   @Test
+  void newHalfKeepsTheWatermarkWhileTheDatabaseIsUnreachable() throws IOException {
+    selectApplication("inherited");
+    deployLedger(1, "reports", "?");
+    sendAndAwait("a", 1);
+    int groupId = findGroupId("inherited/a");
+    long watermark = await(projections.getPartitionStatus("inherited", groupId)).getWatermark();
+    deployLedger(1, "absent", "?");
+
+    int childId = CLUSTER.splitPartition(groupId);
+    waitUntil(
+        () ->
+            getStatus().getPartitionsList().stream()
+                .anyMatch(page -> page.getGroupId() == childId));
+    assertThat(await(projections.getPartitionStatus("inherited", childId)).getWatermark())
+        .isPositive()
+        .isGreaterThanOrEqualTo(watermark);
+  }
+
+  @Test
   void newVersionBuildsBesideTheLiveSchema() throws IOException {
     selectApplication("versions");
     deployLedger(1, "reports", "?");

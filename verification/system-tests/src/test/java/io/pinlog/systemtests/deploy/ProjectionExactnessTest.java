@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
+import io.pinlog.api.PinlogException;
+import io.pinlog.api.Protocol;
 import io.pinlog.api.v1.DeployOptions;
 import io.pinlog.api.v1.Payload;
 import io.pinlog.api.v1.ProjectionResponse;
@@ -20,6 +22,8 @@ import io.pinlog.systemtests.ClusterExtension;
 import io.pinlog.testkit.ReleaseCompiler;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -40,6 +44,9 @@ import org.junit.jupiter.params.provider.ValueSource;
 class ProjectionExactnessTest {
   @AutoClose private static final LocalPostgres POSTGRES = startPostgres();
 
+  /** Completes TCP handshakes, and never reads. */
+  @AutoClose private static final ServerSocket SILENT_SERVER = openServerSocket();
+
   @RegisterExtension
   static final ClusterExtension CLUSTER =
       new ClusterExtension(
@@ -49,7 +56,14 @@ class ProjectionExactnessTest {
                   .setPartitionCount(1)
                   .putEnvironmentVariable(
                       "PINLOG_SECRET_REPORTS",
-                      POSTGRES.getJdbcUrl() + "?user=" + LocalPostgres.USER));
+                      POSTGRES.getJdbcUrl() + "?user=" + LocalPostgres.USER)
+                  .putEnvironmentVariable(
+                      "PINLOG_SECRET_BRIEF",
+                      POSTGRES.getJdbcUrl() + "?socketTimeout=2&user=" + LocalPostgres.USER)
+                  .putEnvironmentVariable(
+                      "PINLOG_SECRET_SILENT",
+                      "jdbc:postgresql://127.0.0.1:%d/db?sslmode=disable&socketTimeout=600"
+                          .formatted(SILENT_SERVER.getLocalPort())));
 
   private static final Duration TIMEOUT = Duration.ofSeconds(60);
 
@@ -267,6 +281,71 @@ class ProjectionExactnessTest {
     waitForStatus(status -> status.getError().contains("incomplete"));
   }
 
+  @Test
+  void deletionWaitsUntilTheProjectionHasAppliedTheStream() throws IOException {
+    name = "erased";
+    deployRelease(formatScalingRelease(true, 1, "1 / 0"));
+    sendPayment("closed", LAST_AMOUNT);
+    RetentionClient shortTimeoutClient =
+        new RetentionClient(CLUSTER.getClient().withTimeout(Duration.ofSeconds(2)));
+    assertThatThrownBy(() -> await(shortTimeoutClient.deleteWorkflow(name + "/closed")))
+        .isInstanceOf(PinlogException.class);
+
+    deployRelease(formatScalingRelease(true, 1, "1"));
+    await(retention.deleteWorkflow(name + "/closed"));
+    assertThat(readTotal()).isEqualTo(LAST_AMOUNT);
+  }
+
+  @Test
+  void pageWhoseKeysExceedARequestIsDivided() throws IOException {
+    name = "wide";
+    String logic = formatLogic(1, "", "");
+    deployRelease(logic);
+    int paymentCount = 100;
+    IntStream.range(0, paymentCount).forEach(_ -> sendPayment("a", 1));
+
+    String lookups =
+        """
+        for (int index = 0; index < 400; index++) {
+          rows.findRow("x".repeat(1000) + record.position() + "/" + index);
+        }
+        """;
+    deployRelease(logic + formatProjector(1, "", "Pay", lookups + ADD_AMOUNT));
+    assertThat(readTotal()).isEqualTo(paymentCount);
+  }
+
+  @Test
+  void longestStreamIdIsAValidRowKey() throws IOException {
+    name = "longest";
+    String put = "rows.putRow(record.streamId(), 1L);";
+    deployRelease(formatLogic(1, "", "") + formatProjector(1, "", "Pay", put + ADD_AMOUNT));
+    sendPayment("\u20ac".repeat(Protocol.MAX_KEY_LENGTH), 1);
+    assertThat(readTotal()).isEqualTo(1);
+  }
+
+  @Test
+  void statementsThatTogetherExceedTheSocketTimeoutCommit() throws IOException {
+    name = "slow";
+    String inserts =
+        """
+        for (int index = 0; index < 15; index++) {
+          sql.addStatement("INSERT INTO payments SELECT 1 FROM pg_sleep(0.2)");
+        }
+        """;
+    deployRelease(
+        formatLogic(1, "", "") + formatSqlProjector(1, "int", inserts).replace("reports", "brief"));
+    sendPayment("a", 1);
+    assertThat(readTotal()).isEqualTo(15);
+  }
+
+  @Test
+  void statusIsAvailableWhileTheDatabaseDoesNotAnswer() throws IOException {
+    name = "silent";
+    deployRelease(
+        formatLogic(1, "", "") + formatSqlProjector(1, "int", "").replace("reports", "silent"));
+    waitForStatus(status -> status.getError().contains("does not answer"));
+  }
+
   private String formatLogic(int version, String classes, String statements) {
     return """
         import io.pinlog.sdk.*;
@@ -382,6 +461,14 @@ class ProjectionExactnessTest {
             TIMEOUT);
     assertThat(isReached).as(status::toString).isTrue();
     return status.build();
+  }
+
+  private static ServerSocket openServerSocket() {
+    try {
+      return new ServerSocket(0, 50, InetAddress.getLoopbackAddress());
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   private static LocalPostgres startPostgres() {

@@ -5,6 +5,7 @@ import io.pinlog.api.Deployments;
 import io.pinlog.api.Suppliers;
 import io.pinlog.api.v1.Deployment;
 import io.pinlog.api.v1.EffectManifest;
+import io.pinlog.api.v1.ProjectionChange;
 import io.pinlog.api.v1.ProjectionManifest;
 import io.pinlog.api.v1.ProjectorManifest;
 import io.pinlog.api.v1.ReleaseManifest;
@@ -190,13 +191,23 @@ final class SupplierPlanner {
 
   /** A version number can be used again, so it does not tell a withdrawn build from a new one. */
   private void recordChange(ProjectionManifest projection) {
-    long generation =
-        previous.getProjectionsList().stream()
-                .anyMatch(other -> Deployments.haveSameRows(other, projection))
-            ? Suppliers.getChangeGeneration(previous, projection.getName())
-            : previous.getGeneration() + 1;
-    if (generation > 1) {
-      next.addProjectionChangesBuilder().setName(projection.getName()).setGeneration(generation);
+    ProjectionChange change = Suppliers.getProjectionChange(previous, projection.getName());
+    if (previous.getProjectionsList().stream()
+        .noneMatch(other -> Deployments.haveSameRows(other, projection))) {
+      Set<String> earlierTypes = new LinkedHashSet<>(change.getEarlierStreamTypesList());
+      previous.getProjectionsList().stream()
+          .filter(other -> other.getName().equals(projection.getName()))
+          .forEach(other -> earlierTypes.add(other.getStreamType()));
+      earlierTypes.remove(projection.getStreamType());
+      change =
+          ProjectionChange.newBuilder()
+              .setName(projection.getName())
+              .setGeneration(previous.getGeneration() + 1)
+              .addAllEarlierStreamTypes(earlierTypes)
+              .build();
+    }
+    if (change.getGeneration() > 1) {
+      next.addProjectionChanges(change);
     }
   }
 

@@ -1,0 +1,102 @@
+package io.pinlog.server.forward;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.pinlog.api.PinlogException;
+import io.pinlog.api.Slots;
+import io.pinlog.api.v1.ErrorCode;
+import io.pinlog.api.v1.Request;
+import io.pinlog.api.v1.Response;
+import io.pinlog.api.v1.SubscribeRequest;
+import io.pinlog.api.v1.SubscriptionCursor;
+import io.pinlog.api.v1.SubscriptionPage;
+import io.pinlog.client.Subscription;
+import io.pinlog.server.limits.MemoryBudget;
+import io.pinlog.server.limits.RequestBudgets;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+
+/** Every page of an HTTP subscriber comes from a new subscription. */
+class SubscriptionReaderTest {
+  private final List<Integer> readPartitions = new ArrayList<>();
+  private int partitionCount;
+  private int failingReadNumber;
+
+  @Test
+  void pagesThatEndEarlyReachEveryPartition() throws InterruptedException {
+    partitionCount = 128;
+    Set<Integer> reachedPartitions = new HashSet<>();
+    Subscription subscription = Subscription.open(this::executeRequest, List.of());
+    for (int pageCount = 0; pageCount < 40; pageCount++) {
+      readPartitions.clear();
+      subscription.setSingleRound(1000);
+      assertThat(subscription.pollChanges(Duration.ZERO)).isNotEmpty();
+      reachedPartitions.addAll(readPartitions);
+      subscription = Subscription.resume(this::executeRequest, subscription.getCheckpoint());
+    }
+    assertThat(reachedPartitions).hasSize(partitionCount);
+  }
+
+  @Test
+  void changesOfOnePartitionDoNotHideTheErrorOfAnother() {
+    partitionCount = 2;
+    failingReadNumber = 2;
+    // A page also ends 200 ms after its start, so a slow machine may return the changes alone.
+    assertThatThrownBy(
+            () -> {
+              for (int pageCount = 0; pageCount < 100; pageCount++) {
+                assertThat(readSinglePage().getChangesList()).isNotEmpty();
+              }
+            })
+        .hasMessage("missed deletions");
+  }
+
+  private SubscriptionPage readSinglePage() {
+    readPartitions.clear();
+    MemoryBudget budget = new MemoryBudget(64 << 20);
+    try (SubscriptionReader reader =
+        new SubscriptionReader(
+            this::executeRequest,
+            budget,
+            new RequestBudgets(budget, budget),
+            SubscribeRequest.getDefaultInstance())) {
+      return reader.readSinglePage(Duration.ZERO);
+    }
+  }
+
+  /** Every partition always has another record. */
+  private CompletableFuture<Response> executeRequest(Request request) {
+    int slotCount = Slots.COUNT / partitionCount;
+    Response.Builder response = Response.newBuilder();
+    if (request.hasCluster()) {
+      for (int index = 0; index < partitionCount; index++) {
+        response
+            .getClusterBuilder()
+            .getClusterMapBuilder()
+            .addGroupsBuilder()
+            .setGroupId(index + 1)
+            .setSlots(Slots.createRange(index * slotCount, (index + 1) * slotCount));
+      }
+      return CompletableFuture.completedFuture(response.build());
+    }
+    SubscriptionCursor cursor = request.getStoreQuery().getReadChanges().getCursor();
+    readPartitions.add(cursor.getSlots().getStart() / slotCount);
+    if (readPartitions.size() == failingReadNumber) {
+      return CompletableFuture.failedFuture(
+          new PinlogException(ErrorCode.INVALID_ARGUMENT, "missed deletions"));
+    }
+    response
+        .getStoreBuilder()
+        .getReadChangesBuilder()
+        .setCursor(cursor.toBuilder().setLowIndex(cursor.getLowIndex() + 1))
+        .addChangesBuilder()
+        .setStreamId("order/a");
+    return CompletableFuture.completedFuture(response.build());
+  }
+}
