@@ -31,6 +31,7 @@ import io.pinlog.engine.check.SchemaKey;
 import io.pinlog.engine.check.Shapes;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.BiPredicate;
 
@@ -229,20 +230,42 @@ public final class PlanChecker {
   private void checkProjections(Deployment next) {
     for (ProjectionManifest projection : current.getProjectionsList()) {
       String name = projection.getName();
-      if (next.getProjectionsList().stream()
-          .anyMatch(other -> Deployments.haveSameRows(other, projection))) {
+      Optional<ProjectionManifest> successor =
+          next.getProjectionsList().stream()
+              .filter(other -> other.getName().equals(name))
+              .findAny();
+      if (successor.filter(other -> Deployments.haveSameRows(other, projection)).isPresent()) {
         String storedShape = getRowShape(current, name);
         if (Shapes.hasFieldMismatch(storedShape, getRowShape(next, name))) {
           violations.add(
               "Projection %s cannot read its stored rows: expected the shape %s, found %s. Raise the projection's version."
                   .formatted(name, storedShape, getRowShape(next, name)));
         }
-      } else if (next.getProjectionsList().stream().noneMatch(other -> other.getName().equals(name))
-          && !request.getDeploy().getRemoveProjectionsList().contains(name)) {
+      } else if (successor.isPresent()) {
+        checkProjectionChange(projection, successor.get());
+      } else if (!request.getDeploy().getRemoveProjectionsList().contains(name)) {
         violations.add(
             "Projection %1$s is deployed, but missing from this release. Add it, or pass --remove-projection %1$s."
                 .formatted(name));
       }
+    }
+  }
+
+  /** Refuses the changes during which reads would not have the complete rows of one build. */
+  private void checkProjectionChange(ProjectionManifest deployed, ProjectionManifest next) {
+    String name = deployed.getName();
+    boolean isKeyed = deployed.getJdbcSecret().isEmpty();
+    if (isKeyed != next.getJdbcSecret().isEmpty()) {
+      if (!request.getDeploy().getRemoveProjectionsList().contains(name)) {
+        violations.add(
+            "Projection %1$s moves between keyed rows and a database, so it would start again empty. Deploy it under a new name beside the old one, or pass --remove-projection %1$s."
+                .formatted(name));
+      }
+    } else if (isKeyed && deployed.getVersion() == next.getVersion()) {
+      // Partitions and readers tell keyed builds apart by their version.
+      violations.add(
+          "Projection %s changes its type from %s to %s: expected another version, found %d. Raise the projection's version."
+              .formatted(name, deployed.getStreamType(), next.getStreamType(), next.getVersion()));
     }
   }
 

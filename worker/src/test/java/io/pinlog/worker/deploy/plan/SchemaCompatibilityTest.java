@@ -230,6 +230,27 @@ class SchemaCompatibilityTest {
   }
 
   @Test
+  void changeOfProjectionTypeNeedsVersionAndChangeOfStorageNeedsFlag() {
+    deployRelease(compileRelease(1, PAID_V1 + PROJECTOR, "", ""));
+    String retyped = PAID_V1 + PROJECTOR.replace("claim", "invoice");
+    assertRefused(compileRelease(1, retyped, "", ""), "expected another version, found 1");
+    deployRelease(compileRelease(1, retyped.replace("version = 1", "version = 2"), "", ""));
+
+    String sqlProjector =
+        """
+        @Projection(type = "invoice", name = "totals", version = 3, jdbcSecret = "reports")
+        class Totals implements JdbcProjector<Paid> {
+          public void createTables(SqlBatch sql) {}
+          public void applyEvent(Paid paid, RecordInfo record, SqlBatch sql) {}
+        }
+        """;
+    ReleaseManifest.Builder moved = compileRelease(1, PAID_V1 + sqlProjector, "", "");
+    assertRefused(moved, "--remove-projection totals");
+    model.startDeploy(moved, DeployOptions.newBuilder().addRemoveProjections("totals"));
+    assertThat(finishRollout()).contains("in database reports");
+  }
+
+  @Test
   void branchWithoutProjectionAndHandlerFixNeedsFlagAndIsDescribed() {
     deployRelease(compileRelease(1, PAID_V1 + HANDLER, SCHEDULE, ""));
     assertThat(
