@@ -19,6 +19,7 @@ import io.pinlog.importer.environment.ParallelTasks;
 import io.pinlog.importer.environment.SystemImportEnvironment;
 import io.pinlog.importer.source.ChangeSource;
 import io.pinlog.importer.source.Fence;
+import io.pinlog.importer.source.SourceOwner;
 import io.pinlog.importer.state.BucketClient;
 import io.pinlog.importer.state.BucketPlacement;
 import io.pinlog.importer.state.ImportRegistry;
@@ -185,6 +186,9 @@ public final class ImportAdministrator {
         name,
         progress -> {
           requireInProgress(progress.getPhase());
+          if (progress.getPhase() == ImportPhase.IMPORT_PHASE_CUTTING_OVER) {
+            withdrawMarker(progress);
+          }
           recordAction(progress, action, environment)
               .setPhase(ImportPhase.IMPORT_PHASE_IMPORTING)
               .clearCutoverBucketCount()
@@ -198,8 +202,15 @@ public final class ImportAdministrator {
    * changes nothing, if a workflow has appended. An append during the call keeps its bucket live.
    */
   public void rollBackCutover() {
+    List<BucketState> states = buckets.listBuckets();
+    boolean hasLiveBucket = states.stream().anyMatch(state -> Imports.isLive(state.getPhase()));
+    if (hasLiveBucket) {
+      try (ChangeSource source = environment.createSource(namespace)) {
+        source.requireOwner(buckets.readSourceOwner());
+      }
+    }
     BucketClient.awaitAll(
-        buckets.listBuckets().stream()
+        states.stream()
             .map(
                 state ->
                     buckets.sendCommand(
@@ -214,6 +225,10 @@ public final class ImportAdministrator {
             .stream()
             .flatMap(Optional::stream)
             .toList();
+    // An importer applies even a void marker for as long as it finds a live bucket.
+    if (hasLiveBucket) {
+      registry.updateProgress(name, this::withdrawMarker);
+    }
     resolveAttempts();
     if (!refusals.isEmpty()) {
       PinlogException first = refusals.getFirst();
@@ -260,11 +275,12 @@ public final class ImportAdministrator {
                         state.getBucket(),
                         ImportCommand.newBuilder()
                             .setAbandonGeneration(namespace.getGeneration()))));
-    try (ChangeSource source = environment.createSource(namespace)) {
-      source.removeFeed();
-      source.removeFence();
-    }
     new VerificationStore(buckets).deleteState();
+    SourceOwner owner = buckets.readSourceOwner();
+    try (ChangeSource source = environment.createSource(namespace)) {
+      source.removeFeed(owner);
+      source.removeFence(owner);
+    }
   }
 
   private CompletableFuture<Optional<PinlogException>> rollBackBucket(BucketState state) {
@@ -283,6 +299,11 @@ public final class ImportAdministrator {
     }
     return progress.addActions(
         ImportAction.newBuilder().setAction(action).setTimeMs(environment.getTimeMs()));
+  }
+
+  /** The legacy writers may resume. Only an importer is sure to have access to the change log. */
+  private void withdrawMarker(ImportProgress.Builder progress) {
+    progress.setMarkerWithdrawn(namespace.getChunkCount() == 0);
   }
 
   private void resolveAttempts() {

@@ -118,7 +118,7 @@ public final class ImportPlanner {
                 + mapping.name()
                 + " has passed its fence marker; run pinlog import start to complete it, or roll it back");
       }
-      source.removeFeed();
+      source.removeFeed(setup.getOwner());
       ImportDefinition next = createDefinition(namespace, source.prepareImport(setup));
       new AttemptResolver(buckets, source.getFence()).restoreFences();
       registry.replaceDefinition(

@@ -23,6 +23,8 @@ import io.pinlog.importer.environment.ParallelTasks;
 import io.pinlog.importer.feed.FeedSender;
 import io.pinlog.importer.feed.Spool;
 import io.pinlog.importer.source.ChangeSource;
+import io.pinlog.importer.source.Fence;
+import io.pinlog.importer.source.LogOffsets;
 import io.pinlog.importer.state.BucketClient;
 import java.io.IOException;
 import java.time.Duration;
@@ -145,11 +147,13 @@ final class ImportSession implements CutoverContext, AutoCloseable {
   @Override
   public void refuseCutover(Failure mappingFailure) {
     ownership.updateProgress(
-        progress ->
-            progress
-                .setPhase(ImportPhase.IMPORT_PHASE_IMPORTING)
-                .clearCutoverBucketCount()
-                .setVerification(verifier.getProgress()));
+        progress -> {
+          raiseMinMarkerOffset(progress);
+          progress
+              .setPhase(ImportPhase.IMPORT_PHASE_IMPORTING)
+              .clearCutoverBucketCount()
+              .setVerification(verifier.getProgress());
+        });
     if (stopsOnRefusal) {
       throw ImportStatus.createRefusal(mappingFailure.getCode(), mappingFailure.getMessage());
     }
@@ -158,6 +162,20 @@ final class ImportSession implements CutoverContext, AutoCloseable {
   @Override
   public void checkSource() {
     source.requireIntactSource(definition, initialProgress);
+  }
+
+  @Override
+  public void voidMarkers() {
+    ownership.updateProgress(this::raiseMinMarkerOffset);
+  }
+
+  private void raiseMinMarkerOffset(ImportProgress.Builder progress) {
+    if (source.getFence() instanceof Fence.Manual) {
+      progress
+          .setMinMarkerOffset(
+              LogOffsets.getPassStart(progress.getCheckpoint()) + source.emitHeartbeat())
+          .clearMarkerWithdrawn();
+    }
   }
 
   private void startWriters() throws InterruptedException {

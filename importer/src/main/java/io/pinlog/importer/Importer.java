@@ -13,6 +13,7 @@ import io.pinlog.importer.config.ImportConfiguration;
 import io.pinlog.importer.environment.ImportEnvironment;
 import io.pinlog.importer.environment.SystemImportEnvironment;
 import io.pinlog.importer.source.ChangeSource;
+import io.pinlog.importer.source.SourceOwner;
 import io.pinlog.importer.state.BucketClient;
 import io.pinlog.importer.state.ImportRegistry;
 import io.pinlog.importer.state.VerificationStore;
@@ -99,7 +100,10 @@ public final class Importer {
   /** A long query in the source delays only this step, and not the import's completion. */
   private void awaitRestoredTables() throws InterruptedException {
     try (ChangeSource source = environment.createSource(configuration.mapping())) {
-      while (!tablesRestored && !source.restoreTables()) {
+      while (!tablesRestored
+          && !source.restoreTables(
+              new BucketClient(environment, executor, definition.getNamespace())
+                  .readSourceOwner())) {
         LOG.warn(
             "The import is complete. Waiting for the transactions that use the mapped tables to end, to restore their replica identity");
         environment.sleepFor(RETRY_DELAY);
@@ -137,8 +141,9 @@ public final class Importer {
       }
     }
     try (ChangeSource source = environment.createSource(configuration.mapping())) {
-      source.removeFeed();
-      tablesRestored = source.restoreTables();
+      SourceOwner owner = buckets.readSourceOwner();
+      source.removeFeed(owner);
+      tablesRestored = source.restoreTables(owner);
     }
     buckets.deleteFingerprints();
     new VerificationStore(buckets).deleteState();

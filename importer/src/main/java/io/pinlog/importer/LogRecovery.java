@@ -95,6 +95,10 @@ final class LogRecovery {
             progress -> {
               ownership.requireOwner(progress.build());
               progress.setCheckpoint(startOffset).clearCheckpointChecksum();
+              // The offsets of the void markers have shifted.
+              if (progress.getMinMarkerOffset() > 0) {
+                progress.setMarkerWithdrawn(true);
+              }
             });
       }
       case OUT_OF_ORDER -> {

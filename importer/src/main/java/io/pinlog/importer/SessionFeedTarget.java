@@ -1,7 +1,10 @@
 package io.pinlog.importer;
 
 import io.pinlog.api.v1.BucketState;
+import io.pinlog.api.v1.FindRecordRequest;
 import io.pinlog.api.v1.ImportProgress;
+import io.pinlog.client.Futures;
+import io.pinlog.client.StoreClient;
 import io.pinlog.importer.feed.Spool;
 import io.pinlog.importer.source.FeedTarget;
 import io.pinlog.importer.state.BucketClient;
@@ -25,6 +28,23 @@ record SessionFeedTarget(ImportOwnership ownership, BucketClient buckets, Spool 
   @Override
   public List<BucketState> listBuckets() {
     return buckets.listBuckets();
+  }
+
+  @Override
+  public boolean hasAppliedBelow(long offset) {
+    return spool.getCheckpoint() >= offset;
+  }
+
+  @Override
+  public boolean containsChange(String key, String requestId) {
+    return Futures.await(
+            new StoreClient(buckets.getExecutor())
+                .findRecord(
+                    FindRecordRequest.newBuilder()
+                        .setStreamId(buckets.getNamespace().getStreamPrefix() + key)
+                        .setRequestId(requestId)
+                        .build()))
+        .hasRecord();
   }
 
   @Override

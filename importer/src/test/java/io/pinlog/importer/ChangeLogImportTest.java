@@ -4,8 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.pinlog.api.v1.ErrorCode;
+import io.pinlog.api.v1.FeedRecord;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -94,9 +96,23 @@ final class ChangeLogImportTest extends ChangeLogTestBase {
   }
 
   @Test
-  void changeAfterTheMarkerIsQuarantined() throws Exception {
-    appendText(HISTORY + MARKER + formatEvent("u", 4, "b", "c"));
-    startImporter();
+  void changeAfterAnAcceptedMarkerIsQuarantined() throws Exception {
+    appendText(HISTORY + MARKER);
+    CompletableFuture<Boolean> markerSent = new CompletableFuture<>();
+    CompletableFuture<Boolean> changeLogged = new CompletableFuture<>();
+    startImporter(
+        request -> {
+          if (request.getImportCommand().getAppendFeed().getRecordsList().stream()
+              .anyMatch(FeedRecord::hasFence)) {
+            markerSent.complete(true);
+            return changeLogged.thenCompose(_ -> cluster.execute(request));
+          }
+          return cluster.execute(request);
+        });
+    administrator.requestCutover(256);
+    markerSent.get();
+    appendText(formatEvent("u", 4, "b", "c"));
+    changeLogged.complete(true);
     assertFails(
         ErrorCode.IMPORT_GAP,
         "1 changes quarantined",

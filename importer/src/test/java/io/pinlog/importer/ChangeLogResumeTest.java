@@ -23,7 +23,7 @@ final class ChangeLogResumeTest extends ChangeLogTestBase {
 
   @Test
   void verificationTimesOutBehindAMarkerAndWithoutAnImporter() throws Exception {
-    appendText(formatEvent("c", 1, null, "a") + MARKER + formatEvent("u", 2, "a", "b"));
+    appendText(formatEvent("c", 1, null, "a") + MARKER + formatEvent("c", 1, null, "a"));
     RunningImporter importer = startImporter();
     administrator.awaitStatus(status -> status.appliedChangeCount() == 1);
     assertThatThrownBy(

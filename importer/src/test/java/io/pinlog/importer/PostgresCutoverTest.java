@@ -7,6 +7,8 @@ import io.pinlog.api.PinlogException;
 import io.pinlog.api.v1.BucketState;
 import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.api.v1.StreamRecord;
+import io.pinlog.client.Futures;
+import io.pinlog.client.StoreClient;
 import io.pinlog.importer.connector.ChangeSources;
 import io.pinlog.importer.cutover.FenceWatchdog;
 import io.pinlog.importer.cutover.SourceProber;
@@ -251,5 +253,32 @@ final class PostgresCutoverTest extends PostgresTestBase {
     assertThat(readField("1", "/tables/items/0/note")).containsExactly("initial", "initial", "");
     executeSql("DELETE FROM items");
     appendEvent("1");
+  }
+
+  @Test
+  void rollbackKeepsTheFenceOfAnotherCluster() throws Exception {
+    RunningImporter importer = startStreaming();
+    administrator.cutOverBuckets(64, _ -> {});
+    importer.stopImporter();
+    executeSql("COMMENT ON SCHEMA pinlog_test IS 'Pinlog cluster other'");
+    assertFails(ErrorCode.CONFLICT, "belongs to another import", administrator::rollBackCutover);
+    assertSqlState(
+        "PL001", () -> executeSql(formatUpdate(findClaim(bucket -> bucket < 64), "late")));
+  }
+
+  @Test
+  void repeatedAbandonKeepsTheImportOfAnotherCluster() throws Exception {
+    startStreaming().stopImporter();
+    administrator.abandonImport();
+    try (InMemoryCluster otherCluster = new InMemoryCluster()) {
+      Futures.await(new StoreClient(otherCluster).declareStreamType("claim"));
+      Importer.acquireImport(otherCluster, readConfiguration());
+    }
+    executeSql("UPDATE pinlog_test.fence SET closed = true");
+
+    assertFails(ErrorCode.CONFLICT, "belongs to another import", administrator::abandonImport);
+    assertSqlState("PL001", () -> executeSql(formatUpdate(1, "late")));
+    assertThat(queryLong("SELECT count(*) FROM pg_replication_slots")).isOne();
+    assertThat(queryLong("SELECT count(*) FROM pg_publication")).isOne();
   }
 }

@@ -176,6 +176,55 @@ final class PostgresDurabilityTest extends PostgresTestBase {
     importer.awaitExit();
   }
 
+  @Test
+  void waitForAStandbyBlocksNoWriterAndLeaksNoBackend() throws Exception {
+    RunningImporter importer = startStreaming();
+    try {
+      setSystemSetting("synchronous_standby_names", "absent");
+      executeSql("CHECKPOINT");
+      administrator.requestCutover(256);
+      awaitCondition(COMMIT_WAITS);
+      importer.stopImporter();
+      assertThat(
+              queryLong(
+                  "SELECT count(*) FROM pg_locks JOIN pg_stat_activity USING (pid) WHERE wait_event = 'SyncRep' AND locktype IN ('advisory', 'relation')"))
+          .isZero();
+      administrator.abortCutover();
+      executeSql("UPDATE claims SET note = 'during the outage'");
+
+      long waitingPid = queryLong("SELECT pid FROM pg_stat_activity WHERE wait_event = 'SyncRep'");
+      startImporter();
+      awaitCondition("NOT EXISTS (SELECT FROM pg_stat_activity WHERE pid = " + waitingPid + ")");
+    } finally {
+      setSystemSetting("synchronous_standby_names", "");
+    }
+    administrator.cutOverImport(_ -> {});
+    assertVerified();
+  }
+
+  @Test
+  void writeThatALostFenceAdmittedStopsTheImport() throws Exception {
+    RunningImporter importer = startStreaming();
+    createSnapshot();
+    administrator.cutOverBuckets(64, _ -> {});
+    importer.stopImporter();
+    restoreSnapshot();
+    int liveClaim = findClaim(bucket -> bucket < 64);
+    executeSql(formatUpdate(liveClaim, "unfenced"));
+    resynchronizeImport();
+
+    startImporter();
+    assertFails(
+        ErrorCode.IMPORT_GAP, PREFIX + liveClaim + ":", () -> administrator.cutOverImport(_ -> {}));
+    assertThat(administrator.getStatus().verified()).isFalse();
+
+    administrator.rollBackCutover();
+    resynchronizeImport();
+    startImporter();
+    assertThat(administrator.cutOverImport(_ -> {}).verified()).isTrue();
+    assertThat(readField("" + liveClaim, "/tables/claims/0/note")).endsWith("unfenced");
+  }
+
   /** Makes the partitions refuse the feed, and also the copy if {@code refusesCopy}. */
   private void refuseCommands(boolean refusesCopy) {
     cluster.commandInterceptor =

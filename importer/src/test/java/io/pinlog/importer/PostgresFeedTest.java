@@ -19,6 +19,9 @@ import java.io.StringReader;
 import java.sql.Connection;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -369,5 +372,44 @@ final class PostgresFeedTest extends PostgresTestBase {
           "belongs to another import",
           () -> Importer.acquireImport(otherCluster, readConfiguration()));
     }
+  }
+
+  @Test
+  void cutoverDoesNotNarrowTheFeedOfTheOtherBuckets() throws Exception {
+    Set<Integer> pendingBuckets = ConcurrentHashMap.newKeySet();
+    CompletableFuture<Boolean> released = new CompletableFuture<>();
+    startImporter(
+        request -> {
+          if (request.getImportCommand().hasAppendFeed()) {
+            pendingBuckets.add(request.getImportCommand().getBucket());
+            return released.thenCompose(_ -> cluster.execute(request));
+          }
+          return cluster.execute(request);
+        });
+    administrator.awaitStatus(ImportStatus::verified);
+    // A lagging wave keeps its buckets at priority.
+    executeSql(
+        "UPDATE claims SET amount = 1 WHERE id IN (SELECT id FROM claims WHERE get_byte(sha256(('"
+            + PREFIX
+            + "' || id)::bytea), 0) < 128)");
+    administrator.awaitStatus(status -> status.lagMs() > 1_000);
+    administrator.requestCutover(128);
+    administrator.awaitStatus(status -> String.valueOf(status.waitingFor()).contains("the lag"));
+
+    executeSql("UPDATE claims SET note = repeat('x', 5000)");
+    long bucketCount =
+        queryLong(
+            "SELECT count(DISTINCT get_byte(sha256(('"
+                + PREFIX
+                + "' || id)::bytea), 0)) FROM claims WHERE get_byte(sha256(('"
+                + PREFIX
+                + "' || id)::bytea), 0) >= 128");
+    await()
+        .forever()
+        .until(
+            () -> pendingBuckets.stream().filter(bucket -> bucket >= 128).count() == bucketCount);
+    released.complete(true);
+    administrator.cutOverImport(_ -> {});
+    assertVerified();
   }
 }

@@ -5,9 +5,13 @@ import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.api.v1.ImportDefinition;
+import io.pinlog.importer.config.ConfigurationParser;
+import io.pinlog.importer.connector.changelog.MarkerSql;
 import io.pinlog.importer.state.ImportRegistry;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.sql.ResultSet;
+import java.sql.Statement;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -132,5 +136,28 @@ final class PostgresValueTest extends PostgresTestBase {
     executeSql(formatUpdate(1, "changed"));
     assertVerified();
     assertThat(readField("1", "/before/fee")).containsExactly("", "5");
+  }
+
+  @Test
+  void markerCountsTheValuesOfEveryNullableColumn() throws Exception {
+    executeSql(
+        "CREATE TABLE visits (id int PRIMARY KEY, due date DEFAULT now(), duration interval); INSERT INTO visits VALUES (1, NULL, '1 h'), (2, 'epoch', '2 h')");
+    Path file =
+        Files.writeString(
+            directory.resolve("log.yaml"),
+            "{name: log, streamPrefix: claim/log, source: {type: changelog, path: log}, tables: [{name: visits, streamKey: id}]}");
+    String sql =
+        MarkerSql.generateSql(
+            ConfigurationParser.parseFile(file).mapping(), MarkerSql.Dialect.POSTGRES);
+    try (Statement statement = openSession("SELECT").createStatement()) {
+      boolean hasRows = statement.execute(sql);
+      while (!hasRows) {
+        hasRows = statement.getMoreResults();
+      }
+      ResultSet result = statement.getResultSet();
+      result.next();
+      assertThat(parseJson(result.getString(1)).at("/tables/visits/values"))
+          .isEqualTo(parseJson("{\"due\":\"1\",\"duration\":\"2\"}"));
+    }
   }
 }

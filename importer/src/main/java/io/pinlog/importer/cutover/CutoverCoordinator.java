@@ -150,7 +150,7 @@ public final class CutoverCoordinator {
     return true;
   }
 
-  private void verifyBuckets(List<BucketState> importing) {
+  private void verifyBuckets(List<BucketState> importing) throws InterruptedException {
     waitDescription = null;
     verifier.verifyBuckets(importing, () -> readRequestedBucketCount() > 0);
     context.storeProgress();
@@ -305,8 +305,15 @@ public final class CutoverCoordinator {
         && latest.getAttempt() > earlierState.getSettledAttempt();
   }
 
+  /** Also voids the markers of an aborted cutover, so that none of them serves the next one. */
   private int readRequestedBucketCount() {
     ImportProgress progress = context.readProgress();
+    if (progress.getMarkerWithdrawn()) {
+      context.voidMarkers();
+      if (gate.hasReachedManualMarker()) {
+        throw new PinlogException(ErrorCode.UNAVAILABLE, "The fence marker's cutover was aborted");
+      }
+    }
     return progress.getPhase() == ImportPhase.IMPORT_PHASE_CUTTING_OVER
         ? progress.getCutoverBucketCount()
         : 0;

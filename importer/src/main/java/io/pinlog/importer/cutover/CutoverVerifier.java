@@ -23,6 +23,7 @@ import java.util.Optional;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -116,7 +117,8 @@ public final class CutoverVerifier {
   }
 
   /** Verifies what is left of {@code importing}, which are all the buckets that are not live. */
-  void verifyBuckets(List<BucketState> importing, BooleanSupplier cutoverRequested) {
+  void verifyBuckets(List<BucketState> importing, BooleanSupplier cutoverRequested)
+      throws InterruptedException {
     setImportingBuckets(importing);
     if (!enabled) {
       discardVerification(importing);
@@ -128,6 +130,9 @@ public final class CutoverVerifier {
               () -> checkMapping(importing), () -> compareRows(importing, cutoverRequested)),
           /* maxThreadCount= */ 2,
           ParallelTasks.Task::run);
+      store.saveState();
+    } else {
+      compareRows(importing, cutoverRequested);
       store.saveState();
     }
   }
@@ -227,8 +232,16 @@ public final class CutoverVerifier {
 
   private void compareRows(List<BucketState> importing, BooleanSupplier cutoverRequested)
       throws InterruptedException {
+    // A bucket with a quarantined change is known to differ, and stays unverified.
+    Stream<BucketState> live =
+        liveBuckets.stream()
+            .filter(store::needsNewComparison)
+            .mapToObj(sender::getLatestState)
+            .filter(state -> state.getQuarantinedChangeCount() == 0);
     List<BucketState> pending =
-        importing.stream().filter(state -> !store.isCompared(state.getBucket())).toList();
+        Stream.concat(
+                live, importing.stream().filter(state -> !store.isCompared(state.getBucket())))
+            .toList();
     if (!pending.isEmpty()) {
       comparison.scanSource();
       long offset = source.emitHeartbeat();

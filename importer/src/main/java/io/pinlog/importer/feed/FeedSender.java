@@ -27,10 +27,11 @@ public final class FeedSender {
   private static final long BATCH_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
   private static final Duration TICK_INTERVAL = Duration.ofMillis(5);
 
-  /** Keeps the partitions' queues short for workflow steps and for priority buckets. */
+  /**
+   * Keeps the partitions' queues short. The batches of priority buckets do not count, and a cutover
+   * does not lower it: this size per round trip bounds the feed's rate.
+   */
   private static final int MAX_IN_FLIGHT_BYTES = 2 << 20;
-
-  private static final int MAX_IN_FLIGHT_BYTES_DURING_CUTOVER = 128 << 10;
 
   private record Completion(
       int bucket, int sizeBytes, @Nullable BucketState state, @Nullable Throwable error) {}
@@ -93,11 +94,9 @@ public final class FeedSender {
     priority.stream().forEach(this::sendBatch);
     // A full spool stops the reader, and then no bucket can catch up.
     boolean draining = !priority.isEmpty() && spool.isNearlyFull();
-    long maxBytes =
-        priority.isEmpty() || draining ? MAX_IN_FLIGHT_BYTES : MAX_IN_FLIGHT_BYTES_DURING_CUTOVER;
     long nowNanos = environment.getNanoTime();
     for (int visitedCount = 0;
-        visitedCount < inFlight.length && inFlightBytes < maxBytes;
+        visitedCount < inFlight.length && inFlightBytes < MAX_IN_FLIGHT_BYTES;
         visitedCount++) {
       if (dueTimesNanos[nextBucket] - nowNanos <= 0) {
         if (!draining && !rateLimiter.hasCapacity()) {
@@ -120,7 +119,7 @@ public final class FeedSender {
     if (batch == null) {
       return 0;
     }
-    int sizeBytes = batch.getSerializedSize();
+    int sizeBytes = priorityBuckets.get(bucket) ? 0 : batch.getSerializedSize();
     inFlight[bucket] = true;
     inFlightBytes += sizeBytes;
     buckets

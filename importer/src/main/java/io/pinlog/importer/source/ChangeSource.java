@@ -65,19 +65,25 @@ public interface ChangeSource extends AutoCloseable {
 
   Fence getFence();
 
+  /**
+   * Throws {@code CONFLICT} if the source's feed and fence belong to another import than that of
+   * {@code owner}. So does every method with this parameter, without changing the source.
+   */
+  default void requireOwner(SourceOwner owner) {}
+
   /** Stops retaining changes. The fence stays closed. Safe to repeat. */
-  void removeFeed();
+  void removeFeed(SourceOwner owner);
 
   /**
    * After {@link #removeFeed}, reverts the table settings that the feed needed. Returns false if a
    * transaction in the source prevents that for now. Safe to repeat.
    */
-  default boolean restoreTables() {
+  default boolean restoreTables(SourceOwner owner) {
     return true;
   }
 
   /** Removes the fence and whatever else {@link #prepareImport} installed. Safe to repeat. */
-  void removeFence();
+  void removeFence(SourceOwner owner);
 
   /** Makes blocked calls fail. */
   @Override

@@ -14,6 +14,12 @@ public interface FeedTarget {
 
   List<BucketState> listBuckets();
 
+  /** Returns whether every record below {@code offset} is applied. */
+  boolean hasAppliedBelow(long offset);
+
+  /** Returns whether the stream with {@code key} has stored a change with {@code requestId}. */
+  boolean containsChange(String key, String requestId);
+
   /** Returns whether a cutover is requested and every record below {@code offset} is applied. */
   boolean isReadyForMarker(long offset);
 

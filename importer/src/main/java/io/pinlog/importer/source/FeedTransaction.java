@@ -64,6 +64,11 @@ public final class FeedTransaction {
         bucket, FeedRecord.newBuilder().setFence(FenceMarker.newBuilder().setAttempt(attempt)));
   }
 
+  /** Leaves the next ordinal unused. */
+  public void skipRecord() {
+    nextOrdinal++;
+  }
+
   private void emitRecord(int bucket, FeedRecord.Builder record) throws InterruptedException {
     record.setPosition(SourcePosition.newBuilder().setOffset(offset).setOrdinal(nextOrdinal++));
     listener.onRecord(bucket, record.setTransactionId(transactionId).setTimeMs(timeMs).build());

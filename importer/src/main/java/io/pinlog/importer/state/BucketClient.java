@@ -18,6 +18,7 @@ import io.pinlog.client.ClusterClient;
 import io.pinlog.client.Futures;
 import io.pinlog.client.internal.Partitions;
 import io.pinlog.importer.environment.ImportEnvironment;
+import io.pinlog.importer.source.SourceOwner;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -67,6 +68,13 @@ public final class BucketClient {
   public BucketPlacement readPlacement() {
     return new BucketPlacement(
         Futures.await(new ClusterClient(executor).getClusterMap()), namespace.getBucketCount());
+  }
+
+  /** Blocks. A restored cluster has its own ID, and so does not own the original's source. */
+  public SourceOwner readSourceOwner() {
+    return new SourceOwner(
+        Futures.await(new ClusterClient(executor).getClusterMap()).getClusterId(),
+        namespace.getBucketCount());
   }
 
   public CompletableFuture<ImportResponse> sendCommand(int bucket, ImportCommand.Builder command) {

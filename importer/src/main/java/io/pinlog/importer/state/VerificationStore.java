@@ -73,6 +73,10 @@ public final class VerificationStore {
       while (state.getBucketsCount() < namespace.getBucketCount()) {
         state.addBucketsBuilder();
       }
+      if (state.getGeneration() != namespace.getGeneration()) {
+        // The gap may have included the fences, so even the live buckets are in doubt.
+        state.getBucketsBuilderList().forEach(BucketVerification.Builder::clearComparisonNumber);
+      }
       if (state.getComparisonNumber() == 0
           || state.getGeneration() != namespace.getGeneration()
           || !state.getSourceIncarnation().equals(sourceIncarnation)) {
@@ -125,6 +129,14 @@ public final class VerificationStore {
   public synchronized boolean isCompared(int bucket) {
     return namespace.getChunkCount() == 0
         || state.getBuckets(bucket).getComparisonNumber() == state.getComparisonNumber();
+  }
+
+  /** Returns whether a live bucket was verified, but only before the last resynchronization. */
+  public synchronized boolean needsNewComparison(int liveBucket) {
+    BucketVerification verification = state.getBuckets(liveBucket);
+    return !isCompared(liveBucket)
+        && verification.getComparisonNumber() == 0
+        && verification.hasMapping();
   }
 
   public synchronized void markCompared(int bucket) {

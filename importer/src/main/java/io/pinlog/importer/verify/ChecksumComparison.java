@@ -119,7 +119,7 @@ public final class ChecksumComparison {
     }
     BucketRows differing = mismatch.get();
     if (differing != null) {
-      throw createMismatchError(describeMismatch(differing));
+      throw createMismatchError(differing.state, describeMismatch(differing));
     }
   }
 
@@ -200,11 +200,15 @@ public final class ChecksumComparison {
     }
   }
 
-  private PinlogException createMismatchError(String detail) {
+  private PinlogException createMismatchError(BucketState state, String detail) {
+    String remedy =
+        Imports.isLive(state.getPhase())
+            ? "The bucket is live, so the source has lost changes, or has taken writes without its fence. To adopt the source's rows, run pinlog import rollback and pinlog import resync. To keep the streams, correct those that pinlog import verify lists, and complete the import with verification.enabled set to false"
+            : "To copy the rows again, run pinlog import resync";
     return new PinlogException(
         ErrorCode.IMPORT_GAP,
-        "Import %s failed its verification: %s. To copy the rows again, run pinlog import resync"
-            .formatted(namespace.getImportName(), detail));
+        "Import %s failed its verification: %s. %s"
+            .formatted(namespace.getImportName(), detail, remedy));
   }
 
   /** Sums one bucket's streams, whose records arrive stream by stream and in order. */
@@ -235,7 +239,9 @@ public final class ChecksumComparison {
             && record.getLogIndex() > state.getRetractionLogIndex()) {
           RowHashes event = RowHashes.parseEvent(key, record.getPayload().getData());
           checkBeforeImages(head, record.getPosition(), event);
-          if (Imports.containsTransaction(snapshot, event.transactionId())) {
+          // The scan follows a live bucket's last change, whose ID may be another server's.
+          if (Imports.isLive(state.getPhase())
+              || Imports.containsTransaction(snapshot, event.transactionId())) {
             rowCount += event.added().size() - event.removed().size();
             event.added().forEach(hash -> hashSum += hash);
             event.removed().forEach(hash -> hashSum -= hash);
@@ -258,6 +264,7 @@ public final class ChecksumComparison {
       for (Long hash : event.removed()) {
         if (!streamRows.remove(hash)) {
           throw createMismatchError(
+              state,
               "the before-image at position %d of stream %s is not a row that the earlier events produce"
                   .formatted(position, head.getStreamId()));
         }

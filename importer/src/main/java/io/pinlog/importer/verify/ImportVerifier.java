@@ -170,7 +170,7 @@ public final class ImportVerifier {
           && activeTimeMs - advanceTimeMs > timeout.toMillis()) {
         throw new PinlogException(
             ErrorCode.UNAVAILABLE,
-            "Import %s has not read past offset %s of the change log for %d s. If changes follow a fence marker there, append a new marker"
+            "Import %s has not read past offset %s of the change log for %d s. If redelivered changes follow a fence marker there, append a new marker"
                 .formatted(
                     namespace.getImportName(),
                     source.formatOffset(checkpoint),

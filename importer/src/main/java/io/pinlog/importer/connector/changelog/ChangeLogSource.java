@@ -18,6 +18,7 @@ import io.pinlog.importer.source.FeedListener;
 import io.pinlog.importer.source.FeedTarget;
 import io.pinlog.importer.source.Fence;
 import io.pinlog.importer.source.LogOffsets;
+import io.pinlog.importer.source.SourceOwner;
 import io.pinlog.importer.source.SourceSetup;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -188,12 +189,12 @@ public final class ChangeLogSource implements ChangeSource, Fence.Manual {
   }
 
   @Override
-  public void removeFeed() {
+  public void removeFeed(SourceOwner owner) {
     setMarkerRequested(false);
   }
 
   @Override
-  public void removeFence() {
+  public void removeFence(SourceOwner owner) {
     // Nothing was installed.
   }
 

@@ -1,6 +1,7 @@
 package io.pinlog.importer.connector.changelog;
 
 import io.pinlog.api.v1.FeedRecord;
+import io.pinlog.api.v1.RowTotals;
 import io.pinlog.importer.source.BinlogValues;
 import io.pinlog.importer.source.RowChange;
 import io.pinlog.importer.source.RowSet;
@@ -28,9 +29,13 @@ final class GapChecks {
     }
     if (format != LogFormat.VERSION_1) {
       boolean replacesRow = before != null || change.operation() == RowChange.Operation.UPDATE;
-      record.setTotalDeltas(
+      RowTotals.Builder deltas =
           TableTotals.computeDeltas(
-              change, before, after, replacesRow && !record.hasBeforeFingerprint()));
+              change, before, after, replacesRow && !record.hasBeforeFingerprint());
+      if (format != LogFormat.VERSION_2) {
+        TableTotals.addValueCounts(deltas, change.table(), before, after);
+      }
+      record.setTotalDeltas(deltas);
     }
     return record.build();
   }

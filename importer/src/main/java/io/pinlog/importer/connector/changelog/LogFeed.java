@@ -1,6 +1,8 @@
 package io.pinlog.importer.connector.changelog;
 
+import io.pinlog.api.Imports;
 import io.pinlog.api.PinlogException;
+import io.pinlog.api.v1.BucketState;
 import io.pinlog.api.v1.ChangeLogProgress;
 import io.pinlog.api.v1.ImportDefinition;
 import io.pinlog.api.v1.ImportNamespace;
@@ -14,7 +16,9 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -71,7 +75,6 @@ final class LogFeed {
   void followLog(FeedTarget target) throws InterruptedException {
     LogState state = restoreState(target.readProgress());
     LagEstimator lag = new LagEstimator(file, listener);
-    MarkerCheck markerCheck = new MarkerCheck(mapping.tables(), format, target);
     LogReader reader = new LogReader(file, decoder, startOffset);
     int storedOriginCount = -1;
     String openTransactionKey = "";
@@ -112,7 +115,7 @@ final class LogFeed {
         emitChange(entry.offset(), change, occurrence);
         transactionDeadlineNanos = System.nanoTime() + TRANSACTION_IDLE_TIMEOUT.toNanos();
       } else if (entry.event() instanceof LogEvent.Marker marker) {
-        handleMarker(markerCheck, entry, marker);
+        handleMarker(target, entry, marker);
       }
       endOffset = entry.endOffset();
       if (transactionKey.isEmpty()) {
@@ -174,35 +177,74 @@ final class LogFeed {
   private void emitChange(long offset, LogEvent.Change change, int occurrence)
       throws InterruptedException {
     FeedTransaction transaction = startTransaction(offset, change.transactionId(), change.timeMs());
-    // A change that an earlier generation stored and retracted is not a redelivery.
-    String requestId =
-        change.requestId()
-            + (occurrence == 0 ? "" : "." + occurrence)
-            + ":"
-            + namespace.getGeneration();
+    String requestId = formatRequestId(change, occurrence);
     for (LogEvent.StreamChange part : change.parts()) {
       transaction.emitChange(part.change(), part.checks().toBuilder().setRequestId(requestId));
     }
   }
 
-  private void handleMarker(MarkerCheck check, LogReader.Entry entry, LogEvent.Marker marker)
+  /** A change that an earlier generation stored and retracted is not a redelivery. */
+  private String formatRequestId(LogEvent.Change change, int occurrence) {
+    return change.requestId()
+        + (occurrence == 0 ? "" : "." + occurrence)
+        + ":"
+        + namespace.getGeneration();
+  }
+
+  private void handleMarker(FeedTarget target, LogReader.Entry entry, LogEvent.Marker marker)
       throws InterruptedException {
     long feedOffset = passStart + entry.offset();
-    if (!check.isAccepted(feedOffset)) {
-      if (!check.awaitCutover(
-          feedOffset, new LogReader(file, decoder, entry.endOffset()), listener)) {
-        return;
-      }
-      try {
-        check.verifyMarker(marker);
-      } catch (PinlogException e) {
-        throw file.locateError(entry.offset(), e);
-      }
+    List<BucketState> states = target.listBuckets();
+    Set<Integer> reachedBuckets =
+        states.stream()
+            .filter(
+                state ->
+                    state.getLastSequence() > 0
+                        && state.getLastPosition().getOffset() == feedOffset)
+            .map(BucketState::getBucket)
+            .collect(Collectors.toSet());
+    MarkerCheck check = new MarkerCheck(mapping, format, target);
+    // A live or reached bucket shows that an earlier session has accepted the marker.
+    boolean accepted =
+        states.stream().anyMatch(state -> Imports.isLive(state.getPhase()))
+            || (!check.isVoid(feedOffset)
+                && (!reachedBuckets.isEmpty() || acceptMarker(check, target, entry, marker)));
+    if (!accepted) {
+      LOG.warn(
+          "Skipping the fence marker at offset {} of the change log: a change or another marker follows it, or its cutover was refused or aborted",
+          entry.offset());
     }
     FeedTransaction transaction =
         startTransaction(entry.offset(), /* transactionId= */ 0, marker.timeMs());
     for (int bucket = 0; bucket < namespace.getBucketCount(); bucket++) {
-      transaction.emitFenceMarker(bucket, /* attempt= */ 0);
+      // The spool expects the last record of a bucket that was rolled back, and does not apply it.
+      if (accepted || reachedBuckets.contains(bucket)) {
+        transaction.emitFenceMarker(bucket, /* attempt= */ 0);
+      } else {
+        transaction.skipRecord();
+      }
+    }
+  }
+
+  /** Blocks until the marker is verified for a cutover. Returns false if it must be skipped. */
+  private boolean acceptMarker(
+      MarkerCheck check, FeedTarget target, LogReader.Entry entry, LogEvent.Marker marker)
+      throws InterruptedException {
+    if (!check.awaitCutover(
+        passStart + entry.offset(),
+        new LogReader(file, decoder, entry.endOffset()),
+        change ->
+            target.containsChange(
+                change.parts().getFirst().change().getKey(),
+                formatRequestId(change, /* occurrence= */ 0)),
+        listener)) {
+      return false;
+    }
+    try {
+      check.verifyMarker(marker);
+      return true;
+    } catch (PinlogException e) {
+      throw file.locateError(entry.offset(), e);
     }
   }
 

@@ -10,12 +10,17 @@ import io.pinlog.api.v1.ImportDefinition;
 enum LogFormat {
   /** Rows are stored as they are logged, and the partitions keep no totals. */
   VERSION_1,
-  VERSION_2;
+  VERSION_2,
+  /** The totals also count the values of each column that are not NULL. */
+  VERSION_3;
 
   static final String UPGRADE_ADVICE =
       "this import started at feature level 1, so finalize the cluster's upgrade and run pinlog import resync";
 
   static LogFormat selectFormat(ImportDefinition definition) {
+    if (definition.getFeatureLevel() >= FeatureLevels.THIRD_LEVEL) {
+      return VERSION_3;
+    }
     return definition.getFeatureLevel() >= FeatureLevels.SECOND_LEVEL ? VERSION_2 : VERSION_1;
   }
 }

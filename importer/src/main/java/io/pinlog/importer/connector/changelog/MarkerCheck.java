@@ -1,12 +1,12 @@
 package io.pinlog.importer.connector.changelog;
 
-import io.pinlog.api.Imports;
 import io.pinlog.api.PinlogException;
 import io.pinlog.api.v1.ErrorCode;
+import io.pinlog.api.v1.ImportProgress;
 import io.pinlog.importer.config.ImportMapping;
 import io.pinlog.importer.source.FeedListener;
 import io.pinlog.importer.source.FeedTarget;
-import java.util.List;
+import java.util.function.Predicate;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -15,51 +15,59 @@ final class MarkerCheck {
   private static final Logger LOG = LoggerFactory.getLogger(MarkerCheck.class);
   private static final long POLL_INTERVAL_MS = 2;
 
-  private final List<ImportMapping.Table> tables;
+  private final ImportMapping mapping;
   private final LogFormat format;
   private final FeedTarget target;
 
-  MarkerCheck(List<ImportMapping.Table> tables, LogFormat format, FeedTarget target) {
-    this.tables = tables;
+  MarkerCheck(ImportMapping mapping, LogFormat format, FeedTarget target) {
+    this.mapping = mapping;
     this.format = format;
     this.target = target;
   }
 
-  /** Returns whether an earlier importer has decided, so that the marker must be emitted again. */
-  boolean isAccepted(long feedOffset) {
-    return target.listBuckets().stream()
-        .anyMatch(
-            bucket ->
-                Imports.isLive(bucket.getPhase())
-                    || (bucket.getLastSequence() > 0
-                        && bucket.getLastPosition().getOffset() == feedOffset));
+  /** Returns whether the legacy writers may have resumed since the marker at {@code feedOffset}. */
+  boolean isVoid(long feedOffset) {
+    ImportProgress progress = target.readProgress();
+    return progress.getMarkerWithdrawn() || feedOffset < progress.getMinMarkerOffset();
   }
 
   /**
-   * Waits for the cutover to reach the marker. Returns false if a later marker supersedes it.
+   * Waits for the cutover to reach the marker. Returns false if the marker is void, or if a later
+   * marker supersedes it.
    *
    * @param followingLines starts after the marker
+   * @param isRedelivery tests whether a change is already stored
    */
-  boolean awaitCutover(long feedOffset, LogReader followingLines, FeedListener listener)
+  boolean awaitCutover(
+      long feedOffset,
+      LogReader followingLines,
+      Predicate<LogEvent.Change> isRedelivery,
+      FeedListener listener)
       throws InterruptedException {
-    boolean changeFollows = false;
     while (true) {
       long readTimeMs = System.currentTimeMillis();
       LogReader.Entry entry = followingLines.readEntry();
-      if (entry != null) {
-        if (entry.event() instanceof LogEvent.Marker && format != LogFormat.VERSION_1) {
+      if (entry == null) {
+        listener.onHeartbeat(readTimeMs);
+        if (target.isReadyForMarker(feedOffset)) {
+          return !isVoid(feedOffset);
+        }
+        Thread.sleep(POLL_INTERVAL_MS);
+      } else if (entry.event() instanceof LogEvent.Marker && format != LogFormat.VERSION_1) {
+        return false;
+      } else if (entry.event() instanceof LogEvent.Change change) {
+        while (!target.hasAppliedBelow(feedOffset)) {
+          Thread.sleep(POLL_INTERVAL_MS);
+        }
+        if (!isRedelivery.test(change)) {
+          // Once the change is stored, the next session would take it for a redelivery.
+          target.updateProgress(
+              progress ->
+                  progress.setMinMarkerOffset(
+                      Math.max(progress.getMinMarkerOffset(), feedOffset + 1)));
           return false;
         }
-        changeFollows |= entry.event() instanceof LogEvent.Change;
-        continue;
       }
-      if (!changeFollows) {
-        listener.onHeartbeat(readTimeMs);
-      }
-      if (target.isReadyForMarker(feedOffset)) {
-        return true;
-      }
-      Thread.sleep(POLL_INTERVAL_MS);
     }
   }
 
@@ -78,13 +86,13 @@ final class MarkerCheck {
               + ", or remove them from the marker to cut over unverified");
     }
     TableTotals.Comparison comparison =
-        TableTotals.compareTotals(tables, marker.tables(), target.readTotals());
+        TableTotals.compareTotals(mapping, marker.tables(), target.readTotals());
     if (!comparison.mismatches().isEmpty()) {
       throw new PinlogException(
           ErrorCode.IMPORT_GAP,
           "the imported rows do not match the fence marker, so nothing was cut over: "
               + String.join("; ", comparison.mismatches())
-              + ". If the marker precedes the source's last change, append a new one and start again. Otherwise a line is missing, or Debezium has omitted a TRUNCATE or a cascaded change, or has replaced NULL with a column's default");
+              + ". If the marker precedes the source's last change, append a new one and start again. Otherwise a line is missing, or Debezium has omitted a TRUNCATE or a cascaded change, or has replaced NULL with a column's default (set the converter's replace.null.with.default to false), or the log has partial row images (see source.checkBeforeImages)");
     }
     if (!comparison.uncheckedTables().isEmpty()) {
       LOG.warn(

@@ -30,6 +30,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class TableTotals {
   private static final String ROW_COUNT = "#rows";
+  private static final String VALUE_COUNT_SUFFIX = "#values";
   private static final String UNCHECKED_CHANGE_COUNT = "#unchecked";
 
   /** Outside these bounds, the databases and Debezium differ in calendars and infinite values. */
@@ -71,7 +72,7 @@ final class TableTotals {
   private TableTotals() {}
 
   /** {@code unchecked} means that the replaced row's other values are not known to be logged. */
-  static RowTotals computeDeltas(
+  static RowTotals.Builder computeDeltas(
       RowChange change, @Nullable LoggedRow before, @Nullable LoggedRow after, boolean unchecked) {
     String table = change.table();
     RowTotals.Builder deltas = RowTotals.newBuilder();
@@ -81,7 +82,7 @@ final class TableTotals {
     if (change.operation() != RowChange.Operation.UPDATE) {
       deltas.addIds(computeId(table, ROW_COUNT)).addValues(after == null ? -1 : 1);
     } else if (before == null) {
-      return deltas.build();
+      return deltas;
     }
     boolean sameRow =
         before != null && after != null && formatRowId(before).equals(formatRowId(after));
@@ -91,14 +92,46 @@ final class TableTotals {
     if (after != null) {
       addColumns(deltas, table, after, sameRow ? before : null, 1);
     }
-    return deltas.build();
+    return deltas;
+  }
+
+  /** Counts the values that are not NULL, of any type, including those that have no checksum. */
+  static void addValueCounts(
+      RowTotals.Builder deltas,
+      String table,
+      @Nullable LoggedRow before,
+      @Nullable LoggedRow after) {
+    if (before != null) {
+      countUnmatchedValues(deltas, table, before, after, -1);
+    }
+    if (after != null) {
+      countUnmatchedValues(deltas, table, after, before, 1);
+    }
+  }
+
+  /** Counts the columns that have a value in {@code row}, but none in {@code otherImage}. */
+  private static void countUnmatchedValues(
+      RowTotals.Builder deltas,
+      String table,
+      LoggedRow row,
+      @Nullable LoggedRow otherImage,
+      int sign) {
+    row.values()
+        .forEachEntry(
+            (column, value) -> {
+              if (!value.isNull()
+                  && (otherImage == null || !otherImage.values().hasNonNull(column))) {
+                deltas.addIds(computeId(table, column + VALUE_COUNT_SUFFIX)).addValues(sign);
+              }
+            });
   }
 
   /** Compares the {@code tables} of a marker with the sums of all buckets, by total ID. */
   static Comparison compareTotals(
-      List<ImportMapping.Table> tables, JsonNode markerTables, Map<Long, Long> totals) {
+      ImportMapping mapping, JsonNode markerTables, Map<Long, Long> totals) {
     Comparison comparison = new Comparison(new ArrayList<>(), new ArrayList<>());
-    for (ImportMapping.Table table : tables) {
+    ImportMapping.ChangeLog settings = (ImportMapping.ChangeLog) mapping.source();
+    for (ImportMapping.Table table : mapping.tables()) {
       ToLongFunction<String> imported =
           name -> totals.getOrDefault(computeId(table.name(), name), 0L);
       JsonNode expected = markerTables.path(table.name());
@@ -111,7 +144,15 @@ final class TableTotals {
                     .formatted(table.name(), expectedRowCount, imported.applyAsLong(ROW_COUNT)));
         continue;
       }
-      boolean unchecked = imported.applyAsLong(UNCHECKED_CHANGE_COUNT) > 0;
+      // A full image whose other columns are NULL looks like a partial one, so only the
+      // configuration can exempt a table.
+      boolean unchecked =
+          imported.applyAsLong(UNCHECKED_CHANGE_COUNT) > 0
+              && (!settings.checkBeforeImages()
+                  || settings.primaryKeys().containsKey(table.name()));
+      if (!unchecked) {
+        comparison.mismatches().addAll(findReplacedNulls(table.name(), expected, imported));
+      }
       if (unchecked || expected.path("checksums").isEmpty()) {
         comparison.uncheckedTables().add(table.name());
       }
@@ -145,6 +186,25 @@ final class TableTotals {
       }
     }
     return comparison;
+  }
+
+  /** A log may have fewer values than the source, because Debezium omits some, but never more. */
+  private static List<String> findReplacedNulls(
+      String table, JsonNode expected, ToLongFunction<String> imported) {
+    List<String> mismatches = new ArrayList<>();
+    expected
+        .path("values")
+        .forEachEntry(
+            (column, count) -> {
+              long expectedCount = parseTotal(count, table + ".values." + column);
+              long foundCount = imported.applyAsLong(column + VALUE_COUNT_SUFFIX);
+              if (foundCount > expectedCount) {
+                mismatches.add(
+                    "table %s: expected %d values other than NULL in the column %s, found %d"
+                        .formatted(table, expectedCount, column, foundCount));
+              }
+            });
+    return mismatches;
   }
 
   /** Omits the columns that have the same value in {@code otherImage}, whose deltas cancel out. */

@@ -38,12 +38,16 @@ final class Database implements AutoCloseable {
           "row_security = off",
           "statement_timeout = 0",
           "lock_timeout = 0",
-          "synchronous_commit = on",
+          // A commit keeps its locks while it waits for a standby, and no timeout ends that wait.
+          "synchronous_commit = local",
           "default_transaction_isolation = 'read committed'");
 
   /** Connection, rollback, resource, operator intervention, timeout and object-in-use errors. */
   private static final Pattern TRANSIENT_SQL_STATE =
       Pattern.compile("(08|40|53|57)...|55P03|55006|25P0[34]");
+
+  /** Raised by owner-check.sql. */
+  private static final String FOREIGN_OWNER_SQL_STATE = "PL003";
 
   @FunctionalInterface
   interface RowMapper<T> {
@@ -66,24 +70,25 @@ final class Database implements AutoCloseable {
     return new Session(false, List.of(extraSettings));
   }
 
-  /** Creates a session whose commits wait for the local WAL flush, but not for a standby. */
-  Session createLocalCommitSession(List<String> extraSettings) {
-    return new Session(
-        false,
-        Stream.concat(extraSettings.stream(), Stream.of("synchronous_commit = local")).toList());
-  }
-
   Session createReplicationSession(List<String> extraSettings) {
     return new Session(true, extraSettings);
   }
 
   PinlogException translateError(SQLException error) {
+    if (FOREIGN_OWNER_SQL_STATE.equals(error.getSQLState())) {
+      return createError(ErrorCode.CONFLICT, error);
+    }
     boolean retryable =
         closed || TRANSIENT_SQL_STATE.matcher(String.valueOf(error.getSQLState())).matches();
     // The driver reports a missing password as a rejected connection.
     boolean rejected = "08004".equals(error.getSQLState());
+    return createError(
+        retryable && !rejected ? ErrorCode.UNAVAILABLE : ErrorCode.INVALID_ARGUMENT, error);
+  }
+
+  private PinlogException createError(ErrorCode code, SQLException error) {
     return new PinlogException(
-        retryable && !rejected ? ErrorCode.UNAVAILABLE : ErrorCode.INVALID_ARGUMENT,
+        code,
         "PostgreSQL at %s: %s (SQLSTATE %s)"
             .formatted(settings.url(), error.getMessage(), error.getSQLState()),
         error);

@@ -33,7 +33,7 @@ final class InstallScript {
     Map<String, String> values = new HashMap<>();
     values.put("name", name);
     values.put("owner", Database.quoteLiteral(owner));
-    values.put("lock_class", Integer.toString(name.hashCode() & Integer.MAX_VALUE));
+    values.put("lock_class", formatLockClass(name));
     values.put("bucket_count", Integer.toString(bucketCount));
     values.put(
         "max_id_length",
@@ -48,7 +48,8 @@ final class InstallScript {
             ? " WITH (publish_generated_columns = stored)"
             : "");
     StringJoiner sql =
-        new StringJoiner("\n", "BEGIN;\n", "COMMIT;\n").add(renderTemplate("fence.sql", values));
+        new StringJoiner("\n", generateBeginSql(name, owner), "COMMIT;\n")
+            .add(renderTemplate("fence.sql", values));
     for (SourceTable table : preconditions.getTables()) {
       values.put("table", table.getSqlName());
       values.put("table_index", Integer.toString(preconditions.getTables().indexOf(table)));
@@ -62,7 +63,7 @@ final class InstallScript {
         sql.add(renderTemplate("relation.sql", values));
       }
     }
-    sql.add(renderIdentityTemplate("set-identity.sql", name)).add(generateTrackingSql(name));
+    sql.add(renderIdentityTemplate("set-identity.sql", name, owner)).add(generateTrackingSql(name));
     if (preconditions.isSuperuser()) {
       values.put(
           "publication_conflicts",
@@ -85,16 +86,39 @@ final class InstallScript {
   }
 
   /** Returns a statement that restores the replica identities. It commits after each table. */
-  static String generateRestoreSql(String name) {
-    return renderIdentityTemplate("restore-identity.sql", name);
+  static String generateRestoreSql(String name, String owner) {
+    return renderIdentityTemplate("restore-identity.sql", name, owner);
   }
 
-  private static String renderIdentityTemplate(String resourceName, String name) {
+  /** Returns the start of a transaction that fails if the objects belong to another owner. */
+  static String generateBeginSql(String name, String owner) {
+    return "BEGIN;\nDO $$ BEGIN\n" + renderOwnerCheck(name, owner) + "END $$;\n";
+  }
+
+  private static String renderOwnerCheck(String name, String owner) {
+    return renderTemplate(
+        "owner-check.sql",
+        Map.of(
+            "name",
+            name,
+            "owner",
+            Database.quoteLiteral(owner),
+            "lock_class",
+            formatLockClass(name)));
+  }
+
+  private static String formatLockClass(String name) {
+    return Integer.toString(name.hashCode() & Integer.MAX_VALUE);
+  }
+
+  private static String renderIdentityTemplate(String resourceName, String name, String owner) {
     return renderTemplate(
         resourceName,
         Map.of(
             "name",
             name,
+            "owner_check",
+            renderOwnerCheck(name, owner),
             "identity_prefix",
             "Replica identity before the import into Pinlog: ",
             "probe_writes",

@@ -40,7 +40,9 @@ final class PostgresChunkReader implements ChunkReader {
   PostgresChunkReader(
       Database database, SourceDescription description, HighWaterMark highWaterMark) {
     this.database = database;
-    this.session = database.createLocalCommitSession(ValueFormats.listSessionSettings(description));
+    this.session =
+        database.createSession(
+            ValueFormats.listSessionSettings(description).toArray(String[]::new));
     this.highWaterMark = highWaterMark;
     this.description = description;
     this.layout = new ChunkLayout(description);

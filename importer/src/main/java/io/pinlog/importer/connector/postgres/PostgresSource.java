@@ -18,6 +18,7 @@ import io.pinlog.importer.source.CheckReport;
 import io.pinlog.importer.source.ChunkReader;
 import io.pinlog.importer.source.FeedListener;
 import io.pinlog.importer.source.Fence;
+import io.pinlog.importer.source.SourceOwner;
 import io.pinlog.importer.source.SourceSetup;
 import java.time.Duration;
 import java.util.List;
@@ -54,8 +55,7 @@ public final class PostgresSource implements ChangeSource {
     this.objectName = name.substring(0, Math.min(name.length(), MAX_OBJECT_NAME_LENGTH));
     this.database = new Database(settings);
     this.session = database.createSession();
-    this.heartbeatSession =
-        database.createLocalCommitSession(List.of()).withNetworkTimeout(Duration.ofSeconds(30));
+    this.heartbeatSession = database.createSession().withNetworkTimeout(Duration.ofSeconds(30));
     this.slot = new ReplicationSlot(database, session, objectName);
     this.highWaterMark = new HighWaterMark(objectName);
     this.fence = new PostgresFence(database, objectName);
@@ -182,17 +182,24 @@ public final class PostgresSource implements ChangeSource {
   }
 
   @Override
-  public void removeFeed() {
-    slot.dropIfPresent();
-    session.executeScript(
-        "DROP EVENT TRIGGER IF EXISTS %1$s_ddl, %1$s_drop; DROP PUBLICATION IF EXISTS %1$s"
-            .formatted(objectName));
+  public void requireOwner(SourceOwner owner) {
+    session.executeScript(wrapInOwnerCheck(owner, ""));
   }
 
   @Override
-  public boolean restoreTables() {
+  public void removeFeed(SourceOwner owner) {
+    session.executeScript(
+        wrapInOwnerCheck(
+            owner,
+            slot.formatDropSql()
+                + "DROP EVENT TRIGGER IF EXISTS %1$s_ddl, %1$s_drop; DROP PUBLICATION IF EXISTS %1$s;"
+                    .formatted(objectName)));
+  }
+
+  @Override
+  public boolean restoreTables(SourceOwner owner) {
     try {
-      session.executeScript(InstallScript.generateRestoreSql(objectName));
+      session.executeScript(InstallScript.generateRestoreSql(objectName, describeOwner(owner)));
       return true;
     } catch (PinlogException e) {
       if (Database.isLockContention(e)) {
@@ -203,17 +210,21 @@ public final class PostgresSource implements ChangeSource {
   }
 
   @Override
-  public void removeFence() {
-    executeLockingScript(InstallScript.generateRestoreSql(objectName));
+  public void removeFence(SourceOwner owner) {
+    executeLockingScript(InstallScript.generateRestoreSql(objectName, describeOwner(owner)));
     executeLockingScript(
-        "BEGIN; SET LOCAL lock_timeout = '250ms'; DROP SCHEMA IF EXISTS "
-            + objectName
-            + " CASCADE; COMMIT");
+        wrapInOwnerCheck(
+            owner,
+            "SET LOCAL lock_timeout = '250ms'; DROP SCHEMA IF EXISTS " + objectName + " CASCADE;"));
   }
 
   @Override
   public void close() {
     database.close();
+  }
+
+  private String wrapInOwnerCheck(SourceOwner owner, String statements) {
+    return InstallScript.generateBeginSql(objectName, describeOwner(owner)) + statements + "COMMIT";
   }
 
   private void installTrackingIfAbsent() {
@@ -249,7 +260,7 @@ public final class PostgresSource implements ChangeSource {
         session,
         preconditions,
         objectName,
-        describeOwner(setup),
+        describeOwner(setup.getOwner()),
         mapping.streamPrefix(),
         setup.bucketCount());
   }
@@ -260,22 +271,22 @@ public final class PostgresSource implements ChangeSource {
         session.queryTexts(
             "SELECT coalesce(obj_description(oid, 'pg_namespace'), '') FROM pg_namespace WHERE nspname = ?",
             objectName);
-    if (!owners.isEmpty() && !owners.contains(describeOwner(setup))) {
+    if (!owners.isEmpty() && !owners.contains(describeOwner(setup.getOwner()))) {
       throw new PinlogException(
           ErrorCode.CONFLICT,
           "Schema %s belongs to another import: expected the comment \"%s\", found \"%s\". Choose another import name"
-              .formatted(objectName, describeOwner(setup), owners.getFirst()));
+              .formatted(objectName, describeOwner(setup.getOwner()), owners.getFirst()));
     }
     return !owners.isEmpty()
         && session.queryLong("SELECT count(*) FROM pg_publication WHERE pubname = ?", objectName)
             > 0;
   }
 
-  private String describeOwner(SourceSetup setup) {
+  private String describeOwner(SourceOwner owner) {
     return "Pinlog cluster %s, %d buckets, mapping %08x"
         .formatted(
-            setup.clusterId(),
-            setup.bucketCount(),
+            owner.clusterId(),
+            owner.bucketCount(),
             Hashes.computeCrc32c(
                 ByteString.copyFromUtf8(
                     mapping.tables().stream()

@@ -10,19 +10,23 @@ import io.pinlog.importer.source.FeedListener;
  */
 final class ReplicatedFeed implements FeedListener {
   private final Database.Session session;
-  private final String messagePrefix;
+  private final String flushSql;
   private final FeedListener listener;
   private long committedLsn;
   private long replicatedLsn;
 
-  ReplicatedFeed(
-      Database.Session session, String messagePrefix, long startLsn, FeedListener listener) {
-    this.session = session;
-    this.messagePrefix = messagePrefix;
+  ReplicatedFeed(Database database, String messagePrefix, long startLsn, FeedListener listener) {
+    this.session = database.createSession("synchronous_commit = on");
+    this.flushSql =
+        "SELECT pg_logical_emit_message(true, %s, 'flush'::text) WHERE current_setting('synchronous_standby_names') <> ''"
+            .formatted(Database.quoteLiteral(messagePrefix));
     this.committedLsn = startLsn;
     this.listener = listener;
-    // Connecting at the first marker would prolong its fence.
-    session.executeScript("SELECT");
+    // A backend that waits for a standby outlives its client, so an earlier feed's is terminated.
+    // This also connects the session, which at the first marker would prolong its fence.
+    session.queryTexts(
+        "SELECT pg_terminate_backend(pid) FROM pg_stat_activity WHERE wait_event = 'SyncRep' AND datname = current_database() AND usename = session_user AND query = ?",
+        flushSql);
   }
 
   /** Returns the end of the last forwarded transaction, at which a new connection continues. */
@@ -34,9 +38,7 @@ final class ReplicatedFeed implements FeedListener {
   public void onRecord(int bucket, FeedRecord record) throws InterruptedException {
     if (record.hasFence() && record.getPosition().getOffset() > replicatedLsn) {
       // This commit follows the marker's in the WAL, and returns when the standbys have flushed it.
-      session.queryTexts(
-          "SELECT pg_logical_emit_message(true, ?, 'flush'::text) WHERE current_setting('synchronous_standby_names') <> ''",
-          messagePrefix);
+      session.executeScript(flushSql);
       replicatedLsn = record.getPosition().getOffset();
     }
     listener.onRecord(bucket, record);

@@ -86,7 +86,7 @@ final class ReplicationSlot {
 
   void readFeed(ImportDefinition definition, long checkpoint, FeedListener listener)
       throws InterruptedException {
-    ReplicatedFeed feed = new ReplicatedFeed(database.createSession(), name, checkpoint, listener);
+    ReplicatedFeed feed = new ReplicatedFeed(database, name, checkpoint, listener);
     while (!listener.isFinished()) {
       try (Database.Session replication =
           database.createReplicationSession(
@@ -115,7 +115,7 @@ final class ReplicationSlot {
     long startLsn = feed.getCommittedLsn();
     requireSameServer(definition, readServerIdentity(replication));
     requireRetained(startLsn);
-    terminateSender();
+    session.executeScript(formatTerminateSql());
     reportsFlushLsn = !isStandbyCandidate();
     long startNanos = System.nanoTime();
     if (!reportsFlushLsn) {
@@ -175,11 +175,11 @@ final class ReplicationSlot {
         name);
   }
 
-  void dropIfPresent() {
-    terminateSender();
-    session.queryTexts(
-        "SELECT pg_drop_replication_slot(slot_name) FROM pg_replication_slots WHERE slot_name = ? AND database = current_database()",
-        name);
+  /** Returns statements that drop the slot, if it exists. */
+  String formatDropSql() {
+    return formatTerminateSql()
+        + "SELECT pg_drop_replication_slot(slot_name) FROM pg_replication_slots WHERE slot_name = '%s' AND database = current_database();"
+            .formatted(name);
   }
 
   private PGReplicationStream startStream(Database.Session replication, long checkpoint)
@@ -202,10 +202,9 @@ final class ReplicationSlot {
   }
 
   /** A paused importer still holds the slot. */
-  private void terminateSender() {
-    session.queryTexts(
-        "SELECT pg_terminate_backend(active_pid, 5000) FROM pg_replication_slots WHERE slot_name = ? AND database = current_database() AND active",
-        name);
+  private String formatTerminateSql() {
+    return "SELECT pg_terminate_backend(active_pid, 5000) FROM pg_replication_slots WHERE slot_name = '%s' AND database = current_database() AND active;"
+        .formatted(name);
   }
 
   /**

@@ -2,8 +2,14 @@ SELECT CONCAT(${key}, IF(COUNT(*) > 0, ', id + 0', '')) INTO @pinlog_row_id
 FROM information_schema.columns
 WHERE table_schema = ${database} AND table_name = ${table}
   AND LOWER(column_name) = 'id' AND data_type IN ('tinyint', 'smallint', 'mediumint', 'int', 'bigint');
+SELECT COALESCE(GROUP_CONCAT(CONCAT(
+  '''', REPLACE(CONVERT(column_name USING utf8mb4), '''', ''''''),
+  ''', COUNT(`', REPLACE(CONVERT(column_name USING utf8mb4), '`', '``'), '`)')), '') INTO @pinlog_value_counts
+FROM information_schema.columns
+WHERE table_schema = ${database} AND table_name = ${table} AND is_nullable = 'YES' AND extra NOT LIKE '%VIRTUAL%';
+
 SELECT CONCAT(
-  'SELECT JSON_OBJECT(''rows'', COUNT(*), ''checksums'', JSON_OBJECT(',
+  'SELECT JSON_OBJECT(''rows'', COUNT(*), ''values'', JSON_OBJECT(', @pinlog_value_counts, '), ''checksums'', JSON_OBJECT(',
   COALESCE(GROUP_CONCAT(CONCAT(
     '''', REPLACE(CONVERT(column_name USING utf8mb4), '''', ''''''), suffix,
     ''', CAST(COALESCE(SUM(CAST(CONV(LEFT(SHA2(CONCAT(CONCAT_WS(''|'', ', @pinlog_row_id, '), ''|'', CONVERT(',

@@ -49,11 +49,14 @@ BEGIN
     FROM row_id_parts
   )
   SELECT format(
-    $$SELECT jsonb_build_object('rows', count(*), 'checksums', jsonb_object(ARRAY[%s])) FROM %s %s$$,
+    $$SELECT jsonb_build_object('rows', count(*), 'checksums', jsonb_object(ARRAY[%s]),
+      'values', jsonb_object(ARRAY[%s]::text[])) FROM %s %s$$,
     string_agg(format(
       $$%L, coalesce(sum(('x' || left(encode(sha256(
         convert_to(concat_ws('|', %s) || '|' || %s, 'UTF8')), 'hex'), 15))
         ::bit(60)::bigint), 0)::text$$, name || suffix, parts, expression), ', '),
+    (SELECT string_agg(format('%L, count(%I)::text', attname, attname), ', ') FROM pg_attribute
+      WHERE attrelid = relation AND attnum > 0 AND NOT attisdropped AND attgenerated = '' AND NOT attnotnull),
     (SELECT 'ONLY' FROM pg_class WHERE oid = relation AND relkind <> 'p'), relation)
   INTO query FROM encoded_columns, row_id;
   EXECUTE query INTO totals;

@@ -8,6 +8,7 @@ BEGIN
     FROM pg_trigger, obj_description(oid, 'pg_trigger') description
     WHERE tgname = '${name}_truncate' AND description ^@ '${identity_prefix}' ORDER BY tgrelid
   LOOP
+    ${owner_check}
     -- The first lock blocks no legacy query, and its wait is long enough to cancel an autovacuum.
     SET LOCAL lock_timeout = '5s';
     EXECUTE format('LOCK TABLE ONLY %s IN SHARE UPDATE EXCLUSIVE MODE', relation);

@@ -176,12 +176,12 @@ final class ImportPrograms {
     ImportRegistry registry = new ImportRegistry(process);
     if (registry.findDefinition(IMPORT_NAME).isEmpty()) {
       ChangeSource source = process.createSource(MAPPING);
-      source.removeFeed();
+      SourceSetup setup = new SourceSetup("", ImportSimulation.BUCKET_COUNT, 1);
+      source.removeFeed(setup.getOwner());
       registry.createImport(
           ImportDefinition.newBuilder()
               .setFormatVersion(ImportRegistry.FORMAT_VERSION)
-              .setSource(
-                  source.prepareImport(new SourceSetup("", ImportSimulation.BUCKET_COUNT, 1)))
+              .setSource(source.prepareImport(setup))
               .setNamespace(
                   ImportNamespace.newBuilder()
                       .setImportName(IMPORT_NAME)

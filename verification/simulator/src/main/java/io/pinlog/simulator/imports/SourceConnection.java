@@ -15,6 +15,7 @@ import io.pinlog.importer.source.FeedListener;
 import io.pinlog.importer.source.FeedTransaction;
 import io.pinlog.importer.source.Fence;
 import io.pinlog.importer.source.RowChange;
+import io.pinlog.importer.source.SourceOwner;
 import io.pinlog.importer.source.SourceSetup;
 import java.util.List;
 import java.util.Map;
@@ -204,12 +205,12 @@ final class SourceConnection implements ChangeSource, ChunkReader, Fence.Automat
   }
 
   @Override
-  public void removeFeed() {
+  public void removeFeed(SourceOwner owner) {
     executeStatement(() -> ++source.slotId);
   }
 
   @Override
-  public void removeFence() {
+  public void removeFence(SourceOwner owner) {
     throw new UnsupportedOperationException("No simulated operator abandons the import");
   }
 

@@ -1,0 +1,125 @@
+package io.pinlog.importer;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.pinlog.api.FeatureLevels;
+import io.pinlog.api.PinlogException;
+import io.pinlog.api.v1.ErrorCode;
+import io.pinlog.api.v1.FeedRecord;
+import io.pinlog.importer.source.RowSet;
+import java.nio.file.Files;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Which markers of a change log start a cutover, and what their totals reveal. */
+final class FenceMarkerTest extends ChangeLogTestBase {
+  private static final String INSERT = formatEvent("c", 1, null, "a");
+  private static final String UPDATE = formatEvent("u", 2, "a", "b");
+
+  @Test
+  void markerThatAChangeFollowsIsVoid() throws Exception {
+    appendText(INSERT + MARKER + formatEvent("c", 2, null, "x").replace("\"id\":1", "\"id\":2"));
+    startImporter();
+    administrator.requestCutover(256);
+    assertNewMarkerIsNeeded();
+  }
+
+  @Test
+  void markerOfAnAbortedCutoverIsVoid() throws Exception {
+    appendText(INSERT);
+    RunningImporter importer = startImporter();
+    administrator.requestCutover(256);
+    importer.stopImporter();
+    appendText(MARKER);
+    administrator.abortCutover();
+    administrator.requestCutover(256);
+    startImporter();
+    assertNewMarkerIsNeeded();
+  }
+
+  @Test
+  void markerThatReachedSomeBucketsIsVoidAfterARollback() throws Exception {
+    appendText(INSERT + MARKER);
+    AtomicBoolean blocking = new AtomicBoolean(true);
+    cluster.commandInterceptor =
+        command -> {
+          if (blocking.get()
+              && command.getBucket() >= 128
+              && command.getAppendFeed().getRecordsList().stream().anyMatch(FeedRecord::hasFence)) {
+            throw new PinlogException(ErrorCode.UNAVAILABLE, "The test blocks this bucket");
+          }
+        };
+    RunningImporter importer = startImporter();
+    administrator.requestCutover(256);
+    administrator.awaitStatus(status -> status.liveBucketCount() == 128);
+    importer.stopImporter();
+    administrator.rollBackCutover();
+    blocking.set(false);
+    administrator.requestCutover(256);
+    startImporter();
+    assertNewMarkerIsNeeded();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void rowWithOnlyNullsLeavesTheChecksumsEnabled(boolean lacksChange) throws Exception {
+    appendText(
+        formatChange("c", 1, "null", "{\"id\":1,\"note\":null}")
+            + formatChange("u", 2, "{\"id\":1,\"note\":null}", "{\"id\":1,\"note\":\"a\"}")
+            + formatMarker(
+                "\"checksums\":{\"note\":\"%d\"}"
+                    .formatted(computeChecksum(lacksChange ? "1|1|b" : "1|1|a"))));
+    if (lacksChange) {
+      assertCutoverFails("the checksums of the columns [note] differ");
+    } else {
+      completeImport();
+      assertThat(readProgress().getMarkerVerified()).isTrue();
+    }
+  }
+
+  @Test
+  void nullThatWasLoggedAsADefaultStopsTheCutover() throws Exception {
+    cluster.setFeatureLevel(FeatureLevels.THIRD_LEVEL);
+    String row = "{\"id\":1,\"due\":0}";
+    String marker =
+        formatMarker(
+            "\"checksums\":{\"id\":\"%d\"},\"values\":{\"due\":\"0\"}"
+                .formatted(computeChecksum("1|1|1")));
+    appendText(formatChange("c", 1, "null", row) + marker);
+    assertCutoverFails("expected 0 values other than NULL in the column due, found 1");
+
+    appendText(formatChange("u", 2, row, "{\"id\":1,\"due\":null}") + marker);
+    completeImport();
+    assertThat(readProgress().getMarkerVerified()).isTrue();
+  }
+
+  /** The feed must pass the log's markers, and apply a change that follows them. */
+  private void assertNewMarkerIsNeeded() throws Exception {
+    long logSize = Files.size(logFile);
+    administrator.awaitStatus(
+        status ->
+            status.liveBucketCount() > 0
+                || (Long.parseLong(status.watermark()) == logSize
+                    && String.valueOf(status.waitingFor()).contains("fence marker")));
+    assertThat(administrator.getStatus().liveBucketCount()).isZero();
+    appendText(UPDATE + MARKER);
+    administrator.cutOverImport(_ -> {}).requireNoQuarantine();
+    assertThat(readField("1", "/after/note")).containsExactly("a", "b");
+  }
+
+  private static long computeChecksum(String text) {
+    return RowSet.computeFingerprint(text) >>> 4;
+  }
+
+  private static String formatChange(String operation, int lsn, String before, String after) {
+    return formatEvent(operation, lsn, "before", "after")
+        .replace(formatRow("before"), before)
+        .replace(formatRow("after"), after);
+  }
+
+  private static String formatMarker(String totals) {
+    return "{\"pinlog\":\"fence\",\"tables\":{\"public.claims\":{\"rows\":1," + totals + "}}}\n";
+  }
+}
