@@ -134,6 +134,50 @@ final class ChangeLogResumeTest extends ChangeLogTestBase {
         .isZero();
   }
 
+  @Test
+  void resynchronizationRetractsOnlyTheCurrentRowsOfALogWithPartialImages() throws Exception {
+    editConfiguration("type: changelog", "type: changelog, primaryKeys: {public.claims: id}");
+    appendText(
+        formatEvent("c", 1, null, "a")
+            + formatEvent("d", 2, "a", null).replace(formatRow("a"), "{\"id\":1,\"note\":null}")
+            + formatEvent("c", 3, null, "b")
+            + formatEvent("u", 4, null, "c"));
+    RunningImporter importer = startImporter();
+    administrator.awaitStatus(status -> status.appliedChangeCount() == 4);
+    importer.stopImporter();
+
+    Files.writeString(logFile, formatEvent("r", 5, null, "d") + MARKER);
+    resynchronizeImport();
+    completeImport();
+    assertThat(readEvents("1").get(4).path("tables").findValuesAsText("note")).containsExactly("c");
+  }
+
+  @Test
+  void rowsMayBeEqualWithinATransaction() throws Exception {
+    cluster.setFeatureLevel(FeatureLevels.THIRD_LEVEL);
+    appendText(
+        formatEvent("c", 1, null, "a")
+            + formatEvent("c", 2, null, "b")
+            + formatEvent("u", 3, "a", "b")
+            + formatEvent("u", 4, "b", "c")
+            + formatEvent("u", 5, "b", "d"));
+    RunningImporter importer = startImporter();
+    assertVerified();
+
+    appendText(formatEvent("u", 6, "b", "e"));
+    assertFails(ErrorCode.IMPORT_GAP, "a change is missing", importer::awaitExit);
+  }
+
+  @Test
+  void incompleteLastLineIsReported() throws Exception {
+    appendText(formatEvent("c", 1, null, "a") + MARKER.substring(0, 10));
+    RunningImporter importer = startImporter();
+    administrator.requestCutover(256);
+    administrator.awaitStatus(status -> String.valueOf(status.waitingFor()).contains("incomplete"));
+    appendText(MARKER.substring(10));
+    importer.awaitExit();
+  }
+
   private static String formatInsert(int id, String note) {
     return formatEvent("c", id, null, note).replace("\"id\":1", "\"id\":" + id);
   }

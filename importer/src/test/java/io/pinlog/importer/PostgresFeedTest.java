@@ -412,4 +412,13 @@ final class PostgresFeedTest extends PostgresTestBase {
     administrator.cutOverImport(_ -> {});
     assertVerified();
   }
+
+  @Test
+  void vacuumFullOfATableWithAnAddedColumnIsNoGap() throws Exception {
+    executeSql("ALTER TABLE claims ADD priority int NOT NULL DEFAULT 3");
+    startStreaming().stopImporter();
+    executeSql("VACUUM FULL claims");
+    startImporter();
+    assertThat(administrator.cutOverImport(_ -> {}).verified()).isTrue();
+  }
 }

@@ -132,6 +132,23 @@ final class PostgresSetupTest extends PostgresTestBase {
     assertThat(readIdentities("claims")).isEqualTo("d");
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"COLLATE case_insensitive", "REFERENCES codes"})
+  void caseInsensitiveStreamKeyIsRefused(String constraint) throws Exception {
+    assumeTrue(
+        constraint.startsWith("COLLATE") || queryLong("SHOW server_version_num") < 180000,
+        "Version 18 refuses a foreign key with another collation");
+    executeSql(
+        """
+        CREATE COLLATION case_insensitive (provider = icu, locale = 'und-u-ks-level2', deterministic = false);
+        CREATE TABLE codes (code text COLLATE case_insensitive PRIMARY KEY);
+        CREATE TABLE scans (code text NOT NULL %s)
+        """
+            .formatted(constraint));
+    writeConfiguration("[{name: scans, streamKey: code}]", "");
+    assertRefused("expected a deterministic collation");
+  }
+
   private void assertRefused(String messagePart) throws SQLException {
     assertFails(ErrorCode.INVALID_ARGUMENT, messagePart, this::startImporter);
     executeSql(formatUpdate(1, "accepted") + " DELETE FROM claims WHERE id = 2");

@@ -144,6 +144,7 @@ class ImportedStreamTest extends WorkerTestBase {
                     .migrateStream(
                         FIRST, UUID.randomUUID().toString(), Set.of(1), 2, false, _ -> {}))
         .hasMessageContaining("quarantined");
+    assertFailure(worker.client.cancelWorkflow(FIRST, "c", "test"), ErrorCode.STREAM_PARKED);
     Futures.await(worker.client.unparkWorkflow(FIRST));
     assertThat(worker.sendDeposit(FIRST, 1).getPosition()).isEqualTo(3);
   }

@@ -10,17 +10,18 @@ import io.pinlog.api.v1.FeedRecord;
 import io.pinlog.core.StoredFeatureLevel;
 import io.pinlog.core.history.HistoryTransaction;
 import io.pinlog.core.history.Keys;
+import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 
 /**
- * The set of a bucket's current rows. The positions in a change log are not consecutive, so a
- * missing change shows only in the before-image of the next change to its row.
+ * The multiset of a bucket's current rows, which below feature level 3 is a set. The positions in a
+ * change log are not consecutive, so a missing change shows only in the before-image of the next
+ * change to its row.
  */
 final class RowFingerprints {
   private static final int DELETE_PAGE_SIZE = 1_000;
-  private static final ByteString PRESENT = ByteString.copyFrom(new byte[] {1});
 
   private final Bucket bucket;
   private final HistoryTransaction transaction;
@@ -33,7 +34,8 @@ final class RowFingerprints {
   void applyChange(FeedRecord change) {
     if (change.hasBeforeFingerprint()) {
       ByteString key = createKey(change.getBeforeFingerprint());
-      if (transaction.getValue(ImportTables.ROW_FINGERPRINTS, key) == null) {
+      long rowCount = readRowCount(key);
+      if (rowCount == 0) {
         throw createGapError(
             change,
             "expected a before-image that the earlier events produce, so a change is missing. If the source logs partial rows, "
@@ -42,7 +44,7 @@ final class RowFingerprints {
                     : "make it log full rows (REPLICA IDENTITY FULL) and resynchronize; only where the stream key is part of the primary key is it enough to declare that key in source.primaryKeys and ")
                 + "set source.checkBeforeImages to false");
       }
-      transaction.deleteValue(ImportTables.ROW_FINGERPRINTS, key);
+      writeRowCount(key, rowCount - 1);
     }
     if (change.hasAfterFingerprint()) {
       ByteString key = createKey(change.getAfterFingerprint());
@@ -52,7 +54,12 @@ final class RowFingerprints {
             change,
             "expected each row in one snapshot only; the changes between two snapshots are missing");
       }
-      transaction.putValue(ImportTables.ROW_FINGERPRINTS, key, PRESENT);
+      // Under a deferrable key, two rows can be equal within a transaction.
+      writeRowCount(
+          key,
+          StoredFeatureLevel.readLevel(transaction) < FeatureLevels.THIRD_LEVEL
+              ? 1
+              : readRowCount(key) + 1);
     }
   }
 
@@ -70,6 +77,23 @@ final class RowFingerprints {
     return keys.size() < DELETE_PAGE_SIZE
         ? Optional.empty()
         : Optional.of(keys.getLast().substring(prefix.size()));
+  }
+
+  private long readRowCount(ByteString key) {
+    ByteString value = transaction.getValue(ImportTables.ROW_FINGERPRINTS, key);
+    return value == null ? 0 : new BigInteger(value.toByteArray()).longValue();
+  }
+
+  /** The count is big-endian and as short as possible, so 1 is the byte that the set stores. */
+  private void writeRowCount(ByteString key, long rowCount) {
+    if (rowCount == 0) {
+      transaction.deleteValue(ImportTables.ROW_FINGERPRINTS, key);
+    } else {
+      transaction.putValue(
+          ImportTables.ROW_FINGERPRINTS,
+          key,
+          ByteString.copyFrom(BigInteger.valueOf(rowCount).toByteArray()));
+    }
   }
 
   private ByteString createKey(long fingerprint) {

@@ -11,6 +11,8 @@ import io.pinlog.api.v1.StreamHead;
 import io.pinlog.api.v1.StreamRecord;
 import io.pinlog.client.Futures;
 import io.pinlog.client.StoreClient;
+import io.pinlog.importer.config.ConfigurationParser;
+import io.pinlog.importer.config.ImportMapping;
 import io.pinlog.importer.environment.ImportEnvironment;
 import io.pinlog.importer.feed.RateLimiter;
 import io.pinlog.importer.source.LegacyPayloads;
@@ -34,6 +36,7 @@ public final class RowRetractor {
   private final ImportEnvironment environment;
   private final BucketClient buckets;
   private final StoreClient store;
+  private final ImportMapping mapping;
   private final String streamPrefix;
   private final RateLimiter rateLimiter;
   private volatile int remainingBucketCount;
@@ -42,6 +45,7 @@ public final class RowRetractor {
     this.environment = buckets.getEnvironment();
     this.buckets = buckets;
     this.store = new StoreClient(buckets.getExecutor());
+    this.mapping = ConfigurationParser.parseMapping(buckets.getNamespace().getConfiguration());
     this.streamPrefix = buckets.getNamespace().getStreamPrefix();
     this.rateLimiter = new RateLimiter(environment, maxRowsPerSecond);
   }
@@ -100,7 +104,7 @@ public final class RowRetractor {
 
   /** A retraction has the same JSON as a baseline. */
   private List<Baseline> encodeCurrentRows(StreamHead head) {
-    RowSet rows = new RowSet();
+    RowSet rows = new RowSet(mapping);
     store
         .scanRecords(head.getStreamId(), 0)
         .limit(head.getNextPosition())

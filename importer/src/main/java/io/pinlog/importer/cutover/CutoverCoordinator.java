@@ -252,7 +252,8 @@ public final class CutoverCoordinator {
       verifier.checkBeforeMarker(pending);
       manualFence.setMarkerRequested(true);
       waitDescription =
-          "the fence marker: stop the legacy writers, then append {\"pinlog\":\"fence\"} to the change log";
+          "the fence marker: stop the legacy writers, then append the line that the SQL of pinlog import marker-sql prints to the change log"
+              + (manualFence.hasPartialLine() ? ", whose last line is incomplete" : "");
       waitUntil(gate::isHoldingManualMarker, IDLE_INTERVAL);
     }
     if (gate.isHoldingManualMarker() && awaitAppliedChanges(pending, GATE_TIMEOUT)) {

@@ -21,5 +21,8 @@ public sealed interface Fence {
   non-sealed interface Manual extends Fence {
     /** Tells the operator whether the import has caught up and waits for the marker. */
     void setMarkerRequested(boolean requested);
+
+    /** Returns whether the feed has reached an incomplete line at the end of the log. */
+    boolean hasPartialLine();
   }
 }

@@ -6,6 +6,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.google.protobuf.ByteString;
 import io.pinlog.api.Hashes;
 import io.pinlog.api.Imports;
+import io.pinlog.importer.config.ImportMapping;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
@@ -14,6 +15,8 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.function.Function;
 
 /** The rows that a stream's imported events add up to, as a multiset. */
 public final class RowSet {
@@ -22,6 +25,26 @@ public final class RowSet {
   private final Map<Long, List<TableRow>> rowsByFingerprint = new LinkedHashMap<>();
   private final List<TableRow> unindexedSnapshotRows = new ArrayList<>();
   private final Map<Long, Long> snapshotFingerprintsByNormalForm = new HashMap<>();
+
+  private final Function<String, List<String>> primaryKeyByTable;
+  private final Map<List<String>, Long> fingerprintsByPrimaryKey = new HashMap<>();
+
+  /** Creates a set in which only a full before-image identifies a row. */
+  public RowSet() {
+    this.primaryKeyByTable = _ -> List.of();
+  }
+
+  /**
+   * Creates a set in which a change log's primary key identifies the row of a missing or partial
+   * before-image. An undeclared one is {@code id}, as the records may predate the configuration.
+   */
+  public RowSet(ImportMapping mapping) {
+    this.primaryKeyByTable =
+        table ->
+            mapping.source() instanceof ImportMapping.ChangeLog settings
+                ? settings.primaryKeys().getOrDefault(table, List.of("id"))
+                : List.of();
+  }
 
   /** Returns the first 64 bits of the SHA-256. */
   public static long computeFingerprint(String text) {
@@ -70,6 +93,11 @@ public final class RowSet {
     if (event.hasNonNull("before")) {
       JsonNode before = event.get("before");
       rowsFound = removeRow(computeFingerprint(table, before)) || removeSnapshotRow(table, before);
+      if (!rowsFound) {
+        removeByPrimaryKey(table, before);
+      }
+    } else if (event.path("operation").asText().equals(RowChange.Operation.UPDATE.name())) {
+      removeByPrimaryKey(table, event.path("after"));
     }
     if (event.hasNonNull("after")) {
       addRow(table, event.get("after"));
@@ -120,8 +148,27 @@ public final class RowSet {
   }
 
   private void addRow(String table, JsonNode row) {
+    long fingerprint = computeFingerprint(table, row);
     rowsByFingerprint
-        .computeIfAbsent(computeFingerprint(table, row), _ -> new ArrayList<>(1))
+        .computeIfAbsent(fingerprint, _ -> new ArrayList<>(1))
         .add(new TableRow(table, row));
+    findPrimaryKey(table, row).ifPresent(key -> fingerprintsByPrimaryKey.put(key, fingerprint));
+  }
+
+  private void removeByPrimaryKey(String table, JsonNode row) {
+    findPrimaryKey(table, row).map(fingerprintsByPrimaryKey::remove).ifPresent(this::removeRow);
+  }
+
+  /** Returns the table and the values of its primary key, if {@code row} has them all. */
+  private Optional<List<String>> findPrimaryKey(String table, JsonNode row) {
+    List<String> columns = primaryKeyByTable.apply(table);
+    List<String> key = new ArrayList<>(List.of(table));
+    for (String name : columns) {
+      row.propertyStream()
+          .filter(column -> column.getKey().equalsIgnoreCase(name))
+          .findFirst()
+          .ifPresent(column -> key.add(column.getValue().toString()));
+    }
+    return columns.isEmpty() || key.size() <= columns.size() ? Optional.empty() : Optional.of(key);
   }
 }

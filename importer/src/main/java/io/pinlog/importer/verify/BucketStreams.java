@@ -107,7 +107,10 @@ final class BucketStreams {
             .setCursor(
                 SubscriptionCursor.newBuilder()
                     .setSlots(getSlots(bucket).toBuilder().setEnd(getSlots(run.getLast()).getEnd()))
-                    .setLowIndex(lowIndex))
+                    .setLowIndex(lowIndex)
+                    // Skips the DELETED records, which expire. No imported stream can be deleted
+                    // yet.
+                    .setDeletionIndex(Long.MAX_VALUE))
             .addStreamTypes(StreamIds.getType(namespace.getStreamPrefix()))
             .setSerialized(true);
     Set<String> streamIds = new LinkedHashSet<>();

@@ -5,6 +5,7 @@ import io.pinlog.api.Imports;
 import io.pinlog.api.PinlogException;
 import io.pinlog.api.RequestExecutor;
 import io.pinlog.api.Slots;
+import io.pinlog.api.v1.BucketPhase;
 import io.pinlog.api.v1.BucketState;
 import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.api.v1.FeedRecord;
@@ -17,6 +18,8 @@ import io.pinlog.api.v1.SlotRange;
 import io.pinlog.api.v1.StreamRecord;
 import io.pinlog.client.Futures;
 import io.pinlog.client.StoreClient;
+import io.pinlog.importer.config.ConfigurationParser;
+import io.pinlog.importer.config.ImportMapping;
 import io.pinlog.importer.connector.changelog.ChangeLogSource;
 import io.pinlog.importer.environment.ImportEnvironment;
 import io.pinlog.importer.environment.SystemImportEnvironment;
@@ -49,6 +52,7 @@ public final class ImportVerifier {
   private final ImportRegistry registry;
   private final ImportDefinition definition;
   private final ImportNamespace namespace;
+  private final ImportMapping mapping;
   private final BucketClient buckets;
   private final List<BucketState> initialStates;
   private final Consumer<String> progressListener;
@@ -66,6 +70,7 @@ public final class ImportVerifier {
     this.registry = new ImportRegistry(executor);
     this.definition = registry.getDefinition(importName);
     this.namespace = definition.getNamespace();
+    this.mapping = ConfigurationParser.parseMapping(namespace.getConfiguration());
     this.buckets = new BucketClient(environment, executor, namespace);
     this.initialStates = buckets.listBuckets();
     this.progressListener = progressListener;
@@ -194,7 +199,7 @@ public final class ImportVerifier {
             .map(head -> head.getStreamId().substring(prefix.length()))
             .collect(Collectors.toSet());
     fingerprintsByKey.keySet().stream()
-        .filter(key -> !storedKeys.contains(key))
+        .filter(key -> !storedKeys.contains(key) && !isDeleted(key))
         .forEach(key -> reportMismatch(key, "it is in the source but does not exist"));
     storedKeys.stream()
         .gather(
@@ -208,6 +213,23 @@ public final class ImportVerifier {
               streamCount.increment();
               recordCount.add(importedCount);
             });
+  }
+
+  /** A workflow can be deleted, or expire, once its bucket is completed. */
+  private boolean isDeleted(String key) {
+    if (initialStates.get(Imports.computeBucket(namespace, key)).getPhase()
+        != BucketPhase.BUCKET_COMPLETED) {
+      return false;
+    }
+    try {
+      Futures.await(store.readStream(namespace.getStreamPrefix() + key, 0));
+      return false;
+    } catch (PinlogException e) {
+      if (e.getCode() != ErrorCode.STREAM_DELETED && e.getCode() != ErrorCode.NOT_FOUND) {
+        throw e;
+      }
+      return e.getCode() == ErrorCode.STREAM_DELETED;
+    }
   }
 
   /** Returns the number of imported records. */
@@ -224,7 +246,7 @@ public final class ImportVerifier {
     }
     SourceComparison.StreamComparison streamComparison = comparison.startStream(key, fingerprints);
     RowSet rows = new RowSet();
-    RowSet earlierRows = new RowSet();
+    RowSet earlierRows = new RowSet(mapping);
     long importedCount = 0;
     for (; records.hasNext(); importedCount++) {
       StreamRecord record = records.next();

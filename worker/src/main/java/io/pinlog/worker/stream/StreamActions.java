@@ -67,6 +67,7 @@ final class StreamActions {
                       .formatted(session.streamId, session.getHead().getStatus()))
               .build());
     }
+    requireNoQuarantine(session);
     return appendWithoutLogic(session, input);
   }
 

@@ -28,6 +28,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -36,6 +37,7 @@ public final class ChangeLogSource implements ChangeSource, Fence.Manual {
   private final ImportMapping mapping;
   private final ImportMapping.ChangeLog settings;
   private final LogFile file;
+  private final AtomicBoolean atPartialLine = new AtomicBoolean();
   private volatile @Nullable FeedTarget target;
 
   public ChangeLogSource(ImportMapping mapping, ImportMapping.ChangeLog settings) {
@@ -76,7 +78,8 @@ public final class ChangeLogSource implements ChangeSource, Fence.Manual {
   @Override
   public void readFeed(ImportDefinition definition, long checkpoint, FeedListener listener)
       throws InterruptedException {
-    new LogFeed(file, mapping, definition, checkpoint, listener).followLog(requireNonNull(target));
+    new LogFeed(file, mapping, definition, checkpoint, listener)
+        .followLog(requireNonNull(target), atPartialLine);
   }
 
   @Override
@@ -186,6 +189,11 @@ public final class ChangeLogSource implements ChangeSource, Fence.Manual {
       throw new PinlogException(
           ErrorCode.INVALID_ARGUMENT, "Cannot update source.fenceRequestPath: " + e, e);
     }
+  }
+
+  @Override
+  public boolean hasPartialLine() {
+    return atPartialLine.get();
   }
 
   @Override

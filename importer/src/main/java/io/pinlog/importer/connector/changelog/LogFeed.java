@@ -17,6 +17,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -72,7 +73,7 @@ final class LogFeed {
   }
 
   /** Emits changes, commits, heartbeats and markers until the listener is finished. */
-  void followLog(FeedTarget target) throws InterruptedException {
+  void followLog(FeedTarget target, AtomicBoolean atPartialLine) throws InterruptedException {
     LogState state = restoreState(target.readProgress());
     LagEstimator lag = new LagEstimator(file, listener);
     LogReader reader = new LogReader(file, decoder, startOffset);
@@ -83,6 +84,7 @@ final class LogFeed {
     while (!listener.isFinished()) {
       long readTimeMs = System.currentTimeMillis();
       LogReader.Entry entry = reader.readEntry();
+      atPartialLine.set(entry == null && reader.hasPartialLine());
       if (entry == null) {
         if (!openTransactionKey.isEmpty() && System.nanoTime() - transactionDeadlineNanos > 0) {
           openTransactionKey = "";

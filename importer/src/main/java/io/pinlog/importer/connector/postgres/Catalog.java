@@ -57,8 +57,10 @@ final class Catalog {
     String sql =
         """
         SELECT md5(string_agg(relfilenode::text, ',' ORDER BY attrelid, attnum)),
-               md5(string_agg(a.xmin::text, ',' ORDER BY attrelid, attnum))
+               md5(string_agg(a.xmin::text, ',' ORDER BY attrelid, attnum)),
+               md5(string_agg(coalesce(d.xmin, a.xmin)::text, ',' ORDER BY attrelid, attnum))
         FROM pg_class c JOIN pg_attribute a ON attrelid = c.oid
+          LEFT JOIN pg_attrdef d ON adrelid = attrelid AND adnum = attnum
         WHERE c.oid = ANY (?::oid[]) AND attnum > 0 AND NOT attisdropped
         """;
     return session
@@ -68,6 +70,7 @@ final class Catalog {
                 table.toBuilder()
                     .setStorageVersion(row.getString(1))
                     .setColumnVersion(row.getString(2))
+                    .setDefaultVersion(row.getString(3))
                     .build(),
             (Object) getRelationOids(List.of(table)))
         .getFirst();
@@ -132,10 +135,13 @@ final class Catalog {
                 .formatted(table.getName(), table.getRelationOidsList(), leafOids));
       }
       requireSameColumns(table, listColumns(session, table.getSqlName()), "in the catalog");
-      // VACUUM FULL changes only the storage, and SET STATISTICS only the columns.
+      // SET STATISTICS changes only the columns. VACUUM FULL changes the storage, and the columns
+      // from ADD COLUMN ... DEFAULT, but unlike ALTER COLUMN ... TYPE it does not store their
+      // defaults again.
       SourceTable current = readTableVersions(session, table);
       if (!current.getStorageVersion().equals(table.getStorageVersion())
-          && !current.getColumnVersion().equals(table.getColumnVersion())) {
+          && !current.getColumnVersion().equals(table.getColumnVersion())
+          && !current.getDefaultVersion().equals(table.getDefaultVersion())) {
         throw new PinlogException(
             ErrorCode.IMPORT_GAP,
             "Table "

@@ -72,6 +72,17 @@ final class Preconditions {
           AND coalesce((to_jsonb(c) ->> 'confdelsetcols')::jsonb @> to_jsonb(attnum), true)))
       """;
 
+  /** A foreign key compares under the collation of the column that it references. */
+  private static final String NONDETERMINISTIC_CONDITION =
+      """
+      EXISTS (SELECT FROM pg_collation WHERE NOT collisdeterministic AND oid IN (
+        SELECT pg_attribute.attcollation
+        UNION ALL
+        SELECT parent.attcollation FROM pg_constraint JOIN pg_attribute parent ON parent.attrelid = confrelid
+        WHERE conrelid = pg_attribute.attrelid
+          AND parent.attnum = confkey[array_position(conkey, pg_attribute.attnum)]))
+      """;
+
   private final Database.Session session;
   private final List<SourceTable> tables = new ArrayList<>();
   private final List<String> errors = new ArrayList<>();
@@ -194,6 +205,9 @@ final class Preconditions {
                     .formatted(table.getSqlName(), Database.quoteIdentifier(column.getName())))
             > 0) {
       problem = "expected a value in every row, found NULL";
+    } else if (listColumnNames(table, NONDETERMINISTIC_CONDITION).contains(column.getName())) {
+      problem =
+          "expected a deterministic collation, found one under which keys of different spellings are equal, although they would name different streams";
     } else if (listColumnNames(table, SET_NULL_CONDITION).contains(column.getName())) {
       problem =
           "its foreign key has a SET NULL action, which would fail during the import, because a row needs a stream";
