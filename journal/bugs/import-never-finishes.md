@@ -13,5 +13,5 @@ incomplete line, and recommends `import marker-sql`.
 
 **Cost.** None. Legacy transactions of more than 250 ms that overlap in one bucket still delay its cutover until they stop.
 
-**Test.** `ImportRetentionTest.cutoverFollowsTheNoticePeriodOfAnotherStream` and
+**Test.** `ImportRetentionTest.mappingCheckOutlastsTheNoticePeriodOfAnotherStream` and
 `ChangeLogResumeTest.incompleteLastLineIsReported`.

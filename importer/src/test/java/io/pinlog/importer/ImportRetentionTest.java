@@ -4,26 +4,54 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.pinlog.api.Slots;
 import io.pinlog.api.v1.AppendRequest;
+import io.pinlog.api.v1.BucketState;
 import io.pinlog.api.v1.DeleteStreamsCommand;
 import io.pinlog.api.v1.DeletionTarget;
 import io.pinlog.api.v1.ErrorCode;
+import io.pinlog.api.v1.ImportNamespace;
 import io.pinlog.api.v1.Payload;
 import io.pinlog.api.v1.Request;
+import io.pinlog.api.v1.Response;
 import io.pinlog.api.v1.RetentionCommand;
 import io.pinlog.api.v1.StoreCommand;
 import io.pinlog.api.v1.StreamRecord;
 import io.pinlog.api.v1.TrimNoticesCommand;
 import io.pinlog.client.Futures;
+import io.pinlog.importer.environment.SystemImportEnvironment;
+import io.pinlog.importer.state.BucketClient;
+import io.pinlog.importer.state.ImportRegistry;
+import io.pinlog.importer.state.VerificationStore;
+import io.pinlog.importer.verify.MappingCheck;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
 /** Imports beside the deletion of streams. */
 final class ImportRetentionTest extends ChangeLogTestBase {
   @Test
-  void cutoverFollowsTheNoticePeriodOfAnotherStream() throws Exception {
+  void mappingCheckOutlastsTheNoticePeriodOfAnotherStream() throws Exception {
     appendText(formatEvent("c", 1, null, "a"));
-    RunningImporter importer = startImporter();
-    administrator.awaitStatus(status -> status.verificationPercent() == 100);
-    importer.stopImporter();
+    startImporter();
+    assertVerified();
+    // Only a namespace that is pinned to a logic version has a mapping to check.
+    ImportNamespace.Builder namespace =
+        new ImportRegistry(cluster).getDefinition("test").getNamespace().toBuilder();
+    namespace.getPinBuilder().setLogicVersion(1);
+    BucketClient buckets =
+        new BucketClient(
+            SystemImportEnvironment.INSTANCE,
+            request ->
+                request.hasCheckMapping()
+                    ? CompletableFuture.completedFuture(Response.getDefaultInstance())
+                    : cluster.execute(request),
+            namespace.build());
+    VerificationStore checkpoints = new VerificationStore(buckets);
+    checkpoints.loadState("");
+    List<BucketState> states = buckets.listBuckets();
+    states.forEach(state -> checkpoints.clearMappingCheckpoint(state.getBucket()));
+    MappingCheck check =
+        new MappingCheck(buckets, checkpoints, states::get, /* maxRowsPerSecond= */ 0);
+    check.checkBuckets(states, () -> {});
 
     String streamId = "claim/other";
     long epoch = Futures.await(store.acquireStream(streamId, "test"));
@@ -47,8 +75,9 @@ final class ImportRetentionTest extends ChangeLogTestBase {
                     .setMaxTimeMs(Long.MAX_VALUE)
                     .setMaxLogIndex(Long.MAX_VALUE)));
 
-    appendText(MARKER);
-    completeImport();
+    appendText(formatEvent("u", 2, "a", "b"));
+    assertVerified();
+    assertThat(check.checkBuckets(states, () -> {})).as("changed streams").isOne();
   }
 
   @Test
