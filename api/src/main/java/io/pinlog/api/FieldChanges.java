@@ -36,6 +36,14 @@ public final class FieldChanges {
         .toList();
   }
 
+  /** Returns the fields that a migration drops, and that none of {@code droppedPaths} covers. */
+  public static List<FieldChange> listUnacceptedDrops(
+      List<FieldChange> changes, List<String> droppedPaths) {
+    return listUnaccepted(changes, droppedPaths).stream()
+        .filter(change -> change.getKind() == FieldChangeKind.FIELD_DROPPED)
+        .toList();
+  }
+
   /** Adds {@code change} to the entry of {@code progress} that has the same path and kind. */
   public static void addChange(JobProgress.Builder progress, FieldChange change) {
     for (FieldChange.Builder known : progress.getFieldChangesBuilderList()) {

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
 import io.pinlog.api.Deliveries;
+import io.pinlog.api.FieldChanges;
 import io.pinlog.api.PinlogException;
 import io.pinlog.api.StreamIds;
 import io.pinlog.api.Tasks;
@@ -14,6 +15,7 @@ import io.pinlog.api.v1.Delivery;
 import io.pinlog.api.v1.DeliveryId;
 import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.api.v1.Failure;
+import io.pinlog.api.v1.FieldChange;
 import io.pinlog.api.v1.LogicManifest;
 import io.pinlog.api.v1.Payload;
 import io.pinlog.api.v1.Pin;
@@ -31,6 +33,7 @@ import io.pinlog.engine.Release;
 import io.pinlog.engine.ResetPlanner;
 import io.pinlog.engine.ResetTarget;
 import io.pinlog.engine.RowStore;
+import io.pinlog.engine.StateComparison;
 import io.pinlog.engine.StepResult;
 import io.pinlog.engine.WorkflowDefinition;
 import io.pinlog.engine.WorkflowInstance;
@@ -87,6 +90,10 @@ public final class WorkflowTester implements AutoCloseable {
   private final Map<String, String> secrets = new HashMap<>();
   private final TaskQueue tasks = new TaskQueue();
   private final Map<Task, Delivery> pendingSignals = new LinkedHashMap<>();
+
+  /** By stream, the attempt that parked it and those that became due since. */
+  private final Map<String, List<TaskQueue.Attempt>> parkedAttempts = new LinkedHashMap<>();
+
   private long timeMs = START_TIME.toEpochMilli();
   private long requestCount;
 
@@ -108,6 +115,7 @@ public final class WorkflowTester implements AutoCloseable {
   /** Makes {@code release} current. Existing workflows stay on the release that they run on. */
   public void deployRelease(Release release) {
     releases.addFirst(release);
+    List.copyOf(parkedAttempts.keySet()).forEach(this::unparkStream);
   }
 
   /**
@@ -147,12 +155,28 @@ public final class WorkflowTester implements AutoCloseable {
     commitStep(executeInput(streamId, Inputs.createImportCompleted(timeMs)));
   }
 
-  /** Migrates a workflow to a logic version of the current release. */
+  /** Migrates a workflow to a logic version of the current release. It must drop no field. */
   public void migrateWorkflow(String streamId, int logicVersion) {
+    migrateWorkflow(streamId, logicVersion, List.of());
+  }
+
+  /** Like {@code pinlog workflow migrate} with {@code --drop-field} for {@code droppedFields}. */
+  public void migrateWorkflow(String streamId, int logicVersion, List<String> droppedFields) {
     WorkflowDefinition target =
         releases.getFirst().getWorkflow(StreamIds.getType(streamId), logicVersion);
-    commitStep(
-        getInstance(streamId).migrateTo(target, createRequestId(), timeMs).requireAccepted());
+    WorkflowInstance source = getInstance(streamId);
+    StepResult.Accepted migration =
+        source.migrateTo(target, createRequestId(), timeMs).requireAccepted();
+    List<FieldChange> drops =
+        FieldChanges.listUnacceptedDrops(
+            StateComparison.compareMigration(source, migration.instance()), droppedFields);
+    if (!drops.isEmpty()) {
+      throw new PinlogException(
+          ErrorCode.CONFLICT,
+          "Stream %s: the migration drops %s. If that is intended, name it in droppedFields"
+              .formatted(streamId, FieldChanges.describeChanges(drops)));
+    }
+    commitStep(migration);
   }
 
   public void cancelWorkflow(String streamId, String reason) {
@@ -242,14 +266,16 @@ public final class WorkflowTester implements AutoCloseable {
                     next.task().getStreamId()));
       }
       timeMs = Math.max(timeMs, next.dueTimeMs());
-      Task task = next.task();
-      if (getInstance(task.getStreamId()).isTaskPending(task)) {
-        switch (task.getDecision().getKind()) {
-          case SCHEDULE_EFFECT -> runEffect(task, next.number());
-          case SEND_SIGNAL -> deliverSignal(task);
-          default ->
-              commitStep(executeInput(task.getStreamId(), Inputs.createTimerFired(task, timeMs)));
-        }
+      List<TaskQueue.Attempt> parked = parkedAttempts.get(next.task().getStreamId());
+      if (parked != null) {
+        parked.add(next);
+        continue;
+      }
+      try {
+        runAttempt(next);
+      } catch (PinlogException e) {
+        parkedAttempts.put(next.task().getStreamId(), new ArrayList<>(List.of(next)));
+        throw e;
       }
     }
     timeMs = endMs;
@@ -344,6 +370,18 @@ public final class WorkflowTester implements AutoCloseable {
     releases.forEach(Release::close);
   }
 
+  private void runAttempt(TaskQueue.Attempt attempt) {
+    Task task = attempt.task();
+    if (getInstance(task.getStreamId()).isTaskPending(task)) {
+      switch (task.getDecision().getKind()) {
+        case SCHEDULE_EFFECT -> runEffect(task, attempt.number());
+        case SEND_SIGNAL -> deliverSignal(task);
+        default ->
+            commitStep(executeInput(task.getStreamId(), Inputs.createTimerFired(task, timeMs)));
+      }
+    }
+  }
+
   private void runEffect(Task task, int attempt) {
     Function<Payload, @Nullable Object> stub = effectStubs.get(task.getDecision().getName());
     Payload result;
@@ -355,7 +393,10 @@ public final class WorkflowTester implements AutoCloseable {
               : Optional.ofNullable(stub.apply(task.getDecision().getPayload()))
                   .map(codecs::encodeEvent)
                   .orElse(null);
-    } catch (Exception e) {
+    } catch (Exception | Error e) {
+      if (stub != null && e instanceof AssertionError failedAssertion) {
+        throw failedAssertion;
+      }
       EffectDefinition effect = stub == null ? findEffect(task) : findStubbedEffect(task, e);
       if (!(e instanceof NonRetryableException) && attempt < effect.getMaxAttempts()) {
         tasks.scheduleAttempt(
@@ -369,7 +410,7 @@ public final class WorkflowTester implements AutoCloseable {
     commitStep(executeInput(task.getStreamId(), Inputs.createEffectFinished(task, result, timeMs)));
   }
 
-  private EffectDefinition findStubbedEffect(Task task, Exception stubFailure) {
+  private EffectDefinition findStubbedEffect(Task task, Throwable stubFailure) {
     try {
       return findEffect(task);
     } catch (IllegalStateException e) {
@@ -427,7 +468,19 @@ public final class WorkflowTester implements AutoCloseable {
   }
 
   private StepResult.Accepted executeSignal(String streamId, String requestId, Payload payload) {
+    if (parkedAttempts.containsKey(streamId)) {
+      throw new PinlogException(
+          ErrorCode.STREAM_PARKED,
+          "Stream " + streamId + " is parked, because the step of a task failed");
+    }
     return executeInput(streamId, Inputs.createSignal(requestId, payload, timeMs));
+  }
+
+  private void unparkStream(String streamId) {
+    for (TaskQueue.Attempt attempt : parkedAttempts.getOrDefault(streamId, List.of())) {
+      tasks.scheduleAttempt(attempt.task(), attempt.number(), attempt.dueTimeMs());
+    }
+    parkedAttempts.remove(streamId);
   }
 
   private StepResult.Accepted executeInput(String streamId, StreamRecord input) {
@@ -491,6 +544,7 @@ public final class WorkflowTester implements AutoCloseable {
     instances.put(streamId, step.instance());
     histories.computeIfAbsent(streamId, unused -> new ArrayList<>()).add(step.record());
     logMessages.computeIfAbsent(streamId, unused -> new ArrayList<>()).addAll(step.logMessages());
+    unparkStream(streamId);
     tasks.addTasks(streamId, step.record());
     return step.record();
   }

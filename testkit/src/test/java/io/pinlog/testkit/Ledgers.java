@@ -1,12 +1,14 @@
 package io.pinlog.testkit;
 
 import com.google.protobuf.ByteString;
+import io.pinlog.api.FieldChanges;
 import io.pinlog.api.v1.Payload;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.Random;
 
 /** The ledger application, which uses every feature of the engine, and random histories of it. */
@@ -59,7 +61,7 @@ final class Ledgers {
         tester.advanceTime(Duration.ofMillis(random.nextInt(10)));
       }
       if (random.nextInt(15) == 0) {
-        tester.migrateWorkflow(STREAM_ID, 1 + random.nextInt(2));
+        tester.migrateWorkflow(STREAM_ID, 1 + random.nextInt(2), List.of(FieldChanges.ROOT_PATH));
       }
     }
   }

@@ -12,6 +12,7 @@ import io.pinlog.sdk.Workflow;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.time.ZonedDateTime;
 import java.util.Currency;
 import java.util.HashMap;
@@ -108,5 +109,75 @@ class TesterChecksTest {
 
   private static Price createPrice(String currency, String time) {
     return new Price(Currency.getInstance(currency), ZonedDateTime.parse(time));
+  }
+
+  @Test
+  void timerWhoseStepThrowsFiresAfterAMigration() {
+    try (WorkflowTester tester =
+        WorkflowTester.fromRelease(
+            compileClaim(
+                1, "if (event instanceof Expired) throw new IllegalStateException();", "old"))) {
+      tester.sendSignal("claim/1", "Filed", 1, "{}");
+      assertThatThrownBy(() -> tester.advanceTime(Duration.ofDays(2)))
+          .hasMessageContaining("IllegalStateException");
+      tester.advanceTime(Duration.ofDays(2));
+      assertThatThrownBy(() -> tester.sendSignal("claim/1", "Filed", 1, "{}"))
+          .hasMessageContaining("parked");
+      tester.deployRelease(compileClaim(2, "", "old"));
+      tester.migrateWorkflow("claim/1", 2);
+      tester.runDueTasks();
+      assertThat(tester.getStateJson("claim/1")).contains("Expired");
+    }
+  }
+
+  @Test
+  void errorOfAHandlerGivesItsFailureEvent() {
+    try (WorkflowTester tester =
+        WorkflowTester.fromRelease(
+            compileClaim(
+                1, "if (event instanceof Filed) context.scheduleEffect(\"pay\", event);", "old"))) {
+      tester.sendSignal("claim/1", "Filed", 1, "{}");
+      tester.runDueTasks();
+      assertThat(tester.getStateJson("claim/1")).contains("Failed");
+    }
+  }
+
+  @Test
+  void migrationDropsOnlyTheNamedFields() {
+    try (WorkflowTester tester = WorkflowTester.fromRelease(compileClaim(1, "", "old"))) {
+      tester.sendSignal("claim/1", "Filed", 1, "{}");
+      tester.deployRelease(compileClaim(2, "", "new Claim(\"\")"));
+      assertThatThrownBy(() -> tester.migrateWorkflow("claim/1", 2))
+          .hasMessageContaining("field status");
+      tester.migrateWorkflow("claim/1", 2, List.of("status"));
+      assertThat(tester.getStateJson("claim/1")).isEqualTo("{\"status\":\"\"}");
+    }
+  }
+
+  private static Release compileClaim(int version, String statements, String migratedState) {
+    return EngineTest.compileRelease(
+        """
+        import io.pinlog.sdk.*;
+        sealed interface Event {}
+        record Filed() implements Event {}
+        record Expired() implements Event {}
+        record Failed() implements Event {}
+        record Claim(String status) {}
+        @Workflow(type = "claim", version = %d, startsOn = Filed.class)
+        class ClaimLogic implements Logic<Claim, Event> {
+          public Claim applyEvent(Claim claim, Event event, Context context) {
+            %s
+            if (event instanceof Filed) context.startTimer("expiry", java.time.Duration.ofDays(1), new Expired());
+            return new Claim(event.getClass().getSimpleName());
+          }
+          @Migration(from = 1) static Claim migrateState(Claim old) { return %s; }
+        }
+        @Effect(type = "claim", name = "pay", maxAttempts = 1)
+        class Pay implements EffectHandler<Filed, Failed> {
+          public Failed runEffect(Filed filed, EffectContext context) { throw new NoClassDefFoundError(); }
+          public Failed createFailureEvent(Filed filed, String message) { return new Failed(); }
+        }
+        """
+            .formatted(version, statements, migratedState));
   }
 }

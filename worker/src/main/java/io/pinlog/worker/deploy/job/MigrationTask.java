@@ -10,7 +10,6 @@ import io.pinlog.api.PinlogException;
 import io.pinlog.api.Tasks;
 import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.api.v1.FieldChange;
-import io.pinlog.api.v1.FieldChangeKind;
 import io.pinlog.api.v1.FindRecordRequest;
 import io.pinlog.api.v1.ListStreamsRequest;
 import io.pinlog.api.v1.MigrationJob;
@@ -147,9 +146,7 @@ final class MigrationTask implements StreamTask {
   }
 
   private List<FieldChange> listUnacceptedDrops(List<FieldChange> changes) {
-    return FieldChanges.listUnaccepted(changes, job.getDroppedFieldsList()).stream()
-        .filter(change -> change.getKind() == FieldChangeKind.FIELD_DROPPED)
-        .toList();
+    return FieldChanges.listUnacceptedDrops(changes, job.getDroppedFieldsList());
   }
 
   private boolean isOnTargetVersion(StreamHead head) {
