@@ -114,11 +114,13 @@ final class Customer {
           random.nextInt(30) == 0
               ? StreamIds.getType(accountId) + "/" + RunContext.MISSING_KEY
               : context.drawAccountId(random);
+      // Few runs end on a throwing release, and those need a transfer that waits for its fix.
+      long transferCents = random.nextInt(3) == 0 ? AccountRelease.THROWING_CENTS : cents;
       return Entry.createPayload(
           "Transfer",
           1,
           ImmutableMap.of(
-              "id", id, "target", targetId, "cents", cents, "count", random.nextInt(1, 4)));
+              "id", id, "target", targetId, "cents", transferCents, "count", random.nextInt(1, 4)));
     } else if (percentile < 55) {
       // Multiples of one interval make equal due times likely.
       long intervalMs = RunContext.drawElement(random, List.of(1L, 30L, 700L));
