@@ -10,6 +10,7 @@ import io.pinlog.api.v1.FailDeliveryRequest;
 import io.pinlog.api.v1.Failure;
 import io.pinlog.api.v1.ListDeliveriesRequest;
 import io.pinlog.api.v1.Payload;
+import io.pinlog.api.v1.RecordKind;
 import io.pinlog.api.v1.StreamRecord;
 import io.pinlog.api.v1.Task;
 import java.util.Comparator;
@@ -27,6 +28,9 @@ public final class Deliveries {
 
   /** The table of values in which a receiver's owner stores refusals at feature level 1. */
   public static final String FIRST_LEVEL_REFUSAL_TABLE = "refused-deliveries";
+
+  /** The payload type of a sender's record of an applied signal. */
+  public static final String DELIVERED_TYPE = "SignalDelivered";
 
   private static final Pattern ID_PATTERN = Pattern.compile("([0-9]{1,18}):([0-9]{1,9})");
 
@@ -69,6 +73,12 @@ public final class Deliveries {
         .filter(taskId -> taskId.startsWith(Tasks.SIGNAL_ID_PREFIX))
         .map(taskId -> parseId(senderId, taskId.substring(Tasks.SIGNAL_ID_PREFIX.length())))
         .toList();
+  }
+
+  /** Returns whether the sender's {@code outcome} record says that the receiver applied it. */
+  public static boolean isDelivered(StreamRecord outcome) {
+    return outcome.getKind() == RecordKind.SIGNAL_SENT
+        && outcome.getPayload().getType().equals(DELIVERED_TYPE);
   }
 
   /** Returns the request ID under which the receiver stores the signal. */

@@ -22,9 +22,20 @@ import picocli.CommandLine.ScopeType;
     versionProvider = Main.VersionProvider.class,
     scope = ScopeType.INHERIT)
 public final class Main {
+  private static final int REPLACEMENT_CHARACTER = 0xFFFD;
+
   private Main() {}
 
   public static void main(String[] arguments) {
+    for (String argument : arguments) {
+      // The JVM replaces undecodable bytes, so different arguments would name one workflow.
+      if (argument.indexOf(REPLACEMENT_CHARACTER) >= 0) {
+        System.err.printf(
+            "%s: Expected arguments in UTF-8, found undecodable bytes or U+FFFD in %.200s%n",
+            ErrorCode.INVALID_ARGUMENT, argument);
+        System.exit(CommandLine.ExitCode.USAGE);
+      }
+    }
     System.exit(createCommandLine(arguments).execute(arguments));
   }
 

@@ -7,6 +7,9 @@ import com.google.common.base.Utf8;
 import io.pinlog.api.PinlogException;
 import io.pinlog.api.StreamIds;
 import io.pinlog.api.v1.ErrorCode;
+import io.pinlog.client.Futures;
+import io.pinlog.client.PinlogClient;
+import io.pinlog.client.StoreClient;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -22,7 +25,7 @@ public final class StreamIdFile {
   private StreamIdFile() {}
 
   /** Returns the distinct IDs, of which there is at least one. Ignores blank lines. */
-  public static List<String> readStreamIds(Path file) throws IOException {
+  public static List<String> readStreamIds(PinlogClient client, Path file) throws IOException {
     byte[] bytes =
         file.toString().equals("-") ? System.in.readAllBytes() : Files.readAllBytes(file);
     if (!Utf8.isWellFormed(bytes)) {
@@ -33,14 +36,14 @@ public final class StreamIdFile {
         CharMatcher.is('\uFEFF')
             .trimLeadingFrom(new String(bytes, UTF_8))
             .lines()
-            .map(String::strip)
+            .map(String::stripLeading)
             .toList();
     Set<String> streamIds = new LinkedHashSet<>();
     for (int index = 0; index < lines.size(); index++) {
       String line = lines.get(index);
       try {
-        if (!line.isEmpty() && streamIds.add(line)) {
-          StreamIds.validateStreamId(line);
+        if (!line.isEmpty()) {
+          streamIds.add(resolveLine(new StoreClient(client), line));
         }
       } catch (PinlogException e) {
         throw new PinlogException(
@@ -52,5 +55,34 @@ public final class StreamIdFile {
           ErrorCode.INVALID_ARGUMENT, file + ": expected a stream ID, found none");
     }
     return List.copyOf(streamIds);
+  }
+
+  /** A key may end with whitespace, so the existing streams decide whether that is padding. */
+  private static String resolveLine(StoreClient store, String line) {
+    String stripped = line.stripTrailing();
+    if (stripped.equals(line) || !hasStream(store, line)) {
+      StreamIds.validateStreamId(stripped);
+      return stripped;
+    }
+    if (hasStream(store, stripped)) {
+      throw new PinlogException(
+          ErrorCode.INVALID_ARGUMENT,
+          "expected one stream, found both \"%s\" and \"%s\"; remove the trailing whitespace, or pass that ID as an argument"
+              .formatted(stripped, line));
+    }
+    return line;
+  }
+
+  private static boolean hasStream(StoreClient store, String streamId) {
+    try {
+      StreamIds.validateStreamId(streamId);
+      return Futures.await(store.loadHead(streamId)).getHead().getNextPosition() > 0;
+    } catch (PinlogException e) {
+      return switch (e.getCode()) {
+        case STREAM_DELETED -> true;
+        case INVALID_ARGUMENT, LIMIT_EXCEEDED, NOT_FOUND -> false;
+        default -> throw e;
+      };
+    }
   }
 }

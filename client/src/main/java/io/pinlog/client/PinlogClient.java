@@ -16,6 +16,7 @@ import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.api.v1.FanOutRequest;
 import io.pinlog.api.v1.Request;
 import io.pinlog.api.v1.Response;
+import io.pinlog.client.internal.Identifiers;
 import io.pinlog.client.internal.routing.Call;
 import io.pinlog.client.internal.routing.ClientEnvironment;
 import io.pinlog.client.internal.routing.MessageBatcher;
@@ -203,6 +204,7 @@ public final class PinlogClient implements RequestExecutor, AutoCloseable {
           "Expected a request of at most %d bytes, found %d"
               .formatted(MessageBatcher.MAX_ITEM_BYTES, request.getSerializedSize()));
     }
+    Identifiers.checkEncodable(request);
     if (!Slots.containsSlot(Slots.ALL, request.getSlot())) {
       throw new PinlogException(
           ErrorCode.INVALID_ARGUMENT,

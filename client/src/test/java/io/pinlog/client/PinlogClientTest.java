@@ -10,6 +10,7 @@ import io.pinlog.api.Failures;
 import io.pinlog.api.PinlogException;
 import io.pinlog.api.Protocol;
 import io.pinlog.api.Slots;
+import io.pinlog.api.v1.AppendRequest;
 import io.pinlog.api.v1.BlobRequest;
 import io.pinlog.api.v1.BlobResponse;
 import io.pinlog.api.v1.ClusterMap;
@@ -17,6 +18,7 @@ import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.api.v1.Failure;
 import io.pinlog.api.v1.GroupInfo;
 import io.pinlog.api.v1.NodeInfo;
+import io.pinlog.api.v1.Payload;
 import io.pinlog.api.v1.Request;
 import io.pinlog.api.v1.Response;
 import io.pinlog.api.v1.SignalRequest;
@@ -186,6 +188,38 @@ class PinlogClientTest {
         sendSignalToPausedLeader(completedFuture(REJECTION)),
         ErrorCode.UNAVAILABLE,
         "REJECTED: overdraft");
+  }
+
+  @Test
+  void refusedDeletionIsInconclusiveWhileAnEarlierAttemptCanExecute() {
+    Request.Builder deletion = Request.newBuilder().setSlot(0);
+    deletion.getRetentionBuilder().getDeleteWorkflowBuilder().setStreamId("account/a");
+    assertFailure(
+        sendToPausedLeader(deletion.build(), completedFuture(REJECTION)),
+        ErrorCode.UNAVAILABLE,
+        "earlier attempt");
+  }
+
+  @Test
+  void refusesIdsWithUnpairedSurrogates() {
+    String text = "account/" + Character.MIN_HIGH_SURROGATE;
+    Payload payload = Payload.getDefaultInstance();
+    WorkflowClient workflows = new WorkflowClient(client);
+    StoreClient store = new StoreClient(client);
+    AppendRequest.Builder append = AppendRequest.newBuilder().setStreamId("log/a");
+    append.addRecordsBuilder().setRequestId(text);
+
+    for (CompletableFuture<?> call :
+        List.of(
+            workflows.sendSignal(text, "request", payload),
+            workflows.sendSignal("account/a", text, payload),
+            workflows.cancelWorkflow(text, "request", ""),
+            workflows.getWorkflow(text),
+            store.readStream(text, 0),
+            store.appendRecords(append.build()))) {
+      assertFailure(call.thenApply(result -> REJECTION), ErrorCode.INVALID_ARGUMENT, "surrogate");
+    }
+    Futures.await(workflows.getWorkflow("account/" + Character.toString(0x1F600)));
   }
 
   @Test
@@ -373,6 +407,11 @@ class PinlogClientTest {
   /** Node 0 will reject the signal. Returns once another node has received the retry. */
   private CompletableFuture<Response> sendSignalToPausedLeader(
       CompletableFuture<Response> retryResponse) {
+    return sendToPausedLeader(SIGNAL, retryResponse);
+  }
+
+  private CompletableFuture<Response> sendToPausedLeader(
+      Request sent, CompletableFuture<Response> retryResponse) {
     CompletableFuture<Boolean> retryReceived = new CompletableFuture<>();
     for (ScriptedNode node : nodes.subList(1, nodes.size())) {
       node.handler =
@@ -386,7 +425,7 @@ class PinlogClientTest {
             completedFuture(
                 request.hasWorkflow() ? REJECTION : createSuccess(nodes.get(0), request));
     nodes.get(0).pauseNode();
-    CompletableFuture<Response> response = client.execute(SIGNAL);
+    CompletableFuture<Response> response = client.execute(sent);
     retryReceived.join();
     return response;
   }

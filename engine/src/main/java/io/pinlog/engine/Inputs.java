@@ -1,5 +1,6 @@
 package io.pinlog.engine;
 
+import io.pinlog.api.Deliveries;
 import io.pinlog.api.Tasks;
 import io.pinlog.api.v1.CancelTaskRequest;
 import io.pinlog.api.v1.Failure;
@@ -47,7 +48,7 @@ public final class Inputs {
   public static StreamRecord createSignalSent(Task task, @Nullable Failure failure, long timeMs) {
     Payload outcome =
         failure == null
-            ? createPayload("SignalDelivered", Map.of())
+            ? createPayload(Deliveries.DELIVERED_TYPE, Map.of())
             : createPayload(
                 "SignalFailed",
                 Map.of(

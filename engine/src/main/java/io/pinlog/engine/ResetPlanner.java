@@ -1,7 +1,10 @@
 package io.pinlog.engine;
 
+import io.pinlog.api.Deliveries;
 import io.pinlog.api.Digests;
+import io.pinlog.api.Failures;
 import io.pinlog.api.PinlogException;
+import io.pinlog.api.TaskTable;
 import io.pinlog.api.Tasks;
 import io.pinlog.api.v1.Decision;
 import io.pinlog.api.v1.DecisionKind;
@@ -14,25 +17,28 @@ import io.pinlog.api.v1.StreamRecord;
 import io.pinlog.api.v1.StreamStatus;
 import io.pinlog.api.v1.Task;
 import io.pinlog.engine.json.JsonValueCodec;
+import io.pinlog.engine.loading.UserCode;
+import io.pinlog.sdk.JsonValue;
 import io.pinlog.sdk.StateReset;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
-import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Computes a {@code RESET} record from the state at its target and the whole history. Not
  * thread-safe.
  *
- * <p>The restored state may wait for a task that has since finished. The task must not run again,
- * so its stored outcome is applied instead. If that step decides an effect or a signal that the
- * stored step also decided, the restored state adopts the original task, and the same holds for its
- * outcome.
+ * <p>Each task of the restored state continues, or its outcome reaches the logic, or the reset is
+ * refused. A task that has since finished must not run again, so its stored outcome is applied. If
+ * that step decides an effect or a signal that equals one of the stored step, the restored state
+ * adopts the original task, and the same holds for its outcome.
  */
 public final class ResetPlanner {
   private static final int MAX_LISTED_COUNT = 100;
@@ -41,6 +47,14 @@ public final class ResetPlanner {
   @FunctionalInterface
   public interface InputExecutor {
     StepResult reapplyInput(WorkflowInstance instance, StreamRecord input);
+
+    /**
+     * Calls the logic's refusal handler, and returns {@code input} with its event, if any. A
+     * history lacks the refusal's reason, which an executor that knows it adds first.
+     */
+    default StreamRecord resolveRefusal(WorkflowInstance instance, StreamRecord input) {
+      return UserCode.callLogic(() -> RefusalEvents.resolveInput(input, instance.getDefinition()));
+    }
   }
 
   private final ResetWorkflowRequest request;
@@ -95,11 +109,12 @@ public final class ResetPlanner {
   /** Must get every record of the history, in order. */
   public void addRecord(StreamRecord record) {
     lastRecord = record;
+    Task finished = storedTasks.findTask(record.getTaskId());
     Tasks.deriveChanges(request.getStreamId(), record, storedTasks);
     if (record.getPosition() <= target.position()) {
       Tasks.deriveChanges(request.getStreamId(), record, restoredTasks);
     } else if (record.getTaskId().startsWith(Tasks.TIMER_ID_PREFIX)) {
-      addTimerOutcome(record);
+      addTimerOutcome(record, finished);
     } else if (!record.getTaskId().isEmpty()) {
       addOutcome(record);
     } else if (record.getKind() == RecordKind.RESET) {
@@ -111,8 +126,9 @@ public final class ResetPlanner {
 
   /** Returns the pending effects and signals that only discarded records have decided. */
   public List<Task> listDiscardedTasks() {
-    return storedTasks.tasksById.values().stream()
-        .filter(task -> !isTimer(task) && !restoredTasks.tasksById.containsKey(task.getTaskId()))
+    return storedTasks.listTasks().stream()
+        .filter(
+            task -> !TaskTable.isTimer(task) && restoredTasks.findTask(task.getTaskId()) == null)
         .toList();
   }
 
@@ -144,35 +160,53 @@ public final class ResetPlanner {
     if (completed) {
       record.addDecisionsBuilder().setKind(DecisionKind.COMPLETE_WORKFLOW);
     } else {
-      restoredTasks.tasksById.values().stream()
-          .filter(ResetPlanner::isTimer)
+      restoredTasks.listTasks().stream()
+          .filter(TaskTable::isTimer)
           .forEach(timer -> record.addDecisions(timer.getDecision()));
     }
     return record.setDigest(Digests.computeDigest(lastRecord.getDigest(), record)).build();
   }
 
   /**
-   * A discarded step may have restarted the timer, so it is identified by its name and due time.
+   * {@code finished} is the stored timer that {@code record} ends. If a discarded step started it
+   * in place of the restored one, its end must not drop that. Its firing only stands for the
+   * restored timer's, if that was due too, so that the effects of the two steps are paired.
    */
-  private void addTimerOutcome(StreamRecord record) {
-    Task timer = restoredTasks.tasksById.get(record.getTaskId());
+  private void addTimerOutcome(StreamRecord record, @Nullable Task finished) {
+    Task timer = restoredTasks.findTask(record.getTaskId());
+    if (timer == null) {
+      return;
+    }
+    // An earlier reset starts a timer again at its own position.
+    boolean isSameTimer =
+        finished != null
+            && (finished.getPosition() == timer.getPosition()
+                || finished.getDecision().equals(timer.getDecision()));
     if (record.getKind() == RecordKind.TASK_CANCELLED) {
-      if (!request.hasToPosition()) {
+      if (isSameTimer && !request.hasToPosition()) {
         restoredTasks.deleteTask(record.getTaskId());
       }
-    } else if (timer != null && timer.getDueTimeMs() <= record.getTimeMs()) {
-      restoredTasks.deleteTask(record.getTaskId());
+    } else if (timer.getDueTimeMs() <= record.getTimeMs()) {
       // Otherwise no position would reopen a workflow that has expired.
-      if (!(request.hasToPosition() && ResetTarget.closesWorkflow(record))) {
+      boolean isReapplied =
+          !request.getExact() && !(request.hasToPosition() && ResetTarget.closesWorkflow(record));
+      if (isSameTimer || isReapplied) {
+        restoredTasks.deleteTask(record.getTaskId());
+      }
+      if (isReapplied) {
         reapplyRecord(record.toBuilder().setPayload(timer.getDecision().getPayload()).build());
       }
     }
   }
 
   private void addOutcome(StreamRecord record) {
-    if (restoredTasks.tasksById.remove(record.getTaskId()) != null) {
+    Task task = restoredTasks.findTask(record.getTaskId());
+    if (task != null) {
+      restoredTasks.deleteTask(task.getTaskId());
       if (Inputs.hasEvent(record)) {
         reapplyRecord(record);
+      } else if (record.getKind() == RecordKind.SIGNAL_SENT && !Deliveries.isDelivered(record)) {
+        reapplyRefusal(task, record);
       }
     } else if (record.getKind() != RecordKind.TASK_CANCELLED
         && summary.getIrreversibleTaskIdsCount() < MAX_LISTED_COUNT) {
@@ -180,14 +214,55 @@ public final class ResetPlanner {
     }
   }
 
-  /** A task that it cancelled may have run, so it is not restored. */
+  /** A sender that was closed has stored {@code signalFailed} without calling its logic. */
+  private void reapplyRefusal(Task task, StreamRecord signalFailed) {
+    if (request.getExact() || completed) {
+      return;
+    }
+    JsonValue json = JsonValueCodec.parseJson(signalFailed.getPayload().getData());
+    Failure failure =
+        Failures.createFailure(
+            ErrorCode.valueOf(json.getField("code").asString()),
+            json.getField("message").asString());
+    StreamRecord input =
+        executor.resolveRefusal(
+            instance, Inputs.createSignalSent(task, failure, signalFailed.getTimeMs()));
+    if (Inputs.hasEvent(input)) {
+      reapplyRecord(input.toBuilder().setPosition(signalFailed.getPosition()).build());
+    }
+  }
+
+  /**
+   * Resolves the restored tasks that {@code record} has cancelled. A signal that it refused is sent
+   * again. An effect may have run, and would get another idempotency key.
+   */
   private void addEarlierReset(StreamRecord record) {
-    record.getDecisionsList().stream()
-        .filter(decision -> decision.getKind() == DecisionKind.CANCEL_TASK)
-        .forEach(decision -> restoredTasks.deleteTask(decision.getName()));
     List<Decision> decisions = List.copyOf(newDecisions);
     newDecisions.clear();
     addDecisions(decisions, record);
+    Set<String> appliedTaskIds = Set.copyOf(record.getReset().getIrreversibleTaskIdsList());
+    for (Decision decision : record.getDecisionsList()) {
+      Task task = restoredTasks.findTask(decision.getName());
+      if (decision.getKind() != DecisionKind.CANCEL_TASK || task == null) {
+        continue;
+      }
+      restoredTasks.deleteTask(task.getTaskId());
+      if (task.getDecision().getKind() == DecisionKind.SEND_SIGNAL) {
+        if (!appliedTaskIds.contains(task.getTaskId())) {
+          newDecisions.add(task.getDecision());
+        }
+      } else if (!request.getExact()) {
+        throw new PinlogException(
+            ErrorCode.CONFLICT,
+            "Stream %s: the restored state waits for %s (%s), which the reset at position %d cancelled and which may have run. Reset to a position before %d, or use --exact to restore the state without that effect"
+                .formatted(
+                    request.getStreamId(),
+                    task.getTaskId(),
+                    task.getDecision().getName(),
+                    record.getPosition(),
+                    task.getPosition()));
+      }
+    }
   }
 
   private void reapplyRecord(StreamRecord record) {
@@ -203,6 +278,7 @@ public final class ResetPlanner {
               instance, isReadable ? record : record.toBuilder().clearDeliveredPayload().build());
       if (result instanceof StepResult.Accepted accepted) {
         instance = accepted.instance();
+        summary.setReappliedCount(summary.getReappliedCount() + 1);
         addDecisions(accepted.record().getDecisionsList(), record);
         return;
       }
@@ -224,19 +300,15 @@ public final class ResetPlanner {
     }
   }
 
-  /**
-   * Pairs each effect or signal with the next one of {@code stored} that has its handler or
-   * receiver.
-   */
+  /** Pairs each effect or signal with the next equal one of {@code stored}. */
   private void addDecisions(List<Decision> decisions, StreamRecord stored) {
-    Map<Map.Entry<DecisionKind, String>, Deque<Integer>> storedIndexes = new HashMap<>();
+    Map<Decision, Deque<Integer>> storedIndexes = new LinkedHashMap<>();
     for (int index = 0; index < stored.getDecisionsCount(); index++) {
-      Decision decision = stored.getDecisions(index);
       storedIndexes
-          .computeIfAbsent(
-              Map.entry(decision.getKind(), decision.getName()), key -> new ArrayDeque<>())
+          .computeIfAbsent(removeDueTime(stored.getDecisions(index)), key -> new ArrayDeque<>())
           .add(index);
     }
+    Set<Decision> newRecipients = new HashSet<>();
     for (Decision decision : decisions) {
       switch (decision.getKind()) {
         case START_TIMER ->
@@ -245,10 +317,10 @@ public final class ResetPlanner {
         case CANCEL_TIMER -> restoredTasks.deleteTask(Tasks.TIMER_ID_PREFIX + decision.getName());
         case COMPLETE_WORKFLOW -> completed = true;
         case SCHEDULE_EFFECT, SEND_SIGNAL -> {
-          Deque<Integer> indexes =
-              storedIndexes.get(Map.entry(decision.getKind(), decision.getName()));
+          Deque<Integer> indexes = storedIndexes.get(removeDueTime(decision));
           if (indexes == null || indexes.isEmpty()) {
             newDecisions.add(decision);
+            newRecipients.add(getRecipient(decision));
           } else {
             restoredTasks.putTask(
                 Tasks.createTask(
@@ -259,30 +331,37 @@ public final class ResetPlanner {
         default -> {}
       }
     }
+    storedIndexes.forEach(
+        (decision, indexes) -> {
+          if (!indexes.isEmpty() && newRecipients.contains(getRecipient(decision))) {
+            throw createChangedRequestException(
+                Tasks.createTask(
+                    request.getStreamId(), stored.getPosition(), indexes.element(), decision));
+          }
+        });
   }
 
-  private static boolean isTimer(Task task) {
-    return task.getDecision().getKind() == DecisionKind.START_TIMER;
+  /**
+   * Only the application knows whether two different requests are one payment. Running the new one
+   * could pay twice, and adopting the stored one could pay the wrong party.
+   */
+  private PinlogException createChangedRequestException(Task stored) {
+    return new PinlogException(
+        ErrorCode.CONFLICT,
+        "Stream %s: expected the restored state to repeat or omit %s, which may have run, found another request for %s in its place. Reset to a position before %d with --to, or use --exact, and compensate for that task"
+            .formatted(
+                request.getStreamId(),
+                stored.getTaskId(),
+                stored.getDecision().getName(),
+                stored.getPosition()));
   }
 
-  /** Tasks in the order of their decisions, which is the firing order of simultaneous timers. */
-  private static final class TaskTable implements Tasks.Listener {
-    final Map<String, Task> tasksById = new LinkedHashMap<>();
+  private static Decision removeDueTime(Decision decision) {
+    return decision.toBuilder().clearDueTimeMs().build();
+  }
 
-    @Override
-    public void putTask(Task task) {
-      deleteTask(task.getTaskId());
-      tasksById.put(task.getTaskId(), task);
-    }
-
-    @Override
-    public void deleteTask(String taskId) {
-      tasksById.remove(taskId);
-    }
-
-    @Override
-    public void deleteTimers() {
-      tasksById.values().removeIf(ResetPlanner::isTimer);
-    }
+  /** Returns only the kind of {@code decision}, and its handler or receiver. */
+  private static Decision getRecipient(Decision decision) {
+    return decision.toBuilder().clearDueTimeMs().clearPayload().build();
   }
 }

@@ -1,9 +1,8 @@
 package io.pinlog.testkit;
 
-import io.pinlog.api.Tasks;
+import io.pinlog.api.TaskTable;
 import io.pinlog.api.v1.StreamRecord;
 import io.pinlog.api.v1.Task;
-import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.PriorityQueue;
@@ -22,28 +21,8 @@ final class TaskQueue {
   private long nextSequence;
 
   void addTasks(String streamId, StreamRecord record) {
-    List<Task> created = new ArrayList<>();
-    Tasks.deriveChanges(
-        streamId,
-        record,
-        new Tasks.Listener() {
-          @Override
-          public void putTask(Task task) {
-            deleteTask(task.getTaskId());
-            created.add(task);
-          }
-
-          @Override
-          public void deleteTask(String taskId) {
-            created.removeIf(task -> task.getTaskId().equals(taskId));
-          }
-
-          @Override
-          public void deleteTimers() {
-            created.removeIf(task -> task.getTaskId().startsWith(Tasks.TIMER_ID_PREFIX));
-          }
-        });
-    created.forEach(task -> scheduleAttempt(task, 1, task.getDueTimeMs()));
+    TaskTable.listCreatedTasks(streamId, List.of(record))
+        .forEach(task -> scheduleAttempt(task, 1, task.getDueTimeMs()));
   }
 
   void scheduleAttempt(Task task, int number, long dueTimeMs) {

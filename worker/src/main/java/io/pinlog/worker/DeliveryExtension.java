@@ -14,6 +14,8 @@ import io.pinlog.api.v1.DeliveryStatus;
 import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.api.v1.FailDeliveryRequest;
 import io.pinlog.api.v1.Failure;
+import io.pinlog.api.v1.FindRecordRequest;
+import io.pinlog.api.v1.FindRecordResponse;
 import io.pinlog.api.v1.ListDeliveriesRequest;
 import io.pinlog.api.v1.ListDeliveriesResponse;
 import io.pinlog.api.v1.Request;
@@ -99,7 +101,7 @@ final class DeliveryExtension implements WorkerExtension {
                     .setTimeMs(partition.getEnvironment().getTimeMs())
                     .setFailure(failure)
                     .build()));
-    if (outcome.getStatus() == DeliveryStatus.DELIVERY_APPLIED) {
+    if (outcome.getStatus() == DeliveryStatus.DELIVERY_APPLIED || isRecordedAsApplied(task)) {
       throw createException(
           ErrorCode.CONFLICT,
           id,
@@ -113,6 +115,31 @@ final class DeliveryExtension implements WorkerExtension {
         outcome.getFailure().getMessage());
     recordRefusal(partition, task, outcome.getFailure());
     return outcome;
+  }
+
+  /**
+   * A deleted receiver reports every delivery as refused. It is deleted only after its senders have
+   * recorded the applied ones, so this lookup must follow the receiver's answer.
+   */
+  private boolean isRecordedAsApplied(Task task) {
+    FindRecordResponse outcome =
+        Futures.await(
+            store.findRecord(
+                FindRecordRequest.newBuilder()
+                    .setStreamId(task.getStreamId())
+                    .setRequestId(Tasks.createRequestId(task))
+                    .build()));
+    if (outcome.hasRecord()) {
+      return Deliveries.isDelivered(outcome.getRecord());
+    }
+    // A reset ends a delivery without an outcome record.
+    return Futures.await(store.loadHead(task.getStreamId())).getHead().getPinPosition()
+            > task.getPosition()
+        && store
+            .scanRecords(task.getStreamId(), task.getPosition())
+            .anyMatch(
+                record ->
+                    record.getReset().getIrreversibleTaskIdsList().contains(task.getTaskId()));
   }
 
   private Task readTask(DeliveryId id) {

@@ -7,12 +7,14 @@ import com.google.protobuf.ByteString;
 import io.pinlog.api.Deliveries;
 import io.pinlog.api.FeatureLevels;
 import io.pinlog.api.PinlogException;
+import io.pinlog.api.Slots;
 import io.pinlog.api.v1.Delivery;
 import io.pinlog.api.v1.DeliveryId;
 import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.api.v1.Failure;
 import io.pinlog.api.v1.ListDeliveriesRequest;
 import io.pinlog.api.v1.Request;
+import io.pinlog.api.v1.ResetWorkflowRequest;
 import io.pinlog.api.v1.Response;
 import io.pinlog.api.v1.SignalRequest;
 import io.pinlog.api.v1.StreamRecord;
@@ -175,6 +177,37 @@ class DeliveryTest extends WorkerTestBase {
 
     assertFailure(
         deliveries.failDelivery(listDeliveries(false).getFirst().getId(), ""), ErrorCode.CONFLICT);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void operatorCannotFailASignalThatADeletedReceiverApplied(boolean isSenderReset) {
+    partition.featureLevel = FeatureLevels.SECOND_LEVEL;
+    partition.sendAssignment();
+    worker.sendDeposit(STREAM, 0);
+    if (isSenderReset) {
+      Futures.await(partition.execute(holdDelivery()));
+      var reset = ResetWorkflowRequest.newBuilder().setStreamId(STREAM).setRequestId("reset");
+      Futures.await(worker.client.resetWorkflow(reset.setToPosition(0).build()));
+    } else {
+      sendTransfer(OTHER_STREAM, 1);
+      waitUntil(() -> partition.getHead(STREAM).getNextPosition() == 3);
+    }
+    worker.sendSignal(OTHER_STREAM, "Close", "{}");
+    Request.Builder deletion = Request.newBuilder().setSlot(Slots.computeSlot(OTHER_STREAM));
+    deletion
+        .getStoreCommandBuilder()
+        .getRetentionBuilder()
+        .getDeleteStreamsBuilder()
+        .setTimeMs(1)
+        .addTargetsBuilder()
+        .setStreamId(OTHER_STREAM)
+        .setRecordCount(2);
+    Futures.await(partition.execute(deletion.build()));
+    assertFailure(worker.client.getWorkflow(OTHER_STREAM), ErrorCode.STREAM_DELETED);
+
+    assertFailure(
+        deliveries.failDelivery(Deliveries.parseId(STREAM, "1:0"), ""), ErrorCode.CONFLICT);
   }
 
   /** Creates the receiver on the original release, and the sender on {@code senderRelease}. */

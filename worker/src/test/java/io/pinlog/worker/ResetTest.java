@@ -6,9 +6,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.ByteString;
 import io.pinlog.api.FeatureLevels;
 import io.pinlog.api.v1.CancelTaskRequest;
+import io.pinlog.api.v1.Decision;
 import io.pinlog.api.v1.ErrorCode;
+import io.pinlog.api.v1.Failure;
 import io.pinlog.api.v1.GetWorkflowRequest;
 import io.pinlog.api.v1.GetWorkflowResponse;
+import io.pinlog.api.v1.Request;
 import io.pinlog.api.v1.ResetSummary;
 import io.pinlog.api.v1.ResetWorkflowRequest;
 import io.pinlog.api.v1.ResetWorkflowResponse;
@@ -44,6 +47,27 @@ class ResetTest extends WorkerTestBase {
               .replace(
                   "context.emitEvent(",
                   "if (!state.logFile().isEmpty()) context.scheduleEffect(\"retried\", new Call(\"\", context.createId().toString(), state.logFile())); context.emitEvent("));
+
+  /** A call pays each invoice whose bit is set in the balance, with one effect each. */
+  private static final ByteString INVOICES =
+      AccountReleases.compileRelease(
+          AccountReleases.SOURCE.replace(
+              "context.scheduleEffect(call.effect(), call);",
+              "for (int bit = 1; bit <= 4; bit *= 2) if ((state.balance() & bit) != 0)"
+                  + " context.scheduleEffect(call.effect(), new Call(\"invoice-\" + bit, call.mode(), call.logFile()));"));
+
+  /** Its transfers send withdrawals. A refusal for lack of funds deposits 1,000. */
+  private static final ByteString REFUNDING =
+      AccountReleases.compileRelease(
+          AccountReleases.SOURCE
+              .replace(
+                  "ImportLogic<State, Event>",
+                  "ImportLogic<State, Event>, io.pinlog.sdk.RefusalHandler<Event>")
+              .replace(
+                  "// MIGRATION",
+                  "public Event createRefusalEvent(io.pinlog.sdk.SignalRefusal refusal) { return"
+                      + " refusal.getReason().equals(\"INSUFFICIENT_BALANCE\") ? new Deposit(1000) : null; }")
+              .replace("new Deposit(amount)", "new Withdraw(amount)"));
 
   @TempDir Path directory;
 
@@ -147,6 +171,105 @@ class ResetTest extends WorkerTestBase {
     assertThat(listTasks()).map(Task::getTaskId).containsExactly("effect:1:0");
     assertThat(listTasks().getFirst().getAttempts().getFailedCount()).isEqualTo(1);
     assertThat(partition.getState().getRefusedDeliveryCount()).isEqualTo(1);
+  }
+
+  @Test
+  void finishedEffectStandsOnlyForAnEqualRequest() {
+    partition.deployVersions(assignVersion(1, INVOICES));
+    worker.sendDeposit(STREAM, 3);
+    worker.sendSignal(STREAM, "Withdraw", "{'amount':1}");
+    callEffect("retried", "succeed");
+    waitForBalance(STREAM, 102);
+
+    StreamRecord reset = resetStream(createRequest().setUndoSignal("Withdraw"));
+
+    assertThat(reset.getDecisionsList()).hasSize(1);
+    assertThat(reset.getDecisions(0).getPayload().getData().toStringUtf8()).contains("invoice-1");
+    assertThat(reset.getReset().getReappliedCount()).isEqualTo(2);
+    waitForBalance(STREAM, 203);
+  }
+
+  @Test
+  void pendingEffectOfAnUndoneInvoiceIsCancelled() {
+    partition.deployVersions(assignVersion(1, INVOICES));
+    worker.sendDeposit(STREAM, 4);
+    worker.sendDeposit(STREAM, 1);
+    callEffect("hourly", "fail");
+
+    resetStream(createRequest().setUndoSignal("Deposit"));
+
+    assertThat(listTasks()).map(Task::getTaskId).containsExactly("effect:2:1");
+  }
+
+  @Test
+  void changedRequestRefusesTheReset() {
+    partition.deployVersions(assignVersion(1, INVOICES));
+    worker.sendDeposit(STREAM, 1);
+    worker.sendDeposit(STREAM, 1);
+    callEffect("retried", "succeed");
+    waitForBalance(STREAM, 102);
+
+    Failure failure =
+        assertFailure(startReset(createRequest().setUndoSignal("Deposit")), ErrorCode.CONFLICT);
+
+    assertThat(failure.getMessage()).contains("effect:2:0");
+    assertThat(partition.readRecords(STREAM)).hasSize(4);
+  }
+
+  @Test
+  void reopenedWorkflowGetsTheRefusalOfItsSignal() {
+    partition.deployVersions(assignVersion(1, REFUNDING));
+    worker.sendDeposit(STREAM, 0);
+    worker.sendDeposit(OTHER_STREAM, 0);
+    CompletableFuture<Void> closed = new CompletableFuture<>();
+    worker.interceptNext(
+        Request::hasWorkflow, request -> closed.thenComposeAsync(_ -> partition.execute(request)));
+    worker.sendSignal(STREAM, "Transfer", "{'target':'account/b','count':1}");
+    worker.sendSignal(STREAM, "Close", "{}");
+    closed.complete(null);
+    waitUntil(() -> listTasks().isEmpty());
+
+    resetStream(createRequest().setUndoClose(true));
+
+    assertThat(worker.getBalance(STREAM)).isEqualTo(1000);
+  }
+
+  @Test
+  void undoingAResetSendsItsRefusedSignalAgainOnce() {
+    worker.sendDeposit(STREAM, 0);
+    worker.sendSignal(STREAM, "Transfer", "{'target':'undeployed/b','count':1}");
+    resetStream(createRequest().setToPosition(0));
+
+    for (int count = 0; count < 2; count++) {
+      resetStream(createRequest().setToPosition(1));
+      assertThat(listTasks()).map(Task::getTaskId).containsExactly("signal:3:0");
+    }
+  }
+
+  @Test
+  void undoingAResetNamesTheEffectThatItCancelled() {
+    worker.sendDeposit(STREAM, 0);
+    callEffect("hourly", "fail");
+    resetStream(createRequest().setToPosition(0));
+
+    Failure failure =
+        assertFailure(startReset(createRequest().setToPosition(1)), ErrorCode.CONFLICT);
+
+    assertThat(failure.getMessage()).contains("effect:1:0");
+    resetStream(createRequest().setToPosition(1).setExact(true));
+  }
+
+  @Test
+  void cancellationOfADiscardedTimerKeepsTheTimerThatItReplaced() {
+    worker.sendDeposit(STREAM, 0);
+    startTimer("deadline", 3_600_000);
+    List<Decision> expected = listTasks().stream().map(Task::getDecision).toList();
+    startTimer("deadline", 7_200_000);
+    Futures.await(cancelTask("timer:deadline"));
+
+    resetStream(createRequest().setUndoSignal("StartTimer"));
+
+    assertThat(listTasks()).map(Task::getDecision).isEqualTo(expected);
   }
 
   @Test

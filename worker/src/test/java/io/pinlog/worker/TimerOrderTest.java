@@ -72,6 +72,22 @@ class TimerOrderTest extends WorkerTestBase {
     assertFiredInOrder(1500);
   }
 
+  @Test
+  void timerThatItsOwnStepReplacedDoesNotFire() {
+    String startTimer = "context.startTimer(timer.name(),";
+    partition.deployVersions(
+        assignVersion(
+            1,
+            AccountReleases.compileRelease(
+                AccountReleases.SOURCE.replace(
+                    startTimer, startTimer + " Duration.ZERO, new Deposit(-1)); " + startTimer))));
+    worker.sendDeposit(STREAM, 0);
+
+    worker.sendSignal(STREAM, "StartTimer", "{'name':'deadline','delayMs':500,'amount':1}");
+
+    assertFiredInOrder(1);
+  }
+
   /** Reduces each page of due tasks to its last one, as if that task's thread always ran first. */
   private CompletableFuture<Response> executeWithLastTaskOnly(Request request) {
     return partition

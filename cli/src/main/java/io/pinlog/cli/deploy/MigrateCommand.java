@@ -101,7 +101,7 @@ public final class MigrateCommand extends ProgressCommand {
                 Integer.parseInt(Objects.requireNonNullElse(range.group(2), range.group(1))))
             .setTargetVersion(targetVersion)
             .addAllDroppedFields(droppedFields)
-            .addAllStreamIds(idFile == null ? List.of() : readStreamIds(idFile))
+            .addAllStreamIds(idFile == null ? List.of() : readStreamIds(client, idFile))
             .setStreamIdPrefix(prefix)
             .setParkedOnly(parked)
             .setFailingOnly(failing)
@@ -133,8 +133,8 @@ public final class MigrateCommand extends ProgressCommand {
     requireNoFailures(result);
   }
 
-  private List<String> readStreamIds(Path file) throws IOException {
-    List<String> streamIds = StreamIdFile.readStreamIds(file);
+  private List<String> readStreamIds(PinlogClient client, Path file) throws IOException {
+    List<String> streamIds = StreamIdFile.readStreamIds(client, file);
     if (streamIds.size() > MAX_ID_COUNT) {
       throw new PinlogException(
           ErrorCode.LIMIT_EXCEEDED,

@@ -96,7 +96,7 @@ abstract class BulkCommand extends ClientCommand {
       runForAll(
           client,
           idFile != null
-              ? StreamIdFile.readStreamIds(idFile)
+              ? StreamIdFile.readStreamIds(client, idFile)
               : new StoreClient(client)
                   .scanStreams(filter.createRequest(client).build())
                   .filter(filter::matchesWorkflow)

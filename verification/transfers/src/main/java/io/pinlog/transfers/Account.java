@@ -73,6 +73,9 @@ final class Account {
   private final AccountReleases releases;
   private final Set<Transfer> refusedTransfers = new HashSet<>();
 
+  /** The refusals since the last reset that did not reach the logic, by position. */
+  private final NavigableMap<Long, Transfer> unrefundedTransfers = new TreeMap<>();
+
   /** By task ID. */
   private final Map<String, Long> pendingRefundCents = new TreeMap<>();
 
@@ -148,7 +151,10 @@ final class Account {
     }
     switch (record.getKind()) {
       case SIGNAL, TIMER_FIRED, EFFECT_FINISHED -> applyInput(step);
-      case SIGNAL_SENT -> finishTransfer(record);
+      case SIGNAL_SENT ->
+          finishTransfer(record)
+              .filter(refusedTransfers::contains)
+              .ifPresent(transfer -> unrefundedTransfers.put(record.getPosition(), transfer));
       case CANCELLED -> closed = true;
       case MIGRATED -> countPath(TransferPath.ACCOUNT_MIGRATED);
       case RESET -> applyReset(step);
@@ -271,12 +277,7 @@ final class Account {
             : Range.singleton(targetPosition + 1);
     long previousCents = balanceCents;
     if (closed) {
-      closed =
-          steps.stream()
-              .skip(targetPosition + 1)
-              .map(Step::record)
-              .filter(later -> !discardedPositions.contains(later.getPosition()))
-              .anyMatch(later -> later.getPayload().getType().equals("Settle"));
+      closed = isSettledBefore(record.getPosition(), targetPosition, discardedPositions);
       if (!closed) {
         countPath(TransferPath.RESET_REOPENED_AN_ACCOUNT);
       }
@@ -285,6 +286,7 @@ final class Account {
       frozen = rejectingPositions.contains(targetPosition);
     }
     restoreBalance(record, discardedPositions);
+    refundTransfers(targetPosition, discardedPositions);
     expectEqual(
         TransferInvariant.RESET_MATCHES_THE_MODEL,
         record,
@@ -317,6 +319,7 @@ final class Account {
         ImmutableMultiset.copyOf(
             Lists.transform(record.getDecisionsList(), Account::describeDecision)));
     changesByPosition.clear();
+    unrefundedTransfers.clear();
     lastResetPosition = record.getPosition();
   }
 
@@ -340,6 +343,33 @@ final class Account {
               balanceCents += addedCents;
               paidCents -= change.isLoan() ? 0 : addedCents;
             });
+  }
+
+  /**
+   * The restored logic gets each later refusal while it is open, and refunds a transfer in its own
+   * shape. A transfer after the target is decided again, in that shape.
+   */
+  private void refundTransfers(long targetPosition, Range<Long> discardedPositions) {
+    unrefundedTransfers
+        .tailMap(targetPosition, false)
+        .forEach(
+            (position, transfer) -> {
+              long originPosition = transfer.id().getPosition();
+              if (!discardedPositions.contains(originPosition)
+                  && (originPosition > targetPosition || transfer.schemaVersion() == logicVersion)
+                  && !isSettledBefore(position, targetPosition, discardedPositions)) {
+                balanceCents += transfer.entry().cents();
+                paidCents -= transfer.entry().cents();
+              }
+            });
+  }
+
+  private boolean isSettledBefore(
+      long endPosition, long targetPosition, Range<Long> discardedPositions) {
+    return steps.subList((int) targetPosition + 1, (int) endPosition).stream()
+        .map(Step::record)
+        .filter(later -> !discardedPositions.contains(later.getPosition()))
+        .anyMatch(later -> later.getPayload().getType().equals("Settle"));
   }
 
   /** Returns the IDs of the pending effects and signals that the discarded records decided. */

@@ -5,13 +5,18 @@ import io.pinlog.api.Deliveries;
 import io.pinlog.api.Deployments;
 import io.pinlog.api.PinlogException;
 import io.pinlog.api.RequestValidator;
+import io.pinlog.api.Tasks;
+import io.pinlog.api.v1.Decision;
 import io.pinlog.api.v1.DecisionKind;
 import io.pinlog.api.v1.Delivery;
+import io.pinlog.api.v1.DeliveryId;
 import io.pinlog.api.v1.DeliveryStatus;
 import io.pinlog.api.v1.ErrorCode;
+import io.pinlog.api.v1.Failure;
 import io.pinlog.api.v1.FindRecordRequest;
 import io.pinlog.api.v1.FindRecordResponse;
 import io.pinlog.api.v1.RecordKind;
+import io.pinlog.api.v1.RefusedSignal;
 import io.pinlog.api.v1.ResetWorkflowRequest;
 import io.pinlog.api.v1.ResetWorkflowResponse;
 import io.pinlog.api.v1.StreamHead;
@@ -35,7 +40,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Appends the {@code RESET} record of one stream, which may be closed or parked. Blocks. */
-final class StreamReset {
+final class StreamReset implements ResetPlanner.InputExecutor {
   private static final Logger LOG = LoggerFactory.getLogger(StreamReset.class);
 
   private final StreamSession session;
@@ -135,12 +140,38 @@ final class StreamReset {
             .resumeRehydration(empty, targetHead)
             .replayToHead()
             .getInstance();
-    ResetPlanner planner = new ResetPlanner(request, target, restored, this::reapplyInput);
+    ResetPlanner planner = new ResetPlanner(request, target, restored, this);
     scanHistory().forEach(planner::addRecord);
     return planner;
   }
 
-  private StepResult reapplyInput(WorkflowInstance instance, StreamRecord stored) {
+  /** Only the receiver's partition has the reason of a refusal, until the receiver is deleted. */
+  private StreamRecord addRefusalReason(StreamRecord input) {
+    RefusedSignal refused = input.getRefusedSignal();
+    DeliveryId id =
+        Deliveries.parseId(
+            session.streamId, input.getTaskId().substring(Tasks.SIGNAL_ID_PREFIX.length()));
+    Decision signal = refused.getDecision();
+    Failure stored =
+        Futures.await(
+                store.getDelivery(
+                    Deliveries.createDelivery(
+                        id, signal.getName(), signal.getPayload(), input.getTimeMs())))
+            .getFailure();
+    return stored.getMessage().equals(refused.getFailure().getMessage())
+        ? input.toBuilder().setRefusedSignal(refused.toBuilder().setFailure(stored)).build()
+        : input;
+  }
+
+  @Override
+  public StreamRecord resolveRefusal(WorkflowInstance instance, StreamRecord input) {
+    StreamRecord completed = addRefusalReason(input);
+    return watchdog.runLogic(
+        () -> ResetPlanner.InputExecutor.super.resolveRefusal(instance, completed));
+  }
+
+  @Override
+  public StepResult reapplyInput(WorkflowInstance instance, StreamRecord stored) {
     try {
       StreamRecord input =
           stored.hasDeliveredPayload()

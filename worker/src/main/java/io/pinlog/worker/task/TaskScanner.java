@@ -1,10 +1,11 @@
 package io.pinlog.worker.task;
 
+import static io.pinlog.api.TaskTable.isTimer;
+
 import io.pinlog.api.PinlogException;
 import io.pinlog.api.RequestExecutor;
 import io.pinlog.api.StreamIds;
-import io.pinlog.api.Tasks;
-import io.pinlog.api.v1.DecisionKind;
+import io.pinlog.api.TaskTable;
 import io.pinlog.api.v1.DeliveryId;
 import io.pinlog.api.v1.Failure;
 import io.pinlog.api.v1.ListDueTasksRequest;
@@ -121,25 +122,14 @@ public final class TaskScanner {
       return;
     }
     long nowMs = environment.getTimeMs();
-    Tasks.Listener listener =
-        new Tasks.Listener() {
-          @Override
-          public void putTask(Task task) {
-            if (task.getDueTimeMs() <= nowMs) {
-              dispatcher.offerTask(task);
-            } else {
-              recordDueTime(task.getDueTimeMs());
-            }
-          }
-
-          // A deleted task is dropped when it is about to run.
-          @Override
-          public void deleteTask(String taskId) {}
-
-          @Override
-          public void deleteTimers() {}
-        };
-    records.forEach(record -> Tasks.deriveChanges(streamId, record, listener));
+    for (Task task : TaskTable.listCreatedTasks(streamId, records)) {
+      // A task that a later append deletes is dropped when it is about to run.
+      if (task.getDueTimeMs() <= nowMs) {
+        dispatcher.offerTask(task);
+      } else {
+        recordDueTime(task.getDueTimeMs());
+      }
+    }
   }
 
   private void runRecentScans() throws InterruptedException {
@@ -257,10 +247,6 @@ public final class TaskScanner {
       timerBacklogs.remove(streamType);
       requestFullScan();
     }
-  }
-
-  private static boolean isTimer(Task task) {
-    return task.getDecision().getKind() == DecisionKind.START_TIMER;
   }
 
   private static String getStreamType(Task task) {

@@ -100,11 +100,14 @@ public final class Call implements SendWindow.Item {
    */
   private synchronized boolean isInconclusive(Failure refusal) {
     return (outcomeUnknown && refusal.getCode() == ErrorCode.DISK_FULL)
-        || (abandonedAttemptCount > 0
-            && (request.getWorkflow().hasSignal()
-                || request.getWorkflow().hasCancel()
-                || request.getWorkflow().hasReset()
-                || request.getWorkflow().hasCancelTask()));
+        || (abandonedAttemptCount > 0 && changesWorkflow());
+  }
+
+  private boolean changesWorkflow() {
+    return (request.hasWorkflow() && !request.getWorkflow().hasGet())
+        || request.getDelivery().hasFail()
+        || request.getRetention().hasDeleteWorkflow()
+        || request.getRetention().hasDeleteStream();
   }
 
   /** Fails with {@code OVERLOADED} only if no attempt can have executed. */

@@ -76,6 +76,21 @@ class RepairTest {
   }
 
   @Test
+  void idsSelectOnlyTheWorkflowsThatTheyName() throws IOException {
+    for (String streamId : List.of("account/padded", "account/padded ", "account/unique ")) {
+      accounts.sendSignal(streamId, "Deposit", "{'amount':1}");
+    }
+    Path file = Files.writeString(directory.resolve("padded-ids"), "account/padded \n");
+    assertThat(runCommand("workflow cancel --ids-from " + file).errorOutput())
+        .contains("trailing whitespace");
+    assertThat(accounts.getHead("account/padded").getNextPosition()).isEqualTo(1);
+
+    Files.writeString(file, "account/unique \n");
+    assertThat(countChanges("workflow cancel --ids-from " + file)).isEqualTo(1);
+    assertThat(accounts.getHead("account/unique ").getNextPosition()).isEqualTo(2);
+  }
+
+  @Test
   void consoleMetricsAndLogsShowWhatWorkflowsDo() throws Exception {
     startFailingEffect("account/observed");
     accounts.sendSignal(
