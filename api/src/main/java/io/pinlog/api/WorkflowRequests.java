@@ -57,6 +57,20 @@ public final class WorkflowRequests {
     return streamId;
   }
 
+  /** Returns the target and options of a valid {@code reset}. Records store this text. */
+  public static String describeReset(ResetWorkflowRequest reset) {
+    String target =
+        switch (reset.getTargetCase()) {
+          case TO_POSITION -> "to " + reset.getToPosition();
+          case UNDO_SIGNAL -> "undo-signal " + reset.getUndoSignal();
+          case UNDO_MIGRATION -> "undo-migration";
+          case UNDO_CLOSE, TARGET_NOT_SET -> "undo-close";
+        };
+    return (reset.getExact() ? "exact " : "")
+        + (reset.hasSinceTimeMs() ? "since " + reset.getSinceTimeMs() + " " : "")
+        + target;
+  }
+
   private static void validateReset(FieldChecker checker, ResetWorkflowRequest reset) {
     checkRequestId(checker, reset.getRequestId());
     checkReason(checker, reset.getReason());

@@ -1,11 +1,14 @@
 package io.pinlog.engine;
 
+import com.google.protobuf.ByteString;
 import io.pinlog.api.Deliveries;
 import io.pinlog.api.Digests;
 import io.pinlog.api.Failures;
 import io.pinlog.api.PinlogException;
+import io.pinlog.api.Protocol;
 import io.pinlog.api.TaskTable;
 import io.pinlog.api.Tasks;
+import io.pinlog.api.WorkflowRequests;
 import io.pinlog.api.v1.Decision;
 import io.pinlog.api.v1.DecisionKind;
 import io.pinlog.api.v1.ErrorCode;
@@ -41,7 +44,13 @@ import org.jspecify.annotations.Nullable;
  * adopts the original task, and the same holds for its outcome.
  */
 public final class ResetPlanner {
-  private static final int MAX_LISTED_COUNT = 100;
+  /** Bounds the lists of a {@link ResetSummary}. */
+  public static final int MAX_LISTED_COUNT = 100;
+
+  private static final int MAX_TASK_ID_BYTES = 40;
+
+  /** Leaves room for the digest, and for the fields that the append request and the store add. */
+  private static final int MAX_RECORD_BYTES = Protocol.MAX_APPEND_BYTES - (16 << 10);
 
   /** Converts an input for {@code instance}, and calls {@link WorkflowInstance#reapplyInput}. */
   @FunctionalInterface
@@ -93,6 +102,7 @@ public final class ResetPlanner {
     summary =
         ResetSummary.newBuilder()
             .setTargetPosition(target.position())
+            .setOperation(WorkflowRequests.describeReset(request))
             .setReason(request.getReason());
   }
 
@@ -136,9 +146,6 @@ public final class ResetPlanner {
    * Calls user code. {@code previous} is the workflow at its head; null if it cannot be replayed.
    */
   public StreamRecord createRecord(@Nullable WorkflowInstance previous, long timeMs) {
-    if (previous != null) {
-      summary.setPreviousState(previous.encodeState().getData());
-    }
     StreamRecord.Builder record =
         StreamRecord.newBuilder()
             .setKind(RecordKind.RESET)
@@ -163,6 +170,16 @@ public final class ResetPlanner {
       restoredTasks.listTasks().stream()
           .filter(TaskTable::isTimer)
           .forEach(timer -> record.addDecisions(timer.getDecision()));
+    }
+    // The summary may still get the ID of each cancelled signal.
+    int recordBytes =
+        record.build().getSerializedSize() + MAX_TASK_ID_BYTES * listDiscardedTasks().size();
+    StepContext.checkSize("a RESET record", recordBytes, MAX_RECORD_BYTES);
+    if (previous != null) {
+      ByteString previousState = previous.encodeState().getData();
+      if (previousState.size() <= MAX_RECORD_BYTES - recordBytes) {
+        record.getResetBuilder().setPreviousState(previousState);
+      }
     }
     return record.setDigest(Digests.computeDigest(lastRecord.getDigest(), record)).build();
   }
@@ -208,9 +225,12 @@ public final class ResetPlanner {
       } else if (record.getKind() == RecordKind.SIGNAL_SENT && !Deliveries.isDelivered(record)) {
         reapplyRefusal(task, record);
       }
-    } else if (record.getKind() != RecordKind.TASK_CANCELLED
-        && summary.getIrreversibleTaskIdsCount() < MAX_LISTED_COUNT) {
-      summary.addIrreversibleTaskIds(record.getTaskId());
+    } else if (record.getKind() != RecordKind.TASK_CANCELLED) {
+      if (summary.getIrreversibleTaskIdsCount() < MAX_LISTED_COUNT) {
+        summary.addIrreversibleTaskIds(record.getTaskId());
+      } else {
+        summary.setOmittedIrreversibleCount(summary.getOmittedIrreversibleCount() + 1);
+      }
     }
   }
 
@@ -297,6 +317,8 @@ public final class ResetPlanner {
     }
     if (isSignal && summary.getRejectedPositionsCount() < MAX_LISTED_COUNT) {
       summary.addRejectedPositions(record.getPosition());
+    } else if (isSignal) {
+      summary.setOmittedRejectedCount(summary.getOmittedRejectedCount() + 1);
     }
   }
 

@@ -48,6 +48,27 @@ class ParkingTest extends WorkerTestBase {
   }
 
   @Test
+  void completedStreamThatNoReleaseReplaysStillFinishesItsTasks(@TempDir Path directory)
+      throws IOException {
+    partition.deployVersions(assignVersion(1, DIVERGENT));
+    worker.sendDeposit(STREAM, 13);
+    Path logFile = directory.resolve("effects.log");
+    worker.sendSignal(
+        STREAM, "Call", "{'effect':'retried','mode':'block','logFile':'%s'}".formatted(logFile));
+    worker.sendSignal(STREAM, "Close", "{}");
+
+    partition.deployVersions(assignVersion(1, ORIGINAL));
+    restartWorker();
+    Files.createFile(directory.resolve("effects.log.unblock"));
+
+    waitUntil(
+        () ->
+            partition.getHead(STREAM).getNextPosition() == 4
+                || partition.getHead(STREAM).hasParking());
+    assertThat(partition.getHead(STREAM).hasParking()).isFalse();
+  }
+
+  @Test
   void unservedVersionParksOneStreamUntilADeploymentServesIt() {
     worker.sendDeposit(STREAM, 1);
     partition.deployVersions(assignVersion(2, SECOND_VERSION));

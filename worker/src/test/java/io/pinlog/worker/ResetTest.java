@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import io.pinlog.api.FeatureLevels;
+import io.pinlog.api.Protocol;
 import io.pinlog.api.v1.CancelTaskRequest;
 import io.pinlog.api.v1.Decision;
 import io.pinlog.api.v1.ErrorCode;
@@ -22,6 +23,7 @@ import io.pinlog.client.Futures;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Set;
 import java.util.UUID;
@@ -31,6 +33,8 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestInfo;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Resets, and the retry and cancellation of tasks. */
 class ResetTest extends WorkerTestBase {
@@ -78,8 +82,7 @@ class ResetTest extends WorkerTestBase {
   @BeforeEach
   void raiseFeatureLevel(TestInfo test) {
     if (test.getTags().isEmpty()) {
-      partition.featureLevel = FeatureLevels.SECOND_LEVEL;
-      partition.sendAssignment();
+      setFeatureLevel(FeatureLevels.SECOND_LEVEL);
     }
   }
 
@@ -365,6 +368,89 @@ class ResetTest extends WorkerTestBase {
     assertThat(listTasks()).isEmpty();
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {2, 3})
+  void requestIdOfAResetRepeatsOnlyThatReset(int featureLevel) {
+    setFeatureLevel(featureLevel);
+    worker.sendDeposit(STREAM, 1);
+    worker.sendDeposit(STREAM, 2);
+    ResetWorkflowRequest.Builder request = createRequest().setUndoSignal("Deposit");
+    StreamRecord reset = resetStream(request);
+    worker.sendSignal(STREAM, "Close", "{}");
+
+    assertThat(resetStream(request)).isEqualTo(reset);
+    assertThat(reset.getReset().getOperation().isEmpty()).isEqualTo(featureLevel == 2);
+    assertFailure(startReset(request.setUndoClose(true)), ErrorCode.CONFLICT);
+  }
+
+  @Test
+  void requestIdOfATaskCancellationRepeatsOnlyThatCancellation() {
+    setFeatureLevel(FeatureLevels.THIRD_LEVEL);
+    worker.sendDeposit(STREAM, 0);
+    callEffect("hourly", "fail");
+    startTimer("first", 3_600_000);
+    startTimer("second", 3_600_000);
+
+    Futures.await(cancelTask("timer:first", "timer-request"));
+    Futures.await(cancelTask("timer:first", "timer-request"));
+    assertFailure(cancelTask("timer:second", "timer-request"), ErrorCode.CONFLICT);
+    assertFailure(cancelTask("effect:1:0", "timer-request"), ErrorCode.CONFLICT);
+  }
+
+  @Test
+  void retryOfAnEffectsCancellationSucceeds() {
+    setFeatureLevel(FeatureLevels.THIRD_LEVEL);
+    worker.sendDeposit(STREAM, 0);
+    callEffect("hourly", "fail");
+
+    Futures.await(cancelTask("effect:1:0", "request"));
+    restartWorker();
+
+    assertThat(TestWorker.parseBalance(Futures.await(cancelTask("effect:1:0", "request"))))
+        .isEqualTo(1);
+  }
+
+  @Test
+  void taskOfAnUnservedVersionCanBeCancelled() {
+    setFeatureLevel(FeatureLevels.THIRD_LEVEL);
+    worker.sendDeposit(STREAM, 0);
+    callEffect("hourly", "fail");
+    partition.deployVersions(assignVersion(2, AccountReleases.SECOND_VERSION));
+
+    assertThat(Futures.await(cancelTask("effect:1:0")).getTasks().getTasksList()).isEmpty();
+  }
+
+  @Test
+  void summaryCountsTheEntriesThatItOmits() {
+    setFeatureLevel(FeatureLevels.THIRD_LEVEL);
+    worker.sendDeposit(STREAM, 0);
+    worker.sendSignal(STREAM, "Transfer", "{'target':'account/b','count':103}");
+    waitUntil(() -> listTasks().isEmpty());
+
+    ResetSummary summary = resetStream(createRequest().setToPosition(0)).getReset();
+
+    assertThat(summary.getIrreversibleTaskIdsList()).hasSize(100);
+    assertThat(summary.getOmittedIrreversibleCount()).isEqualTo(3);
+  }
+
+  @Test
+  void previousStateThatExceedsARecordIsOmitted() {
+    partition.deployVersions(assignVersion(1, AccountReleases.WITH_PADDING));
+    worker = partition.startWorker(Duration.ofSeconds(30), 2L << 30);
+    worker.sendDeposit(STREAM, 1);
+    worker.sendDeposit(STREAM, Protocol.MAX_APPEND_BYTES);
+
+    StreamRecord reset = resetStream(createRequest().setToPosition(0));
+
+    assertThat(reset.getReset().getPreviousState().isEmpty()).isTrue();
+    assertThat(worker.getBalance(STREAM)).isEqualTo(1);
+  }
+
+  private void setFeatureLevel(int featureLevel) {
+    partition.featureLevel = featureLevel;
+    partition.sendAssignment();
+  }
+
   private static ResetWorkflowRequest.Builder createRequest() {
     return ResetWorkflowRequest.newBuilder()
         .setStreamId(STREAM)
@@ -381,10 +467,14 @@ class ResetTest extends WorkerTestBase {
   }
 
   private CompletableFuture<GetWorkflowResponse> cancelTask(String taskId) {
+    return cancelTask(taskId, UUID.randomUUID().toString());
+  }
+
+  private CompletableFuture<GetWorkflowResponse> cancelTask(String taskId, String requestId) {
     return worker.client.cancelTask(
         CancelTaskRequest.newBuilder()
             .setStreamId(STREAM)
-            .setRequestId(UUID.randomUUID().toString())
+            .setRequestId(requestId)
             .setTaskId(taskId)
             .build());
   }

@@ -1,10 +1,15 @@
 package io.pinlog.cli.workflow;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.pinlog.api.Hashes;
 import io.pinlog.api.PinlogException;
 import io.pinlog.api.WorkflowRequests;
 import io.pinlog.api.v1.Decision;
 import io.pinlog.api.v1.DecisionKind;
 import io.pinlog.api.v1.ErrorCode;
+import io.pinlog.api.v1.FindRecordRequest;
+import io.pinlog.api.v1.FindRecordResponse;
 import io.pinlog.api.v1.ResetSummary;
 import io.pinlog.api.v1.ResetWorkflowRequest;
 import io.pinlog.api.v1.ResetWorkflowResponse;
@@ -12,13 +17,18 @@ import io.pinlog.api.v1.StreamRecord;
 import io.pinlog.cli.TextTable;
 import io.pinlog.client.Futures;
 import io.pinlog.client.PinlogClient;
+import io.pinlog.client.StoreClient;
 import io.pinlog.client.WorkflowClient;
+import io.pinlog.engine.ResetPlanner;
 import io.pinlog.server.http.RepairJson;
 import java.time.DateTimeException;
 import java.time.Instant;
 import java.time.OffsetDateTime;
+import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.UUID;
+import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
@@ -75,10 +85,13 @@ final class ResetCommand extends BulkCommand {
       names = "--request-id",
       paramLabel = "ID",
       description =
-          "A workflow is reset once per ID. Default: random, but reset-to-POSITION for several workflows with --to.")
+          "A workflow is reset once per ID. Default: random, but derived from the target for several workflows.")
   private @Nullable String requestId;
 
   private final String randomRequestId = UUID.randomUUID().toString();
+
+  /** A stored reset of one of these workflows is this command's own. */
+  private final Set<String> startedWorkflowIds = ConcurrentHashMap.newKeySet();
 
   @Override
   void runForOne(PinlogClient client, String workflowId) {
@@ -112,23 +125,72 @@ final class ResetCommand extends BulkCommand {
 
   @Override
   Outcome changeWorkflow(PinlogClient client, String workflowId) {
-    // Unlike an undo, a repeated --to would discard what has happened since the first run.
-    String defaultId = target.position == null ? randomRequestId : "reset-to-" + target.position;
-    ResetWorkflowResponse response;
+    ResetWorkflowRequest request = createRequest(workflowId, createBulkRequestId());
     try {
-      response =
-          Futures.await(
-              new WorkflowClient(client).resetWorkflow(createRequest(workflowId, defaultId)));
+      if (!startedWorkflowIds.contains(workflowId) && isAlreadyReset(client, request)) {
+        return Outcome.SKIPPED;
+      }
+      startedWorkflowIds.add(workflowId);
+      return describeOutcome(
+          Futures.await(new WorkflowClient(client).resetWorkflow(request)).getRecord());
     } catch (PinlogException e) {
       if (e.getFailure().getReason().equals(WorkflowRequests.NOTHING_TO_UNDO)) {
         return Outcome.SKIPPED;
       }
       throw e;
     }
-    StreamRecord record = response.getRecord();
-    if (response.getDuplicate() && !record.getRequestId().equals(randomRequestId)) {
-      return Outcome.SKIPPED;
+  }
+
+  /** Depends only on the target, so that a repeated command finds what its first run has done. */
+  private String createBulkRequestId() {
+    if (target.position != null) {
+      return "reset-to-" + target.position;
     }
+    String operation = WorkflowRequests.describeReset(createRequest("", ""));
+    return "reset-" + Hashes.formatHex(Hashes.computeSha256(operation.getBytes(UTF_8)));
+  }
+
+  /**
+   * Returns whether an earlier command has stored {@code request}. Without {@code --request-id}, it
+   * throws {@code CONFLICT} if this command could as well mean another reset.
+   */
+  private boolean isAlreadyReset(PinlogClient client, ResetWorkflowRequest request) {
+    StoreClient store = new StoreClient(client);
+    WorkflowClient workflows = new WorkflowClient(client);
+    FindRecordRequest lookup =
+        FindRecordRequest.newBuilder()
+            .setStreamId(request.getStreamId())
+            .setRequestId(request.getRequestId())
+            .build();
+    FindRecordResponse found = Futures.await(store.findRecord(lookup));
+    if (!found.hasRecord()) {
+      return false;
+    }
+    // Fails if the ID belongs to another operation.
+    long position = Futures.await(workflows.resetWorkflow(request)).getRecord().getPosition();
+    if (requestId != null || found.getNextPosition() == position + 1) {
+      return true;
+    }
+    if (!request.hasToPosition()) {
+      // Fails with NOTHING_TO_UNDO unless there is a new match.
+      Futures.await(
+          workflows.resetWorkflow(
+              request.toBuilder().setRequestId(randomRequestId).setDryRun(true).build()));
+    }
+    // The restored tasks' outcomes belong to the first reset, if the arguments identify it.
+    if ((request.hasToPosition() || request.hasSinceTimeMs())
+        && store
+            .scanRecords(request.getStreamId(), position + 1)
+            .noneMatch(record -> record.getTaskId().isEmpty())) {
+      return true;
+    }
+    throw new PinlogException(
+        ErrorCode.CONFLICT,
+        "The same command has reset the workflow at position %d, and it has changed since; to reset it again, pass a new --request-id"
+            .formatted(position));
+  }
+
+  private static Outcome describeOutcome(StreamRecord record) {
     return new Outcome(
         "%s; state %.200s"
             .formatted(describeReset(record), record.getPayload().getData().toStringUtf8()),
@@ -191,9 +253,24 @@ final class ResetCommand extends BulkCommand {
         + (reset.getRejectedPositionsCount() == 0
             ? ""
             : "; the restored state rejects the signals at positions "
-                + reset.getRejectedPositionsList())
+                + formatList(
+                    reset.getRejectedPositionsList(), reset.getOmittedRejectedCount(), reset))
         + (reset.getIrreversibleTaskIdsCount() == 0
             ? ""
-            : "; already finished, and not undone: " + reset.getIrreversibleTaskIdsList());
+            : "; already finished, and not undone: "
+                + formatList(
+                    reset.getIrreversibleTaskIdsList(),
+                    reset.getOmittedIrreversibleCount(),
+                    reset));
+  }
+
+  /** A record from before feature level 3 has no operation, and does not count omitted entries. */
+  private static String formatList(List<?> entries, long omittedCount, ResetSummary reset) {
+    if (omittedCount > 0) {
+      return entries + " and " + omittedCount + " more";
+    }
+    return reset.getOperation().isEmpty() && entries.size() >= ResetPlanner.MAX_LISTED_COUNT
+        ? entries + " and possibly more"
+        : entries.toString();
   }
 }

@@ -183,6 +183,8 @@ final class StreamCommands {
     StreamRecordOrBuilder record = encoded.header();
     boolean isCancelled =
         record.getKind() == RecordKind.CANCELLED
+            || (record.getKind() == RecordKind.TASK_CANCELLED
+                && context.featureLevel >= FeatureLevels.THIRD_LEVEL)
             || writer.getHead().getStatus() == StreamStatus.STREAM_CANCELLED;
     if (isCancelled && record.getRelease().isEmpty()) {
       // A cancellation and the task outcomes after it run no logic, so they need no release.

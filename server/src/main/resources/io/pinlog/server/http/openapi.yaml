@@ -627,10 +627,13 @@ components:
       properties:
         targetPosition: {type: integer, format: int64}
         reason: {type: string}
-        previousState: {description: Any JSON value. Null if it could not be replayed.}
+        previousState: {description: Any JSON value. Null if it could not be replayed or is too large.}
         reappliedCount: {type: integer, format: int64}
         rejectedPositions: {type: array, items: {type: integer, format: int64}}
         irreversibleTaskIds: {type: array, items: {type: string}}
+        omittedRejectedCount: {type: integer, format: int64}
+        omittedIrreversibleCount: {type: integer, format: int64}
+        operation: {type: string}
     ResetResult:
       type: object
       description: The RESET record, whose data is the restored state.

@@ -11,6 +11,8 @@ import io.pinlog.api.v1.Failure;
 import io.pinlog.api.v1.LedGroup;
 import io.pinlog.api.v1.RetentionState;
 import io.pinlog.api.v1.StreamInspection;
+import io.pinlog.client.Futures;
+import io.pinlog.client.StoreClient;
 import io.pinlog.worker.archive.Archive;
 import io.pinlog.worker.extension.WorkerContext;
 import java.util.List;
@@ -47,6 +49,9 @@ final class StreamEraser {
       if (refusal.isPresent()) {
         throw new PinlogException(refusal.get());
       }
+      if (stream.getWorkflow() && !stream.hasTombstone()) {
+        checkOwnership();
+      }
       RetentionState state = store.readState();
       int archiveNumber = stream.getTombstone().getArchiveNumber();
       if (archiveNumber > 0) {
@@ -59,6 +64,37 @@ final class StreamEraser {
     return DeleteStreamResponse.newBuilder()
         .setRecordCount(stream.getTombstone().getRecordCount())
         .build();
+  }
+
+  /**
+   * A later leader may have refused this request's retry, before the workflow became deletable.
+   * Only an owner changes a workflow, so that is ruled out if this worker, in the same term, still
+   * owns it after the inspection. The command's record count covers every later change.
+   */
+  private void checkOwnership() {
+    String owner;
+    try {
+      owner =
+          Futures.await(new StoreClient(context.getExecutor()).loadHead(streamId))
+              .getOwnership()
+              .getOwner();
+    } catch (PinlogException e) {
+      if (e.getCode() == ErrorCode.STREAM_DELETED) {
+        // Another request, or a policy, has deleted it since the inspection.
+        return;
+      }
+      throw e;
+    }
+    if (!owner.equals(context.getOwner())
+        || context.getAssignment().getGroupsList().stream()
+            .noneMatch(
+                led ->
+                    led.getGroupId() == group.getGroupId() && led.getTerm() == group.getTerm())) {
+      throw new PinlogException(
+          ErrorCode.UNAVAILABLE,
+          "Stream %s: expected %s to own it in term %d, found a handoff to %s"
+              .formatted(streamId, context.getOwner(), group.getTerm(), owner));
+    }
   }
 
   /** The command names all of the group's slots, so that a split after the check refuses it. */

@@ -79,7 +79,10 @@ final class StepExecution {
     } catch (ParkingRequiredException e) {
       if (session.getHead().getStatus() != StreamStatus.STREAM_CANCELLED) {
         ParkingRequiredException divergence = DivergedStreams.findDivergence(session, e);
-        if (divergence == null || session.isOpen()) {
+        // A completed workflow waits only for its version to be served, or for a takeover to end.
+        VersionAssignment assignment = session.findAssignment();
+        boolean awaitsDeploy = assignment == null || e.isShadowMismatch();
+        if (session.isOpen() || (divergence == null && awaitsDeploy)) {
           throw divergence == null ? e : divergence;
         }
       }

@@ -3,9 +3,11 @@ package io.pinlog.worker.stream;
 import com.google.protobuf.ByteString;
 import io.pinlog.api.Deliveries;
 import io.pinlog.api.Deployments;
+import io.pinlog.api.FeatureLevels;
 import io.pinlog.api.PinlogException;
 import io.pinlog.api.RequestValidator;
 import io.pinlog.api.Tasks;
+import io.pinlog.api.WorkflowRequests;
 import io.pinlog.api.v1.Decision;
 import io.pinlog.api.v1.DecisionKind;
 import io.pinlog.api.v1.Delivery;
@@ -17,6 +19,7 @@ import io.pinlog.api.v1.FindRecordRequest;
 import io.pinlog.api.v1.FindRecordResponse;
 import io.pinlog.api.v1.RecordKind;
 import io.pinlog.api.v1.RefusedSignal;
+import io.pinlog.api.v1.ResetSummary;
 import io.pinlog.api.v1.ResetWorkflowRequest;
 import io.pinlog.api.v1.ResetWorkflowResponse;
 import io.pinlog.api.v1.StreamHead;
@@ -45,10 +48,12 @@ final class StreamReset implements ResetPlanner.InputExecutor {
 
   private final StreamSession session;
   private final ResetWorkflowRequest request;
+  private final int featureLevel;
   private final StoreClient store;
   private final LogicWatchdog watchdog;
 
-  StreamReset(StreamSession session, ResetWorkflowRequest request) {
+  StreamReset(StreamSession session, ResetWorkflowRequest request, int featureLevel) {
+    this.featureLevel = featureLevel;
     this.session = session;
     this.request = request;
     store = session.services.store();
@@ -80,7 +85,9 @@ final class StreamReset implements ResetPlanner.InputExecutor {
     WorkflowInstance previous = findPreviousInstance();
     long timeMs = session.getTimeMs();
     ResetPlanner plan = planReset(target, assignment.getRelease());
-    StreamRecord record = watchdog.runLogic(() -> plan.createRecord(previous, timeMs));
+    StreamRecord record =
+        applyFeatureLevel(watchdog.runLogic(() -> plan.createRecord(previous, timeMs)));
+    RequestValidator.validateRecord(session.streamId, record);
     if (!assignment.getShadowRelease().isEmpty()) {
       checkShadow(target, assignment, record);
     }
@@ -90,9 +97,7 @@ final class StreamReset implements ResetPlanner.InputExecutor {
   }
 
   private ResetWorkflowResponse createOriginalResponse(StreamRecord stored) {
-    if (stored.getKind() != RecordKind.RESET
-        || (request.hasToPosition()
-            && request.getToPosition() != stored.getReset().getTargetPosition())) {
+    if (stored.getKind() != RecordKind.RESET || !isRetry(stored)) {
       throw new PinlogException(
           ErrorCode.CONFLICT,
           "Stream %s: expected request ID %s to repeat the %s record at position %d, found another operation; use a new request ID"
@@ -103,6 +108,42 @@ final class StreamReset implements ResetPlanner.InputExecutor {
                   stored.getPosition()));
     }
     return ResetWorkflowResponse.newBuilder().setRecord(stored).setDuplicate(true).build();
+  }
+
+  /** Before feature level 3, a record has only the position that its target resolved to. */
+  private boolean isRetry(StreamRecord stored) {
+    ResetSummary reset = stored.getReset();
+    if (!reset.getOperation().isEmpty()) {
+      return reset.getOperation().equals(WorkflowRequests.describeReset(request));
+    }
+    if (request.hasToPosition()) {
+      return request.getToPosition() == reset.getTargetPosition();
+    }
+    try {
+      return ResetTarget.findTarget(
+                  request,
+                  store.scanRecords(session.streamId, 0).limit(stored.getPosition()).iterator())
+              .position()
+          == reset.getTargetPosition();
+    } catch (PinlogException e) {
+      if (e.getCode() != ErrorCode.REJECTED && e.getCode() != ErrorCode.CONFLICT) {
+        throw e;
+      }
+      return false;
+    }
+  }
+
+  /** Removes the fields that release 0.2.0 does not store, until they may be written. */
+  private StreamRecord applyFeatureLevel(StreamRecord planned) {
+    StreamRecord.Builder record = planned.toBuilder();
+    if (featureLevel < FeatureLevels.THIRD_LEVEL) {
+      record
+          .getResetBuilder()
+          .clearOperation()
+          .clearOmittedIrreversibleCount()
+          .clearOmittedRejectedCount();
+    }
+    return record.build();
   }
 
   private Stream<StreamRecord> scanHistory() {
@@ -210,7 +251,6 @@ final class StreamReset implements ResetPlanner.InputExecutor {
 
   private StreamRecord commitRecord(StreamRecord planned, List<Task> discardedTasks) {
     StreamRecord.Builder record = planned.toBuilder();
-    RequestValidator.validateRecord(session.streamId, planned);
     for (Task task : discardedTasks) {
       if (task.getDecision().getKind() == DecisionKind.SEND_SIGNAL && !tryRefuseDelivery(task)) {
         record.getResetBuilder().addIrreversibleTaskIds(task.getTaskId());

@@ -140,7 +140,7 @@ public final class StreamService {
     return submitAction(
         partition,
         request.getStreamId(),
-        session -> new StreamReset(session, request).resetStream());
+        session -> new StreamReset(session, request, partition.getFeatureLevel()).resetStream());
   }
 
   /** Deletes a pending timer or effect without an event for the logic. */

@@ -8,6 +8,7 @@ import io.pinlog.api.v1.CancelTaskRequest;
 import io.pinlog.api.v1.DecisionKind;
 import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.api.v1.FindRecordRequest;
+import io.pinlog.api.v1.FindRecordResponse;
 import io.pinlog.api.v1.GetWorkflowResponse;
 import io.pinlog.api.v1.Payload;
 import io.pinlog.api.v1.RetryTaskRequest;
@@ -23,10 +24,13 @@ import io.pinlog.worker.stream.StreamService;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 
 /** Lists, retries and cancels the pending tasks of one workflow for an operator. Does not block. */
 public final class TaskRepair {
   private static final int PAGE_TASK_COUNT = 100;
+  private static final Pattern EFFECT_ID_PATTERN = Pattern.compile("effect:([0-9]{1,18}):[0-9]+");
 
   private final StreamService streams;
   private final EffectRunner effects;
@@ -100,12 +104,60 @@ public final class TaskRepair {
                   request.getStreamId(), taskId.substring(Tasks.SIGNAL_ID_PREFIX.length())),
               request.getReason()));
     } else if (taskId.startsWith(Tasks.TIMER_ID_PREFIX) || !tryFailEffect(partition, request)) {
-      Futures.await(streams.deleteTask(partition, request));
+      deleteTask(partition, request);
     }
   }
 
-  /** Returns false if the stream is parked, or no handler can create the failure event. */
+  private void deleteTask(OwnedPartition partition, CancelTaskRequest request) {
+    long position = Futures.await(streams.deleteTask(partition, request)).getPosition();
+    String storedTaskId =
+        Futures.await(store.readRecord(request.getStreamId(), position)).getTaskId();
+    if (!storedTaskId.equals(request.getTaskId())) {
+      throw new PinlogException(
+          ErrorCode.CONFLICT,
+          "Stream %s: expected request ID %s to repeat the cancellation of %s, found %s; use a new request ID"
+              .formatted(
+                  request.getStreamId(),
+                  request.getRequestId(),
+                  storedTaskId,
+                  request.getTaskId()));
+    }
+  }
+
+  private FindRecordResponse findRecord(String streamId, String requestId) {
+    return Futures.await(
+        store.findRecord(
+            FindRecordRequest.newBuilder().setStreamId(streamId).setRequestId(requestId).build()));
+  }
+
+  /** Returns whether {@code request} has stored the failure event of its effect. */
+  private boolean hasFailedEffect(CancelTaskRequest request) {
+    Matcher effectId = EFFECT_ID_PATTERN.matcher(request.getTaskId());
+    if (!effectId.matches()) {
+      return false;
+    }
+    Task task =
+        Task.newBuilder()
+            .setTaskId(request.getTaskId())
+            .setPosition(Long.parseLong(effectId.group(1)))
+            .build();
+    return findRecord(request.getStreamId(), Tasks.createRequestId(task))
+        .getRecord()
+        .getCancellationRequestId()
+        .equals(request.getRequestId());
+  }
+
+  /**
+   * Returns false if the stream is parked, no handler can create the failure event, or a record has
+   * the request's ID.
+   */
   private boolean tryFailEffect(OwnedPartition partition, CancelTaskRequest request) {
+    if (hasFailedEffect(request)) {
+      return true;
+    }
+    if (findRecord(request.getStreamId(), request.getRequestId()).hasRecord()) {
+      return false;
+    }
     Task task = Futures.await(store.getTask(request.getStreamId(), request.getTaskId()));
     EffectRunner.Handler handler =
         Futures.await(streams.prepareTask(partition, task))
@@ -123,19 +175,17 @@ public final class TaskRepair {
     } catch (InterruptedException e) {
       throw Waits.translateInterrupt(e);
     }
+    String cancellationId =
+        partition.getFeatureLevel() >= FeatureLevels.THIRD_LEVEL ? request.getRequestId() : "";
     Futures.await(
         streams.finishTask(
             partition,
             task,
-            timeMs -> Inputs.createEffectFinished(task, event.orElse(null), timeMs)));
-    StreamRecord outcome =
-        Futures.await(
-                store.findRecord(
-                    FindRecordRequest.newBuilder()
-                        .setStreamId(task.getStreamId())
-                        .setRequestId(Tasks.createRequestId(task))
-                        .build()))
-            .getRecord();
+            timeMs ->
+                Inputs.createEffectFinished(task, event.orElse(null), timeMs).toBuilder()
+                    .setCancellationRequestId(cancellationId)
+                    .build()));
+    StreamRecord outcome = findRecord(task.getStreamId(), Tasks.createRequestId(task)).getRecord();
     if (!outcome.getPayload().equals(event.orElse(Payload.getDefaultInstance()))) {
       throw new PinlogException(
           ErrorCode.CONFLICT,

@@ -91,6 +91,25 @@ class RepairTest {
   }
 
   @Test
+  void repeatedBulkResetNeitherResetsAgainNorHidesNewChanges() throws IOException {
+    String streamId = "account/repeated";
+    String reset =
+        "workflow reset --ids-from %s "
+            .formatted(Files.writeString(directory.resolve("repeated-ids"), streamId));
+    accounts.sendSignal(streamId, "Deposit", "{'amount':1}");
+    for (String target : List.of("--undo-signal Deposit", "--to 0")) {
+      accounts.sendSignal(streamId, "Deposit", "{'amount':10}");
+      assertThat(countChanges(reset + target)).isEqualTo(1);
+      accounts.sendSignal(streamId, "Deposit", "{'amount':100}");
+      long nextPosition = accounts.getHead(streamId).getNextPosition();
+
+      assertThat(runCommand(reset + target).errorOutput()).contains("1 of 1 workflows failed");
+      assertThat(accounts.getHead(streamId).getNextPosition()).isEqualTo(nextPosition);
+    }
+    assertThat(countChanges(reset + "--to 0 --request-id second")).isEqualTo(1);
+  }
+
+  @Test
   void consoleMetricsAndLogsShowWhatWorkflowsDo() throws Exception {
     startFailingEffect("account/observed");
     accounts.sendSignal(
