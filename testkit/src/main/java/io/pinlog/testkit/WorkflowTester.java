@@ -91,6 +91,9 @@ public final class WorkflowTester implements AutoCloseable {
   private final TaskQueue tasks = new TaskQueue();
   private final Map<Task, Delivery> pendingSignals = new LinkedHashMap<>();
 
+  /** By sender and task ID. */
+  private final Map<Map.Entry<String, String>, Failure> refusals = new HashMap<>();
+
   /** By stream, the attempt that parked it and those that became due since. */
   private final Map<String, List<TaskQueue.Attempt>> parkedAttempts = new LinkedHashMap<>();
 
@@ -216,9 +219,24 @@ public final class WorkflowTester implements AutoCloseable {
             request,
             target,
             restored,
-            (instance, input) ->
-                instance.reapplyInput(
-                    createConverter(streamId).convertInput(input, definition::canReadPayload)));
+            new ResetPlanner.InputExecutor() {
+              @Override
+              public StepResult reapplyInput(WorkflowInstance instance, StreamRecord input) {
+                return instance.reapplyInput(
+                    createConverter(streamId).convertInput(input, definition::canReadPayload));
+              }
+
+              @Override
+              public StreamRecord resolveRefusal(WorkflowInstance instance, StreamRecord input) {
+                StreamRecord.Builder completed = input.toBuilder();
+                completed
+                    .getRefusedSignalBuilder()
+                    .setFailure(
+                        Objects.requireNonNull(
+                            refusals.get(Map.entry(streamId, input.getTaskId()))));
+                return ResetPlanner.InputExecutor.super.resolveRefusal(instance, completed.build());
+              }
+            });
     history.forEach(planner::addRecord);
     StreamRecord record = planner.createRecord(current, timeMs);
     if (!request.getDryRun()) {
@@ -463,6 +481,9 @@ public final class WorkflowTester implements AutoCloseable {
   }
 
   private void finishDelivery(Task task, @Nullable Failure refusal) {
+    if (refusal != null) {
+      refusals.put(Map.entry(task.getStreamId(), task.getTaskId()), refusal);
+    }
     commitStep(executeInput(task.getStreamId(), Inputs.createSignalSent(task, refusal, timeMs)));
     pendingSignals.remove(task);
   }
