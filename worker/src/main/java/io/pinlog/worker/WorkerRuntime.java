@@ -193,7 +193,10 @@ public final class WorkerRuntime implements AutoCloseable {
       return;
     }
     standbys.setGroupIds(groups.getStandbyGroupIdsList());
-    Assignment assignment = groups.toBuilder().clearStandbyGroupIds().build();
+    if (groups.hasClusterTime()) {
+      getContext().getEnvironment().setClusterTime(groups.getClusterTime());
+    }
+    Assignment assignment = groups.toBuilder().clearStandbyGroupIds().clearClusterTime().build();
     if (!assignment.equals(partitions.getAssignment())) {
       assignment.getGroupsList().forEach(routeUpdater);
       partitions.applyAssignment(assignment, this::createEntry);

@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import io.netty.channel.ChannelPipeline;
 import io.pinlog.api.v1.ClusterMap;
 import io.pinlog.api.v1.ClusterRequest;
+import io.pinlog.api.v1.ClusterTime;
 import io.pinlog.api.v1.LedGroup;
 import io.pinlog.api.v1.NodeStatus;
 import io.pinlog.api.v1.Response;
@@ -32,6 +33,8 @@ public interface ClusterNode extends AutoCloseable {
   }
 
   long getNodeId();
+
+  ClusterTime readClusterTime();
 
   /**
    * Appends the peer protocol's handlers to an accepted, active connection. They must receive every

@@ -9,6 +9,7 @@ import io.pinlog.api.ClusterMaps;
 import io.pinlog.api.FeatureLevels;
 import io.pinlog.api.v1.ClusterMap;
 import io.pinlog.api.v1.ClusterRequest;
+import io.pinlog.api.v1.ClusterTime;
 import io.pinlog.api.v1.ControlRequest;
 import io.pinlog.api.v1.ControlResponse;
 import io.pinlog.api.v1.Gossip;
@@ -199,6 +200,11 @@ final class NodeRuntime implements ClusterNode, PeerListener {
   @Override
   public long getNodeId() {
     return membership.getNodeId();
+  }
+
+  @Override
+  public ClusterTime readClusterTime() {
+    return transport.readClusterTime();
   }
 
   @Override

@@ -11,6 +11,7 @@ import io.netty.handler.codec.CorruptedFrameException;
 import io.netty.handler.timeout.IdleStateEvent;
 import io.netty.handler.timeout.IdleStateHandler;
 import io.pinlog.api.ClusterMaps;
+import io.pinlog.api.v1.ClockProbe;
 import io.pinlog.api.v1.Gossip;
 import io.pinlog.api.v1.PeerHandshake;
 import io.pinlog.api.v1.PeerHeartbeat;
@@ -45,6 +46,7 @@ final class PeerConnection extends SimpleChannelInboundHandler<Frame> {
   private static final int FRAME_OVERHEAD_BYTES = 128;
 
   private final PeerTransport transport;
+  private final ClusterClock clock;
   private final PeerListener listener;
   private final PeerHandshake remote;
   private final long dialerId;
@@ -52,11 +54,17 @@ final class PeerConnection extends SimpleChannelInboundHandler<Frame> {
 
   private volatile @Nullable Channel channel;
   private volatile PeerHeartbeat lastHeartbeat = PeerHeartbeat.getDefaultInstance();
+  private volatile @Nullable Long echoOffsetMs;
   private final AtomicInteger unusedHeartbeatCount = new AtomicInteger();
 
   PeerConnection(
-      PeerTransport transport, PeerListener listener, PeerHandshake remote, long dialerId) {
+      PeerTransport transport,
+      ClusterClock clock,
+      PeerListener listener,
+      PeerHandshake remote,
+      long dialerId) {
     this.transport = transport;
+    this.clock = clock;
     this.listener = listener;
     this.remote = remote;
     this.dialerId = dialerId;
@@ -105,7 +113,13 @@ final class PeerConnection extends SimpleChannelInboundHandler<Frame> {
   }
 
   void sendHeartbeat() {
-    sendFrame(new Frame(Frame.HEARTBEAT, listener.createHeartbeat().toByteArray()));
+    PeerHeartbeat.Builder heartbeat = listener.createHeartbeat().toBuilder();
+    ClockProbe.Builder probe = clock.createProbe();
+    Long offsetMs = echoOffsetMs;
+    if (offsetMs != null) {
+      probe.setEchoTimeMs(probe.getSendTimeMs() + offsetMs);
+    }
+    sendFrame(new Frame(Frame.HEARTBEAT, heartbeat.setClock(probe).build().toByteArray()));
   }
 
   void closeConnection() {
@@ -136,7 +150,7 @@ final class PeerConnection extends SimpleChannelInboundHandler<Frame> {
   @Override
   protected void channelRead0(ChannelHandlerContext context, Frame frame) throws IOException {
     switch (frame.type()) {
-      case Frame.HEARTBEAT -> lastHeartbeat = PeerHeartbeat.parseFrom(frame.payload());
+      case Frame.HEARTBEAT -> receiveHeartbeat(PeerHeartbeat.parseFrom(frame.payload()));
       case Frame.REPLICATION -> {
         markUsed();
         listener.onReplicationFrame(getPeerId(), frame.payload());
@@ -163,6 +177,17 @@ final class PeerConnection extends SimpleChannelInboundHandler<Frame> {
         ClusterMaps.formatNodeId(getPeerId()),
         cause.toString());
     context.close();
+  }
+
+  private void receiveHeartbeat(PeerHeartbeat heartbeat) {
+    lastHeartbeat = heartbeat.toBuilder().clearClock().build();
+    if (heartbeat.hasClock()) {
+      boolean first = echoOffsetMs == null;
+      echoOffsetMs = clock.receiveProbe(getPeerId(), heartbeat.getClock());
+      if (first) {
+        sendHeartbeat(); // The peer then knows this clock before it can win an election.
+      }
+    }
   }
 
   private void onHeartbeatTimer() {

@@ -3,6 +3,7 @@ package io.pinlog.server.transport;
 import io.netty.channel.ChannelHandler;
 import io.netty.channel.ChannelPipeline;
 import io.netty.channel.EventLoop;
+import io.pinlog.api.v1.ClusterTime;
 import io.pinlog.api.v1.Gossip;
 import io.pinlog.api.v1.PeerHandshake;
 import io.pinlog.api.v1.PeerHeartbeat;
@@ -46,6 +47,10 @@ public final class PeerTransport implements Transport, AutoCloseable {
 
   /** The consecutive failures of each unreachable peer. A repeated error is logged once. */
   private final Map<Long, DialFailures> dialFailures = new ConcurrentHashMap<>();
+
+  private final ClusterClock clock =
+      new ClusterClock(
+          System::currentTimeMillis, () -> TimeUnit.NANOSECONDS.toMillis(System.nanoTime()));
 
   private volatile boolean closed;
 
@@ -107,6 +112,10 @@ public final class PeerTransport implements Transport, AutoCloseable {
     return heartbeats;
   }
 
+  public ClusterTime readClusterTime() {
+    return clock.readTime();
+  }
+
   /** Sends a heartbeat to each peer now, and disconnects the peers that have become excluded. */
   public void announceChange() {
     connections.forEach(
@@ -146,7 +155,7 @@ public final class PeerTransport implements Transport, AutoCloseable {
   }
 
   private ChannelHandler createHandler(PeerHandshake remote, long dialerId) {
-    return new ChannelMover(loop, new PeerConnection(this, listener, remote, dialerId));
+    return new ChannelMover(loop, new PeerConnection(this, clock, listener, remote, dialerId));
   }
 
   /** Dials the peer, unless it is connected or its redial delay is running. */

@@ -13,7 +13,9 @@ import io.netty.channel.ChannelInitializer;
 import io.netty.channel.EventLoop;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.handler.codec.LengthFieldBasedFrameDecoder;
+import io.pinlog.api.ClockLimits;
 import io.pinlog.api.v1.Assignment;
+import io.pinlog.api.v1.ClusterTime;
 import io.pinlog.api.v1.LedGroup;
 import io.pinlog.core.step.SlotCredit;
 import io.pinlog.core.step.StepDriver;
@@ -158,7 +160,11 @@ public final class WorkerLink implements WorkerMonitor, AutoCloseable {
   }
 
   public void updateAssignment(List<LedGroup> groups) {
-    loop.execute(() -> driver.setAssignment(assignment.clearGroups().addAllGroups(groups).build()));
+    loop.execute(
+        () -> {
+          assignment.setClusterTime(node.readClusterTime());
+          driver.setAssignment(assignment.clearGroups().addAllGroups(groups).build());
+        });
     loop.schedule(driver::failRevokedCalls, REVOCATION_GRACE_MS, MILLISECONDS);
   }
 
@@ -185,6 +191,17 @@ public final class WorkerLink implements WorkerMonitor, AutoCloseable {
     Channel current = listener;
     if (current != null) {
       current.close().awaitUninterruptibly();
+    }
+  }
+
+  /** Tells the worker of a change that is larger than the error of a measurement. */
+  private void updateClusterTime() {
+    ClusterTime time = node.readClusterTime();
+    ClusterTime sent = assignment.getClusterTime();
+    if (time.getDisputed() != sent.getDisputed()
+        || Math.abs(time.getMonotonicOffsetMs() - sent.getMonotonicOffsetMs())
+            > ClockLimits.MAX_SKEW_MS / 4) {
+      driver.setAssignment(assignment.setClusterTime(time).build());
     }
   }
 
@@ -263,6 +280,7 @@ public final class WorkerLink implements WorkerMonitor, AutoCloseable {
       }
       silentTicks += silentTicks == 0 ? 1 : tickCount;
       scheduleTick();
+      updateClusterTime();
       driver.expireCalls();
       host.publishAdmittedBytes();
       slotCreditBytes = SlotCredit.computeNextBytes(slotCreditBytes, driver.sampleMaxStreamBytes());

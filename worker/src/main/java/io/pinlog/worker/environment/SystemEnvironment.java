@@ -1,6 +1,8 @@
 package io.pinlog.worker.environment;
 
 import com.google.common.util.concurrent.Uninterruptibles;
+import io.pinlog.api.ClockLimits;
+import io.pinlog.api.v1.ClusterTime;
 import io.pinlog.engine.Release;
 import java.time.Duration;
 import java.util.UUID;
@@ -9,12 +11,36 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import org.jspecify.annotations.Nullable;
 
 /** The environment of a real process. */
 public final class SystemEnvironment implements WorkerEnvironment {
+  private volatile @Nullable ClusterTime clusterTime;
+
+  /**
+   * The node and its worker share the monotonic clock, so a step of the wall clock shows at once.
+   */
   @Override
   public long getTimeMs() {
-    return System.currentTimeMillis();
+    ClusterTime reference = clusterTime;
+    long localMs = System.currentTimeMillis();
+    if (reference == null) {
+      return localMs;
+    }
+    long clusterMs =
+        TimeUnit.NANOSECONDS.toMillis(getNanoTime()) + reference.getMonotonicOffsetMs();
+    return ClockLimits.isWithinSkew(localMs, clusterMs) ? localMs : clusterMs;
+  }
+
+  @Override
+  public void setClusterTime(ClusterTime time) {
+    clusterTime = time;
+  }
+
+  @Override
+  public boolean isTimeDisputed() {
+    ClusterTime reference = clusterTime;
+    return reference != null && reference.getDisputed();
   }
 
   @Override

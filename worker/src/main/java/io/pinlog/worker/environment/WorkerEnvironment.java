@@ -1,5 +1,6 @@
 package io.pinlog.worker.environment;
 
+import io.pinlog.api.v1.ClusterTime;
 import io.pinlog.engine.Release;
 import java.time.Duration;
 import java.util.UUID;
@@ -16,6 +17,14 @@ import java.util.concurrent.CompletableFuture;
 public interface WorkerEnvironment {
   /** Returns the wall-clock time, which may jump in either direction. */
   long getTimeMs();
+
+  /** Makes {@link #getTimeMs} follow {@code time} while the local wall clock differs from it. */
+  default void setClusterTime(ClusterTime time) {}
+
+  /** Returns whether no majority of the node and its peers confirms {@link #getTimeMs}. */
+  default boolean isTimeDisputed() {
+    return false;
+  }
 
   /** Returns the value of a monotonic clock. */
   long getNanoTime();

@@ -116,6 +116,11 @@ final class RetentionJob implements AutoCloseable {
     RetentionPolicy policy = type.getPolicy();
     Supplier<PolicyRunner.Watermark> watermark = Suppliers.memoize(() -> readWatermark(type));
     try {
+      if (context.getEnvironment().isTimeDisputed()) {
+        throw new PinlogException(
+            ErrorCode.UNAVAILABLE,
+            "Nothing expires while no majority of the leader and its peers agrees on the time; synchronize the nodes' clocks");
+      }
       Duration delay = trimNotices(type, watermark);
       if (RetentionPolicies.isActive(policy)) {
         PolicyRunner runner =

@@ -1,0 +1,12 @@
+package io.pinlog.api;
+
+/** When two wall clocks count as equal. */
+public final class ClockLimits {
+  public static final long MAX_SKEW_MS = 1_000;
+
+  private ClockLimits() {}
+
+  public static boolean isWithinSkew(long leftMs, long rightMs) {
+    return Math.abs(leftMs - rightMs) <= MAX_SKEW_MS;
+  }
+}

@@ -1,0 +1,92 @@
+package io.pinlog.server.transport;
+
+import io.pinlog.api.ClockLimits;
+import io.pinlog.api.v1.ClockProbe;
+import io.pinlog.api.v1.ClusterTime;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.LongSupplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Compares this node's wall clock with its peers', so that no minority's clock decides a due time
+ * or an expiry. Every clock is kept as an offset from the local monotonic one, which a step of the
+ * local wall clock does not change. Thread-safe.
+ */
+final class ClusterClock {
+  private static final Logger LOG = LoggerFactory.getLogger(ClusterClock.class);
+
+  /** A probe that was delayed, as by a pause of either node, would look like a slow clock. */
+  private static final long MAX_ROUND_TRIP_MS = ClockLimits.MAX_SKEW_MS / 2;
+
+  /** A peer that is down keeps its vote for as long as the clocks' drift is negligible. */
+  private static final Duration MAX_SAMPLE_AGE = Duration.ofHours(1);
+
+  private record Sample(long offsetMs, long receiveTimeMs) {}
+
+  private final LongSupplier wallClockMs;
+  private final LongSupplier monotonicClockMs;
+  private final Map<Long, Sample> samples = new HashMap<>();
+
+  /** When each peer sent its last probe. One without a sample agrees with nobody. */
+  private final Map<Long, Long> probeTimesMs = new HashMap<>();
+
+  private boolean outvoted;
+
+  ClusterClock(LongSupplier wallClockMs, LongSupplier monotonicClockMs) {
+    this.wallClockMs = wallClockMs;
+    this.monotonicClockMs = monotonicClockMs;
+  }
+
+  ClockProbe.Builder createProbe() {
+    return ClockProbe.newBuilder()
+        .setWallTimeMs(wallClockMs.getAsLong())
+        .setSendTimeMs(monotonicClockMs.getAsLong());
+  }
+
+  /** Returns what a reply adds to its send time to get its echo time. */
+  synchronized long receiveProbe(long peerId, ClockProbe probe) {
+    long nowMs = monotonicClockMs.getAsLong();
+    probeTimesMs.put(peerId, nowMs);
+    long roundTripMs = nowMs - probe.getEchoTimeMs();
+    if (probe.hasEchoTimeMs() && Math.abs(roundTripMs) <= MAX_ROUND_TRIP_MS) {
+      samples.put(peerId, new Sample(probe.getWallTimeMs() + roundTripMs / 2 - nowMs, nowMs));
+    }
+    return probe.getSendTimeMs() - nowMs;
+  }
+
+  /** Prefers this node's own clock, if a majority agrees with it. */
+  synchronized ClusterTime readTime() {
+    long nowMs = monotonicClockMs.getAsLong();
+    long localOffsetMs = wallClockMs.getAsLong() - nowMs;
+    long minTimeMs = nowMs - MAX_SAMPLE_AGE.toMillis();
+    samples.values().removeIf(sample -> sample.receiveTimeMs() < minTimeMs);
+    probeTimesMs.values().removeIf(timeMs -> timeMs < minTimeMs);
+    List<Long> offsetsMs = new ArrayList<>(List.of(localOffsetMs));
+    samples.values().forEach(sample -> offsetsMs.add(sample.offsetMs()));
+    offsetsMs.sort(null);
+    long medianOffsetMs = offsetsMs.get(offsetsMs.size() / 2);
+
+    boolean confirmed = hasMajority(offsetsMs, localOffsetMs);
+    boolean corrected = !confirmed && hasMajority(offsetsMs, medianOffsetMs);
+    if (corrected && !outvoted) {
+      LOG.warn(
+          "This node's clock differs from its peers' by {} ms; its worker uses their time",
+          localOffsetMs - medianOffsetMs);
+    }
+    outvoted = corrected;
+    return ClusterTime.newBuilder()
+        .setMonotonicOffsetMs(corrected ? medianOffsetMs : localOffsetMs)
+        .setDisputed(!confirmed && !corrected)
+        .build();
+  }
+
+  private boolean hasMajority(List<Long> offsetsMs, long offsetMs) {
+    return 2 * offsetsMs.stream().filter(other -> ClockLimits.isWithinSkew(other, offsetMs)).count()
+        > 1 + probeTimesMs.size();
+  }
+}

@@ -1,0 +1,80 @@
+package io.pinlog.server.transport;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.pinlog.api.v1.ClockProbe;
+import io.pinlog.api.v1.ClusterTime;
+import java.time.Duration;
+import org.junit.jupiter.api.Test;
+
+class ClusterClockTest {
+  private static final long TRUE_OFFSET_MS = 1_800_000_000_000L;
+  private static final long DAY_MS = Duration.ofDays(1).toMillis();
+
+  private long monotonicMs = 5_000;
+  private long localSkewMs;
+  private final ClusterClock clock =
+      new ClusterClock(() -> monotonicMs + TRUE_OFFSET_MS + localSkewMs, () -> monotonicMs);
+
+  @Test
+  void soleNodeTrustsItsClock() {
+    localSkewMs = DAY_MS;
+    assertTime(DAY_MS, false);
+  }
+
+  @Test
+  void majorityOutvotesALocalStepInEitherDirectionEvenAfterItHasDisconnected() {
+    receiveProbe(1, 0, 0);
+    receiveProbe(2, 0, 0);
+    monotonicMs += 60_000;
+    localSkewMs = DAY_MS;
+    assertTime(0, false);
+    localSkewMs = -DAY_MS;
+    assertTime(0, false);
+  }
+
+  @Test
+  void wrongPeerChangesNothing() {
+    receiveProbe(1, DAY_MS, 0);
+    receiveProbe(2, 300, 0);
+    assertTime(0, false);
+  }
+
+  @Test
+  void timeIsDisputedWithoutAMajority() {
+    receiveProbe(1, DAY_MS, 0);
+    assertTime(0, true);
+    receiveProbe(2, -DAY_MS, 0);
+    assertTime(0, true);
+    monotonicMs += Duration.ofHours(2).toMillis();
+    receiveProbe(2, 0, 0);
+    assertTime(0, false);
+  }
+
+  @Test
+  void delayedProbesAreNoSamples() {
+    receiveProbe(1, 0, 10_000);
+    assertTime(0, true);
+    receiveProbe(1, 0, 0);
+    receiveProbe(2, 0, 0);
+    receiveProbe(1, 0, 10_000);
+    receiveProbe(2, 0, 10_000);
+    assertTime(0, false);
+  }
+
+  private void receiveProbe(long peerId, long skewMs, long delayMs) {
+    ClockProbe probe =
+        ClockProbe.newBuilder()
+            .setWallTimeMs(monotonicMs + TRUE_OFFSET_MS + skewMs)
+            .setEchoTimeMs(monotonicMs)
+            .build();
+    monotonicMs += delayMs;
+    clock.receiveProbe(peerId, probe);
+  }
+
+  private void assertTime(long expectedSkewMs, boolean expectedDispute) {
+    ClusterTime time = clock.readTime();
+    assertThat(time.getMonotonicOffsetMs() - TRUE_OFFSET_MS).isEqualTo(expectedSkewMs);
+    assertThat(time.getDisputed()).isEqualTo(expectedDispute);
+  }
+}
