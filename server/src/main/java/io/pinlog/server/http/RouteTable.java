@@ -145,9 +145,11 @@ public final class RouteTable {
       if (matcher.matches()) {
         if (route.method().equals(method)) {
           InputFields query = HttpCall.parseQuery(target, route.queryNames());
-          return route
-              .handler()
-              .apply(new HttpCall(matcher, query, body, request.forwarder(), request.upload()));
+          HttpCall call = new HttpCall(matcher, query, body, request.forwarder(), request.upload());
+          if (method.equals(HttpMethod.GET) || method.equals(HttpMethod.DELETE)) {
+            call.parseBody(); // These have no fields, and must not ignore one such as dryRun.
+          }
+          return route.handler().apply(call);
         }
         allowedMethods.add(route.method().name());
       }

@@ -47,6 +47,7 @@ public final class Archive {
 
   private final String url;
   private final String clusterId;
+  private final String location;
   private final ObjectStore store;
 
   /** Does no I/O. {@code variables} are the process's environment variables. */
@@ -54,10 +55,16 @@ public final class Archive {
     this.url = url;
     this.clusterId = clusterId;
     Matcher s3 = S3_URL.matcher(url);
+    location = s3.matches() ? s3.group(1) + s3.group(2) : parseDirectory(url).toString();
     store =
         s3.matches()
             ? new S3Store(s3.group(1), (s3.group(2) + "/").substring(1), variables)
             : new DirectoryStore(parseDirectory(url));
+  }
+
+  /** Returns whether both URLs name one directory, or one bucket and prefix. */
+  public boolean hasSameLocation(Archive other) {
+    return location.equals(other.location);
   }
 
   /** Marks the location as an archive, unless it is one. */

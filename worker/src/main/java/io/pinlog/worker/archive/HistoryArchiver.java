@@ -5,32 +5,28 @@ import static io.pinlog.client.Futures.await;
 import com.google.common.collect.AbstractIterator;
 import com.google.common.collect.Iterators;
 import com.google.protobuf.ByteString;
-import io.pinlog.api.Deployments;
 import io.pinlog.api.PinlogException;
 import io.pinlog.api.RetentionPolicies;
-import io.pinlog.api.StreamIds;
 import io.pinlog.api.v1.ArchivePart;
 import io.pinlog.api.v1.Deployment;
 import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.api.v1.HistoryStart;
 import io.pinlog.api.v1.StreamHead;
 import io.pinlog.api.v1.StreamRecord;
-import io.pinlog.api.v1.VersionAssignment;
 import io.pinlog.client.StoreClient;
-import io.pinlog.engine.Inputs;
 import io.pinlog.worker.extension.WorkerContext;
 import io.pinlog.worker.logic.FirstPage;
 import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
+import java.util.function.BiConsumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -50,8 +46,12 @@ public final class HistoryArchiver {
 
   /**
    * Returns the hash of each history's last part, by stream ID, when all are durable and verified.
+   *
+   * @param unreplayable gets, from any thread, the ID and the problem of each history that no
+   *     release replays, and that is therefore omitted
    */
-  public Map<String, ByteString> archiveHistories(List<StreamHead> heads, Deployment deployment) {
+  public Map<String, ByteString> archiveHistories(
+      List<StreamHead> heads, Deployment deployment, BiConsumer<String, String> unreplayable) {
     archive.checkMarker();
     Map<String, ByteString> hashes = new ConcurrentHashMap<>();
     Queue<StreamHead> queue = new ConcurrentLinkedQueue<>(heads);
@@ -63,10 +63,11 @@ public final class HistoryArchiver {
               // A request that deleted the stream during the upload may have missed these parts.
               await(new StoreClient(context.getExecutor()).loadHead(head.getStreamId()));
             } catch (PinlogException e) {
-              if (e.getCode() != ErrorCode.STREAM_DELETED) {
+              if (e.getCode() == ErrorCode.DIGEST_MISMATCH) {
+                unreplayable.accept(head.getStreamId(), e.getFailure().getMessage());
+              } else if (e.getCode() != ErrorCode.STREAM_DELETED) {
                 throw e;
-              }
-              if (!e.getFailure().getReason().equals(RetentionPolicies.ARCHIVED)) {
+              } else if (!e.getFailure().getReason().equals(RetentionPolicies.ARCHIVED)) {
                 archive.deleteHistory(head.getStreamId());
               }
             }
@@ -86,8 +87,9 @@ public final class HistoryArchiver {
   private ByteString archiveHistory(StreamHead head, Deployment deployment) {
     ArchivePart.Builder part =
         ArchivePart.newBuilder().setFormatVersion(Archive.FORMAT_VERSION).setHead(head);
-    ArchivePart.Builder index = ArchivePart.newBuilder();
-    VersionAssignment assignment = VersionAssignment.getDefaultInstance();
+    ArchivePart.Builder index =
+        ArchivePart.newBuilder()
+            .addAllSegments(SegmentReleases.findReleases(context, head.getStreamId(), deployment));
     long partBytes = 0;
     for (Iterator<ByteString> records =
             scanRecordBytes(new StoreClient(context.getExecutor()), head, 0);
@@ -104,28 +106,6 @@ public final class HistoryArchiver {
       }
       part.addRecords(bytes);
       partBytes += bytes.size();
-      if (record.hasPin()) {
-        assignment =
-            Objects.requireNonNullElse(
-                Deployments.findReplayAssignment(
-                    deployment,
-                    StreamIds.getType(head.getStreamId()),
-                    record.getPin().getLogicVersion()),
-                VersionAssignment.getDefaultInstance());
-        index
-            .addSegmentsBuilder()
-            .setFirstPosition(record.getPosition())
-            .setHash(assignment.getRelease());
-      }
-      if (Inputs.hasEvent(record)) {
-        // After a rollback, only the withdrawn release may reproduce a segment that it wrote last.
-        index
-            .getSegmentsBuilder(index.getSegmentsCount() - 1)
-            .setHash(
-                assignment.getWithdrawnReleasesList().contains(record.getRelease())
-                    ? record.getRelease()
-                    : assignment.getRelease());
-      }
     }
     index.getSegmentsList().forEach(segment -> archiveRelease(segment.getHash()));
     return archive.writePart(part.mergeFrom(index.build()).build());

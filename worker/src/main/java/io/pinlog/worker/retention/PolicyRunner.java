@@ -28,11 +28,13 @@ import io.pinlog.worker.environment.WorkerEnvironment;
 import io.pinlog.worker.extension.RecordConverter;
 import io.pinlog.worker.extension.WorkerContext;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -214,13 +216,26 @@ final class PolicyRunner {
     return problem.isEmpty();
   }
 
-  private void deleteStreams(RetentionState state, List<StreamInspection> streams) {
+  private void deleteStreams(RetentionState state, List<StreamInspection> candidates) {
     var command =
         DeleteStreamsCommand.newBuilder().setConfigurationIndex(state.getConfigurationIndex());
     Map<String, ByteString> hashes = Map.of();
+    Map<String, String> problems = new ConcurrentHashMap<>();
     if (!policy.getArchiveUrl().isEmpty()) {
       command.setArchiveNumber(state.getArchivesList().indexOf(getLocation()) + 1);
-      hashes = archiveStreams(streams);
+      hashes = archiveStreams(candidates, problems);
+    }
+    List<StreamInspection> streams = new ArrayList<>();
+    for (StreamInspection stream : candidates) {
+      String problem = problems.get(stream.getHead().getStreamId());
+      if (problem == null) {
+        streams.add(stream);
+      } else {
+        addBlockedStream(stream, problem);
+      }
+    }
+    if (streams.isEmpty()) {
+      return;
     }
     List<StreamInspection> results =
         store.deleteStreams(command.setTimeMs(environment.getTimeMs()), streams, hashes);
@@ -233,7 +248,8 @@ final class PolicyRunner {
     }
   }
 
-  private Map<String, ByteString> archiveStreams(List<StreamInspection> streams) {
+  private Map<String, ByteString> archiveStreams(
+      List<StreamInspection> streams, Map<String, String> problems) {
     Deployment deployment =
         RecordConverter.findDeployment(context, policy.getStreamType())
             .orElseThrow(
@@ -247,7 +263,7 @@ final class PolicyRunner {
       archiver = new HistoryArchiver(context, RetentionExtension.openArchive(getLocation()));
     }
     return archiver.archiveHistories(
-        Lists.transform(streams, StreamInspection::getHead), deployment);
+        Lists.transform(streams, StreamInspection::getHead), deployment, problems::put);
   }
 
   private void addBlockedStream(StreamInspection stream, String problem) {

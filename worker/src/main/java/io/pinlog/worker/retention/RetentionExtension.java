@@ -17,6 +17,7 @@ import io.pinlog.api.v1.Response;
 import io.pinlog.api.v1.RetentionCommand;
 import io.pinlog.api.v1.RetentionRequest;
 import io.pinlog.api.v1.RetentionResponse;
+import io.pinlog.api.v1.RetentionState;
 import io.pinlog.api.v1.RetentionStatusList;
 import io.pinlog.api.v1.StreamInspection;
 import io.pinlog.api.v1.Tombstone;
@@ -28,6 +29,7 @@ import io.pinlog.worker.extension.WorkerExtension;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Objects;
+import java.util.stream.Stream;
 
 /**
  * Answers retention requests, and runs a {@link RetentionJob} for each partition that the node
@@ -50,6 +52,10 @@ public final class RetentionExtension implements WorkerExtension {
 
   static Archive openArchive(ArchiveLocation location) {
     return new Archive(location.getUrl(), location.getClusterId(), System.getenv());
+  }
+
+  private static Archive openArchive(String url) {
+    return openArchive(ArchiveLocation.newBuilder().setUrl(url).build());
   }
 
   @Override
@@ -84,12 +90,8 @@ public final class RetentionExtension implements WorkerExtension {
       case PREVIEW ->
           response.setPreview(
               PolicyPreview.countPage(context.getEnvironment(), store, request.getPreview()));
-      case CREATE_ARCHIVE ->
-          openArchive(ArchiveLocation.newBuilder().setUrl(request.getCreateArchive()).build())
-              .createMarker();
-      case CHECK_ARCHIVE ->
-          openArchive(ArchiveLocation.newBuilder().setUrl(request.getCheckArchive()).build())
-              .checkMarker();
+      case CREATE_ARCHIVE -> createArchive(job.getGroup(), request.getCreateArchive());
+      case CHECK_ARCHIVE -> openArchive(request.getCheckArchive()).checkMarker();
       case HOLD_DELETIONS -> holds.putHold(request.getHoldDeletions());
       case OPERATION_NOT_SET ->
           throw new PinlogException(
@@ -150,6 +152,19 @@ public final class RetentionExtension implements WorkerExtension {
           .eraseStream(expectsWorkflow);
     } finally {
       job.wakeUp();
+    }
+  }
+
+  /** A location in use that lacks its marker is not the archive, but an empty mount point. */
+  private void createArchive(LedGroup group, String url) {
+    RetentionState state = new RetentionStore(context.getExecutor(), group.getSlots()).readState();
+    Archive archive = openArchive(url);
+    if (Stream.concat(
+            state.getArchivesList().stream().map(ArchiveLocation::getUrl),
+            state.getTypesList().stream().map(type -> type.getPolicy().getArchiveUrl()))
+        .noneMatch(
+            usedUrl -> !usedUrl.isEmpty() && archive.hasSameLocation(openArchive(usedUrl)))) {
+      archive.createMarker();
     }
   }
 

@@ -90,6 +90,10 @@ class RetentionTest {
         .contains("WORKFLOW_OPEN");
     assertThat(sendHttp("DELETE", "workflows/erased/absent", "")).startsWith("404");
     assertThat(sendHttp("DELETE", "streams/" + streamId, "")).startsWith("400");
+    assertThat(sendHttp("DELETE", "workflows/" + streamId, "{\"dryRun\":true}"))
+        .startsWith("400")
+        .contains("dryRun");
+    assertThat(tickets.readDeletionReason("a")).isEmpty();
 
     CLUSTER.runCommand("workflow", "delete", streamId, "--yes").requireSuccess();
 
@@ -232,7 +236,11 @@ class RetentionTest {
     Path unmounted = Files.move(archive, directory.resolve("unmounted"));
     List<StreamRecord> records = createLongHistory(tickets);
     tickets.waitForProblem("every node must reach the same archive");
+    Files.createDirectory(archive); // The empty mount point.
+    tickets.assertCommandFails("every node must reach the same archive", setCommand);
+    assertThat(archive).isEmptyDirectory();
     assertThat(tickets.readDeletionReason("a")).isEmpty();
+    Files.delete(archive);
     Files.move(unmounted, archive);
     tickets.waitUntilDeleted("a", "ARCHIVED");
 

@@ -12,17 +12,17 @@ import java.util.TreeMap;
 import java.util.function.Function;
 
 /** Decides whether a rollback's divergence explains a failed replay. Blocks. */
-final class DivergenceCheck {
+public final class DivergenceCheck {
   private final WorkerContext context;
   private final String streamId;
 
-  DivergenceCheck(WorkerContext context, String streamId) {
+  public DivergenceCheck(WorkerContext context, String streamId) {
     this.context = context;
     this.streamId = streamId;
   }
 
   /** Returns the first record of each segment. */
-  List<StreamRecord> listSegments() {
+  public List<StreamRecord> listSegments() {
     Map<Long, StreamRecord> starts = new TreeMap<>();
     verifySegments(
         start -> {
@@ -46,7 +46,7 @@ final class DivergenceCheck {
         && !canReplay(start, finalizedRelease);
   }
 
-  boolean canReplay(StreamRecord start, ByteString release) {
+  public boolean canReplay(StreamRecord start, ByteString release) {
     try {
       verifySegments(
           other -> other.getPosition() == start.getPosition() ? release : ByteString.EMPTY);
