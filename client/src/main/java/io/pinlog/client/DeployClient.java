@@ -18,6 +18,7 @@ import io.pinlog.api.v1.JobProgress;
 import io.pinlog.api.v1.JobRequest;
 import io.pinlog.api.v1.LogicManifest;
 import io.pinlog.api.v1.MigrationJob;
+import io.pinlog.api.v1.NodeStatus;
 import io.pinlog.api.v1.ReleaseManifest;
 import io.pinlog.api.v1.ReplayJob;
 import io.pinlog.api.v1.Request;
@@ -164,6 +165,11 @@ public final class DeployClient {
   public CompletableFuture<Rollout> runRollout(RolloutRequest request, Consumer<Rollout> listener) {
     return runOnThread(
         () -> {
+          if (request.getDeploy().getTakeover()
+              || request.hasPatch()
+              || request.hasFinalizeTakeover()) {
+            requireComparingNodes("A takeover or its finalization");
+          }
           while (true) {
             Rollout rollout =
                 Futures.await(callCoordinator(DeployRequest.newBuilder().setRollout(request)))
@@ -258,6 +264,9 @@ public final class DeployClient {
     return runOnThread(
         () -> {
           checkFilterSupported(job.getMigration());
+          if (job.hasMigration()) {
+            requireComparingNodes("A migration");
+          }
           List<GroupInfo> partitions =
               Futures.await(new ClusterClient(client).listPartitions()).stream()
                   .filter(
@@ -286,6 +295,32 @@ public final class DeployClient {
       FeatureLevels.requireSecondLevel(
           FeatureLevels.getActiveLevel(Futures.await(new ClusterClient(client).getClusterMap())),
           "Migration with a filter");
+    }
+  }
+
+  /**
+   * A node of release 0.1.0 compares neither migrated states nor query results. The coordinator may
+   * be such a node, so the client checks.
+   */
+  private void requireComparingNodes(String operation) {
+    ClusterClient cluster = new ClusterClient(client);
+    if (FeatureLevels.getActiveLevel(Futures.await(cluster.getClusterMap()))
+        >= FeatureLevels.SECOND_LEVEL) {
+      return;
+    }
+    for (NodeStatus node : Futures.await(cluster.getStatus()).getNodesList()) {
+      if (node.getBuild().getMaxFeatureLevel() < FeatureLevels.SECOND_LEVEL) {
+        throw new PinlogException(
+            ErrorCode.CONFLICT,
+            "%s: expected every node to support feature level %d, found %s at %s; upgrade or start that node"
+                .formatted(
+                    operation,
+                    FeatureLevels.SECOND_LEVEL,
+                    node.getReachable()
+                        ? FeatureLevels.describeBuild(node.getBuild())
+                        : "no answer",
+                    node.getNode().getAddress()));
+      }
     }
   }
 

@@ -12,8 +12,10 @@ import io.pinlog.api.Hashes;
 import io.pinlog.api.PinlogException;
 import io.pinlog.api.v1.AppendRequest;
 import io.pinlog.api.v1.ErrorCode;
+import io.pinlog.api.v1.MigrationJob;
 import io.pinlog.api.v1.RecordKind;
 import io.pinlog.api.v1.StreamRecord;
+import io.pinlog.client.DeployClient;
 import io.pinlog.client.PinlogClient;
 import io.pinlog.client.RetentionClient;
 import io.pinlog.client.StoreClient;
@@ -99,6 +101,23 @@ class StoredDataTest {
       runCommand(cluster, "replay");
       assertThat(Files.getPosixFilePermissions(directory.resolve("node-1")))
           .isEqualTo(PosixFilePermissions.fromString("rwx------"));
+    }
+  }
+
+  @Test
+  void firstLevelRefusesWhatANodeOfUnknownBuildWouldNotCheck() {
+    try (LocalCluster cluster =
+            LocalCluster.start(createOptions(directory).setBasePort(FIXTURE_BASE_PORT));
+        PinlogClient client = cluster.connectClient()) {
+      cluster.getNode(2).stop();
+      String problem = "found no answer at " + cluster.getNode(2).getAddress();
+      DeployClient deploys = new DeployClient(client);
+      MigrationJob migration = MigrationJob.newBuilder().setStreamType("wallet").build();
+
+      assertThatThrownBy(() -> await(deploys.migrateStreams(migration, _ -> {})))
+          .hasMessageContaining(problem);
+      assertThatThrownBy(() -> await(deploys.finalizeTakeover("wallet")))
+          .hasMessageContaining(problem);
     }
   }
 
