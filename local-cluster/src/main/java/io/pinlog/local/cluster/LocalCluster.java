@@ -252,13 +252,29 @@ public final class LocalCluster implements AutoCloseable {
   private static List<LocalNode> loadNodes(Path directory, Map<String, String> environment) {
     List<LocalNode> nodes =
         ClusterFile.readFrom(directory).nodes().stream()
-            .map(
-                node ->
-                    new LocalNode(
-                        node.address(), Path.of(node.dataDirectory()), node.command(), environment))
+            .map(node -> loadNode(directory, node, environment))
             .toList();
     nodes.forEach(LocalNode::attachToRunningStore);
     return nodes;
+  }
+
+  /** The stored paths name another directory if {@code directory} was copied or moved. */
+  private static LocalNode loadNode(
+      Path directory, ClusterFile.Node node, Map<String, String> environment) {
+    Path storedPath = Path.of(node.dataDirectory());
+    Path path = directory.toAbsolutePath().normalize().resolve(storedPath.getFileName());
+    try {
+      // A running node is found by the stored spelling of its path.
+      if (Files.exists(storedPath.getParent())
+          && Files.isSameFile(storedPath.getParent(), directory)) {
+        path = storedPath;
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    List<String> command = new ArrayList<>(node.command());
+    command.set(command.indexOf("--data-dir") + 1, path.toString());
+    return new LocalNode(node.address(), path, command, environment);
   }
 
   private static List<LocalNode> createNodes(LocalClusterOptions options) {

@@ -6,6 +6,8 @@ import com.fasterxml.jackson.databind.JsonNode;
 import io.pinlog.local.cluster.CliProcess;
 import io.pinlog.local.cluster.ClusterFile;
 import io.pinlog.local.cluster.FreePorts;
+import io.pinlog.local.cluster.LocalCluster;
+import io.pinlog.systemtests.DirectoryCopies;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -68,6 +70,26 @@ class StartCommandTest {
     ClusterFile.Node restarted = ClusterFile.readFrom(directory).nodes().getFirst();
     assertThat(restarted.id()).isEqualTo(original.id());
     assertThat(restarted.command()).contains(classPath);
+  }
+
+  @Test
+  void copiedDirectoryRunsOnItsOwnFiles(@TempDir Path parent) throws IOException {
+    Path original = parent.resolve("original");
+    runCommand("cluster", "start", "--data-dir=" + original, "--nodes=1", reserveBasePort())
+        .requireSuccess();
+    runCommand("cluster", "stop", "--data-dir=" + original).requireSuccess();
+    Path copy = parent.resolve("copy");
+    DirectoryCopies.copyDirectory(original, copy);
+
+    try {
+      runCommand("cluster", "start", "--data-dir=" + copy).requireSuccess();
+
+      assertThat(ClusterFile.readFrom(copy).nodes().getFirst().command())
+          .containsSequence("--data-dir", copy.resolve("node-1").toString());
+      assertThat(LocalCluster.stopCluster(original)).as("running nodes of the original").isZero();
+    } finally {
+      runCommand("cluster", "stop", "--data-dir=" + copy);
+    }
   }
 
   private CliProcess.Result runCommand(String... arguments) {

@@ -1,6 +1,7 @@
 package io.pinlog.systemtests.deploy;
 
 import static io.pinlog.client.Futures.await;
+import static io.pinlog.systemtests.DirectoryCopies.copyDirectory;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.io.MoreFiles;
@@ -269,12 +270,6 @@ class ProjectionOperationsTest {
         .putEnvironmentVariable(
             "PINLOG_SECRET_PATHLESS",
             url.substring(0, url.lastIndexOf('/')) + user + "&password=" + PASSWORD);
-  }
-
-  private static void copyDirectory(Path source, Path target) throws IOException {
-    for (Path path : MoreFiles.fileTraverser().depthFirstPreOrder(source)) {
-      Files.copy(path, target.resolve(source.relativize(path)));
-    }
   }
 
   private static long readSqlWatermark(String name) {
