@@ -19,6 +19,7 @@ import java.io.InputStream;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.nio.channels.FileChannel;
+import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
@@ -37,7 +38,7 @@ import java.util.zip.GZIPOutputStream;
 
 /**
  * The files of a cluster's backups; docs/formats/backup.md has the format. A backup exists once its
- * manifest does, and a file that a manifest names is never written again.
+ * manifest does, and a file that a manifest names never changes.
  */
 public final class BackupDirectory {
   private static final int FORMAT_VERSION = 1;
@@ -95,18 +96,24 @@ public final class BackupDirectory {
   /** A {@code number} of 0 selects the latest backup. */
   public BackupManifest readManifest(int number) throws IOException {
     int latestNumber = findLatestNumber();
-    try {
-      byte[] content = openManifest(number == 0 ? latestNumber : number).loadContent();
-      if (content == null) {
-        throw new PinlogException(
-            ErrorCode.NOT_FOUND,
-            "Directory %s has no complete backup%s"
-                .formatted(path, number == 0 ? "" : " with number " + number));
-      }
-      return BackupManifest.parseFrom(content);
-    } catch (CorruptDataException | UncheckedIOException e) {
+    int selectedNumber = number == 0 ? latestNumber : number;
+    Path file = path.resolve(formatFileName(selectedNumber, "manifest"));
+    if (Files.notExists(file)) {
       throw new PinlogException(
-          ErrorCode.INVALID_ARGUMENT, "The backup is unusable. " + e.getMessage(), e);
+          ErrorCode.NOT_FOUND,
+          "Directory %s has no complete backup%s"
+              .formatted(path, number == 0 ? "" : " with number " + number));
+    }
+    try {
+      // Reading needs no write access.
+      return BackupManifest.parseFrom(
+          openManifest(selectedNumber).decodeContent(Files.readAllBytes(file)));
+    } catch (CorruptDataException | IOException e) {
+      throw new PinlogException(
+          ErrorCode.INVALID_ARGUMENT,
+          "The backup is unusable. Cannot read %s: %s"
+              .formatted(file, e instanceof FileSystemException ? e : e.getMessage()),
+          e);
     }
   }
 
@@ -134,11 +141,15 @@ public final class BackupDirectory {
     return syncFile(name);
   }
 
+  /** Replaces the file atomically, because any earlier manifest may name it with this content. */
   BackupFile writeBytes(String name, byte[] content) throws IOException {
-    try (OutputStream file = PrivateFiles.openOutput(resolveFile(name))) {
+    String temporaryName = name + ".tmp";
+    try (OutputStream file = PrivateFiles.openOutput(resolveFile(temporaryName))) {
       file.write(content);
     }
-    return syncFile(name);
+    BackupFile written = syncFile(temporaryName);
+    DiskDirectory.open(path).renameFile(temporaryName, name);
+    return written.toBuilder().setName(name).build();
   }
 
   void readCommands(BackupFile file, Consumer<RestoreCommand> consumer) throws IOException {

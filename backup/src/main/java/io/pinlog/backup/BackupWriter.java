@@ -17,6 +17,7 @@ import io.pinlog.api.v1.BackupManifest;
 import io.pinlog.api.v1.BackupResponse;
 import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.api.v1.GroupInfo;
+import io.pinlog.api.v1.HistoryTail;
 import io.pinlog.api.v1.MetadataCommand;
 import io.pinlog.api.v1.MetadataEntry;
 import io.pinlog.api.v1.PartitionBackup;
@@ -220,17 +221,21 @@ public final class BackupWriter {
       int index, BackupResponse catalog, Map<Integer, Long> cut, long deletionIndex)
       throws IOException {
     GroupInfo partition = partitions.get(index);
-    // The halves of a partition that has split since the previous backup are copied in full.
+    // The halves of a partition that has split since the previous backup are copied in full, and so
+    // is a partition with another history.
     PartitionBackup.Builder backup =
         copiedPartitions.stream()
             .filter(candidate -> candidate.getSlots().equals(partition.getSlots()))
             .findAny()
+            .filter(candidate -> roundNumber > 0 || isContinued(partition, candidate, catalog))
             .orElse(PartitionBackup.getDefaultInstance())
             .toBuilder()
             .setGroupId(partition.getGroupId())
             .setSlots(partition.getSlots());
     long copiedDeletionIndex = backup.getLogIndex() == 0 ? deletionIndex : 0;
+    HistoryTail.Builder tail = backup.getTailBuilder();
     if (copiedDeletionIndex > 0) {
+      tail.setDeletionLogIndex(copiedDeletionIndex);
       backup.addRecordFiles(
           directory.writeCommands(
               formatRoundFileName(partition, "tombstones"),
@@ -252,6 +257,7 @@ public final class BackupWriter {
                       catalog.getLogIndex(),
                       copiedDeletionIndex,
                       page -> {
+                        HistoryTails.addChanges(tail, page);
                         backup.setRecordCount(backup.getRecordCount() + page.size());
                         writeBatch(output, RestoreBatch.newBuilder().addAllChanges(page));
                       })));
@@ -277,6 +283,12 @@ public final class BackupWriter {
             directory.writeCommands(
                 formatFileName(partition, "catalog"),
                 output -> output.accept(RestoreCommand.newBuilder().setActivate(catalog))));
+  }
+
+  /** A partition that is behind {@code backup} passes, and is refused by the caller. */
+  private boolean isContinued(GroupInfo partition, PartitionBackup backup, BackupResponse catalog) {
+    return catalog.getLogIndex() < backup.getLogIndex()
+        || HistoryTails.isContinued(reader, partition, backup, catalog.getLastDeletionIndex());
   }
 
   private List<TableEntry> readLateRefusals(GroupInfo partition, Map<Integer, Long> cut) {

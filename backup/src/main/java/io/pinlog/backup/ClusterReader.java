@@ -112,7 +112,9 @@ final class ClusterReader {
             .setSlots(partition.getSlots())
             .setLowIndex(lowIndex)
             .setHighIndex(lowIndex)
-            .setDeletionIndex(deletionIndex)
+            // With 0, a full copy would skip trimmed notices, like a new subscription. No deletion
+            // has log index 1.
+            .setDeletionIndex(Math.max(1, deletionIndex))
             .build();
     while (cursor.getLowIndex() < highIndex) {
       ReadChangesResponse page =

@@ -65,7 +65,8 @@ public final class ChecksummedFile {
     return directory + "/" + name;
   }
 
-  private byte[] decodeContent(byte[] bytes) throws IOException {
+  /** Returns the content of the file's {@code bytes}, for a reader without write access. */
+  public byte[] decodeContent(byte[] bytes) throws IOException {
     ByteBuffer buffer = ByteBuffer.wrap(bytes);
     if (bytes.length < HEADER_BYTES || buffer.getInt() != computeChecksum(bytes)) {
       throw new CorruptDataException("Checksum mismatch in " + this);
