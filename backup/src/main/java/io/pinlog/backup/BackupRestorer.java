@@ -3,6 +3,7 @@ package io.pinlog.backup;
 import static io.pinlog.client.Futures.await;
 
 import com.google.protobuf.ByteString;
+import io.pinlog.api.FeatureLevels;
 import io.pinlog.api.Imports;
 import io.pinlog.api.PinlogException;
 import io.pinlog.api.Protocol;
@@ -82,6 +83,7 @@ public final class BackupRestorer {
       executeCommand(
           partition, RestoreCommand.newBuilder().setBegin(Empty.getDefaultInstance()).build());
     }
+    restoreTokens(progress);
     progress.accept("Restoring records");
     Parallel.runAll(
         partitions,
@@ -152,7 +154,8 @@ public final class BackupRestorer {
         unfinishedBackupId.isPresent()
             ? catalogs.stream()
                 .allMatch(catalog -> catalog.getBackupId().equals(manifest.getBackupId()))
-            : catalogs.isEmpty() && reader.readMetadata().isEmpty();
+            : catalogs.isEmpty()
+                && reader.readMetadata().stream().allMatch(ClusterReader::isTokenEntry);
     if (!acceptable) {
       throw new PinlogException(
           ErrorCode.CONFLICT,
@@ -195,6 +198,27 @@ public final class BackupRestorer {
     }
   }
 
+  /** Nodes that keep their key file accept the old tokens, so they need the old revocations. */
+  private void restoreTokens(Consumer<String> progress) throws IOException {
+    if (FeatureLevels.getActiveLevel(await(client.getClusterMap())) >= FeatureLevels.THIRD_LEVEL) {
+      Set<String> restoredKeys = readMetadataKeys();
+      Parallel.runAll(
+          manifest.getTokenEntriesList().stream()
+              .filter(entry -> !restoredKeys.contains(entry.getKey()))
+              .toList(),
+          this::writeMetadataEntry);
+    } else if (manifest.getTokenEntriesCount() > 0) {
+      progress.accept(
+          "Tokens and their revocations need feature level 3, and are omitted; give this cluster a new security directory");
+    }
+  }
+
+  private Set<String> readMetadataKeys() {
+    return reader.readMetadata().stream()
+        .map(MetadataEntry::getKey)
+        .collect(Collectors.toUnmodifiableSet());
+  }
+
   private void restoreMetadata() throws IOException {
     List<MetadataEntry> entries = new ArrayList<>();
     directory.readCommands(
@@ -206,10 +230,7 @@ public final class BackupRestorer {
             .setKey(Protocol.RESTORE_ID_KEY)
             .setValue(ByteString.copyFromUtf8(UUID.randomUUID().toString()))
             .build());
-    Set<String> restoredKeys =
-        reader.readMetadata().stream()
-            .map(MetadataEntry::getKey)
-            .collect(Collectors.toUnmodifiableSet());
+    Set<String> restoredKeys = readMetadataKeys();
     entries.removeIf(entry -> restoredKeys.contains(entry.getKey()));
     // The rollout coordinator acts on an application's state as soon as it exists.
     Predicate<MetadataEntry> isState =

@@ -159,7 +159,11 @@ public final class BackupWriter {
       return false;
     }
     writeReleases(metadata, high);
-    writeMetadata(metadata);
+    // Older releases would fail on a token in the metadata file.
+    writeMetadata(metadata.stream().filter(entry -> !ClusterReader.isTokenEntry(entry)).toList());
+    manifest
+        .clearTokenEntries()
+        .addAllTokenEntries(metadata.stream().filter(ClusterReader::isTokenEntry).toList());
     Map<Integer, Long> cut = findCut(low, middle, high);
     copiedPartitions =
         Parallel.mapAll(

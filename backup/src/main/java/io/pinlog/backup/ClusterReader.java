@@ -2,6 +2,7 @@ package io.pinlog.backup;
 
 import static io.pinlog.client.Futures.await;
 
+import io.pinlog.api.FeatureLevels;
 import io.pinlog.api.Protocol;
 import io.pinlog.api.RequestExecutor;
 import io.pinlog.api.v1.BackupQuery;
@@ -47,6 +48,10 @@ final class ClusterReader {
                     targetPartition(partition),
                     BackupQuery.newBuilder().setGetCatalog(Empty.getDefaultInstance()))
                 .getBackup());
+  }
+
+  static boolean isTokenEntry(MetadataEntry entry) {
+    return entry.getKey().startsWith(Protocol.TOKEN_KEY_PREFIX);
   }
 
   List<MetadataEntry> readMetadata() {
@@ -137,6 +142,7 @@ final class ClusterReader {
   }
 
   private Response executeQuery(Request.Builder target, BackupQuery.Builder query) {
+    query.setClientFeatureLevel(FeatureLevels.CURRENT_BUILD.getMaxFeatureLevel());
     return await(executor.execute(target.setBackupQuery(query).build()));
   }
 }

@@ -101,7 +101,7 @@ public final class MetadataStateMachine extends HistoryStateMachine {
       readPage(
           view,
           MetadataQuery.newBuilder().setAfterKey(afterKey).build(),
-          MetadataStateMachine::isBackedUp,
+          key -> isBackedUp(key, request.getBackupQuery().getClientFeatureLevel()),
           page);
       return Response.newBuilder().setMetadata(page).build();
     }
@@ -125,14 +125,14 @@ public final class MetadataStateMachine extends HistoryStateMachine {
     return Response.newBuilder().setMetadata(response).build();
   }
 
-  private static MetadataCommand getCommand(Request request) {
+  private MetadataCommand getCommand(Request request) {
     if (!request.getRestoreCommand().hasWriteMetadata()) {
       checkOperation(request, Request.OperationCase.METADATA_COMMAND);
       return request.getMetadataCommand();
     }
     MetadataCommand command = request.getRestoreCommand().getWriteMetadata();
     for (MetadataEntry entry : command.getEntriesList()) {
-      if (!isBackedUp(entry.getKey())) {
+      if (!isBackedUp(entry.getKey(), getFeatureLevel())) {
         throw new PinlogException(
             ErrorCode.INVALID_ARGUMENT,
             "Expected a metadata key that a backup contains, found %.200s"
@@ -142,10 +142,11 @@ public final class MetadataStateMachine extends HistoryStateMachine {
     return command;
   }
 
-  /** Membership and tokens are part of a cluster's identity. */
-  private static boolean isBackedUp(String key) {
+  /** Membership is part of a cluster's identity. A token outlives it with its key file. */
+  private static boolean isBackedUp(String key, int featureLevel) {
     return !key.startsWith(Protocol.CLUSTER_KEY_PREFIX)
-        && !key.startsWith(Protocol.TOKEN_KEY_PREFIX);
+        && (featureLevel >= FeatureLevels.THIRD_LEVEL
+            || !key.startsWith(Protocol.TOKEN_KEY_PREFIX));
   }
 
   private static Response compareAndSet(

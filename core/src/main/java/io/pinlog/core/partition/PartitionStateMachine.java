@@ -380,7 +380,16 @@ public final class PartitionStateMachine extends HistoryStateMachine {
       case READ_DELETION_ENTRIES ->
           ImportBackup.readEntries(
               view, RetentionTables.BACKUP_TABLES, query.getReadDeletionEntries());
-      case READ_IMPORT_ENTRIES -> ImportBackup.readEntries(view, query.getReadImportEntries());
+      case READ_IMPORT_ENTRIES -> {
+        // Every backup begins with this query, and no restore sends it.
+        if (query.getClientFeatureLevel() < FeatureLevels.THIRD_LEVEL
+            && StoredFeatureLevel.readLevel(view) >= FeatureLevels.THIRD_LEVEL) {
+          throw createRefusal(
+              ErrorCode.UNKNOWN_VERSION,
+              "Expected `pinlog backup create` of release 0.3.0 or later, found an older one, whose backup would be incomplete");
+        }
+        yield ImportBackup.readEntries(view, query.getReadImportEntries());
+      }
       default ->
           throw createRefusal(
               ErrorCode.INVALID_ARGUMENT,

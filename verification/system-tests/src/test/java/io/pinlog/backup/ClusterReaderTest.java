@@ -6,10 +6,14 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.pinlog.api.PinlogException;
 import io.pinlog.api.RetentionPolicies;
+import io.pinlog.api.v1.BackupQuery;
 import io.pinlog.api.v1.GroupInfo;
+import io.pinlog.api.v1.Request;
 import io.pinlog.api.v1.RetentionPolicy;
+import io.pinlog.api.v1.TableEntry;
 import io.pinlog.client.ClusterClient;
 import io.pinlog.client.RetentionClient;
+import io.pinlog.client.StoreClient;
 import io.pinlog.client.Subscription;
 import io.pinlog.client.WorkflowClient;
 import io.pinlog.systemtests.ClusterExtension;
@@ -27,6 +31,20 @@ class ClusterReaderTest {
   @RegisterExtension
   final ClusterExtension cluster =
       new ClusterExtension(options -> options.setNodeCount(1).setPartitionCount(1));
+
+  @Test
+  void commandOfAnOlderReleaseIsRefused() {
+    await(new StoreClient(cluster.getClient()).acquireStream("ledger/a", "writer"));
+    Request query =
+        Request.newBuilder()
+            .setSlot(0)
+            .setBackupQuery(
+                BackupQuery.newBuilder().setReadImportEntries(TableEntry.getDefaultInstance()))
+            .build();
+
+    assertThatThrownBy(() -> await(cluster.getClient().execute(query)))
+        .hasMessageContaining("of release 0.3.0 or later");
+  }
 
   @Test
   void fullCopyFailsIfTheFirstDeletionWasTrimmedAfterItsStart(@TempDir Path directory)

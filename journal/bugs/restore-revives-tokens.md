@@ -1,0 +1,13 @@
+# A restore revived revoked tokens
+
+**Found by** a model tester of limits and access.
+
+**How it showed.** After a restore onto nodes that kept their security directory, a revoked admin token read and deleted streams, and `token revoke` said that it did not exist.
+
+**Cause.** A token is valid wherever its key is, but its record and revocation stayed in the old cluster.
+
+**Fix.** The manifest carries the records and revocations, and a restore writes them before any stream. They are stored under a hash of the key, so they do not affect a cluster with another key. Binding tokens to the cluster ID was rejected: with the first admin token revoked, nobody could use the restored cluster.
+
+**Cost and limits.** Needs feature level 3 in the new cluster. Revocations after the backup, and those behind a backup of 0.1.0 or 0.2.0, are not restored; docs/backup.md says how to repeat them.
+
+**Test.** `RestoredTokenTest`.

@@ -1,0 +1,59 @@
+package io.pinlog.systemtests.security;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.io.MoreFiles;
+import io.pinlog.api.v1.TokenRole;
+import io.pinlog.client.PinlogClient;
+import io.pinlog.client.TokenClient;
+import io.pinlog.local.cluster.LocalNode;
+import io.pinlog.systemtests.ClusterExtension;
+import io.pinlog.systemtests.worker.AccountClient;
+import java.io.IOException;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.api.io.TempDir;
+
+@Timeout(300)
+class RestoredTokenTest {
+  private final SecuredCluster cluster = SecuredCluster.createSingleNode();
+  @RegisterExtension final ClusterExtension extension = cluster.extension;
+
+  @Test
+  void revocationSurvivesARestoreOntoNodesWithTheSameKey(@TempDir Path directory) throws Exception {
+    String leakedToken = cluster.createToken("leaked", TokenRole.ROLE_ADMIN);
+    String keptToken = cluster.createToken("kept", TokenRole.ROLE_ADMIN);
+    runCommand("token", "revoke", "leaked");
+    runCommand("backup", "create", directory.toString());
+    replaceDataDirectory();
+
+    runCommand("backup", "restore", directory.toString());
+
+    AccountClient.waitUntil(() -> listTokens(leakedToken).equals("UNAUTHENTICATED"));
+    assertThat(listTokens(keptToken)).isEqualTo("OK");
+    runCommand("token", "revoke", "kept");
+    AccountClient.waitUntil(() -> listTokens(keptToken).equals("UNAUTHENTICATED"));
+  }
+
+  private void replaceDataDirectory() throws IOException {
+    LocalNode node = extension.getCluster().getNode(0);
+    node.kill();
+    MoreFiles.deleteRecursively(node.getDataDirectory());
+    node.start();
+    AccountClient.waitUntil(node::isLive);
+    runCommand("cluster", "init", "--partitions", "1", "--replicas", "1");
+    extension.getCluster().waitUntilHealthy();
+  }
+
+  private String listTokens(String token) {
+    try (PinlogClient client = cluster.connectClient(token)) {
+      return SecuredCluster.getOutcome(new TokenClient(client).listTokens());
+    }
+  }
+
+  private void runCommand(String... arguments) {
+    cluster.runCommand(cluster.adminToken, arguments).requireSuccess();
+  }
+}
