@@ -25,13 +25,13 @@ class ArchiveReplayTest {
       record Note(String text) implements Event {}
       record Close() implements Event {}
       record Closed(String statement) {}
-      @Workflow(type = "%s", version = 1, startsOn = Note.class)
+      @Workflow(type = "$NAME", version = 1, startsOn = Note.class)
       class Ticket implements Logic<Note, Event> {
         public Note applyEvent(Note state, Event event, Context context) {
           if (event instanceof Note note) {
             return note;
           }
-          context.emitEvent(new Closed("%s"));
+          context.emitEvent(new Closed("$STATEMENT"));
           return context.completeWorkflow(state);
         }
       }
@@ -87,7 +87,7 @@ class ArchiveReplayTest {
   private String buildRelease(TicketApplication tickets, String statement) throws IOException {
     return Files.write(
             Files.createTempFile(directory, "release", ".jar"),
-            ReleaseCompiler.compileRelease(LOGIC.formatted(tickets.name(), statement)))
+            ReleaseCompiler.compileRelease(LOGIC.replace("$NAME", tickets.name()).replace("$STATEMENT", statement)))
         .toString();
   }
 
