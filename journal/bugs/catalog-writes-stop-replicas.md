@@ -9,8 +9,10 @@ Found by a model tester of the replicated store.
 **Fix.** Commands change the catalog in memory, and the commit writes its last revision. Results and stored bytes are the same, so the change needs no
 feature level, and an entry that is already committed applies.
 
-**Cost.** None. Each change still indexes the whole catalog again, so the CPU time of a burst stays quadratic.
+That alone left the partitions too busy to answer, because each declaration also indexed the whole catalog again. A declaration now shares the previous revision's indexes.
+
+**Cost.** None. Other changes, such as the handoff of a whole type, still take time in proportion to the catalog.
 
 **Rejected.** One key per stream type would change the format, and so would not help a cluster that is already stopped.
 
-**Test.** `LargeEntryTest.anEntryOfManyDeclarationsWritesTheCatalogOnce`.
+**Tests.** `CatalogTest`, `LargeEntryTest.anEntryOfManyDeclarationsWritesTheCatalogOnce`.

@@ -3,6 +3,7 @@ package io.pinlog.core.partition;
 import static io.pinlog.core.partition.Refusals.createRefusal;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.CodedOutputStream;
 import io.pinlog.api.Deployments;
 import io.pinlog.api.Slots;
 import io.pinlog.api.v1.ApplicationOwnership;
@@ -32,6 +33,8 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
+import org.pcollections.HashTreePMap;
+import org.pcollections.PMap;
 
 /** An immutable, indexed copy of the partition's ownership, deployments and import fences. */
 final class Catalog {
@@ -46,16 +49,27 @@ final class Catalog {
   private final StoredCatalog stored;
   private final SlotRange storeSlots;
   private final long logIndexOffset;
-  private final Map<String, ApplicationOwnership> applications = new HashMap<>();
-  private final Map<String, ApplicationOwnership> applicationsByType = new HashMap<>();
-  private final Map<String, List<RangeOwnership>> rangesByType = new HashMap<>();
+  private final Map<String, ApplicationOwnership> applications;
+  private final Map<String, ApplicationOwnership> applicationsByType;
+  private final Map<String, List<RangeOwnership>> rangesByType;
 
-  private final Map<BucketLayout, NavigableMap<Integer, ImportFence>> fences =
-      new LinkedHashMap<>();
+  /** The types that were declared after the other indexes were built, which revisions share. */
+  private final PMap<String, List<RangeOwnership>> rangesByAddedType;
+
+  /** The serialized size without the revision. */
+  private final int contentBytes;
+
+  private final Map<BucketLayout, NavigableMap<Integer, ImportFence>> fences;
 
   private Catalog(StoredCatalog stored, SlotRange storeSlots) {
     this.storeSlots = storeSlots;
     this.stored = stored;
+    applications = new HashMap<>();
+    applicationsByType = new HashMap<>();
+    rangesByType = new HashMap<>();
+    rangesByAddedType = HashTreePMap.empty();
+    fences = new LinkedHashMap<>();
+    contentBytes = stored.getSerializedSize() - computeRevisionBytes(stored);
     this.logIndexOffset =
         stored.getLogIndexGapsCount() == 0 ? 0 : stored.getLogIndexGapsList().getLast().getEnd();
     for (ApplicationOwnership application : stored.getApplicationsList()) {
@@ -77,6 +91,24 @@ final class Catalog {
               layout -> new TreeMap<>())
           .put(slots.getStart(), fence);
     }
+  }
+
+  private Catalog(Catalog previous, StreamTypeOwnership type) {
+    stored =
+        previous.stored.toBuilder()
+            .addStreamTypes(type)
+            .setRevision(previous.stored.getRevision() + 1)
+            .build();
+    storeSlots = previous.storeSlots;
+    logIndexOffset = previous.logIndexOffset;
+    applications = previous.applications;
+    applicationsByType = previous.applicationsByType;
+    rangesByType = previous.rangesByType;
+    rangesByAddedType = previous.rangesByAddedType.plus(type.getStreamType(), type.getRangesList());
+    fences = previous.fences;
+    contentBytes =
+        previous.contentBytes
+            + CodedOutputStream.computeMessageSize(StoredCatalog.STREAM_TYPES_FIELD_NUMBER, type);
   }
 
   /** Returns the catalog that {@code reader} sees, which is {@code cached} if revisions match. */
@@ -116,6 +148,15 @@ final class Catalog {
     return new Catalog(content.setRevision(content.getRevision() + 1).build(), storeSlots);
   }
 
+  /** Returns the next revision without indexing it again, because declarations come in bursts. */
+  Catalog addStreamType(StreamTypeOwnership type) {
+    return new Catalog(this, type);
+  }
+
+  int getSerializedSize() {
+    return contentBytes + computeRevisionBytes(stored);
+  }
+
   void saveCatalog(HistoryTransaction transaction) {
     transaction.putValue(Tables.CATALOG, CONTENT_KEY, stored.toByteString());
     transaction.putValue(Tables.CATALOG, REVISION_KEY, Keys.encodeLong(stored.getRevision()));
@@ -153,7 +194,7 @@ final class Catalog {
   }
 
   boolean containsStreamType(String streamType) {
-    return rangesByType.containsKey(streamType);
+    return findRanges(streamType) != null;
   }
 
   @Nullable VersionAssignment findAssignment(String streamType, long generation, Pin pin) {
@@ -173,7 +214,7 @@ final class Catalog {
 
   /** {@code own} is the ownership in the stream's state. */
   WriteAccess getWriteAccess(StreamKey stream, Ownership own) {
-    List<RangeOwnership> ranges = rangesByType.get(stream.getStreamType());
+    List<RangeOwnership> ranges = findRanges(stream.getStreamType());
     Ownership range =
         ranges == null
             ? Ownership.getDefaultInstance()
@@ -190,6 +231,15 @@ final class Catalog {
     boolean handedOff = epoch == own.getEpoch() && !own.getOwner().isEmpty();
     return new WriteAccess(
         handedOff ? own : range.toBuilder().setEpoch(epoch).build(), epoch, streamFences);
+  }
+
+  private static int computeRevisionBytes(StoredCatalog stored) {
+    return StoredCatalog.newBuilder().setRevision(stored.getRevision()).build().getSerializedSize();
+  }
+
+  private @Nullable List<RangeOwnership> findRanges(String streamType) {
+    List<RangeOwnership> ranges = rangesByType.get(streamType);
+    return ranges == null ? rangesByAddedType.get(streamType) : ranges;
   }
 
   private List<ImportFence> findFences(StreamKey stream) {

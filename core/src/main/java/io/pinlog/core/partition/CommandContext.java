@@ -7,6 +7,7 @@ import io.pinlog.api.StreamIds;
 import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.api.v1.SlotRange;
 import io.pinlog.api.v1.StoredCatalog;
+import io.pinlog.api.v1.StreamTypeOwnership;
 import io.pinlog.core.history.HistoryTransaction;
 import io.pinlog.core.history.StreamKey;
 import java.util.Set;
@@ -56,9 +57,13 @@ final class CommandContext {
     catalog = Catalog.createRevision(content, transaction.getSlots());
   }
 
+  void addStreamType(StreamTypeOwnership type) {
+    catalog = catalog.addStreamType(type);
+  }
+
   /** Called by commands that add to the catalog, so that a failover is never refused for size. */
   void checkCatalogSize() {
-    int sizeBytes = catalog.getStored().getSerializedSize();
+    int sizeBytes = catalog.getSerializedSize();
     if (sizeBytes > MAX_CATALOG_BYTES) {
       throw createRefusal(
           ErrorCode.LIMIT_EXCEEDED,

@@ -10,6 +10,7 @@ import io.pinlog.api.v1.RangeOwnership;
 import io.pinlog.api.v1.StoredCatalog;
 import io.pinlog.api.v1.StreamTypeBinding;
 import io.pinlog.api.v1.StreamTypeDeployment;
+import io.pinlog.api.v1.StreamTypeOwnership;
 import io.pinlog.core.history.StoredMessages;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -24,12 +25,11 @@ final class Declarations {
   static void declareStreamType(CommandContext context, String streamType) {
     checkNoApplication(context.getCatalog(), streamType);
     if (!context.getCatalog().containsStreamType(streamType)) {
-      context.updateCatalog(
-          catalog ->
-              catalog
-                  .addStreamTypesBuilder()
-                  .setStreamType(streamType)
-                  .addRanges(createUnownedRange(context)));
+      context.addStreamType(
+          StreamTypeOwnership.newBuilder()
+              .setStreamType(streamType)
+              .addRanges(createUnownedRange(context))
+              .build());
       context.checkCatalogSize();
     }
   }
