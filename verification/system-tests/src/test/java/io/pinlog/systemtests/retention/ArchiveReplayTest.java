@@ -87,7 +87,8 @@ class ArchiveReplayTest {
   private String buildRelease(TicketApplication tickets, String statement) throws IOException {
     return Files.write(
             Files.createTempFile(directory, "release", ".jar"),
-            ReleaseCompiler.compileRelease(LOGIC.replace("$NAME", tickets.name()).replace("$STATEMENT", statement)))
+            ReleaseCompiler.compileRelease(
+                LOGIC.replace("$NAME", tickets.name()).replace("$STATEMENT", statement)))
         .toString();
   }
 
