@@ -10,6 +10,6 @@ Found by a model tester of retention.
 
 **Cost.** A deletion on request reads each projection's status, and waits for a stalled one until it is fixed, removed or declared to forget.
 
-**Rejected, or still open.** Subscribers are not awaited: the cluster keeps no state for them.
+**Rejected, or still open.** A policy still reads the watermark once for a page, and ignores the earlier types: only requests are fixed. Subscribers are not awaited: the cluster keeps no state for them.
 
 **Test.** `ProjectionExactnessTest.deletionWaitsUntilTheProjectionHasAppliedTheStream`

@@ -1,0 +1,62 @@
+#!/usr/bin/env python3
+"""While a projection changes its type, a policy deletes workflows that its live tables have not applied.
+
+The database is down. Version 2 moves the projection from `order` to `invoice`, and is rolled back. Version 1's tables were
+live throughout, and then report no lag without the expired orders. With CONTROL=1 version 2 keeps the type.
+"""
+import os, sys
+
+sys.dont_write_bytecode = True
+sys.path.insert(0, os.path.join(os.path.dirname(os.path.abspath(__file__)), "lib"))
+from fixture import *
+
+SOURCE = """
+record Pay(long cents) {}
+record Order(long cents) {}
+@Workflow(type = "order", version = 1, startsOn = Pay.class)
+class OrderLogic implements Logic<Order, Pay> {
+  public Order applyEvent(Order order, Pay pay, Context context) { return context.completeWorkflow(new Order(pay.cents())); }
+}
+@Projection(type = "%s", name = "revenue", version = %d, jdbcSecret = "reports")
+class Revenue implements JdbcProjector<Pay> {
+  public void createTables(SqlBatch sql) { sql.addStatement("CREATE TABLE payments (cents bigint)"); }
+  public void applyEvent(Pay pay, RecordInfo record, SqlBatch sql) { sql.addStatement("INSERT INTO payments VALUES (?)", pay.cents()); }
+}"""
+
+
+def run_test(installation, directory):
+    database = Postgres(directory, BASE_PORT + 9)
+    cluster = Cluster(
+        installation, directory + "/cluster", BASE_PORT, 1, {"PINLOG_SECRET_REPORTS": database.url}
+    ).create_cluster(1)
+    second = build_jar(installation, directory, "second", SOURCE % ("order" if IS_CONTROL else "invoice", 2))
+    cluster.run_checked("deploy", build_jar(installation, directory, "first", SOURCE % ("order", 1)))
+    cluster.send_checked("order/first", "r1", "Pay", {"cents": 100})
+    cluster.call_checked("/v1/projections/revenue/applied/order/first?timeoutMs=20000")
+    database.stop_server()
+    cluster.call_checked("/v1/retention/order", {"closedAfterMs": 1000}, "PUT")
+    for index in range(9):
+        cluster.send_checked("order/%d" % index, "r1", "Pay", {"cents": 100})
+    log_message(
+        wait_until(
+            lambda: cluster.call_checked("/v1/retention/order").get("problem"),
+            30,
+            "a policy that waits for the projection",
+        )
+    )
+    if cluster.run_command("deploy", second)[0] == 0:
+        poll_until(lambda: not cluster.list_heads(), 10)
+        log_message("%d workflows remain" % len(cluster.list_heads()))
+        cluster.run_checked("rollback", "order")
+    database.start_server()
+
+    def is_settled():
+        partition = cluster.call_checked("/v1/projections/revenue")["partitions"][0]
+        return partition["version"] == 1 and not (partition["rebuilding"] or partition["lagMs"] or partition["error"])
+
+    wait_until(is_settled, 60, "version 1 without lag")
+    row_count = int(database.run_sql("SELECT count(*) FROM revenue.payments"))
+    return row_count == 10, "10 payments", "%d payments, with version 1, lagMs 0 and no error" % row_count
+
+
+run_case(run_test)
