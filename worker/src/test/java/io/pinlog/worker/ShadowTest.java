@@ -173,6 +173,28 @@ class ShadowTest extends WorkerTestBase {
     assertThat(worker.sendSignal(STREAM, "Fail", "{'mode':'throw'}").getPosition()).isEqualTo(1);
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "throw context.rejectSignal(\"WRONG_STATE\");",
+        "context.emitEvent(new Fail(\"x\".repeat(5 << 20))); return state;"
+      })
+  void timerThatOnlyTheNewReleaseCanExecuteWaitsForFinalize(String faultyStatements) {
+    ByteString faulty =
+        AccountReleases.compileRelease(
+            AccountReleases.SOURCE.replace(
+                "return new State(causeFailure(fail.mode()));", faultyStatements));
+    partition.deployVersions(assignVersion(1, FIXED).setShadowRelease(faulty));
+    worker.sendDeposit(STREAM, 1);
+    worker.sendSignal(STREAM, "StartFailingTimer", "{'mode':'throw'}");
+    waitUntil(() -> partition.getHead(STREAM).hasParking());
+
+    assertThat(partition.getHead(STREAM).getParking().getShadowMismatch()).isFalse();
+    partition.deployVersions(assignVersion(1, FIXED));
+    waitUntil(() -> partition.getHead(STREAM).getNextPosition() == 3);
+    assertThat(worker.getBalance(STREAM)).isEqualTo(8);
+  }
+
   @Test
   void tailThatTheNewReleaseCannotReplayIsAMismatch() {
     worker.sendDeposit(STREAM, 13);

@@ -1,6 +1,7 @@
 package io.pinlog.cli.deploy;
 
 import static io.pinlog.client.Futures.await;
+import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.pinlog.api.PinlogException;
@@ -8,6 +9,7 @@ import io.pinlog.api.StreamIds;
 import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.api.v1.JobProgress;
 import io.pinlog.api.v1.MigrationJob;
+import io.pinlog.cli.FilterOptions;
 import io.pinlog.cli.StreamIdFile;
 import io.pinlog.client.DeployClient;
 import io.pinlog.client.PinlogClient;
@@ -22,8 +24,10 @@ import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
+import picocli.CommandLine.Spec;
 
 /** {@code pinlog workflow migrate}. */
 @Command(
@@ -85,8 +89,11 @@ public final class MigrateCommand extends ProgressCommand {
   @Option(names = "--dry-run", description = "Show what the migration changes, but store nothing.")
   private boolean dryRun;
 
+  @Spec private @Nullable CommandSpec command;
+
   @Override
   protected void runCommand(PinlogClient client) throws IOException {
+    FilterOptions.requireValues(requireNonNull(command));
     Matcher range = VERSION_RANGE.matcher(sourceVersions);
     if (!range.matches()) {
       throw new PinlogException(

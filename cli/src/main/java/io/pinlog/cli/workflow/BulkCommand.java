@@ -1,10 +1,13 @@
 package io.pinlog.cli.workflow;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.primitives.Booleans;
 import io.pinlog.api.PinlogException;
 import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.api.v1.StreamHead;
 import io.pinlog.cli.ClientCommand;
+import io.pinlog.cli.FilterOptions;
 import io.pinlog.cli.StreamIdFile;
 import io.pinlog.client.PinlogClient;
 import io.pinlog.client.StoreClient;
@@ -18,8 +21,10 @@ import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
+import picocli.CommandLine.Spec;
 
 /**
  * A command that changes one workflow, those in a file, or those that match a filter. It keeps no
@@ -62,6 +67,8 @@ abstract class BulkCommand extends ClientCommand {
   @Option(names = "--ids-from", paramLabel = "FILE", description = StreamIdFile.OPTION_DESCRIPTION)
   private @Nullable Path idFile;
 
+  @Spec private @Nullable CommandSpec command;
+
   @Mixin private WorkflowFilter filter = new WorkflowFilter();
 
   @Option(
@@ -84,6 +91,7 @@ abstract class BulkCommand extends ClientCommand {
 
   @Override
   protected final void runCommand(PinlogClient client) throws IOException {
+    FilterOptions.requireValues(requireNonNull(command));
     if (Booleans.countTrue(!streamId.isEmpty(), idFile != null, !filter.isEmpty()) != 1
         || (!filter.isEmpty() && !filter.hasType())) {
       throw new PinlogException(

@@ -61,6 +61,8 @@ final class DryRun {
       JobRequest.Builder job = RolloutJobs.findNextJob(state).orElseThrow().toBuilder();
       job.getReplayBuilder().setDryRun(true);
       if (poller == null) {
+        // Workers keep a finished job by ID, and the request ID may return with another rollout.
+        job.setJobId(environment.createUniqueId().toString());
         poller =
             new JobPoller(
                 executor, job.build(), await(new ClusterClient(executor).listPartitions()));

@@ -112,7 +112,7 @@ final class RolloutStarter {
       ApplicationState state, RolloutRequest request) {
     catalog.prefetchManifests(state.getDeployment());
     List<GenerationRecord> generations =
-        request.hasRollback() || request.hasShadowMismatch()
+        request.hasRollback() || request.hasShadowMismatch() || request.hasRetirement()
             ? repository.listGenerations(request.getApplication())
             : List.of();
     return PlanChecker.checkPlan(
@@ -157,7 +157,7 @@ final class RolloutStarter {
         RetirementOptions options = request.getRetirement();
         Plan plan =
             RetirementPlanner.planRetirement(
-                state, options, new StoredVersionUsage(executor, repository));
+                state, options, generations, new StoredVersionUsage(executor, repository));
         if (options.getStep() != RetirementStep.RETIREMENT_CANCEL) {
           ProjectionUsage.checkReleaseUnused(
               executor, state.getDeployment(), catalog.getManifest(options.getRelease()));

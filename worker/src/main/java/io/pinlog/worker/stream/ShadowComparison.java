@@ -3,6 +3,7 @@ package io.pinlog.worker.stream;
 import io.pinlog.api.Failures;
 import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.api.v1.Failure;
+import io.pinlog.api.v1.RecordKind;
 import io.pinlog.engine.Mismatches;
 import io.pinlog.engine.Release;
 import io.pinlog.engine.StepResult;
@@ -19,6 +20,7 @@ final class ShadowComparison {
    * @throws ParkingRequiredException if the results differ
    */
   static @Nullable Failure compareResults(
+      RecordKind inputKind,
       WorkflowInstance serving,
       StepResult result,
       WorkflowInstance shadow,
@@ -27,7 +29,8 @@ final class ShadowComparison {
       return null;
     }
     Release shadowRelease = shadow.getDefinition().getRelease();
-    if (shadowResult instanceof StepResult.Refused refused && isUnreadable(refused.failure())) {
+    if (shadowResult instanceof StepResult.Refused refused
+        && isUnreadable(inputKind, refused.failure())) {
       return createUnreadableFailure(refused.failure());
     }
     String message =
@@ -65,9 +68,11 @@ final class ShadowComparison {
   }
 
   /** Includes an exception in the shadow, so that a takeover which fixes it is not rolled back. */
-  private static boolean isUnreadable(Failure failure) {
+  private static boolean isUnreadable(RecordKind inputKind, Failure failure) {
     return switch (failure.getCode()) {
-      case UNKNOWN_VERSION, INVALID_ARGUMENT, NOT_FOUND, LOGIC_FAILED -> true;
+      case UNKNOWN_VERSION, INVALID_ARGUMENT, NOT_FOUND, LOGIC_FAILED, LIMIT_EXCEEDED -> true;
+      // Only a signal can be rejected. For another input a rejection is a failure of the logic.
+      case REJECTED -> inputKind != RecordKind.SIGNAL;
       default -> false;
     };
   }

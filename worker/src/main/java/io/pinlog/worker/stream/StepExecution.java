@@ -220,7 +220,8 @@ final class StepExecution {
     WorkflowInstance shadow = shadowInstance;
     if (shadow != null) {
       StepResult shadowResult = runStep(requireNonNull(shadowState).getRelease(), shadow, input);
-      Failure refusal = ShadowComparison.compareResults(instance, result, shadow, shadowResult);
+      Failure refusal =
+          ShadowComparison.compareResults(input.getKind(), instance, result, shadow, shadowResult);
       if (refusal != null) {
         return new StepResult.Refused(refusal);
       }

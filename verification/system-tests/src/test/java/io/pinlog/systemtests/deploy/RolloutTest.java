@@ -26,6 +26,7 @@ import io.pinlog.local.cluster.Examples;
 import io.pinlog.local.cluster.Polling;
 import io.pinlog.systemtests.ClusterExtension;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -183,11 +184,37 @@ class RolloutTest {
   }
 
   @Test
+  void takeoverDoesNotReuseTheReplayOfADryRunWithItsRequestId() {
+    SampleApplication application = deployApplication("rehearsed");
+    RolloutRequest.Builder request =
+        RolloutRequest.newBuilder().setApplication(application.name).setRequestId("build-7");
+    request
+        .getDeployBuilder()
+        .setTakeover(true)
+        .setRelease(
+            await(deploys.uploadRelease(application.buildRelease(DIVERGES_ON_13))).getRelease());
+    await(deploys.runRollout(request.clone().setDryRun(true).build(), _ -> {}));
+    await(application.sendAdd("7", 13));
+
+    assertThatThrownBy(() -> await(deploys.runRollout(request.build(), _ -> {})))
+        .hasMessageContainingAll("The takeover is refused", "rehearsed/7");
+  }
+
+  @Test
   void migratedHistoriesReplayAndFinalize() {
     SampleApplication counter = new SampleApplication(CLUSTER, "counter");
     await(deploys.deployRelease(Examples.getReleaseJar("counter-v1")));
     counter.incrementStreams(40);
     await(deploys.deployTakeover(Examples.getReleaseJar("counter-v2")));
+    for (String command :
+        List.of(
+            "migrate counter --from 1 --to 2 --prefix=",
+            "cancel --type counter --reason test --prefix=",
+            "cancel --type counter --reason test --logic-version=,")) {
+      assertThatThrownBy(
+              () -> CLUSTER.runCommand(("workflow " + command).split(" ", -1)).requireSuccess())
+          .hasMessageContaining("expected a value");
+    }
     MigrationJob dryRun =
         MigrationJob.newBuilder()
             .setStreamType("counter")

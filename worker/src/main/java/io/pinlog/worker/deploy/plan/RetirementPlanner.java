@@ -7,6 +7,7 @@ import io.pinlog.api.PinlogException;
 import io.pinlog.api.v1.ApplicationState;
 import io.pinlog.api.v1.Deployment;
 import io.pinlog.api.v1.ErrorCode;
+import io.pinlog.api.v1.GenerationRecord;
 import io.pinlog.api.v1.RetirementOptions;
 import io.pinlog.api.v1.StreamTypeDeployment;
 import io.pinlog.api.v1.VersionAssignment;
@@ -29,7 +30,10 @@ public final class RetirementPlanner {
   private RetirementPlanner() {}
 
   public static Plan planRetirement(
-      ApplicationState state, RetirementOptions options, VersionUsage usage) {
+      ApplicationState state,
+      RetirementOptions options,
+      List<GenerationRecord> generations,
+      VersionUsage usage) {
     ByteString release = options.getRelease();
     Deployment current = state.getDeployment();
     if (!Deployments.getRetainedReleases(state).contains(release)) {
@@ -50,20 +54,20 @@ public final class RetirementPlanner {
     switch (options.getStep()) {
       case RETIREMENT_CANCEL -> keys.forEach(editor::clearRetiring);
       case RETIREMENT_FENCE -> {
-        checkUnused(current, release, usage);
+        checkUnused(state, generations, release, usage);
         keys.forEach(editor::markRetiring);
         withdrawnKeys.forEach(key -> editor.removeWithdrawnRelease(key, release));
       }
       case RETIREMENT_REMOVE -> {
-        checkUnused(current, release, usage);
+        checkUnused(state, generations, release, usage);
         if (RolloutJobs.isHandoffPending(state)
             || !withdrawnKeys.isEmpty()
             || !keys.stream().allMatch(key -> editor.getAssignment(key).getRetiring())) {
           throw createConflict(release, "another rollout has changed the application; retry");
         }
         keys.forEach(editor::removeVersion);
-        // Creates a generation even if the release served no version, so that the automatic
-        // reversal of a takeover never restores the generation before it.
+        // Creates a generation even if the release served no version, because only a commit
+        // changes the retained releases.
         Plan plan = editor.buildPlan(state.getParentGeneration());
         return new Plan(
             plan.deployment().toBuilder().setGeneration(current.getGeneration() + 1).build(),
@@ -79,7 +83,12 @@ public final class RetirementPlanner {
     return editor.buildPlan(state.getParentGeneration());
   }
 
-  private static void checkUnused(Deployment deployment, ByteString release, VersionUsage usage) {
+  private static void checkUnused(
+      ApplicationState state,
+      List<GenerationRecord> generations,
+      ByteString release,
+      VersionUsage usage) {
+    Deployment deployment = state.getDeployment();
     if (deployment.getCurrentRelease().equals(release)) {
       throw createConflict(release, "it is the current release");
     }
@@ -106,6 +115,12 @@ public final class RetirementPlanner {
               release, type.getStreamType() + " version " + version + " " + reason.get());
         }
       }
+    }
+    if (RollbackPlanner.findReversalTarget(state, generations)
+        .filter(target -> RollbackPlanner.listRoutedReleases(state, target).contains(release))
+        .isPresent()) {
+      throw createConflict(
+          release, "the reversal of the last takeover needs it; run `pinlog finalize` first");
     }
   }
 

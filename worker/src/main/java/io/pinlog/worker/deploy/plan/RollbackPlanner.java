@@ -9,11 +9,11 @@ import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.api.v1.GenerationRecord;
 import io.pinlog.api.v1.ReleaseManifest;
 import io.pinlog.api.v1.RollbackOptions;
-import io.pinlog.api.v1.RolloutRequest;
 import io.pinlog.api.v1.ShadowMismatch;
 import io.pinlog.api.v1.StreamTypeDeployment;
 import io.pinlog.api.v1.VersionAssignment;
 import io.pinlog.worker.deploy.plan.DeploymentEditor.VersionKey;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -41,13 +41,14 @@ public final class RollbackPlanner {
     Deployment current = state.getDeployment();
     long targetGeneration = options.getToGeneration();
     if (targetGeneration == 0) {
-      RolloutRequest active = state.getRollout().getRequest();
-      if (RolloutTransitions.isUncommitted(state) && (active.hasDeploy() || active.hasPatch())) {
+      if (RolloutTransitions.isAbortable(state)) {
+        String operation =
+            state.getRollout().getRequest().hasRetirement() ? "retirement" : "deploy";
         return new Plan(
             current,
             state.getParentGeneration(),
             List.of(),
-            List.of("The deploy in progress is aborted before its handoff."));
+            List.of("The %s in progress is aborted before its handoff.".formatted(operation)));
       }
       targetGeneration = state.getParentGeneration();
       if (targetGeneration == 0) {
@@ -232,7 +233,8 @@ public final class RollbackPlanner {
             .filter(key -> !editor.getAssignment(key).getShadowRelease().isEmpty())
             .toList();
     shadowedVersions.forEach(key -> editor.revertVersion(key, manifests));
-    if (state.getTakeoverGeneration() != current.getGeneration()) {
+    GenerationRecord target = findReversalTarget(state, generations).orElse(null);
+    if (target == null) {
       // Later deploys stay, but a shadow gets back no more than it had before the takeover.
       Map<VersionKey, Deployment> withdrawals = findWithdrawals(shadowedVersions, generations);
       withdrawals.forEach(
@@ -244,17 +246,63 @@ public final class RollbackPlanner {
       excludeFromRouting(editor, withdrawals.keySet(), generations);
       return editor.buildPlan(state.getParentGeneration());
     }
-    GenerationRecord target = getGeneration(generations, current.getGeneration() - 1);
     ReplacedReleases replaced =
-        new ReplacedReleases(List.of(getGeneration(generations, current.getGeneration())));
+        new ReplacedReleases(
+            generations.subList(
+                Math.toIntExact(state.getTakeoverGeneration() - 1),
+                Math.toIntExact(current.getGeneration())));
     for (VersionKey key : editor.listVersions()) {
-      boolean suspended =
-          ReplacedReleases.findSuspendedAssignment(target.getDeployment(), key) != null;
-      restoreAvailability(
-          editor, key, target.getDeployment(), replaced.wasServed(key, editor), suspended);
+      // A takeover neither parks nor retires a version, so its reversal resumes none.
+      if (!editor.isSuspended(key) && !editor.getAssignment(key).getRetiring()) {
+        boolean suspended =
+            ReplacedReleases.findSuspendedAssignment(target.getDeployment(), key) != null;
+        restoreAvailability(
+            editor, key, target.getDeployment(), replaced.wasServed(key, editor), suspended);
+      }
     }
     restoreRouting(editor, current, target);
     return editor.buildPlan(target.getParentGeneration());
+  }
+
+  /**
+   * Returns the generation that a reversal restores whole, unless a later deploy is in effect or
+   * that generation needs a retired release.
+   */
+  static Optional<GenerationRecord> findReversalTarget(
+      ApplicationState state, List<GenerationRecord> generations) {
+    long takeoverGeneration = state.getTakeoverGeneration();
+    // Only a deploy or a patch changes the parent generation, and its rollback restores that.
+    if (takeoverGeneration == 0
+        || state.getParentGeneration()
+            != getGeneration(generations, takeoverGeneration).getParentGeneration()) {
+      return Optional.empty();
+    }
+    GenerationRecord target = getGeneration(generations, takeoverGeneration - 1);
+    return Deployments.getRetainedReleases(state).containsAll(listRoutedReleases(state, target))
+        ? Optional.of(target)
+        : Optional.empty();
+  }
+
+  /**
+   * Returns the releases that the routing of {@code target} needs; an empty ID for an unserved
+   * version.
+   */
+  static List<ByteString> listRoutedReleases(ApplicationState state, GenerationRecord target) {
+    List<ByteString> releases =
+        new ArrayList<>(List.of(target.getDeployment().getCurrentRelease()));
+    for (StreamTypeDeployment type : target.getDeployment().getStreamTypesList()) {
+      for (int version : List.of(type.getStartVersion(), type.getRampVersion())) {
+        if (version != 0) {
+          VersionAssignment assignment =
+              Deployments.findAssignment(state.getDeployment(), type.getStreamType(), version);
+          releases.add(
+              assignment == null || assignment.getRetiring()
+                  ? ByteString.EMPTY
+                  : assignment.getRelease());
+        }
+      }
+    }
+    return releases;
   }
 
   /**

@@ -52,6 +52,13 @@ public final class RolloutTransitions {
     return state.hasRollout() && state.getRollout().getPhase() != RolloutPhase.ROLLOUT_HANDING_OFF;
   }
 
+  /** Returns whether a rollback without a target only aborts the rollout in progress. */
+  static boolean isAbortable(ApplicationState state) {
+    RolloutRequest active = state.getRollout().getRequest();
+    return isUncommitted(state)
+        && (active.hasDeploy() || active.hasPatch() || active.hasRetirement());
+  }
+
   public static boolean isFinalizationDue(ApplicationState state, long nowMs) {
     return state.getTakeoverGeneration() != 0
         && !state.hasRollout()
@@ -60,7 +67,7 @@ public final class RolloutTransitions {
 
   /**
    * Starts a rollout. A rollback may replace the one in progress, and so may a reversal unless that
-   * is a rollback. Others get CONFLICT.
+   * is a rollback or has committed a later generation. Others get CONFLICT.
    */
   public static Transition startRollout(
       ApplicationState state, RolloutRequest request, Plan plan, long nowMs) {
@@ -79,22 +86,13 @@ public final class RolloutTransitions {
     }
     List<Rollout> replaced = List.of();
     if (state.hasRollout()) {
-      if (!request.hasRollback() && !request.hasShadowMismatch()) {
-        throw new PinlogException(
-            ErrorCode.CONFLICT,
-            "Application %s is rolling out generation %d. Wait for it, or abort it with `pinlog rollback`."
-                .formatted(request.getApplication(), state.getRollout().getGeneration()));
-      }
-      if (request.hasShadowMismatch() && state.getRollout().getRequest().hasRollback()) {
-        // The worker repeats its report, which usually concerns a withdrawn release by then.
-        throw new PinlogException(
-            ErrorCode.UNAVAILABLE,
-            "Application %s is being rolled back by an operator"
-                .formatted(request.getApplication()));
-      }
+      checkReplaceable(state, request);
       Failure failure =
           request.hasRollback()
-              ? Failures.createFailure(ErrorCode.CONFLICT, "The rollout was aborted by a rollback")
+              ? Failures.createFailure(
+                  ErrorCode.CONFLICT,
+                  "The rollout was %s by a rollback"
+                      .formatted(isUncommitted(state) ? "aborted" : "replaced"))
               : Failures.createFailure(
                   ErrorCode.DIGEST_MISMATCH,
                   "The rollout was aborted, and the takeover reverted, after a shadow mismatch: "
@@ -109,6 +107,33 @@ public final class RolloutTransitions {
             .build();
     Transition transition = enterPhase(started, RolloutPhase.ROLLOUT_PREPARING, nowMs);
     return new Transition(transition.state(), replaced, transition.generation());
+  }
+
+  private static void checkReplaceable(ApplicationState state, RolloutRequest request) {
+    Rollout active = state.getRollout();
+    if (request.hasShadowMismatch()) {
+      // The worker repeats its report. Until then the shadow still guards every step.
+      if (active.getRequest().hasRollback()) {
+        throw new PinlogException(
+            ErrorCode.UNAVAILABLE,
+            "Application %s is being rolled back by an operator"
+                .formatted(request.getApplication()));
+      } else if (!isUncommitted(state) && active.getGeneration() != state.getTakeoverGeneration()) {
+        // That generation outlasts the reversal, so its rollout must succeed.
+        throw new PinlogException(
+            ErrorCode.UNAVAILABLE,
+            "Application %s is handing off generation %d"
+                .formatted(request.getApplication(), active.getGeneration()));
+      }
+    } else if (!request.hasRollback()) {
+      throw new PinlogException(
+          ErrorCode.CONFLICT,
+          "Application %s is rolling out generation %d. Wait for it%s."
+              .formatted(
+                  request.getApplication(),
+                  active.getGeneration(),
+                  isAbortable(state) ? ", or abort it with `pinlog rollback`" : ""));
+    }
   }
 
   /** Records a refusal, so that a delayed copy of the request cannot succeed later. */
@@ -127,9 +152,16 @@ public final class RolloutTransitions {
   }
 
   public static Transition failRollout(ApplicationState state, Failure failure) {
-    return finishRollout(
-        state,
-        state.getRollout().toBuilder().setPhase(RolloutPhase.ROLLOUT_FAILED).setFailure(failure));
+    Rollout.Builder rollout =
+        state.getRollout().toBuilder().setPhase(RolloutPhase.ROLLOUT_FAILED).setFailure(failure);
+    if (!isUncommitted(state) && !rollout.getUnchanged()) {
+      rollout
+          .getFailureBuilder()
+          .setMessage(
+              "Generation %d was committed, but its handoff did not finish: %s"
+                  .formatted(rollout.getGeneration(), failure.getMessage()));
+    }
+    return finishRollout(state, rollout);
   }
 
   /** Applies the outcome of the job that {@link RolloutJobs#findNextJob} gave for {@code state}. */

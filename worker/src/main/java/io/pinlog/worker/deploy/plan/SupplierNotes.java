@@ -11,6 +11,7 @@ import io.pinlog.api.v1.ProjectorManifest;
 import io.pinlog.api.v1.ReleaseManifest;
 import io.pinlog.api.v1.Supplier;
 import io.pinlog.api.v1.SupplierKind;
+import io.pinlog.engine.check.ConverterGraph;
 import io.pinlog.engine.check.SchemaCheck;
 import io.pinlog.engine.check.SchemaKey;
 import java.util.ArrayList;
@@ -47,9 +48,26 @@ final class SupplierNotes {
         changes.notes.add(
             "Release %s supplies %s, which the current release cannot."
                 .formatted(formatRelease(supplier.getRelease()), describeSupplier(supplier)));
+        changes.warnOfListUpcaster(supplier);
       }
     }
     return changes.notes;
+  }
+
+  /** A record has one delivered payload, because replay must not depend on a supplier. */
+  private void warnOfListUpcaster(Supplier supplier) {
+    SchemaKey source = new SchemaKey(supplier.getName(), supplier.getSchemaVersion());
+    if (supplier.getKind() == SupplierKind.SUPPLIER_CONVERTER
+        && ConverterGraph.listEdges(manifests.apply(supplier.getRelease())).stream()
+            .anyMatch(
+                edge ->
+                    edge.returnsList()
+                        && edge.source().equals(source)
+                        && edge.streamType().equals(supplier.getStreamType()))) {
+      notes.add(
+          "Warning: %s returns a list. A logic version without it refuses a signal that does not give exactly one event. Keep that upcaster in each version."
+              .formatted(describeSupplier(supplier)));
+    }
   }
 
   static String describeSupplier(Supplier supplier) {

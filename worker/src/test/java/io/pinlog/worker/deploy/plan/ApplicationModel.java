@@ -108,16 +108,20 @@ final class ApplicationModel implements SchemaCheck.Environment {
   void retireRelease(String name, RetirementPlanner.VersionUsage usage) {
     for (RetirementStep step :
         List.of(RetirementStep.RETIREMENT_FENCE, RetirementStep.RETIREMENT_REMOVE)) {
-      RetirementOptions options =
-          RetirementOptions.newBuilder()
-              .setRelease(ByteString.copyFromUtf8(name))
-              .setStep(step)
-              .build();
-      startRollout(
-              RolloutRequest.newBuilder().setRetirement(options),
-              RetirementPlanner.planRetirement(state, options, usage))
-          .completeJobs();
+      startRetirement(name, step, usage).completeJobs();
     }
+  }
+
+  ApplicationModel startRetirement(
+      String name, RetirementStep step, RetirementPlanner.VersionUsage usage) {
+    RetirementOptions options =
+        RetirementOptions.newBuilder()
+            .setRelease(ByteString.copyFromUtf8(name))
+            .setStep(step)
+            .build();
+    return startRollout(
+        RolloutRequest.newBuilder().setRetirement(options),
+        RetirementPlanner.planRetirement(state, options, generations, usage));
   }
 
   ApplicationModel reportMismatch(long generation) {

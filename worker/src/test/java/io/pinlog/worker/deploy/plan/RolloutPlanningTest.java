@@ -8,12 +8,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.pinlog.api.Deployments;
+import io.pinlog.api.PinlogException;
 import io.pinlog.api.Slots;
 import io.pinlog.api.v1.ApplicationState;
 import io.pinlog.api.v1.DeployOptions;
 import io.pinlog.api.v1.GenerationRecord;
 import io.pinlog.api.v1.ReleaseManifest;
+import io.pinlog.api.v1.RetirementStep;
 import io.pinlog.api.v1.RollbackOptions;
+import io.pinlog.api.v1.Rollout;
 import io.pinlog.api.v1.VersionChange;
 import io.pinlog.api.v1.VersionChangeKind;
 import java.time.Duration;
@@ -295,5 +298,72 @@ class RolloutPlanningTest {
     assertThat(large.getStreamType().getStartVersion()).isEqualTo(1999);
     assertThat(large.getStreamType().getVersionsCount()).isEqualTo(1801);
     assertThat(Deployments.getRetainedReleases(large.state)).hasSize(1801);
+  }
+
+  @Test
+  void reversalWaitsForTheHandoffOfALaterDeploy() {
+    model.startTakeover(releaseB).completeJobs();
+    model.startDeploy(createRelease("F", Map.of(4, "fourth")));
+
+    assertThatThrownBy(() -> model.reportMismatch(2))
+        .isInstanceOfSatisfying(PinlogException.class, e -> assertThat(e.isRetryable()).isTrue());
+    model.completeJobs();
+
+    assertThat(model.finishedRollouts).noneMatch(Rollout::hasFailure);
+    model.reportMismatch(2).completeJobs();
+    assertThat(model.formatDeployment()).isEqualTo("1=A 2=B 4=F start=4 current=F");
+  }
+
+  @Test
+  void committedRolloutIsNotReportedAsAborted() {
+    model.startDeploy(releaseC).completeJobs();
+    model.startDeploy(createRelease("F", Map.of(4, "fourth"))).completeJobs();
+    model.startRollback(0, false);
+
+    assertThatThrownBy(() -> model.startDeploy(releaseC)).hasMessageNotContaining("abort");
+    model.startRollback(0, false);
+
+    assertThat(model.finishedRollouts.getLast().getFailure().getMessage())
+        .startsWith("Generation 4 was committed")
+        .doesNotContain("aborted");
+  }
+
+  @Test
+  void rollbackDuringARetirementOnlyAbortsIt() {
+    model.startTakeover(createRelease("G", Map.of(1, "faulty"))).completeJobs();
+    model.startFinalization().completeJobs();
+    model.startRollback(0, false).completeJobs();
+    model.startDeploy(releaseC).completeJobs();
+    ApplicationState before = model.state;
+
+    model.startRetirement("G", RetirementStep.RETIREMENT_FENCE, (_, _) -> Optional.empty());
+    model.startRollback(0, false).completeJobs();
+
+    assertThat(model.state).isEqualTo(before);
+  }
+
+  @Test
+  void reversalAfterARetirementIsWhole() {
+    model.startDeploy(createRelease("unused", Map.of(1, "original"))).completeJobs();
+    model.startDeploy(createRelease("previous", Map.of(1, "original"))).completeJobs();
+    model.startTakeover(releaseB).completeJobs();
+
+    model.retireRelease("unused", (_, _) -> Optional.empty());
+    assertThatThrownBy(() -> model.retireRelease("previous", (_, _) -> Optional.empty()))
+        .hasMessageContaining("pinlog finalize");
+    model.reportMismatch(4).completeJobs();
+
+    assertThat(model.formatDeployment()).isEqualTo("1=A 2=B start=1 current=previous");
+  }
+
+  @Test
+  void reversalAfterTheRollbackOfALaterDeployIsWhole() {
+    model.startTakeover(releaseB).completeJobs();
+    model.startDeploy(createRelease("F", Map.of(4, "fourth"))).completeJobs();
+    model.startRollback(0, true).completeJobs();
+
+    model.reportMismatch(4).completeJobs();
+
+    assertThat(model.formatDeployment()).isEqualTo("1=A 2=B start=1 current=A");
   }
 }

@@ -11,6 +11,7 @@ import io.pinlog.api.v1.Deployment;
 import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.api.v1.JobRequest;
 import io.pinlog.api.v1.ReleaseManifest;
+import io.pinlog.api.v1.RolloutPhase;
 import io.pinlog.api.v1.VersionAssignment;
 import io.pinlog.api.v1.VersionRelease;
 import java.util.ArrayList;
@@ -94,10 +95,13 @@ class RolloutSimulationTest {
 
     private void reportMismatch() {
       boolean rollingBack = model.state.getRollout().getRequest().hasRollback();
+      boolean isHandingOffLaterGeneration =
+          model.state.getRollout().getPhase() == RolloutPhase.ROLLOUT_HANDING_OFF
+              && deployments.size() > model.state.getTakeoverGeneration();
       try {
         model.reportMismatch(deployments.size() - random.nextInt(2));
       } catch (PinlogException e) {
-        if (!rollingBack || !e.isRetryable()) {
+        if (!(rollingBack || isHandingOffLaterGeneration) || !e.isRetryable()) {
           throw e;
         }
       }

@@ -160,6 +160,16 @@ class SchemaCompatibilityTest {
   }
 
   @Test
+  void warnsOfADeletedUpcasterThatReturnsAList() {
+    String upcaster = "@Upcaster static List<Paid> upcast(PaidV1 paid) { return List.of(); }";
+    deployRelease(compileRelease(1, PAID_V2, "", upcaster));
+
+    assertThat(deployRelease(compileRelease(2, PAID_V2, "", upcaster))).doesNotContain("Warning");
+    assertThat(deployRelease(compileRelease(3, PAID_V2, "", "")))
+        .contains("Warning", "exactly one event");
+  }
+
+  @Test
   void warnsOfMissingDowncasterAndOfForeignSender() {
     deployRelease(compileRelease(1, PAID_V1, "", ""));
     model.foreignLogic.add(
