@@ -2,7 +2,7 @@
 """After a deployed upcaster is deleted from the repository, its supplier admits only inputs that give exactly one event.
 
 Version 2 lacks the upcaster of docs/changing-workflows.md, and the deploy reports that version 1 supplies it.
-With CONTROL=1 version 2 keeps the upcaster. A correct product may refuse the deploy, or warn of it.
+With CONTROL=1 version 2 keeps the upcaster. A correct product may refuse the deploy.
 """
 import sys
 from pathlib import Path
@@ -39,8 +39,8 @@ def test_supplied_upcaster(cluster):
     exit_status, output = cluster.try_command(
         "deploy", cluster.build_release("second", SOURCE % (2, UPCASTER if IS_CONTROL else ""))
     )
-    if exit_status != 0 or "Warning" in output:
-        check_equal("the deploy is refused or warns", True, not IS_CONTROL)
+    if exit_status != 0:
+        check_equal("the deploy is refused", True, not IS_CONTROL)
         return
     cluster.send_signal("route/a", "Scanned", {"locations": ["Oslo"]})
     check_equal(
