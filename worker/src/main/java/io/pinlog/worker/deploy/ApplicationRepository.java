@@ -80,8 +80,7 @@ final class ApplicationRepository {
 
   /** Returns the latest refused and failed rollouts, newest first. */
   List<Rollout> listFailedRollouts(String application) {
-    return await(metadata.listEntries(ROLLOUT_PREFIX + application + "/")).stream()
-        .sorted(Comparator.comparingLong(MetadataEntry::getRevision).reversed())
+    return listOutcomes(ROLLOUT_PREFIX + application + "/").stream()
         .map(entry -> parseEntry(entry, Rollout.parser()))
         .filter(Rollout::hasFailure)
         .limit(MAX_LISTED_FAILURE_COUNT)
@@ -135,15 +134,26 @@ final class ApplicationRepository {
   /** Deletes all but the latest {@code retainedCount} rollout outcomes of each application. */
   void deleteOldOutcomes(int retainedCount) {
     Map<String, Integer> countsByApplication = new HashMap<>();
-    List<MetadataEntry> outcomes = new ArrayList<>(await(metadata.listEntries(ROLLOUT_PREFIX)));
-    outcomes.sort(Comparator.comparingLong(MetadataEntry::getRevision).reversed());
-    for (MetadataEntry outcome : outcomes) {
+    for (MetadataEntry outcome : listOutcomes(ROLLOUT_PREFIX)) {
       String application =
           outcome.getKey().substring(ROLLOUT_PREFIX.length(), outcome.getKey().lastIndexOf('/'));
       if (countsByApplication.merge(application, 1, Integer::sum) > retainedCount) {
         deleteEntry(outcome);
       }
     }
+  }
+
+  /** Returns the newest first. A restore assigns new revisions, so those only break ties. */
+  private List<MetadataEntry> listOutcomes(String keyPrefix) {
+    record Outcome(MetadataEntry entry, long startTimeMs) {}
+    return await(metadata.listEntries(keyPrefix)).stream()
+        .map(entry -> new Outcome(entry, parseEntry(entry, Rollout.parser()).getStartTimeMs()))
+        .sorted(
+            Comparator.comparingLong(Outcome::startTimeMs)
+                .thenComparingLong(outcome -> outcome.entry().getRevision())
+                .reversed())
+        .map(Outcome::entry)
+        .toList();
   }
 
   /** Racing with a deploy is harmless, because a missing manifest is recomputed from its JAR. */

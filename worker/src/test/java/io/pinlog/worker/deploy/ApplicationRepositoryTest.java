@@ -11,6 +11,7 @@ import io.pinlog.api.v1.ReleaseManifest;
 import io.pinlog.api.v1.Request;
 import io.pinlog.api.v1.RequestBatch;
 import io.pinlog.api.v1.Response;
+import io.pinlog.api.v1.Rollout;
 import io.pinlog.api.v1.RolloutRequest;
 import io.pinlog.core.history.keyvalue.InMemoryHistoryStore;
 import io.pinlog.core.metadata.MetadataStateMachine;
@@ -42,6 +43,19 @@ class ApplicationRepositoryTest {
   }
 
   @Test
+  void ordersOutcomesByTimeAfterARestoreHasRewrittenTheirRevisions() {
+    RolloutRequest latest = storeOutcome("a", "x", 2);
+    RolloutRequest earliest = storeOutcome("a", "y", 1);
+    assertThat(repository.listFailedRollouts("a"))
+        .map(Rollout::getRequest)
+        .containsExactly(latest, earliest);
+
+    repository.deleteOldOutcomes(1);
+
+    assertThat(repository.listFailedRollouts("a")).map(Rollout::getRequest).containsExactly(latest);
+  }
+
+  @Test
   void keepsOnlyTheManifestsOfRetainedReleases() {
     List<ByteString> releases =
         Stream.of("current", "planned", "earlier", "refused")
@@ -65,12 +79,17 @@ class ApplicationRepositoryTest {
   }
 
   private RolloutRequest storeOutcome(String application, String requestId) {
+    return storeOutcome(application, requestId, 0);
+  }
+
+  private RolloutRequest storeOutcome(String application, String requestId, long timeMs) {
     RolloutRequest request =
         RolloutRequest.newBuilder().setApplication(application).setRequestId(requestId).build();
     ApplicationRepository.StoredState stored = repository.readState(application);
     repository.writeTransition(
         stored,
-        RolloutTransitions.refuseRequest(stored.state(), request, Failure.getDefaultInstance(), 0));
+        RolloutTransitions.refuseRequest(
+            stored.state(), request, Failure.getDefaultInstance(), timeMs));
     return request;
   }
 

@@ -1,0 +1,23 @@
+# After a restore, the newest rollout outcomes could be deleted
+
+Found by a model tester, by reading.
+
+## How it showed
+
+With revisions in another order than the start times, `deleteOldOutcomes` kept the older outcome, and the list of failed rollouts was out of order.
+
+## Cause
+
+Both sorted by revision, and a restore writes the entries in parallel, with new revisions.
+
+## Fix
+
+They sort by start time, then by revision.
+
+## Cost
+
+The cleanup parses each outcome.
+
+## Test
+
+`ApplicationRepositoryTest#ordersOutcomesByTimeAfterARestoreHasRewrittenTheirRevisions`.
