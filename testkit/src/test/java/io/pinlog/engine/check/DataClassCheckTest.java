@@ -85,6 +85,20 @@ class DataClassCheckTest {
         .hasMessageContaining("@JsonIgnore on Holder.items");
   }
 
+  @Test
+  void firstLevelRefusesNewerSdkMembersAndDataTypes() {
+    ReleaseChecks.checkFirstLevel(compileRelease("String", "Holder", "return state;"));
+
+    Release release =
+        compileRelease(
+            "List<Currency>",
+            "Holder",
+            "List.of(\"\").forEach(context::logWarning); return state;");
+    assertThatThrownBy(() -> ReleaseChecks.checkFirstLevel(release))
+        .hasMessageContainingAll(
+            "Holder uses java.util.Currency", "Sample uses io.pinlog.sdk.Context.logWarning");
+  }
+
   private static Release compileRelease(String fieldType, String stateType, String body) {
     return Release.load(
         ReleaseCompiler.compileRelease(

@@ -78,6 +78,10 @@ final class ManifestCatalog {
     }
   }
 
+  void checkFirstLevel(ByteString release) {
+    ReleaseChecks.checkFirstLevel(releases.apply(release));
+  }
+
   /** Scans the releases that {@code request} adds. */
   void checkDeterminism(RolloutRequest request) {
     if (request.hasDeploy()) {

@@ -115,10 +115,19 @@ final class RolloutStarter {
         request.hasRollback() || request.hasShadowMismatch() || request.hasRetirement()
             ? repository.listGenerations(request.getApplication())
             : List.of();
+    boolean firstLevel = readFeatureLevel(state) < FeatureLevels.SECOND_LEVEL;
+    if (firstLevel) {
+      listNewReleases(request).forEach(catalog::checkFirstLevel);
+    }
+    Plan plan = createPlan(state, request, generations);
+    if (firstLevel && request.hasRollback()) {
+      FirstLevelRollbacks.checkChanges(
+          plan.changes(), () -> await(new ClusterClient(executor).getStatus()).getNodesList());
+    }
     return PlanChecker.checkPlan(
         state,
         request,
-        createPlan(state, request, generations),
+        plan,
         generations,
         readFeatureLevel(state),
         new CheckEnvironment(request.getApplication(), executor, repository, catalog));

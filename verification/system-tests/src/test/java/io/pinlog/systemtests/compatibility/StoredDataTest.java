@@ -12,6 +12,7 @@ import io.pinlog.api.Hashes;
 import io.pinlog.api.PinlogException;
 import io.pinlog.api.v1.AppendRequest;
 import io.pinlog.api.v1.ErrorCode;
+import io.pinlog.api.v1.ListStreamsRequest;
 import io.pinlog.api.v1.MigrationJob;
 import io.pinlog.api.v1.RecordKind;
 import io.pinlog.api.v1.StreamRecord;
@@ -24,30 +25,35 @@ import io.pinlog.local.cluster.CliProcess;
 import io.pinlog.local.cluster.LocalCluster;
 import io.pinlog.local.cluster.LocalClusterOptions;
 import io.pinlog.systemtests.worker.AccountClient;
+import io.pinlog.testkit.ReleaseCompiler;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Opens what release 0.1.0 wrote under {@code scripts/create-compatibility-fixture}. */
+/** Opens what releases 0.1.0 and 0.2.0 wrote under {@code scripts/create-compatibility-fixture}. */
 @Timeout(600)
 class StoredDataTest {
   private static final int FIXTURE_BASE_PORT = 23_971;
+  private static final int SECOND_FIXTURE_BASE_PORT = 16_971;
+
+  /** The fixture's archive URL is relative to a node's working directory. */
+  private static final Path ARCHIVE_PATH = Path.of("target/compatibility-archive");
+
   private static final Duration COMMAND_TIMEOUT = Duration.ofMinutes(3);
 
   @TempDir Path directory;
 
-  @BeforeEach
-  void extractFixture() throws Exception {
-    Path archive = Path.of("src/test/resources/compatibility/0.1.0.tar.gz");
+  private void extractFixture(String release) throws Exception {
+    Path archive = Path.of("src/test/resources/compatibility/" + release + ".tar.gz");
     Process tar =
         new ProcessBuilder(
                 "tar", "--no-same-owner", "-xzf", archive.toString(), "-C", directory.toString())
@@ -56,13 +62,26 @@ class StoredDataTest {
   }
 
   @Test
-  void opensDataDirectoriesAndContinuesTheirWork() throws IOException {
+  void opensDataDirectoriesAndContinuesTheirWork() throws Exception {
+    extractFixture("0.1.0");
     try (LocalCluster cluster =
             LocalCluster.start(createOptions(directory).setBasePort(FIXTURE_BASE_PORT));
         PinlogClient client = cluster.connectClient()) {
       assertThat(FeatureLevels.getActiveLevel(await(client.getClusterMap())))
           .isEqualTo(FeatureLevels.FIRST_LEVEL);
-      assertContent(cluster, client);
+      assertContent(cluster, client, 20);
+      ListStreamsRequest failing = ListStreamsRequest.newBuilder().setFailingOnly(true).build();
+      assertThatThrownBy(() -> new StoreClient(client).scanStreams(failing).toList())
+          .hasMessageContaining("finalize-upgrade");
+      Path jar =
+          Files.write(
+              directory.resolve("logging.jar"),
+              ReleaseCompiler.compileRelease(
+                  Files.readString(Path.of("src/test/resources/compatibility/Wallet.java.txt"))
+                      .replace("long change = 0;", "long change = 0; context.logInfo(\"step\");")));
+      assertThatThrownBy(
+              () -> runCommand(cluster, "deploy", jar.toString(), "--takeover", "--dry-run"))
+          .hasMessageContainingAll("finalize-upgrade", "Context.logInfo");
 
       var reset =
           AppendRequest.newBuilder()
@@ -105,7 +124,8 @@ class StoredDataTest {
   }
 
   @Test
-  void firstLevelRefusesWhatANodeOfUnknownBuildWouldNotCheck() {
+  void firstLevelRefusesWhatANodeOfUnknownBuildWouldNotCheck() throws Exception {
+    extractFixture("0.1.0");
     try (LocalCluster cluster =
             LocalCluster.start(createOptions(directory).setBasePort(FIXTURE_BASE_PORT));
         PinlogClient client = cluster.connectClient()) {
@@ -122,13 +142,14 @@ class StoredDataTest {
   }
 
   @Test
-  void restoresBackupAndRollsBackItsTakeover() throws IOException {
+  void restoresBackupAndRollsBackItsTakeover() throws Exception {
+    extractFixture("0.1.0");
     try (LocalCluster cluster =
             LocalCluster.start(
                 createOptions(directory.resolve("restored")).setNodeCount(1).setPartitionCount(4));
         PinlogClient client = cluster.connectClient()) {
       runCommand(cluster, "backup", "restore", directory.resolve("backup").toString());
-      assertContent(cluster, client);
+      assertContent(cluster, client, 20);
       runCommand(cluster, "rollback", "wallet");
       assertThat(new AccountClient(client).sendDeposit("wallet/3", 1).getPosition()).isEqualTo(1);
 
@@ -140,11 +161,59 @@ class StoredDataTest {
     }
   }
 
-  private void assertContent(LocalCluster cluster, PinlogClient client) throws IOException {
+  @Test
+  void opensAndUpgradesTheDataOfTheSecondLevel() throws Exception {
+    extractFixture("0.2.0");
+    Files.deleteIfExists(ARCHIVE_PATH);
+    Files.createSymbolicLink(ARCHIVE_PATH, directory.resolve(ARCHIVE_PATH));
+    try (LocalCluster cluster =
+            LocalCluster.start(createOptions(directory).setBasePort(SECOND_FIXTURE_BASE_PORT));
+        PinlogClient client = cluster.connectClient()) {
+      assertThat(FeatureLevels.getActiveLevel(await(client.getClusterMap())))
+          .isEqualTo(FeatureLevels.SECOND_LEVEL);
+      assertSecondLevelContent(cluster, client);
+      runCommand(cluster, "cluster", "finalize-upgrade");
+      Files.writeString(
+          directory.resolve("unfinished.jsonl"),
+          "{\"pinlog\":\"fence\"}\n",
+          StandardOpenOption.APPEND);
+      runCommand(
+          cluster, "import", "start", directory.resolve("unfinished.yaml").toString(), "--cutover");
+      waitUntil(() -> new AccountClient(client).getBalance("wallet/unfinished:1") == 31);
+      runCommand(cluster, "finalize", "wallet");
+    }
+    try (LocalCluster cluster =
+            LocalCluster.start(
+                createOptions(directory.resolve("restored")).setNodeCount(1).setPartitionCount(4));
+        PinlogClient client = cluster.connectClient()) {
+      runCommand(cluster, "backup", "restore", directory.resolve("backup").toString());
+      assertSecondLevelContent(cluster, client);
+    }
+  }
+
+  private void assertSecondLevelContent(LocalCluster cluster, PinlogClient client)
+      throws IOException {
+    assertContent(cluster, client, 21);
+    AccountClient wallets = new AccountClient(client);
+    // After a deposit, a cancellation and a reset.
+    assertThat(wallets.sendDeposit("wallet/reset", 0).getPosition()).isEqualTo(3);
+    for (String streamId : List.of("wallet/deleted", "wallet/archived")) {
+      assertThatThrownBy(() -> wallets.sendDeposit(streamId, 1))
+          .isInstanceOfSatisfying(
+              PinlogException.class,
+              error -> assertThat(error.getCode()).isEqualTo(ErrorCode.STREAM_DELETED));
+    }
+    assertThat(runCommand(cluster, "stream", "read", "wallet/archived", "--archived"))
+        .contains("CANCELLED");
+    runCommand(cluster, "replay", "wallet/archived", "--archived");
+  }
+
+  private void assertContent(LocalCluster cluster, PinlogClient client, int streamCount)
+      throws IOException {
     StoreClient store = new StoreClient(client);
     JsonNode heads =
         new ObjectMapper().readTree(directory.resolve("heads.json").toFile()).get("streams");
-    assertThat(heads).hasSize(20);
+    assertThat(heads).hasSize(streamCount);
     for (JsonNode head : heads) {
       StreamRecord record =
           store
