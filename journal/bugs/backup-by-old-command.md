@@ -6,8 +6,8 @@
 
 **Cause.** Nodes answered the backup queries of any client, and only the newer command copies deletions.
 
-**Fix.** Backup queries name the command's feature level. At level 3 a partition refuses the first query of an older command's backup, before any manifest is written. That includes the command of 0.2.0, which can merge two histories.
+**Fix.** Backup queries name the command's feature level. At every level, a leader of 0.3.0 refuses the first query of an older command's backup, before any manifest is written. That includes the command of 0.2.0, which can merge two histories.
 
-**Cost and limits.** The backup host must be upgraded before `finalize-upgrade`. At level 2 the commands of 0.1.0 and 0.2.0 send the same query, and both are still served, so that backups continue during an upgrade.
+**Cost and limits.** The backup host must be upgraded before the first node. Serving only the command of 0.2.0 until finalization is impossible, because that of 0.1.0 sends the same query.
 
-**Test.** `ClusterReaderTest#commandOfAnOlderReleaseIsRefused`.
+**Test.** `ClusterReaderTest#commandOfAnOlderReleaseIsRefused`, `RestoreTest#refusesTheBackupOfAnOlderCommandBeforeFinalization`.

@@ -8,6 +8,6 @@
 
 **Fix.** The manifest carries the records and revocations, and a restore writes them before any stream. They are stored under a hash of the key, so they do not affect a cluster with another key. Binding tokens to the cluster ID was rejected: with the first admin token revoked, nobody could use the restored cluster.
 
-**Cost and limits.** Needs feature level 3 in the new cluster. Revocations after the backup, and those behind a backup of 0.1.0 or 0.2.0, are not restored; docs/backup.md says how to repeat them.
+**Cost and limits.** Nodes of earlier releases neither read nor write those entries, so the manifest also lists the revoked names. Without the entries, or below level 3, a restore creates and revokes a token of each name, except its own. Revocations after the backup, and those behind a backup of 0.1.0 or 0.2.0, are not restored; docs/backup.md says how to repeat them.
 
 **Test.** `RestoredTokenTest`.

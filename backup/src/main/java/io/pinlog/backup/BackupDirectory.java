@@ -1,6 +1,7 @@
 package io.pinlog.backup;
 
 import com.google.protobuf.ByteString;
+import io.pinlog.api.FeatureLevels;
 import io.pinlog.api.Hashes;
 import io.pinlog.api.PinlogException;
 import io.pinlog.api.PrivateFiles;
@@ -41,7 +42,10 @@ import java.util.zip.GZIPOutputStream;
  * manifest does, and a file that a manifest names never changes.
  */
 public final class BackupDirectory {
-  private static final int FORMAT_VERSION = 1;
+  /** Releases before 0.3.0 read only this version, which is written below feature level 3. */
+  private static final int FIRST_FORMAT_VERSION = 1;
+
+  private static final int FORMAT_VERSION = 2;
   private static final int BUFFER_BYTES = 64 << 10;
   private static final Pattern MANIFEST_NAME = Pattern.compile("(\\d{6,9})\\.manifest");
   private static final Pattern FILE_NAME = Pattern.compile("[0-9a-z][0-9a-z.-]*");
@@ -106,8 +110,10 @@ public final class BackupDirectory {
     }
     try {
       // Reading needs no write access.
-      return BackupManifest.parseFrom(
-          openManifest(selectedNumber).decodeContent(Files.readAllBytes(file)));
+      byte[] bytes = Files.readAllBytes(file);
+      int version =
+          Math.clamp(ChecksummedFile.decodeVersion(bytes), FIRST_FORMAT_VERSION, FORMAT_VERSION);
+      return BackupManifest.parseFrom(openManifest(selectedNumber, version).decodeContent(bytes));
     } catch (CorruptDataException | IOException e) {
       throw new PinlogException(
           ErrorCode.INVALID_ARGUMENT,
@@ -119,7 +125,11 @@ public final class BackupDirectory {
 
   void writeManifest(BackupManifest manifest) throws IOException {
     DiskDirectory.open(path).syncDirectory();
-    openManifest(manifest.getNumber()).saveContent(manifest.toByteArray());
+    int version =
+        manifest.getFeatureLevel() < FeatureLevels.THIRD_LEVEL
+            ? FIRST_FORMAT_VERSION
+            : FORMAT_VERSION;
+    openManifest(manifest.getNumber(), version).saveContent(manifest.toByteArray());
   }
 
   /** Writes and syncs the commands that {@code producer} passes to its argument. */
@@ -168,7 +178,7 @@ public final class BackupDirectory {
   }
 
   /** Refuses a backup with a missing or truncated file, without reading the files. */
-  void checkFileSizes(BackupManifest manifest) throws IOException {
+  private void checkFileSizes(BackupManifest manifest) throws IOException {
     for (BackupFile file : listFiles(manifest)) {
       Path filePath = resolveFile(file.getName());
       checkFile(
@@ -227,9 +237,9 @@ public final class BackupDirectory {
     return path.resolve(name);
   }
 
-  private ChecksummedFile openManifest(int number) throws IOException {
+  private ChecksummedFile openManifest(int number, int formatVersion) throws IOException {
     return new ChecksummedFile(
-        DiskDirectory.open(path), formatFileName(number, "manifest"), FORMAT_VERSION);
+        DiskDirectory.open(path), formatFileName(number, "manifest"), formatVersion);
   }
 
   private static final class FastGzipOutputStream extends GZIPOutputStream {

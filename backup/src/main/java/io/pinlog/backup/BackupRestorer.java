@@ -73,6 +73,8 @@ public final class BackupRestorer {
     directory.verifyFiles(manifest);
     // The verification can take long.
     List<PartitionBackup> partitions = checkTarget();
+    int featureLevel = FeatureLevels.getActiveLevel(await(client.getClusterMap()));
+    BackupLevels.checkTargetLevel(directory, manifest, featureLevel);
     for (PartitionBackup partition : partitions) {
       directory.readCommands(
           partition.getCatalogFile(),
@@ -83,7 +85,7 @@ public final class BackupRestorer {
       executeCommand(
           partition, RestoreCommand.newBuilder().setBegin(Empty.getDefaultInstance()).build());
     }
-    restoreTokens(progress);
+    restoreTokens(featureLevel, progress);
     progress.accept("Restoring records");
     Parallel.runAll(
         partitions,
@@ -100,7 +102,7 @@ public final class BackupRestorer {
       Futures.<@Nullable Void>await(
           releases.replicateRelease(await(releases.uploadRelease(directory.readBytes(file)))));
     }
-    restoreMetadata();
+    restoreMetadata(featureLevel);
     progress.accept("Activating partitions");
     Parallel.runAll(partitions, this::activatePartition);
   }
@@ -199,17 +201,16 @@ public final class BackupRestorer {
   }
 
   /** Nodes that keep their key file accept the old tokens, so they need the old revocations. */
-  private void restoreTokens(Consumer<String> progress) throws IOException {
-    if (FeatureLevels.getActiveLevel(await(client.getClusterMap())) >= FeatureLevels.THIRD_LEVEL) {
+  private void restoreTokens(int featureLevel, Consumer<String> progress) throws IOException {
+    if (featureLevel >= FeatureLevels.THIRD_LEVEL && manifest.getTokenEntriesCount() > 0) {
       Set<String> restoredKeys = readMetadataKeys();
       Parallel.runAll(
           manifest.getTokenEntriesList().stream()
               .filter(entry -> !restoredKeys.contains(entry.getKey()))
               .toList(),
           this::writeMetadataEntry);
-    } else if (manifest.getTokenEntriesCount() > 0) {
-      progress.accept(
-          "Tokens and their revocations need feature level 3, and are omitted; give this cluster a new security directory");
+    } else {
+      TokenRevocations.revokeNames(client, manifest.getRevokedTokenNamesList(), progress);
     }
   }
 
@@ -219,17 +220,20 @@ public final class BackupRestorer {
         .collect(Collectors.toUnmodifiableSet());
   }
 
-  private void restoreMetadata() throws IOException {
+  private void restoreMetadata(int featureLevel) throws IOException {
     List<MetadataEntry> entries = new ArrayList<>();
     directory.readCommands(
         manifest.getMetadataFile(),
         command -> entries.addAll(command.getWriteMetadata().getEntriesList()));
     entries.removeIf(entry -> entry.getKey().equals(Protocol.RESTORE_ID_KEY));
-    entries.add(
-        MetadataEntry.newBuilder()
-            .setKey(Protocol.RESTORE_ID_KEY)
-            .setValue(ByteString.copyFromUtf8(UUID.randomUUID().toString()))
-            .build());
+    // Release 0.1.0 would write JDBC checkpoints without this ID, which later releases then refuse.
+    if (featureLevel >= FeatureLevels.SECOND_LEVEL) {
+      entries.add(
+          MetadataEntry.newBuilder()
+              .setKey(Protocol.RESTORE_ID_KEY)
+              .setValue(ByteString.copyFromUtf8(UUID.randomUUID().toString()))
+              .build());
+    }
     Set<String> restoredKeys = readMetadataKeys();
     entries.removeIf(entry -> restoredKeys.contains(entry.getKey()));
     // The rollout coordinator acts on an application's state as soon as it exists.

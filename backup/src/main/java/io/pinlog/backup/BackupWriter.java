@@ -94,13 +94,16 @@ public final class BackupWriter {
     if (previous.getNumber() > 0) {
       checkPreviousBackup();
     }
-    copiedPartitions = previous.getPartitionsList();
+    manifest.addAllRevokedTokenNames(TokenRevocations.listRevokedNames(client));
+    // An earlier release carries the history tails over without updating them.
+    copiedPartitions = previous.getFeatureLevel() == 0 ? List.of() : previous.getPartitionsList();
     boolean pausesDeletions = false;
     for (int attempt = 0; attempt < MAX_ATTEMPT_COUNT; attempt++) {
       Stopwatch stopwatch = Stopwatch.createStarted();
       int completedCount = roundNumber;
       try (var _ = pausesDeletions ? new DeletionPause(client) : null) {
         if (tryWriteFiles()) {
+          manifest.setFeatureLevel(reader.readFeatureLevel(partitions));
           directory.writeManifest(manifest.build());
           return manifest.build();
         }
@@ -132,7 +135,7 @@ public final class BackupWriter {
           "The directory has backups of cluster %s, not of cluster %s; use a new directory"
               .formatted(previous.getClusterId(), manifest.getClusterId()));
     }
-    directory.checkFileSizes(previous);
+    directory.verifyFiles(previous);
   }
 
   /**
@@ -211,6 +214,8 @@ public final class BackupWriter {
           reader.readParkedHeads(
               partition,
               page -> writeBatch(output, RestoreBatch.newBuilder().addAllParkedHeads(page)));
+          // Before the import entries, to which a conversion moves the refusals of level 1.
+          reader.readWorkerState(partition, page -> writeBatch(output, page.toBuilder()));
           reader.readImportEntries(
               partition,
               page -> {

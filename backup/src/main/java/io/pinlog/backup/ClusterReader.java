@@ -17,10 +17,12 @@ import io.pinlog.api.v1.ReadChangesRequest;
 import io.pinlog.api.v1.ReadChangesResponse;
 import io.pinlog.api.v1.Request;
 import io.pinlog.api.v1.Response;
+import io.pinlog.api.v1.RestoreBatch;
 import io.pinlog.api.v1.StreamChange;
 import io.pinlog.api.v1.StreamHead;
 import io.pinlog.api.v1.SubscriptionCursor;
 import io.pinlog.api.v1.TableEntry;
+import io.pinlog.client.ClusterClient;
 import io.pinlog.client.StoreClient;
 import java.util.ArrayList;
 import java.util.List;
@@ -70,22 +72,46 @@ final class ClusterReader {
   }
 
   void readImportEntries(GroupInfo partition, Consumer<List<TableEntry>> pageConsumer) {
-    readEntries(partition, BackupQuery.newBuilder()::setReadImportEntries, pageConsumer);
+    readPages(
+        partition,
+        BackupQuery.newBuilder()::setReadImportEntries,
+        page -> pageConsumer.accept(page.getImportEntriesList()));
   }
 
   void readDeletionEntries(GroupInfo partition, Consumer<List<TableEntry>> pageConsumer) {
-    readEntries(partition, BackupQuery.newBuilder()::setReadDeletionEntries, pageConsumer);
+    readPages(
+        partition,
+        BackupQuery.newBuilder()::setReadDeletionEntries,
+        page -> pageConsumer.accept(page.getImportEntriesList()));
   }
 
-  private void readEntries(
+  void readWorkerState(GroupInfo partition, Consumer<RestoreBatch> pageConsumer) {
+    readPages(
+        partition,
+        BackupQuery.newBuilder().setGetCatalog(Empty.getDefaultInstance())::setReadWorkerState,
+        page -> pageConsumer.accept(page.getWorkerState()));
+  }
+
+  /** A partition may have applied an entry of a level that this client's node has not learned. */
+  int readFeatureLevel(List<GroupInfo> partitions) {
+    return Parallel.mapAll(
+            partitions,
+            partition -> await(store.getPartitionState(partition.getGroupId())).getFeatureLevel())
+        .stream()
+        .reduce(
+            FeatureLevels.getActiveLevel(await(new ClusterClient(executor).getClusterMap())),
+            Math::max);
+  }
+
+  private void readPages(
       GroupInfo partition,
       Function<TableEntry, BackupQuery.Builder> createQuery,
-      Consumer<List<TableEntry>> pageConsumer) {
+      Consumer<BackupResponse> pageConsumer) {
     BackupResponse page = BackupResponse.getDefaultInstance();
     do {
       page =
           executeQuery(targetPartition(partition), createQuery.apply(page.getNext())).getBackup();
-      pageConsumer.accept(page.getImportEntriesList());
+      pageConsumer.accept(page);
     } while (page.hasNext());
   }
 

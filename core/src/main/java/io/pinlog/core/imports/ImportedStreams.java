@@ -1,11 +1,13 @@
 package io.pinlog.core.imports;
 
 import com.google.protobuf.ByteString;
+import io.pinlog.api.FeatureLevels;
 import io.pinlog.api.Slots;
 import io.pinlog.api.v1.BucketPhase;
 import io.pinlog.api.v1.BucketState;
 import io.pinlog.api.v1.FeedRecord;
 import io.pinlog.api.v1.ImportNamespace;
+import io.pinlog.core.StoredFeatureLevel;
 import io.pinlog.core.history.HistoryReader;
 import io.pinlog.core.history.HistoryTransaction;
 import io.pinlog.core.history.Keys;
@@ -18,7 +20,7 @@ public final class ImportedStreams {
   private ImportedStreams() {}
 
   /** Returns false while an import may still append to, verify or roll back the stream's bucket. */
-  public static boolean isCompleted(HistoryReader reader, StreamKey stream) {
+  public static boolean isCompleted(HistoryReader reader, StreamKey stream, boolean cutOver) {
     return findNamespace(reader, stream)
         .map(
             namespace -> {
@@ -27,7 +29,10 @@ public final class ImportedStreams {
                       ImportTables.BUCKETS,
                       createBucketKey(namespace, stream),
                       BucketState.parser());
-              return bucket != null && bucket.getPhase() == BucketPhase.BUCKET_COMPLETED;
+              // A restore completes a live bucket, and keeps its state only with its first slot.
+              return bucket == null
+                  ? cutOver && StoredFeatureLevel.readLevel(reader) >= FeatureLevels.THIRD_LEVEL
+                  : bucket.getPhase() == BucketPhase.BUCKET_COMPLETED;
             })
         .orElse(true);
   }

@@ -369,6 +369,9 @@ public final class PartitionStateMachine extends HistoryStateMachine {
   }
 
   private BackupResponse answerBackupQuery(HistoryView view, BackupQuery query) {
+    if (query.hasReadWorkerState()) {
+      return WorkerStateBackup.readPage(view, readSlots(view), query.getReadWorkerState());
+    }
     Catalog catalog = loadCatalog(view);
     return switch (query.getOperationCase()) {
       case GET_CATALOG ->
@@ -382,8 +385,7 @@ public final class PartitionStateMachine extends HistoryStateMachine {
               view, RetentionTables.BACKUP_TABLES, query.getReadDeletionEntries());
       case READ_IMPORT_ENTRIES -> {
         // Every backup begins with this query, and no restore sends it.
-        if (query.getClientFeatureLevel() < FeatureLevels.THIRD_LEVEL
-            && StoredFeatureLevel.readLevel(view) >= FeatureLevels.THIRD_LEVEL) {
+        if (query.getClientFeatureLevel() < FeatureLevels.THIRD_LEVEL) {
           throw createRefusal(
               ErrorCode.UNKNOWN_VERSION,
               "Expected `pinlog backup create` of release 0.3.0 or later, found an older one, whose backup would be incomplete");

@@ -98,6 +98,9 @@ final class Restore {
     batch.getImportEntriesList().stream()
         .filter(entry -> included.test(Table.getSlot(entry.getTableId(), entry.getKey())))
         .forEach(entry -> loadEntry(context, entry));
+    if (context.featureLevel >= FeatureLevels.THIRD_LEVEL) {
+      WorkerStateBackup.loadBatch(context, batch);
+    }
   }
 
   private static void loadEntry(CommandContext context, TableEntry entry) {

@@ -62,7 +62,11 @@ final class StreamDeletion {
     } else if (state.getTaskCount() > 0) {
       return createConflict(
           stream, "TASKS_PENDING", "no pending tasks, found " + state.getTaskCount());
-    } else if (isImported(catalog, stream) && !ImportedStreams.isCompleted(reader, stream)) {
+    } else if (isImported(catalog, stream)
+        && !ImportedStreams.isCompleted(
+            reader,
+            stream,
+            !catalog.getWriteAccess(stream, Ownership.getDefaultInstance()).isImporting())) {
       return createConflict(
           stream, "IMPORT_UNFINISHED", "a completed import, found an unfinished one");
     }

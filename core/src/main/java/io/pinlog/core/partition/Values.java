@@ -119,7 +119,7 @@ final class Values {
     Slots.checkPartitionSlots(partitionSlots, Slots.createRange(slot, slot + 1));
   }
 
-  private static ByteString createKey(String table, KeyValue entry) {
+  static ByteString createKey(String table, KeyValue entry) {
     return new KeyBuilder()
         .addString(table)
         .addSlot(entry.getSlot())

@@ -4,15 +4,34 @@ import static io.pinlog.core.partition.RestoredPartition.createChangesQuery;
 import static io.pinlog.core.partition.RestoredPartition.createRestore;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.Iterables;
+import io.pinlog.api.Deliveries;
+import io.pinlog.api.FeatureLevels;
+import io.pinlog.api.Protocol;
 import io.pinlog.api.Slots;
+import io.pinlog.api.v1.BackupQuery;
+import io.pinlog.api.v1.BackupResponse;
+import io.pinlog.api.v1.DecisionKind;
 import io.pinlog.api.v1.Empty;
 import io.pinlog.api.v1.ErrorCode;
+import io.pinlog.api.v1.ImportNamespace;
+import io.pinlog.api.v1.KeyValue;
 import io.pinlog.api.v1.Request;
+import io.pinlog.api.v1.RequestBatch;
 import io.pinlog.api.v1.RestoreBatch;
 import io.pinlog.api.v1.RestoreCommand;
+import io.pinlog.api.v1.StoreQuery;
 import io.pinlog.api.v1.StreamChange;
 import io.pinlog.api.v1.StreamRecord;
+import io.pinlog.api.v1.TableEntry;
+import io.pinlog.api.v1.Task;
+import io.pinlog.core.history.HistoryView;
+import io.pinlog.core.history.StreamKey;
+import io.pinlog.core.history.StreamStates;
+import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class RestoreTest extends PartitionFixture {
   private static final Request BEGIN =
@@ -110,6 +129,122 @@ class RestoreTest extends PartitionFixture {
     long epoch = first.loadStream("log/1").getOwnership().getEpoch();
     second.assertRefused(ErrorCode.STALE_EPOCH, createAppend("log/1", epoch, 1, createEvent("b")));
     assertFailure(ErrorCode.INVALID_ARGUMENT, second.executeQuery(createChangesQuery(epoch)));
+  }
+
+  @Test
+  void refusesTheBackupOfAnOlderCommandBeforeFinalization() {
+    BackupQuery.Builder query =
+        BackupQuery.newBuilder().setReadImportEntries(TableEntry.getDefaultInstance());
+    raiseFeatureLevel();
+
+    assertFailure(
+        ErrorCode.UNKNOWN_VERSION,
+        machine.executeQuery(Request.newBuilder().setBackupQuery(query).build()));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {FeatureLevels.SECOND_LEVEL, FeatureLevels.THIRD_LEVEL})
+  void loadsAttemptsAndFirstLevelRefusalsFromTheThirdLevel(int level) {
+    applySuccessfully(
+        createAppend(
+            CLAIM,
+            deployApplication(),
+            0,
+            createStep("a", createDecision(DecisionKind.SCHEDULE_EFFECT, "pay", 0))));
+    Task.Builder task = readTask(this).toBuilder();
+    task.getAttemptsBuilder().setFailedCount(2);
+    RestoreBatch.Builder batch =
+        RestoreBatch.newBuilder()
+            .addFailingTasks(task)
+            .addFailingTasks(task.setTaskId("effect:9:0"))
+            .addFirstLevelRefusals(KeyValue.newBuilder().setValue(RELEASE_A));
+    RestoredPartition target = new RestoredPartition(this);
+    applyLevel(target, level);
+
+    target.applySuccessfully(createRestore(RestoreCommand.newBuilder().setLoad(batch)));
+    target.applySuccessfully(
+        createRestore(
+            RestoreCommand.newBuilder().setActivate(BackupResponse.getDefaultInstance())));
+
+    boolean loaded = level == FeatureLevels.THIRD_LEVEL;
+    assertThat(readTask(target).getAttempts().getFailedCount()).isEqualTo(loaded ? 2 : 0);
+    StoreQuery.Builder query = StoreQuery.newBuilder();
+    query.getReadValuesBuilder().setTable(Deliveries.FIRST_LEVEL_REFUSAL_TABLE);
+    assertThat(getResult(target.executeQuery(query)).getReadValues().getEntriesList())
+        .isEqualTo(loaded ? batch.getFirstLevelRefusalsList() : List.of());
+
+    RestoreBatch.Builder copy = RestoreBatch.newBuilder();
+    BackupResponse page = BackupResponse.getDefaultInstance();
+    do {
+      BackupQuery.Builder read =
+          BackupQuery.newBuilder()
+              .setGetCatalog(Empty.getDefaultInstance())
+              .setReadWorkerState(page.getNext());
+      page =
+          target
+              .machine
+              .executeQuery(Request.newBuilder().setBackupQuery(read).build())
+              .getBackup();
+      copy.mergeFrom(page.getWorkerState());
+    } while (page.hasNext());
+    assertThat(copy.getFailingTasksCount()).isEqualTo(loaded ? 1 : 0);
+    assertThat(copy.getFirstLevelRefusalsCount()).isEqualTo(loaded ? 1 : 0);
+  }
+
+  @Test
+  void deletesAStreamOfACompletedBucketWhoseStateIsInAnotherPartition() {
+    int slot = Slots.computeSlot("log/1");
+    machine = new PartitionStateMachine(store, Slots.createRange(slot, slot + 1));
+    applyLevel(this, FeatureLevels.THIRD_LEVEL);
+    ImportNamespace namespace =
+        ImportNamespace.newBuilder()
+            .setImportName("logs")
+            .setStreamPrefix("log/1")
+            .setBucketCount(1)
+            .build();
+    RestoreCommand.Builder load = RestoreCommand.newBuilder();
+    load.getLoadBuilder()
+        .addImportEntriesBuilder()
+        .setTableId(40)
+        .setKey(namespace.getImportNameBytes())
+        .setValue(namespace.toByteString());
+    RestoreCommand.Builder activation = RestoreCommand.newBuilder();
+    activation
+        .getActivateBuilder()
+        .getCatalogBuilder()
+        .addImportFencesBuilder()
+        .setStreamIdPrefix("log/1")
+        .setSlots(Slots.ALL);
+    List.of(BEGIN, createLoad(0), createRestore(load), createRestore(activation))
+        .forEach(this::applySuccessfully);
+
+    StreamKey stream = new StreamKey("log/1");
+    try (HistoryView view = store.openView()) {
+      assertThat(
+              StreamDeletion.findRefusal(
+                  view,
+                  Catalog.loadCatalog(view, Catalog.EMPTY),
+                  stream,
+                  StreamStates.parseState(view.getStreamState(stream))))
+          .isNull();
+    }
+  }
+
+  private static void applyLevel(PartitionFixture partition, int level) {
+    RequestBatch entry =
+        RequestBatch.newBuilder()
+            .setFormatVersion(Protocol.FORMAT_VERSION)
+            .setFeatureLevel(level)
+            .build();
+    partition.machine.applyCommand(partition.machine.getAppliedIndex() + 1, entry.toByteArray());
+    partition.machine.finishBatch();
+  }
+
+  private static Task readTask(PartitionFixture partition) {
+    StoreQuery.Builder query = StoreQuery.newBuilder();
+    query.getListTasksBuilder().setStreamId(CLAIM);
+    return Iterables.getOnlyElement(
+        getResult(partition.executeQuery(query)).getListTasks().getTasksList());
   }
 
   private static Request createLoad(long position) {

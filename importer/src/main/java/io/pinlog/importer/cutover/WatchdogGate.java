@@ -87,8 +87,15 @@ final class WatchdogGate {
         .map(probe -> describeBlocker(map, probe));
   }
 
-  /** A missing probe counts as failed. */
+  /** A missing probe counts as failed, unless the partition has no fence left to reopen. */
   private List<SourceProbe> listFailedProbes(GroupInfo partition, ImportResponse response) {
+    if (response.getNamespacesList().stream()
+        .anyMatch(
+            listed ->
+                listed.getCompleted()
+                    && listed.getImportName().equals(namespace.getImportName()))) {
+      return List.of();
+    }
     int checksum = SourceProber.computeConfigurationChecksum(namespace);
     return partition.getReplicaNodeIdsList().stream()
         .map(

@@ -65,6 +65,13 @@ public final class ChecksummedFile {
     return directory + "/" + name;
   }
 
+  /**
+   * Returns the unverified format version in a file's {@code bytes}, or 0 if they are too short.
+   */
+  public static int decodeVersion(byte[] bytes) {
+    return bytes.length < HEADER_BYTES ? 0 : ByteBuffer.wrap(bytes).getInt(Integer.BYTES);
+  }
+
   /** Returns the content of the file's {@code bytes}, for a reader without write access. */
   public byte[] decodeContent(byte[] bytes) throws IOException {
     ByteBuffer buffer = ByteBuffer.wrap(bytes);

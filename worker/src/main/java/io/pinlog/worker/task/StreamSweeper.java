@@ -24,9 +24,9 @@ import io.pinlog.worker.ownership.OwnedPartition;
 import io.pinlog.worker.stream.StreamService;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.HashSet;
+import java.util.HashMap;
 import java.util.List;
-import java.util.Set;
+import java.util.Map;
 import java.util.concurrent.Semaphore;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -51,7 +51,7 @@ public final class StreamSweeper {
   private final StreamService streams;
   private final Semaphore sweepRequests = new Semaphore(0);
   // Used only by the sweeper's thread.
-  private final Set<String> sweptPrefixes = new HashSet<>();
+  private final Map<String, Integer> sweptGenerationsByPrefix = new HashMap<>();
 
   public StreamSweeper(OwnedPartition partition, RequestExecutor executor, StreamService streams) {
     this.partition = partition;
@@ -99,7 +99,7 @@ public final class StreamSweeper {
         queryImports(ImportQuery.newBuilder().setListNamespaces(Empty.getDefaultInstance()))
             .getNamespacesList()) {
       String prefix = namespace.getStreamPrefix();
-      if (sweptPrefixes.contains(prefix) || namespace.getAbandoned()) {
+      if (sweptGenerationsByPrefix.getOrDefault(prefix, -1) == namespace.getGeneration()) {
         continue;
       }
       List<SlotRange> ranges =
@@ -113,7 +113,7 @@ public final class StreamSweeper {
                 .addStatuses(StreamStatus.STREAM_OPEN));
       }
       if (!ranges.isEmpty()) {
-        sweptPrefixes.add(prefix);
+        sweptGenerationsByPrefix.put(prefix, namespace.getGeneration());
       }
     }
   }

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
 import io.pinlog.api.PinlogException;
+import io.pinlog.api.v1.BackupManifest;
 import io.pinlog.api.v1.Empty;
 import io.pinlog.api.v1.Request;
 import io.pinlog.api.v1.RestoreCommand;
@@ -61,9 +62,18 @@ class BackupFailureTest extends BackupTestBase {
     assertFailure(runBackupCommand(source, "create"), "found no file");
     Files.move(movedFile, recordFile);
     runBackupCommand(target, "verify").requireSuccess();
-    new ChecksummedFile(DiskDirectory.open(getBackupDirectory()), "000003.manifest", 2)
-        .saveContent(new byte[0]);
-    assertFailure(runBackupCommand(target, "restore"), "expected version 1, found 2");
+    DiskDirectory files = DiskDirectory.open(getBackupDirectory());
+    new ChecksummedFile(files, "000003.manifest", 3).saveContent(new byte[0]);
+    assertFailure(runBackupCommand(target, "restore"), "expected version 2, found 3");
+    // Earlier releases read only version 1.
+    byte[] manifest = new ChecksummedFile(files, "000002.manifest", 2).loadContent();
+    new ChecksummedFile(files, "000003.manifest", 2)
+        .saveContent(
+            BackupManifest.parseFrom(manifest).toBuilder()
+                .setFeatureLevel(4)
+                .build()
+                .toByteArray());
+    assertFailure(runBackupCommand(target, "restore"), "feature level 4, found 3");
     assertThat(readHistories(target)).isEmpty();
 
     beginRestore(backupId);
@@ -92,6 +102,7 @@ class BackupFailureTest extends BackupTestBase {
     corrupted[corrupted.length / 2]++;
     Files.write(file, corrupted);
     assertFailure(runBackupCommand(target, "restore"), message);
+    assertFailure(runBackupCommand(source, "create"), message);
     Files.write(file, content);
   }
 

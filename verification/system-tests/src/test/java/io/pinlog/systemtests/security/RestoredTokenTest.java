@@ -3,36 +3,55 @@ package io.pinlog.systemtests.security;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.io.MoreFiles;
+import io.pinlog.api.v1.BackupManifest;
 import io.pinlog.api.v1.TokenRole;
 import io.pinlog.client.PinlogClient;
 import io.pinlog.client.TokenClient;
 import io.pinlog.local.cluster.LocalNode;
+import io.pinlog.storage.wal.ChecksummedFile;
+import io.pinlog.storage.wal.DiskDirectory;
 import io.pinlog.systemtests.ClusterExtension;
 import io.pinlog.systemtests.worker.AccountClient;
 import java.io.IOException;
 import java.nio.file.Path;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 @Timeout(300)
 class RestoredTokenTest {
   private final SecuredCluster cluster = SecuredCluster.createSingleNode();
   @RegisterExtension final ClusterExtension extension = cluster.extension;
 
-  @Test
-  void revocationSurvivesARestoreOntoNodesWithTheSameKey(@TempDir Path directory) throws Exception {
+  /** A metadata leader of an earlier release gives a backup no token entries. */
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void revocationSurvivesARestoreOntoNodesWithTheSameKey(
+      boolean hasEntries, @TempDir Path directory) throws Exception {
     String leakedToken = cluster.createToken("leaked", TokenRole.ROLE_ADMIN);
     String keptToken = cluster.createToken("kept", TokenRole.ROLE_ADMIN);
     runCommand("token", "revoke", "leaked");
     runCommand("backup", "create", directory.toString());
+    if (!hasEntries) {
+      ChecksummedFile file =
+          new ChecksummedFile(DiskDirectory.open(directory), "000001.manifest", 2);
+      file.saveContent(
+          BackupManifest.parseFrom(file.loadContent()).toBuilder()
+              .clearTokenEntries()
+              .build()
+              .toByteArray());
+    }
     replaceDataDirectory();
 
     runCommand("backup", "restore", directory.toString());
 
     AccountClient.waitUntil(() -> listTokens(leakedToken).equals("UNAUTHENTICATED"));
     assertThat(listTokens(keptToken)).isEqualTo("OK");
+    if (!hasEntries) {
+      runCommand("token", "create", "kept", "--role", "read");
+    }
     runCommand("token", "revoke", "kept");
     AccountClient.waitUntil(() -> listTokens(keptToken).equals("UNAUTHENTICATED"));
   }
@@ -43,7 +62,7 @@ class RestoredTokenTest {
     MoreFiles.deleteRecursively(node.getDataDirectory());
     node.start();
     AccountClient.waitUntil(node::isLive);
-    runCommand("cluster", "init", "--partitions", "1", "--replicas", "1");
+    runCommand("cluster", "init", "--partitions", "1");
     extension.getCluster().waitUntilHealthy();
   }
 
