@@ -12,8 +12,8 @@ overflowed at a command that depended on the replica's last flush, and apply mad
 `MeteredTransaction` counts each entry's writes from their arguments alone, and refuses the write that passes 1,900 MiB of keys or of
 values. That holds at every feature level. From level 3, the commands that follow the first 64 MiB of an entry get `OVERLOADED`.
 
-**Cost.** One wrapper per entry and two additions per write; not measured. The count includes repeated keys, which a memtable stores once. An entry
-that counts more than 1,900 MiB may therefore have succeeded on 0.2.0, and is now refused, also when it is replayed.
+**Cost.** One wrapper per entry and two additions per write; not measured. The first count included repeated keys, which a memtable stores once, and so refused entries that 0.2.0 applies. It now omits long repeated keys. An entry
+that still counts more than 1,900 MiB may have succeeded on 0.2.0, and is now refused, also when it is replayed.
 
 **Rejected.** Treating every unexpected exception as a local failure: a deterministic bug in one command would stop all replicas.
 

@@ -11,6 +11,7 @@ import io.pinlog.api.v1.BlobRequest;
 import io.pinlog.api.v1.Empty;
 import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.api.v1.FetchBlobRequest;
+import io.pinlog.api.v1.NodeInfo;
 import io.pinlog.api.v1.ReadChunkRequest;
 import io.pinlog.api.v1.Request;
 import io.pinlog.api.v1.Response;
@@ -22,8 +23,10 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.MessageDigest;
 import java.time.Duration;
+import java.util.Iterator;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -52,16 +55,13 @@ public final class ReleaseClient {
     MessageDigest digest = Hashes.createSha256();
     digest.update(jar.slice(0, jar.limit()));
     ByteString release = ByteString.copyFrom(digest.digest());
-    Request statusRequest =
-        createRequest(release, BlobRequest.newBuilder().setGetStatus(Empty.getDefaultInstance()));
     return retryOperation(
             () ->
-                client
-                    .execute(statusRequest)
-                    .thenCompose(
-                        status ->
-                            writeChunks(
-                                status, release, jar, ThreadLocalRandom.current().nextLong(), 0)),
+                runOnNodeWithSpace(
+                    release,
+                    status ->
+                        writeChunks(
+                            status, release, jar, ThreadLocalRandom.current().nextLong(), 0)),
             1)
         .thenApply(response -> release);
   }
@@ -98,14 +98,49 @@ public final class ReleaseClient {
         createRequest(release, BlobRequest.newBuilder().setReplicate(Empty.getDefaultInstance()));
     return retryOperation(
             () ->
-                client
-                    .execute(fetch, FETCH_TIMEOUT)
+                runOnNodeWithSpace(
+                        release,
+                        status ->
+                            client.executeOnNode(
+                                status.getBlob().getAddress(), fetch, CHUNK_TIMEOUT))
+                    .exceptionallyCompose(ignored -> client.execute(fetch, FETCH_TIMEOUT))
                     .thenCompose(
                         source ->
                             client.executeOnNode(
                                 source.getBlob().getAddress(), replicate, FETCH_TIMEOUT)),
             1)
         .<@Nullable Void>thenApply(response -> null);
+  }
+
+  /** Passes any node's status of the release to {@code operation}, or another's if it is full. */
+  private CompletableFuture<Response> runOnNodeWithSpace(
+      ByteString release, Function<Response, CompletableFuture<Response>> operation) {
+    Request status =
+        createRequest(release, BlobRequest.newBuilder().setGetStatus(Empty.getDefaultInstance()));
+    Function<NodeInfo, CompletableFuture<Response>> attempt =
+        node ->
+            client.executeOnNode(node.getAddress(), status, CHUNK_TIMEOUT).thenCompose(operation);
+    return client
+        .execute(status)
+        .thenCompose(operation)
+        .exceptionallyCompose(
+            error ->
+                PinlogException.from(error).getCode() == ErrorCode.DISK_FULL
+                    ? client
+                        .getClusterMap()
+                        .thenCompose(map -> tryNodes(map.getNodesList().iterator(), attempt, error))
+                    : CompletableFuture.failedFuture(error));
+  }
+
+  private static CompletableFuture<Response> tryNodes(
+      Iterator<NodeInfo> nodes,
+      Function<NodeInfo, CompletableFuture<Response>> attempt,
+      Throwable firstError) {
+    return nodes.hasNext()
+        ? attempt
+            .apply(nodes.next())
+            .exceptionallyCompose(ignored -> tryNodes(nodes, attempt, firstError))
+        : CompletableFuture.failedFuture(firstError);
   }
 
   private CompletableFuture<Response> writeChunks(

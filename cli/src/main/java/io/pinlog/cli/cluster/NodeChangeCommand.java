@@ -103,12 +103,22 @@ abstract class NodeChangeCommand extends ClientCommand {
       }
     }
     return replicaCount + leaderCount == 0
-        ? Optional.empty()
+        ? describePendingFetch(status)
         : Optional.of(
             "%d replicas and %d leaderships to move".formatted(replicaCount, leaderCount));
   }
 
-  /** An ID may also name a node that was already replaced or removed. */
+  /** A draining node may hold the last copy of a JAR. One disk without space blocks no drain. */
+  private static Optional<String> describePendingFetch(ClusterStatus status) {
+    return status.getNodesList().stream()
+        .filter(node -> node.getFetchingReleases() && !node.getDisk().getWriteBlocked())
+        .map(NodeStatus::getNode)
+        .filter(node -> !node.getDraining())
+        .findFirst()
+        .map(node -> "node " + node.getAddress() + " to fetch releases");
+  }
+
+  /** A name may also be that of a removed node, and an ID that of a replaced one. */
   private static long resolveNodeId(ClusterMap map, String name) {
     Stream<Long> formerIds =
         Stream.concat(
@@ -119,7 +129,8 @@ abstract class NodeChangeCommand extends ClientCommand {
         .findFirst()
         .or(
             () ->
-                map.getNodesList().stream()
+                Stream.concat(
+                        map.getNodesList().stream(), map.getRemovedNodesList().reversed().stream())
                     .filter(info -> info.getAddress().equalsIgnoreCase(name))
                     .map(NodeInfo::getNodeId)
                     .findFirst())

@@ -72,6 +72,12 @@ public final class StatusCommand extends ClientCommand {
     if (node.getNode().getDraining()) {
       return "draining, " + state;
     }
+    if (node.getDisk().getWriteBlocked()) {
+      return state + ", cannot write";
+    }
+    if (node.getReady() && node.getFetchingReleases()) {
+      state += ", fetching releases";
+    }
     if (node.getDisk().getSlow()) {
       return state + ", slow disk";
     }

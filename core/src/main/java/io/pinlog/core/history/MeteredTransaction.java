@@ -1,5 +1,7 @@
 package io.pinlog.core.history;
 
+import com.google.common.hash.BloomFilter;
+import com.google.common.hash.Funnels;
 import com.google.protobuf.ByteString;
 import io.pinlog.api.PinlogException;
 import io.pinlog.api.v1.ErrorCode;
@@ -24,7 +26,12 @@ public final class MeteredTransaction implements HistoryTransaction {
   /** At least what a memtable adds to a key or a value. */
   private static final int OVERHEAD_BYTES = 32;
 
+  // Only long keys of a very large entry are checked for repetition.
+  private static final long REPETITION_CHECK_BYTES = 64 << 20;
+  private static final int MIN_CHECKED_KEY_BYTES = 128;
+
   private final HistoryTransaction delegate;
+  private @Nullable BloomFilter<byte[]> writtenKeys;
   private long keyBytes;
   private long valueBytes;
 
@@ -43,25 +50,25 @@ public final class MeteredTransaction implements HistoryTransaction {
 
   @Override
   public void putValue(Table table, ByteString key, ByteString value) {
-    countWrite(key.size(), value.size());
+    countWrite(key, value.size());
     delegate.putValue(table, key, value);
   }
 
   @Override
   public void deleteValue(Table table, ByteString key) {
-    countWrite(key.size(), 0);
+    countWrite(key, 0);
     delegate.deleteValue(table, key);
   }
 
   @Override
   public void deleteStream(StreamKey stream, ByteString tombstone) {
-    countWrite(stream.toBytes().size(), tombstone.size());
+    countWrite(stream.toBytes(), tombstone.size());
     delegate.deleteStream(stream, tombstone);
   }
 
   @Override
   public void putStreamState(StreamKey stream, ByteString state) {
-    countWrite(stream.toBytes().size(), state.size());
+    countWrite(stream.toBytes(), state.size());
     delegate.putStreamState(stream, state);
   }
 
@@ -74,7 +81,7 @@ public final class MeteredTransaction implements HistoryTransaction {
       long logIndex,
       ByteString requestId,
       ByteString body) {
-    countWrite(0, body.size());
+    countWrite(ByteString.EMPTY, body.size());
     delegate.appendRecord(stream, position, epoch, logIndex, requestId, body);
   }
 
@@ -171,8 +178,24 @@ public final class MeteredTransaction implements HistoryTransaction {
     return delegate.getRecordBytes(stream, position);
   }
 
-  private void countWrite(int keySize, int valueSize) {
-    keyBytes += keySize + OVERHEAD_BYTES;
+  /**
+   * A memtable stores a key once, so Pinlog 0.2.0 applies an entry whose keys only repeat. The
+   * filter is deterministic, and its false positives omit about 2 MiB at the limit.
+   */
+  private boolean isRepeated(ByteString key) {
+    if (keyBytes <= REPETITION_CHECK_BYTES || key.size() < MIN_CHECKED_KEY_BYTES) {
+      return false;
+    }
+    if (writtenKeys == null) {
+      writtenKeys =
+          BloomFilter.create(
+              Funnels.byteArrayFunnel(), MAX_ENTRY_BYTES / MIN_CHECKED_KEY_BYTES, 0.001);
+    }
+    return !writtenKeys.put(key.toByteArray());
+  }
+
+  private void countWrite(ByteString key, int valueSize) {
+    keyBytes += isRepeated(key) ? 0 : key.size() + OVERHEAD_BYTES;
     valueBytes += valueSize + OVERHEAD_BYTES;
     if (isExhausted()) {
       throw new PinlogException(

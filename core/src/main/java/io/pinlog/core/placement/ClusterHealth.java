@@ -53,6 +53,7 @@ public final class ClusterHealth {
                         node ->
                             node.getReady()
                                 && !isWorkerMissing(node)
+                                && !node.getFetchingReleases()
                                 && node.getScrub().getUnrepairedProblemsCount() == 0
                                 && node.getMapVersion() == map.getVersion()))
         .setBalanced(
@@ -75,7 +76,8 @@ public final class ClusterHealth {
     return node.getReady()
         && !node.getLeadershipEligible()
         && !node.getNode().getDraining()
-        && !node.getDisk().getSlow();
+        && !node.getDisk().getSlow()
+        && !node.getDisk().getWriteBlocked();
   }
 
   private static GroupStatus summarizeGroup(GroupInfo group, Map<Long, ReplicaReport> reports) {

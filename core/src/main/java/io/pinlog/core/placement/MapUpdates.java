@@ -3,6 +3,7 @@ package io.pinlog.core.placement;
 import static io.pinlog.api.ClusterMaps.describeNode;
 
 import io.pinlog.api.ClusterMaps;
+import io.pinlog.api.FeatureLevels;
 import io.pinlog.api.MapDeltas;
 import io.pinlog.api.PinlogException;
 import io.pinlog.api.v1.ClusterMap;
@@ -24,6 +25,9 @@ import java.util.Optional;
 public final class MapUpdates {
   /** A node's reports can pause for several seconds while it finds another parent. */
   private static final int MIN_REPAIR_DELAY_SECONDS = 10;
+
+  /** Every delta of the map carries these addresses. */
+  private static final int MAX_REMOVED_ADDRESS_COUNT = 128;
 
   private MapUpdates() {}
 
@@ -134,9 +138,20 @@ public final class MapUpdates {
           "Cannot remove node %s: expected no replicas, found replicas of groups %s"
               .formatted(describeNode(map, nodeId), groupIds));
     }
-    ClusterMaps.findNode(map, nodeId)
-        .ifPresent(node -> next.removeNodes(map.getNodesList().indexOf(node)));
+    ClusterMaps.findNode(map, nodeId).ifPresent(node -> deleteEntry(map, node, next));
     ReplicaAssignment.reassignReplicas(next.addRemovedNodeIds(nodeId), Map.of());
+  }
+
+  /** Keeps the address, by which a repeated removal may name the node. */
+  private static void deleteEntry(ClusterMap map, NodeInfo node, ClusterMap.Builder next) {
+    next.removeNodes(map.getNodesList().indexOf(node));
+    if (FeatureLevels.getActiveLevel(map) >= FeatureLevels.THIRD_LEVEL) {
+      if (next.getRemovedNodesCount() == MAX_REMOVED_ADDRESS_COUNT) {
+        next.removeRemovedNodes(0);
+      }
+      next.addRemovedNodes(
+          NodeInfo.newBuilder().setNodeId(node.getNodeId()).setAddress(node.getAddress()));
+    }
   }
 
   private static void changeSettings(

@@ -1,5 +1,7 @@
 package io.pinlog.server.cluster;
 
+import com.google.common.base.Suppliers;
+import com.google.common.util.concurrent.Uninterruptibles;
 import io.pinlog.api.PinlogException;
 import io.pinlog.api.Splits;
 import io.pinlog.api.v1.ClusterMap;
@@ -22,6 +24,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /**
@@ -33,6 +36,12 @@ import java.util.stream.Stream;
  */
 final class ClusterInitializer {
   private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(5);
+
+  /** Twice the longest interval at which a cluster's members dial a peer that is down. */
+  private static final Duration DIAL_WAIT = Duration.ofSeconds(2);
+
+  /** The time of the first attempt, from which the port is certain to be open. */
+  private final Supplier<Long> startNanos = Suppliers.memoize(System::nanoTime);
 
   private final Membership membership;
   private final ControlClient control;
@@ -77,6 +86,11 @@ final class ClusterInitializer {
         return;
       }
     }
+    if (seeds.isEmpty()) {
+      // No seed can tell whether this node has replaced a member, so only a dial can.
+      Uninterruptibles.sleepUninterruptibly(
+          DIAL_WAIT.plusNanos(startNanos.get() - System.nanoTime()));
+    }
     Map<Long, NodeInfo> nodes = new TreeMap<>();
     nodes.put(membership.getNodeId(), membership.getLocalNode());
     for (NodeStatus seed : seeds) {
@@ -100,6 +114,7 @@ final class ClusterInitializer {
       }
     }
     checkNodeCount(parameters, nodes.size());
+    members.forEach(ClusterInitializer::checkAddressIsUnused);
     int featureLevel = UpgradePlanner.selectInitialLevel(members);
     ClusterMap proposal =
         InitialPlacement.createMap(nodes.values(), parameters).toBuilder()
@@ -134,6 +149,18 @@ final class ClusterInitializer {
         .filter(node -> !seedIds.contains(node.getNodeId()))
         .distinct()
         .toList();
+  }
+
+  /** A second cluster at a member's address would acknowledge writes that the first one lacks. */
+  private static void checkAddressIsUnused(NodeStatus status) {
+    if (!status.getDialingClusterId().isEmpty()) {
+      throw new PinlogException(
+          ErrorCode.CONFLICT,
+          ("Node %s is at the address of a member of the running cluster %s. To rejoin it, restart"
+                  + " the node with another member in --join. To create a new cluster, stop that one"
+                  + " and restart the node")
+              .formatted(status.getNode().getAddress(), status.getDialingClusterId()));
+    }
   }
 
   private static void checkNodeCount(InitializeCluster parameters, int nodeCount) {

@@ -90,6 +90,11 @@ public interface ClusterNode extends AutoCloseable {
   /** Includes {@code target} in every scrub of this node. */
   void addScrubTarget(ScrubTarget target);
 
+  /** Returns the groups that the map places on this node, even if their replica is not open. */
+  Set<Integer> getHostedGroupIds();
+
+  void setReleaseMonitor(ReleaseMonitor releases);
+
   /** Returns the releases that the local replicas reference. */
   Set<ByteString> getReferencedReleases();
 

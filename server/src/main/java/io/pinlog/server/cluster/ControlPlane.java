@@ -10,7 +10,6 @@ import io.pinlog.api.v1.ClusterResponse;
 import io.pinlog.api.v1.ControlRequest;
 import io.pinlog.api.v1.ControlResponse;
 import io.pinlog.api.v1.ErrorCode;
-import io.pinlog.api.v1.GroupInfo;
 import io.pinlog.api.v1.MapVersion;
 import io.pinlog.api.v1.NodeStatus;
 import io.pinlog.api.v1.RaiseFeatureLevel;
@@ -184,8 +183,7 @@ final class ControlPlane {
             .filter(NodeStatus::getReachable)
             .toList();
     if (!membership.isExcluded(nodeId)) {
-      List<GroupInfo> hostedGroups = ClusterMaps.listHostedGroups(map, nodeId);
-      if (hostedGroups.isEmpty()) {
+      if (ClusterMaps.listHostedGroups(map, nodeId).isEmpty()) {
         ClusterMaps.requireNode(map, nodeId);
       }
       if (reachableNodes.stream().anyMatch(status -> status.getNode().getNodeId() == nodeId)) {
@@ -195,7 +193,7 @@ final class ControlPlane {
                     + " has no data, stop the node and repeat this command")
                 .formatted(ClusterMaps.describeNode(map, nodeId)));
       }
-      hostedGroups.forEach(group -> checkMajorityRemains(map, group, nodeId));
+      new LostNodeCheck(map, nodeId, membership::isExcluded).checkMajoritiesRemain(reachableNodes);
     }
     membership.recordLostNode(nodeId);
     control.sendToAll(
@@ -203,24 +201,6 @@ final class ControlPlane {
         ControlRequest.newBuilder().setRecordLostNode(nodeId),
         DECLARATION_TIMEOUT);
     return map;
-  }
-
-  /** A declaration is permanent, so one that would leave a group without any quorum is refused. */
-  private void checkMajorityRemains(ClusterMap map, GroupInfo group, long lostNodeId) {
-    long remainingCount =
-        group.getReplicaNodeIdsList().stream()
-            .filter(id -> id != lostNodeId && !membership.isExcluded(id))
-            .count();
-    if (remainingCount <= group.getReplicaNodeIdsCount() / 2) {
-      throw new PinlogException(
-          ErrorCode.CONFLICT,
-          "Cannot declare node %s lost: expected a majority of the %d replicas of group %d to remain, found %d"
-              .formatted(
-                  ClusterMaps.describeNode(map, lostNodeId),
-                  group.getReplicaNodeIdsCount(),
-                  group.getGroupId(),
-                  remainingCount));
-    }
   }
 
   private <T> CompletableFuture<T> runOperation(boolean blocking, Supplier<T> operation) {

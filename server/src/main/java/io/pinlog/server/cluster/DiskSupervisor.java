@@ -40,6 +40,7 @@ final class DiskSupervisor implements ScrubHost {
   private final DiskMonitor monitor;
   private final DiskUsageTracker usage;
   private final ScrubService scrubs;
+  private volatile ReleaseMonitor releases = ReleaseMonitor.NONE;
 
   DiskSupervisor(
       Membership membership,
@@ -64,7 +65,15 @@ final class DiskSupervisor implements ScrubHost {
   }
 
   DiskStatus getDiskStatus() {
-    return monitor.getStatus();
+    return monitor.getStatus().toBuilder().setWriteBlocked(isWriteBlocked()).build();
+  }
+
+  void setReleaseMonitor(ReleaseMonitor releases) {
+    this.releases = releases;
+  }
+
+  boolean isFetchingReleases() {
+    return releases.isFetching();
   }
 
   DiskUsage getDiskUsage() {
@@ -119,6 +128,11 @@ final class DiskSupervisor implements ScrubHost {
     }
   }
 
+  /** The log writes into preallocated segments, so the replicas do not notice these conditions. */
+  private boolean isWriteBlocked() {
+    return membership.isSaveStalled() || releases.isOutOfSpace();
+  }
+
   private void applyDiskStatuses() {
     Map<Long, DiskStatus> disks = new HashMap<>();
     transport
@@ -129,7 +143,7 @@ final class DiskSupervisor implements ScrubHost {
                 disks.put(peerId, heartbeat.getDisk());
               }
             });
-    membership.setDiskSlow(monitor.updateLatency(disks.values()));
+    membership.setDiskSlow(monitor.updateLatency(disks.values()) || isWriteBlocked());
     if (monitor.isProbeNeeded()) {
       threads.reportActivity();
     }

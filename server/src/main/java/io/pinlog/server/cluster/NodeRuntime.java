@@ -13,6 +13,7 @@ import io.pinlog.api.v1.ClusterTime;
 import io.pinlog.api.v1.ControlRequest;
 import io.pinlog.api.v1.ControlResponse;
 import io.pinlog.api.v1.Gossip;
+import io.pinlog.api.v1.GroupInfo;
 import io.pinlog.api.v1.LedGroup;
 import io.pinlog.api.v1.NodeInfo;
 import io.pinlog.api.v1.NodeStatus;
@@ -289,6 +290,18 @@ final class NodeRuntime implements ClusterNode, PeerListener {
   }
 
   @Override
+  public Set<Integer> getHostedGroupIds() {
+    return membership.getHostedGroups().stream()
+        .map(GroupInfo::getGroupId)
+        .collect(toUnmodifiableSet());
+  }
+
+  @Override
+  public void setReleaseMonitor(ReleaseMonitor releases) {
+    disk.setReleaseMonitor(releases);
+  }
+
+  @Override
   public void addScrubTarget(ScrubTarget target) {
     disk.getScrubService().addTarget(target);
   }
@@ -331,6 +344,11 @@ final class NodeRuntime implements ClusterNode, PeerListener {
   @Override
   public void onGossip(long peerId, Gossip message) {
     gossip.onGossip(peerId, message);
+  }
+
+  @Override
+  public void onMisdirectedDial(String clusterId) {
+    membership.setDialingClusterId(clusterId);
   }
 
   @Override

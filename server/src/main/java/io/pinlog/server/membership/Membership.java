@@ -24,6 +24,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -36,6 +37,9 @@ public final class Membership {
 
   /** How often a map is saved for changes that concern only other nodes. */
   private static final Duration SAVE_INTERVAL = Duration.ofMinutes(1);
+
+  /** Longer than the four fsyncs of a save take on a disk whose replicas still lead. */
+  private static final Duration SAVE_STALL_TIME = Duration.ofSeconds(6);
 
   /** The node file, with the lookups that must not scan the map. */
   private record View(
@@ -85,9 +89,11 @@ public final class Membership {
   private final boolean listedAsSeed;
   private long saveNanos = System.nanoTime();
   private volatile View view;
+  private volatile @Nullable Long saveStartNanos;
   private volatile boolean workerEligible = true;
   private volatile boolean stopping;
   private volatile boolean diskSlow;
+  private volatile String dialingClusterId = "";
   private volatile Runnable changeListener = () -> {};
 
   public Membership(DataDirectory directory, ClusterNodeConfig config) throws IOException {
@@ -180,12 +186,27 @@ public final class Membership {
     return listedAsSeed;
   }
 
+  /** Returns the cluster that has expected another node at this node's address, or "". */
+  public String getDialingClusterId() {
+    return isInitialized() ? "" : dialingClusterId;
+  }
+
+  public void setDialingClusterId(String clusterId) {
+    dialingClusterId = clusterId;
+  }
+
   public boolean isDraining() {
     return findNode(getNodeId()).map(NodeInfo::getDraining).orElse(false);
   }
 
   public boolean isStopping() {
     return stopping;
+  }
+
+  /** Returns whether the node file is waiting for the disk, so that no map can be adopted. */
+  public boolean isSaveStalled() {
+    Long startNanos = saveStartNanos;
+    return startNanos != null && System.nanoTime() - startNanos > SAVE_STALL_TIME.toNanos();
   }
 
   public boolean canServe() {
@@ -267,6 +288,7 @@ public final class Membership {
   }
 
   private void saveView(View updated) {
+    saveStartNanos = System.nanoTime();
     try {
       checkFeatureLevel(updated.file());
       directory.saveNodeFile(updated.file());
@@ -275,6 +297,8 @@ public final class Membership {
         fatalErrorHandler.accept(e);
       }
       throw e;
+    } finally {
+      saveStartNanos = null;
     }
     saveNanos = System.nanoTime();
     publishView(updated);

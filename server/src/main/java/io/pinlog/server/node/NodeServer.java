@@ -104,7 +104,7 @@ public final class NodeServer implements AutoCloseable {
                   .build());
       // The worker's JVM starts while this one loads the services; it retries until it attaches.
       addResource(launcher.startWorker(localAddress, credentials, workerLink));
-      startServices(config, imports, bindAddress);
+      startServices(config, imports, bindAddress, fatalErrorHandler);
       addResource(node::handOffLeadership);
     } catch (IOException | RuntimeException e) {
       close();
@@ -141,7 +141,11 @@ public final class NodeServer implements AutoCloseable {
   }
 
   private void startServices(
-      NodeConfig config, ImportMonitor imports, InetSocketAddress bindAddress) throws IOException {
+      NodeConfig config,
+      ImportMonitor imports,
+      InetSocketAddress bindAddress,
+      Consumer<Throwable> fatalErrorHandler)
+      throws IOException {
     NodeMetrics metrics = addResource(new NodeMetrics(node, workerLink));
     Optional.ofNullable(config.security()).ifPresent(metrics::addCertificateExpiry);
     metrics.addCollector(new LeaderMetrics(client, node::getLedGroups, imports).createCollector());
@@ -151,8 +155,10 @@ public final class NodeServer implements AutoCloseable {
                 config.dataDirectory().resolve("releases"),
                 node,
                 config.advertisedAddress(),
-                client));
+                client,
+                fatalErrorHandler));
     node.addScrubTarget(releases);
+    node.setReleaseMonitor(releases);
     NodeSecurity security = config.security();
     AccessControl access =
         security == null
@@ -221,6 +227,7 @@ public final class NodeServer implements AutoCloseable {
           e);
     }
     addResource(listener::closePort);
+    releases.startTasks();
   }
 
   private Optional<String> findReadinessProblem() {

@@ -1,6 +1,7 @@
 package io.pinlog.server.node;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -23,6 +24,8 @@ import io.netty.channel.ChannelOption;
 import io.netty.channel.ChannelPipeline;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
+import io.netty.channel.ReflectiveChannelFactory;
+import io.netty.channel.ServerChannel;
 import io.netty.channel.group.ChannelGroup;
 import io.netty.channel.group.DefaultChannelGroup;
 import io.netty.handler.codec.ByteToMessageDecoder;
@@ -39,6 +42,7 @@ import java.net.InetSocketAddress;
 import java.util.List;
 import java.util.concurrent.Future;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import javax.net.ssl.SSLSession;
 import org.jspecify.annotations.Nullable;
 
@@ -67,10 +71,16 @@ final class PortListener implements AutoCloseable {
   private final ChannelGroup otherChannels = new DefaultChannelGroup(loops.next(), true);
 
   private final @Nullable NodeSecurity security;
+  private final ConnectionLimiter limiter;
   private @Nullable Server server;
 
   PortListener(@Nullable NodeSecurity security) {
+    this(security, ConnectionLimiter.getProcessFileLimit());
+  }
+
+  PortListener(@Nullable NodeSecurity security, LongSupplier fileLimit) {
     this.security = security;
+    this.limiter = new ConnectionLimiter(fileLimit);
   }
 
   /** Binds the port. Services are called on the event loops, so they must not block. */
@@ -85,7 +95,7 @@ final class PortListener implements AutoCloseable {
         NettyServerBuilder.forAddress(address, InternalNettyServerCredentials.create(negotiator))
             .bossEventLoopGroup(loops)
             .workerEventLoopGroup(loops)
-            .channelType(EventLoops.getServerChannelType())
+            .channelFactory(this::createServerChannel)
             // With gRPC's 128, a burst of connections makes others wait for TCP retransmissions.
             .withOption(ChannelOption.SO_BACKLOG, NetUtil.SOMAXCONN)
             .directExecutor()
@@ -101,6 +111,10 @@ final class PortListener implements AutoCloseable {
             .addServices(services)
             .build()
             .start();
+  }
+
+  int getPort() {
+    return requireNonNull(server).getPort();
   }
 
   EventLoop getNextLoop() {
@@ -129,6 +143,13 @@ final class PortListener implements AutoCloseable {
   @Override
   public void close() {
     loops.shutdownGracefully(0, 1, SECONDS).awaitUninterruptibly();
+  }
+
+  private ServerChannel createServerChannel() {
+    ServerChannel channel =
+        new ReflectiveChannelFactory<>(EventLoops.getServerChannelType()).newChannel();
+    channel.pipeline().addLast(limiter);
+    return channel;
   }
 
   private final class Negotiator implements ProtocolNegotiator {
@@ -209,7 +230,7 @@ final class PortListener implements AutoCloseable {
         pipeline.addAfter(context.name(), null, next);
         pipeline.addAfter(
             context.name(), null, security.getServerContext().newHandler(context.alloc()));
-      } else if (startsTls || (prefix.equals(PEER_PREFIX) && !isPeerAllowed(session))) {
+      } else if (startsTls || !admitConnection(context.channel(), prefix, session)) {
         input.skipBytes(input.readableBytes());
         context.close();
         return;
@@ -228,7 +249,11 @@ final class PortListener implements AutoCloseable {
       pipeline.remove(this);
     }
 
-    private boolean isPeerAllowed(@Nullable SSLSession session) {
+    private boolean admitConnection(Channel channel, String prefix, @Nullable SSLSession session) {
+      if (!prefix.equals(PEER_PREFIX)) {
+        return limiter.admitClient(channel);
+      }
+      limiter.admitPeer(channel);
       return security == null || (session != null && NodeSecurity.isNodeSession(session));
     }
 

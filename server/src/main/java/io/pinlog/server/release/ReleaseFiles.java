@@ -13,6 +13,7 @@ import io.pinlog.api.Protocol;
 import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.api.v1.WriteChunkRequest;
 import io.pinlog.client.ReleaseClient;
+import io.pinlog.storage.DiskSpace;
 import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
@@ -29,6 +30,7 @@ import java.security.DigestInputStream;
 import java.time.Instant;
 import java.util.HashSet;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import java.util.zip.ZipException;
 import java.util.zip.ZipFile;
@@ -44,13 +46,30 @@ final class ReleaseFiles {
 
   private final Path directory;
   private final LongSupplier reserveBytes;
+  private final Consumer<Throwable> fatalErrorHandler;
+
+  /** The size of the last JAR for which there was no space, or 0 once there is. */
+  private volatile long refusedBytes;
 
   /** An upload must leave {@code reserveBytes} free. */
-  ReleaseFiles(Path directory, LongSupplier reserveBytes) throws IOException {
+  ReleaseFiles(Path directory, LongSupplier reserveBytes, Consumer<Throwable> fatalErrorHandler)
+      throws IOException {
+    this.fatalErrorHandler = fatalErrorHandler;
     this.reserveBytes = reserveBytes;
     this.directory = PrivateFiles.createDirectories(directory.toAbsolutePath());
     syncPath(this.directory.resolve(".."));
     deleteUploads(Instant.MAX);
+  }
+
+  /** Does not block. */
+  boolean isOutOfSpace() {
+    return refusedBytes > 0;
+  }
+
+  void recheckSpace() throws IOException {
+    if (isOutOfSpace() && hasSpace(refusedBytes)) {
+      refusedBytes = 0;
+    }
   }
 
   boolean containsRelease(ByteString release) {
@@ -134,6 +153,9 @@ final class ReleaseFiles {
       syncDirectory();
       return true;
     } catch (IOException | PinlogException e) {
+      if (DiskSpace.hasNoSpaceMessage(e)) {
+        refusedBytes = chunk.getTotalSize();
+      }
       Files.deleteIfExists(upload);
       throw e;
     }
@@ -170,13 +192,16 @@ final class ReleaseFiles {
     if (end > chunk.getTotalSize()) {
       throw createInvalidArgument(release, "a total_size of at least " + end, chunk.getTotalSize());
     }
-    if (expectedOffset == 0
-        && Files.getFileStore(directory).getUsableSpace()
-            < chunk.getTotalSize() + reserveBytes.getAsLong()) {
+    if (expectedOffset == 0 && !hasSpace(chunk.getTotalSize())) {
+      refusedBytes = chunk.getTotalSize();
       throw new PinlogException(
           ErrorCode.DISK_FULL,
           "The node has no disk space for a release of %d bytes".formatted(chunk.getTotalSize()));
     }
+  }
+
+  private boolean hasSpace(long sizeBytes) throws IOException {
+    return Files.getFileStore(directory).getUsableSpace() >= sizeBytes + reserveBytes.getAsLong();
   }
 
   private static void checkArchive(ByteString release, Path path) throws IOException {
@@ -220,9 +245,15 @@ final class ReleaseFiles {
     }
   }
 
-  private static void syncPath(Path path) throws IOException {
+  /** A failed fsync is fatal, because a repeated one can succeed without writing anything. */
+  private void syncPath(Path path) throws IOException {
     try (FileChannel channel = FileChannel.open(path)) {
       channel.force(true);
+    } catch (FileSystemException | ClosedChannelException e) {
+      throw e;
+    } catch (IOException e) {
+      fatalErrorHandler.accept(new IOException("Cannot sync " + path, e));
+      throw e;
     }
   }
 }

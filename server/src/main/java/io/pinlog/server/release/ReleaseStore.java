@@ -1,9 +1,9 @@
 package io.pinlog.server.release;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.google.protobuf.ByteString;
-import io.pinlog.api.Deployments;
 import io.pinlog.api.Hashes;
 import io.pinlog.api.PinlogException;
 import io.pinlog.api.v1.BlobRequest;
@@ -15,10 +15,11 @@ import io.pinlog.api.v1.Request;
 import io.pinlog.api.v1.Response;
 import io.pinlog.api.v1.ScrubReport;
 import io.pinlog.api.v1.WriteChunkRequest;
-import io.pinlog.client.DeployClient;
 import io.pinlog.client.Futures;
 import io.pinlog.client.PinlogClient;
+import io.pinlog.client.internal.MetadataClient;
 import io.pinlog.server.cluster.ClusterNode;
+import io.pinlog.server.cluster.ReleaseMonitor;
 import io.pinlog.server.scrub.ScrubTarget;
 import io.pinlog.server.scrub.ScrubThrottle;
 import java.io.IOException;
@@ -38,26 +39,28 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
-import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * Answers blob requests. A JAR that is missing or corrupt is fetched from a peer, on demand, and in
- * the background if a local replica references it. Thread-safe.
+ * the background if an application retains it. Thread-safe.
  */
-public final class ReleaseStore implements ScrubTarget, AutoCloseable {
+public final class ReleaseStore implements ScrubTarget, ReleaseMonitor, AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(ReleaseStore.class);
   private static final int HASH_BYTES = 32;
   private static final int COLLECTION_INTERVAL_SECONDS = 3_600;
   private static final int MAINTENANCE_INTERVAL_SECONDS = 3;
+  private static final int PLACEMENT_POLL_INTERVAL_MS = 200;
   private static final Duration PEER_TIMEOUT = Duration.ofSeconds(5);
   private static final Duration UPLOAD_TIMEOUT = Duration.ofMinutes(10);
 
   private final ReleaseFiles files;
   private final ReleaseCollector collector;
   private final ReleaseReplicator replicator;
+  private final RetainedReleases retainedReleases;
   private final ClusterNode node;
   private final String address;
   private final PinlogClient client;
@@ -69,21 +72,42 @@ public final class ReleaseStore implements ScrubTarget, AutoCloseable {
   private final ExecutorService fetchExecutor =
       Executors.newFixedThreadPool(8, Thread.ofVirtual().name("release-fetch").factory());
   private final ScheduledExecutorService maintenanceExecutor =
-      Executors.newSingleThreadScheduledExecutor(
-          Thread.ofVirtual().name("release-maintenance").factory());
+      Executors.newScheduledThreadPool(2, Thread.ofVirtual().name("release-maintenance").factory());
   private final Map<ByteString, CompletableFuture<Boolean>> fetches = new ConcurrentHashMap<>();
   private final Map<ByteString, CompletableFuture<Boolean>> stores = new ConcurrentHashMap<>();
 
-  public ReleaseStore(Path directory, ClusterNode node, String address, PinlogClient client)
+  public ReleaseStore(
+      Path directory,
+      ClusterNode node,
+      String address,
+      PinlogClient client,
+      Consumer<Throwable> fatalErrorHandler)
       throws IOException {
     // Queries can depend on a fetched release, so releases may use half of the reserve.
     this.files =
-        new ReleaseFiles(directory, () -> node.getNodeStatus().getDisk().getReserveBytes() / 2);
+        new ReleaseFiles(
+            directory,
+            () -> node.getNodeStatus().getDisk().getReserveBytes() / 2,
+            fatalErrorHandler);
     this.node = node;
     this.address = address;
     this.client = client;
     collector = new ReleaseCollector(files);
     replicator = new ReleaseReplicator(node, address, client);
+    retainedReleases =
+        new RetainedReleases(
+            node,
+            new MetadataClient(client),
+            release ->
+                files.containsRelease(release)
+                    ? CompletableFuture.completedFuture(true)
+                    : fetchRelease(release, ""));
+  }
+
+  /** Call it once the node's port is open. */
+  public void startTasks() {
+    maintenanceExecutor.scheduleWithFixedDelay(
+        retainedReleases::fetchIfDue, 0, PLACEMENT_POLL_INTERVAL_MS, MILLISECONDS);
     // The random phase keeps nodes that started together from querying the metadata group at once.
     maintenanceExecutor.scheduleWithFixedDelay(
         this::collectReleases,
@@ -118,6 +142,16 @@ public final class ReleaseStore implements ScrubTarget, AutoCloseable {
         () ->
             ensureStored(release, sourceAddress)
                 .thenCompose(_ -> runTask(diskExecutor, this::confirmDurable)));
+  }
+
+  @Override
+  public boolean isFetching() {
+    return retainedReleases.isFetching();
+  }
+
+  @Override
+  public boolean isOutOfSpace() {
+    return files.isOutOfSpace();
   }
 
   /** Includes the unreferenced releases, which a rollback or a replay may need. */
@@ -288,6 +322,7 @@ public final class ReleaseStore implements ScrubTarget, AutoCloseable {
   private void maintainReleases() {
     try {
       files.deleteUploads(Instant.now().minus(UPLOAD_TIMEOUT));
+      files.recheckSpace();
       for (ByteString release : node.getReferencedReleases()) {
         fetchIfMissing(release);
       }
@@ -296,13 +331,10 @@ public final class ReleaseStore implements ScrubTarget, AutoCloseable {
     }
   }
 
-  /** Also fetches the releases that only a rollback needs, so that they outlive replaced nodes. */
+  /** Also fetches the releases whose deploy this node has missed. */
   private void collectReleases() {
     try {
-      Set<ByteString> retained =
-          Futures.await(new DeployClient(client).listApplications()).stream()
-              .flatMap(state -> Deployments.getRetainedReleases(state).stream())
-              .collect(Collectors.toSet());
+      Set<ByteString> retained = retainedReleases.listReleases();
       collector.runPass(retained, node.getReferencedReleases());
       retained.forEach(this::fetchIfMissing);
     } catch (IOException | RuntimeException e) {

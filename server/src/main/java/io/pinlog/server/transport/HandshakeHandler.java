@@ -21,6 +21,7 @@ final class HandshakeHandler extends SimpleChannelInboundHandler<Frame> {
   private final @Nullable PeerHandshake opening;
   private final Function<PeerHandshake, ChannelHandler> handlerFactory;
   private final CompletableFuture<PeerHandshake> result = new CompletableFuture<>();
+  private final CompletableFuture<PeerHandshake> refusedHandshake = new CompletableFuture<>();
 
   /** {@code opening} is the handshake to send first, or null on an accepted connection. */
   HandshakeHandler(
@@ -35,6 +36,11 @@ final class HandshakeHandler extends SimpleChannelInboundHandler<Frame> {
   /** Yields the other side's handshake. */
   CompletableFuture<PeerHandshake> getResult() {
     return result;
+  }
+
+  /** Yields the handshake of an accepted connection, if this node refuses it. */
+  CompletableFuture<PeerHandshake> getRefusedHandshake() {
+    return refusedHandshake;
   }
 
   void addToPipeline(ChannelPipeline pipeline) {
@@ -91,6 +97,7 @@ final class HandshakeHandler extends SimpleChannelInboundHandler<Frame> {
       context.pipeline().replace(this, "peer-connection", handlerFactory.apply(remote));
       result.complete(remote);
     } else {
+      refusedHandshake.complete(remote);
       result.completeExceptionally(new IOException(refusal));
     }
   }

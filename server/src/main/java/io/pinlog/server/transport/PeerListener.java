@@ -25,6 +25,9 @@ public interface PeerListener {
   /** Called when the connection to a peer has ended without a replacement. */
   default void onConnectionLost(long peerId) {}
 
+  /** Called when a member of {@code clusterId} has expected another node at this address. */
+  default void onMisdirectedDial(String clusterId) {}
+
   /** The future must not fail: an error is a failure response. */
   CompletableFuture<ControlResponse> onControlRequest(ControlRequest request);
 }

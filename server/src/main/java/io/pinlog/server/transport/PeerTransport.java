@@ -64,14 +64,25 @@ public final class PeerTransport implements Transport, AutoCloseable {
 
   /** Serves an accepted connection, starting at its preface. */
   public void initializePipeline(ChannelPipeline pipeline) {
-    new HandshakeHandler(
+    HandshakeHandler handshake =
+        new HandshakeHandler(
             identity,
             null,
             remote ->
                 remote.getControl()
                     ? new ControlConnection(listener)
-                    : createHandler(remote, remote.getSenderNodeId()))
-        .addToPipeline(pipeline);
+                    : createHandler(remote, remote.getSenderNodeId()));
+    handshake
+        .getRefusedHandshake()
+        .thenAccept(
+            remote -> {
+              if (!remote.getClusterId().isEmpty()
+                  && remote.getReceiverNodeId() != 0
+                  && remote.getReceiverNodeId() != identity.nodeId()) {
+                listener.onMisdirectedDial(remote.getClusterId());
+              }
+            });
+    handshake.addToPipeline(pipeline);
   }
 
   @Override

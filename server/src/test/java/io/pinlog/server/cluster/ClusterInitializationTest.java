@@ -113,6 +113,28 @@ final class ClusterInitializationTest {
   }
 
   @Test
+  void emptyOnlySeedDoesNotCreateASecondCluster() throws IOException {
+    cluster.startCluster(3);
+    String clusterId = cluster.getStatus().getClusterId();
+    TestNode seed = cluster.nodes.getFirst();
+    seed.stop();
+    seed.deleteData();
+    seed.seedAddresses = List.of(seed.address);
+    seed.start();
+    TestCluster.awaitCondition()
+        .until(() -> seed.node.getNodeStatus().getDialingClusterId().equals(clusterId));
+
+    assertThatThrownBy(() -> Futures.await(seed.createClient().initializeCluster()))
+        .hasMessageContaining("a member of the running cluster " + clusterId);
+
+    seed.stop();
+    seed.seedAddresses = List.of(cluster.nodes.getLast().address);
+    seed.start();
+    cluster.waitUntilHealthy(3);
+    cluster.assertKeysArePresent();
+  }
+
+  @Test
   void clientCannotOverwriteTheClusterMap() throws IOException {
     cluster.startCluster(1);
 

@@ -25,7 +25,7 @@ class ReleaseCollectorTest {
     for (ByteString release : List.of(USED, UNUSED)) {
       Files.createFile(directory.resolve(Hashes.formatHex(release) + ".jar"));
     }
-    files = new ReleaseFiles(directory, () -> 0);
+    files = new ReleaseFiles(directory, () -> 0, _ -> {});
     collector = new ReleaseCollector(files);
     runPasses(ReleaseCollector.RETENTION_PASS_COUNT);
   }

@@ -34,6 +34,9 @@ final class NodeRemovalTest {
               .parseJson();
       assertThat(drain.get("replicaCount").asInt()).isZero();
       CLUSTER.runCommand("cluster", "remove", drain.at("/nodeIds/0").asText()).requireSuccess();
+      retiredNode.kill();
+      cluster.waitUntilHealthy();
+      CLUSTER.runCommand("cluster", "remove", retiredNode.getAddress()).requireSuccess();
 
       // After a restart of every node, the groups of the lost node have no quorum.
       cluster.getNodes().forEach(LocalNode::kill);

@@ -8,14 +8,23 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.ByteString;
 import io.pinlog.api.PinlogException;
 import io.pinlog.api.v1.ErrorCode;
+import io.pinlog.api.v1.NodeStatus;
 import io.pinlog.api.v1.Payload;
+import io.pinlog.api.v1.ReplicaReport;
+import io.pinlog.client.ClusterClient;
 import io.pinlog.client.Futures;
+import io.pinlog.client.PinlogClient;
+import io.pinlog.client.ReleaseClient;
 import io.pinlog.client.WorkflowClient;
 import io.pinlog.local.cluster.LocalNode;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
+import java.util.jar.JarOutputStream;
+import java.util.jar.Manifest;
 import org.awaitility.Awaitility;
 import org.junit.jupiter.api.Test;
 
@@ -94,6 +103,44 @@ final class FullDiskTest extends FaultyDiskTestBase {
     assertThat(faultyNode.isRunning()).isTrue();
     faultyNode.kill();
     faultyNode.start();
+  }
+
+  @Test
+  void nodeThatCannotStoreAJarOrAMapStopsLeading() throws IOException {
+    load.close();
+    waitUntil(this::isFaultyNodeLeading);
+    DiskFault.FREE_BYTES.setValue(faultyNode, 1 << 20);
+    ByteArrayOutputStream jar = new ByteArrayOutputStream();
+    new JarOutputStream(jar, new Manifest()).close();
+    try (PinlogClient client = PinlogClient.connect(faultyNode.getAddress())) {
+      ReleaseClient releases = new ReleaseClient(client);
+      Futures.await(
+          releases.uploadRelease(jar.toByteArray()).thenCompose(releases::replicateRelease));
+    }
+    waitUntil(() -> !isFaultyNodeLeading());
+    DiskFault.clearFaults(cluster.getNodes());
+    waitUntil(this::isFaultyNodeLeading);
+
+    DiskFault.WRITE_ERRNO.setValue(faultyNode, DiskFault.ENOSPC);
+    try (PinlogClient client = PinlogClient.connect(cluster.getNode(0).getAddress())) {
+      ClusterClient nodes = new ClusterClient(client.withTimeout(DiskTestSupport.TIMEOUT));
+      Set<Long> nodeIds = Set.of(getFaultyNodeStatus().getNode().getNodeId());
+      Futures.await(nodes.setDraining(nodeIds, true));
+      waitUntil(() -> !getFaultyNodeStatus().getLeadershipEligible());
+      DiskFault.clearFaults(cluster.getNodes());
+      Futures.await(nodes.setDraining(nodeIds, false));
+    }
+  }
+
+  private boolean isFaultyNodeLeading() {
+    return getFaultyNodeStatus().getReplicasList().stream().anyMatch(ReplicaReport::getServing);
+  }
+
+  private NodeStatus getFaultyNodeStatus() {
+    return DiskTestSupport.getStatus(extension).getNodesList().stream()
+        .filter(node -> node.getNode().getAddress().equals(faultyNode.getAddress()))
+        .findFirst()
+        .orElseThrow();
   }
 
   /** Returns the message of a {@code DISK_FULL} refusal. The next call repeats a refused signal. */

@@ -1,0 +1,16 @@
+package io.pinlog.server.cluster;
+
+/** What a node's status and leadership depend on in its release store. No method blocks. */
+public interface ReleaseMonitor {
+  ReleaseMonitor NONE = new ReleaseMonitor() {};
+
+  /** Returns whether the node may lack a JAR that another node has and an application retains. */
+  default boolean isFetching() {
+    return false;
+  }
+
+  /** Returns whether a JAR did not fit on the disk, and still would not. */
+  default boolean isOutOfSpace() {
+    return false;
+  }
+}

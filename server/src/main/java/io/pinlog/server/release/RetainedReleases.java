@@ -1,0 +1,93 @@
+package io.pinlog.server.release;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
+import io.pinlog.api.Deployments;
+import io.pinlog.api.PinlogException;
+import io.pinlog.api.Protocol;
+import io.pinlog.api.v1.ApplicationState;
+import io.pinlog.api.v1.ErrorCode;
+import io.pinlog.api.v1.MetadataEntry;
+import io.pinlog.client.Futures;
+import io.pinlog.client.internal.MetadataClient;
+import io.pinlog.server.cluster.ClusterNode;
+import java.time.Duration;
+import java.util.HashSet;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Fetches every retained JAR after a start, and whenever the node gains a replica, because the node
+ * may replace one that holds the last copy. Thread-safe, but one thread runs the fetches.
+ */
+final class RetainedReleases {
+  private static final Logger LOG = LoggerFactory.getLogger(RetainedReleases.class);
+  private static final Duration RETRY_DELAY = Duration.ofSeconds(3);
+
+  private final ClusterNode node;
+  private final MetadataClient metadata;
+  private final Function<ByteString, CompletableFuture<Boolean>> fetcher;
+  private volatile Set<Integer> fetchedGroupIds = Set.of();
+  private long retryNanos = System.nanoTime();
+
+  RetainedReleases(
+      ClusterNode node,
+      MetadataClient metadata,
+      Function<ByteString, CompletableFuture<Boolean>> fetcher) {
+    this.node = node;
+    this.metadata = metadata;
+    this.fetcher = fetcher;
+  }
+
+  boolean isFetching() {
+    return !fetchedGroupIds.containsAll(node.getHostedGroupIds());
+  }
+
+  /** Blocks, and returns the releases that serve, or that a rollback or a replay may need. */
+  Set<ByteString> listReleases() throws InvalidProtocolBufferException {
+    Set<ByteString> releases = new HashSet<>();
+    for (MetadataEntry entry :
+        Futures.await(metadata.listEntries(Protocol.APPLICATION_STATE_KEY_PREFIX))) {
+      releases.addAll(
+          Deployments.getRetainedReleases(ApplicationState.parseFrom(entry.getValue())));
+    }
+    return releases;
+  }
+
+  /** Blocks. A later call repeats a failed attempt. */
+  void fetchIfDue() {
+    Set<Integer> groupIds = node.getHostedGroupIds();
+    try {
+      if (!fetchedGroupIds.containsAll(groupIds)) {
+        if (System.nanoTime() - retryNanos < 0 || !knowsLeader()) {
+          return;
+        }
+        listReleases().stream().map(fetcher).toList().forEach(RetainedReleases::awaitFetch);
+      }
+      fetchedGroupIds = groupIds;
+    } catch (InvalidProtocolBufferException | RuntimeException e) {
+      retryNanos = System.nanoTime() + RETRY_DELAY.toNanos();
+      LOG.info("Cannot fetch the retained releases yet: {}", e.getMessage());
+    }
+  }
+
+  private boolean knowsLeader() {
+    return node.getNodeStatus().getReplicasList().stream()
+        .anyMatch(replica -> replica.getLeaderNodeId() != 0);
+  }
+
+  /** Waiting cannot bring back a JAR that every node reports as missing. */
+  private static void awaitFetch(CompletableFuture<Boolean> fetch) {
+    try {
+      Futures.await(fetch);
+    } catch (PinlogException e) {
+      if (e.getCode() != ErrorCode.NOT_FOUND) {
+        throw e;
+      }
+      LOG.warn("{}", e.getMessage());
+    }
+  }
+}

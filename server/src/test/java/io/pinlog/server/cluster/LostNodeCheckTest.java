@@ -1,0 +1,58 @@
+package io.pinlog.server.cluster;
+
+import static org.assertj.core.api.Assertions.assertThatCode;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.pinlog.api.v1.ClusterMap;
+import io.pinlog.api.v1.GroupInfo;
+import io.pinlog.api.v1.NodeStatus;
+import io.pinlog.api.v1.ReplicaReport;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** A group moves from the nodes 1, 2 and 3 to the nodes 1, 2 and 4. Node 3 is already lost. */
+final class LostNodeCheckTest {
+  private static final String REFUSAL = "of the 3 replicas of group 1 to remain, found 1";
+  private static final ClusterMap MAP =
+      ClusterMap.newBuilder()
+          .addGroups(
+              GroupInfo.newBuilder()
+                  .setGroupId(1)
+                  .addAllReplicaNodeIds(List.of(1L, 2L, 4L))
+                  .addRetiringNodeIds(3))
+          .build();
+
+  @Test
+  void aLearnerDoesNotCountTowardsTheMajority() {
+    assertThatThrownBy(() -> checkLoss(1, createReport(1L, 2L, 3L))).hasMessageContaining(REFUSAL);
+    assertThatCode(() -> checkLoss(4, createReport(1L, 2L, 3L))).doesNotThrowAnyException();
+  }
+
+  @Test
+  void aJointConfigurationNeedsBothMajorities() {
+    ReplicaReport.Builder joint =
+        createReport(1L, 2L, 3L, 4L).setAddedVoterNodeId(4).setRemovedVoterNodeId(3);
+
+    assertThatThrownBy(() -> checkLoss(1, joint)).hasMessageContaining(REFUSAL);
+    assertThatCode(() -> checkLoss(4, joint)).doesNotThrowAnyException();
+  }
+
+  @Test
+  void aReplacedVoterNoLongerCounts() {
+    assertThatCode(() -> checkLoss(1, createReport(1L, 2L, 4L))).doesNotThrowAnyException();
+  }
+
+  @Test
+  void unknownVotersMayIncludeTheRetiringNode() {
+    assertThatThrownBy(() -> checkLoss(1, createReport())).hasMessageContaining(REFUSAL);
+  }
+
+  private static ReplicaReport.Builder createReport(Long... voterIds) {
+    return ReplicaReport.newBuilder().setGroupId(1).addAllVoterNodeIds(List.of(voterIds));
+  }
+
+  private static void checkLoss(long nodeId, ReplicaReport.Builder report) {
+    new LostNodeCheck(MAP, nodeId, id -> id == 3)
+        .checkMajoritiesRemain(List.of(NodeStatus.newBuilder().addReplicas(report).build()));
+  }
+}

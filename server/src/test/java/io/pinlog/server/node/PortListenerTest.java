@@ -1,0 +1,90 @@
+package io.pinlog.server.node;
+
+import static java.nio.charset.StandardCharsets.US_ASCII;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import io.netty.buffer.Unpooled;
+import io.netty.channel.ChannelPipeline;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.Socket;
+import java.net.SocketException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+final class PortListenerTest {
+  private static final int FILE_LIMIT = 64;
+  private static final int CLIENT_LIMIT = 24;
+  private static final Duration TIMEOUT = Duration.ofSeconds(50);
+
+  private final PortListener listener = new PortListener(null, () -> FILE_LIMIT);
+  private final List<Socket> sockets = new ArrayList<>();
+
+  @BeforeEach
+  void bindPort() throws IOException {
+    listener.bindPort(
+        new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
+        List.of(),
+        PortListenerTest::sendByte,
+        PortListenerTest::sendByte);
+  }
+
+  @AfterEach
+  void closeConnections() throws IOException, InterruptedException {
+    for (Socket socket : sockets) {
+      socket.close();
+    }
+    listener.closePort();
+    listener.close();
+  }
+
+  @Test
+  void clientsAreLimitedWhilePeersConnect() throws IOException {
+    for (int index = 0; index < CLIENT_LIMIT; index++) {
+      assertThat(isServed(openSocket("GET "))).isTrue();
+    }
+
+    assertThat(isServed(openSocket("GET "))).isFalse();
+    assertThat(isServed(openSocket("PLOG"))).isTrue();
+
+    sockets.getFirst().close();
+    await().atMost(TIMEOUT).until(() -> isServed(openSocket("GET ")));
+  }
+
+  @Test
+  void aNewConnectionDisplacesTheOldestSilentOne() throws IOException {
+    for (int index = 0; index < FILE_LIMIT / 2; index++) {
+      openSocket("");
+    }
+
+    assertThat(isServed(openSocket("PLOG"))).isTrue();
+
+    assertThat(isServed(sockets.getFirst())).isFalse();
+  }
+
+  private Socket openSocket(String prefix) throws IOException {
+    Socket socket = new Socket(InetAddress.getLoopbackAddress(), listener.getPort());
+    sockets.add(socket);
+    socket.setSoTimeout((int) TIMEOUT.toMillis());
+    socket.getOutputStream().write(prefix.getBytes(US_ASCII));
+    return socket;
+  }
+
+  private static boolean isServed(Socket socket) throws IOException {
+    try {
+      return socket.getInputStream().read() >= 0;
+    } catch (SocketException e) {
+      return false;
+    }
+  }
+
+  private static void sendByte(ChannelPipeline pipeline) {
+    pipeline.writeAndFlush(Unpooled.wrappedBuffer(new byte[1]));
+  }
+}
