@@ -4,7 +4,7 @@ Found by a model tester, by reading.
 
 ## How it showed
 
-With revisions in another order than the start times, `deleteOldOutcomes` kept the older outcome, and the list of failed rollouts was out of order.
+It was not reproduced on a cluster. With revisions in another order than the start times, `deleteOldOutcomes` would keep the older outcome.
 
 ## Cause
 
