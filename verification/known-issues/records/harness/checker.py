@@ -60,7 +60,11 @@ def compute_reset(records, states, tasks, target, request):
             if task_id in tasks and tasks[task_id]["dueTimeMs"] <= record["timeMs"]:
                 event = tasks.pop(task_id)
         elif task_id:
-            event = record if tasks.pop(task_id, None) and record["type"] in STEP_TYPES else None
+            task = tasks.pop(task_id, None)
+            if task and record["type"] == "SignalFailed":
+                event = dict(type="Refused", data=dict(id=task["data"]["id"]))
+            elif task and record["type"] in STEP_TYPES:
+                event = record
         elif record["kind"] == "RESET":
             [tasks.pop(decision["name"], None) for decision in record["decisions"] if decision["kind"] == "CANCEL_TASK"]
         elif record["kind"] == "SIGNAL" and "toPosition" not in request and record["position"] != target + 1:
