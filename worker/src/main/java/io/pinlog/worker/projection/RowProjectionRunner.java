@@ -23,6 +23,7 @@ import io.pinlog.worker.ownership.OwnedApplication;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.EnumMap;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -60,7 +61,9 @@ final class RowProjectionRunner extends ProjectionRunner {
    */
   private @Nullable ProjectionCheckpoint storedCheckpoint;
 
-  private int pageRecordCount = MAX_PAGE_RECORD_COUNT;
+  /** By build ID, because a page at the end of the log says nothing about the size of a backlog. */
+  private final Map<Long, Integer> pageRecordCounts = new HashMap<>();
+
   private final Map<Poll, Long> nextPollNanos = new EnumMap<>(Poll.class);
   private int replacedPollCount;
 
@@ -294,9 +297,10 @@ final class RowProjectionRunner extends ProjectionRunner {
       Optional<ProjectionBuild> pending) {
     ProjectionCheckpoint.Builder next = checkpoint.toBuilder();
     ProjectionBuild.Builder build = selectBuild.apply(next);
+    long buildId = build.getBuildId();
+    int pageRecordCount = pageRecordCounts.getOrDefault(buildId, MAX_PAGE_RECORD_COUNT);
     Page page = readPage(build, pending, pageRecordCount);
     List<StreamChange> changes = page.changes();
-    long buildId = build.getBuildId();
     if (buildId == checkpoint.getPending().getBuildId()) {
       checkPendingPage(checkpoint, build, page);
     }
@@ -317,12 +321,12 @@ final class RowProjectionRunner extends ProjectionRunner {
     try {
       rows = batch.applySteps();
     } catch (RowBatch.PageSizeException _) {
-      pageRecordCount = changes.size() / 2;
+      pageRecordCounts.put(buildId, changes.size() / 2);
       loop.wakeUp();
       return;
     }
     if (batch.isSmall()) {
-      pageRecordCount = Math.min(2 * pageRecordCount, MAX_PAGE_RECORD_COUNT);
+      pageRecordCounts.put(buildId, Math.min(2 * pageRecordCount, MAX_PAGE_RECORD_COUNT));
     }
     commitRows(next, buildId, rows);
     if (page.isLast()) {

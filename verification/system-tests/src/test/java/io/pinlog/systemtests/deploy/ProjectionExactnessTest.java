@@ -30,6 +30,9 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
@@ -311,6 +314,39 @@ class ProjectionExactnessTest {
         }
         """;
     deployRelease(logic + formatProjector(1, "", "Pay", lookups + ADD_AMOUNT));
+    assertThat(readTotal()).isEqualTo(paymentCount);
+  }
+
+  @Test
+  void pendingBuildDividesItsPagesWhileTheLiveBuildAdvances() throws IOException {
+    name = "busy";
+    deployRelease(formatScalingRelease(true, 1, "1"));
+    int paymentCount = 256;
+    IntStream.range(0, paymentCount).forEach(_ -> sendPayment("a", 1));
+
+    String put =
+        """
+        for (int index = 0; index < 100 * event.amount(); index++) {
+          rows.putRow("x".repeat(1000) + record.position() + "/" + index, 1L);
+        }
+        """;
+    AtomicBoolean isStopped = new AtomicBoolean();
+    try (ExecutorService writers = Executors.newVirtualThreadPerTaskExecutor()) {
+      for (String key : List.of("b", "c", "d", "e")) {
+        writers.execute(
+            () -> {
+              while (!isStopped.get()) {
+                sendPayment(key, 0);
+              }
+            });
+      }
+      try {
+        deployRelease(formatLogic(1, "", "") + formatProjector(2, "", "Pay", put + ADD_AMOUNT));
+        waitForStatus(status -> status.getVersion() == 2);
+      } finally {
+        isStopped.set(true);
+      }
+    }
     assertThat(readTotal()).isEqualTo(paymentCount);
   }
 
