@@ -8,6 +8,8 @@ Found by a model tester of the replicated store, and one of power failures.
 
 **Fix.** A node transfers its leaderships when a JAR does not fit, or its node file has waited for 6 s. An upload moves on to a node with space. A failed fsync in `releases` stops the node.
 
+**Still open.** Drains and joins pass, but the deploy of `power/one-bad-disk-blocks-deploys` still times out. `copyFromAnyPeer` reports the local `DISK_FULL` as `UNAVAILABLE`; why the request stays on that node is unconfirmed.
+
 **Cost.** A map change can wait 6 s.
 
 **Test.** `FullDiskTest.nodeThatCannotStoreAJarOrAMapStopsLeading`.
