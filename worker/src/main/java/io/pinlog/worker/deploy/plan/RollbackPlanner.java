@@ -23,6 +23,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 
 /** Plans a rollback, which restores an earlier generation's choices in a new generation. */
 public final class RollbackPlanner {
@@ -103,8 +104,12 @@ public final class RollbackPlanner {
       boolean wasSuspended =
           ReplacedReleases.findSuspendedAssignment(target.getDeployment(), key) != null;
       // A release that `--park` withdrew serves again only after a deploy of it.
+      ByteString restoredRelease = editor.getAssignment(key).getRelease();
       boolean restoresSuspendedRelease =
-          wasSuspended && !editor.getAssignment(key).getRelease().equals(assignment.getRelease());
+          !restoredRelease.equals(assignment.getRelease())
+              && (wasSuspended
+                  || (!served
+                      && wasReplacedWhileSuspended(key, restoredRelease, undoneGenerations)));
       restoreAvailability(
           editor,
           key,
@@ -134,6 +139,24 @@ public final class RollbackPlanner {
     return plan;
   }
 
+  /** Returns whether the last generation that gave the version to {@code release} had parked it. */
+  private static boolean wasReplacedWhileSuspended(
+      VersionKey key, ByteString release, List<GenerationRecord> generations) {
+    for (GenerationRecord generation : generations.reversed()) {
+      VersionAssignment suspended =
+          ReplacedReleases.findSuspendedAssignment(generation.getDeployment(), key);
+      if (suspended != null && suspended.getRelease().equals(release)) {
+        return true;
+      }
+      int changeIndex = listChangedVersions(generation).indexOf(key);
+      if (changeIndex >= 0
+          && generation.getPreviousReleases(changeIndex).getRelease().equals(release)) {
+        return false;
+      }
+    }
+    return false;
+  }
+
   /** The target may start streams on a version only because of a takeover that was reverted. */
   private static void keepReversals(
       DeploymentEditor editor, List<GenerationRecord> generations, int targetGeneration) {
@@ -149,8 +172,8 @@ public final class RollbackPlanner {
   }
 
   /**
-   * Selects the {@code versions} that got no new streams before their last change of release in
-   * {@code generations}, each with the deployment before that change.
+   * Selects the {@code versions} that were not the start version before their last change of
+   * release in {@code generations}, each with the deployment before that change.
    */
   private static Map<VersionKey, Deployment> findWithdrawals(
       List<VersionKey> versions, List<GenerationRecord> generations) {
@@ -160,9 +183,7 @@ public final class RollbackPlanner {
       Deployment previous = generations.get(index - 1).getDeployment();
       for (VersionKey key : listChangedVersions(generations.get(index))) {
         StreamTypeDeployment type = getStreamTypeOrEmpty(previous, key.streamType());
-        if (remaining.remove(key)
-            && key.logicVersion() != type.getStartVersion()
-            && key.logicVersion() != type.getRampVersion()) {
+        if (remaining.remove(key) && key.logicVersion() != type.getStartVersion()) {
           withdrawals.put(key, previous);
         }
       }
@@ -187,7 +208,12 @@ public final class RollbackPlanner {
       }
       if (type.getStartVersion() == key.logicVersion()) {
         type.setStartVersion(
-            generations.reversed().stream()
+            // The chain of parents omits every generation that a rollback has undone.
+            LongStream.iterate(
+                    generations.size(),
+                    generation -> generation > 0,
+                    generation -> getGeneration(generations, generation).getParentGeneration())
+                .mapToObj(generation -> getGeneration(generations, generation))
                 .map(generation -> getStreamTypeOrEmpty(generation.getDeployment(), name))
                 .map(earlier -> new VersionKey(name, earlier.getStartVersion()))
                 .filter(start -> !versions.contains(start) && editor.containsVersion(start))

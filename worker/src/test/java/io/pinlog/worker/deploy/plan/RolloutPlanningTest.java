@@ -366,4 +366,54 @@ class RolloutPlanningTest {
 
     assertThat(model.formatDeployment()).isEqualTo("1=A 2=B start=1 current=A");
   }
+
+  @Test
+  void reversalStartsNoStreamOnARolledBackVersion() {
+    model.startDeploy(releaseC).completeJobs();
+    model.startRollback(0, false).completeJobs();
+    model.startTakeover(createRelease("G", Map.of(3, "fixed"))).completeJobs();
+    model.startDeploy(createRelease("F", Map.of(4, "fourth"))).completeJobs();
+    model.startRollback(0, false).completeJobs();
+    model.startDeploy(createRelease("H", Map.of(3, "fixed"))).completeJobs();
+
+    model.reportMismatch(7).completeJobs();
+
+    assertThat(model.formatDeployment()).isEqualTo("1=A 3=C 4=F start=1 current=H");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, 100", "10, 100", "10, 50"})
+  void reversalGivesARampedReleaseNoMoreStreamsThanItHad(int faultyPercent, int finalPercent) {
+    ReleaseManifest.Builder fix = createRelease("G", Map.of(3, "fixed"));
+    model
+        .startDeploy(releaseC, DeployOptions.newBuilder().setRampPercent(faultyPercent))
+        .completeJobs();
+    model
+        .startDeploy(fix, DeployOptions.newBuilder().setTakeover(true).setRampPercent(20))
+        .completeJobs();
+    model.startDeploy(fix, DeployOptions.newBuilder().setRampPercent(finalPercent)).completeJobs();
+
+    model.reportMismatch(4).completeJobs();
+    assertThat(model.formatDeployment()).startsWith("1=A 3=C start=1 ");
+    assertThat(model.getStreamType().getRampPercent()).isLessThanOrEqualTo(faultyPercent);
+
+    model.startRollback(0, false).completeJobs();
+    assertThat(model.formatDeployment()).startsWith("1=A 3=C start=1 ");
+    assertThat(model.getStreamType().getRampPercent()).isLessThanOrEqualTo(faultyPercent);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true", "false"})
+  void rollbackBeforeAVersionDoesNotResumeItsParkedRelease(boolean finalized) {
+    model.startDeploy(releaseC).completeJobs();
+    model.startRollback(0, true).completeJobs();
+    model.startTakeover(createRelease("G", Map.of(3, "fixed"))).completeJobs();
+    if (finalized) {
+      model.startFinalization().completeJobs();
+    }
+
+    model.startRollback(1, false).completeJobs();
+
+    assertThat(model.formatDeployment()).isEqualTo("1=A start=1 current=A");
+  }
 }
