@@ -2,6 +2,7 @@ package io.pinlog.engine;
 
 import com.google.protobuf.ByteString;
 import io.pinlog.api.PinlogException;
+import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.api.v1.Payload;
 import io.pinlog.api.v1.PendingTask;
 import io.pinlog.api.v1.Pin;
@@ -96,7 +97,8 @@ public final class WorkflowInstance {
     } catch (PinlogException e) {
       return new StepResult.Refused(
           UserCode.addLocation(getStreamId(), getNextPosition(), e).getFailure().toBuilder()
-              .setFromServingRelease(true)
+              // The input has passed validation, so only the release can exceed a limit.
+              .setFromServingRelease(e.getCode() != ErrorCode.LIMIT_EXCEEDED)
               .build());
     }
   }

@@ -18,17 +18,18 @@ class DeletionFenceTest extends WorkerTestBase {
     TestWorker successor = partition.startWorker();
     successor.sendSignal(STREAM, "Close", "{}");
 
-    assertThatThrownBy(() -> deleteWorkflow(worker)).hasMessageContaining("found a handoff");
+    assertThatThrownBy(() -> deleteWorkflow(worker, STREAM))
+        .hasMessageContaining("found a handoff");
     assertThat(partition.readRecords(STREAM)).hasSize(2);
 
-    deleteWorkflow(successor);
+    deleteWorkflow(successor, STREAM);
     assertFailure(successor.client.getWorkflow(STREAM), ErrorCode.STREAM_DELETED);
   }
 
-  private static void deleteWorkflow(TestWorker target) {
+  static void deleteWorkflow(TestWorker target, String streamId) {
     WorkerContext context = target.runtime.getContext();
-    Request.Builder request = Request.newBuilder().setSlot(Slots.computeSlot(STREAM));
-    request.getRetentionBuilder().getDeleteWorkflowBuilder().setStreamId(STREAM);
+    Request.Builder request = Request.newBuilder().setSlot(Slots.computeSlot(streamId));
+    request.getRetentionBuilder().getDeleteWorkflowBuilder().setStreamId(streamId);
     try (RetentionExtension retention = new RetentionExtension(context)) {
       retention.onAssignmentChanged(context.getAssignment());
       retention.handleRequest(request.build());

@@ -2,6 +2,7 @@ package io.pinlog.worker;
 
 import static io.pinlog.worker.TestPartition.assignVersion;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
 import io.pinlog.api.Deliveries;
@@ -208,6 +209,41 @@ class DeliveryTest extends WorkerTestBase {
 
     assertFailure(
         deliveries.failDelivery(Deliveries.parseId(STREAM, "1:0"), ""), ErrorCode.CONFLICT);
+  }
+
+  @Test
+  void receiverOfAFirstLevelSignalIsDeletedOnlyAfterItsSenderHasRecordedIt() {
+    worker.sendDeposit(STREAM, 0);
+    Futures.await(partition.execute(holdDelivery()));
+    worker.sendSignal(OTHER_STREAM, "Close", "{}");
+    // The sender's version is not served, so it cannot record the outcome.
+    partition.deployVersions(assignVersion(2, AccountReleases.SECOND_VERSION));
+    partition.featureLevel = FeatureLevels.SECOND_LEVEL;
+    restartWorker();
+    worker.sendDeposit("account/handoff", 0);
+
+    assertThatThrownBy(() -> DeletionFenceTest.deleteWorkflow(worker, OTHER_STREAM))
+        .hasMessageContaining("which that sender has not recorded yet");
+
+    partition.deployVersions(assignVersion(1, AccountReleases.ORIGINAL));
+    waitUntil(() -> partition.getHead(STREAM).getNextPosition() == 3);
+    assertThat(partition.readRecords(STREAM).getLast()).matches(Deliveries::isDelivered);
+    DeletionFenceTest.deleteWorkflow(worker, OTHER_STREAM);
+  }
+
+  @Test
+  void oversizedOutputOfTheReceiverLeavesTheSignalPending() {
+    worker.sendDeposit(STREAM, 0);
+    ByteString faulty =
+        AccountReleases.compileRelease(
+            AccountReleases.SOURCE
+                .replace("version = 1", "version = 2")
+                .replace("new Deposit(deposit.amount())", "new Fail(\"x\".repeat(5 << 20))"));
+    partition.deployVersions(assignVersion(1, AccountReleases.ORIGINAL), assignVersion(2, faulty));
+
+    sendTransfer(OTHER_STREAM, 1);
+
+    waitForPendingCause(ErrorCode.LIMIT_EXCEEDED);
   }
 
   /** Creates the receiver on the original release, and the sender on {@code senderRelease}. */

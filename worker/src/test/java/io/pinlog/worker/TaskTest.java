@@ -6,6 +6,7 @@ import static io.pinlog.worker.AccountReleases.SECOND_VERSION;
 import static io.pinlog.worker.TestPartition.assignVersion;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.pinlog.api.FeatureLevels;
 import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.api.v1.ListDueTasksRequest;
 import io.pinlog.api.v1.RecordKind;
@@ -27,6 +28,8 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class TaskTest extends WorkerTestBase {
   @TempDir Path directory;
@@ -240,6 +243,48 @@ class TaskTest extends WorkerTestBase {
     waitForBalance(OTHER_STREAM, 100);
     assertThat(readLog("stable").getFirst()).endsWith("handler-v2");
     assertThat(readLog("ramping").getFirst()).endsWith("handler-v3");
+  }
+
+  @Test
+  void handlerOfAnotherStreamTypeDoesNotReplaceOneWithItsName() throws IOException {
+    worker.sendDeposit(STREAM, 0);
+    partition.deployType(
+        StreamTypeDeployment.newBuilder()
+            .addVersions(assignVersion(1, ORIGINAL))
+            .setStartVersion(1),
+        AccountReleases.compileRelease(
+            AccountReleases.SOURCE
+                .replace("type = \"account\"", "type = \"shipment\"")
+                .replace("handler-v1", "handler-v2")));
+
+    startCall(STREAM, "retried", "succeed");
+
+    waitForBalance(STREAM, 100);
+    assertThat(readLog("succeed").getFirst()).endsWith("handler-v1");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void resultThatParksTheStreamIsKeptUntilTheHandlerChanges(boolean changesHandler)
+      throws IOException {
+    partition.featureLevel = FeatureLevels.THIRD_LEVEL;
+    partition.deployVersions(
+        assignVersion(
+            1,
+            AccountReleases.compileRelease(
+                AccountReleases.SOURCE.replace(
+                    "context.emitEvent(",
+                    "if (deposit.amount() == 1) throw new Error(); context.emitEvent("))));
+    Futures.await(startCall(STREAM, "retried", "refuse"));
+    waitUntil(() -> partition.getHead(STREAM).hasParking());
+    waitUntil(
+        () -> Futures.await(partition.store.listTasks(STREAM, "", 1)).getTasks(0).hasAttempts());
+    restartWorker();
+
+    partition.deployVersions(assignVersion(1, changesHandler ? FIXED : ORIGINAL));
+
+    waitForBalance(STREAM, 1);
+    assertThat(readLog("refuse")).hasSize(changesHandler ? 2 : 1);
   }
 
   @Test

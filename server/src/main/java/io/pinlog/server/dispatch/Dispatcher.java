@@ -1,6 +1,7 @@
 package io.pinlog.server.dispatch;
 
 import io.micrometer.core.instrument.MeterRegistry;
+import io.pinlog.api.Attempts;
 import io.pinlog.api.Failures;
 import io.pinlog.api.PinlogException;
 import io.pinlog.api.Protocol;
@@ -21,6 +22,7 @@ import io.pinlog.server.limits.MemoryBudget;
 import io.pinlog.server.release.ReleaseStore;
 import io.pinlog.server.security.AccessControl;
 import io.pinlog.server.security.ResponseFilter;
+import io.pinlog.server.threads.PauseDetector;
 import io.pinlog.server.worker.WorkerLink;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -49,6 +51,9 @@ public final class Dispatcher {
           ErrorCode.OVERLOADED, "The stream's slot has too many pending appends");
 
   private final AppendAdmission appendAdmission = new AppendAdmission();
+  private final RefusalFence refusalFence =
+      new RefusalFence(
+          () -> System.nanoTime() / 1_000_000, PauseDetector.getInstance()::getMaxDelayMs);
   private final ClusterNode node;
   private final WorkerLink workerLink;
   private final ReleaseStore releases;
@@ -130,6 +135,7 @@ public final class Dispatcher {
         checkFormatVersion(formatVersion);
         RequestValidator.checkRecordCount(request.getStoreCommand().getAppend());
         RequestValidator.validateRequest(request);
+        refusalFence.checkAttempt(request);
         switch (request.getOperationCase()) {
           case STORE_COMMAND, IMPORT_COMMAND, METADATA_COMMAND, RESTORE_COMMAND ->
               dispatch.addToGroup(request, commands);
@@ -191,7 +197,15 @@ public final class Dispatcher {
 
     WorkerCall createWorkerCall(Request request) {
       var _ = getGroup(request);
-      return new WorkerCall(request, startNanos, createCallback(request));
+      List<?> key = Attempts.findKey(request);
+      Consumer<Response> callback = createCallback(request);
+      return new WorkerCall(
+          request,
+          startNanos,
+          response -> {
+            refusalFence.recordResponse(key, response);
+            callback.accept(response);
+          });
     }
 
     void executeOnNode(Request request) {
@@ -217,6 +231,10 @@ public final class Dispatcher {
           .thenAccept(
               responses -> {
                 appendAdmission.releaseRequests(commands);
+                for (int index = 0; index < commands.size(); index++) {
+                  refusalFence.recordResponse(
+                      Attempts.findKey(commands.get(index)), responses.get(index));
+                }
                 finishRequests(commands, responses);
               });
     }

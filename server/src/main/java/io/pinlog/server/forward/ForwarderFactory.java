@@ -40,7 +40,9 @@ public final class ForwarderFactory {
                     caller ->
                         new Forwarder(
                             client.withInterceptor(
-                                executor -> access.restrictExecutor(caller, executor)),
+                                executor ->
+                                    access.restrictExecutor(
+                                        caller, new DelayReportingExecutor(executor))),
                             forwardingBudget,
                             subscriptionBudget,
                             pacing)));

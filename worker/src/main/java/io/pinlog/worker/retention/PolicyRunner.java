@@ -67,6 +67,7 @@ final class PolicyRunner {
   private final WorkerEnvironment environment;
   private final RetentionStore store;
   private final DeletionHolds holds;
+  private final UnindexedDeliveries unindexedDeliveries;
   private final RetentionPolicy policy;
   private final Duration pollInterval;
 
@@ -81,11 +82,16 @@ final class PolicyRunner {
   private volatile List<Obstacle> obstacles = List.of();
 
   PolicyRunner(
-      WorkerContext context, RetentionStore store, DeletionHolds holds, RetentionPolicy policy) {
+      WorkerContext context,
+      RetentionStore store,
+      DeletionHolds holds,
+      UnindexedDeliveries unindexedDeliveries,
+      RetentionPolicy policy) {
     this.context = context;
     this.environment = context.getEnvironment();
     this.store = store;
     this.holds = holds;
+    this.unindexedDeliveries = unindexedDeliveries;
     this.policy = policy;
     pollInterval =
         Duration.ofMillis(
@@ -211,7 +217,7 @@ final class PolicyRunner {
     Optional<String> problem =
         stream.getHead().hasParking()
             ? Optional.of("Stream " + streamId + " is parked; unpark or delete it")
-            : store.findRefusal(stream).map(Failure::getMessage);
+            : store.findRefusal(stream, unindexedDeliveries).map(Failure::getMessage);
     problem.ifPresent(text -> addBlockedStream(stream, text));
     return problem.isEmpty();
   }

@@ -39,6 +39,7 @@ public final class RetentionExtension implements WorkerExtension {
 
   private final WorkerContext context;
   private final DeletionHolds holds;
+  private final UnindexedDeliveries unindexedDeliveries;
 
   /** The keys have no configuration index. */
   private final Map<LedGroup, RetentionJob> jobs = new LinkedHashMap<>();
@@ -47,6 +48,7 @@ public final class RetentionExtension implements WorkerExtension {
 
   public RetentionExtension(WorkerContext context) {
     this.context = context;
+    unindexedDeliveries = new UnindexedDeliveries(context);
     holds = new DeletionHolds(context.getEnvironment());
   }
 
@@ -109,7 +111,8 @@ public final class RetentionExtension implements WorkerExtension {
         LedGroup key = group.toBuilder().clearConfigurationIndex().build();
         RetentionJob job =
             Objects.requireNonNullElseGet(
-                previous.remove(key), () -> new RetentionJob(context, key, holds));
+                previous.remove(key),
+                () -> new RetentionJob(context, key, holds, unindexedDeliveries));
         job.observeConfiguration(group.getConfigurationIndex());
         jobs.put(key, job);
       }
@@ -149,7 +152,7 @@ public final class RetentionExtension implements WorkerExtension {
     }
     try {
       return new StreamEraser(context, job.getGroup(), request.getStreamId())
-          .eraseStream(expectsWorkflow);
+          .eraseStream(expectsWorkflow, unindexedDeliveries);
     } finally {
       job.wakeUp();
     }

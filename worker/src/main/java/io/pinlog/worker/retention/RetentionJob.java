@@ -37,16 +37,22 @@ final class RetentionJob implements AutoCloseable {
   private final WorkerContext context;
   private final LedGroup group;
   private final DeletionHolds holds;
+  private final UnindexedDeliveries unindexedDeliveries;
   private final RetentionStore store;
   private final BackgroundLoop loop;
   private final Map<RetentionPolicy, PolicyRunner> runners = new ConcurrentHashMap<>();
   private final Map<String, String> errorsByType = new ConcurrentHashMap<>();
   private long configurationIndex;
 
-  RetentionJob(WorkerContext context, LedGroup group, DeletionHolds holds) {
+  RetentionJob(
+      WorkerContext context,
+      LedGroup group,
+      DeletionHolds holds,
+      UnindexedDeliveries unindexedDeliveries) {
     this.context = context;
     this.group = group;
     this.holds = holds;
+    this.unindexedDeliveries = unindexedDeliveries;
     store = new RetentionStore(context.getExecutor(), group.getSlots());
     loop =
         new BackgroundLoop(
@@ -124,7 +130,8 @@ final class RetentionJob implements AutoCloseable {
       Duration delay = trimNotices(type, watermark);
       if (RetentionPolicies.isActive(policy)) {
         PolicyRunner runner =
-            runners.computeIfAbsent(policy, _ -> new PolicyRunner(context, store, holds, policy));
+            runners.computeIfAbsent(
+                policy, _ -> new PolicyRunner(context, store, holds, unindexedDeliveries, policy));
         delay = Comparators.min(delay, runner.applyPolicy(state, type.getStored(), watermark));
       }
       errorsByType.remove(policy.getStreamType());

@@ -76,30 +76,35 @@ record RetentionStore(RequestExecutor executor, SlotRange slots) {
    * Returns why a stream cannot be deleted. Its tombstone would refuse the retry of a signal that
    * it has applied, so every sender must first have recorded its last delivery.
    */
-  Optional<Failure> findRefusal(StreamInspection stream) {
+  Optional<Failure> findRefusal(StreamInspection stream, UnindexedDeliveries unindexedDeliveries) {
     if (stream.hasRefusal()) {
       return Optional.of(stream.getRefusal());
     }
     String streamId = stream.getHead().getStreamId();
-    for (StreamInspection page = stream;
-        ;
-        page = inspectStream(streamId, page.getLastDeliveriesList().getLast().getSenderId())) {
-      Optional<DeliveryId> pending =
-          page.getLastDeliveriesList().stream().map(this::findIfPending).toList().stream()
-              .flatMap(lookup -> await(lookup).stream())
-              .findFirst();
-      if (pending.isPresent() || !page.getHasMoreDeliveries()) {
-        return pending.map(
-            id ->
-                Failure.newBuilder()
-                    .setCode(ErrorCode.CONFLICT)
-                    .setReason("DELIVERY_UNCONFIRMED")
-                    .setMessage(
-                        "Stream %s cannot be deleted: it has applied delivery %s of %s, which that sender has not recorded yet"
-                            .formatted(streamId, Deliveries.formatId(id), id.getSenderId()))
-                    .build());
-      }
+    StreamInspection page = stream;
+    Optional<DeliveryId> pending = findFirstPending(page.getLastDeliveriesList());
+    while (pending.isEmpty() && page.getHasMoreDeliveries()) {
+      page = inspectStream(streamId, page.getLastDeliveriesList().getLast().getSenderId());
+      pending = findFirstPending(page.getLastDeliveriesList());
     }
+    if (pending.isEmpty() && stream.getWorkflow() && !stream.hasTombstone()) {
+      pending = findFirstPending(unindexedDeliveries.listApplied(streamId));
+    }
+    return pending.map(
+        id ->
+            Failure.newBuilder()
+                .setCode(ErrorCode.CONFLICT)
+                .setReason("DELIVERY_UNCONFIRMED")
+                .setMessage(
+                    "Stream %s cannot be deleted: it has applied delivery %s of %s, which that sender has not recorded yet"
+                        .formatted(streamId, Deliveries.formatId(id), id.getSenderId()))
+                .build());
+  }
+
+  private Optional<DeliveryId> findFirstPending(List<DeliveryId> ids) {
+    return ids.stream().map(this::findIfPending).toList().stream()
+        .flatMap(lookup -> await(lookup).stream())
+        .findFirst();
   }
 
   /**

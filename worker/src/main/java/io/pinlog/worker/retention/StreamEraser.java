@@ -41,11 +41,12 @@ final class StreamEraser {
   /**
    * The command has no effect if the stream has changed since its inspection, so both are repeated.
    */
-  DeleteStreamResponse eraseStream(boolean expectsWorkflow) {
+  DeleteStreamResponse eraseStream(
+      boolean expectsWorkflow, UnindexedDeliveries unindexedDeliveries) {
     StreamInspection stream = store.inspectStream(streamId);
     checkKind(stream, expectsWorkflow);
     while (!stream.hasTombstone() || stream.getTombstone().getExpired()) {
-      Optional<Failure> refusal = store.findRefusal(stream);
+      Optional<Failure> refusal = store.findRefusal(stream, unindexedDeliveries);
       if (refusal.isPresent()) {
         throw new PinlogException(refusal.get());
       }

@@ -9,9 +9,13 @@ import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.api.v1.HandlerRequest;
 import io.pinlog.api.v1.HandlerResponse;
 import io.pinlog.api.v1.Payload;
+import io.pinlog.api.v1.ReleaseManifest;
 import io.pinlog.api.v1.Task;
 import io.pinlog.engine.EffectDefinition;
 import io.pinlog.engine.Inputs;
+import io.pinlog.engine.Release;
+import io.pinlog.engine.check.ReleaseChecks;
+import io.pinlog.engine.check.SchemaCheck;
 import io.pinlog.worker.environment.WorkerEnvironment;
 import io.pinlog.worker.handler.HandlerExecutor;
 import io.pinlog.worker.handler.HandlerExecutors;
@@ -60,6 +64,13 @@ public final class EffectRunner {
           .weakKeys()
           .executor(Runnable::run)
           .build(effect -> new Semaphore(effect.getMaxConcurrency(), true));
+
+  /**
+   * Unlike a release's own manifest, these have fingerprints, which take an analysis of its code.
+   */
+  private final LoadingCache<Release, ReleaseManifest> manifests =
+      Caffeine.newBuilder().weakKeys().executor(Runnable::run).build(ReleaseChecks::createManifest);
+
   private final Set<TaskKey> quarantinedTasks =
       Collections.newSetFromMap(
           Caffeine.newBuilder()
@@ -74,6 +85,15 @@ public final class EffectRunner {
     this.releases = releases;
     this.executors = executors;
     this.environment = environment;
+  }
+
+  /** The result changes with the code of {@code handler}, and with its libraries. */
+  ByteString getFingerprint(Handler handler) {
+    ReleaseManifest manifest = manifests.get(releases.getRelease(handler.release()));
+    return SchemaCheck.findEffect(manifest, handler.definition().getName())
+        .orElseThrow()
+        .getFingerprint()
+        .concat(manifest.getLibraryFingerprint());
   }
 
   Optional<Handler> findHandler(TaskContext context, Task task) {
@@ -154,7 +174,7 @@ public final class EffectRunner {
     return response.hasEvent() ? Optional.of(response.getEvent()) : Optional.empty();
   }
 
-  private static TaskOutcome finishEffect(Task task, Optional<Payload> event) {
+  static TaskOutcome finishEffect(Task task, Optional<Payload> event) {
     return new TaskOutcome.Finished(
         timeMs -> Inputs.createEffectFinished(task, event.orElse(null), timeMs));
   }

@@ -38,16 +38,24 @@ final class HandlerSelection {
     for (ByteString id : suppliers) {
       Release release = releases.getRelease(id);
       Optional<Handler> candidate = findInRelease(release, decision);
-      if (candidate.isPresent()) {
-        handler = candidate.get();
-        if (id.equals(suppliers.getLast())
-            || canDeliverResults(
-                releases,
-                context,
-                streamType,
-                SchemaCheck.findEffect(release.getManifest(), decision.getName()).orElseThrow())) {
-          break;
-        }
+      if (candidate.isEmpty()) {
+        continue;
+      }
+      EffectManifest effect =
+          SchemaCheck.findEffect(release.getManifest(), decision.getName()).orElseThrow();
+      if (isUnrelated(releases, context, streamType, release, effect)) {
+        continue;
+      }
+      handler = candidate.get();
+      // A handler may declare results that it never returns to the logic of its own release.
+      boolean isOwnAndCurrent =
+          id.equals(context.assignment().getRelease())
+              && id.equals(context.deployment().getCurrentRelease())
+              && context.assignment().getShadowRelease().isEmpty();
+      if (id.equals(suppliers.getLast())
+          || isOwnAndCurrent
+          || canDeliverResults(releases, context, streamType, effect)) {
+        break;
       }
     }
     // After a rollback, only a withdrawn release may have the handler of an effect that it
@@ -58,6 +66,21 @@ final class HandlerSelection {
                 context.assignment().getWithdrawnReleasesList().reversed().stream()
                     .flatMap(id -> findInRelease(releases.getRelease(id), decision).stream())
                     .findFirst());
+  }
+
+  private static boolean isUnrelated(
+      ReleaseCache releases,
+      TaskContext context,
+      String streamType,
+      Release release,
+      EffectManifest effect) {
+    ByteString ownRelease = context.assignment().getRelease();
+    return !ownRelease.isEmpty()
+        && SchemaCheck.isUnrelatedHandler(
+            release.getManifest(),
+            effect,
+            streamType,
+            releases.getRelease(ownRelease).getManifest());
   }
 
   private static Optional<Handler> findInRelease(Release release, Decision decision) {

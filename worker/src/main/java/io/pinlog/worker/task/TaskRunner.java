@@ -2,6 +2,7 @@ package io.pinlog.worker.task;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
+import com.google.protobuf.ByteString;
 import io.pinlog.api.Backoff;
 import io.pinlog.api.Deliveries;
 import io.pinlog.api.Deployments;
@@ -17,6 +18,7 @@ import io.pinlog.api.v1.Failure;
 import io.pinlog.api.v1.Payload;
 import io.pinlog.api.v1.RecordAttemptsRequest;
 import io.pinlog.api.v1.SignalRequest;
+import io.pinlog.api.v1.StreamRecord;
 import io.pinlog.api.v1.Task;
 import io.pinlog.api.v1.TaskAttempts;
 import io.pinlog.client.Futures;
@@ -30,6 +32,7 @@ import io.pinlog.worker.stream.EffectInputFactory;
 import io.pinlog.worker.stream.StreamService;
 import io.pinlog.worker.stream.TaskContext;
 import java.time.Duration;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
@@ -61,6 +64,16 @@ final class TaskRunner {
                   id.getSerializedSize() + failure.getSerializedSize())
           .executor(Runnable::run)
           .build();
+
+  /** By idempotency key. A task that was queued before its result was stored lacks it. */
+  private final Cache<String, TaskAttempts> keptResults =
+      Caffeine.newBuilder()
+          .maximumWeight(MAX_FAILURE_BYTES)
+          .weigher(
+              (String key, TaskAttempts attempts) -> key.length() + attempts.getSerializedSize())
+          .executor(Runnable::run)
+          .build();
+
   private volatile long handoffNanos;
 
   TaskRunner(
@@ -104,9 +117,13 @@ final class TaskRunner {
           default -> runEffect(task, attempt);
         };
     if (outcome instanceof TaskOutcome.Finished finished) {
-      recordOutcome(task, finished);
+      recordOutcome(task, attempt, finished);
     } else if (outcome instanceof TaskOutcome.Failed failed) {
-      recordFailure(task, attempt, failed);
+      recordFailure(
+          task,
+          attempt,
+          failed.failure(),
+          TaskAttempts.newBuilder().setBackoffMs(failed.backoff().toMillis()));
     }
     return outcome;
   }
@@ -123,15 +140,25 @@ final class TaskRunner {
     try {
       EffectRunner.Handler handler =
           effects.findHandler(context, task).orElseThrow(() -> createMissingHandlerException(task));
+      Supplier<ByteString> fingerprint = () -> effects.getFingerprint(handler);
+      TaskAttempts stored =
+          Objects.requireNonNullElse(
+              keptResults.getIfPresent(Tasks.createIdempotencyKey(task)), task.getAttempts());
       // A deploy during the wait may have replaced the handler.
       TaskOutcome outcome =
-          effects.runAttempt(
-              handler, task, attempt, () -> prepareTask(task).filter(context::equals).isPresent());
+          stored.hasResult() && stored.getHandlerFingerprint().equals(fingerprint.get())
+              ? EffectRunner.finishEffect(task, Optional.of(stored.getResult()))
+              : effects.runAttempt(
+                  handler,
+                  task,
+                  attempt,
+                  () -> prepareTask(task).filter(context::equals).isPresent());
       return outcome instanceof TaskOutcome.Finished finished
           ? new TaskOutcome.Finished(
               new EffectInputFactory(
                   context.assignment().getLogicVersion(),
                   context.deployment().getGeneration(),
+                  fingerprint,
                   finished.inputFactory()))
           : outcome;
     } catch (PinlogException e) {
@@ -226,28 +253,45 @@ final class TaskRunner {
         error.getMessage());
   }
 
-  private void recordOutcome(Task task, TaskOutcome.Finished outcome) throws InterruptedException {
-    retryWrite(() -> streams.finishTask(partition, task, outcome.inputFactory()));
+  private void recordOutcome(Task task, int attempt, TaskOutcome.Finished outcome)
+      throws InterruptedException {
+    try {
+      retryWrite(() -> streams.finishTask(partition, task, outcome.inputFactory()));
+    } catch (PinlogException e) {
+      if (e.getCode() == ErrorCode.STREAM_PARKED
+          && partition.getFeatureLevel() >= FeatureLevels.THIRD_LEVEL
+          && outcome.inputFactory() instanceof EffectInputFactory effect) {
+        // Another attempt could end differently, so the task keeps this one's event.
+        StreamRecord input = effect.apply(0);
+        if (Inputs.hasEvent(input)) {
+          TaskAttempts.Builder attempts =
+              TaskAttempts.newBuilder()
+                  .setResult(input.getPayload())
+                  .setHandlerFingerprint(effect.handlerFingerprint().get());
+          keptResults.put(Tasks.createIdempotencyKey(task), attempts.build());
+          recordFailure(task, attempt, e.getFailure(), attempts);
+        }
+      }
+      throw e;
+    }
   }
 
-  private void recordFailure(Task task, int attempt, TaskOutcome.Failed outcome)
+  private void recordFailure(Task task, int attempt, Failure failure, TaskAttempts.Builder attempts)
       throws InterruptedException {
     if (partition.getFeatureLevel() < FeatureLevels.SECOND_LEVEL) {
       return;
     }
-    Failure failure = outcome.failure();
     RecordAttemptsRequest request =
         RecordAttemptsRequest.newBuilder()
             .setStreamId(task.getStreamId())
             .setTaskId(task.getTaskId())
             .setAttempts(
-                TaskAttempts.newBuilder()
+                attempts
                     .setFailedCount(attempt)
                     .setLastFailure(
                         Failures.createFailure(
                             failure.getCode(), "%.2000s".formatted(failure.getMessage())))
-                    .setFailureTimeMs(partition.getEnvironment().getTimeMs())
-                    .setBackoffMs(outcome.backoff().toMillis()))
+                    .setFailureTimeMs(partition.getEnvironment().getTimeMs()))
             .build();
     try {
       retryWrite(() -> store.recordAttempts(request));

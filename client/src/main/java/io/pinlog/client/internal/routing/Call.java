@@ -1,6 +1,7 @@
 package io.pinlog.client.internal.routing;
 
 import com.google.common.primitives.Ints;
+import io.pinlog.api.Attempts;
 import io.pinlog.api.PinlogException;
 import io.pinlog.api.Protocol;
 import io.pinlog.api.v1.ErrorCode;
@@ -61,7 +62,8 @@ public final class Call implements SendWindow.Item {
   Request createAttempt(long callId, long nowNanos) {
     Request.Builder attempt = request.toBuilder().setCallId(callId);
     long ageMs = (nowNanos - startNanos) / 1_000_000;
-    if (ageMs >= MIN_REPORTED_AGE_MS && request.hasWorkflow()) {
+    if (ageMs >= MIN_REPORTED_AGE_MS
+        && (request.hasWorkflow() || Attempts.findKey(request) != null)) {
       attempt.setAgeMs((int) Math.min(ageMs, Integer.MAX_VALUE));
     }
     if (request.hasWorkflow()) {

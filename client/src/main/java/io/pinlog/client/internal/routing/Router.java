@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import io.grpc.ManagedChannel;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
+import io.pinlog.api.Attempts;
 import io.pinlog.api.Backoff;
 import io.pinlog.api.Failures;
 import io.pinlog.api.MapDeltas;
@@ -216,7 +217,8 @@ public final class Router {
 
   private static boolean isRetried(Failure failure) {
     return switch (failure.getCode()) {
-      case NOT_LEADER, UNAVAILABLE, OVERLOADED -> true;
+      case NOT_LEADER, OVERLOADED -> true;
+      case UNAVAILABLE -> !Attempts.isSuperseded(failure);
       default -> false;
     };
   }

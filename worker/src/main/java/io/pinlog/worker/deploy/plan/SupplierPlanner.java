@@ -5,6 +5,7 @@ import io.pinlog.api.Deployments;
 import io.pinlog.api.Suppliers;
 import io.pinlog.api.v1.Deployment;
 import io.pinlog.api.v1.EffectManifest;
+import io.pinlog.api.v1.LogicManifest;
 import io.pinlog.api.v1.ProjectionChange;
 import io.pinlog.api.v1.ProjectionManifest;
 import io.pinlog.api.v1.ProjectorManifest;
@@ -29,9 +30,16 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /** Chooses the releases that supply what the next generation's current release lacks. */
 final class SupplierPlanner {
+  /**
+   * A handler that {@code logic} finds by name, and that can run {@code request} unless it is null.
+   */
+  private record HandlerUse(LogicManifest logic, String effectName, @Nullable SchemaKey request) {}
+
+  private final Map<String, ConverterGraph> convertersByType = new HashMap<>();
   private final Deployment previous;
   private final Deployment base;
   private final Deployment.Builder next;
@@ -112,19 +120,25 @@ final class SupplierPlanner {
   }
 
   /**
-   * Keeps the latest deployed code of a dropped handler, which may have fixes that older releases
-   * lack.
+   * Keeps the latest deployed code of a handler that was dropped, or whose successor cannot run a
+   * version's request. It may have fixes that the version's own release lacks.
    */
   private void assignHandlers(ReleaseManifest current) {
     List<ByteString> releases = new ArrayList<>(List.of(base.getCurrentRelease()));
     releases.addAll(listSuppliers(base, SupplierKind.SUPPLIER_HANDLER));
-    Set<String> suppliedNames = new HashSet<>();
-    current.getEffectsList().forEach(effect -> suppliedNames.add(effect.getName()));
+    Set<HandlerUse> suppliedUses = new HashSet<>();
+    current.getEffectsList().forEach(effect -> suppliedUses.addAll(listUses(current, effect)));
     for (ReleaseManifest release : resolveCandidates(releases)) {
       for (EffectManifest effect : release.getEffectsList()) {
-        if (suppliedNames.add(effect.getName())
-            && versions.stream()
-                .anyMatch(version -> SchemaCheck.canScheduleEffect(version.logic(), effect))) {
+        List<HandlerUse> uses = listUses(release, effect);
+        boolean isNeeded =
+            uses.stream()
+                .anyMatch(
+                    use ->
+                        !suppliedUses.contains(use)
+                            && SchemaCheck.canScheduleEffect(use.logic(), effect));
+        suppliedUses.addAll(uses);
+        if (isNeeded) {
           next.addSuppliers(
               createSupplier(
                   SupplierKind.SUPPLIER_HANDLER,
@@ -134,6 +148,37 @@ final class SupplierPlanner {
         }
       }
     }
+  }
+
+  private List<HandlerUse> listUses(ReleaseManifest release, EffectManifest effect) {
+    List<HandlerUse> uses = new ArrayList<>();
+    for (DeployedLogic version : versions) {
+      ByteString ownRelease = version.assignment().getRelease();
+      if (SchemaCheck.isUnrelatedHandler(
+          release, effect, version.getStreamType(), manifests.apply(ownRelease))) {
+        continue;
+      }
+      uses.add(new HandlerUse(version.logic(), effect.getName(), null));
+      if (version.isAboveStartVersion()) {
+        // Its own release is newer than any supplier.
+        continue;
+      }
+      if (release.getRelease().equals(ownRelease) || canReceiveResults(version, effect)) {
+        SchemaCheck.listReadableRequests(version.logic(), effect)
+            .forEach(schema -> uses.add(new HandlerUse(version.logic(), effect.getName(), schema)));
+      }
+    }
+    return uses;
+  }
+
+  /** Must follow {@link #assignConverters}. */
+  private boolean canReceiveResults(DeployedLogic version, EffectManifest effect) {
+    ConverterGraph converters =
+        convertersByType.computeIfAbsent(
+            version.getStreamType(), type -> new ConverterGraph(next.build(), type, manifests));
+    return effect.getResultsList().stream()
+        .allMatch(
+            result -> converters.canAdmitEvent(new SchemaKey(result), version.inputs()::contains));
   }
 
   private void assignProjectors(ReleaseManifest current, ProjectionManifest projection) {

@@ -279,6 +279,22 @@ class SchemaCompatibilityTest {
   }
 
   @Test
+  void fixedHandlerStaysTheSupplierOfARequestThatItsSuccessorCannotRead() {
+    deployRelease(compileRelease(1, PAID_V1 + HANDLER, SCHEDULE, ""));
+    ReleaseManifest.Builder fix =
+        compileRelease(1, PAID_V1 + HANDLER.replace("100", "95"), SCHEDULE, "");
+    deployRelease(fix);
+    String successor = HANDLER.replace("record Pay()", "@Schema(version = 2) record Pay()");
+
+    for (int version = 2; version <= 3; version++) {
+      deployRelease(compileRelease(version, PAID_V1 + successor, SCHEDULE, ""));
+      assertThat(model.state.getDeployment().getSuppliersList())
+          .map(Supplier::getRelease)
+          .containsExactly(fix.getRelease());
+    }
+  }
+
+  @Test
   void droppedHandlerStaysOnItsLastSupplierWhichRollbackRestores() {
     ByteString fix = ByteString.copyFromUtf8("fix");
     deployRelease(compileRelease(1, PAID_V1 + HANDLER, SCHEDULE, ""));

@@ -1,0 +1,27 @@
+# The effect result that parked a stream was discarded
+
+Found by a model tester of deploys.
+
+## How it showed
+
+The logic threw on the failure event of a declined payment. After the fix the effect ran again, beyond `maxAttempts`, and paid.
+
+## Cause
+
+The result existed only in the attempt that parked the stream.
+
+## Fix
+
+From feature level 3, the task stores the event with its attempts, and the next attempt applies it. The effect runs again only if the handler's fingerprint has changed, because the result may then have been the fault.
+
+## Cost
+
+One more command for each such result.
+
+## What failed
+
+Still open: the command holds 32 KiB, so a larger result stays only in its owner's memory. An owner that dies between the parking and the command also loses it.
+
+## Test
+
+`TaskTest.resultThatParksTheStreamIsKeptUntilTheHandlerChanges`
