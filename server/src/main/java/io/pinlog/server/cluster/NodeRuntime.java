@@ -205,7 +205,10 @@ final class NodeRuntime implements ClusterNode, PeerListener {
 
   @Override
   public ClusterTime readClusterTime() {
-    return transport.readClusterTime();
+    return transport.readClusterTime(
+        membership.getMap().getNodesList().stream()
+            .map(NodeInfo::getNodeId)
+            .collect(Collectors.toSet()));
   }
 
   @Override

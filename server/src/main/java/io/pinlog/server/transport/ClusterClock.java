@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.LongSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -59,8 +60,11 @@ final class ClusterClock {
     return probe.getSendTimeMs() - nowMs;
   }
 
-  /** Prefers this node's own clock, if a majority agrees with it. */
-  synchronized ClusterTime readTime() {
+  /** Prefers this node's own clock, if a majority of {@code memberIds} agrees with it. */
+  synchronized ClusterTime readTime(Set<Long> memberIds) {
+    // A machine gets a new ID with each empty disk, and must keep only one vote.
+    samples.keySet().retainAll(memberIds);
+    probeTimesMs.keySet().retainAll(memberIds);
     long nowMs = monotonicClockMs.getAsLong();
     long localOffsetMs = wallClockMs.getAsLong() - nowMs;
     long minTimeMs = nowMs - MAX_SAMPLE_AGE.toMillis();

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.pinlog.api.v1.ClockProbe;
 import io.pinlog.api.v1.ClusterTime;
 import java.time.Duration;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 
 class ClusterClockTest {
@@ -41,6 +42,15 @@ class ClusterClockTest {
   }
 
   @Test
+  void formerIdsOfAMachineHaveNoVote() {
+    receiveProbe(4, DAY_MS, 0);
+    receiveProbe(3, DAY_MS, 0);
+    receiveProbe(2, DAY_MS, 0);
+    receiveProbe(1, 0, 0);
+    assertTime(0, false);
+  }
+
+  @Test
   void timeIsDisputedWithoutAMajority() {
     receiveProbe(1, DAY_MS, 0);
     assertTime(0, true);
@@ -73,7 +83,7 @@ class ClusterClockTest {
   }
 
   private void assertTime(long expectedSkewMs, boolean expectedDispute) {
-    ClusterTime time = clock.readTime();
+    ClusterTime time = clock.readTime(Set.of(1L, 2L));
     assertThat(time.getMonotonicOffsetMs() - TRUE_OFFSET_MS).isEqualTo(expectedSkewMs);
     assertThat(time.getDisputed()).isEqualTo(expectedDispute);
   }

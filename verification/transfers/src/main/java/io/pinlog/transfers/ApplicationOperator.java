@@ -228,7 +228,8 @@ final class ApplicationOperator {
     context.checkFailure(
         rollout.getRequest(),
         rollout.getFailure(),
-        code == ErrorCode.CONFLICT
+        (code == ErrorCode.CONFLICT
+                && rollout.getFailure().getMessage().contains("is rolling out generation"))
             || (hasRequestedFaultyRelease
                 && (code == ErrorCode.DIGEST_MISMATCH || code == ErrorCode.LOGIC_FAILED)));
   }
