@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.pinlog.api.Deliveries;
 import io.pinlog.api.Failures;
+import io.pinlog.api.FeatureLevels;
 import io.pinlog.api.Slots;
 import io.pinlog.api.v1.BackupQuery;
 import io.pinlog.api.v1.BackupResponse;
@@ -103,6 +104,7 @@ class DeliveryOutcomesTest extends PartitionFixture {
             .addAllImportEntries(
                 queryBackup(
                         BackupQuery.newBuilder()
+                            .setClientFeatureLevel(FeatureLevels.THIRD_LEVEL)
                             .setReadImportEntries(TableEntry.getDefaultInstance()))
                     .getImportEntriesList());
 
