@@ -127,3 +127,14 @@ No seed, seed count, fault kind, fault duration or 2 s limit changed, and no tes
 
 The reviewer also changed three tests, which nobody else has checked: the audit's migration keeps its padding, its restored cluster takes
 the archive over, and `bench faults` omits its import on remote nodes, where it could never finish.
+
+## The fixes of 0.3.0
+
+Model testers who had not written these changes read them.
+
+| Change | Verdict |
+|---|---|
+| `Ledgers` accepts every dropped field | As strict. It waives only the new check, which has its own test |
+| `ChangeLogImportTest.changeAfterAnAcceptedMarkerIsQuarantined` waits for the marker | The same assertions. `FenceMarkerTest` covers the old input, which now voids the marker |
+| `ChangeLogResumeTest` uses a redelivery | The same assertions |
+| The transfer model's `Account` and `Customer` | Stricter: refunds are required after resets. The workload has more throwing transfers; no check changed |
