@@ -8,6 +8,7 @@ import io.pinlog.api.PinlogException;
 import io.pinlog.api.Protocol;
 import io.pinlog.api.RequestExecutor;
 import io.pinlog.api.Slots;
+import io.pinlog.api.StreamIds;
 import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.api.v1.FanOutRequest;
 import io.pinlog.api.v1.GroupInfo;
@@ -33,6 +34,7 @@ import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -154,17 +156,28 @@ public final class ProjectionClient {
                       .findFirst()
                       .orElseThrow();
               return new WatermarkTarget(
-                  name, target, target.hasOrigin(), slot, page.getRecords(0).getLogIndex());
+                  name,
+                  target,
+                  target.hasOrigin(),
+                  StreamIds.getType(streamId),
+                  slot,
+                  page.getRecords(0).getLogIndex());
             })
         .thenCompose(target -> pollWatermark(target, isExpired, MIN_POLL_INTERVAL_MS));
   }
 
   /** The rows of a partition that {@code isChild} may still be served by an ancestor. */
   private record WatermarkTarget(
-      String name, GroupInfo partition, boolean isChild, int slot, long logIndex) {
+      String name,
+      GroupInfo partition,
+      boolean isChild,
+      String streamType,
+      int slot,
+      long logIndex) {
     /** A watermark does not pass the records of other stream types while there is no lag. */
     boolean isReached(ProjectionResponse status) {
-      return status.getWatermark() >= logIndex || status.getLagMs() == 0;
+      return !status.getPendingStreamType().equals(streamType)
+          && (status.getWatermark() >= logIndex || status.getLagMs() == 0);
     }
   }
 
@@ -283,8 +296,18 @@ public final class ProjectionClient {
   private CompletableFuture<ProjectionView> unifyVersions(
       ProjectionRequest request, List<ProjectionResponse> responses, int maxRowCount) {
     List<ProjectionResponse> pages = InheritedRows.selectPages(responses);
+    // Partitions learn of a deploy one by one, so not all report the same release as withdrawn.
+    List<ByteString> withdrawnReleases =
+        pages.stream()
+            .filter(ProjectionResponse::getIsWithdrawn)
+            .map(ProjectionResponse::getRelease)
+            .distinct()
+            .toList();
+    Predicate<ProjectionResponse> isWithdrawn =
+        page -> withdrawnReleases.contains(page.getRelease());
     if (maxRowCount == 0
-        || pages.stream().map(ProjectionResponse::getVersion).distinct().count() == 1) {
+        || (pages.stream().map(ProjectionResponse::getVersion).distinct().count() == 1
+            && pages.stream().map(isWithdrawn::test).distinct().count() == 1)) {
       if (maxRowCount > 0 && InheritedRows.hasOutdatedPage(responses)) {
         throw new PinlogException(
             ErrorCode.CONFLICT,
@@ -303,7 +326,7 @@ public final class ProjectionClient {
                         && pages.stream()
                             .allMatch(
                                 page ->
-                                    page.getVersion() == candidate
+                                    (page.getVersion() == candidate && !isWithdrawn.test(page))
                                         || page.getReadyVersion() == candidate))
             .findFirst()
             .orElseThrow(
@@ -368,6 +391,7 @@ public final class ProjectionClient {
         ProjectionRequest.newBuilder()
             .setName(name)
             .setVersion(merger.getVersion())
+            .setRelease(merger.getRelease())
             .setMergeRows(batch)
             .build();
     return callPartition(merger.getGroupId(), merge)

@@ -153,11 +153,14 @@ final class PurgePoller {
   }
 
   /**
-   * A pending build that is ready is not behind the live one. Any other build no longer advances.
+   * A pending build that is ready is not behind the live one, and the rows of a refused one are
+   * stale. Any other build no longer advances.
    */
   private static boolean hasReached(ProjectionResponse status, long logIndex) {
     return (status.getWatermark() >= logIndex || status.getLagMs() == 0)
-        && (!status.getRebuilding() || status.getReadyVersion() != 0)
+        && (!status.getRebuilding()
+            || status.getReadyVersion() != 0
+            || status.getIsRebuildRefused())
         && !status.getHasStaleRows();
   }
 

@@ -67,6 +67,9 @@ abstract class ProjectionRunner implements AutoCloseable {
 
   private Duration pollInterval = MIN_POLL_INTERVAL;
 
+  /** The last pending build that was found to omit deleted streams. */
+  private volatile long refusedBuildId;
+
   ProjectionRunner(WorkerContext context, OwnedApplication ownership, ProjectionManifest manifest) {
     this.context = context;
     this.ownership = ownership;
@@ -144,7 +147,7 @@ abstract class ProjectionRunner implements AutoCloseable {
     long watermark = page.getCursor().getLowIndex();
     build.setCursor(page.getCursor());
     List<StreamChange> changes = page.getChangesList();
-    if (cursor.getLowIndex() == 0 && cursor.getLastKey().isEmpty()) {
+    if (isAtStart(cursor)) {
       // The build has applied no record yet, so a stream that is already deleted is unknown to it.
       build.setOmitsDeletedStreams(page.getCursor().getDeletionIndex() > 0);
       changes = changes.stream().filter(change -> !isDeletion(change)).toList();
@@ -190,7 +193,18 @@ abstract class ProjectionRunner implements AutoCloseable {
       pending.setOmitsDeletedStreams(true);
     }
     pending.setHasCaughtUp(wasReady || hasCaughtUp(pending.build(), builds.getLive().getCursor()));
+    if (isIncomplete(pending)) {
+      refusedBuildId = pending.getBuildId();
+    }
     checkPendingBuild(pending);
+  }
+
+  boolean isPendingRefused(ProjectionCheckpoint builds) {
+    return builds.hasPending() && builds.getPending().getBuildId() == refusedBuildId;
+  }
+
+  static boolean isAtStart(SubscriptionCursor cursor) {
+    return cursor.getLowIndex() == 0 && cursor.getLastKey().isEmpty();
   }
 
   /** The live rows are the only copy of what deleted streams contributed. */
@@ -216,14 +230,14 @@ abstract class ProjectionRunner implements AutoCloseable {
   ProjectionResponse.Builder describeProgress(
       ProjectionCheckpoint builds, ProjectionBuild build, ProjectionBuild scanned) {
     ProjectionResponse.Builder response =
-        ProjectionResponse.newBuilder()
+        describeBuild(build)
             .setGroupId(ownership.groupId())
             .setSlots(ownership.slots())
-            .setVersion(build.getVersion())
-            .setWatermark(build.getCursor().getLowIndex())
             .setRebuilding(builds.hasPending())
+            .setIsRebuildRefused(isPendingRefused(builds))
             .setHasStaleRows(
                 builds.getObsoleteBuildIdsCount() > 0
+                    || (isPendingRefused(builds) && !isAtStart(builds.getPending().getCursor()))
                     || !Checkpoints.listInheritedBuilds(builds).isEmpty())
             .setReadyVersion(isPendingReady(builds) ? builds.getPending().getVersion() : 0)
             .setReadyWatermark(
@@ -245,6 +259,16 @@ abstract class ProjectionRunner implements AutoCloseable {
       loop.wakeUp();
     }
     return response.setLagMs(computeLagMs(scanned));
+  }
+
+  ProjectionResponse.Builder describeBuild(ProjectionBuild build) {
+    String deployedType = manifest.getStreamType();
+    return ProjectionResponse.newBuilder()
+        .setVersion(build.getVersion())
+        .setWatermark(build.getCursor().getLowIndex())
+        .setRelease(build.getRelease())
+        .setIsWithdrawn(isWithdrawn(build))
+        .setPendingStreamType(build.getStreamType().equals(deployedType) ? "" : deployedType);
   }
 
   private boolean hasUnappliedRecords(ProjectionBuild build) {

@@ -22,6 +22,7 @@ import io.pinlog.worker.extension.WorkerContext;
 import io.pinlog.worker.ownership.OwnedApplication;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -92,10 +93,10 @@ final class RowProjectionRunner extends ProjectionRunner {
     ProjectionCheckpoint current = planBuilds(tables.readOwnedCheckpoint());
     if (request.hasMergeRows()) {
       ProjectionBuild merger =
-          Checkpoints.listInheritedBuilds(current).stream()
-              .filter(inherited -> inherited.getVersion() == request.getVersion())
-              .findFirst()
+          streamBuilds(current)
+              .filter(build -> build.hasCursor() && build.getVersion() == request.getVersion())
               .map(this::adoptRelease)
+              .max(Comparator.comparing(build -> build.getRelease().equals(request.getRelease())))
               .orElseGet(() -> selectBuild(current, request.getVersion()));
       return ProjectionResponse.newBuilder()
           .addAllRows(mergeRows(merger, request.getMergeRows().getRowsList()))
@@ -116,9 +117,8 @@ final class RowProjectionRunner extends ProjectionRunner {
       boolean isFirst = readBuildIds.size() == 1 && inherited.getVersion() == build.getVersion();
       ProjectionResponse.Builder page =
           isFirst ? response.getInheritedBuilder() : response.addLaterInheritedBuilder();
-      page.setSlots(inherited.getCursor().getSlots())
-          .setVersion(inherited.getVersion())
-          .setWatermark(inherited.getCursor().getLowIndex())
+      page.mergeFrom(describeBuild(adoptRelease(inherited)).build())
+          .setSlots(inherited.getCursor().getSlots())
           .setHighestIndex(getHighestIndex(inherited.getCursor()))
           .setLagMs(computeLagMs(inherited));
       addRows(request, inherited.getBuildId(), page);
@@ -130,14 +130,15 @@ final class RowProjectionRunner extends ProjectionRunner {
     return response.build();
   }
 
+  private static Stream<ProjectionBuild> streamBuilds(ProjectionCheckpoint current) {
+    return Stream.concat(
+        Stream.of(current.getLive(), current.getPending()),
+        Checkpoints.listInheritedBuilds(current).stream());
+  }
+
   private void checkBuildsExist(List<Long> buildIds) {
     ProjectionCheckpoint current = planBuilds(tables.readOwnedCheckpoint());
-    if (!Stream.concat(
-            Stream.of(current.getLive(), current.getPending()),
-            Checkpoints.listInheritedBuilds(current).stream())
-        .map(ProjectionBuild::getBuildId)
-        .toList()
-        .containsAll(buildIds)) {
+    if (!streamBuilds(current).map(ProjectionBuild::getBuildId).toList().containsAll(buildIds)) {
       throw new PinlogException(
           ErrorCode.UNAVAILABLE,
           "The rows of projection " + manifest.getName() + " were replaced during the read");
@@ -157,7 +158,10 @@ final class RowProjectionRunner extends ProjectionRunner {
   }
 
   private ProjectionBuild selectBuild(ProjectionCheckpoint current, int version) {
-    if (version == 0 || version == current.getLive().getVersion()) {
+    // A reader names a version only after it has seen a partition that has switched.
+    boolean isReplaced =
+        version == current.getPending().getVersion() && isWithdrawn(current.getLive());
+    if (version == 0 || (version == current.getLive().getVersion() && !isReplaced)) {
       return current.getLive();
     } else if (version == current.getPending().getVersion()) {
       return current.getPending();
@@ -191,13 +195,16 @@ final class RowProjectionRunner extends ProjectionRunner {
     loadBuilds();
     if (!checkpoint.getRebuildRequestId().equals(requestId)) {
       checkRebuild();
-      ProjectionCheckpoint.Builder next = checkpoint.toBuilder().setRebuildRequestId(requestId);
-      Checkpoints.discardPendingBuild(next);
-      commitRows(next.setPending(createNextBuild(checkpoint)), 0, Map.of());
-      // The live build must store a watermark at or above that of the discarded one.
-      caughtUpBuildIds.clear();
-      loop.wakeUp();
+      replacePendingBuild(checkpoint.toBuilder().setRebuildRequestId(requestId));
     }
+  }
+
+  private void replacePendingBuild(ProjectionCheckpoint.Builder next) {
+    Checkpoints.discardPendingBuild(next);
+    commitRows(next.setPending(createNextBuild(checkpoint)), 0, Map.of());
+    // The live build must store a watermark at or above that of the discarded one.
+    caughtUpBuildIds.clear();
+    loop.wakeUp();
   }
 
   private void runLocked(Runnable action) {
@@ -229,6 +236,10 @@ final class RowProjectionRunner extends ProjectionRunner {
     if (!checkpoint.hasPending()) {
       return Optional.empty();
     }
+    if (isPendingRefused(checkpoint) && !isAtStart(checkpoint.getPending().getCursor())) {
+      // Its rows get no more deletions.
+      replacePendingBuild(checkpoint.toBuilder());
+    }
     applyPage(ProjectionCheckpoint.Builder::getPendingBuilder, Optional.empty());
     if (!isPendingReady(checkpoint) || !canSwitchBuilds()) {
       return Optional.of(checkpoint.getPending());
@@ -248,19 +259,18 @@ final class RowProjectionRunner extends ProjectionRunner {
   private boolean canSwitchBuilds() {
     int version = checkpoint.getPending().getVersion();
     int firstSlot = ownership.slots().getStart();
-    if (version == checkpoint.getLive().getVersion()) {
+    Predicate<ProjectionResponse> hasSwitched =
+        partition -> partition.getVersion() == version && !partition.getIsWithdrawn();
+    if (version == checkpoint.getLive().getVersion() && !isWithdrawn(checkpoint.getLive())) {
       return true;
     } else if (firstSlot == 0) {
       return pollPartitions(
           Poll.SWITCH,
           Slots.ALL,
-          partition -> partition.getVersion() == version || partition.getReadyVersion() == version);
+          hasSwitched.or(partition -> partition.getReadyVersion() == version));
     }
     int parentSlot = firstSlot - Integer.lowestOneBit(firstSlot);
-    return pollPartitions(
-        Poll.SWITCH,
-        Slots.createRange(parentSlot, parentSlot + 1),
-        parent -> parent.getVersion() == version);
+    return pollPartitions(Poll.SWITCH, Slots.createRange(parentSlot, parentSlot + 1), hasSwitched);
   }
 
   /** Waits for a second poll, so that a read that saw a half still behind gets the old rows. */

@@ -64,6 +64,10 @@ record SplitRebuildCheck(RequestExecutor executor, LedGroup group) {
           ? status.getWatermark()
           : Long.MAX_VALUE;
     }
+    if (status.getIsRebuildRefused()) {
+      // That build can become live only with forgetsDeletedStreams.
+      return status.getPendingStreamType().isEmpty() ? status.getWatermark() : Long.MAX_VALUE;
+    }
     int version = status.getRebuilding() ? status.getReadyVersion() : status.getVersion();
     long watermark =
         status.getRebuilding()

@@ -1,0 +1,168 @@
+package io.pinlog.systemtests.deploy;
+
+import static io.pinlog.client.Futures.await;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.protobuf.ByteString;
+import io.pinlog.api.Slots;
+import io.pinlog.api.v1.Payload;
+import io.pinlog.api.v1.ProjectionResponse;
+import io.pinlog.client.ClusterClient;
+import io.pinlog.client.DeployClient;
+import io.pinlog.client.ProjectionClient;
+import io.pinlog.client.RetentionClient;
+import io.pinlog.client.WorkflowClient;
+import io.pinlog.local.cluster.Polling;
+import io.pinlog.systemtests.ClusterExtension;
+import io.pinlog.testkit.ReleaseCompiler;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A keyed projection whose pending build cannot finish in one of two partitions. */
+class BlockedRebuildTest {
+  @RegisterExtension
+  static final ClusterExtension CLUSTER =
+      new ClusterExtension(options -> options.setNodeCount(1).setPartitionCount(2));
+
+  private static final Duration TIMEOUT = Duration.ofSeconds(60);
+
+  private final DeployClient deploys = new DeployClient(CLUSTER.getClient());
+  private final ProjectionClient projections = new ProjectionClient(CLUSTER.getClient());
+  private final RetentionClient retention = new RetentionClient(CLUSTER.getClient());
+
+  /** Names the application, its stream type and its projection. */
+  private String name;
+
+  private int nextKey;
+
+  @Test
+  void refusedBuildDelaysNeitherDeletionsNorPurges() throws IOException {
+    name = "erased";
+    deployRelease(name, "version = 1", "1");
+    String first = completeWorkflow(0);
+    String second = completeWorkflow(0);
+    await(retention.deleteWorkflow(first));
+    deployRelease(name, "version = 2", "10");
+    waitUntilBuiltOrRefused(2);
+
+    await(new ClusterClient(CLUSTER.getClient()).purgeCluster());
+    await(retention.deleteWorkflow(second));
+    assertThat(readTotal()).isEqualTo(2);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void withdrawnRowsAreReplacedInAllPartitionsOrNone(int partitionIndex) throws IOException {
+    name = "reused" + partitionIndex;
+    deployRelease(name, "version = 1", "1");
+    String deleted = completeWorkflow(partitionIndex);
+    completeWorkflow(1 - partitionIndex);
+    deployRelease(name, "version = 2", "10");
+    waitForPartitions(status -> status.getVersion() == 2 && status.getLagMs() == 0);
+    await(retention.deleteWorkflow(deleted));
+    await(deploys.rollBackApplication(name));
+    waitUntilBuiltOrRefused(1);
+
+    deployRelease(name, "version = 2", "100");
+    waitUntilBuiltOrRefused(2);
+    assertThat(readTotal()).isEqualTo(20);
+
+    deployRelease(name, "version = 2, forgetsDeletedStreams = true", "100");
+    waitForPartitions(
+        status -> {
+          assertThat(readTotal()).isIn(20L, 100L);
+          return !status.getRebuilding();
+        });
+    assertThat(readTotal()).isEqualTo(100);
+  }
+
+  @Test
+  void recordOfTheNewTypeIsNotAppliedBeforeTheSwitch() throws IOException {
+    name = "retyped";
+    deployRelease("previous", "version = 1", "1");
+    waitForPartitions(status -> status.getWatermark() > 0);
+    String streamId = completeWorkflow(0);
+    deployRelease(name, "version = 2", "1 / 0");
+    waitUntilBuiltOrRefused(2);
+    assertThatThrownBy(
+            () -> await(projections.awaitRecord(name, streamId, 0, Duration.ofMillis(200))))
+        .hasMessageContaining("Timed out");
+
+    deployRelease(name, "version = 2", "1");
+    await(projections.awaitRecord(name, streamId, 0, TIMEOUT));
+    assertThat(readTotal()).isEqualTo(1);
+  }
+
+  private void deployRelease(String streamType, String options, String amount) throws IOException {
+    String source =
+        """
+        import io.pinlog.sdk.*;
+        record Close() {}
+        record Account() {}
+        @Workflow(type = "%1$s", version = 1, startsOn = Close.class)
+        class AccountLogic implements Logic<Account, Close> {
+          public Account applyEvent(Account account, Close close, Context context) {
+            return context.completeWorkflow(new Account());
+          }
+        }
+        @Projection(name = "%1$s", type = "%2$s", %3$s)
+        class Totals implements Projector<Close, Long> {
+          public void applyEvent(Close close, RecordInfo record, Rows<Long> rows) {
+            rows.mergeRow("all", 1L * %4$s);
+          }
+          public Long mergeRows(Long left, Long right) { return left + right; }
+        }
+        """
+            .formatted(name, streamType, options, amount);
+    Path jar = Files.createTempFile(CLUSTER.getCluster().getDirectory(), name, ".jar");
+    await(deploys.deployRelease(Files.write(jar, ReleaseCompiler.compileRelease(source))));
+  }
+
+  /** Returns the ID of a new, closed workflow in the given half of the slots. */
+  private String completeWorkflow(int partitionIndex) {
+    String streamId =
+        Stream.generate(() -> name + "/" + nextKey++)
+            .filter(candidate -> 2 * Slots.computeSlot(candidate) / Slots.COUNT == partitionIndex)
+            .findFirst()
+            .orElseThrow();
+    Payload payload =
+        Payload.newBuilder()
+            .setType("Close")
+            .setSchemaVersion(1)
+            .setData(ByteString.copyFromUtf8("{}"))
+            .build();
+    await(new WorkflowClient(CLUSTER.getClient()).sendSignal(streamId, "close", payload));
+    return streamId;
+  }
+
+  private long readTotal() {
+    return Long.parseLong(
+        await(projections.getRow(name, "all")).getRows(0).getValue().toStringUtf8());
+  }
+
+  private void waitUntilBuiltOrRefused(int version) {
+    waitForPartitions(
+        status ->
+            status.getRebuilding()
+                ? status.getReadyVersion() == version || !status.getError().isEmpty()
+                : status.getVersion() == version);
+  }
+
+  private void waitForPartitions(Predicate<ProjectionResponse> condition) {
+    boolean isReached =
+        Polling.waitUntil(
+            () ->
+                await(projections.getStatus(name)).getPartitionsList().stream().allMatch(condition),
+            TIMEOUT);
+    assertThat(isReached).as(() -> await(projections.getStatus(name)).toString()).isTrue();
+  }
+}
