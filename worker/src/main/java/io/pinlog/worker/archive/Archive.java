@@ -130,6 +130,12 @@ public final class Archive {
         .filter(stored -> Hashes.computeSha256(stored).equals(release))
         .isEmpty()) {
       writeObject(name, jar.get());
+    } else {
+      callStore(
+          () -> {
+            store.syncObject(name);
+            return true;
+          });
     }
   }
 

@@ -36,8 +36,14 @@ record DirectoryStore(Path root) implements ObjectStore {
     } finally {
       Files.deleteIfExists(temporary);
     }
+    syncObject(name);
+  }
+
+  /** The content is synced before the file gets its name. */
+  @Override
+  public void syncObject(String name) throws IOException {
     // Another writer may have created a parent without having synced it yet.
-    for (Path parent = directory;
+    for (Path parent = root.resolve(name).getParent();
         parent != null && parent.startsWith(root);
         parent = parent.getParent()) {
       syncDirectory(parent);

@@ -8,6 +8,9 @@ interface ObjectStore {
   /** Atomically creates or replaces the object, and returns when it is durable. */
   void putObject(String name, byte[] content) throws IOException;
 
+  /** Makes an existing object durable, which an interrupted {@link #putObject} may not have. */
+  void syncObject(String name) throws IOException;
+
   Optional<byte[]> findObject(String name) throws IOException;
 
   /** Returns whether {@link #deleteObjects} would delete anything. */

@@ -12,6 +12,8 @@ import io.pinlog.api.v1.ErrorCode;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.HttpURLConnection;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
@@ -70,33 +72,66 @@ final class S3Store implements ObjectStore {
   }
 
   @Override
+  public void syncObject(String name) {
+    // S3 serves an object only once it is durable.
+  }
+
+  @Override
   public boolean hasObjects(String namePrefix) throws IOException {
-    return !listVersions(namePrefix).childrenWithName("Version").isEmpty();
+    return !listVersions(namePrefix).isEmpty();
   }
 
   /** Deletes every version, because a versioned bucket keeps the content of a deleted key. */
   @Override
   public void deleteObjects(String namePrefix) throws IOException {
-    XmlElement page;
-    do {
-      page = listVersions(namePrefix);
-      for (XmlElement version : page.childrenWithName("Version")) {
-        checkStatus(
-            sendRequest(
-                client
-                    .path(bucket, version.content("Key"))
-                    .query("versionId", version.content("VersionId"))
-                    .method(HttpMethod.DELETE)));
-      }
-    } while (page.content("IsTruncated").equals("true")
-        && !page.childrenWithName("Version").isEmpty());
+    for (XmlElement version : listVersions(namePrefix)) {
+      checkStatus(
+          sendRequest(
+              client
+                  .path(bucket, version.content("Key"))
+                  .query("versionId", version.content("VersionId"))
+                  .method(HttpMethod.DELETE)));
+    }
   }
 
-  /** Returns the first page. */
-  private XmlElement listVersions(String namePrefix) throws IOException {
-    Request request =
-        client.path(bucket).query("versions", "").query("prefix", keyPrefix + namePrefix);
-    return XmlElement.parse(checkStatus(sendRequest(request)).contentUtf8());
+  /** Reads every page, because a truncated one may be empty or have only delete markers. */
+  private List<XmlElement> listVersions(String namePrefix) throws IOException {
+    List<XmlElement> versions = new ArrayList<>();
+    Map<String, String> markers = Map.of();
+    while (true) {
+      Request request =
+          client.path(bucket).query("versions", "").query("prefix", keyPrefix + namePrefix);
+      for (Map.Entry<String, String> marker : markers.entrySet()) {
+        if (!marker.getValue().isEmpty()) {
+          request = request.query(marker.getKey(), marker.getValue());
+        }
+      }
+      String body = checkStatus(sendRequest(request)).contentUtf8();
+      XmlElement page = XmlElement.parse(body);
+      String truncated = getContent(page, "IsTruncated");
+      // A server that ignores ?versions lists the objects instead.
+      if (truncated.isEmpty() || page.name().equals("ListBucketResult")) {
+        throw new IOException("expected a listing of versions, found %.300s".formatted(body));
+      }
+      versions.addAll(page.childrenWithName("Version"));
+      if (!truncated.equals("true")) {
+        return versions;
+      }
+      Map<String, String> nextMarkers =
+          Map.of(
+              "key-marker",
+              getContent(page, "NextKeyMarker"),
+              "version-id-marker",
+              getContent(page, "NextVersionIdMarker"));
+      if (nextMarkers.equals(markers)) {
+        throw new IOException("expected new markers in a truncated listing, found " + markers);
+      }
+      markers = nextMarkers;
+    }
+  }
+
+  private static String getContent(XmlElement parent, String childName) {
+    return parent.childrenWithName(childName).isEmpty() ? "" : parent.content(childName);
   }
 
   private static Response sendRequest(Request request) throws IOException {

@@ -1,0 +1,100 @@
+package io.pinlog.worker.archive;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.sun.net.httpserver.HttpServer;
+import io.pinlog.api.Hashes;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.UnaryOperator;
+import jdk.jfr.Recording;
+import jdk.jfr.consumer.RecordingFile;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class ArchiveTest {
+  private final List<String> deletedUris = new CopyOnWriteArrayList<>();
+  private final HttpServer server;
+
+  ArchiveTest() throws IOException {
+    server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+    server.start();
+  }
+
+  @AfterEach
+  void stopServer() {
+    server.stop(0);
+  }
+
+  @Test
+  void syncsAReleaseThatAnEarlierAttemptHasWritten(@TempDir Path directory) throws IOException {
+    Archive archive = new Archive(directory.toUri().toString(), "cluster", Map.of());
+    byte[] jar = {1};
+    archive.writeRelease(Hashes.computeSha256(jar), () -> jar);
+    Path events = directory.resolve("events.jfr");
+    try (Recording recording = new Recording()) {
+      recording.enable("jdk.FileForce").withoutThreshold();
+      recording.start();
+      archive.writeRelease(Hashes.computeSha256(jar), () -> jar);
+      recording.dump(events);
+    }
+    assertThat(RecordingFile.readAllEvents(events).stream().map(event -> event.getString("path")))
+        .contains(directory + "/cluster/releases", directory + "/cluster", directory.toString());
+  }
+
+  @Test
+  void findsAndDeletesVersionsAfterAPageOfDeleteMarkers() throws IOException {
+    S3Store store =
+        createStore(
+            query ->
+                query.contains("key-marker=a1") && query.contains("version-id-marker=v1")
+                    ? "<ListVersionsResult><IsTruncated>false</IsTruncated><Version><Key>a2</Key><VersionId>v2</VersionId></Version></ListVersionsResult>"
+                    : "<ListVersionsResult><IsTruncated>true</IsTruncated><NextKeyMarker>a1</NextKeyMarker><NextVersionIdMarker>v1</NextVersionIdMarker><DeleteMarker><Key>a1</Key></DeleteMarker></ListVersionsResult>");
+    assertThat(store.hasObjects("a")).isTrue();
+    store.deleteObjects("a");
+    assertThat(deletedUris).containsExactly("/bucket/a2?versionId=v2");
+  }
+
+  @Test
+  void refusesAResponseThatIsNoListingOfVersions() {
+    S3Store store =
+        createStore(
+            query ->
+                query.contains("prefix=a")
+                    ? "<Error><Code>InternalError</Code></Error>"
+                    : "<ListBucketResult><IsTruncated>false</IsTruncated></ListBucketResult>");
+    assertThatThrownBy(() -> store.hasObjects("a")).hasMessageContaining("InternalError");
+    assertThatThrownBy(() -> store.deleteObjects("b")).hasMessageContaining("ListBucketResult");
+  }
+
+  private S3Store createStore(UnaryOperator<String> responseByQuery) {
+    server.createContext(
+        "/",
+        exchange -> {
+          try (exchange) {
+            if (exchange.getRequestMethod().equals("DELETE")) {
+              deletedUris.add(exchange.getRequestURI().toString());
+            }
+            byte[] body =
+                responseByQuery.apply(exchange.getRequestURI().getQuery()).getBytes(UTF_8);
+            exchange.sendResponseHeaders(200, body.length);
+            exchange.getResponseBody().write(body);
+          }
+        });
+    return new S3Store(
+        "bucket",
+        "",
+        Map.of(
+            "PINLOG_S3_ENDPOINT", "http://localhost:" + server.getAddress().getPort(),
+            "PINLOG_S3_ACCESS_KEY_ID", "test",
+            "PINLOG_S3_SECRET_ACCESS_KEY", "test"));
+  }
+}
