@@ -46,13 +46,20 @@ public final class Addresses {
 
   /** Every channel to a node starts here. */
   public static NettyChannelBuilder createChannelBuilder(String address, Credentials credentials) {
-    HostAndPort parsed = parseAddress(address);
     return credentials
-        .configureChannel(NettyChannelBuilder.forAddress(parsed.getHost(), parsed.getPort()))
+        .configureChannel(selectResolver(parseAddress(address)))
         .proxyDetector(target -> null)
         .disableRetry()
         .disableServiceConfigLookUp()
         .flowControlWindow(FLOW_CONTROL_WINDOW_BYTES)
         .maxInboundMessageSize(Protocol.MAX_MESSAGE_BYTES);
+  }
+
+  private static NettyChannelBuilder selectResolver(HostAndPort address) {
+    try {
+      return NettyChannelBuilder.forAddress(address.getHost(), address.getPort());
+    } catch (IllegalArgumentException e) {
+      return NettyChannelBuilder.forTarget(HostResolverProvider.createTarget(address));
+    }
   }
 }

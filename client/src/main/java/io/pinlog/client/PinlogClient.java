@@ -174,7 +174,18 @@ public final class PinlogClient implements RequestExecutor, AutoCloseable {
       Request request, Duration timeout, Consumer<Call> sender) {
     Call call = router.createCall(request, timeout);
     int requestCount = inFlightCount.incrementAndGet();
-    call.future.whenComplete((response, error) -> inFlightCount.decrementAndGet());
+    // A separate future, so that the count falls before the caller's callbacks send more requests.
+    CompletableFuture<Response> result = new CompletableFuture<>();
+    call.future.whenComplete(
+        (response, error) -> {
+          inFlightCount.decrementAndGet();
+          if (error == null) {
+            result.complete(response);
+          } else {
+            result.completeExceptionally(error);
+          }
+        });
+    result.whenComplete((response, error) -> call.future.cancel(false));
     try {
       checkRequest(request, requestCount);
       if (!closed.get()) {
@@ -189,7 +200,7 @@ public final class PinlogClient implements RequestExecutor, AutoCloseable {
     } catch (RejectedExecutionException e) {
       Router.failClosedCall(call);
     }
-    return call.future;
+    return result;
   }
 
   private void checkRequest(Request request, int requestCount) {

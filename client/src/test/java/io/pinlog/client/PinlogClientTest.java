@@ -380,6 +380,36 @@ class PinlogClientTest {
   }
 
   @Test
+  void finishedRequestDoesNotCountAsInFlightInItsCallback() {
+    CompletableFuture<Response> answer = new CompletableFuture<>();
+    nodes.get(0).handler = request -> answer;
+    client.close();
+    client = PinlogClient.newBuilder(nodes.get(0).address).setMaxInFlightRequests(1).build();
+    CompletableFuture<Response> chained =
+        client.execute(createRequest(0)).thenCompose(first -> client.execute(createRequest(0)));
+    answer.complete(answerAsReplica(nodes.get(0), createRequest(0)));
+    assertAnsweredBy(0, List.of(chained));
+  }
+
+  @Test
+  void cancelledRequestDoesNotCountAsInFlight() {
+    nodes.get(0).pauseNode();
+    client.close();
+    client = PinlogClient.newBuilder(nodes.get(0).address).setMaxInFlightRequests(1).build();
+    assertThat(client.execute(createRequest(0)).cancel(false)).isTrue();
+    List<CompletableFuture<Response>> responses = sendRequests(1);
+    nodes.get(0).resumeNode();
+    assertAnsweredBy(0, responses);
+  }
+
+  @Test
+  void buildsChannelForHostWithUnderscore() {
+    // An idle channel resolves no name.
+    assertThat(Addresses.createChannelBuilder("db_1:7400").build().shutdownNow().authority())
+        .isEqualTo("db_1:7400");
+  }
+
+  @Test
   void splitsLargeRequestsAcrossMessagesAndRefusesOversizedOne() {
     ByteString data = ByteString.copyFrom(new byte[Protocol.MAX_APPEND_BYTES]);
     List<CompletableFuture<Response>> responses =
