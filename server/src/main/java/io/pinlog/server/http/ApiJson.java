@@ -233,7 +233,7 @@ public final class ApiJson {
   static ObjectNode putData(ObjectNode json, String name, ByteString data) {
     try {
       // In valid JSON a line break is whitespace. Replacing it keeps each record on one line.
-      String text = JsonText.parseDocument(data, JsonText::readRawValue).toString();
+      String text = JsonText.readStoredValue(data);
       return json.putRawValue(name, new RawValue(text.replace('\n', ' ').replace('\r', ' ')));
     } catch (PinlogException e) {
       return json.putNull(name)

@@ -38,11 +38,7 @@ final class JsonText {
 
   /** Reads {@code bytes}, which must be exactly one JSON value in UTF-8. */
   static <T> T parseDocument(ByteString bytes, ValueReader<T> reader) {
-    if (!bytes.isValidUtf8()) {
-      throw new PinlogException(
-          ErrorCode.INVALID_ARGUMENT, "Expected JSON in UTF-8, found an invalid byte sequence");
-    }
-    return parseDocument(CharBuffer.wrap(bytes.toStringUtf8().toCharArray()), reader);
+    return parseDocument(CharBuffer.wrap(decodeText(bytes).toCharArray()), reader);
   }
 
   /** Reads a value that {@link #readRawValue} has returned, without copying it. */
@@ -71,6 +67,26 @@ final class JsonText {
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
+  }
+
+  /**
+   * Validates {@code bytes} as one JSON value whose keys may be any string, and returns its text.
+   */
+  static String readStoredValue(ByteString bytes) {
+    String text = decodeText(bytes);
+    // Jackson refuses an unpaired surrogate in a key, which canonical JSON writes as an escape.
+    // Validation therefore sees the escape of a private-use character instead.
+    String masked = text.replace("\\ud", "\\ue");
+    parseDocument(CharBuffer.wrap(masked.toCharArray()), JsonText::readRawValue);
+    return text.trim();
+  }
+
+  private static String decodeText(ByteString bytes) {
+    if (!bytes.isValidUtf8()) {
+      throw new PinlogException(
+          ErrorCode.INVALID_ARGUMENT, "Expected JSON in UTF-8, found an invalid byte sequence");
+    }
+    return bytes.toStringUtf8();
   }
 
   /** Removes the mark that some editors put at the start of a file. */

@@ -17,6 +17,13 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class InputFieldsTest {
+  @Test
+  void formatsStoredKeyWithUnpairedSurrogateAsJson() {
+    String data = "{\"high\\ud83d\":1,\"\\udc00\":2,\"\\\\ud\":3}";
+    Payload payload = Payload.newBuilder().setData(ByteString.copyFromUtf8(data)).build();
+    assertThat(ApiJson.formatPayload(payload).toString()).endsWith("\"data\":" + data + "}");
+  }
+
   @ParameterizedTest
   @ValueSource(
       strings = {
