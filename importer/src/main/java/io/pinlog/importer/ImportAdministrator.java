@@ -301,9 +301,10 @@ public final class ImportAdministrator {
         ImportAction.newBuilder().setAction(action).setTimeMs(environment.getTimeMs()));
   }
 
-  /** The legacy writers may resume. Only an importer is sure to have access to the change log. */
   private void withdrawMarker(ImportProgress.Builder progress) {
-    progress.setMarkerWithdrawn(namespace.getChunkCount() == 0);
+    try (ChangeSource source = environment.createSource(namespace)) {
+      VoidMarkers.withdrawMarkers(progress, source);
+    }
   }
 
   private void resolveAttempts() {

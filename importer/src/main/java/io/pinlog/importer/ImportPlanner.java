@@ -134,6 +134,10 @@ public final class ImportPlanner {
                 .setImporterEpoch(ended.getImporterEpoch() + 1)
                 .setGeneration(namespace.getGeneration())
                 .setCheckpoint(next.getSource().getStartOffset());
+            // The new generation's log may hold the void markers, at any offset.
+            if (VoidMarkers.hasVoidMarkers(ended)) {
+              VoidMarkers.withdrawMarkers(progress, source);
+            }
           });
     }
   }

@@ -23,8 +23,6 @@ import io.pinlog.importer.environment.ParallelTasks;
 import io.pinlog.importer.feed.FeedSender;
 import io.pinlog.importer.feed.Spool;
 import io.pinlog.importer.source.ChangeSource;
-import io.pinlog.importer.source.Fence;
-import io.pinlog.importer.source.LogOffsets;
 import io.pinlog.importer.state.BucketClient;
 import java.io.IOException;
 import java.time.Duration;
@@ -97,12 +95,7 @@ final class ImportSession implements CutoverContext, AutoCloseable {
         new FeedSender(spool, buckets, states, configuration.feed().maxChangesPerSecond());
     this.retractor = new RowRetractor(buckets, configuration.copy().maxRowsPerSecond());
     this.copier =
-        new ChunkCopier(
-            source,
-            definition,
-            buckets,
-            progress.getCopiedChunkCount(),
-            configuration.copy().maxRowsPerSecond());
+        new ChunkCopier(source, definition, buckets, progress.getCopiedChunkCount(), configuration);
     this.gate = new MarkerGate(spool, sender, buckets);
     this.verifier = new CutoverVerifier(configuration, definition, source, buckets, sender, gate);
     this.coordinator =
@@ -123,6 +116,10 @@ final class ImportSession implements CutoverContext, AutoCloseable {
     source.resumeImport(definition, initialProgress, initialStates);
     startPeriodicTask(this::checkSource, SOURCE_CHECK_INTERVAL);
     verifier.loadState(initialStates);
+    // Until then, the feed would also skip the markers that follow the withdrawal.
+    if (initialProgress.getMarkerWithdrawn()) {
+      voidMarkers();
+    }
     startTask(() -> source.readFeed(definition, initialProgress.getCheckpoint(), gate));
     startPeriodicTask(source::emitHeartbeat, HEARTBEAT_INTERVAL);
     startPeriodicTask(this::storeProgress, REPORT_INTERVAL);
@@ -148,7 +145,8 @@ final class ImportSession implements CutoverContext, AutoCloseable {
   public void refuseCutover(Failure mappingFailure) {
     ownership.updateProgress(
         progress -> {
-          raiseMinMarkerOffset(progress);
+          VoidMarkers.withdrawMarkers(progress, source);
+          VoidMarkers.raiseMinMarkerOffset(progress, source);
           progress
               .setPhase(ImportPhase.IMPORT_PHASE_IMPORTING)
               .clearCutoverBucketCount()
@@ -166,16 +164,7 @@ final class ImportSession implements CutoverContext, AutoCloseable {
 
   @Override
   public void voidMarkers() {
-    ownership.updateProgress(this::raiseMinMarkerOffset);
-  }
-
-  private void raiseMinMarkerOffset(ImportProgress.Builder progress) {
-    if (source.getFence() instanceof Fence.Manual) {
-      progress
-          .setMinMarkerOffset(
-              LogOffsets.getPassStart(progress.getCheckpoint()) + source.emitHeartbeat())
-          .clearMarkerWithdrawn();
-    }
+    ownership.updateProgress(progress -> VoidMarkers.raiseMinMarkerOffset(progress, source));
   }
 
   private void startWriters() throws InterruptedException {

@@ -96,8 +96,8 @@ final class LogRecovery {
               ownership.requireOwner(progress.build());
               progress.setCheckpoint(startOffset).clearCheckpointChecksum();
               // The offsets of the void markers have shifted.
-              if (progress.getMinMarkerOffset() > 0) {
-                progress.setMarkerWithdrawn(true);
+              if (VoidMarkers.hasVoidMarkers(progress)) {
+                VoidMarkers.withdrawMarkers(progress, source);
               }
             });
       }

@@ -133,6 +133,7 @@ final class ChangeLogIdentityTest extends ChangeLogTestBase {
     administrator.abandonImport();
     editConfiguration("name: " + name, "name: 'freight.public.\"claims\"'");
     resynchronizeImport();
+    appendText(MARKER);
     completeImport();
     assertThat(readNotes()).isEqualTo("a-a");
   }

@@ -1,6 +1,7 @@
 package io.pinlog.importer;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
 import io.pinlog.api.FeatureLevels;
 import io.pinlog.api.PinlogException;
@@ -8,6 +9,7 @@ import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.api.v1.FeedRecord;
 import io.pinlog.importer.source.RowSet;
 import java.nio.file.Files;
+import java.nio.file.StandardCopyOption;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -62,6 +64,42 @@ final class FenceMarkerTest extends ChangeLogTestBase {
     assertNewMarkerIsNeeded();
   }
 
+  @Test
+  void markerThatIsAppendedAfterAnAbortNeedsNoRunningImporter() throws Exception {
+    abortCutoverAtMarker();
+    appendText(UPDATE + MARKER);
+    administrator.requestCutover(256);
+    startImporter();
+    await().forever().until(() -> !readProgress().getMarkerWithdrawn());
+    assertThat(readProgress().getMinMarkerOffset()).isEqualTo((INSERT + MARKER).length());
+    administrator.cutOverImport(_ -> {}).requireNoQuarantine();
+    assertThat(readField("1", "/after/note")).containsExactly("a", "b");
+  }
+
+  @Test
+  void abortThatSawAnotherCopyOfTheLogVoidsEveryMarker() throws Exception {
+    abortCutoverAtMarker();
+    Files.move(
+        Files.writeString(directory.resolve("copy"), INSERT + MARKER + MARKER),
+        logFile,
+        StandardCopyOption.REPLACE_EXISTING);
+    administrator.requestCutover(256);
+    startImporter();
+    assertNewMarkerIsNeeded();
+  }
+
+  @Test
+  void voidMarkerStaysVoidAfterAResynchronization() throws Exception {
+    abortCutoverAtMarker();
+    resynchronizeImport();
+    administrator.requestCutover(256);
+    startImporter();
+    assertMarkersAreSkipped();
+    appendText(UPDATE + MARKER);
+    administrator.cutOverImport(_ -> {}).requireNoQuarantine();
+    assertThat(readField("1", "/after/note")).containsExactly("a", "b");
+  }
+
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void rowWithOnlyNullsLeavesTheChecksumsEnabled(boolean lacksChange) throws Exception {
@@ -95,8 +133,35 @@ final class FenceMarkerTest extends ChangeLogTestBase {
     assertThat(readProgress().getMarkerVerified()).isTrue();
   }
 
+  @Test
+  void firstRowOfAnEntityAfterTheCutoverParksItsStream() throws Exception {
+    cluster.setFeatureLevel(FeatureLevels.THIRD_LEVEL);
+    appendText(INSERT + MARKER);
+    cluster.commandInterceptor =
+        command -> {
+          if (command.hasComplete()) {
+            throw new PinlogException(ErrorCode.CONFLICT, "The test delays the completion");
+          }
+        };
+    startImporter();
+    administrator.requestCutover(256);
+    administrator.awaitStatus(status -> status.liveBucketCount() == 256);
+    appendText(formatEvent("c", 2, null, "x").replace("\"id\":1", "\"id\":2"));
+    administrator.awaitStatus(status -> status.quarantinedChangeCount() == 1);
+    assertFails(ErrorCode.STREAM_PARKED, "quarantined", () -> appendEvent("2"));
+    assertThat(readEvents("2")).containsExactly(parseJson("{\"tables\":{}}"));
+    assertThat(verifyImport().mismatches()).anyMatch(text -> text.contains("bypassed the fence"));
+  }
+
   /** The feed must pass the log's markers, and apply a change that follows them. */
   private void assertNewMarkerIsNeeded() throws Exception {
+    assertMarkersAreSkipped();
+    appendText(UPDATE + MARKER);
+    administrator.cutOverImport(_ -> {}).requireNoQuarantine();
+    assertThat(readField("1", "/after/note")).containsExactly("a", "b");
+  }
+
+  private void assertMarkersAreSkipped() throws Exception {
     long logSize = Files.size(logFile);
     administrator.awaitStatus(
         status ->
@@ -104,9 +169,14 @@ final class FenceMarkerTest extends ChangeLogTestBase {
                 || (Long.parseLong(status.watermark()) == logSize
                     && String.valueOf(status.waitingFor()).contains("fence marker")));
     assertThat(administrator.getStatus().liveBucketCount()).isZero();
-    appendText(UPDATE + MARKER);
-    administrator.cutOverImport(_ -> {}).requireNoQuarantine();
-    assertThat(readField("1", "/after/note")).containsExactly("a", "b");
+  }
+
+  private void abortCutoverAtMarker() throws Exception {
+    appendText(INSERT + MARKER);
+    Importer.acquireImport(cluster, readConfiguration());
+    administrator = new ImportAdministrator(cluster, "test");
+    administrator.requestCutover(256);
+    administrator.abortCutover();
   }
 
   private static long computeChecksum(String text) {

@@ -2,9 +2,13 @@ package io.pinlog.importer;
 
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.pinlog.api.FeatureLevels;
+import io.pinlog.api.Imports;
+import io.pinlog.api.PinlogException;
 import io.pinlog.api.Slots;
 import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.importer.source.StreamKeys;
@@ -13,6 +17,7 @@ import io.pinlog.importer.verify.VerificationReport;
 import io.pinlog.local.postgres.LocalPostgres;
 import java.sql.Connection;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -20,6 +25,36 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Values, keys and table layouts survive both the copy and the feed. */
 final class PostgresDataTest extends PostgresTestBase {
+  @Test
+  void largeEntityIsPublishedInSeveralCommandsThatAnotherImporterResumes() throws Exception {
+    cluster.setFeatureLevel(FeatureLevels.THIRD_LEVEL);
+    executeSql(
+        "INSERT INTO items SELECT -id, 0, repeat('x', 2200000) FROM generate_series(1, 10) id");
+    int bucket = Imports.computeBucket(256, Slots.computeSlot(PREFIX + 0));
+    AtomicInteger commandCount = new AtomicInteger();
+    cluster.commandInterceptor =
+        command -> {
+          if (command.hasLoadSlice()
+              && command.getBucket() == bucket
+              && commandCount.incrementAndGet() > 10) {
+            throw new PinlogException(ErrorCode.INTERNAL, "Injected failure after the last part");
+          }
+        };
+    editConfiguration("chunkRows: 50", "chunkRows: 50000");
+    RunningImporter importer = startImporter();
+    await()
+        .forever()
+        .until(() -> importer.outcome().isDone() || administrator.getStatus().copyPercent() == 100);
+    assertThat(importer.outcome()).isCompletedExceptionally();
+    assertThat(readTypes("0")).isNotEmpty();
+
+    executeSql("DELETE FROM items WHERE id = -10");
+    cluster.commandInterceptor = _ -> {};
+    startStreaming();
+    assertVerified();
+    assertThat(readTypes("0")).hasSize(11).endsWith(Imports.BASELINE_TYPE, Imports.CHANGE_TYPE);
+  }
+
   @Test
   void copyAndFeedEncodeValuesAlikeAndWithoutLoss() throws Exception {
     executeSql(

@@ -43,7 +43,7 @@ final class PostgresDurabilityTest extends PostgresTestBase {
       snapshot =
           source
               .openChunkReader(registry.getDefinition("test"))
-              .readChunk(0, 0)
+              .readChunk(0, 0, (_, _) -> {})
               .orElseThrow()
               .snapshot();
     }

@@ -1,11 +1,13 @@
 package io.pinlog.importer;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.pinlog.api.v1.ErrorCode;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -147,6 +149,45 @@ final class PostgresSetupTest extends PostgresTestBase {
             .formatted(constraint));
     writeConfiguration("[{name: scans, streamKey: code}]", "");
     assertRefused("expected a deterministic collation");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"DELETE", "UPDATE"})
+  void foreignKeyThatResetsTheStreamKeyNeedsADefault(String operation) throws Exception {
+    executeSql(
+        "ALTER TABLE items ADD FOREIGN KEY (claim_id) REFERENCES claims ON %s SET DEFAULT"
+            .formatted(operation));
+    assertFails(ErrorCode.INVALID_ARGUMENT, "SET DEFAULT", this::startImporter);
+    executeSql("ALTER TABLE items ALTER claim_id SET DEFAULT 1");
+    assertThat(checkImport().errors()).isEmpty();
+  }
+
+  @Test
+  void nullKeyThatCommitsDuringTheInstallationIsRefused() throws Exception {
+    Connection writer = openSession("BEGIN; INSERT INTO items VALUES (0, NULL, 'late')");
+    FutureTask<RunningImporter> start = new FutureTask<>(this::startImporter);
+    Thread.ofPlatform().start(start);
+    awaitCondition("EXISTS (SELECT FROM pg_locks WHERE NOT granted)");
+    executeSql(writer, "COMMIT");
+    assertThatThrownBy(start::get).hasMessageContaining("found NULL");
+
+    executeSql("UPDATE items SET claim_id = 1 WHERE id = 0");
+    startStreaming();
+    assertVerified();
+    assertThat(readEvents("1").getFirst().at("/tables/items")).hasSize(2);
+  }
+
+  @Test
+  void slotOfAnotherDatabaseIsRefusedBeforeTheInstallation() throws Exception {
+    try (Connection other = server.openConnection()) {
+      executeSql(other, "SELECT pg_create_logical_replication_slot('pinlog_test', 'pgoutput')");
+      try {
+        assertRefused("Replication slot pinlog_test belongs to another database");
+      } finally {
+        executeSql(other, "SELECT pg_drop_replication_slot('pinlog_test')");
+      }
+    }
+    assertThat(queryLong("SELECT count(to_regnamespace('pinlog_test'))")).isZero();
   }
 
   private void assertRefused(String messagePart) throws SQLException {

@@ -19,6 +19,7 @@ import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.api.v1.FeedRecord;
 import io.pinlog.api.v1.FenceAttempt;
 import io.pinlog.api.v1.ImportNamespace;
+import io.pinlog.api.v1.Parking;
 import io.pinlog.api.v1.Payload;
 import io.pinlog.api.v1.RecordKind;
 import io.pinlog.api.v1.RetractRequest;
@@ -53,6 +54,8 @@ import java.util.stream.IntStream;
  * A command for another attempt changes nothing, so delayed and repeated commands are harmless.
  */
 final class Bucket {
+  private static final ByteString EMPTY_BASELINE = ByteString.copyFromUtf8("{\"tables\":{}}");
+
   private final ImportContext context;
   private final ImportNamespace namespace;
   private final SlotRange slots;
@@ -282,6 +285,26 @@ final class Bucket {
   }
 
   void appendRecord(StreamKey stream, String type, ByteString data, long timeMs, String requestId) {
+    context.appendImportedRecord(
+        stream, state.getWriterEpoch(), createRecord(stream, type, data, timeMs, requestId));
+  }
+
+  /** Only a stream with records can be parked, so a new one gets a baseline without rows. */
+  void parkStream(StreamKey stream, Parking parking) {
+    context.parkStream(
+        stream,
+        parking,
+        state.getWriterEpoch(),
+        createRecord(
+            stream,
+            Imports.BASELINE_TYPE,
+            EMPTY_BASELINE,
+            parking.getTimeMs(),
+            /* requestId= */ ""));
+  }
+
+  private StreamRecord createRecord(
+      StreamKey stream, String type, ByteString data, long timeMs, String requestId) {
     StoredStream head = context.getTransaction().getStream(stream);
     StreamRecord.Builder record =
         StreamRecord.newBuilder()
@@ -297,7 +320,7 @@ final class Bucket {
       record.setPin(namespace.getPin());
     }
     record.setDigest(Digests.computeDigest(head.getHead().getDigest(), record));
-    context.appendImportedRecord(stream, state.getWriterEpoch(), record.build());
+    return record.build();
   }
 
   void appendChange(FeedRecord change) {

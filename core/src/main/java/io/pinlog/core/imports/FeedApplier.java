@@ -139,14 +139,12 @@ final class FeedApplier {
         "Import %s: the legacy change at source position %s bypassed the fence and is quarantined"
             .formatted(state.getImportName(), Imports.formatPosition(change.getPosition()));
     // No deployment generation is higher, so only an operator unparks the stream.
-    bucket
-        .getContext()
-        .parkStream(
-            bucket.resolveStream(change),
-            Parking.newBuilder()
-                .setReason(reason)
-                .setGeneration(Long.MAX_VALUE)
-                .setTimeMs(change.getTimeMs())
-                .build());
+    bucket.parkStream(
+        bucket.resolveStream(change),
+        Parking.newBuilder()
+            .setReason(reason)
+            .setGeneration(Long.MAX_VALUE)
+            .setTimeMs(change.getTimeMs())
+            .build());
   }
 }

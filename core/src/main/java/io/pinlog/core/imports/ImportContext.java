@@ -43,6 +43,9 @@ public interface ImportContext {
   /** Sets the configuration index to the log index, as fencing and activation also do. */
   void raiseConfigurationIndex();
 
-  /** Parks the stream, unless it has no records. */
-  void parkStream(StreamKey stream, Parking parking);
+  /**
+   * Parks the stream. One without records first gets {@code firstRecord} under the importer's
+   * {@code epoch}, or stays unparked below feature level 3.
+   */
+  void parkStream(StreamKey stream, Parking parking, long epoch, StreamRecord firstRecord);
 }

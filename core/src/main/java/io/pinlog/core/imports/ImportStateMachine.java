@@ -42,7 +42,9 @@ public final class ImportStateMachine implements ImportHandler {
       }
       case LOAD_SLICE -> {
         bucket.requireImporterAfterRetraction(command.getImporterEpoch());
-        new Slice(bucket, command.getLoadSlice().getChunk()).loadPart(command.getLoadSlice());
+        new Slice(bucket, command.getLoadSlice().getChunk())
+            .loadPart(command.getLoadSlice())
+            .ifPresent(response::setSlice);
       }
       case ARM -> {
         bucket.requireImporterAfterRetraction(command.getImporterEpoch());

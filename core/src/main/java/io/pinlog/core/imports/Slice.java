@@ -4,7 +4,9 @@ import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
 import com.google.protobuf.ByteString;
+import io.pinlog.api.FeatureLevels;
 import io.pinlog.api.Imports;
+import io.pinlog.api.PinlogException;
 import io.pinlog.api.v1.Baseline;
 import io.pinlog.api.v1.BucketState;
 import io.pinlog.api.v1.ErrorCode;
@@ -13,8 +15,10 @@ import io.pinlog.api.v1.LoadSliceRequest;
 import io.pinlog.api.v1.SlicePhase;
 import io.pinlog.api.v1.SliceState;
 import io.pinlog.api.v1.TransactionSnapshot;
+import io.pinlog.core.StoredFeatureLevel;
 import io.pinlog.core.history.HistoryTransaction;
 import io.pinlog.core.history.KeyBuilder;
+import java.util.Optional;
 
 /**
  * Joins the copy and the feed for one chunk of one bucket, so that every change is either inside a
@@ -31,6 +35,9 @@ final class Slice {
   private static final long MAX_STAGED_CHANGE_BYTES = 64 << 20;
 
   private static final int MAX_PART_COUNT = 256;
+
+  /** Bounds the writes of one command, which every replica holds in memory. */
+  private static final int MAX_PUBLISHED_PART_COUNT = 4;
 
   private final Bucket bucket;
   private final HistoryTransaction transaction;
@@ -74,10 +81,17 @@ final class Slice {
     }
   }
 
-  /** A loaded slice keeps its own snapshot and ignores later reads of the chunk. */
-  void loadPart(LoadSliceRequest part) {
+  /**
+   * Returns the state if the slice is partly published. Once it has published a part, a slice keeps
+   * its own snapshot and ignores the rows of later reads of the chunk.
+   */
+  Optional<SliceState> loadPart(LoadSliceRequest part) {
     if (isLoaded()) {
-      return;
+      return Optional.empty();
+    }
+    if (state.getPublishedPartCount() > 0) {
+      return publishStagedParts(
+          state.toBuilder(), part.getIncremental() ? MAX_PUBLISHED_PART_COUNT : MAX_PART_COUNT);
     }
     if (state.getPhase() != SlicePhase.SLICE_OPEN
         || part.getSnapshot().getXmin() <= state.getFloor()) {
@@ -92,15 +106,69 @@ final class Slice {
           "chunk %d: expected a part_index below %d, found %d"
               .formatted(chunk, MAX_PART_COUNT, part.getPartIndex()));
     }
-    if (part.getLastPart()) {
+    if (!part.getLastPart()) {
+      saveState(stagePart(part));
+    } else if (part.getPartIndex() < MAX_PUBLISHED_PART_COUNT
+        || !part.getIncremental()
+        || !tracksReadIds()) {
       publishBaselines(part);
     } else {
-      transaction.putValue(
-          ImportTables.STAGED_PARTS, createStagedKey(part.getPartIndex()), part.toByteString());
-      saveState(
-          state.toBuilder()
-              .setStagedPartCount(Math.max(state.getStagedPartCount(), part.getPartIndex() + 1)));
+      return startPublication(part);
     }
+    return Optional.empty();
+  }
+
+  private boolean tracksReadIds() {
+    return StoredFeatureLevel.readLevel(transaction) >= FeatureLevels.THIRD_LEVEL;
+  }
+
+  private SliceState.Builder stagePart(LoadSliceRequest part) {
+    transaction.putValue(
+        ImportTables.STAGED_PARTS, createStagedKey(part.getPartIndex()), part.toByteString());
+    SliceState.Builder newState =
+        state.toBuilder()
+            .setStagedPartCount(Math.max(state.getStagedPartCount(), part.getPartIndex() + 1));
+    if (tracksReadIds()) {
+      while (newState.getStagedReadIdsCount() < newState.getStagedPartCount()) {
+        newState.addStagedReadIds(0);
+      }
+      newState.setStagedReadIds(part.getPartIndex(), part.getReadId());
+    }
+    return newState;
+  }
+
+  private Optional<SliceState> startPublication(LoadSliceRequest lastPart) {
+    SliceState.Builder newState = stagePart(lastPart).setSnapshot(lastPart.getSnapshot());
+    for (int index = 0; index < lastPart.getPartIndex(); index++) {
+      if (newState.getStagedReadIds(index) != lastPart.getReadId()) {
+        throw createMissingPartError(index, lastPart);
+      }
+    }
+    return publishStagedParts(newState, MAX_PUBLISHED_PART_COUNT);
+  }
+
+  private Optional<SliceState> publishStagedParts(SliceState.Builder newState, int maxPartCount) {
+    for (int partCount = 0; partCount < maxPartCount; partCount++) {
+      int index = newState.getPublishedPartCount();
+      LoadSliceRequest part =
+          requireNonNull(
+              transaction.getMessage(
+                  ImportTables.STAGED_PARTS, createStagedKey(index), LoadSliceRequest.parser()));
+      appendBaselines(part);
+      if (part.getLastPart()) {
+        finishPublication(newState.getSnapshot(), newState.getStagedPartCount());
+        return Optional.empty();
+      }
+      newState.setPublishedPartCount(index + 1);
+    }
+    saveState(newState);
+    return Optional.of(newState.build());
+  }
+
+  private PinlogException createMissingPartError(int index, LoadSliceRequest lastPart) {
+    return bucket.createError(
+        ErrorCode.CONFLICT,
+        "chunk %d: part %d of read %d is not staged".formatted(chunk, index, lastPart.getReadId()));
   }
 
   /** The slices of an import that has ended are deleted, so the bucket's count decides first. */
@@ -132,18 +200,18 @@ final class Slice {
           transaction.getMessage(
               ImportTables.STAGED_PARTS, createStagedKey(index), LoadSliceRequest.parser());
       if (part == null || part.getReadId() != lastPart.getReadId()) {
-        throw bucket.createError(
-            ErrorCode.CONFLICT,
-            "chunk %d: part %d of read %d is not staged"
-                .formatted(chunk, index, lastPart.getReadId()));
+        throw createMissingPartError(index, lastPart);
       }
       appendBaselines(part);
     }
     appendBaselines(lastPart);
-    for (int index = 0; index < state.getStagedPartCount(); index++) {
+    finishPublication(lastPart.getSnapshot(), state.getStagedPartCount());
+  }
+
+  private void finishPublication(TransactionSnapshot snapshot, int stagedPartCount) {
+    for (int index = 0; index < stagedPartCount; index++) {
       transaction.deleteValue(ImportTables.STAGED_PARTS, createStagedKey(index));
     }
-    TransactionSnapshot snapshot = lastPart.getSnapshot();
     for (int index = 0; index < state.getStagedChangeCount(); index++) {
       ByteString stagedKey = createStagedKey(index);
       appendUnlessContained(

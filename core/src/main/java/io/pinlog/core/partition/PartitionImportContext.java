@@ -2,6 +2,7 @@ package io.pinlog.core.partition;
 
 import static io.pinlog.core.partition.Refusals.createRefusal;
 
+import io.pinlog.api.FeatureLevels;
 import io.pinlog.api.RequestValidator;
 import io.pinlog.api.Slots;
 import io.pinlog.api.StreamIds;
@@ -120,8 +121,12 @@ record PartitionImportContext(CommandContext context) implements ImportContext {
   }
 
   @Override
-  public void parkStream(StreamKey stream, Parking parking) {
+  public void parkStream(StreamKey stream, Parking parking, long epoch, StreamRecord firstRecord) {
     StreamWriter writer = new StreamWriter(context, stream);
+    if (writer.getHead().getNextPosition() == 0
+        && context.featureLevel >= FeatureLevels.THIRD_LEVEL) {
+      writer.appendRecord(EncodedRecord.fromMessage(firstRecord), epoch);
+    }
     if (writer.getHead().getNextPosition() > 0) {
       writer.setParking(parking);
       writer.saveStream();

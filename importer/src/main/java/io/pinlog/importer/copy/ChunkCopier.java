@@ -1,7 +1,5 @@
 package io.pinlog.importer.copy;
 
-import static java.util.Objects.requireNonNull;
-
 import io.pinlog.api.Backoff;
 import io.pinlog.api.Imports;
 import io.pinlog.api.PinlogException;
@@ -15,6 +13,7 @@ import io.pinlog.api.v1.LoadSliceRequest;
 import io.pinlog.api.v1.OpenSliceRequest;
 import io.pinlog.api.v1.SlicePhase;
 import io.pinlog.client.Futures;
+import io.pinlog.importer.config.ImportConfiguration;
 import io.pinlog.importer.environment.ImportEnvironment;
 import io.pinlog.importer.feed.RateLimiter;
 import io.pinlog.importer.source.ChangeSource;
@@ -22,23 +21,23 @@ import io.pinlog.importer.source.ChunkReader;
 import io.pinlog.importer.source.LegacyPayloads;
 import io.pinlog.importer.state.BucketClient;
 import io.pinlog.importer.state.BucketPlacement;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Deque;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.stream.Collectors;
 
 /** Copies the chunks that are not yet loaded. Several threads may call {@link #copyChunks}. */
 public final class ChunkCopier {
   private static final int MAX_PART_BYTES = 1 << 20;
+  private static final long MAX_BUFFER_BYTES = 256 << 20;
 
   /**
    * Each connection may have this many slices in flight, or two batches per node if that is more.
@@ -52,6 +51,8 @@ public final class ChunkCopier {
   private final ImportDefinition definition;
   private final BucketClient buckets;
   private final RateLimiter rateLimiter;
+  private final Path spillDirectory;
+  private final long maxBufferBytes;
   private final int chunkCount;
   private final int firstChunk;
   private final long startTimeNanos;
@@ -65,12 +66,17 @@ public final class ChunkCopier {
       ImportDefinition definition,
       BucketClient buckets,
       int firstChunk,
-      int maxRowsPerSecond) {
+      ImportConfiguration configuration) {
+    this.spillDirectory = configuration.feed().spoolDirectory();
+    this.maxBufferBytes =
+        Math.min(
+            MAX_BUFFER_BYTES,
+            Runtime.getRuntime().maxMemory() / 4 / configuration.copy().connectionCount());
     this.environment = buckets.getEnvironment();
     this.source = source;
     this.definition = definition;
     this.buckets = buckets;
-    this.rateLimiter = new RateLimiter(environment, maxRowsPerSecond);
+    this.rateLimiter = new RateLimiter(environment, configuration.copy().maxRowsPerSecond());
     this.chunkCount = definition.getNamespace().getChunkCount();
     this.firstChunk = firstChunk;
     this.startTimeNanos = environment.getNanoTime();
@@ -87,7 +93,9 @@ public final class ChunkCopier {
       ClaimedChunk chunk = new ClaimedChunk();
       buckets.readPlacement().listBatches().forEach(chunk::openSlices);
       while (chunk.index < chunkCount) {
-        chunk = copyChunk(reader, chunk);
+        try (ChunkBuffer buffer = new ChunkBuffer(spillDirectory, maxBufferBytes)) {
+          chunk = copyChunk(reader, chunk, buffer);
+        }
       }
     }
   }
@@ -123,7 +131,7 @@ public final class ChunkCopier {
   }
 
   /** Returns the thread's next chunk, whose slices open in the messages that load this one's. */
-  private ClaimedChunk copyChunk(ChunkReader reader, ClaimedChunk claimed)
+  private ClaimedChunk copyChunk(ChunkReader reader, ClaimedChunk claimed, ChunkBuffer buffer)
       throws InterruptedException {
     BitSet openBuckets = new BitSet();
     long floor = definition.getSource().getInitialFloor();
@@ -138,7 +146,10 @@ public final class ChunkCopier {
         openBuckets.isEmpty()
             ? null
             : new SliceLoader(
-                claimed.index, readAboveFloor(reader, claimed.index, floor), placement);
+                claimed.index,
+                readAboveFloor(reader, claimed.index, floor, buffer),
+                buffer,
+                placement);
     ClaimedChunk next = new ClaimedChunk();
     for (List<Integer> batch : placement.listBatches()) {
       if (loader != null) {
@@ -155,12 +166,18 @@ public final class ChunkCopier {
     return next;
   }
 
-  private ChunkReader.Chunk readAboveFloor(ChunkReader reader, int chunkIndex, long floor)
+  private ChunkReader.Chunk readAboveFloor(
+      ChunkReader reader, int chunkIndex, long floor, ChunkBuffer buffer)
       throws InterruptedException {
     for (long delayMs = SNAPSHOT_BACKOFF.initialMs();
         ;
         delayMs = SNAPSHOT_BACKOFF.computeNextDelayMs(delayMs)) {
-      Optional<ChunkReader.Chunk> chunk = reader.readChunk(chunkIndex, floor);
+      Optional<ChunkReader.Chunk> chunk =
+          reader.readChunk(
+              chunkIndex,
+              floor,
+              (key, row) ->
+                  buffer.addRow(Imports.computeBucket(definition.getNamespace(), key), key, row));
       if (delayMs == SNAPSHOT_BACKOFF.maxMs()) {
         blockingFloor = chunk.isPresent() ? 0 : floor;
       }
@@ -203,22 +220,20 @@ public final class ChunkCopier {
   private final class SliceLoader {
     final Deque<CompletableFuture<ImportResponse>> inFlightSlices = new ArrayDeque<>();
     private final ImportNamespace namespace = definition.getNamespace();
-    private final Map<String, List<ChunkReader.Row>> rowsByKey;
-    private final Map<Integer, List<String>> keysByBucket;
+    private final ChunkBuffer buffer;
     private final LoadSliceRequest emptyPart;
     private final int windowSliceCount;
 
-    SliceLoader(int chunkIndex, ChunkReader.Chunk chunk, BucketPlacement placement) {
-      this.rowsByKey = chunk.rowsByKey();
-      this.keysByBucket =
-          rowsByKey.keySet().stream()
-              .collect(Collectors.groupingBy(key -> Imports.computeBucket(namespace, key)));
+    SliceLoader(
+        int chunkIndex, ChunkReader.Chunk chunk, ChunkBuffer buffer, BucketPlacement placement) {
+      this.buffer = buffer;
       this.emptyPart =
           LoadSliceRequest.newBuilder()
               .setChunk(chunkIndex)
               .setSnapshot(chunk.snapshot())
               .setTimeMs(chunk.timeMs())
               .setReadId(environment.drawRandomId())
+              .setIncremental(true)
               .build();
       this.windowSliceCount =
           Math.max(
@@ -228,43 +243,60 @@ public final class ChunkCopier {
                   * BucketPlacement.computeScaleFactor(namespace.getBucketCount()));
     }
 
-    /** Encodes and waits first, so that nothing separates the commands of {@code batch}. */
+    /** Stages and waits first, so that nothing separates the last parts of {@code batch}. */
     void loadSlices(List<Integer> batch) throws InterruptedException {
-      List<List<Baseline>> slices = batch.stream().map(this::encodeSlice).toList();
+      List<LoadSliceRequest> lastParts = new ArrayList<>();
+      long rowCount = 0;
+      for (int bucket : batch) {
+        List<Baseline> baselines = encodeSlice(bucket);
+        rowCount += baselines.stream().mapToLong(Baseline::getRowCount).sum();
+        lastParts.add(stageParts(bucket, baselines));
+      }
       while (inFlightSlices.size() + batch.size() > windowSliceCount) {
         awaitPart(inFlightSlices.removeFirst());
       }
-      rateLimiter.acquireUnits(
-          slices.stream().flatMap(List::stream).mapToLong(Baseline::getRowCount).sum());
+      rateLimiter.acquireUnits(rowCount);
       for (int index = 0; index < batch.size(); index++) {
-        inFlightSlices.addLast(sendParts(batch.get(index), slices.get(index)));
+        inFlightSlices.addLast(sendPart(batch.get(index), lastParts.get(index)));
       }
     }
 
     private List<Baseline> encodeSlice(int bucket) {
       List<Baseline> baselines = new ArrayList<>();
-      for (String key : keysByBucket.getOrDefault(bucket, List.of())) {
-        baselines.addAll(
-            LegacyPayloads.encodeBaselines(
-                namespace.getStreamPrefix(), key, requireNonNull(rowsByKey.remove(key))));
-      }
+      buffer
+          .removeRows(bucket)
+          .forEach(
+              (key, rows) ->
+                  baselines.addAll(
+                      LegacyPayloads.encodeBaselines(namespace.getStreamPrefix(), key, rows)));
       return baselines;
     }
 
-    private CompletableFuture<ImportResponse> sendParts(int bucket, List<Baseline> baselines) {
+    /** Returns the last part, which is not sent. */
+    private LoadSliceRequest stageParts(int bucket, List<Baseline> baselines) {
       LoadSliceRequest.Builder part = emptyPart.toBuilder();
       long partBytes = 0;
       for (Baseline baseline : baselines) {
         if (partBytes >= MAX_PART_BYTES) {
-          awaitPart(buckets.sendCommand(bucket, ImportCommand.newBuilder().setLoadSlice(part)));
+          awaitPart(sendPart(bucket, part.build()));
           part.clearBaselines().setPartIndex(part.getPartIndex() + 1);
           partBytes = 0;
         }
         part.addBaselines(baseline);
         partBytes += baseline.getSerializedSize();
       }
-      return buckets.sendCommand(
-          bucket, ImportCommand.newBuilder().setLoadSlice(part.setLastPart(true)));
+      return part.setLastPart(true).build();
+    }
+
+    /** Also completes a publication that {@code part} starts, or that an earlier read started. */
+    private CompletableFuture<ImportResponse> sendPart(int bucket, LoadSliceRequest part) {
+      return buckets
+          .sendCommand(bucket, ImportCommand.newBuilder().setLoadSlice(part))
+          .thenCompose(
+              response ->
+                  response.hasSlice()
+                      ? sendPart(bucket, emptyPart)
+                      : CompletableFuture.completedFuture(response));
     }
   }
 }

@@ -14,10 +14,10 @@ import java.util.BitSet;
 import java.util.List;
 
 /** Stores byte arrays in the reusable pages of a temporary file. Not thread-safe. */
-final class PageFile implements AutoCloseable {
+public final class PageFile implements AutoCloseable {
   private static final int PAGE_BYTES = 8 << 10;
 
-  record Extent(List<Integer> pages, int length, int checksum) {}
+  public record Extent(List<Integer> pages, int length, int checksum) {}
 
   private final FileChannel channel;
   private final BitSet usedPages = new BitSet();
@@ -25,7 +25,7 @@ final class PageFile implements AutoCloseable {
   private long usedBytes;
 
   /** On Unix the file is unlinked at once, so a killed process leaves nothing behind. */
-  PageFile(Path directory) throws IOException {
+  public PageFile(Path directory) throws IOException {
     this.channel =
         FileChannel.open(
             Files.createTempFile(Files.createDirectories(directory), "pinlog-spool-", ""),
@@ -38,7 +38,7 @@ final class PageFile implements AutoCloseable {
     return usedBytes;
   }
 
-  Extent writeBytes(byte[] bytes) throws IOException {
+  public Extent writeBytes(byte[] bytes) throws IOException {
     List<Integer> pages = new ArrayList<>();
     for (int start = 0; start < bytes.length; start += PAGE_BYTES) {
       int page = usedPages.nextClearBit(lowestFreePage);
@@ -55,7 +55,7 @@ final class PageFile implements AutoCloseable {
         pages, bytes.length, Hashes.computeCrc32c(UnsafeByteOperations.unsafeWrap(bytes)));
   }
 
-  byte[] readBytes(Extent extent) throws IOException {
+  public byte[] readBytes(Extent extent) throws IOException {
     byte[] bytes = new byte[extent.length()];
     for (int index = 0; index < extent.pages().size(); index++) {
       ByteBuffer buffer = slicePage(bytes, index * PAGE_BYTES);

@@ -1,7 +1,9 @@
 package io.pinlog.importer.source;
 
 import io.pinlog.api.v1.BucketState;
+import io.pinlog.api.v1.ChangeLogEnd;
 import java.util.List;
+import java.util.Optional;
 
 /** Stops legacy writes. A marker in the feed then follows the last write of each fenced bucket. */
 public sealed interface Fence {
@@ -24,5 +26,11 @@ public sealed interface Fence {
 
     /** Returns whether the feed has reached an incomplete line at the end of the log. */
     boolean hasPartialLine();
+
+    /** Returns empty if this process cannot read the log. */
+    Optional<ChangeLogEnd> findLogEnd();
+
+    /** Returns whether {@code end} was found in this file, and no edit has shifted it since. */
+    boolean containsLogEnd(ChangeLogEnd end);
   }
 }

@@ -32,6 +32,8 @@ import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.function.BiConsumer;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -134,38 +136,37 @@ public final class ChecksumComparison {
         IntStream.range(0, chunkCount).boxed().toList(),
         connectionCount,
         index -> {
-          ChunkReader.Chunk chunk = readChunk(firstChunk + index, idleReaders);
-          snapshots[index] = chunk.snapshot();
-          chunk
-              .rowsByKey()
-              .forEach(
-                  (key, rows) -> {
+          LongAdder rowCount = new LongAdder();
+          ChunkReader.Chunk chunk =
+              readChunk(
+                  firstChunk + index,
+                  idleReaders,
+                  (key, row) -> {
                     int bucket = Imports.computeBucket(namespace, key);
-                    rowCounts.addAndGet(bucket, rows.size());
-                    hashSums.addAndGet(bucket, sumHashes(key, rows));
+                    rowCount.increment();
+                    rowCounts.incrementAndGet(bucket);
+                    hashSums.addAndGet(bucket, hashRow(key, row));
                   });
-          rateLimiter.acquireUnits(chunk.rowsByKey().values().stream().mapToLong(List::size).sum());
+          snapshots[index] = chunk.snapshot();
+          rateLimiter.acquireUnits(rowCount.sum());
         });
     store.addScannedPage(
         List.of(snapshots), bucket -> createChecksum(rowCounts.get(bucket), hashSums.get(bucket)));
   }
 
-  private static ChunkReader.Chunk readChunk(int chunk, Queue<ChunkReader> idleReaders) {
+  private static ChunkReader.Chunk readChunk(
+      int chunk, Queue<ChunkReader> idleReaders, BiConsumer<String, ChunkReader.Row> rowConsumer) {
     ChunkReader reader = idleReaders.remove();
     try {
-      return reader.readChunk(chunk, /* floor= */ 0).orElseThrow();
+      return reader.readChunk(chunk, /* floor= */ 0, rowConsumer).orElseThrow();
     } finally {
       idleReaders.add(reader);
     }
   }
 
-  private static long sumHashes(String key, List<ChunkReader.Row> rows) {
-    long sum = 0;
-    for (ChunkReader.Row row : rows) {
-      byte[] image = row.image().toByteArray();
-      sum += RowHashes.computeHash(key, row.table(), image, 0, image.length);
-    }
-    return sum;
+  private static long hashRow(String key, ChunkReader.Row row) {
+    byte[] image = row.image().toByteArray();
+    return RowHashes.computeHash(key, row.table(), image, 0, image.length);
   }
 
   private static RowChecksum createChecksum(long rowCount, long hashSum) {

@@ -1,6 +1,7 @@
 package io.pinlog.importer.verify;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.pinlog.api.Imports;
 import io.pinlog.api.PinlogException;
 import io.pinlog.api.v1.ImportDefinition;
 import io.pinlog.api.v1.StreamRecord;
@@ -48,6 +49,9 @@ final class LogComparison implements SourceComparison {
     return new StreamComparison() {
       @Override
       public void addRecord(StreamRecord record, JsonNode event) {
+        if (!record.getPayload().getType().equals(Imports.CHANGE_TYPE)) {
+          return; // The empty baseline of a stream whose first change is quarantined.
+        }
         String position = event.path("position").asText();
         // Records from an earlier pass have the offsets of the file before it was restored.
         if (found.size() < expected.size()

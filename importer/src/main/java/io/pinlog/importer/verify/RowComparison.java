@@ -29,18 +29,17 @@ final class RowComparison implements SourceComparison {
   @Override
   public long collectFingerprints(FingerprintFiles files) {
     for (int index = 0; index < chunkCount; index++) {
-      ChunkReader.Chunk chunk = reader.readChunk(index, /* floor= */ 0).orElseThrow();
+      ChunkReader.Chunk chunk =
+          reader
+              .readChunk(
+                  index,
+                  /* floor= */ 0,
+                  (key, row) ->
+                      files.addFingerprint(
+                          key,
+                          RowSet.computeFingerprint(row.table(), RowSet.parseJson(row.image()))))
+              .orElseThrow();
       snapshots.add(chunk.snapshot());
-      chunk
-          .rowsByKey()
-          .forEach(
-              (key, rows) ->
-                  rows.forEach(
-                      row ->
-                          files.addFingerprint(
-                              key,
-                              RowSet.computeFingerprint(
-                                  row.table(), RowSet.parseJson(row.image())))));
     }
     return source.emitHeartbeat();
   }

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.pinlog.api.Imports;
 import io.pinlog.api.PinlogException;
 import io.pinlog.api.v1.BucketState;
+import io.pinlog.api.v1.ChangeLogEnd;
 import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.api.v1.FeedRecord;
 import io.pinlog.api.v1.ImportDefinition;
@@ -28,6 +29,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -194,6 +196,26 @@ public final class ChangeLogSource implements ChangeSource, Fence.Manual {
   @Override
   public boolean hasPartialLine() {
     return atPartialLine.get();
+  }
+
+  @Override
+  public Optional<ChangeLogEnd> findLogEnd() {
+    try {
+      long size = file.getSize();
+      return Optional.of(
+          ChangeLogEnd.newBuilder()
+              .setFileOffset(size)
+              .setFingerprint(file.computeFingerprint(size))
+              .build());
+    } catch (PinlogException e) {
+      return Optional.empty();
+    }
+  }
+
+  @Override
+  public boolean containsLogEnd(ChangeLogEnd end) {
+    return end.getFileOffset() <= file.getSize()
+        && end.getFingerprint() == file.computeFingerprint(end.getFileOffset());
   }
 
   @Override

@@ -11,12 +11,10 @@ import io.pinlog.importer.source.ChunkReader;
 import io.pinlog.importer.source.RowChange;
 import java.sql.ResultSet;
 import java.sql.SQLException;
-import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
+import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 import org.postgresql.PGConnection;
 import org.postgresql.copy.CopyOut;
@@ -49,7 +47,8 @@ final class PostgresChunkReader implements ChunkReader {
   }
 
   @Override
-  public Optional<Chunk> readUnflushedChunk(int chunk, long floor) {
+  public Optional<Chunk> readUnflushedChunk(
+      int chunk, long floor, BiConsumer<String, Row> rowConsumer) {
     // The lock precedes the snapshot, because a table rewrite in between would hide every row.
     session.executeScript(
         description.getTablesList().stream()
@@ -71,7 +70,7 @@ final class PostgresChunkReader implements ChunkReader {
     if (aboveFloor) {
       Catalog.requireUnchangedTables(session, description);
       for (SourceTable table : description.getTablesList()) {
-        copyRows(table, chunk, result.rowsByKey());
+        copyRows(table, chunk, rowConsumer);
       }
     }
     session.executeScript("COMMIT");
@@ -101,10 +100,10 @@ final class PostgresChunkReader implements ChunkReader {
             .setXmax(row.getLong(2))
             .addAllInProgress(List.of((Long[]) row.getArray(3).getArray()))
             .build();
-    return new Chunk(snapshot, row.getLong(4), new LinkedHashMap<>());
+    return new Chunk(snapshot, row.getLong(4));
   }
 
-  private void copyRows(SourceTable table, int chunk, Map<String, List<Row>> rowsByKey) {
+  private void copyRows(SourceTable table, int chunk, BiConsumer<String, Row> rowConsumer) {
     String columns =
         table.getColumnsList().stream()
             .map(column -> Database.quoteIdentifier(column.getName()))
@@ -119,9 +118,7 @@ final class PostgresChunkReader implements ChunkReader {
       for (byte[] line = copy.readFromCopy(); line != null; line = copy.readFromCopy()) {
         parseLine(line, values);
         RowChange.Image image = encoder.encodeRow(values);
-        rowsByKey
-            .computeIfAbsent(image.key(), _ -> new ArrayList<>())
-            .add(new Row(table.getName(), image.json()));
+        rowConsumer.accept(image.key(), new Row(table.getName(), image.json()));
       }
     } catch (SQLException e) {
       throw database.translateError(e);

@@ -79,6 +79,8 @@ public final class PostgresSource implements ChangeSource {
     report.warnings().forEach(LOG::warn);
     if (!isInstalled(setup)) {
       executeLockingScript(report.sql());
+      // The installation has waited for transactions that neither the check nor the triggers saw.
+      inspectSource().createReport(() -> "").requireNoErrors();
     }
     String publicationVersion = Catalog.readPublicationVersion(session, objectName);
     long startLsn = slot.createIfAbsent();

@@ -42,6 +42,12 @@ final class Preconditions {
         || 'them, and set source.allowAllTablesPublication', pubname, ?::text)
       FROM pg_publication WHERE puballtables
       """;
+  private static final String FOREIGN_SLOT_ERRORS_SQL =
+      """
+      SELECT format('Replication slot %s belongs to another database of the server; choose another import name', slot_name)
+      FROM pg_replication_slots WHERE slot_name = ? AND database IS DISTINCT FROM current_database()
+      """;
+
   private static final String PREPARED_TRANSACTIONS_SQL =
       """
       SELECT format('Prepared transaction %L, open since %s, blocks the import until it ends',
@@ -64,13 +70,20 @@ final class Preconditions {
       """
           + Catalog.TABLE_TREE_SQL;
 
-  /** From version 15, confdelsetcols can limit ON DELETE SET NULL to some of the key's columns. */
-  private static final String SET_NULL_CONDITION =
+  /** From version 15, confdelsetcols can limit ON DELETE SET to some of the key's columns. */
+  private static final String SET_ACTION_CONDITION =
       """
       NOT attnotnull AND EXISTS (SELECT FROM pg_constraint c
-        WHERE conrelid = attrelid AND attnum = ANY (conkey) AND (confupdtype = 'n' OR confdeltype = 'n'
+        WHERE conrelid = attrelid AND attnum = ANY (conkey) AND (confupdtype = '%1$s' OR confdeltype = '%1$s'
           AND coalesce((to_jsonb(c) ->> 'confdelsetcols')::jsonb @> to_jsonb(attnum), true)))
       """;
+
+  private static final String SET_NULL_CONDITION =
+      """
+      (%s OR %s AND attidentity = '' AND NOT EXISTS (SELECT FROM pg_attrdef
+        WHERE adrelid = attrelid AND adnum = attnum AND pg_get_expr(adbin, adrelid) !~ '^NULL::'))
+      """
+          .formatted(SET_ACTION_CONDITION.formatted("n"), SET_ACTION_CONDITION.formatted("d"));
 
   /** A foreign key compares under the collation of the column that it references. */
   private static final String NONDETERMINISTIC_CONDITION =
@@ -97,6 +110,7 @@ final class Preconditions {
         SqlTemplates.renderPublicationConflicts(slotName, Catalog.TABLE_TREE_SQL);
     this.superuser = session.queryTexts("SHOW is_superuser").contains("on");
     errors.addAll(session.queryTexts(SERVER_ERRORS_SQL, slotName));
+    errors.addAll(session.queryTexts(FOREIGN_SLOT_ERRORS_SQL, slotName));
     if (mapping.source() instanceof ImportMapping.Postgres settings
         && !settings.allowAllTablesPublication()) {
       errors.addAll(session.queryTexts(ALL_TABLES_PUBLICATION_ERRORS_SQL, slotName));
@@ -210,7 +224,7 @@ final class Preconditions {
           "expected a deterministic collation, found one under which keys of different spellings are equal, although they would name different streams";
     } else if (listColumnNames(table, SET_NULL_CONDITION).contains(column.getName())) {
       problem =
-          "its foreign key has a SET NULL action, which would fail during the import, because a row needs a stream";
+          "its foreign key has a SET NULL action, or SET DEFAULT without a default, which would fail during the import, because a row needs a stream";
     } else {
       return Optional.of(column.getName());
     }

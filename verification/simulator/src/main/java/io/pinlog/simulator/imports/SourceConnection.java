@@ -22,6 +22,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 
@@ -157,20 +158,24 @@ final class SourceConnection implements ChangeSource, ChunkReader, Fence.Automat
   }
 
   @Override
-  public Optional<ChunkReader.Chunk> readUnflushedChunk(int chunk, long floor) {
-    return executeStatement(
-        () -> {
-          Map<String, List<ChunkReader.Row>> rowsByKey = new TreeMap<>();
-          for (int claim = chunk;
-              claim < SourceModel.CLAIM_COUNT;
-              claim += SourceModel.CHUNK_COUNT) {
-            RowChange.Image image = SourceModel.createImage(claim, source.visibleRevisions[claim]);
-            rowsByKey.put(image.key(), List.of(new ChunkReader.Row(TABLE, image.json())));
-          }
-          return Optional.of(
-                  new ChunkReader.Chunk(source.takeSnapshot(), process.getTimeMs(), rowsByKey))
-              .filter(result -> result.snapshot().getXmin() > floor);
-        });
+  public Optional<ChunkReader.Chunk> readUnflushedChunk(
+      int chunk, long floor, BiConsumer<String, ChunkReader.Row> rowConsumer) {
+    Map<String, ChunkReader.Row> rowsByKey = new TreeMap<>();
+    Optional<ChunkReader.Chunk> result =
+        executeStatement(
+            () -> {
+              for (int claim = chunk;
+                  claim < SourceModel.CLAIM_COUNT;
+                  claim += SourceModel.CHUNK_COUNT) {
+                RowChange.Image image =
+                    SourceModel.createImage(claim, source.visibleRevisions[claim]);
+                rowsByKey.put(image.key(), new ChunkReader.Row(TABLE, image.json()));
+              }
+              return Optional.of(new ChunkReader.Chunk(source.takeSnapshot(), process.getTimeMs()))
+                  .filter(read -> read.snapshot().getXmin() > floor);
+            });
+    result.ifPresent(_ -> rowsByKey.forEach(rowConsumer));
+    return result;
   }
 
   @Override

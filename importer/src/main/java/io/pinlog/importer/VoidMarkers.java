@@ -1,0 +1,40 @@
+package io.pinlog.importer;
+
+import io.pinlog.api.v1.ChangeLogEnd;
+import io.pinlog.api.v1.ImportProgress;
+import io.pinlog.api.v1.ImportProgressOrBuilder;
+import io.pinlog.importer.source.ChangeSource;
+import io.pinlog.importer.source.Fence;
+import io.pinlog.importer.source.LogOffsets;
+
+/** Records which markers of a change log are void, because the legacy writers may have resumed. */
+final class VoidMarkers {
+  private VoidMarkers() {}
+
+  static boolean hasVoidMarkers(ImportProgressOrBuilder progress) {
+    return progress.getMarkerWithdrawn() || progress.getMinMarkerOffset() > 0;
+  }
+
+  /** Asks the importer to void the log's markers. Only an importer is sure to have the log. */
+  static void withdrawMarkers(ImportProgress.Builder progress, ChangeSource source) {
+    if (source.getFence() instanceof Fence.Manual fence) {
+      progress.setMarkerWithdrawn(true).clearWithdrawalLogEnd();
+      fence.findLogEnd().ifPresent(progress::setWithdrawalLogEnd);
+    }
+  }
+
+  /** Voids the markers that preceded the withdrawal if that is known, and otherwise all. */
+  static void raiseMinMarkerOffset(ImportProgress.Builder progress, ChangeSource source) {
+    if (source.getFence() instanceof Fence.Manual fence && progress.getMarkerWithdrawn()) {
+      ChangeLogEnd end = progress.getWithdrawalLogEnd();
+      long fileOffset =
+          progress.hasWithdrawalLogEnd() && fence.containsLogEnd(end)
+              ? end.getFileOffset()
+              : source.emitHeartbeat();
+      progress
+          .setMinMarkerOffset(LogOffsets.getPassStart(progress.getCheckpoint()) + fileOffset)
+          .clearMarkerWithdrawn()
+          .clearWithdrawalLogEnd();
+    }
+  }
+}
