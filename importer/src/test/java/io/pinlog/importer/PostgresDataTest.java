@@ -20,6 +20,7 @@ import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.function.Executable;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -115,13 +116,8 @@ final class PostgresDataTest extends PostgresTestBase {
     // Every row changes before each chunk is read, so a change in the wrong chunk is lost or
     // doubled.
     try (Connection writer = openSession("SELECT")) {
-      cluster.commandInterceptor =
-          command -> {
-            if (command.getBucket() == 0 && (command.hasOpenSlice() || command.hasLoadSlice())) {
-              assertDoesNotThrow(
-                  () -> executeSql(writer, "UPDATE " + table + " SET revision = revision + 1"));
-            }
-          };
+      updateDuringCopy(
+          () -> executeSql(writer, "UPDATE " + table + " SET revision = revision + 1"));
       startStreaming();
     }
     assertThat(verifyImport())
@@ -158,12 +154,7 @@ final class PostgresDataTest extends PostgresTestBase {
         "CREATE TABLE keyed AS SELECT %s AS id, 0 AS revision FROM generate_series(1, 300) n"
             .formatted(keyExpression));
     writeConfiguration("[{name: keyed, streamKey: id}]", "");
-    cluster.commandInterceptor =
-        command -> {
-          if (command.getBucket() == 0 && (command.hasOpenSlice() || command.hasLoadSlice())) {
-            assertDoesNotThrow(() -> executeSql("UPDATE keyed SET revision = revision + 1"));
-          }
-        };
+    updateDuringCopy(() -> executeSql("UPDATE keyed SET revision = revision + 1"));
     startStreaming();
     administrator.cutOverImport(_ -> {});
 
@@ -340,5 +331,18 @@ final class PostgresDataTest extends PostgresTestBase {
     administrator.cutOverImport(_ -> {});
     assertSqlState("PL001", () -> executeSql("SET ROLE application; " + formatUpdate(1, "late")));
     assertThat(readField("1", "/after/note")).containsExactly("", "changed");
+  }
+
+  /** Serializes the copy threads' calls, because concurrent updates of all rows can deadlock. */
+  private void updateDuringCopy(Executable update) {
+    Object lock = new Object();
+    cluster.commandInterceptor =
+        command -> {
+          if (command.getBucket() == 0 && (command.hasOpenSlice() || command.hasLoadSlice())) {
+            synchronized (lock) {
+              assertDoesNotThrow(update);
+            }
+          }
+        };
   }
 }
