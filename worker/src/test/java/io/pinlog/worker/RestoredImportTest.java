@@ -12,6 +12,7 @@ import io.pinlog.api.v1.FeedRecord;
 import io.pinlog.api.v1.FenceMarker;
 import io.pinlog.api.v1.ImportCommand;
 import io.pinlog.api.v1.ImportNamespace;
+import io.pinlog.api.v1.ImportQuery;
 import io.pinlog.api.v1.Pin;
 import io.pinlog.api.v1.Request;
 import io.pinlog.api.v1.SourcePosition;
@@ -69,6 +70,17 @@ class RestoredImportTest extends WorkerTestBase {
 
     waitUntil(() -> partition.getHead("account/legacy:" + key).getNextPosition() == 2);
     assertThat(worker.getBalance("account/legacy:" + key)).isEqualTo(1050);
+    ImportQuery.Builder query =
+        ImportQuery.newBuilder().setListNamespaces(Empty.getDefaultInstance());
+    assertThat(
+            Futures.await(
+                    partition.execute(
+                        Request.newBuilder().setSlot(0).setImportQuery(query).build()))
+                .getImportResponse()
+                .getNamespaces(0)
+                .getAbandoned())
+        .as("the flag that ends the probes of the source")
+        .isTrue();
   }
 
   private void sendCommand(int bucket, ImportCommand.Builder command) {

@@ -87,9 +87,7 @@ public final class ImportStateMachine implements ImportHandler {
                   .setCompleted(
                       buckets.stream()
                           .allMatch(bucket -> bucket.getPhase() == BucketPhase.BUCKET_COMPLETED))
-                  .setAbandoned(
-                      buckets.stream()
-                          .allMatch(bucket -> bucket.getPhase() == BucketPhase.BUCKET_ABANDONED)));
+                  .setAbandoned(isAbandoned(buckets)));
         }
       }
       case LIST_BUCKETS -> {
@@ -131,6 +129,16 @@ public final class ImportStateMachine implements ImportHandler {
         .filter(namespace -> namespace.getBucketCount() < Imports.computeMinBucketCount(childSlots))
         .flatMap(namespace -> Bucket.listStates(view, parentSlots, namespace).stream())
         .allMatch(bucket -> bucket.getPhase() == BucketPhase.BUCKET_COMPLETED);
+  }
+
+  /** A restore completes the live buckets of the import that it abandons. */
+  private static boolean isAbandoned(List<BucketState> buckets) {
+    return buckets.stream()
+        .map(BucketState::getPhase)
+        .filter(phase -> phase != BucketPhase.BUCKET_COMPLETED)
+        .distinct()
+        .toList()
+        .equals(List.of(BucketPhase.BUCKET_ABANDONED));
   }
 
   private static PinlogException createUnknownOperationError(String importName) {

@@ -15,6 +15,7 @@ import io.pinlog.api.v1.DecisionKind;
 import io.pinlog.api.v1.Empty;
 import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.api.v1.ImportNamespace;
+import io.pinlog.api.v1.ImportQuery;
 import io.pinlog.api.v1.KeyValue;
 import io.pinlog.api.v1.Request;
 import io.pinlog.api.v1.RequestBatch;
@@ -228,6 +229,14 @@ class RestoreTest extends PartitionFixture {
                   StreamStates.parseState(view.getStreamState(stream))))
           .isNull();
     }
+    ImportQuery.Builder query =
+        ImportQuery.newBuilder().setListNamespaces(Empty.getDefaultInstance());
+    assertThat(
+            machine
+                .executeQuery(Request.newBuilder().setImportQuery(query).build())
+                .getImportResponse()
+                .getNamespacesList())
+        .containsExactly(namespace.toBuilder().setCompleted(true).build());
   }
 
   private static void applyLevel(PartitionFixture partition, int level) {
