@@ -145,7 +145,11 @@ public final class ImportPlanner {
   /** Returns the existing import, or prepares the source and registers a new one. */
   ImportDefinition getOrCreateImport() {
     ImportDefinition stored = registry.findDefinition(mapping.name()).orElseGet(this::createImport);
-    ImportDefinition definition = applySourceSettings(stored);
+    ImportDefinition definition =
+        applySourceSettings(stored).toBuilder()
+            .setFormatVersion(
+                Math.max(stored.getFormatVersion(), selectFormatVersion(readFeatureLevel())))
+            .build();
     if (!definition.equals(stored)) {
       registry.replaceDefinition(stored, definition, _ -> {});
     }
@@ -164,14 +168,23 @@ public final class ImportPlanner {
 
   private ImportDefinition createDefinition(
       ImportNamespace namespace, SourceDescription description) {
+    int featureLevel = readFeatureLevel();
     return ImportDefinition.newBuilder()
-        .setFormatVersion(ImportRegistry.FORMAT_VERSION)
+        .setFormatVersion(selectFormatVersion(featureLevel))
         .setNamespace(namespace.toBuilder().setChunkCount(description.getChunkCount()))
         .setSource(description)
-        .setFeatureLevel(
-            FeatureLevels.getActiveLevel(
-                Futures.await(new ClusterClient(executor).getClusterMap())))
+        .setFeatureLevel(featureLevel)
         .build();
+  }
+
+  private int readFeatureLevel() {
+    return FeatureLevels.getActiveLevel(Futures.await(new ClusterClient(executor).getClusterMap()));
+  }
+
+  private static int selectFormatVersion(int featureLevel) {
+    return featureLevel < FeatureLevels.THIRD_LEVEL
+        ? ImportRegistry.FIRST_FORMAT_VERSION
+        : ImportRegistry.FORMAT_VERSION;
   }
 
   /** Returns {@code stored} with the configured source settings, if they reach the same source. */
@@ -188,7 +201,8 @@ public final class ImportPlanner {
     return stored.toBuilder()
         .setNamespace(
             stored.getNamespace().toBuilder()
-                .setConfiguration(ConfigurationParser.formatMapping(mapping)))
+                .setConfiguration(
+                    ConfigurationParser.formatStoredMapping(mapping, stored.getFeatureLevel())))
         .build();
   }
 
@@ -251,7 +265,7 @@ public final class ImportPlanner {
         .setStreamPrefix(mapping.streamPrefix())
         .setBucketCount(setup.bucketCount())
         .setPin(selectPin(StreamIds.getType(mapping.streamPrefix())))
-        .setConfiguration(ConfigurationParser.formatMapping(mapping))
+        .setConfiguration(ConfigurationParser.formatStoredMapping(mapping, readFeatureLevel()))
         .build();
   }
 

@@ -1,5 +1,6 @@
 package io.pinlog.importer;
 
+import io.pinlog.api.FeatureLevels;
 import io.pinlog.api.Imports;
 import io.pinlog.api.PinlogException;
 import io.pinlog.api.RequestExecutor;
@@ -10,6 +11,8 @@ import io.pinlog.api.v1.ImportDefinition;
 import io.pinlog.api.v1.ImportNamespace;
 import io.pinlog.api.v1.ImportPhase;
 import io.pinlog.api.v1.ImportProgress;
+import io.pinlog.client.ClusterClient;
+import io.pinlog.client.Futures;
 import io.pinlog.importer.config.ImportConfiguration;
 import io.pinlog.importer.config.ImportMapping;
 import io.pinlog.importer.connector.changelog.ChangeLogSource;
@@ -83,6 +86,12 @@ final class LogRecovery {
             .setAcquire(AcquireBucketRequest.newBuilder().setNamespace(namespace)));
     RestoredLogCheck.Result result = RestoredLogCheck.compareLog(source, definition, buckets);
     ImportProgress previous = ownership.readProgress();
+    // Release 0.1.0 would take the number of the pass in a checkpoint for part of a file offset.
+    if (result == RestoredLogCheck.Result.APPENDABLE
+        && FeatureLevels.getActiveLevel(Futures.await(new ClusterClient(executor).getClusterMap()))
+            < FeatureLevels.SECOND_LEVEL) {
+      result = RestoredLogCheck.Result.OUT_OF_ORDER;
+    }
     switch (result) {
       case APPENDABLE -> {
         // The partitions drop the changes that they already have as redeliveries.
@@ -102,7 +111,8 @@ final class LogRecovery {
             });
       }
       case OUT_OF_ORDER -> {
-        LOG.warn("A restored line precedes changes that its stream already has. Resynchronizing");
+        LOG.warn(
+            "A restored line precedes changes that its stream already has, or the cluster is at feature level 1. Resynchronizing");
         new ImportPlanner(environment, executor, configuration).resynchronizeImport();
         if (previous.getPhase() == ImportPhase.IMPORT_PHASE_CUTTING_OVER) {
           new ImportAdministrator(environment, executor, namespace.getImportName())

@@ -8,6 +8,8 @@ import io.pinlog.api.FeatureLevels;
 import io.pinlog.api.PinlogException;
 import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.api.v1.FeedRecord;
+import io.pinlog.api.v1.ImportDefinition;
+import io.pinlog.importer.state.ImportRegistry;
 import io.pinlog.importer.verify.ImportVerifier;
 import java.nio.file.Files;
 import java.time.Duration;
@@ -53,6 +55,36 @@ final class ChangeLogResumeTest extends ChangeLogTestBase {
     assertThat(readField("1", "/after/note")).containsExactly("a", "b", "c");
     assertThat(readField("2", "/after/note")).containsExactly("a");
     assertThat(administrator.getStatus().watermark()).isEqualTo(Long.toString(Files.size(logFile)));
+  }
+
+  @Test
+  void restoredLineLeavesAFileOffsetAsTheCheckpointAtTheFirstLevel() throws Exception {
+    cluster.setFeatureLevel(FeatureLevels.FIRST_LEVEL);
+    appendText(formatInsert(1, "a") + formatInsert(3, "a"));
+    RunningImporter importer = startImporter();
+    assertVerified();
+    importer.stopImporter();
+
+    Files.writeString(logFile, formatInsert(1, "a") + formatInsert(2, "a") + formatInsert(3, "a"));
+    startImporter();
+
+    assertVerified();
+    assertThat(readEvents("2")).hasSize(1);
+    assertThat(readProgress().getCheckpoint()).isLessThanOrEqualTo(Files.size(logFile));
+  }
+
+  @Test
+  void definitionIsUnreadableForImportersBelowTheFeatureLevel() throws Exception {
+    ImportPlanner planner = new ImportPlanner(cluster, readConfiguration());
+    ImportDefinition definition = planner.getOrCreateImport();
+    assertThat(definition.getFormatVersion()).isEqualTo(1);
+    assertThat(definition.getNamespace().getConfiguration()).contains("\"verification\"");
+
+    cluster.setFeatureLevel(FeatureLevels.THIRD_LEVEL);
+    planner.getOrCreateImport();
+
+    assertThat(new ImportRegistry(cluster).getDefinition("test"))
+        .isEqualTo(definition.toBuilder().setFormatVersion(2).build());
   }
 
   @Test

@@ -6,8 +6,10 @@ import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.core.StreamReadFeature;
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.fasterxml.jackson.dataformat.yaml.YAMLMapper;
 import com.google.common.collect.Maps;
+import io.pinlog.api.FeatureLevels;
 import io.pinlog.api.PinlogException;
 import io.pinlog.api.StreamIds;
 import io.pinlog.api.v1.ErrorCode;
@@ -53,6 +55,15 @@ public final class ConfigurationParser {
 
   public static String formatMapping(ImportMapping mapping) {
     return JSON.valueToTree(mapping).toString();
+  }
+
+  /** From feature level 2, adds an empty section that an importer of release 0.1.0 refuses. */
+  public static String formatStoredMapping(ImportMapping mapping, int featureLevel) {
+    ObjectNode json = JSON.valueToTree(mapping);
+    if (featureLevel >= FeatureLevels.SECOND_LEVEL) {
+      json.putObject("verification");
+    }
+    return json.toString();
   }
 
   public static ImportMapping parseMapping(String json) {

@@ -20,7 +20,12 @@ import java.util.function.Consumer;
 
 /** Blocking access to the definitions and progress of imports in the metadata group. */
 public final class ImportRegistry {
-  public static final int FORMAT_VERSION = 1;
+  /**
+   * Importers before release 0.3.0 read only this version, which is written below feature level 3.
+   */
+  public static final int FIRST_FORMAT_VERSION = 1;
+
+  public static final int FORMAT_VERSION = 2;
 
   private static final String DEFINITION_PREFIX = Protocol.IMPORT_KEY_PREFIX + "definition/";
   private static final String PROGRESS_PREFIX = Protocol.IMPORT_PROGRESS_KEY_PREFIX;
@@ -46,7 +51,8 @@ public final class ImportRegistry {
         .map(
             entry -> {
               ImportDefinition definition = parseEntry(ImportDefinition.parser(), entry);
-              if (definition.getFormatVersion() != FORMAT_VERSION) {
+              if (definition.getFormatVersion() < FIRST_FORMAT_VERSION
+                  || definition.getFormatVersion() > FORMAT_VERSION) {
                 throw new PinlogException(
                     ErrorCode.UNKNOWN_VERSION,
                     "Import %s: expected format version %d, found %d"
