@@ -59,7 +59,15 @@ final class PolicyRunner {
   private static final Duration RESCAN_INTERVAL = Duration.ofMinutes(1);
 
   /** The log index that the slowest projection has applied, and its name. */
-  record Watermark(long logIndex, String projection) {}
+  record Watermark(long logIndex, String projection) {
+    boolean coversStream(StreamInspection stream) {
+      return stream.getLastLogIndex() <= logIndex;
+    }
+
+    String describeProblem() {
+      return "Projection %s has not applied the expired workflows yet".formatted(projection);
+    }
+  }
 
   private record Obstacle(long closeTimeMs, String problem) {}
 
@@ -183,23 +191,18 @@ final class PolicyRunner {
         return false;
       }
       long startNanos = environment.getNanoTime();
-      List<StreamInspection> projected =
-          batch.stream()
-              .takeWhile(stream -> stream.getLastLogIndex() <= watermark.get().logIndex())
-              .toList();
+      Watermark applied = watermark.get();
+      List<StreamInspection> projected = batch.stream().takeWhile(applied::coversStream).toList();
       List<StreamInspection> deletable = projected.stream().filter(this::checkDeletable).toList();
       if (!deletable.isEmpty()) {
-        deleteStreams(state, deletable);
+        deleteStreams(state, deletable, watermark);
       }
       Waits.awaitCompletion(
           environment,
           new CompletableFuture<>(),
           Duration.ofNanos(environment.getNanoTime() - startNanos));
       if (projected.size() < batch.size()) {
-        publishObstacle(
-            batch.get(projected.size()),
-            "Projection %s has not applied the expired workflows yet"
-                .formatted(watermark.get().projection()));
+        publishObstacle(batch.get(projected.size()), applied.describeProblem());
         return false;
       }
     }
@@ -222,7 +225,8 @@ final class PolicyRunner {
     return problem.isEmpty();
   }
 
-  private void deleteStreams(RetentionState state, List<StreamInspection> candidates) {
+  private void deleteStreams(
+      RetentionState state, List<StreamInspection> candidates, Supplier<Watermark> watermark) {
     var command =
         DeleteStreamsCommand.newBuilder().setConfigurationIndex(state.getConfigurationIndex());
     Map<String, ByteString> hashes = Map.of();
@@ -231,13 +235,17 @@ final class PolicyRunner {
       command.setArchiveNumber(state.getArchivesList().indexOf(getLocation()) + 1);
       hashes = archiveStreams(candidates, problems);
     }
+    // A rebuild that has started during the checks or the upload has lowered the watermark.
+    Watermark applied = watermark.get();
     List<StreamInspection> streams = new ArrayList<>();
     for (StreamInspection stream : candidates) {
       String problem = problems.get(stream.getHead().getStreamId());
-      if (problem == null) {
+      if (problem != null) {
+        addBlockedStream(stream, problem);
+      } else if (applied.coversStream(stream)) {
         streams.add(stream);
       } else {
-        addBlockedStream(stream, problem);
+        addBlockedStream(stream, applied.describeProblem());
       }
     }
     if (streams.isEmpty()) {

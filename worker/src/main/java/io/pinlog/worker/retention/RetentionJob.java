@@ -8,7 +8,6 @@ import io.pinlog.api.RetentionPolicies;
 import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.api.v1.LedGroup;
 import io.pinlog.api.v1.ProjectionManifest;
-import io.pinlog.api.v1.ProjectionResponse;
 import io.pinlog.api.v1.RetentionCommand;
 import io.pinlog.api.v1.RetentionPolicy;
 import io.pinlog.api.v1.RetentionState;
@@ -120,14 +119,14 @@ final class RetentionJob implements AutoCloseable {
   /** Returns the delay until the type has more work. Its failure does not stop the other types. */
   private Duration processType(RetentionState state, TypeRetention type) {
     RetentionPolicy policy = type.getPolicy();
-    Supplier<PolicyRunner.Watermark> watermark = Suppliers.memoize(() -> readWatermark(type));
+    Supplier<PolicyRunner.Watermark> watermark = () -> readWatermark(policy.getStreamType());
     try {
       if (context.getEnvironment().isTimeDisputed()) {
         throw new PinlogException(
             ErrorCode.UNAVAILABLE,
             "Nothing expires while no majority of the leader and its peers agrees on the time; synchronize the nodes' clocks");
       }
-      Duration delay = trimNotices(type, watermark);
+      Duration delay = trimNotices(type, Suppliers.memoize(watermark::get));
       if (RetentionPolicies.isActive(policy)) {
         PolicyRunner runner =
             runners.computeIfAbsent(
@@ -173,32 +172,24 @@ final class RetentionJob implements AutoCloseable {
     return Duration.ofNanos(context.getEnvironment().getNanoTime() - startNanos);
   }
 
-  private PolicyRunner.Watermark readWatermark(TypeRetention type) {
-    return type.getProjectionsList().stream()
+  private PolicyRunner.Watermark readWatermark(String streamType) {
+    var check = new SplitRebuildCheck(context.getExecutor(), group);
+    return check.listProjections(streamType).stream()
         .map(
             projection ->
-                new PolicyRunner.Watermark(readAppliedIndex(projection), projection.getName()))
+                new PolicyRunner.Watermark(
+                    isOwned(projection) ? check.readAppliedIndex(projection, streamType) : 0,
+                    projection.getName()))
         .min(Comparator.comparingLong(PolicyRunner.Watermark::logIndex))
         .orElse(new PolicyRunner.Watermark(Long.MAX_VALUE, ""));
   }
 
-  /** Returns the log index that every build of the deployed projection has reached. */
-  private long readAppliedIndex(ProjectionManifest projection) {
-    if (context.getOwnedApplications().stream()
-        .noneMatch(
+  private boolean isOwned(ProjectionManifest projection) {
+    return context.getOwnedApplications().stream()
+        .anyMatch(
             owned ->
                 owned.groupId() == group.getGroupId()
-                    && owned.deployment().getProjectionsList().contains(projection))) {
-      return 0;
-    }
-    ProjectionResponse status =
-        store.readProjectionStatus(group.getGroupId(), projection.getName());
-    int version = status.getRebuilding() ? status.getReadyVersion() : status.getVersion();
-    long watermark =
-        status.getRebuilding()
-            ? Math.min(status.getReadyWatermark(), status.getWatermark())
-            : status.getWatermark();
-    return version == projection.getVersion() ? watermark : 0;
+                    && owned.deployment().getProjectionsList().contains(projection));
   }
 
   private static boolean isTransient(PinlogException error) {

@@ -10,6 +10,7 @@ import io.pinlog.api.Protocol;
 import io.pinlog.api.v1.DeployOptions;
 import io.pinlog.api.v1.Payload;
 import io.pinlog.api.v1.ProjectionResponse;
+import io.pinlog.api.v1.RetentionPolicy;
 import io.pinlog.api.v1.RollbackOptions;
 import io.pinlog.api.v1.SignalResponse;
 import io.pinlog.client.DeployClient;
@@ -296,6 +297,32 @@ class ProjectionExactnessTest {
 
     deployRelease(formatScalingRelease(true, 1, "1"));
     await(retention.deleteWorkflow(name + "/closed"));
+    assertThat(readTotal()).isEqualTo(LAST_AMOUNT);
+  }
+
+  @Test
+  void policyWaitsForTheLiveTablesOfAnEarlierType() throws IOException {
+    name = "moving";
+    String first = formatScalingRelease(false, 1, "(SELECT factor FROM public.moving)");
+    deployRelease(first);
+    sendPayment("closed", LAST_AMOUNT);
+    waitForStatus(status -> status.getError().contains("public.moving"));
+    // The new build cannot be created, so the first one stays live.
+    deployRelease(
+        formatLogic(1, "", "")
+            + formatSqlProjector(2, "unknown_type", "")
+                .replace("type = \"moving", "type = \"other"));
+
+    await(
+        retention.setPolicy(
+            RetentionPolicy.newBuilder().setStreamType(name).setClosedAfterMs(1000).build()));
+    assertThat(
+            Polling.waitUntil(
+                () -> await(retention.getPolicy(name)).getProblem().contains("has not applied"),
+                TIMEOUT))
+        .isTrue();
+    await(deploys.rollBackApplication(name));
+    changeDatabase("CREATE TABLE public.NAME AS SELECT 1 AS factor");
     assertThat(readTotal()).isEqualTo(LAST_AMOUNT);
   }
 
