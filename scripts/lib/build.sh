@@ -7,7 +7,7 @@ build_if_needed() (
   exec 9>target/build.lock
   flock 9
   if [ -f target/build.stamp ] && [ -d cli/target/lib ] && [ -z "$(find . \
-    \( -name target -o -name .git -o -name dist \) -prune -o \
+    \( -name target -o -name .git -o -name dist -o -name node_modules \) -prune -o \
     \( -path '*/src/*' -o -name pom.xml -o -name '*.options' \) -newer target/build.stamp -print -quit)" ]; then
     return
   fi

@@ -27,7 +27,7 @@ public final class CredentialOptions {
     String token =
         tokenFile == null
             ? System.getenv().getOrDefault(Credentials.TOKEN_VARIABLE, "")
-            : Files.readString(tokenFile);
+            : TextFiles.decodeText(tokenFile, Files.readAllBytes(tokenFile));
     if (caFile.isEmpty() != token.isBlank()) {
       throw new PinlogException(
           ErrorCode.INVALID_ARGUMENT,

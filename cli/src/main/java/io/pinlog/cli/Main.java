@@ -36,7 +36,15 @@ public final class Main {
         System.exit(CommandLine.ExitCode.USAGE);
       }
     }
-    System.exit(createCommandLine(arguments).execute(arguments));
+    int exitCode = createCommandLine(arguments).execute(arguments);
+    // PrintStream throws no IOException, so a truncated result would otherwise count as a success.
+    if (exitCode == CommandLine.ExitCode.OK && System.out.checkError()) {
+      System.err.println(
+          ErrorCode.UNAVAILABLE
+              + ": A write to standard output failed, so the output is incomplete");
+      exitCode = CommandLine.ExitCode.SOFTWARE;
+    }
+    System.exit(exitCode);
   }
 
   /** Omits the commands that {@code arguments} do not select, which shortens every start. */

@@ -1,9 +1,5 @@
 package io.pinlog.cli;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
-import com.google.common.base.CharMatcher;
-import com.google.common.base.Utf8;
 import io.pinlog.api.PinlogException;
 import io.pinlog.api.StreamIds;
 import io.pinlog.api.v1.ErrorCode;
@@ -28,16 +24,8 @@ public final class StreamIdFile {
   public static List<String> readStreamIds(PinlogClient client, Path file) throws IOException {
     byte[] bytes =
         file.toString().equals("-") ? System.in.readAllBytes() : Files.readAllBytes(file);
-    if (!Utf8.isWellFormed(bytes)) {
-      throw new PinlogException(
-          ErrorCode.INVALID_ARGUMENT, file + ": expected UTF-8, found another encoding");
-    }
     List<String> lines =
-        CharMatcher.is('\uFEFF')
-            .trimLeadingFrom(new String(bytes, UTF_8))
-            .lines()
-            .map(String::stripLeading)
-            .toList();
+        TextFiles.decodeText(file, bytes).lines().map(String::stripLeading).toList();
     Set<String> streamIds = new LinkedHashSet<>();
     for (int index = 0; index < lines.size(); index++) {
       String line = lines.get(index);

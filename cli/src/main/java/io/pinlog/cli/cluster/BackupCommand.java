@@ -114,8 +114,7 @@ public final class BackupCommand implements TopLevelCommand {
 
   @Command(
       name = "restore",
-      description =
-          "Restore a backup into an empty cluster with the same partition count. Repeat it to resume.")
+      description = "Restore a backup into an empty cluster. Repeat it to resume.")
   static final class Restore extends ClientCommand {
     @Mixin private Selection selection = new Selection();
 

@@ -41,7 +41,7 @@ public final class RolloutText {
         .forEach(change -> lines.add(formatFieldChange("Query", change)));
     if (rollout.getParking().getDivergedCount() > 0) {
       lines.add(
-          "Parked %s that the restored release cannot replay, among them: %s. List them with `pinlog workflow list --parked`, then migrate or cancel them."
+          "Parked %s that the restored release cannot replay, among them: %s. List them with `pinlog workflow list --status parked`, then migrate or cancel them."
               .formatted(
                   formatCount(rollout.getParking().getDivergedCount(), "open stream"),
                   String.join(", ", rollout.getParking().getDivergedStreamIdsList())));

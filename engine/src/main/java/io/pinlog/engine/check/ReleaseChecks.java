@@ -188,6 +188,7 @@ public final class ReleaseChecks {
         resource == null
             ? List.of()
             : new String(resource, UTF_8)
+                .replace("\uFEFF", "")
                 .lines()
                 .map(line -> line.strip().replace('.', '/'))
                 .toList();

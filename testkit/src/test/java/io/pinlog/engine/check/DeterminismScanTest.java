@@ -417,7 +417,8 @@ class DeterminismScanTest {
     assertThatThrownBy(
             () -> ReleaseChecks.checkDeterminism(Release.load(ReleaseCompiler.createJar(entries))))
         .hasMessageContaining("Sample$Memo.value");
-    entries.put("META-INF/pinlog/deterministic-classes", "\r\nSample$Memo\r\n".getBytes(UTF_8));
+    entries.put(
+        "META-INF/pinlog/deterministic-classes", "\uFEFFSample$Memo\r\n\r\n".getBytes(UTF_8));
     assertThatCode(
             () -> ReleaseChecks.checkDeterminism(Release.load(ReleaseCompiler.createJar(entries))))
         .doesNotThrowAnyException();

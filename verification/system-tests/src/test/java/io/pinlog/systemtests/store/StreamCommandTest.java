@@ -1,5 +1,7 @@
 package io.pinlog.systemtests.store;
 
+import static java.nio.charset.StandardCharsets.UTF_16;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -8,6 +10,7 @@ import io.pinlog.api.HistoryFile;
 import io.pinlog.api.v1.StreamRecord;
 import io.pinlog.client.StoreClient;
 import io.pinlog.local.cluster.CliProcess;
+import io.pinlog.local.cluster.Processes;
 import io.pinlog.systemtests.ClusterExtension;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -84,6 +87,29 @@ class StreamCommandTest {
     Files.write(file, Arrays.copyOf(Files.readAllBytes(file), (int) Files.size(file) - 1));
     assertThatThrownBy(() -> HistoryFile.readChanges(file, change -> {}))
         .isInstanceOf(IOException.class);
+  }
+
+  @Test
+  void failsIfStandardOutputCannotBeWritten() throws Exception {
+    Process process =
+        new ProcessBuilder(Processes.createPinlogCommand(List.of("-Xmx256m"), List.of("--version")))
+            .redirectOutput(Path.of("/dev/full").toFile())
+            .start();
+    assertThat(new String(process.getErrorStream().readAllBytes(), UTF_8))
+        .contains("standard output failed");
+    assertThat(process.waitFor()).isEqualTo(1);
+  }
+
+  @Test
+  void tokenFileIsUtf8WithOptionalByteOrderMark() throws IOException {
+    Path file = directory.resolve("token");
+    String[] command = {"workflow", "list", "--token-file", file.toString()};
+    Files.writeString(file, "token\r\n", UTF_16);
+    assertThat(CLUSTER.runCommand(command).errorOutput())
+        .contains("INVALID_ARGUMENT: " + file + ": expected UTF-8");
+    // The cluster is not secured, so the token must be empty.
+    Files.writeString(file, "\uFEFF\r\n");
+    CLUSTER.runCommand(command).requireSuccess();
   }
 
   private static JsonNode runJson(String... arguments) {
