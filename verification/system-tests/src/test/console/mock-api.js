@@ -36,6 +36,7 @@ function createNodeStatus(index, groups) {
     node,
     reachable: true,
     ready: true,
+    leadershipEligible: true,
     replicas,
     disk: { freeBytes: (index + 1) * 2 ** 30, syncLatencyMs: 2 },
     diskUsage: {

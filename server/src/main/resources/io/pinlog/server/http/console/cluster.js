@@ -87,12 +87,19 @@ function getHealthState({ healthy, available, group }) {
     : { severity: "error", label: "Unavailable" };
 }
 
-function getNodeState({ node, reachable, ready, problem, disk, scrub }) {
+/** Returns whether a ready node avoids leadership only because its worker is not attached. */
+function isWorkerMissing({ node, ready, leadershipEligible, disk }) {
+  return ready && !leadershipEligible && !node.draining && !disk?.slow && !disk?.writeBlocked;
+}
+
+function getNodeState(status) {
+  const { node, reachable, ready, problem, disk, scrub } = status;
   const detail = [problem, ...(scrub?.unrepairedProblems ?? [])].filter(Boolean).join("; ");
   if (!reachable) return { severity: "error", label: "Unreachable", detail };
   if (disk?.full) return { severity: "error", label: "Disk full", detail };
   if (scrub?.unrepairedProblems.length) return { severity: "error", label: "Corrupt data", detail };
   if (!ready) return { severity: "warning", label: "Not ready", detail };
+  if (isWorkerMissing(status)) return { severity: "warning", label: "No worker" };
   if (disk?.slow) return { severity: "warning", label: "Slow disk" };
   if (node.draining) return { severity: "warning", label: "Draining" };
   return { severity: "success", label: "Ready" };
@@ -122,6 +129,21 @@ function renderWriteRisk({ nodes, groups }) {
   const describeCount = (count) => `${formatFraction(count, spareCounts.length)} partitions`;
   if (stoppedCount > 0 || spareCounts.length === 0) {
     return [createBadge("error", "Stopped"), createCaption(`In ${describeCount(stoppedCount)}`)];
+  }
+  const workerNodeIds = new Set(
+    nodes
+      .filter((status) => status.reachable && !isWorkerMissing(status))
+      .map(({ node }) => node.nodeId),
+  );
+  const workerlessCount = groups.filter(
+    ({ group }) =>
+      group.groupId !== 0 && !group.replicaNodeIds.some((nodeId) => workerNodeIds.has(nodeId)),
+  ).length;
+  if (workerlessCount > 0) {
+    return [
+      createBadge("error", "Workflows stopped"),
+      createCaption(`No worker in ${describeCount(workerlessCount)}`),
+    ];
   }
   return exposedCount > 0
     ? [

@@ -114,7 +114,7 @@ export function createForm(submitLabel, onSubmit, ...fields) {
 /**
  * Shows the content that `renderData` returns for the result of `loadData`. With `refreshSignal`,
  * reloads until that is aborted. After a failure and during a slow reload, the last content stays
- * and is marked as stale.
+ * and is marked as stale. The content of a deleted stream is removed, and its reloads end.
  * `persistentContent` follows the rendered content and is never replaced, so it keeps the focus.
  */
 export function createPanel({
@@ -158,9 +158,15 @@ export function createPanel({
       updateTime.textContent = `As of ${formatTime(Date.now())} UTC`;
       Object.assign(body, { hidden: false, className: "" });
     } catch (error) {
+      if (error.code === "STREAM_DELETED") {
+        body.remove();
+        replaceContent(status, createNotice("error", error.message));
+        return;
+      }
       markStale("error", error.message);
+    } finally {
+      clearTimeout(staleTimer);
     }
-    clearTimeout(staleTimer);
     if (refreshSignal) setTimeout(refreshPanel, Math.min(delayMs, maxRefreshDelayMs));
   }
 

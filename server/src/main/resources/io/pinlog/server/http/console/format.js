@@ -31,7 +31,7 @@ export function formatDuration(durationMs) {
 /** Formats a time in UTC, or as its number if Date cannot represent it. */
 export function formatTime(timeMs) {
   return (
-    new Date(timeMs)
+    new Date(JSON.isRawJSON(timeMs) ? NaN : timeMs)
       .toJSON()
       ?.replace("T", " ")
       .replace(/\.\d+Z$/, "") ?? `${JSON.stringify(timeMs)} ms`

@@ -21,6 +21,8 @@ import {
   PAGE_SIZE,
 } from "./table.js";
 
+const NO_MATCH_CODES = ["NOT_FOUND", "STREAM_DELETED", "INVALID_ARGUMENT", "PERMISSION_DENIED"];
+
 const SEVERITIES_BY_STATUS = {
   OPEN: "success",
   PARKED: "warning",
@@ -61,8 +63,11 @@ export function describeRemedy({ parking, logicVersion }) {
   if (parking.shadowMismatch) {
     return "The takeover rolls back by itself, and the workflow then resumes.";
   }
-  if (/quarantine/i.test(parking.reason)) {
+  if (/^Import .* is quarantined$/.test(parking.reason)) {
     return "Review the changes with pinlog import verify, then run pinlog workflow unpark.";
+  }
+  if (/^Logic version \d+ was withdrawn/.test(parking.reason)) {
+    return `Deploy a release with logic version ${logicVersion} (a changed one needs --takeover), or run pinlog workflow cancel.`;
   }
   if (parking.reason.includes("which a rollback withdrew")) {
     return "Run pinlog workflow reset, migrate or cancel.";
@@ -90,23 +95,40 @@ async function fetchFullPage(parameters, signal) {
   return { streams, cursor };
 }
 
-/** Looks up `key` in every stream type. */
-async function fetchStreamsByKey(key) {
-  const { counts } = await fetchJson("version-counts");
-  const pages = await Promise.all(
-    [...new Set(counts.map((count) => count.streamType))].map((type) =>
-      fetchJson(`streams/${encodeURIComponent(`${type}/${key}`)}`, { limit: 1 }).catch((error) => {
-        if (error.code !== "NOT_FOUND") throw error;
-      }),
-    ),
-  );
-  return { streams: pages.filter(Boolean).map((page) => page.head) };
+/** Returns null if `streamId` names no stream that the token can read. */
+async function fetchHead(streamId) {
+  try {
+    return (await fetchJson(`streams/${encodeURIComponent(streamId)}`, { limit: 1 })).head;
+  } catch (error) {
+    if (NO_MATCH_CODES.includes(error.code)) return null;
+    throw error;
+  }
 }
 
-function openStream({ streamId }) {
+/** Looks up `key` in every workflow type. */
+async function fetchStreamsByKey(key) {
+  const { counts } = await fetchJson("version-counts");
+  const types = [...new Set(counts.map((count) => count.streamType))];
+  const heads = await Promise.all(types.map((type) => fetchHead(`${type}/${key}`)));
+  return { streams: heads.filter(Boolean) };
+}
+
+/** Text with a slash is a stream ID, unless it matches only as a key. */
+async function isKey(text) {
+  if (!text.includes("/")) return true;
+  return !(await fetchHead(text)) && (await fetchStreamsByKey(text)).streams.length > 0;
+}
+
+async function openStream({ streamId }) {
   const text = streamId.trim();
-  if (text.includes("/")) openPage("history", { streamId: text });
-  else openPage("streams", { key: text });
+  // After a failure, the history page repeats the request and shows its error.
+  if (await isKey(text).catch(() => false)) openPage("streams", { key: text });
+  else openPage("history", { streamId: text });
+}
+
+function describeEmptyList({ key, cursor }) {
+  if (key) return "No workflow has this key. For a stream without workflow code, enter TYPE/KEY.";
+  return cursor ? "No further stream matches." : "No stream matches.";
 }
 
 function createListPanel(page, columns, parameters, signal) {
@@ -125,11 +147,7 @@ function createListPanel(page, columns, parameters, signal) {
           ),
           createButton("Next", () => openPage(page, { ...parameters, cursor }), Boolean(cursor)),
         ],
-        createTable(
-          columns,
-          streams,
-          parameters.cursor ? "No further stream matches." : "No stream matches.",
-        ),
+        createTable(columns, streams, describeEmptyList(parameters)),
       ),
   });
 }

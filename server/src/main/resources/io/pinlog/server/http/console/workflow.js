@@ -7,6 +7,7 @@ import {
   createCard,
   createCardBody,
   createElement,
+  createNotice,
   createPanel,
   createPlaceholder,
 } from "./dom.js";
@@ -36,7 +37,12 @@ export function createWorkflowPanel(streamId, refreshSignal) {
   return createPanel({
     refreshSignal,
     loadData: () => fetchJson(`workflows/${encodeURIComponent(streamId)}`, {}, preserveNumbers),
-    renderData: ({ state, tasks, taskCount }) => [
+    renderData: ({ state, tasks, taskCount, importing }) => [
+      importing &&
+        createNotice(
+          "warning",
+          "Not cut over: the state may lag behind the legacy source, and signals are refused.",
+        ),
       createCard(
         "State",
         null,

@@ -82,7 +82,7 @@ class MonitoringTest {
   @Test
   void consolePassesItsBrowserTests() throws Exception {
     BrowserTests.runFiles(
-        "cluster.test.js scale.test.js",
+        "cluster.test.js scale.test.js states.test.js",
         Map.of(
             "CONSOLE_URL",
             "https://" + EXTENSION.getCluster().getNode(1).getAddress() + "/",
