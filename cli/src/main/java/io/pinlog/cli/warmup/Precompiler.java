@@ -4,6 +4,7 @@ import com.google.common.collect.Lists;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.pinlog.api.JvmOptions;
 import java.io.IOException;
+import java.net.URL;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -118,7 +119,8 @@ public final class Precompiler {
 
   /**
    * Returns Pinlog's classes and those with a compiled method, in the order of their
-   * initialization. The classes of releases are omitted.
+   * initialization. The classes of releases, and of the JDK's other modules than java.base, are
+   * omitted.
    */
   static List<String> listClasses(Path logFile) throws IOException {
     Set<String> initialized = new LinkedHashSet<>();
@@ -133,8 +135,18 @@ public final class Precompiler {
     return initialized.stream()
         .filter(name -> compiled.contains(name) || name.startsWith("io.pinlog."))
         .filter(name -> TRAINING_PREFIXES.stream().noneMatch(name::startsWith))
-        .filter(name -> ClassLoader.getSystemResource(name.replace('.', '/') + ".class") != null)
+        .filter(Precompiler::canInitializeAlone)
         .toList();
+  }
+
+  /**
+   * Outside java.base, a class of the JDK may need a native library that only another class loads.
+   * A failed initialization is permanent, so it cannot be ignored.
+   */
+  private static boolean canInitializeAlone(String className) {
+    URL location = ClassLoader.getSystemResource(className.replace('.', '/') + ".class");
+    return location != null
+        && (!location.getProtocol().equals("jrt") || location.getPath().startsWith("/java.base/"));
   }
 
   private static void confineOptimizers(CompilerThreads compilers) {
