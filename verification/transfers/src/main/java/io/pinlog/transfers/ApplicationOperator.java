@@ -60,7 +60,7 @@ final class ApplicationOperator {
                 .setDeploy(DeployOptions.newBuilder().setRelease(release).setTakeover(true))));
     Rollout finalization = finalizeTakeover();
     // After a clock jump, the automatic finalization can start first.
-    while (finalization.getFailure().getCode() == ErrorCode.CONFLICT) {
+    while (isAnotherRolloutRunning(finalization)) {
       environment.sleepFor(500);
       finalization = finalizeTakeover();
     }
@@ -228,10 +228,14 @@ final class ApplicationOperator {
     context.checkFailure(
         rollout.getRequest(),
         rollout.getFailure(),
-        (code == ErrorCode.CONFLICT
-                && rollout.getFailure().getMessage().contains("is rolling out generation"))
+        isAnotherRolloutRunning(rollout)
             || (hasRequestedFaultyRelease
                 && (code == ErrorCode.DIGEST_MISMATCH || code == ErrorCode.LOGIC_FAILED)));
+  }
+
+  private static boolean isAnotherRolloutRunning(Rollout rollout) {
+    return rollout.getFailure().getCode() == ErrorCode.CONFLICT
+        && rollout.getFailure().getMessage().contains("is rolling out generation");
   }
 
   private void requireCompletion(Rollout rollout) {

@@ -17,6 +17,7 @@ import java.util.EnumSet;
 import java.util.List;
 import java.util.Set;
 import java.util.random.RandomGenerator;
+import java.util.regex.Pattern;
 
 /** Resets accounts, preferably those that have pending tasks, are closed or are being split. */
 final class ResetOperator {
@@ -34,10 +35,16 @@ final class ResetOperator {
   private static final Set<ErrorCode> EXPECTED_FAILURES =
       EnumSet.of(
           ErrorCode.REJECTED,
-          ErrorCode.CONFLICT,
           ErrorCode.UNKNOWN_VERSION,
           ErrorCode.DIGEST_MISMATCH,
           ErrorCode.LOGIC_FAILED);
+
+  /** The documented conflicts of a reset. Any other is a violation. */
+  private static final Pattern EXPECTED_CONFLICT =
+      Pattern.compile(
+          "expected a running workflow at position|the restored state (waits for|cannot apply)"
+              + "|expected the restored state to repeat or omit|there is no earlier state"
+              + "|follows the record to undo|found another operation|the two releases of the takeover");
 
   private final RunContext context;
   private final RequestExecutor executor;
@@ -69,7 +76,12 @@ final class ResetOperator {
         }
       }
     } catch (PinlogException e) {
-      context.checkFailure("a reset", e.getFailure(), EXPECTED_FAILURES.contains(e.getCode()));
+      context.checkFailure(
+          "a reset",
+          e.getFailure(),
+          EXPECTED_FAILURES.contains(e.getCode())
+              || (e.getCode() == ErrorCode.CONFLICT
+                  && EXPECTED_CONFLICT.matcher(e.getFailure().getMessage()).find()));
     }
   }
 

@@ -112,7 +112,10 @@ final class AccountClient {
           List.of(stored.getReset().getTargetPosition(), Hashes.formatHex(stored.getDigest())));
     } catch (PinlogException e) {
       // The state names its release, so the two releases of a takeover never agree on it.
-      if (!e.isRetryable() && e.getCode() != ErrorCode.CONFLICT) {
+      boolean isInTakeover =
+          e.getCode() == ErrorCode.CONFLICT
+              && e.getFailure().getMessage().contains("the two releases of the takeover");
+      if (!e.isRetryable() && !isInTakeover) {
         throw e;
       }
     }

@@ -16,6 +16,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
@@ -28,6 +29,15 @@ final class ClientScheduler {
   @FunctionalInterface
   interface Action {
     void run(SplittableRandom random) throws Exception;
+  }
+
+  /** Fails an action, and prevents its repetition. */
+  static final class FatalActionException extends RuntimeException {
+    private static final long serialVersionUID = 1;
+
+    FatalActionException(String message) {
+      super(message);
+    }
   }
 
   private final AuditRecord record;
@@ -48,11 +58,15 @@ final class ClientScheduler {
     SplittableRandom loopRandom = seedRandom.split();
     Semaphore permits = new Semaphore(maxInFlightCount);
     AtomicReference<String> outcome = new AtomicReference<>(Probe.OK);
+    AtomicBoolean isStopped = new AtomicBoolean();
     Consumer<SplittableRandom> runAction =
         random -> {
           try {
-            action.run(random);
+            if (!isStopped.get()) {
+              action.run(random);
+            }
           } catch (Exception e) {
+            isStopped.compareAndSet(false, e instanceof FatalActionException);
             if (outcome.compareAndSet(Probe.OK, e.toString())) {
               LOG.error("Client {} failed", name, e);
             }

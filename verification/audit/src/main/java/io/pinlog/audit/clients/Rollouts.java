@@ -62,10 +62,9 @@ final class Rollouts {
   }
 
   void deployRelease(Releases.Release release, boolean takeover) {
-    record.addProbe(
+    recordOutcome(
         Check.ROLLOUT_COMPLETES,
         "deploy " + release.jar().getFileName(),
-        Probe.OK,
         tryDeploy(release, takeover));
   }
 
@@ -153,7 +152,15 @@ final class Rollouts {
   }
 
   private void probeAction(Check check, String name, Supplier<String> action) {
-    record.addProbe(check, application + ": " + name, Probe.OK, runAction(action));
+    recordOutcome(check, application + ": " + name, runAction(action));
+  }
+
+  /** A script's later checks assume that its rollouts have completed, so a failed one ends it. */
+  private void recordOutcome(Check check, String name, String outcome) {
+    record.addProbe(check, name, Probe.OK, outcome);
+    if (check == Check.ROLLOUT_COMPLETES && !outcome.equals(Probe.OK)) {
+      throw new ClientScheduler.FatalActionException(name + " failed: " + outcome);
+    }
   }
 
   private String runAction(Supplier<String> action) {
