@@ -10,6 +10,6 @@ Found by a model tester of clients.
 
 **Cost.** The changes that were read before such an error are discarded.
 
-**Rejected, or still open.** A page still ends after 200 ms if it has a change, so a partition that always answers later waits for a pause. A cursor can still exceed the request line when many partitions have a backlog of streams with long keys.
+**Rejected, or still open.** A page still ends after 200 ms if it has a change, so a partition that always answers later waits for a pause.
 
 **Test.** `SubscriptionReaderTest`

@@ -40,6 +40,10 @@ public final class Subscription {
   private static final int MAX_PENDING_COUNT = 64;
 
   private static final int MIN_PAGE_RECORD_COUNT = 100;
+
+  /** Bounds the stream IDs in the checkpoint of a single round, which may have to fit in a URL. */
+  private static final int MAX_KEY_BYTES = 10 << 10;
+
   private static final Duration MIN_IDLE_DELAY = Duration.ofMillis(5);
   private static final Duration MAX_IDLE_DELAY = Duration.ofMillis(200);
 
@@ -203,6 +207,7 @@ public final class Subscription {
           store.readChanges(
               ReadChangesRequest.newBuilder()
                   .setCursor(partition.cursor)
+                  .setMaxLogIndex(selectMaxLogIndex(partition))
                   .setUpcast(upcast)
                   .setSerialized(true)
                   .setMaxRecordCount(singleRoundRecordCount)
@@ -222,6 +227,10 @@ public final class Subscription {
     partition.caughtUp = false;
     try {
       ReadChangesResponse response = SerializedRecords.parseChanges(Futures.await(page.response()));
+      if (!canAdvanceCursor(partition, response.getCursor())) {
+        partition.finished = true;
+        return List.of();
+      }
       partition.cursor = response.getCursor();
       partition.caughtUp = response.getCaughtUp();
       partition.finished = singleRoundRecordCount > 0 && response.getChangesCount() > 0;
@@ -241,6 +250,36 @@ public final class Subscription {
         idlePartitions.add(partition);
       }
     }
+  }
+
+  /** Where keys are scarce, a cursor stops at its window's end, and so frees its key for others. */
+  private long selectMaxLogIndex(Partition partition) {
+    return singleRoundRecordCount > 0
+            && !partition.cursor.getLastKey().isEmpty()
+            && sumKeyBytes() > MAX_KEY_BYTES / 2
+        ? partition.cursor.getHighIndex()
+        : Long.MAX_VALUE;
+  }
+
+  /** The first partition with a key may always advance, so that some key is freed in time. */
+  private boolean canAdvanceCursor(Partition partition, SubscriptionCursor next) {
+    int addedBytes = countKeyBytes(next) - countKeyBytes(partition.cursor);
+    return singleRoundRecordCount == 0
+        || addedBytes <= 0
+        || sumKeyBytes() + addedBytes <= MAX_KEY_BYTES
+        || partitions.stream()
+            .filter(other -> countKeyBytes(other.cursor) > 0)
+            .findFirst()
+            .orElse(partition)
+            .equals(partition);
+  }
+
+  private int sumKeyBytes() {
+    return partitions.stream().mapToInt(partition -> countKeyBytes(partition.cursor)).sum();
+  }
+
+  private static int countKeyBytes(SubscriptionCursor cursor) {
+    return cursor.getLastKey().size() + cursor.getDeletedStreamIdBytes().size();
   }
 
   private void splitPartition(Partition parent) {

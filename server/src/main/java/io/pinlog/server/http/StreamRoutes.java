@@ -47,7 +47,21 @@ final class StreamRoutes {
     routes.addJsonRoute(POST, "/v1/streams/{type}/{key}/records", StreamRoutes::appendRecords);
     routes.addJsonRoute(POST, "/v1/streams/{type}/{key}/handoff", StreamRoutes::handOff);
     routes.addJsonRoute(
-        GET, "/v1/changes", StreamRoutes::readChanges, "types", "cursor", "waitMs", "upcast");
+        GET,
+        "/v1/changes",
+        call -> readChanges(call, call.query()),
+        "types",
+        "cursor",
+        "waitMs",
+        "upcast");
+    // The cursor of more than about 1,000 partitions exceeds the request line.
+    routes.addJsonRoute(
+        POST,
+        "/v1/changes",
+        call -> readChanges(call, call.parseBody("cursor")),
+        "types",
+        "waitMs",
+        "upcast");
     for (String collection : List.of("streams", "workflows")) {
       routes.addJsonRoute(
           GET,
@@ -164,7 +178,7 @@ final class StreamRoutes {
         : filter.addStatuses(StreamStatus.valueOf("STREAM_" + status)).build();
   }
 
-  private static JsonNode readChanges(HttpCall call) {
+  private static JsonNode readChanges(HttpCall call, InputFields cursorFields) {
     InputFields query = call.query();
     Duration idleTimeout = Duration.ofMillis(Math.min(query.getLong("waitMs", 0), MAX_WAIT_MS));
     SubscribeRequest.Builder request =
@@ -172,9 +186,9 @@ final class StreamRoutes {
             .setUpcast(query.getFlag("upcast"))
             .addAllStreamTypes(
                 Splitter.on(',').omitEmptyStrings().split(query.getString("types", "")));
-    if (!query.getString("cursor", "").isEmpty()) {
+    if (!cursorFields.getString("cursor", "").isEmpty()) {
       request.setCheckpoint(
-          query.<SubscriptionCheckpoint>decodeString(
+          cursorFields.<SubscriptionCheckpoint>decodeString(
               "cursor", "a page's cursor", StreamRoutes::parseCheckpoint));
     }
     try (SubscriptionReader reader = call.forwarder().openSubscription(request.build())) {

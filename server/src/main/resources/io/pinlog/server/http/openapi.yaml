@@ -274,6 +274,21 @@ paths:
           description: Success.
           content: {application/json: {schema: {$ref: "#/components/schemas/ChangePage"}}}
         default: {$ref: "#/components/responses/Error"}
+    post:
+      operationId: readChangesWithBody
+      summary: Read the next page of a subscription whose cursor is too long for a URL.
+      x-role: read
+      parameters:
+        - $ref: "#/components/parameters/types"
+        - $ref: "#/components/parameters/waitMs"
+        - $ref: "#/components/parameters/upcast"
+      requestBody:
+        content: {application/json: {schema: {$ref: "#/components/schemas/ChangeCursor"}}}
+      responses:
+        "200":
+          description: Success.
+          content: {application/json: {schema: {$ref: "#/components/schemas/ChangePage"}}}
+        default: {$ref: "#/components/responses/Error"}
   /v1/retention:
     get:
       operationId: listRetentionPolicies
@@ -848,6 +863,10 @@ components:
       properties:
         slots: {$ref: "#/components/schemas/SlotRange"}
         logIndex: {type: integer, format: int64}
+    ChangeCursor:
+      type: object
+      properties:
+        cursor: {type: string}
     ChangePage:
       type: object
       required: [changes, watermarks, caughtUp, cursor]

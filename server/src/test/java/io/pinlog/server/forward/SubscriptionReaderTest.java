@@ -3,9 +3,11 @@ package io.pinlog.server.forward;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.protobuf.ByteString;
 import io.pinlog.api.PinlogException;
 import io.pinlog.api.Slots;
 import io.pinlog.api.v1.ErrorCode;
+import io.pinlog.api.v1.ReadChangesRequest;
 import io.pinlog.api.v1.Request;
 import io.pinlog.api.v1.Response;
 import io.pinlog.api.v1.SubscribeRequest;
@@ -27,6 +29,7 @@ class SubscriptionReaderTest {
   private final List<Integer> readPartitions = new ArrayList<>();
   private int partitionCount;
   private int failingReadNumber;
+  private int keyBytes;
 
   @Test
   void pagesThatEndEarlyReachEveryPartition() throws InterruptedException {
@@ -55,6 +58,24 @@ class SubscriptionReaderTest {
               }
             })
         .hasMessage("missed deletions");
+  }
+
+  @Test
+  void checkpointWithLongKeysFitsInAUrlAndReachesEveryPartition() throws InterruptedException {
+    partitionCount = 64;
+    keyBytes = 1000;
+    Subscription subscription = Subscription.open(this::executeRequest, List.of());
+
+    for (int pageCount = 0; pageCount < 200; pageCount++) {
+      subscription.setSingleRound(1000);
+      while (!subscription.isRoundComplete()) {
+        subscription.pollChanges(Duration.ZERO);
+      }
+      assertThat(subscription.getCheckpoint().getSerializedSize()).isLessThan(16 << 10);
+      subscription = Subscription.resume(this::executeRequest, subscription.getCheckpoint());
+    }
+
+    assertThat(subscription.getWatermarks()).allMatch(watermark -> watermark.logIndex() > 0);
   }
 
   private SubscriptionPage readSinglePage() {
@@ -91,10 +112,17 @@ class SubscriptionReaderTest {
       return CompletableFuture.failedFuture(
           new PinlogException(ErrorCode.INVALID_ARGUMENT, "missed deletions"));
     }
+    // A page ends inside the next window, unless the request ends it at the current one.
+    ReadChangesRequest read = request.getStoreQuery().getReadChanges();
+    boolean endsInWindow = !read.hasMaxLogIndex() || read.getMaxLogIndex() > cursor.getHighIndex();
     response
         .getStoreBuilder()
         .getReadChangesBuilder()
-        .setCursor(cursor.toBuilder().setLowIndex(cursor.getLowIndex() + 1))
+        .setCursor(
+            cursor.toBuilder()
+                .setLowIndex(cursor.getLowIndex() + 1)
+                .setHighIndex(cursor.getLowIndex() + 2)
+                .setLastKey(ByteString.copyFrom(new byte[endsInWindow ? keyBytes : 0])))
         .addChangesBuilder()
         .setStreamId("order/a");
     return CompletableFuture.completedFuture(response.build());

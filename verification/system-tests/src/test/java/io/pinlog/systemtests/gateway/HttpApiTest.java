@@ -161,7 +161,11 @@ class HttpApiTest {
       expectedIds.add(streamId);
       http.appendRecord(streamId, http.acquireStream(streamId), 0, "'data': 1").expectSuccess();
       for (boolean caughtUp = index % 10 != 9; !caughtUp; ) {
-        JsonNode page = http.sendGet("/v1/changes?types=paged&cursor=" + cursor).expectSuccess();
+        JsonNode page =
+            index == 19
+                ? http.sendPost("/v1/changes?types=paged", "{'cursor': '%s'}".formatted(cursor))
+                    .expectSuccess()
+                : http.sendGet("/v1/changes?types=paged&cursor=" + cursor).expectSuccess();
         changedIds.addAll(page.get("changes").findValuesAsText("streamId"));
         cursor = page.get("cursor").textValue();
         caughtUp = page.get("caughtUp").booleanValue();
