@@ -18,6 +18,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Converts the events of one stream type to the schemas that their receiver reads, with the
@@ -61,7 +62,8 @@ public final class EventConverter {
     if (!input.hasPayload() || isReadable.test(input.getPayload())) {
       return input;
     }
-    return convertPayload(input.getPayload(), isReadable, input.getKind() == RecordKind.SIGNAL)
+    return convertPayload(
+            input.getPayload(), isReadable, input.getKind() == RecordKind.SIGNAL ? input : null)
         .filter(results -> results.size() == 1)
         .map(results -> input.toBuilder().setDeliveredPayload(results.get(0)).build())
         .orElse(input);
@@ -71,7 +73,7 @@ public final class EventConverter {
   public List<Payload> upcastPayload(Payload payload, WorkflowDefinition target) {
     List<Payload> events = new ArrayList<>();
     for (Payload event :
-        new PathSearch(target::canReadPayload, /* isNewSignal= */ false, List.of(Direction.UP))
+        new PathSearch(target::canReadPayload, /* newSignal= */ null, List.of(Direction.UP))
             .convertPayload(payload)
             .orElse(List.of(payload))) {
       events.addAll(
@@ -99,7 +101,7 @@ public final class EventConverter {
     Payload original = record.getPayload();
     return new PathSearch(
             event -> !event.equals(original) && names.contains(event.getType()),
-            /* isNewSignal= */ false,
+            /* newSignal= */ null,
             List.of(Direction.UP))
         .convertPayload(original)
         .filter(events -> listNames(events).equals(names))
@@ -150,7 +152,7 @@ public final class EventConverter {
               && payload.equals(record.getPayload())
               && projector.canReadWithoutUpcasting(record.getDeliveredPayload());
       events.addAll(
-          convertPayload(payload, projector::canReadPayload, /* isNewSignal= */ false)
+          convertPayload(payload, projector::canReadPayload, /* newSignal= */ null)
               .orElse(List.of(usesDelivered ? record.getDeliveredPayload() : payload)));
     }
     return new ProjectionStep(projector, streamId, record, events);
@@ -190,12 +192,12 @@ public final class EventConverter {
 
   /** Downcasters alone are preferred, and none runs before an upcaster if that can be avoided. */
   private Optional<List<Payload>> convertPayload(
-      Payload payload, Predicate<Payload> isReadable, boolean isNewSignal) {
-    return new PathSearch(isReadable, isNewSignal, List.of(Direction.DOWN))
+      Payload payload, Predicate<Payload> isReadable, @Nullable StreamRecord newSignal) {
+    return new PathSearch(isReadable, newSignal, List.of(Direction.DOWN))
         .convertPayload(payload)
         .or(
             () ->
-                new PathSearch(isReadable, isNewSignal, List.of(Direction.UP, Direction.DOWN))
+                new PathSearch(isReadable, newSignal, List.of(Direction.UP, Direction.DOWN))
                     .convertPayload(payload));
   }
 
@@ -207,15 +209,18 @@ public final class EventConverter {
   /** A depth-first search, in which each conversion may come from another release. */
   private final class PathSearch {
     private final Predicate<Payload> isReadable;
-    private final boolean isNewSignal;
+    private final @Nullable StreamRecord newSignal;
     private final List<Direction> directions;
 
     /** The schemas on the current path, as payloads without data. Converters form cycles. */
     private final Set<Payload> visitedSchemas = new HashSet<>();
 
-    PathSearch(Predicate<Payload> isReadable, boolean isNewSignal, List<Direction> directions) {
+    PathSearch(
+        Predicate<Payload> isReadable,
+        @Nullable StreamRecord newSignal,
+        List<Direction> directions) {
       this.isReadable = isReadable;
-      this.isNewSignal = isNewSignal;
+      this.newSignal = newSignal;
       this.directions = directions;
     }
 
@@ -271,8 +276,8 @@ public final class EventConverter {
     }
 
     private void checkSourceClass(Class<?> sourceClass) {
-      if (isNewSignal) {
-        WorkflowDefinition.checkSignalClass(sourceClass);
+      if (newSignal != null) {
+        WorkflowDefinition.checkSignalClass(sourceClass, newSignal);
       }
     }
   }

@@ -101,6 +101,9 @@ final class Execution implements Tasks.Listener {
                   input.getTaskId()));
     }
     StreamRecord.Builder record = input.toBuilder().clearDecisions();
+    if (input.hasDeliveryId() && input.getDeliveryId().equals(Inputs.UNSTORED_DELIVERY_ID)) {
+      record.clearDeliveryId();
+    }
     for (Decision decision : runLogic(input, true)) {
       record.addDecisions(decision);
     }
@@ -272,10 +275,10 @@ final class Execution implements Tasks.Listener {
     PayloadCodec codec = workflow.getEventReader().getCodec(payload);
     List<Object> events = workflow.getEventReader().readPayload(codec, payload);
     if (isNewSignal) {
-      WorkflowDefinition.checkSignalClass(codec.type());
+      WorkflowDefinition.checkSignalClass(codec.type(), record);
       for (Object event : events) {
         if (event.getClass() != codec.type()) {
-          WorkflowDefinition.checkSignalClass(event.getClass());
+          WorkflowDefinition.checkSignalClass(event.getClass(), record);
         }
       }
       if (position == 0) {

@@ -3,6 +3,7 @@ package io.pinlog.engine;
 import io.pinlog.api.Deliveries;
 import io.pinlog.api.Tasks;
 import io.pinlog.api.v1.CancelTaskRequest;
+import io.pinlog.api.v1.DeliveryId;
 import io.pinlog.api.v1.Failure;
 import io.pinlog.api.v1.Payload;
 import io.pinlog.api.v1.RecordKind;
@@ -14,6 +15,7 @@ import io.pinlog.engine.json.JsonValueCodec;
 import io.pinlog.sdk.JsonValue;
 import io.pinlog.sdk.RowChange;
 import java.util.Map;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** Creates the inputs of {@link WorkflowInstance#executeInput}: records without decisions. */
@@ -21,7 +23,20 @@ public final class Inputs {
   public static final String IMPORT_COMPLETED_REQUEST_ID =
       Tasks.RESERVED_REQUEST_ID_PREFIX + "import-completed";
 
+  /** Marks an input as a signal from a workflow. Its record gets no delivery ID. */
+  public static final DeliveryId UNSTORED_DELIVERY_ID = DeliveryId.getDefaultInstance();
+
+  private static final Pattern IDEMPOTENCY_KEY_PATTERN = Pattern.compile("[0-9a-f]{32}");
+
   private Inputs() {}
+
+  /** Recognizes a signal from a workflow by its request ID, for senders that add no delivery ID. */
+  public static StreamRecord inferDelivery(StreamRecord signal) {
+    return !signal.hasDeliveryId()
+            && IDEMPOTENCY_KEY_PATTERN.matcher(signal.getRequestId()).matches()
+        ? signal.toBuilder().setDeliveryId(UNSTORED_DELIVERY_ID).build()
+        : signal;
+  }
 
   public static StreamRecord createSignal(String requestId, Payload payload, long timeMs) {
     return createInput(RecordKind.SIGNAL, requestId, timeMs).setPayload(payload).build();

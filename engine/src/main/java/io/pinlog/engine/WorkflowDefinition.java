@@ -238,8 +238,11 @@ public final class WorkflowDefinition {
         .formatted(pin.getLogicVersion(), pin.getSchemaVersion(), pin.getEngineVersion());
   }
 
-  static void checkSignalClass(Class<?> type) {
-    if (INTERNAL_CLASSES.get(type)) {
+  /** Deployed workflows send each other subtypes of internal types, which only clients may not. */
+  static void checkSignalClass(Class<?> type, StreamRecord signal) {
+    if (signal.hasDeliveryId()
+        ? type.isAnnotationPresent(Internal.class)
+        : INTERNAL_CLASSES.get(type)) {
       throw new PinlogException(
           ErrorCode.INVALID_ARGUMENT,
           "expected a signal, found the @Internal event " + type.getSimpleName());

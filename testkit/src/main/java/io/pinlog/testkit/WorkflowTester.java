@@ -494,7 +494,8 @@ public final class WorkflowTester implements AutoCloseable {
           ErrorCode.STREAM_PARKED,
           "Stream " + streamId + " is parked, because the step of a task failed");
     }
-    return executeInput(streamId, Inputs.createSignal(requestId, payload, timeMs));
+    return executeInput(
+        streamId, Inputs.inferDelivery(Inputs.createSignal(requestId, payload, timeMs)));
   }
 
   private void unparkStream(String streamId) {

@@ -101,7 +101,11 @@ public final class StreamService {
             callId,
             signal.getRequestId(),
             null,
-            timeMs -> Inputs.createSignal(signal, timeMs),
+            // At level 1, the sender may run release 0.1.0.
+            timeMs ->
+                partition.getFeatureLevel() < FeatureLevels.SECOND_LEVEL
+                    ? Inputs.inferDelivery(Inputs.createSignal(signal, timeMs))
+                    : Inputs.createSignal(signal, timeMs),
             new CompletableFuture<>());
     scheduler.submitOperation(partition, signal.getStreamId(), step);
     return step.result();

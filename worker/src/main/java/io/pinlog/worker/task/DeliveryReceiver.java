@@ -12,6 +12,7 @@ import io.pinlog.api.v1.FindRequestsRequest;
 import io.pinlog.api.v1.SignalRequest;
 import io.pinlog.api.v1.SignalResponse;
 import io.pinlog.client.StoreClient;
+import io.pinlog.engine.Inputs;
 import io.pinlog.worker.ownership.OwnedPartition;
 import io.pinlog.worker.stream.StreamService;
 import java.util.Map;
@@ -113,7 +114,10 @@ public final class DeliveryReceiver {
         checkPendingInSender(id)
             .thenCompose(_ -> firstLevelRefusals.checkNotRefused(partition, signal))
             .thenCompose(
-                _ -> executeSignal(partition, signal.toBuilder().clearDeliveryId().build()))
+                _ ->
+                    executeSignal(
+                        partition,
+                        signal.toBuilder().setDeliveryId(Inputs.UNSTORED_DELIVERY_ID).build()))
             .exceptionallyCompose(
                 error -> decideAtFirstLevel(partition, signal, PinlogException.from(error)))
             .whenComplete(
