@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import io.pinlog.api.Deliveries;
 import io.pinlog.api.Digests;
 import io.pinlog.api.Failures;
+import io.pinlog.api.Hashes;
 import io.pinlog.api.PinlogException;
 import io.pinlog.api.Protocol;
 import io.pinlog.api.TaskTable;
@@ -66,6 +67,9 @@ public final class ResetPlanner {
     }
   }
 
+  /** {@code task} lacks its payload, so that a long history fits in memory. */
+  private record UnpairedTask(Task task, ByteString requestHash) {}
+
   private final ResetWorkflowRequest request;
   private final ResetTarget target;
   private final InputExecutor executor;
@@ -75,6 +79,9 @@ public final class ResetPlanner {
 
   /** The effects and signals of the restored state that no stored record has decided. */
   private final List<Decision> newDecisions = new ArrayList<>();
+
+  /** The effects and signals after the target that no restored step has adopted, by task ID. */
+  private final Map<String, UnpairedTask> unpairedTasks = new LinkedHashMap<>();
 
   private WorkflowInstance instance;
   private boolean completed;
@@ -121,6 +128,9 @@ public final class ResetPlanner {
     lastRecord = record;
     Task finished = storedTasks.findTask(record.getTaskId());
     Tasks.deriveChanges(request.getStreamId(), record, storedTasks);
+    if (record.getPosition() > target.position() && !request.getExact()) {
+      updateUnpairedTasks(record);
+    }
     if (record.getPosition() <= target.position()) {
       Tasks.deriveChanges(request.getStreamId(), record, restoredTasks);
     } else if (record.getTaskId().startsWith(Tasks.TIMER_ID_PREFIX)) {
@@ -146,6 +156,7 @@ public final class ResetPlanner {
    * Calls user code. {@code previous} is the workflow at its head; null if it cannot be replayed.
    */
   public StreamRecord createRecord(@Nullable WorkflowInstance previous, long timeMs) {
+    checkNewDecisions();
     StreamRecord.Builder record =
         StreamRecord.newBuilder()
             .setKind(RecordKind.RESET)
@@ -344,9 +355,11 @@ public final class ResetPlanner {
             newDecisions.add(decision);
             newRecipients.add(getRecipient(decision));
           } else {
-            restoredTasks.putTask(
+            Task task =
                 Tasks.createTask(
-                    request.getStreamId(), stored.getPosition(), indexes.remove(), decision));
+                    request.getStreamId(), stored.getPosition(), indexes.remove(), decision);
+            restoredTasks.putTask(task);
+            unpairedTasks.remove(task.getTaskId());
           }
         }
         // Consumers have already received the events of the stored step.
@@ -361,6 +374,50 @@ public final class ResetPlanner {
                     request.getStreamId(), stored.getPosition(), indexes.element(), decision));
           }
         });
+  }
+
+  /** A refused signal has had no effect, so it may be sent again. */
+  private void updateUnpairedTasks(StreamRecord record) {
+    if (record.getKind() == RecordKind.SIGNAL_SENT && !Deliveries.isDelivered(record)) {
+      unpairedTasks.remove(record.getTaskId());
+    }
+    for (int index = 0; index < record.getDecisionsCount(); index++) {
+      Decision decision = record.getDecisions(index);
+      if (decision.getKind() == DecisionKind.SCHEDULE_EFFECT
+          || decision.getKind() == DecisionKind.SEND_SIGNAL) {
+        Task task =
+            Tasks.createTask(
+                request.getStreamId(), record.getPosition(), index, getRecipient(decision));
+        unpairedTasks.put(task.getTaskId(), new UnpairedTask(task, hashRequest(decision)));
+      }
+    }
+  }
+
+  /**
+   * Refuses a request that may have moved to another step. The operator has discarded the tasks of
+   * undone records, so only an equal request repeats one of those.
+   */
+  private void checkNewDecisions() {
+    Set<ByteString> requestHashes = new HashSet<>();
+    Set<Decision> recipients = new HashSet<>();
+    for (Decision decision : newDecisions) {
+      requestHashes.add(hashRequest(decision));
+      recipients.add(getRecipient(decision));
+    }
+    for (UnpairedTask unpaired : unpairedTasks.values()) {
+      Task task = unpaired.task();
+      boolean isUndone =
+          request.hasToPosition() || target.undonePositions().contains(task.getPosition());
+      if (isUndone
+          ? requestHashes.contains(unpaired.requestHash())
+          : recipients.contains(getRecipient(task.getDecision()))) {
+        throw createChangedRequestException(task);
+      }
+    }
+  }
+
+  private static ByteString hashRequest(Decision decision) {
+    return Hashes.computeSha256(removeDueTime(decision).toByteArray());
   }
 
   /**

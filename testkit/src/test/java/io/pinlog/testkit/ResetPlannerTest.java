@@ -1,0 +1,94 @@
+package io.pinlog.testkit;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.pinlog.api.v1.Decision;
+import io.pinlog.api.v1.DecisionKind;
+import io.pinlog.api.v1.ResetWorkflowRequest;
+import io.pinlog.api.v1.StreamRecord;
+import io.pinlog.engine.Inputs;
+import io.pinlog.engine.ResetPlanner;
+import io.pinlog.engine.ResetTarget;
+import io.pinlog.engine.StepResult;
+import io.pinlog.engine.WorkflowDefinition;
+import io.pinlog.engine.WorkflowInstance;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class ResetPlannerTest {
+  private static final String STREAM = "invoice/1";
+  private static final String SOURCE =
+      """
+      import io.pinlog.sdk.*;
+      sealed interface Event {}
+      record Open() implements Event {}
+      record Hold() implements Event {}
+      record Resume() implements Event {}
+      record Approve() implements Event {}
+      record Pay(long reference) {}
+      class State { boolean held, approved, paid; long stepCount; }
+      @Workflow(type = "invoice", version = 1, startsOn = Open.class)
+      class InvoiceLogic implements Logic<State, Event> {
+        public State createInitialState() { return new State(); }
+        public State applyEvent(State state, Event event, Context context) {
+          state.stepCount += event instanceof Resume ? 10 : 1;
+          state.held = event instanceof Hold || state.held && !(event instanceof Resume);
+          state.approved |= event instanceof Approve || event instanceof Resume;
+          if (state.approved && !state.held && !state.paid) {
+            context.scheduleEffect("pay", new Pay(REFERENCE));
+            state.paid = true;
+          }
+          return state;
+        }
+      }
+      """;
+
+  @ParameterizedTest
+  @CsvSource({
+    "1, Open Hold Approve Resume",
+    "state.stepCount, Open Hold Approve Resume",
+    "1, Open Approve Approve"
+  })
+  void effectThatMovesToAnotherStepFailsTheReset(String reference, String signals) {
+    assertThatThrownBy(() -> undoSecondSignal(reference, signals))
+        .hasMessageContainingAll("may have run", "pay");
+  }
+
+  @Test
+  void differentRequestReplacesThatOfAnUndoneSignal() {
+    assertThat(undoSecondSignal("state.stepCount", "Open Approve Resume").getDecisionsList())
+        .extracting(Decision::getKind)
+        .containsExactly(DecisionKind.CANCEL_TASK, DecisionKind.SCHEDULE_EFFECT);
+  }
+
+  private static StreamRecord undoSecondSignal(String reference, String signals) {
+    WorkflowDefinition definition =
+        EngineTest.compileRelease(SOURCE.replace("REFERENCE", reference)).getWorkflow("invoice", 1);
+    WorkflowInstance instance = definition.createInstance(STREAM);
+    List<StepResult.Accepted> steps = new ArrayList<>();
+    for (String type : signals.split(" ", -1)) {
+      steps.add(
+          (StepResult.Accepted)
+              instance.executeInput(
+                  Inputs.createSignal(
+                      "request-" + steps.size(), Ledgers.createPayload(type, 1, "{}"), 0)));
+      instance = steps.get(steps.size() - 1).instance();
+    }
+    var planner =
+        new ResetPlanner(
+            ResetWorkflowRequest.newBuilder()
+                .setStreamId(STREAM)
+                .setUndoSignal("request-1")
+                .build(),
+            new ResetTarget(0, definition.getPin(), 0, Set.of(1L)),
+            steps.get(0).instance(),
+            WorkflowInstance::reapplyInput);
+    steps.forEach(step -> planner.addRecord(step.record()));
+    return planner.createRecord(instance, 0);
+  }
+}
