@@ -121,6 +121,27 @@ class ShadowTest extends WorkerTestBase {
   }
 
   @Test
+  void migrationCommitsOnlyIfTheSourceShadowHasTheSameState() {
+    worker.sendDeposit(STREAM, 7);
+    ByteString faulty =
+        AccountReleases.compileRelease(
+            AccountReleases.SOURCE.replace(
+                "State(long balance) {}",
+                "State(long balance) { public State { balance = -Math.abs(balance); } }"));
+    partition.deployVersions(
+        assignVersion(1, faulty).setShadowRelease(ORIGINAL),
+        assignVersion(2, AccountReleases.SECOND_VERSION));
+    assertThatThrownBy(this::migrateStream).hasMessageContainingAll(":700", ":-700", "finalize");
+    assertThat(partition.readRecords(STREAM)).hasSize(1);
+
+    partition.deployVersions(
+        assignVersion(1, AccountReleases.WITH_PADDING).setShadowRelease(ORIGINAL),
+        assignVersion(2, AccountReleases.SECOND_VERSION));
+    migrateStream();
+    assertThat(worker.getBalance(STREAM)).isEqualTo(700);
+  }
+
+  @Test
   void viewThatThrowsOnlyInTheNewReleaseIsAMismatch() {
     ByteString release =
         AccountReleases.compileRelease(

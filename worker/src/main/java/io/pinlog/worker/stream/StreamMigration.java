@@ -12,6 +12,7 @@ import io.pinlog.engine.StateComparison;
 import io.pinlog.engine.StepResult;
 import io.pinlog.engine.WorkflowDefinition;
 import io.pinlog.engine.WorkflowInstance;
+import io.pinlog.worker.logic.HydratedState;
 import io.pinlog.worker.logic.LogicWatchdog;
 import java.util.List;
 import java.util.Set;
@@ -100,6 +101,7 @@ final class StreamMigration {
     StreamRecord record = migration.record();
     changeCheck.accept(
         watchdog.runLogic(() -> StateComparison.compareMigration(source, migration.instance())));
+    checkSourceShadow(session, migration);
     if (!target.getShadowRelease().isEmpty()) {
       WorkflowDefinition shadow =
           StepExecution.getDefinition(session, target, target.getShadowRelease());
@@ -112,28 +114,59 @@ final class StreamMigration {
       // A shadow without a working migration has no result to preserve.
       if (watchdog.runLogic(() -> source.migrateTo(shadow, pin, requestId, record.getTimeMs()))
           instanceof StepResult.Accepted expected) {
-        requireSameState(watchdog, expected.instance(), restored);
+        requireSameState(watchdog, shadow, expected.instance(), restored);
       }
     }
     return record;
   }
 
+  /** A view may omit a field that a takeover computes wrongly, and the migration would store it. */
+  private void checkSourceShadow(StreamSession session, StepResult.Accepted migration) {
+    VersionAssignment assignment = session.findAssignment();
+    HydratedState state =
+        assignment == null || assignment.getShadowRelease().isEmpty()
+            ? null
+            : session.findState(assignment.getShadowRelease());
+    if (state == null) {
+      return;
+    }
+    LogicWatchdog watchdog = session.services.watchdog();
+    WorkflowInstance shadow = state.getInstance();
+    WorkflowInstance found = migration.instance();
+    StreamRecord record = migration.record();
+    switch (watchdog.runLogic(
+        () ->
+            shadow.migrateTo(
+                found.getDefinition(), record.getPin(), requestId, record.getTimeMs()))) {
+      case StepResult.Accepted expected ->
+          requireSameState(watchdog, shadow.getDefinition(), expected.instance(), found);
+      case StepResult.Refused refused ->
+          throw new PinlogException(
+              ErrorCode.CONFLICT,
+              "The state of shadow release %s cannot be migrated; run `pinlog finalize` first. %s"
+                  .formatted(shadow.getDefinition().getRelease(), refused.failure().getMessage()));
+    }
+  }
+
   /**
-   * Both instances belong to the shadow, so a takeover may change the state's layout. A mismatch
+   * Both instances belong to one release, so a takeover may change the state's layout. A mismatch
    * reverts nothing: the job's other streams would then migrate with the code that was replaced.
    */
   private static void requireSameState(
-      LogicWatchdog watchdog, WorkflowInstance expected, WorkflowInstance found) {
+      LogicWatchdog watchdog,
+      WorkflowDefinition shadow,
+      WorkflowInstance expected,
+      WorkflowInstance found) {
     ByteString expectedJson = watchdog.runLogic(expected::encodeState).getData();
     ByteString foundJson = watchdog.runLogic(found::encodeState).getData();
     if (!expectedJson.equals(foundJson)) {
       throw new PinlogException(
           ErrorCode.DIGEST_MISMATCH,
-          "Stream %s: expected the migrated state %.500s as in shadow release %s, found %.500s. If the takeover is meant to change the migration, run `pinlog finalize` first"
+          "Stream %s: expected the migrated state %.500s as in shadow release %s, found %.500s. If the takeover is meant to change that state, run `pinlog finalize` first"
               .formatted(
                   expected.getStreamId(),
                   expectedJson.toStringUtf8(),
-                  expected.getDefinition().getRelease(),
+                  shadow.getRelease(),
                   foundJson.toStringUtf8()));
     }
   }
