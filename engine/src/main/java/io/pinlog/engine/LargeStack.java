@@ -1,8 +1,10 @@
 package io.pinlog.engine;
 
 import io.pinlog.api.PinlogException;
+import io.pinlog.api.v1.ErrorCode;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.FutureTask;
+import java.util.concurrent.Semaphore;
 import java.util.function.Supplier;
 
 /**
@@ -13,6 +15,9 @@ import java.util.function.Supplier;
 final class LargeStack {
   /** At least 32 times a thread's default stack. Only the pages in use take memory. */
   private static final long STACK_BYTES = 64 << 20;
+
+  /** Bounds the native memory, because an infinite recursion uses every page of its stack. */
+  private static final Semaphore THREAD_PERMITS = new Semaphore(2, /* fair= */ true);
 
   private LargeStack() {}
 
@@ -28,8 +33,21 @@ final class LargeStack {
     FutureTask<T> task = new FutureTask<>(call::get);
     Thread thread = new Thread(null, task, "large-stack", STACK_BYTES);
     thread.setDaemon(true);
-    thread.start();
-    return awaitResult(task, thread);
+    try {
+      THREAD_PERMITS.acquire();
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      throw new PinlogException(
+          ErrorCode.UNAVAILABLE,
+          "a call that overflowed its stack was interrupted while it waited for a larger one",
+          e);
+    }
+    try {
+      thread.start();
+      return awaitResult(task, thread);
+    } finally {
+      THREAD_PERMITS.release();
+    }
   }
 
   private static <T> T awaitResult(FutureTask<T> task, Thread thread) {

@@ -28,6 +28,7 @@ public final class StateComparison {
     } catch (PinlogException e) {
       // These errors may not recur, so they do not show that the baseline's view is faulty.
       if (e.getCause() instanceof OutOfMemoryError
+          || e.getCause() instanceof InterruptedException
           || e.getCause() instanceof InterruptChecks.DeadlineExceededError) {
         throw e;
       }
