@@ -244,7 +244,7 @@ public final class BackupWriter {
     long copiedDeletionIndex = backup.getLogIndex() == 0 ? deletionIndex : 0;
     HistoryTail.Builder tail = backup.getTailBuilder();
     if (copiedDeletionIndex > 0) {
-      tail.setDeletionLogIndex(copiedDeletionIndex);
+      HistoryTails.addDeletions(tail, reader, partition, copiedDeletionIndex);
       backup.addRecordFiles(
           directory.writeCommands(
               formatRoundFileName(partition, "tombstones"),

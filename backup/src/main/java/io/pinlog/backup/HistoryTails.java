@@ -23,22 +23,30 @@ final class HistoryTails {
     for (StreamChange change : changes) {
       long logIndex = change.getRecord().getLogIndex();
       if (change.getRecord().getKind() == RecordKind.DELETED) {
-        tail.setDeletionLogIndex(Math.max(tail.getDeletionLogIndex(), logIndex));
-      } else if (logIndex >= tail.getRecordLogIndex()) {
-        byte[] hash = Hashes.computeSha256(change.toByteArray()).toByteArray();
-        if (logIndex == tail.getRecordLogIndex()) {
-          for (int index = 0; index < hash.length; index++) {
-            hash[index] ^= tail.getRecordsHash().byteAt(index);
-          }
+        if (logIndex >= tail.getDeletionLogIndex()) {
+          ByteString previous =
+              logIndex == tail.getDeletionLogIndex() ? tail.getDeletionsHash() : ByteString.EMPTY;
+          tail.setDeletionLogIndex(logIndex).setDeletionsHash(combineHash(previous, change));
         }
-        tail.setRecordLogIndex(logIndex).setRecordsHash(ByteString.copyFrom(hash));
+      } else if (logIndex >= tail.getRecordLogIndex()) {
+        ByteString previous =
+            logIndex == tail.getRecordLogIndex() ? tail.getRecordsHash() : ByteString.EMPTY;
+        tail.setRecordLogIndex(logIndex).setRecordsHash(combineHash(previous, change));
       }
     }
   }
 
+  /** Adds the deletions at {@code logIndex}, whose notices a full copy does not contain. */
+  static void addDeletions(
+      HistoryTail.Builder tail, ClusterReader reader, GroupInfo partition, long logIndex) {
+    HistoryTail found = readTail(reader, partition, logIndex - 1, logIndex, logIndex - 1);
+    tail.setDeletionLogIndex(logIndex).setDeletionsHash(found.getDeletionsHash());
+  }
+
   /**
    * Returns whether the partition, read up to the cut of {@code backup}, ends as the backup does.
-   * Also returns false if a later deletion has removed the evidence.
+   * Also returns false if a later deletion, or the end of a notice period, has removed the
+   * evidence.
    *
    * @param lastDeletionIndex the log index of the partition's latest deletion
    */
@@ -49,24 +57,47 @@ final class HistoryTails {
     if (!backup.hasTail() || lastDeletionIndex < deletionIndex) {
       return false;
     }
-    // Equal records prove the log up to their index, and an equal latest deletion proves itself.
-    boolean deletionProved =
-        deletionIndex < expected.getRecordLogIndex() || deletionIndex == lastDeletionIndex;
+    // Equal records prove the log up to their index.
+    boolean deletionProved = deletionIndex < expected.getRecordLogIndex();
     HistoryTail.Builder found =
-        HistoryTail.newBuilder().setDeletionLogIndex(deletionProved ? deletionIndex : 0);
+        readTail(
+            reader,
+            partition,
+            Math.max(0, expected.getRecordLogIndex() - 1),
+            backup.getLogIndex(),
+            deletionProved ? deletionIndex : deletionIndex - 1)
+            .toBuilder();
+    if (deletionProved && found.getDeletionLogIndex() == 0) {
+      found.setDeletionLogIndex(deletionIndex).setDeletionsHash(expected.getDeletionsHash());
+    }
+    return found.build().equals(expected);
+  }
+
+  /** Returns an empty tail if a notice after {@code deletionIndex} has been trimmed. */
+  private static HistoryTail readTail(
+      ClusterReader reader,
+      GroupInfo partition,
+      long lowIndex,
+      long highIndex,
+      long deletionIndex) {
+    HistoryTail.Builder tail = HistoryTail.newBuilder();
     try {
       reader.readChanges(
-          partition,
-          Math.max(0, expected.getRecordLogIndex() - 1),
-          backup.getLogIndex(),
-          deletionProved ? deletionIndex : deletionIndex - 1,
-          page -> addChanges(found, page));
+          partition, lowIndex, highIndex, deletionIndex, page -> addChanges(tail, page));
     } catch (PinlogException e) {
       if (!e.getFailure().getReason().equals(RetentionPolicies.DELETIONS_MISSED)) {
         throw e;
       }
-      return false;
+      return HistoryTail.getDefaultInstance();
     }
-    return found.build().equals(expected);
+    return tail.build();
+  }
+
+  private static ByteString combineHash(ByteString previous, StreamChange change) {
+    byte[] hash = Hashes.computeSha256(change.toByteArray()).toByteArray();
+    for (int index = 0; index < previous.size(); index++) {
+      hash[index] ^= previous.byteAt(index);
+    }
+    return ByteString.copyFrom(hash);
   }
 }

@@ -62,6 +62,28 @@ class BackupHistoryTest extends BackupTestBase {
   }
 
   @Test
+  void partitionWithAnotherDeletionAtTheSameLogIndexIsCopiedInFull() throws IOException {
+    LocalNode node = source.getCluster().getNode(0);
+    Path snapshot = temporaryDirectory.resolve("snapshot");
+    createStreams("common", 3);
+    node.stop();
+    copyDirectory(node.getDataDirectory(), snapshot);
+    startNode(node);
+    await(new RetentionClient(source.getClient()).deleteStream("ledger/common-0"));
+    createBackup(source);
+
+    node.kill();
+    MoreFiles.deleteRecursively(node.getDataDirectory());
+    copyDirectory(snapshot, node.getDataDirectory());
+    startNode(node);
+    await(new RetentionClient(source.getClient()).deleteStream("ledger/common-1"));
+    createBackup(source);
+
+    runBackupCommand(target, "restore").requireSuccess();
+    assertThat(readHistories(target)).hasSize(2).isEqualTo(readHistories(source));
+  }
+
+  @Test
   void partitionWithTheSameHistoryGetsAnIncrementAroundDeletions() throws IOException {
     var retention = new RetentionClient(source.getClient());
     createStreams("first", 4);
