@@ -85,7 +85,7 @@ public final class BackupRestorer {
       executeCommand(
           partition, RestoreCommand.newBuilder().setBegin(Empty.getDefaultInstance()).build());
     }
-    restoreTokens(featureLevel, progress);
+    List<MetadataEntry> callerEntries = restoreTokens(featureLevel, progress);
     progress.accept("Restoring records");
     Parallel.runAll(
         partitions,
@@ -105,6 +105,7 @@ public final class BackupRestorer {
     restoreMetadata(featureLevel);
     progress.accept("Activating partitions");
     Parallel.runAll(partitions, this::activatePartition);
+    restoreCallerToken(callerEntries);
   }
 
   private void activatePartition(PartitionBackup partition) throws IOException {
@@ -200,17 +201,32 @@ public final class BackupRestorer {
     }
   }
 
-  /** Nodes that keep their key file accept the old tokens, so they need the old revocations. */
-  private void restoreTokens(int featureLevel, Consumer<String> progress) throws IOException {
-    if (featureLevel >= FeatureLevels.THIRD_LEVEL && manifest.getTokenEntriesCount() > 0) {
-      Set<String> restoredKeys = readMetadataKeys();
-      Parallel.runAll(
-          manifest.getTokenEntriesList().stream()
-              .filter(entry -> !restoredKeys.contains(entry.getKey()))
-              .toList(),
-          this::writeMetadataEntry);
-    } else {
+  /**
+   * Nodes that keep their key file accept the old tokens, so they need the old revocations. Omits
+   * and returns the entries of the caller's token, whose revocation would stop the restore.
+   */
+  private List<MetadataEntry> restoreTokens(int featureLevel, Consumer<String> progress)
+      throws IOException {
+    if (featureLevel < FeatureLevels.THIRD_LEVEL || manifest.getTokenEntriesCount() == 0) {
       TokenRevocations.revokeNames(client, manifest.getRevokedTokenNamesList(), progress);
+      return List.of();
+    }
+    Set<String> restoredKeys = readMetadataKeys();
+    List<MetadataEntry> entries =
+        manifest.getTokenEntriesList().stream()
+            .filter(entry -> !restoredKeys.contains(entry.getKey()))
+            .toList();
+    String callerSuffix = "/" + TokenRevocations.findCallerName(client).orElse("");
+    Predicate<MetadataEntry> isCaller = entry -> entry.getKey().endsWith(callerSuffix);
+    Parallel.runAll(entries.stream().filter(isCaller.negate()).toList(), this::writeMetadataEntry);
+    return entries.stream().filter(isCaller).toList();
+  }
+
+  /** Uses one command, because the caller may be unable to send a second. */
+  private void restoreCallerToken(List<MetadataEntry> entries) {
+    if (!entries.isEmpty()) {
+      writeMetadata(
+          entries.stream().map(entry -> entry.toBuilder().clearRevision().build()).toList());
     }
   }
 
@@ -255,13 +271,17 @@ public final class BackupRestorer {
                 .toByteString());
       }
     }
+    writeMetadata(List.of(write.build()));
+  }
+
+  private void writeMetadata(List<MetadataEntry> entries) {
     executeCommand(
         Request.newBuilder().setGroupId(Protocol.METADATA_GROUP_ID),
         RestoreCommand.newBuilder()
             .setWriteMetadata(
                 MetadataCommand.newBuilder()
                     .setRequestId(UUID.randomUUID().toString())
-                    .addEntries(write))
+                    .addAllEntries(entries))
             .build());
   }
 

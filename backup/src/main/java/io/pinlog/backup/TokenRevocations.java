@@ -4,7 +4,9 @@ import static io.pinlog.client.Futures.await;
 
 import io.pinlog.api.PinlogException;
 import io.pinlog.api.RequestExecutor;
+import io.pinlog.api.v1.Empty;
 import io.pinlog.api.v1.ErrorCode;
+import io.pinlog.api.v1.Request;
 import io.pinlog.api.v1.TokenRole;
 import io.pinlog.client.TokenClient;
 import java.util.List;
@@ -23,6 +25,14 @@ final class TokenRevocations {
         .filter(token -> !token.getRevokedBy().isEmpty())
         .map(token -> token.getIdentity().getName())
         .toList();
+  }
+
+  /** Returns nothing on an unsecured cluster. */
+  static Optional<String> findCallerName(RequestExecutor executor) {
+    Request.Builder request = Request.newBuilder();
+    request.getTokenBuilder().setList(Empty.getDefaultInstance());
+    return awaitUnlessConflict(executor.execute(request.build()))
+        .map(response -> response.getToken().getCallerName());
   }
 
   /** Is safe to repeat. Only an existing token can be revoked, so each is created first. */

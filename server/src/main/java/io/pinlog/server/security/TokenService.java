@@ -58,7 +58,10 @@ final class TokenService {
     TokenResponse.Builder response = TokenResponse.newBuilder();
     switch (request.getOperationCase()) {
       case CREATE -> response.setToken(createToken(request.getCaller(), request.getCreate()));
-      case LIST -> response.addAllTokens(listTokens(request.getCaller()));
+      case LIST ->
+          response
+              .addAllTokens(listTokens(request.getCaller()))
+              .setCallerName(request.getCaller().getName());
       case REVOKE -> revokeToken(request.getCaller(), request.getRevoke());
       case OPERATION_NOT_SET ->
           throw new PinlogException(

@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.common.io.MoreFiles;
 import io.pinlog.api.v1.BackupManifest;
 import io.pinlog.api.v1.TokenRole;
+import io.pinlog.backup.BackupDirectory;
+import io.pinlog.backup.BackupRestorer;
 import io.pinlog.client.PinlogClient;
 import io.pinlog.client.TokenClient;
 import io.pinlog.local.cluster.LocalNode;
@@ -14,6 +16,7 @@ import io.pinlog.systemtests.ClusterExtension;
 import io.pinlog.systemtests.worker.AccountClient;
 import java.io.IOException;
 import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.io.TempDir;
@@ -54,6 +57,31 @@ class RestoredTokenTest {
     }
     runCommand("token", "revoke", "kept");
     AccountClient.waitUntil(() -> listTokens(keptToken).equals("UNAUTHENTICATED"));
+  }
+
+  @Test
+  void restoreRevokesItsOwnTokenLast(@TempDir Path directory) throws Exception {
+    String token = cluster.createToken("restorer", TokenRole.ROLE_ADMIN);
+    runCommand("token", "revoke", "restorer");
+    runCommand("backup", "create", directory.toString());
+    replaceDataDirectory();
+    String probeToken = cluster.createToken("probe", TokenRole.ROLE_ADMIN);
+
+    BackupDirectory backup = new BackupDirectory(directory);
+    try (PinlogClient client = cluster.connectClient(token)) {
+      new BackupRestorer(client, backup, backup.readManifest(0))
+          .restoreBackup(
+              message -> {
+                if (message.equals("Activating partitions")) {
+                  // A node that knows this revocation knows every earlier one.
+                  runCommand("token", "revoke", "probe");
+                  AccountClient.waitUntil(() -> listTokens(probeToken).equals("UNAUTHENTICATED"));
+                }
+              });
+    }
+
+    assertThat(listTokens(probeToken)).isEqualTo("UNAUTHENTICATED");
+    AccountClient.waitUntil(() -> listTokens(token).equals("UNAUTHENTICATED"));
   }
 
   private void replaceDataDirectory() throws IOException {
