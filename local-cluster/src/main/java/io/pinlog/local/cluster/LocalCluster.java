@@ -274,6 +274,15 @@ public final class LocalCluster implements AutoCloseable {
     }
     List<String> command = new ArrayList<>(node.command());
     command.set(command.indexOf("--data-dir") + 1, path.toString());
+    int securityIndex = command.indexOf("--security-dir") + 1;
+    if (securityIndex > 0 && !path.equals(storedPath)) {
+      Path original = storedPath.resolve("..").toAbsolutePath().normalize();
+      Path securityDirectory = Path.of(command.get(securityIndex)).normalize();
+      if (securityDirectory.startsWith(original)) {
+        command.set(
+            securityIndex, path.resolveSibling(original.relativize(securityDirectory)).toString());
+      }
+    }
     return new LocalNode(node.address(), path, command, environment);
   }
 

@@ -75,7 +75,13 @@ class StartCommandTest {
   @Test
   void copiedDirectoryRunsOnItsOwnFiles(@TempDir Path parent) throws IOException {
     Path original = parent.resolve("original");
-    runCommand("cluster", "start", "--data-dir=" + original, "--nodes=1", reserveBasePort())
+    runCommand(
+            "cluster",
+            "start",
+            "--data-dir=" + original,
+            "--nodes=1",
+            "--secure",
+            reserveBasePort())
         .requireSuccess();
     runCommand("cluster", "stop", "--data-dir=" + original).requireSuccess();
     Path copy = parent.resolve("copy");
@@ -85,7 +91,8 @@ class StartCommandTest {
       runCommand("cluster", "start", "--data-dir=" + copy).requireSuccess();
 
       assertThat(ClusterFile.readFrom(copy).nodes().getFirst().command())
-          .containsSequence("--data-dir", copy.resolve("node-1").toString());
+          .containsSequence("--data-dir", copy.resolve("node-1").toString())
+          .noneMatch(argument -> argument.startsWith(original.toString()));
       assertThat(LocalCluster.stopCluster(original)).as("running nodes of the original").isZero();
     } finally {
       runCommand("cluster", "stop", "--data-dir=" + copy);
