@@ -52,7 +52,7 @@ public final class HistoryFile {
           changes.next().writeDelimitedTo(output);
         }
       }
-      Files.move(temporary, file);
+      DurableFiles.moveFile(temporary, file);
       return recordCount;
     } finally {
       Files.deleteIfExists(temporary);

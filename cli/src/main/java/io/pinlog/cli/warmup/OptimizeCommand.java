@@ -4,6 +4,7 @@ import static io.pinlog.client.Futures.await;
 import static java.util.Objects.requireNonNull;
 
 import com.google.auto.service.AutoService;
+import io.pinlog.api.DurableFiles;
 import io.pinlog.api.JvmOptions;
 import io.pinlog.cli.TopLevelCommand;
 import io.pinlog.client.DeployClient;
@@ -177,10 +178,11 @@ public final class OptimizeCommand implements TopLevelCommand, Callable<Integer>
           "--training-dir=" + path.resolve("cluster"));
       runProcess(
           path, List.of("-XX:AOTMode=create", configurationOption, "-XX:AOTCache=" + partialFile));
-      Files.write(
-          JvmOptions.getClassListFile(cacheFile),
-          Precompiler.listClasses(path.resolve("classes.log")));
-      Files.move(partialFile, cacheFile, StandardCopyOption.ATOMIC_MOVE);
+      Path classListFile = JvmOptions.getClassListFile(cacheFile);
+      Files.write(classListFile, Precompiler.listClasses(path.resolve("classes.log")));
+      DurableFiles.syncPath(classListFile);
+      // The JVM crashes on a cache that has its full size and only part of its content.
+      DurableFiles.moveFile(partialFile, cacheFile, StandardCopyOption.ATOMIC_MOVE);
       directory.markSucceeded();
     } finally {
       Files.deleteIfExists(partialFile);

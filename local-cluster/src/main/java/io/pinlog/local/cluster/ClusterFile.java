@@ -3,6 +3,7 @@ package io.pinlog.local.cluster;
 import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
+import io.pinlog.api.DurableFiles;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -40,7 +41,7 @@ public record ClusterFile(List<Node> nodes) {
       Path temporaryFile = directory.resolve(FILE_NAME + ".tmp");
       Files.writeString(
           temporaryFile, MAPPER.writerWithDefaultPrettyPrinter().writeValueAsString(this) + "\n");
-      Files.move(temporaryFile, directory.resolve(FILE_NAME), ATOMIC_MOVE);
+      DurableFiles.moveFile(temporaryFile, directory.resolve(FILE_NAME), ATOMIC_MOVE);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

@@ -144,7 +144,9 @@ final class NodeRuntime implements ClusterNode, PeerListener {
             threads,
             host,
             groups,
-            groupId -> stores.openStore(directory.getGroupDirectory(groupId)));
+            groupId ->
+                stores.openStore(
+                    directory.getGroupDirectory(groupId), hasPeerReplicas(membership)));
     closer.register(replicas::close);
 
     ControlClient control = new ControlClient(dialer);
@@ -176,7 +178,8 @@ final class NodeRuntime implements ClusterNode, PeerListener {
             maps,
             statuses,
             scrubs,
-            new NodePurger(directory, groups, replicas, stores, log.getPurger()),
+            new NodePurger(
+                directory, groups, replicas, stores, log.getPurger(), config.fatalErrorHandler()),
             threads.getControlExecutor());
     closer.register(threads::stopControlThreads);
     startTasks(replicas, maps, committer);
@@ -440,8 +443,7 @@ final class NodeRuntime implements ClusterNode, PeerListener {
       NodeThreads threads,
       SplittableRandom random)
       throws IOException {
-    boolean repairable =
-        membership.getHostedGroups().stream().allMatch(group -> group.getReplicaNodeIdsCount() > 1);
+    boolean repairable = hasPeerReplicas(membership);
     DiskDirectory logDirectory = DiskDirectory.open(directory.getLogDirectory());
     try {
       if (!repairable && logDirectory.listFiles().isEmpty()) {
@@ -459,6 +461,11 @@ final class NodeRuntime implements ClusterNode, PeerListener {
           e.getMessage() + ". No other replica exists, so restore the data directory from a backup",
           e);
     }
+  }
+
+  private static boolean hasPeerReplicas(Membership membership) {
+    return membership.getHostedGroups().stream()
+        .allMatch(group -> group.getReplicaNodeIdsCount() > 1);
   }
 
   private static long getClockMs() {

@@ -169,7 +169,8 @@ public final class NodeServer implements AutoCloseable {
                     config.dataDirectory(),
                     client,
                     () -> node.getClusterMap().getNodesCount(),
-                    metrics.createBudget("authorization")));
+                    metrics.createBudget("authorization"),
+                    fatalErrorHandler));
     Dispatcher dispatcher =
         new Dispatcher(
             node,

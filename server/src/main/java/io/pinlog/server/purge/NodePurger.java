@@ -2,6 +2,7 @@ package io.pinlog.server.purge;
 
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ListMultimap;
+import io.pinlog.api.DurableFiles;
 import io.pinlog.api.PinlogException;
 import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.api.v1.NodePurgeReport;
@@ -30,6 +31,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 
 /**
  * Purges the stores, the log and the quarantined files of one node. Each poll advances the purge,
@@ -44,6 +46,7 @@ public final class NodePurger {
   private final ReplicaManager replicas;
   private final RunEnvironment stores;
   private final LogPurger log;
+  private final Consumer<Throwable> fatalErrorHandler;
   private final long incarnation = ThreadLocalRandom.current().nextLong();
   private final SequencedSet<String> requestIds = new LinkedHashSet<>();
   private final Map<Integer, Long> barrierIndexes = new HashMap<>();
@@ -58,12 +61,14 @@ public final class NodePurger {
       GroupTable groups,
       ReplicaManager replicas,
       RunEnvironment stores,
-      LogPurger log) {
+      LogPurger log,
+      Consumer<Throwable> fatalErrorHandler) {
     this.directory = directory;
     this.groups = groups;
     this.replicas = replicas;
     this.stores = stores;
     this.log = log;
+    this.fatalErrorHandler = fatalErrorHandler;
   }
 
   /** Returns a linearizable read index for each led group, and 0 for the other hosted groups. */
@@ -95,8 +100,11 @@ public final class NodePurger {
         NodePurgeReport.newBuilder().setStarted(true).setStateToken(incarnation + eventCount);
     try {
       return report.setPendingWork(advancePurge(eventCount, report)).build();
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
+    } catch (IOException | UncheckedIOException e) {
+      if (DurableFiles.isSyncFailure(e)) {
+        fatalErrorHandler.accept(e);
+      }
+      throw PinlogException.from(e);
     }
   }
 
@@ -154,7 +162,8 @@ public final class NodePurger {
     RunDirectory files = new DiskRunDirectory(path);
     Quarantine.deleteAllFiles(files);
     // Missing metadata never authorizes the deletion of a store.
-    if (!open && !files.listFiles().isEmpty()) {
+    // A crash during a replica's deletion can leave its manifest, which holds no stream's data.
+    if (!open && !files.listFiles().stream().allMatch(name -> name.startsWith("manifest"))) {
       throw new PinlogException(
           ErrorCode.CONFLICT,
           "%s belongs to no replica of the node. Delete it if group %d is healthy"

@@ -6,6 +6,7 @@ import static java.nio.file.StandardOpenOption.CREATE;
 
 import com.google.common.io.MoreFiles;
 import com.google.protobuf.ByteString;
+import io.pinlog.api.DurableFiles;
 import io.pinlog.api.Hashes;
 import io.pinlog.api.PinlogException;
 import io.pinlog.api.PrivateFiles;
@@ -18,9 +19,9 @@ import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
+import java.io.SyncFailedException;
 import java.nio.channels.Channels;
 import java.nio.channels.ClosedChannelException;
-import java.nio.channels.FileChannel;
 import java.nio.file.DirectoryStream;
 import java.nio.file.FileSystemException;
 import java.nio.file.Files;
@@ -247,12 +248,10 @@ final class ReleaseFiles {
 
   /** A failed fsync is fatal, because a repeated one can succeed without writing anything. */
   private void syncPath(Path path) throws IOException {
-    try (FileChannel channel = FileChannel.open(path)) {
-      channel.force(true);
-    } catch (FileSystemException | ClosedChannelException e) {
-      throw e;
-    } catch (IOException e) {
-      fatalErrorHandler.accept(new IOException("Cannot sync " + path, e));
+    try {
+      DurableFiles.syncPath(path);
+    } catch (SyncFailedException e) {
+      fatalErrorHandler.accept(e);
       throw e;
     }
   }

@@ -1,6 +1,7 @@
 package io.pinlog.server.security;
 
 import com.google.common.util.concurrent.Uninterruptibles;
+import io.pinlog.api.DurableFiles;
 import io.pinlog.api.PinlogException;
 import io.pinlog.api.Protocol;
 import io.pinlog.api.v1.MetadataEntry;
@@ -18,6 +19,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
 import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -42,6 +44,7 @@ final class AccessCache implements AutoCloseable {
   private final ChecksummedFile file;
   private final MetadataClient metadata;
   private final IntSupplier nodeCount;
+  private final Consumer<Throwable> fatalErrorHandler;
   private final List<String> keyPrefixes;
   private final Thread poller =
       Thread.ofVirtual().name("access-cache").unstarted(this::pollEntries);
@@ -50,8 +53,13 @@ final class AccessCache implements AutoCloseable {
   private int savedCount = -1;
 
   AccessCache(
-      Path dataDirectory, MetadataClient metadata, String revocationPrefix, IntSupplier nodeCount)
+      Path dataDirectory,
+      MetadataClient metadata,
+      String revocationPrefix,
+      IntSupplier nodeCount,
+      Consumer<Throwable> fatalErrorHandler)
       throws IOException {
+    this.fatalErrorHandler = fatalErrorHandler;
     this.nodeCount = nodeCount;
     this.metadata = metadata;
     this.revocationPrefix = revocationPrefix;
@@ -111,6 +119,9 @@ final class AccessCache implements AutoCloseable {
           LOG.debug("Cannot read the token revocations: {}", e.getMessage());
         } catch (RuntimeException e) {
           LOG.warn("Cannot save the token revocations: {}", e.toString());
+          if (DurableFiles.isSyncFailure(e)) {
+            fatalErrorHandler.accept(e);
+          }
         }
         Thread.sleep(
             Math.max(MIN_POLL_INTERVAL_MS, POLL_INTERVAL_MS_PER_NODE * nodeCount.getAsInt()));

@@ -6,10 +6,12 @@ import com.google.common.base.CharMatcher;
 import com.google.common.io.MoreFiles;
 import com.google.common.net.InetAddresses;
 import com.google.common.net.InternetDomainName;
+import io.pinlog.api.DurableFiles;
 import io.pinlog.api.PinlogException;
 import io.pinlog.api.PrivateFiles;
 import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.client.Credentials;
+import io.pinlog.storage.wal.DiskDirectory;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.StringWriter;
@@ -86,7 +88,7 @@ public final class CertificateAuthority {
           "Directory %s is not empty. To add a node, use `pinlog security add-node`"
               .formatted(directory));
     }
-    PrivateFiles.createDirectories(directory);
+    DiskDirectory.open(directory);
     try {
       KeyPair keys = generateKeys();
       X500Name name = new X500Name("CN=Pinlog CA " + UUID.randomUUID());
@@ -95,7 +97,7 @@ public final class CertificateAuthority {
               .addExtension(Extension.basicConstraints, true, new BasicConstraints(0))
               .addExtension(Extension.keyUsage, true, new KeyUsage(KeyUsage.keyCertSign));
       writePrivateKey(directory.resolve(AUTHORITY_KEY_FILE), keys.getPrivate());
-      Files.writeString(getCaFile(), signCertificate(certificate, keys.getPrivate()));
+      writePublicFile(getCaFile(), signCertificate(certificate, keys.getPrivate()));
     } catch (GeneralSecurityException | OperatorCreationException e) {
       throw new IOException("Cannot create the CA certificate", e);
     }
@@ -105,6 +107,7 @@ public final class CertificateAuthority {
         directory.resolve(NodeSecurity.TOKEN_KEY_FILE), HexFormat.of().formatHex(tokenKey) + "\n");
     writeSecret(
         getAdminTokenFile(), new TokenKey(tokenKey).signToken(Identities.FIRST_ADMIN) + "\n");
+    DurableFiles.syncPath(directory);
   }
 
   /**
@@ -131,7 +134,7 @@ public final class CertificateAuthority {
             .getPrivateKey(readPem(directory.resolve(AUTHORITY_KEY_FILE), PrivateKeyInfo.class));
     String tokenKey = Files.readString(directory.resolve(NodeSecurity.TOKEN_KEY_FILE));
     Path nodeDirectory = getNodeDirectory(hosts.getFirst());
-    PrivateFiles.createDirectories(nodeDirectory);
+    DiskDirectory.open(nodeDirectory);
     try {
       KeyPair keys = generateKeys();
       X509v3CertificateBuilder certificate =
@@ -155,15 +158,16 @@ public final class CertificateAuthority {
                   new JcaX509ExtensionUtils()
                       .createAuthorityKeyIdentifier(authority.getSubjectPublicKeyInfo()))
               .addExtension(Extension.subjectAlternativeName, false, new GeneralNames(names));
-      Files.writeString(
+      writePublicFile(
           nodeDirectory.resolve(NodeSecurity.CERTIFICATE_FILE),
           signCertificate(certificate, authorityKey));
       writePrivateKey(nodeDirectory.resolve(NodeSecurity.PRIVATE_KEY_FILE), keys.getPrivate());
     } catch (GeneralSecurityException | OperatorCreationException e) {
       throw new IOException("Cannot create a certificate for " + hosts, e);
     }
-    Files.writeString(nodeDirectory.resolve(NodeSecurity.CA_FILE), Files.readString(getCaFile()));
+    writePublicFile(nodeDirectory.resolve(NodeSecurity.CA_FILE), Files.readString(getCaFile()));
     writeSecret(nodeDirectory.resolve(NodeSecurity.TOKEN_KEY_FILE), tokenKey);
+    DurableFiles.syncPath(nodeDirectory);
     return nodeDirectory;
   }
 
@@ -236,5 +240,10 @@ public final class CertificateAuthority {
     try (OutputStream output = PrivateFiles.openOutput(file)) {
       output.write(content.getBytes(UTF_8));
     }
+    DurableFiles.syncPath(file);
+  }
+
+  private static void writePublicFile(Path file, String content) throws IOException {
+    DurableFiles.syncPath(Files.writeString(file, content));
   }
 }

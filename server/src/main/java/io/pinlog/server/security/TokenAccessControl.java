@@ -21,6 +21,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.function.IntSupplier;
 import javax.net.ssl.SSLSession;
 import org.jspecify.annotations.Nullable;
@@ -48,7 +49,8 @@ public final class TokenAccessControl implements AccessControl, AutoCloseable {
       Path dataDirectory,
       PinlogClient client,
       IntSupplier nodeCount,
-      MemoryBudget lookupBudget)
+      MemoryBudget lookupBudget,
+      Consumer<Throwable> fatalErrorHandler)
       throws IOException {
     this.nodeCount = nodeCount;
     this.lookupBudget = lookupBudget;
@@ -56,7 +58,8 @@ public final class TokenAccessControl implements AccessControl, AutoCloseable {
     revocationPrefix = key.getRevocationPrefix();
     MetadataClient metadata = new MetadataClient(client.withTimeout(METADATA_TIMEOUT));
     tokens = new TokenService(key, metadata);
-    cache = new AccessCache(dataDirectory, metadata, revocationPrefix, nodeCount);
+    cache =
+        new AccessCache(dataDirectory, metadata, revocationPrefix, nodeCount, fatalErrorHandler);
   }
 
   @Override

@@ -103,8 +103,13 @@ public final class RunEnvironment {
    * directory}.
    */
   public HistoryStore openStore(RunDirectory directory) {
+    return openStore(directory, /* repairable= */ true);
+  }
+
+  /** Unless a peer makes the store {@code repairable}, a read error fails and changes no file. */
+  public HistoryStore openStore(RunDirectory directory, boolean repairable) {
     try {
-      RunStore store = new RunStore(new StoreFiles(this, directory));
+      RunStore store = new RunStore(new StoreFiles(this, directory, repairable));
       stores.add(store);
       transferEventCount.incrementAndGet();
       onRunsChanged(store);
@@ -115,8 +120,12 @@ public final class RunEnvironment {
   }
 
   public HistoryStore openStore(Path directory) {
+    return openStore(directory, /* repairable= */ true);
+  }
+
+  public HistoryStore openStore(Path directory, boolean repairable) {
     try {
-      return openStore(new DiskRunDirectory(directory));
+      return openStore(new DiskRunDirectory(directory), repairable);
     } catch (IOException e) {
       throw createOpenFailure(directory, e);
     }

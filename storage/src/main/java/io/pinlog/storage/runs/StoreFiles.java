@@ -11,6 +11,7 @@ import io.pinlog.storage.runs.file.RunInfo;
 import io.pinlog.storage.runs.file.RunKind;
 import io.pinlog.storage.runs.file.RunSet;
 import io.pinlog.storage.wal.ChecksummedFile;
+import io.pinlog.storage.wal.UnreadableSectorException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.NoSuchFileException;
@@ -41,6 +42,7 @@ final class StoreFiles {
   final RunEnvironment environment;
   final RunDirectory directory;
 
+  private final boolean repairable;
   private final ChecksummedFile manifestFile;
   private final AtomicLong lastFileNumber = new AtomicLong();
   private volatile Manifest manifest;
@@ -48,7 +50,8 @@ final class StoreFiles {
   private Map<RunFile, Long> garbageBytes = Map.of();
   private @Nullable StorePurge purge;
 
-  StoreFiles(RunEnvironment environment, RunDirectory directory) {
+  StoreFiles(RunEnvironment environment, RunDirectory directory, boolean repairable) {
+    this.repairable = repairable;
     this.environment = environment;
     this.directory = directory;
     manifestFile = new ChecksummedFile(directory, MANIFEST_NAME, Manifest.FORMAT_VERSION);
@@ -81,6 +84,10 @@ final class StoreFiles {
         return manifest;
       }
     } catch (CorruptDataException e) {
+      if (!repairable && e.getCause() instanceof UnreadableSectorException) {
+        // The error may be transient, and the next start would not find renamed files.
+        throw new IOException(e.getMessage(), e);
+      }
       LOG.error(
           "Renamed the files of the corrupt store {} to {}*",
           directory,
@@ -150,6 +157,9 @@ final class StoreFiles {
     deleteFiles(previousNames);
     if (next.appliedIndex() > 0) {
       Quarantine.deleteEarlierGenerations(directory);
+    } else {
+      // Once the log has forgotten a deleted replica, nothing would delete runs that return.
+      directory.syncDirectory();
     }
   }
 

@@ -33,6 +33,8 @@ public final class ChecksummedFile {
         file.readBytes(buffer, 0);
         return decodeContent(buffer.array());
       }
+    } catch (UnreadableSectorException e) {
+      throw new CorruptDataException("Cannot read " + this + ": " + e.getMessage(), e);
     } catch (IOException e) {
       throw new UncheckedIOException("Cannot read " + this + ": " + e.getMessage(), e);
     }

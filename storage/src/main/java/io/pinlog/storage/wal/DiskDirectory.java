@@ -4,6 +4,7 @@ import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 
+import io.pinlog.api.DurableFiles;
 import io.pinlog.api.PrivateFiles;
 import io.pinlog.storage.DiskSpace;
 import java.io.IOException;
@@ -93,9 +94,7 @@ public final class DiskDirectory implements LogDirectory {
 
   @Override
   public void syncDirectory() throws IOException {
-    try (FileChannel channel = FileChannel.open(path, READ)) {
-      channel.force(true);
-    }
+    DurableFiles.syncPath(path);
   }
 
   @Override

@@ -1,6 +1,7 @@
 package io.pinlog.storage.wal;
 
 import com.google.common.math.IntMath;
+import io.pinlog.api.DurableFiles;
 import io.pinlog.storage.DiskSpace;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -36,7 +37,7 @@ record DiskFile(Path directory, FileChannel channel, int blockBytes) implements 
       ByteBuffer blocks = getTransferBuffer(roundUpToBlock(skippedBytes + target.remaining()));
       int count =
           Math.min(
-              channel.read(blocks, nextOffset - skippedBytes) - skippedBytes, target.remaining());
+              readBlocks(blocks, nextOffset - skippedBytes) - skippedBytes, target.remaining());
       if (count <= 0) {
         return;
       }
@@ -59,12 +60,20 @@ record DiskFile(Path directory, FileChannel channel, int blockBytes) implements 
 
   @Override
   public void syncData() throws IOException {
-    channel.force(false);
+    DurableFiles.syncChannel(channel, /* withMetadata= */ false, directory);
   }
 
   @Override
   public void close() throws IOException {
     channel.close();
+  }
+
+  private int readBlocks(ByteBuffer blocks, long offset) throws IOException {
+    try {
+      return channel.read(blocks, offset);
+    } catch (IOException e) {
+      throw UnreadableSectorException.classifyError(e);
+    }
   }
 
   private static ByteBuffer getTransferBuffer(int byteCount) {

@@ -8,7 +8,11 @@ import java.nio.ByteBuffer;
 public interface LogFile extends Closeable {
   long getSize() throws IOException;
 
-  /** Fills {@code target} from {@code offset}, stopping early only at the end of the file. */
+  /**
+   * Fills {@code target} from {@code offset}, stopping early only at the end of the file.
+   *
+   * @throws UnreadableSectorException if the disk cannot read a part of the range
+   */
   void readBytes(ByteBuffer target, long offset) throws IOException;
 
   /** Starts reading a range into the page cache, without waiting for it. */

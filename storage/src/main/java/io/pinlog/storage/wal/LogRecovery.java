@@ -87,7 +87,7 @@ final class LogRecovery {
       return false;
     }
     if (segment == null) {
-      corruption = "invalid header in segment " + name;
+      corruption = "invalid or unreadable header in segment " + name;
     } else if (!segments.isEmpty() && segment.sequence() != segments.getLast().sequence() + 1) {
       corruption = "missing segment before " + name;
     } else {
@@ -101,12 +101,13 @@ final class LogRecovery {
       boolean last = i + 1 == segments.size();
       long limit = last ? Long.MAX_VALUE : segments.get(i + 1).previousEndOffset();
       SegmentReader reader = new SegmentReader(segments.get(i), READ_AHEAD_BYTES);
-      replaySegment(reader, limit);
+      boolean readable = replaySegment(reader, limit);
       // Only the last batch of the last segment can be torn.
-      if (last ? reader.hasSyncMarkerAfter(endOffset) : endOffset != limit) {
+      if (!readable || (last ? reader.hasSyncMarkerAfter(endOffset) : endOffset != limit)) {
         corruption =
-            "invalid record at offset %d of segment %s"
-                .formatted(endOffset, segments.get(i).getFileName());
+            "%s record at offset %d of segment %s"
+                .formatted(
+                    readable ? "invalid" : "unreadable", endOffset, segments.get(i).getFileName());
         rejectSegmentsAfter(i);
       }
     }
@@ -118,14 +119,21 @@ final class LogRecovery {
     }
   }
 
-  private void replaySegment(SegmentReader reader, long limit) throws IOException {
+  /** Returns false if it stopped at an unreadable sector, which may hide any record. */
+  private boolean replaySegment(SegmentReader reader, long limit) throws IOException {
     for (endOffset = reader.getEndOffset(); endOffset < limit; endOffset = reader.getEndOffset()) {
-      LogRecord record = reader.readRecord(endOffset);
+      LogRecord record;
+      try {
+        record = reader.readRecord(endOffset);
+      } catch (UnreadableSectorException e) {
+        return false;
+      }
       if (record == null) {
-        return;
+        break;
       }
       index.applyRecord(record, Locations.createLocation(reader.getSequence(), endOffset));
     }
+    return true;
   }
 
   private void rejectSegmentsAfter(int lastValidIndex) throws IOException {

@@ -24,10 +24,16 @@ record Segment(LogFile file, long sequence, long salt, long previousEndOffset) {
     return FILE_NAME.matcher(name).matches();
   }
 
-  /** Returns null if the header is corrupt. Throws if its format version is unknown. */
+  /**
+   * Returns null if the header is corrupt or unreadable. Throws if its format version is unknown.
+   */
   static @Nullable Segment readHeader(LogFile file, String name) throws IOException {
     ByteBuffer header = ByteBuffer.allocate(HEADER_BYTES);
-    file.readBytes(header, 0);
+    try {
+      file.readBytes(header, 0);
+    } catch (UnreadableSectorException e) {
+      return null;
+    }
     header.clear();
     if (header.getLong() != MAGIC || header.getInt(CHECKSUM_OFFSET) != computeChecksum(header)) {
       return null;

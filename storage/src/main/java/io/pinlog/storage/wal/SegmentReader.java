@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
 final class SegmentReader {
   private final Segment segment;
   private final long fileSize;
-  private final int readAheadBytes;
+  private int readAheadBytes;
   private ByteBuffer buffer = ByteBuffer.allocate(0);
   private long bufferOffset;
   private long endOffset = Segment.HEADER_BYTES;
@@ -57,14 +57,21 @@ final class SegmentReader {
     long scanOffset = offset + 1 + RecordCodec.MARKER_SALT_OFFSET;
     while (scanOffset + Long.BYTES <= fileSize) {
       int length = (int) Math.min(readAheadBytes, fileSize - scanOffset);
-      int saltIndex = findSalt(readRange(scanOffset, length));
-      if (saltIndex < 0) {
-        scanOffset += length - Long.BYTES + 1;
-      } else if (readRecord(scanOffset + saltIndex - RecordCodec.MARKER_SALT_OFFSET)
-          instanceof SyncMarker) {
-        return true;
-      } else {
-        scanOffset += saltIndex + 1;
+      try {
+        int saltIndex = findSalt(readRange(scanOffset, length));
+        if (saltIndex < 0) {
+          scanOffset += length - Long.BYTES + 1;
+        } else if (readRecord(scanOffset + saltIndex - RecordCodec.MARKER_SALT_OFFSET)
+            instanceof SyncMarker) {
+          return true;
+        } else {
+          scanOffset += saltIndex + 1;
+        }
+      } catch (UnreadableSectorException e) {
+        // A larger range is repeated in smaller steps.
+        if (length <= readAheadBytes) {
+          scanOffset += length - Long.BYTES + 1;
+        }
       }
     }
     return false;
@@ -85,12 +92,27 @@ final class SegmentReader {
   private ByteBuffer readRange(long offset, int length) throws IOException {
     if (offset < bufferOffset || offset + length > bufferOffset + buffer.limit()) {
       int size = (int) Math.min(Math.max(length, readAheadBytes), fileSize - offset);
-      if (size > buffer.capacity()) {
-        buffer = ByteBuffer.allocate(size);
+      try {
+        fillBuffer(offset, size);
+      } catch (UnreadableSectorException e) {
+        // The sector may be in the read-ahead only. Each attempt to read it can take seconds.
+        readAheadBytes = Math.min(readAheadBytes, DiskDirectory.DIRECT_BLOCK_BYTES);
+        if (size == length) {
+          throw e;
+        }
+        fillBuffer(offset, length);
       }
-      segment.file().readBytes(buffer.clear().limit(size), offset);
-      bufferOffset = offset;
     }
     return buffer.slice((int) (offset - bufferOffset), length);
+  }
+
+  private void fillBuffer(long offset, int size) throws IOException {
+    if (size > buffer.capacity()) {
+      buffer = ByteBuffer.allocate(size);
+    }
+    // The buffer stays empty if the read fails.
+    segment.file().readBytes(buffer.limit(0).duplicate().limit(size), offset);
+    buffer.limit(size);
+    bufferOffset = offset;
   }
 }

@@ -22,6 +22,7 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.SplittableRandom;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -105,6 +106,38 @@ class RunStoreDamageTest {
       }
 
       assertThat(directory.listFiles()).containsExactlyElementsOf(expected);
+      createStore();
+    }
+  }
+
+  @Test
+  void unreadableManifestIsCorruption() {
+    directory.setUnreadableOffset(StoreFiles.MANIFEST_NAME, 0);
+    assertThatThrownBy(() -> verifyFiles(store))
+        .isInstanceOf(CorruptDataException.class)
+        .hasMessageContaining("manifest: Input/output error");
+    assertThat(new StoreFixture().environment.openStore(directory).getAppliedIndex()).isZero();
+    assertThat(directory.listFiles()).contains("corrupt-1.manifest");
+  }
+
+  @Test
+  void onlyReplicaOpensAfterATransientReadError() {
+    for (String name : directory.listFiles()) {
+      directory.setUnreadableOffset(name, 0);
+      assertThatThrownBy(() -> new StoreFixture().environment.openStore(directory, false))
+          .hasMessageContaining(name);
+      directory.setUnreadableOffset(name, -1);
+      assertThat(assertConsistent(new StoreFixture().environment.openStore(directory, false)))
+          .isEqualTo(LAST_INDEX);
+    }
+  }
+
+  @Test
+  void deletedRunsDoNotReturnAfterAPowerLoss() {
+    for (int seed = 0; seed < 10; seed++) {
+      store.deleteState();
+      directory.losePower(new SplittableRandom(seed));
+      assertThat(directory.listFiles()).containsExactly(StoreFiles.MANIFEST_NAME);
       createStore();
     }
   }

@@ -42,6 +42,11 @@ public final class PowerLossDirectory implements RunDirectory {
     files.values().forEach(file -> file.losePower(random));
   }
 
+  /** Makes every read of the sector at {@code offset} fail, or none if that is negative. */
+  public void setUnreadableOffset(String name, long offset) {
+    requireNonNull(files.get(name)).unreadableSector = Math.floorDiv(offset, SECTOR_BYTES);
+  }
+
   @Override
   public List<String> listFiles() {
     return List.copyOf(files.keySet());
@@ -124,6 +129,7 @@ public final class PowerLossDirectory implements RunDirectory {
   private final class MemoryFile implements LogFile {
     private byte[] content = new byte[0];
     private byte[] durableContent = new byte[0];
+    private long unreadableSector = -1;
 
     void losePower(RandomGenerator random) {
       byte[] result =
@@ -149,7 +155,11 @@ public final class PowerLossDirectory implements RunDirectory {
     }
 
     @Override
-    public void readBytes(ByteBuffer target, long offset) {
+    public void readBytes(ByteBuffer target, long offset) throws IOException {
+      if (unreadableSector >= offset / SECTOR_BYTES
+          && unreadableSector * SECTOR_BYTES < offset + target.remaining()) {
+        throw UnreadableSectorException.classifyError(new IOException("Input/output error"));
+      }
       target.put(
           content, (int) offset, Math.min(target.remaining(), content.length - (int) offset));
     }

@@ -108,6 +108,34 @@ final class SegmentedLogTest {
     assertThat(detectedCount).isGreaterThan(ENTRY_COUNT * 100);
   }
 
+  @Test
+  void unreadableSectorIsCorruptionUnlessItIsUnused() throws IOException {
+    LogOptions soleVoterOptions = new LogOptions(1024, 1024, 8192, false);
+    int unusedCount = 0;
+    for (int position = 0; position < 3 * 1024; position += 64) {
+      PowerLossDirectory directory = new PowerLossDirectory();
+      writeEntries(directory);
+      directory.setUnreadableOffset(listSegments(directory).get(position / 1024), position % 1024);
+      boolean refused = false;
+      try {
+        SegmentedLog.open(directory, soleVoterOptions, Runnable::run, random).close();
+        unusedCount++;
+      } catch (CorruptDataException e) {
+        assertThat(e).hasMessageContaining(listSegments(directory).get(position / 1024));
+        refused = true;
+      }
+
+      SegmentedLog log = openLog(directory);
+      List<Entry> entries = readEntries(log);
+      assertThat(log.isCorruptionDetected()).as("position %d", position).isEqualTo(refused);
+      assertThat(entries).isEqualTo(createEntries(1, refused ? entries.size() : ENTRY_COUNT));
+      SegmentedLog reopened = openLog(directory);
+      assertThat(reopened.isCorruptionDetected()).isFalse();
+      assertThat(readEntries(reopened)).isEqualTo(entries);
+    }
+    assertThat(unusedCount).isBetween(3, 16);
+  }
+
   @ParameterizedTest
   @ValueSource(ints = {0, 1})
   void missingSegmentIsDetectedAndLeavesNoGap(int segmentIndex) throws IOException {

@@ -3,6 +3,7 @@ package io.pinlog.worker.archive;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.ImmutableList;
+import io.pinlog.api.DurableFiles;
 import io.pinlog.api.PrivateFiles;
 import java.io.IOException;
 import java.nio.channels.Channels;
@@ -46,7 +47,7 @@ record DirectoryStore(Path root) implements ObjectStore {
     for (Path parent = root.resolve(name).getParent();
         parent != null && parent.startsWith(root);
         parent = parent.getParent()) {
-      syncDirectory(parent);
+      DurableFiles.syncPath(parent);
     }
   }
 
@@ -72,7 +73,7 @@ record DirectoryStore(Path root) implements ObjectStore {
     }
     Path directory = requireNonNull(prefix.getParent());
     if (!Files.notExists(directory)) {
-      syncDirectory(directory);
+      DurableFiles.syncPath(directory);
     }
   }
 
@@ -93,11 +94,5 @@ record DirectoryStore(Path root) implements ObjectStore {
       throw new NoSuchFileException(root.toString(), null, "expected an existing directory");
     }
     PrivateFiles.createDirectories(directory);
-  }
-
-  private static void syncDirectory(Path directory) throws IOException {
-    try (FileChannel channel = FileChannel.open(directory, StandardOpenOption.READ)) {
-      channel.force(true);
-    }
   }
 }

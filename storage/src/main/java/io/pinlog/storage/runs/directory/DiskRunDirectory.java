@@ -1,11 +1,15 @@
 package io.pinlog.storage.runs.directory;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.util.concurrent.MoreExecutors;
 import com.google.common.util.concurrent.Uninterruptibles;
+import io.pinlog.api.DurableFiles;
 import io.pinlog.storage.DiskSpace;
 import io.pinlog.storage.PageCache;
 import io.pinlog.storage.wal.DiskDirectory;
 import io.pinlog.storage.wal.LogFile;
+import io.pinlog.storage.wal.UnreadableSectorException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.AsynchronousFileChannel;
@@ -106,6 +110,7 @@ public final class DiskRunDirectory implements RunDirectory {
   @Override
   public void deleteDirectory() throws IOException {
     Files.delete(path);
+    DurableFiles.syncPath(requireNonNull(path.toAbsolutePath().getParent()));
   }
 
   @Override
@@ -164,7 +169,8 @@ public final class DiskRunDirectory implements RunDirectory {
                   channel.read(target, baseOffset + target.position()));
         }
       } catch (ExecutionException e) {
-        throw e.getCause() instanceof IOException cause ? cause : new IOException(e);
+        throw UnreadableSectorException.classifyError(
+            e.getCause() instanceof IOException cause ? cause : new IOException(e));
       } finally {
         target.limit(end);
       }

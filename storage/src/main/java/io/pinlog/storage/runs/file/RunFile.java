@@ -3,10 +3,10 @@ package io.pinlog.storage.runs.file;
 import io.pinlog.core.history.ReferenceCount;
 import io.pinlog.core.replica.CorruptDataException;
 import io.pinlog.storage.wal.LogFile;
+import io.pinlog.storage.wal.UnreadableSectorException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
-import java.nio.channels.ClosedChannelException;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.Executor;
@@ -209,11 +209,11 @@ public final class RunFile {
     try {
       // If the file has been truncated, the remaining zeros fail their checksum.
       file.readBytes(ByteBuffer.wrap(bytes), offset);
-    } catch (ClosedChannelException e) {
-      throw new UncheckedIOException(path + " is closed", e);
-    } catch (IOException e) {
+    } catch (UnreadableSectorException e) {
       throw new CorruptDataException(
           "Cannot read %s at byte %d: %s".formatted(path, offset, e.getMessage()), e);
+    } catch (IOException e) {
+      throw new UncheckedIOException("Cannot read " + path + ": " + e, e);
     }
     return bytes;
   }
