@@ -1,6 +1,7 @@
 package io.pinlog.simulator.imports;
 
 import io.pinlog.api.Failures;
+import io.pinlog.api.Hashes;
 import io.pinlog.api.PinlogException;
 import io.pinlog.api.RequestExecutor;
 import io.pinlog.api.v1.ErrorCode;
@@ -73,7 +74,13 @@ final class ImportProcess implements ImportEnvironment, RequestExecutor {
     if (request.hasCluster()) {
       result.complete(simulation.createMapResponse());
     } else {
-      sendAttempt(request, result, 0);
+      Request numbered = replaceRandomIds(request);
+      // Shows at once a random value that would change the run only in rare seeds.
+      scheduler.writeTrace(
+          () ->
+              "request with checksum %08x"
+                  .formatted(Hashes.computeCrc32c(numbered.toByteString())));
+      sendAttempt(numbered, result, 0);
     }
     return result;
   }
@@ -107,6 +114,20 @@ final class ImportProcess implements ImportEnvironment, RequestExecutor {
   @Override
   public ChangeSource createSource(ImportMapping mapping) {
     return new SourceConnection(simulation, this);
+  }
+
+  /** The clients draw these IDs from the JVM's random source, and stored bytes affect the run. */
+  private Request replaceRandomIds(Request request) {
+    Request.Builder numbered = request.toBuilder();
+    if (request.hasMetadataCommand()) {
+      numbered.getMetadataCommandBuilder().setRequestId(simulation.createRequestId());
+    } else if (request.getStoreCommand().hasHandoff()) {
+      numbered
+          .getStoreCommandBuilder()
+          .getHandoffBuilder()
+          .setRequestId(simulation.createRequestId());
+    }
+    return numbered.build();
   }
 
   private void runMain(Program program) {

@@ -45,6 +45,7 @@ public final class ImportSimulation {
   private final ReplicatedStore store;
   private final List<ImportProcess> importers = new ArrayList<>();
   private final double messageDelayProbability;
+  private long requestCount;
 
   private ImportSimulation(Scheduler scheduler) {
     this.scheduler = scheduler;
@@ -80,6 +81,10 @@ public final class ImportSimulation {
 
   static int computeBucket(int claim) {
     return Imports.computeBucket(BUCKET_COUNT, Slots.computeSlot(STREAM_PREFIX + claim));
+  }
+
+  String createRequestId() {
+    return Long.toString(++requestCount);
   }
 
   Response createMapResponse() {
