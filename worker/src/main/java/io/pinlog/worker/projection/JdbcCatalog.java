@@ -21,39 +21,20 @@ import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /**
- * One partition's access to the builds, owners and checkpoints of a projection, in the database
- * schema {@code pinlog_projections}. Each build has a schema of its own, shared by all partitions.
+ * One partition's access to the builds, owners and checkpoints of a projection, in a {@link
+ * JdbcCatalogSchema}. Each build has a schema of its own, shared by all partitions.
  *
  * <p>Every writing transaction first locks the projection's row and checks the partition's epoch.
  * The lock also prevents deadlocks between partitions that update the same rows. Thread-safe.
  */
 final class JdbcCatalog {
   private static final int FORMAT_VERSION = 1;
-  private static final String CATALOG_DDL =
-      """
-      SELECT pg_advisory_xact_lock(hashtext('pinlog_projections'));
-      CREATE SCHEMA IF NOT EXISTS pinlog_projections;
-      CREATE TABLE IF NOT EXISTS pinlog_projections.projections (
-        name text PRIMARY KEY, format_version int NOT NULL, cluster_id text NOT NULL,
-        generation bigint NOT NULL DEFAULT 0, rebuild_request_id text NOT NULL DEFAULT '');
-      CREATE TABLE IF NOT EXISTS pinlog_projections.owners (
-        name text REFERENCES pinlog_projections.projections ON DELETE CASCADE,
-        group_id int, epoch bigint NOT NULL, PRIMARY KEY (name, group_id));
-      CREATE TABLE IF NOT EXISTS pinlog_projections.builds (
-        build_id bigserial PRIMARY KEY,
-        name text NOT NULL REFERENCES pinlog_projections.projections ON DELETE CASCADE,
-        state text NOT NULL, version int NOT NULL, stream_type text NOT NULL);
-      CREATE TABLE IF NOT EXISTS pinlog_projections.checkpoints (
-        build_id bigint REFERENCES pinlog_projections.builds ON DELETE CASCADE, group_id int,
-        slots int4range NOT NULL,
-        watermark bigint NOT NULL DEFAULT 0, highest_index bigint NOT NULL DEFAULT 0,
-        watermark_time timestamptz, progress bytea NOT NULL, PRIMARY KEY (build_id, group_id))
-      """;
 
   /** The tables of a new build, and its initial checkpoints by group ID. */
   record BuildPlan(List<SqlStatement> statements, Map<Integer, ProjectionBuild> checkpoints) {}
 
   private final JdbcSession session;
+  private final JdbcCatalogSchema schema;
   private final OwnedApplication ownership;
   private final ProjectionManifest manifest;
   private final String name;
@@ -61,6 +42,7 @@ final class JdbcCatalog {
 
   JdbcCatalog(JdbcSession session, OwnedApplication ownership, ProjectionManifest manifest) {
     this.session = session;
+    schema = new JdbcCatalogSchema(session);
     this.ownership = ownership;
     this.manifest = manifest;
     name = manifest.getName();
@@ -100,7 +82,7 @@ final class JdbcCatalog {
     registerProjection(ownClusterId);
     session.runInTransaction(
         () -> {
-          if (session.executeSql(
+          if (schema.executeSql(
                   "UPDATE pinlog_projections.projections SET cluster_id = ?, rebuild_request_id = ? WHERE name = ? AND rebuild_request_id <> ?",
                   clusterId,
                   requestId,
@@ -115,10 +97,10 @@ final class JdbcCatalog {
   /** Creates the catalog and the projection's row if needed, and returns the row's cluster ID. */
   private String registerProjection(String ownClusterId) {
     clusterId = ownClusterId;
-    session.runInTransaction(() -> session.executeSql(CATALOG_DDL));
+    schema.selectAndCreate();
     return session.callInTransaction(
         () -> {
-          session.executeSql(
+          schema.executeSql(
               "INSERT INTO pinlog_projections.projections VALUES (?, ?, ?) ON CONFLICT DO NOTHING",
               name,
               FORMAT_VERSION,
@@ -141,12 +123,12 @@ final class JdbcCatalog {
   /** The rows may include records that a restore lost, so they do not stay live meanwhile. */
   private void replaceAllBuilds(BuildPlan plan) throws SQLException {
     for (long liveId : listBuildIds("live")) {
-      moveBuild(liveId, "obsolete", quoteLiveSchema(), getBuildSchema(liveId));
+      moveBuild(liveId, "obsolete", quoteLiveSchema(), schema.getBuildSchema(liveId));
     }
-    session.executeSql(
+    schema.executeSql(
         "UPDATE pinlog_projections.builds SET state = 'obsolete' WHERE name = ?", name);
-    session.executeSql("DELETE FROM pinlog_projections.owners WHERE name = ?", name);
-    session.executeSql(
+    schema.executeSql("DELETE FROM pinlog_projections.owners WHERE name = ?", name);
+    schema.executeSql(
         "UPDATE pinlog_projections.projections SET generation = ? WHERE name = ?",
         ownership.deployment().getGeneration(),
         name);
@@ -156,7 +138,7 @@ final class JdbcCatalog {
   /** Locks the projection's row, and returns the ID of the cluster that may write. */
   private String lockProjection() throws SQLException {
     List<Map.Entry<Integer, String>> rows =
-        session.queryRows(
+        schema.queryRows(
             row -> Map.entry(row.getInt(1), row.getString(2)),
             "SELECT format_version, cluster_id FROM pinlog_projections.projections WHERE name = ? FOR UPDATE",
             name);
@@ -171,7 +153,7 @@ final class JdbcCatalog {
   }
 
   private void storeEpoch() throws SQLException {
-    session.executeSql(
+    schema.executeSql(
         """
               INSERT INTO pinlog_projections.owners VALUES (?, ?, ?)
               ON CONFLICT (name, group_id) DO UPDATE SET epoch = greatest(owners.epoch, excluded.epoch)
@@ -204,7 +186,7 @@ final class JdbcCatalog {
   private void splitCheckpoint(ProjectionBuild parent) throws SQLException {
     SlotRange lower = Splits.getLowerHalf(parent.getCursor().getSlots());
     SlotRange upper = Splits.getUpperHalf(parent.getCursor().getSlots());
-    session.executeSql(
+    schema.executeSql(
         """
         WITH parent AS (
           UPDATE pinlog_projections.checkpoints SET slots = int4range(?, ?), progress = ?
@@ -235,7 +217,7 @@ final class JdbcCatalog {
     session
         .callInTransaction(
             () ->
-                session.queryRows(
+                schema.queryRows(
                     JdbcCatalog::parseBuild,
                     """
         SELECT epoch, state, build_id, progress FROM pinlog_projections.projections
@@ -264,13 +246,13 @@ final class JdbcCatalog {
           long generation = ownership.deployment().getGeneration();
           boolean rebuild =
               !rebuildRequestId.isEmpty()
-                  && session.executeSql(
+                  && schema.executeSql(
                           "UPDATE pinlog_projections.projections SET rebuild_request_id = ? WHERE name = ? AND rebuild_request_id <> ?",
                           rebuildRequestId,
                           name,
                           rebuildRequestId)
                       > 0;
-          if (session.executeSql(
+          if (schema.executeSql(
                   "UPDATE pinlog_projections.projections SET generation = ? WHERE name = ? AND generation <= ?",
                   generation,
                   name,
@@ -281,7 +263,7 @@ final class JdbcCatalog {
             }
             return;
           }
-          session.executeSql(
+          schema.executeSql(
               """
               UPDATE pinlog_projections.builds SET state = 'obsolete'
               WHERE name = ? AND state = 'pending'
@@ -293,7 +275,7 @@ final class JdbcCatalog {
               manifest.getStreamType(),
               withdrawnBuildIds);
           if (rebuild
-              || session
+              || schema
                   .queryLongs(
                       """
               SELECT build_id FROM pinlog_projections.builds
@@ -316,7 +298,7 @@ final class JdbcCatalog {
         () -> {
           long watermark = next.getCursor().getLowIndex();
           List<String> states =
-              session.queryRows(
+              schema.queryRows(
                   row -> row.getString(1),
                   """
               UPDATE pinlog_projections.checkpoints c
@@ -338,7 +320,9 @@ final class JdbcCatalog {
           if (!states.isEmpty()) {
             session.executeStatements(
                 next.getBuildId(),
-                states.contains("live") ? quoteLiveSchema() : getBuildSchema(next.getBuildId()),
+                states.contains("live")
+                    ? quoteLiveSchema()
+                    : schema.getBuildSchema(next.getBuildId()),
                 statements);
           }
         });
@@ -350,7 +334,7 @@ final class JdbcCatalog {
         () -> {
           for (long pendingId : listBuildIds("pending")) {
             long liveId = listBuildIds("live").getFirst();
-            if (session
+            if (schema
                 .queryLongs(
                     """
                 SELECT live.group_id FROM pinlog_projections.checkpoints pending
@@ -361,8 +345,8 @@ final class JdbcCatalog {
                     pendingId,
                     liveId)
                 .isEmpty()) {
-              moveBuild(liveId, "obsolete", quoteLiveSchema(), getBuildSchema(liveId));
-              moveBuild(pendingId, "live", getBuildSchema(pendingId), quoteLiveSchema());
+              moveBuild(liveId, "obsolete", quoteLiveSchema(), schema.getBuildSchema(liveId));
+              moveBuild(pendingId, "live", schema.getBuildSchema(pendingId), quoteLiveSchema());
             }
           }
         });
@@ -372,8 +356,8 @@ final class JdbcCatalog {
   void dropBuild(long buildId) {
     runFenced(
         () -> {
-          if (JdbcSchemas.tryDropSchema(session, getBuildSchema(buildId))) {
-            session.executeSql("DELETE FROM pinlog_projections.builds WHERE build_id = ?", buildId);
+          if (JdbcSchemas.tryDropSchema(session, schema.getBuildSchema(buildId))) {
+            schema.executeSql("DELETE FROM pinlog_projections.builds WHERE build_id = ?", buildId);
           }
         });
   }
@@ -381,7 +365,7 @@ final class JdbcCatalog {
   private void createBuild(BuildPlan plan) throws SQLException {
     boolean isFirst = listBuildIds("live").isEmpty();
     long buildId =
-        session
+        schema
             .queryLongs(
                 "INSERT INTO pinlog_projections.builds VALUES (DEFAULT, ?, ?, ?, ?) RETURNING build_id",
                 name,
@@ -389,9 +373,9 @@ final class JdbcCatalog {
                 manifest.getVersion(),
                 manifest.getStreamType())
             .getFirst();
-    String schema = isFirst ? quoteLiveSchema() : getBuildSchema(buildId);
+    String buildSchema = isFirst ? quoteLiveSchema() : schema.getBuildSchema(buildId);
     // Fails if the schema exists, so a schema that Pinlog did not create is never dropped.
-    session.executeSql(
+    schema.executeSql(
         """
         CREATE SCHEMA %1$s;
         CREATE VIEW %1$s.pinlog_watermarks AS
@@ -399,11 +383,11 @@ final class JdbcCatalog {
           (extract(epoch FROM clock_timestamp() - watermark_time) * 1000)::bigint AS lag_ms
         FROM pinlog_projections.checkpoints WHERE build_id = %2$d
         """
-            .formatted(schema, buildId));
-    session.executeStatements(buildId, schema, plan.statements());
+            .formatted(buildSchema, buildId));
+    session.executeStatements(buildId, buildSchema, plan.statements());
     for (Map.Entry<Integer, ProjectionBuild> entry : plan.checkpoints().entrySet()) {
       SlotRange slots = entry.getValue().getCursor().getSlots();
-      session.executeSql(
+      schema.executeSql(
           "INSERT INTO pinlog_projections.checkpoints (build_id, group_id, slots, progress) VALUES (?, ?, int4range(?, ?), ?)",
           buildId,
           entry.getKey(),
@@ -415,13 +399,13 @@ final class JdbcCatalog {
 
   private void moveBuild(long buildId, String state, String oldSchema, String newSchema)
       throws SQLException {
-    session.executeSql("ALTER SCHEMA " + oldSchema + " RENAME TO " + newSchema);
-    session.executeSql(
+    schema.executeSql("ALTER SCHEMA " + oldSchema + " RENAME TO " + newSchema);
+    schema.executeSql(
         "UPDATE pinlog_projections.builds SET state = ? WHERE build_id = ?", state, buildId);
   }
 
   private List<Long> listBuildIds(String state) throws SQLException {
-    return session.queryLongs(
+    return schema.queryLongs(
         "SELECT build_id FROM pinlog_projections.builds WHERE name = ? AND state = ?", name, state);
   }
 
@@ -431,7 +415,7 @@ final class JdbcCatalog {
           // Two statements, so that the epoch comes from a snapshot taken after the lock wait.
           boolean isOwnCluster = lockProjection().equals(clusterId);
           List<Long> epochs =
-              session.queryLongs(
+              schema.queryLongs(
                   "SELECT epoch FROM pinlog_projections.owners WHERE name = ? AND group_id = ?",
                   name,
                   ownership.groupId());
@@ -461,9 +445,5 @@ final class JdbcCatalog {
       throw new SQLException("cannot parse the checkpoint of build " + row.getLong("build_id"), e);
     }
     return builds.build();
-  }
-
-  private static String getBuildSchema(long buildId) {
-    return "pinlog_build_" + buildId;
   }
 }

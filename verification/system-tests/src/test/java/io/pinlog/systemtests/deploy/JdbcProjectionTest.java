@@ -53,6 +53,8 @@ class JdbcProjectionTest {
                   .putEnvironmentVariable(
                       "PINLOG_SECRET_REPORTS",
                       POSTGRES.getJdbcUrl() + "?user=" + LocalPostgres.USER)
+                  .putEnvironmentVariable(
+                      "PINLOG_SECRET_OTHER", POSTGRES.getJdbcUrl() + "?user=other")
                   .putEnvironmentVariable("PINLOG_SECRET_MALFORMED", "password=confidential"));
 
   private final ProjectionClient projections = new ProjectionClient(CLUSTER.getClient());
@@ -235,6 +237,29 @@ class JdbcProjectionTest {
         "DELETE FROM pinlog_projections.projections WHERE name = 'misconfigured'; DROP SCHEMA misconfigured CASCADE");
     sendAndAwait("0", 1);
     assertThat(ledger.readTotal()).isEqualTo(4);
+  }
+
+  @Test
+  void userWithoutAccessToTheCatalogRunsAndRebuildsItsProjection() throws IOException {
+    selectApplication("firstuser");
+    deployLedger(1, "reports", "?");
+    sendAndAwait("0", 1);
+    SqlLedger firstLedger = ledger;
+    ledger.queryColumn("CREATE ROLE other LOGIN; GRANT CREATE ON DATABASE postgres TO other");
+
+    selectApplication("otheruser");
+    deployLedger(1, "other", "?");
+    sendAndAwait("0", 5);
+    await(projections.startRebuild(application.name));
+    sendAndAwait("0", 5);
+    waitUntilCaughtUp();
+
+    assertThat(ledger.readTotal()).isEqualTo(10);
+    assertThat(firstLedger.readTotal()).isEqualTo(1);
+    assertThat(
+            ledger.queryColumn(
+                "SELECT has_schema_privilege('other', 'pinlog_projections', 'USAGE')::text"))
+        .containsExactly("false");
   }
 
   private void injectFaults() throws IOException, SQLException {
