@@ -105,6 +105,9 @@ public abstract class HistoryStateMachine implements GroupStateMachine {
   /** Answers a query on any thread. An exception becomes the response. */
   protected abstract Response answerQuery(HistoryView view, Request query);
 
+  /** Converts the stored state, before the commands of the entry that raises the feature level. */
+  protected void onFeatureLevelRaised(HistoryTransaction transaction, int oldLevel, int newLevel) {}
+
   /** Writes the state that commands have changed only in memory. */
   protected void prepareCommit(HistoryTransaction transaction) {}
 
@@ -284,6 +287,7 @@ public abstract class HistoryStateMachine implements GroupStateMachine {
 
   /** Stops the node at a level that it does not support, because this replica would diverge. */
   private void applyFeatureLevel(HistoryTransaction current, long index, int entryLevel) {
+    int oldLevel = StoredFeatureLevel.readLevel(current);
     featureLevel = StoredFeatureLevel.raiseLevel(current, entryLevel);
     if (featureLevel > build.getMaxFeatureLevel()) {
       storageFailure =
@@ -291,6 +295,14 @@ public abstract class HistoryStateMachine implements GroupStateMachine {
               "Log entry %d requires feature level %d, but this is %s"
                   .formatted(index, featureLevel, FeatureLevels.describeBuild(build)));
       throw storageFailure;
+    }
+    if (featureLevel > oldLevel) {
+      try {
+        onFeatureLevelRaised(current, oldLevel, featureLevel);
+      } catch (RuntimeException e) {
+        storageFailure = e;
+        throw e;
+      }
     }
   }
 

@@ -14,6 +14,7 @@ import io.pinlog.core.history.Keys;
 import io.pinlog.core.history.StoredMessages;
 import io.pinlog.core.history.StreamKey;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
 /** The import state that concerns the deletion of one stream. */
 public final class ImportedStreams {
@@ -24,17 +25,20 @@ public final class ImportedStreams {
     return findNamespace(reader, stream)
         .map(
             namespace -> {
-              BucketState bucket =
-                  reader.getMessage(
-                      ImportTables.BUCKETS,
-                      createBucketKey(namespace, stream),
-                      BucketState.parser());
+              BucketState bucket = findBucket(reader, namespace, stream);
               // A restore completes a live bucket, and keeps its state only with its first slot.
               return bucket == null
                   ? cutOver && StoredFeatureLevel.readLevel(reader) >= FeatureLevels.THIRD_LEVEL
                   : bucket.getPhase() == BucketPhase.BUCKET_COMPLETED;
             })
         .orElse(true);
+  }
+
+  public static boolean isAbandoned(HistoryReader reader, StreamKey stream) {
+    return findNamespace(reader, stream)
+        .map(namespace -> findBucket(reader, namespace, stream))
+        .filter(bucket -> bucket.getPhase() == BucketPhase.BUCKET_ABANDONED)
+        .isPresent();
   }
 
   /** Keeps only the source position and the time of each change, because they are read by index. */
@@ -70,6 +74,12 @@ public final class ImportedStreams {
                 Slots.containsSlot(
                     reader.getSlots(), Keys.decodeSlot(createBucketKey(namespace, stream), 0)))
         .findAny();
+  }
+
+  private static @Nullable BucketState findBucket(
+      HistoryReader reader, ImportNamespace namespace, StreamKey stream) {
+    return reader.getMessage(
+        ImportTables.BUCKETS, createBucketKey(namespace, stream), BucketState.parser());
   }
 
   private static ByteString createBucketKey(ImportNamespace namespace, StreamKey stream) {

@@ -161,6 +161,10 @@ final class ClosedStreams {
             .setWorkflow(catalog.findApplicationOfType(stream.getStreamType()) != null)
             .setCloseTimeMs(state.getCloseTimeMs())
             .setLastLogIndex(state.getLastLogIndex());
+    catalog.getWriteAccess(stream, state.getOwnership()).fences().stream()
+        .map(fence -> fence.getSlots().getStart())
+        .filter(slot -> !Slots.containsSlot(slots, slot))
+        .forEach(inspection::setBucketSlot);
     Tombstone tombstone = stateBytes == null ? StreamDeletion.findTombstone(view, stream) : null;
     if (tombstone != null) {
       return inspection.setTombstone(tombstone).build();
@@ -172,10 +176,6 @@ final class ClosedStreams {
       StreamRecord last = view.getRecord(stream, state.getNextPosition() - 1);
       inspection.setCloseTimeMs(last.getTimeMs()).setLastLogIndex(last.getLogIndex());
     }
-    catalog.getWriteAccess(stream, state.getOwnership()).fences().stream()
-        .map(fence -> fence.getSlots().getStart())
-        .filter(slot -> !Slots.containsSlot(slots, slot))
-        .forEach(inspection::setBucketSlot);
     List<DeliveryId> deliveries =
         DeliveryOutcomes.listLastApplied(view, stream, afterSenderId, PAGE_DELIVERY_COUNT);
     return inspection

@@ -87,6 +87,10 @@ final class DeliveryOutcomes {
         });
   }
 
+  static boolean hasRefusals(HistoryReader reader, StreamKey receiver) {
+    return !reader.scanPrefix(Tables.REFUSED_DELIVERIES, receiver.toBytes(), (_, _) -> false);
+  }
+
   /** Returns the last delivery from each of at most {@code maxCount} senders. */
   static List<DeliveryId> listLastApplied(
       HistoryReader reader, StreamKey receiver, String afterSenderId, int maxCount) {

@@ -15,7 +15,6 @@ import io.pinlog.api.v1.SlotRange;
 import io.pinlog.api.v1.StoredHandoff;
 import io.pinlog.api.v1.StoredStream;
 import io.pinlog.api.v1.StreamTypeOwnership;
-import io.pinlog.core.history.KeyBuilder;
 import io.pinlog.core.history.Keys;
 import io.pinlog.core.history.StreamKey;
 import java.util.List;
@@ -78,13 +77,7 @@ final class Handoff {
   }
 
   private long applyOnce(int slot, Runnable change) {
-    ByteString key =
-        new KeyBuilder()
-            .addSlot(slot)
-            .addInt(request.getScopeCase().getNumber())
-            .addString(getScopeName())
-            .addString(request.getRequestId())
-            .build();
+    ByteString key = HandoffKeys.createKey(context.featureLevel, slot, request);
     HandoffRequest identity = request.toBuilder().clearExpectedEpoch().build();
     StoredHandoff original =
         context.transaction.getMessage(Tables.HANDOFFS, key, StoredHandoff.parser());

@@ -195,6 +195,13 @@ public final class PartitionStateMachine extends HistoryStateMachine {
   }
 
   @Override
+  protected void onFeatureLevelRaised(HistoryTransaction transaction, int oldLevel, int newLevel) {
+    if (oldLevel < FeatureLevels.THIRD_LEVEL && newLevel >= FeatureLevels.THIRD_LEVEL) {
+      HandoffKeys.convertToThirdLevel(transaction);
+    }
+  }
+
+  @Override
   protected void prepareCommit(HistoryTransaction transaction) {
     if (unsavedCatalog != null) {
       unsavedCatalog.saveCatalog(transaction);

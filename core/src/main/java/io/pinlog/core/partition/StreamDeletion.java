@@ -3,6 +3,7 @@ package io.pinlog.core.partition;
 import static io.pinlog.core.partition.Refusals.createRefusal;
 
 import com.google.protobuf.ByteString;
+import io.pinlog.api.FeatureLevels;
 import io.pinlog.api.RetentionPolicies;
 import io.pinlog.api.v1.DeleteStreamsCommand;
 import io.pinlog.api.v1.DeletionTarget;
@@ -15,6 +16,7 @@ import io.pinlog.api.v1.StreamInspection;
 import io.pinlog.api.v1.StreamState;
 import io.pinlog.api.v1.StreamStatus;
 import io.pinlog.api.v1.Tombstone;
+import io.pinlog.core.StoredFeatureLevel;
 import io.pinlog.core.history.HistoryReader;
 import io.pinlog.core.history.HistoryTransaction;
 import io.pinlog.core.history.StoredMessages;
@@ -53,9 +55,16 @@ final class StreamDeletion {
   /** Returns why a stream that has no tombstone cannot be deleted, or null if it can. */
   static @Nullable Failure findRefusal(
       HistoryReader reader, Catalog catalog, StreamKey stream, StreamState state) {
-    if (state.getNextPosition() == 0) {
+    boolean isEmpty = state.getNextPosition() == 0;
+    // A receiver's refusals name their senders, even if it has never started.
+    if (isEmpty && !(isThirdLevel(reader) && DeliveryOutcomes.hasRefusals(reader, stream))) {
       return createRefusal(ErrorCode.NOT_FOUND, "Stream %s does not exist", stream).getFailure();
-    } else if (state.getStatus() == StreamStatus.STREAM_OPEN
+    } else if (isImported(catalog, stream)
+        && isThirdLevel(reader)
+        && ImportedStreams.isAbandoned(reader, stream)) {
+      return null; // It is read-only, so it can neither close nor have tasks.
+    } else if (!isEmpty
+        && state.getStatus() == StreamStatus.STREAM_OPEN
         && catalog.findApplicationOfType(stream.getStreamType()) != null) {
       return createConflict(
           stream, "WORKFLOW_OPEN", "a closed workflow, found an open one; cancel it first");
@@ -127,6 +136,9 @@ final class StreamDeletion {
     if (!tombstone.getExpired()) {
       DeliveryOutcomes.deleteFirstLevelRefusals(transaction, stream);
     }
+    if (context.featureLevel >= FeatureLevels.THIRD_LEVEL) {
+      HandoffKeys.deleteHandoffs(transaction, stream);
+    }
     STREAM_TABLES.forEach(table -> transaction.deletePrefix(table, stream.toBytes()));
     transaction.deleteStream(stream, tombstone.toByteString());
     DeletionNotices.addNotice(context, stream, tombstone, timeMs);
@@ -154,6 +166,10 @@ final class StreamDeletion {
     return !command.hasConfigurationIndex()
         && tombstone.getExpired()
         && tombstone.getArchiveNumber() == command.getArchiveNumber();
+  }
+
+  private static boolean isThirdLevel(HistoryReader reader) {
+    return StoredFeatureLevel.readLevel(reader) >= FeatureLevels.THIRD_LEVEL;
   }
 
   private static boolean isImported(Catalog catalog, StreamKey stream) {

@@ -205,10 +205,12 @@ abstract class PartitionFixture {
 
   /** A partition is at feature level 1 until this call. */
   void raiseFeatureLevel() {
+    raiseFeatureLevel(FeatureLevels.SECOND_LEVEL);
+  }
+
+  void raiseFeatureLevel(int level) {
     var entry =
-        RequestBatch.newBuilder()
-            .setFormatVersion(Protocol.FORMAT_VERSION)
-            .setFeatureLevel(FeatureLevels.SECOND_LEVEL);
+        RequestBatch.newBuilder().setFormatVersion(Protocol.FORMAT_VERSION).setFeatureLevel(level);
     machine.applyCommand(machine.getAppliedIndex() + 1, entry.build().toByteArray());
     machine.finishBatch();
   }

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import io.pinlog.api.Deliveries;
+import io.pinlog.api.FeatureLevels;
 import io.pinlog.api.RetentionPolicies;
 import io.pinlog.api.Slots;
 import io.pinlog.api.v1.ClosedStreamSource;
@@ -39,7 +40,10 @@ import io.pinlog.api.v1.WriteValuesRequest;
 import io.pinlog.core.history.HistoryView;
 import io.pinlog.core.history.Table;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -237,6 +241,54 @@ class StreamDeletionTest extends PartitionFixture {
                 .getReadChanges()
                 .getChangesList())
         .hasSize(5);
+  }
+
+  @Test
+  void thirdLevelKeepsNoIdOfADeletedStreamInItsHandoffs() {
+    raiseFeatureLevel();
+    long typeEpoch = acquireEventType();
+    Map<String, Request> handoffs = new HashMap<>();
+    Map<String, Long> epochs = new HashMap<>();
+    Consumer<String> createStream =
+        streamId -> {
+          var handoff = createHandoff("other", typeEpoch).setStreamId(streamId);
+          epochs.put(streamId, handOff(handoff.setRequestId("take " + streamId)));
+          handoffs.put(streamId, createRequest(handoff));
+          applySuccessfully(createAppend(streamId, epochs.get(streamId), 0, createEvent("a")));
+        };
+    List.of("log/a", "log/b", "log/kept").forEach(createStream);
+    deleteStream("log/a");
+    assertThat(listTablesThatName("log/a"))
+        .containsExactly(Tables.HANDOFFS, Tables.DELETION_NOTICES, Tables.HANDOFF_RING);
+
+    raiseFeatureLevel(FeatureLevels.THIRD_LEVEL);
+    List.of("log/c", "log/late").forEach(createStream);
+    deleteStream("log/b");
+    deleteStream("log/c");
+    for (String streamId : List.of("log/a", "log/b", "log/c")) {
+      assertThat(listTablesThatName(streamId)).containsExactly(Tables.DELETION_NOTICES);
+    }
+    for (String streamId : List.of("log/kept", "log/late")) {
+      assertThat(applySuccessfully(handoffs.get(streamId)).getHandoff().getEpoch())
+          .isEqualTo(epochs.get(streamId));
+      // Both halves of a split keep the ring, and only one of them would see the deletion.
+      assertThat(listTablesThatName(streamId)).containsExactly(Tables.HANDOFFS);
+    }
+  }
+
+  @Test
+  void thirdLevelDeletesAReceiverThatHasOnlyRefusals() {
+    raiseFeatureLevel();
+    applySuccessfully(DeliveryOutcomesTest.createRefusal(CLAIM, 1, "reason"));
+    deleteStream(CLAIM);
+    assertThat(listTablesThatName("shipment/1")).containsExactly(Tables.REFUSED_DELIVERIES);
+
+    raiseFeatureLevel(FeatureLevels.THIRD_LEVEL);
+    deleteStream(CLAIM);
+    assertThat(listTablesThatName("shipment/1")).isEmpty();
+    assertRefused(ErrorCode.STREAM_DELETED, createAppend(CLAIM, epoch, 0, createStep("a")));
+    deleteStream("claim/absent");
+    assertThat(inspectStream("claim/absent").getRefusal().getCode()).isEqualTo(ErrorCode.NOT_FOUND);
   }
 
   private void closeWorkflow(String streamId, long timeMs) {
