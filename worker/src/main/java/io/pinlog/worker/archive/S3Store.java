@@ -28,6 +28,15 @@ final class S3Store implements ObjectStore {
 
   /** Takes the endpoint and the credentials only from {@code variables}. */
   S3Store(String bucket, String keyPrefix, Map<String, String> variables) {
+    this(
+        bucket,
+        keyPrefix,
+        variables,
+        new UploadTimeout(/* baseTimeoutMs= */ 40_000, /* minBytesPerSecond= */ 256 << 10));
+  }
+
+  S3Store(
+      String bucket, String keyPrefix, Map<String, String> variables, UploadTimeout uploadTimeout) {
     this.bucket = bucket;
     this.keyPrefix = keyPrefix;
     String endpoint = getVariable(variables, "ENDPOINT");
@@ -45,6 +54,7 @@ final class S3Store implements ObjectStore {
             .accessKey(getVariable(variables, "ACCESS_KEY_ID"))
             .secretKey(getVariable(variables, "SECRET_ACCESS_KEY"))
             .baseUrlFactory((_, _) -> endpoint)
+            .httpClient(uploadTimeout)
             .connectTimeout(3, TimeUnit.SECONDS)
             .readTimeout(20, TimeUnit.SECONDS)
             .retryMaxAttempts(3)

@@ -7,8 +7,11 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.sun.net.httpserver.HttpServer;
 import io.pinlog.api.Hashes;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -18,6 +21,7 @@ import jdk.jfr.Recording;
 import jdk.jfr.consumer.RecordingFile;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
 class ArchiveTest {
@@ -75,6 +79,27 @@ class ArchiveTest {
     assertThatThrownBy(() -> store.deleteObjects("b")).hasMessageContaining("ListBucketResult");
   }
 
+  @Test
+  @Timeout(60)
+  void closesAndRetriesAnUploadThatIsNotRead() throws IOException {
+    try (ServerSocket listener = new ServerSocket(0, 8, InetAddress.getLoopbackAddress())) {
+      byte[] content = new byte[32 << 20];
+      S3Store store =
+          new S3Store(
+              "bucket",
+              "",
+              createVariables(listener.getLocalPort()),
+              new UploadTimeout(/* baseTimeoutMs= */ 500, Long.MAX_VALUE));
+      assertThatThrownBy(() -> store.putObject("a", content))
+          .hasMessageContaining("to end within 500 ms");
+      try (Socket first = listener.accept()) {
+        assertThat(first.getInputStream().transferTo(OutputStream.nullOutputStream()))
+            .isLessThan(content.length);
+      }
+      listener.accept().close();
+    }
+  }
+
   private S3Store createStore(UnaryOperator<String> responseByQuery) {
     server.createContext(
         "/",
@@ -89,12 +114,13 @@ class ArchiveTest {
             exchange.getResponseBody().write(body);
           }
         });
-    return new S3Store(
-        "bucket",
-        "",
-        Map.of(
-            "PINLOG_S3_ENDPOINT", "http://localhost:" + server.getAddress().getPort(),
-            "PINLOG_S3_ACCESS_KEY_ID", "test",
-            "PINLOG_S3_SECRET_ACCESS_KEY", "test"));
+    return new S3Store("bucket", "", createVariables(server.getAddress().getPort()));
+  }
+
+  private static Map<String, String> createVariables(int port) {
+    return Map.of(
+        "PINLOG_S3_ENDPOINT", "http://localhost:" + port,
+        "PINLOG_S3_ACCESS_KEY_ID", "test",
+        "PINLOG_S3_SECRET_ACCESS_KEY", "test");
   }
 }
