@@ -6,10 +6,10 @@ Found by a model tester of retention.
 
 **Cause.** A request waited only for the rebuild after a split. A policy read the watermark once for 256 workflows, and knew only the projections that are deployed with its type.
 
-**Fix.** A request waits for every build of each projection that does not forget deleted streams. A generation records the earlier types of a projection, and deletions wait for it while it is rebuilding. A pending build that gets a deletion before it has caught up does not replace the live one.
+**Fix.** A request waits for every build of each projection that does not forget deleted streams. A policy waits for every build of every projection, and reads the watermarks again after each upload. A generation records the earlier types of a projection, and deletions wait for it while it is rebuilding. A pending build that gets a deletion before it has caught up does not replace the live one.
 
 **Cost.** A deletion on request reads each projection's status, and waits for a stalled one until it is fixed, removed or declared to forget.
 
-**Rejected, or still open.** A policy still reads the watermark once for a page, and ignores the earlier types: only requests are fixed. Subscribers are not awaited: the cluster keeps no state for them.
+**Rejected, or still open.** Subscribers are not awaited: the cluster keeps no state for them. Refusing a cursor that is behind a deleted stream was rejected. It would bring no record back, would stop each subscriber that relies on the documented `DELETED` record, and would never let a first scan finish while a policy runs.
 
-**Test.** `ProjectionExactnessTest.deletionWaitsUntilTheProjectionHasAppliedTheStream`
+**Test.** `ProjectionExactnessTest.deletionWaitsUntilTheProjectionHasAppliedTheStream` and `policyWaitsForTheLiveTablesOfAnEarlierType`. The second reading, after the upload, has no Java test.

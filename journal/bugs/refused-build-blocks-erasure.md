@@ -10,4 +10,4 @@ Found by a model tester of projections.
 
 **Cost.** One field in each response.
 
-**Test.** `BlockedRebuildTest.refusedBuildDelaysNeitherDeletionsNorPurges`
+**Test.** `BlockedRebuildTest.refusedBuildDelaysNeitherDeletionsNorPurges` and `refusedBuildDelaysNoExpiry`

@@ -1,8 +1,8 @@
 #!/usr/bin/env python3
 """In a restored cluster, `workflow delete` removes a workflow that the original archived after the backup; the copy stays.
 
-MODE=known-archive (default): the backup has the policy. The command fails, but has deleted the workflow.
-MODE=later-policy: the original got the policy after the backup, and the restored cluster gets the same one. The command succeeds.
+MODE=known-archive (fixed): the backup has the policy.
+MODE=later-policy (default): the original got the policy after the backup, and the restored cluster gets the same one. The command succeeds.
 CONTROL=1: the original expires nothing after the backup. A refusal that leaves the workflow readable is accepted.
 """
 import os, sys
@@ -11,7 +11,7 @@ sys.dont_write_bytecode = True
 sys.path.insert(0, os.path.join(os.path.dirname(os.path.abspath(__file__)), "lib"))
 from wallets import *
 
-MODE = os.environ.get("MODE", "known-archive")
+MODE = os.environ.get("MODE", "later-policy")
 
 
 def reproduce():

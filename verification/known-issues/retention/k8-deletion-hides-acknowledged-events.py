@@ -1,8 +1,8 @@
 #!/usr/bin/env python3
 """Acknowledged events never reach a projection, or a subscriber, if their workflow is deleted first.
 
-MODE=projection (default): 20 workflows are deleted on request while the projection waits for a fixed projector.
-MODE=subscription: a subscriber with a cursor pauses while a policy expires the workflows.
+MODE=projection (fixed): 20 workflows are deleted on request while the projection waits for a fixed projector.
+MODE=subscription (default): a subscriber with a cursor pauses while a policy expires the workflows.
 CONTROL=1 lets the reader catch up before each deletion. A refused deletion, or a refused subscription, is accepted.
 """
 import os, sys
@@ -11,7 +11,7 @@ sys.dont_write_bytecode = True
 sys.path.insert(0, os.path.join(os.path.dirname(os.path.abspath(__file__)), "lib"))
 from wallets import *
 
-MODE = os.environ.get("MODE", "projection")
+MODE = os.environ.get("MODE", "subscription")
 
 
 def reproduce():

@@ -1,5 +1,6 @@
 package io.pinlog.client;
 
+import io.pinlog.api.FeatureLevels;
 import io.pinlog.api.PinlogException;
 import io.pinlog.api.Protocol;
 import io.pinlog.api.RequestExecutor;
@@ -13,6 +14,7 @@ import io.pinlog.api.v1.ProjectionResponse;
 import io.pinlog.api.v1.PurgeReport;
 import io.pinlog.api.v1.PurgeRequest;
 import io.pinlog.api.v1.Request;
+import io.pinlog.api.v1.RetentionRequest;
 import io.pinlog.client.internal.Partitions;
 import java.time.Duration;
 import java.util.List;
@@ -22,6 +24,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 
 /**
  * Runs one purge. Projectors remove a deleted stream's rows in the background, so the nodes start
@@ -43,6 +46,9 @@ final class PurgePoller {
   private final CompletableFuture<PurgeReport> result = new CompletableFuture<>();
   private final Set<Target> pendingTargets = ConcurrentHashMap.newKeySet();
 
+  /** The groups whose workers have yet to remove copies of deleted data. */
+  private final Set<GroupInfo> unpreparedGroups = ConcurrentHashMap.newKeySet();
+
   /** The time of the last report without a problem. */
   private long progressNanos = System.nanoTime();
 
@@ -58,8 +64,20 @@ final class PurgePoller {
   }
 
   CompletableFuture<PurgeReport> runPurge() {
-    continueWith(listProjectionNames().thenCompose(this::addTargets), added -> pollProgress());
+    continueWith(
+        listProjectionNames().thenCompose(this::addTargets).thenCompose(added -> addGroups()),
+        added -> pollProgress());
     return result;
+  }
+
+  /** Below feature level 3, a node may not know the request that prepares a group. */
+  private CompletableFuture<Boolean> addGroups() {
+    return new ClusterClient(executor)
+        .getClusterMap()
+        .thenApply(
+            map ->
+                FeatureLevels.getActiveLevel(map) >= FeatureLevels.THIRD_LEVEL
+                    && unpreparedGroups.addAll(map.getGroupsList()));
   }
 
   /** The rows of a JDBC projection are in no file of a node. */
@@ -108,21 +126,52 @@ final class PurgePoller {
   private void pollProgress() {
     if (!result.isDone()) {
       continueWith(
-          pendingTargets.isEmpty()
+          pendingTargets.isEmpty() && unpreparedGroups.isEmpty()
               ? executor.execute(request).thenApply(response -> response.getCluster().getPurge())
-              : pollProjections(),
+              : pollWorkers(),
           this::handleReport);
     }
   }
 
-  private CompletableFuture<PurgeReport> pollProjections() {
-    return Futures.collectResults(pendingTargets.stream().map(this::pollTarget).toList())
+  private CompletableFuture<PurgeReport> pollWorkers() {
+    return Futures.collectResults(
+            Stream.concat(
+                    pendingTargets.stream().map(this::pollTarget),
+                    unpreparedGroups.stream().map(this::prepareGroup))
+                .toList())
+        .thenApply(PurgePoller::mergeReports);
+  }
+
+  private CompletableFuture<PurgeReport> prepareGroup(GroupInfo group) {
+    return Partitions.callEach(List.of(group), this::requestPreparation)
         .thenApply(
             reports -> {
-              PurgeReport.Builder total = PurgeReport.newBuilder();
-              reports.forEach(total::mergeFrom);
-              return total.build();
+              PurgeReport report = mergeReports(reports);
+              if (report.getPendingWorkCount() == 0) {
+                unpreparedGroups.remove(group);
+              }
+              return report;
             });
+  }
+
+  private CompletableFuture<PurgeReport> requestPreparation(GroupInfo group) {
+    Request.Builder preparation =
+        Request.newBuilder()
+            .setGroupId(group.getGroupId())
+            .setRetention(
+                RetentionRequest.newBuilder().setPreparePurge(Empty.getDefaultInstance()));
+    if (group.getGroupId() != Protocol.METADATA_GROUP_ID) {
+      preparation.setPartitionSlots(group.getSlots());
+    }
+    return executor
+        .execute(preparation.build())
+        .thenApply(response -> response.getRetention().getPurge());
+  }
+
+  private static PurgeReport mergeReports(List<PurgeReport> reports) {
+    PurgeReport.Builder total = PurgeReport.newBuilder();
+    reports.forEach(total::mergeFrom);
+    return total.build();
   }
 
   private CompletableFuture<PurgeReport> pollTarget(Target target) {

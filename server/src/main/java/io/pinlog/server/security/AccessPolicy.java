@@ -183,7 +183,7 @@ final class AccessPolicy {
           request.getSetPolicy().getArchiveUrl().isEmpty()
               ? forStreamType(ROLE_ADMIN, request.getSetPolicy().getStreamType())
               : forCluster(ROLE_ADMIN);
-      case CREATE_ARCHIVE, CHECK_ARCHIVE, HOLD_DELETIONS -> forCluster(ROLE_ADMIN);
+      case CREATE_ARCHIVE, CHECK_ARCHIVE, HOLD_DELETIONS, PREPARE_PURGE -> forCluster(ROLE_ADMIN);
       default -> NODE_ONLY;
     };
   }

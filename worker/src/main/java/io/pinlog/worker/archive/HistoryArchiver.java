@@ -59,9 +59,13 @@ public final class HistoryArchiver {
         () -> {
           for (StreamHead head = queue.poll(); head != null; head = queue.poll()) {
             try {
-              hashes.put(head.getStreamId(), archiveHistory(head, deployment));
-              // A request that deleted the stream during the upload may have missed these parts.
-              await(new StoreClient(context.getExecutor()).loadHead(head.getStreamId()));
+              try {
+                hashes.put(head.getStreamId(), archiveHistory(head, deployment));
+              } finally {
+                // A later leader that deleted the stream during the upload has missed its parts,
+                // and a failed upload can have written some.
+                await(new StoreClient(context.getExecutor()).loadHead(head.getStreamId()));
+              }
             } catch (PinlogException e) {
               if (e.getCode() == ErrorCode.DIGEST_MISMATCH) {
                 unreplayable.accept(head.getStreamId(), e.getFailure().getMessage());

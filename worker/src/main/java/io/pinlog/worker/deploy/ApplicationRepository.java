@@ -4,6 +4,7 @@ import static io.pinlog.client.Futures.await;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
+import com.google.protobuf.MessageLite;
 import com.google.protobuf.Parser;
 import io.pinlog.api.Deployments;
 import io.pinlog.api.Hashes;
@@ -34,6 +35,8 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -168,6 +171,33 @@ final class ApplicationRepository {
     manifests.stream()
         .filter(entry -> !retainedKeys.contains(entry.getKey()))
         .forEach(this::deleteEntry);
+  }
+
+  /** Edits every stored report. States come first, because a rollout moves from there. */
+  void updateReports(
+      UnaryOperator<ApplicationState> stateUpdate,
+      UnaryOperator<GenerationRecord> generationUpdate,
+      UnaryOperator<Rollout> outcomeUpdate) {
+    updateEntries(STATE_PREFIX, ApplicationRepository::parseState, stateUpdate);
+    updateEntries(
+        GENERATION_PREFIX, entry -> parseEntry(entry, GenerationRecord.parser()), generationUpdate);
+    updateEntries(ROLLOUT_PREFIX, entry -> parseEntry(entry, Rollout.parser()), outcomeUpdate);
+  }
+
+  private <T extends MessageLite> void updateEntries(
+      String keyPrefix, Function<MetadataEntry, T> parser, UnaryOperator<T> update) {
+    boolean hasConflict;
+    do {
+      hasConflict = false;
+      for (MetadataEntry entry : await(metadata.listEntries(keyPrefix))) {
+        T stored = parser.apply(entry);
+        T updated = update.apply(stored);
+        hasConflict |=
+            !updated.equals(stored)
+                && !writeEntries(
+                    List.of(entry.toBuilder().setValue(updated.toByteString()).build()));
+      }
+    } while (hasConflict);
   }
 
   private void deleteEntry(MetadataEntry entry) {

@@ -136,6 +136,7 @@ public final class DeployExtension implements WorkerExtension {
         .setRequestId("shadow-mismatch-" + mismatch.generation())
         .getShadowMismatchBuilder()
         .setGeneration(mismatch.generation())
+        .setStreamId(mismatch.streamId())
         .setDescription(StreamScan.truncateMessage(mismatch.description()));
     try {
       Waits.retryOperation(environment, () -> await(executor.execute(request.build())));

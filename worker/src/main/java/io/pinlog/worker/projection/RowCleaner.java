@@ -36,12 +36,8 @@ final class RowCleaner implements AutoCloseable {
 
   private Duration deleteRemovedProjections() {
     StoreClient store = new StoreClient(context.getExecutor());
-    for (String name : ProjectionTables.listRegisteredNames(store, ownership)) {
-      if (ownership.deployment().getProjectionsList().stream()
-          .noneMatch(
-              manifest -> manifest.getName().equals(name) && manifest.getJdbcSecret().isEmpty())) {
-        deleteRows(new ProjectionTables(store, context.getOwner(), ownership, name));
-      }
+    for (String name : RemovedProjections.listNames(store, ownership)) {
+      deleteRows(new ProjectionTables(store, context.getOwner(), ownership, name));
     }
     close();
     return Duration.ZERO;
@@ -50,7 +46,7 @@ final class RowCleaner implements AutoCloseable {
   /** The checkpoint remains, with an empty build, because its epoch fences earlier runners. */
   private void deleteRows(ProjectionTables tables) {
     ProjectionCheckpoint stored = tables.readOwnedCheckpoint();
-    while (stored.getVersion() != 0 || stored.getObsoleteBuildIdsCount() > 0) {
+    while (RemovedProjections.hasRows(stored)) {
       ProjectionCheckpoint.Builder next =
           stored.toBuilder().setEpoch(ownership.epoch()).clearVersion();
       if (stored.getVersion() != 0) {

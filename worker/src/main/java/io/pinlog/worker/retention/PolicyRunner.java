@@ -3,6 +3,7 @@ package io.pinlog.worker.retention;
 import static io.pinlog.client.Futures.await;
 
 import com.google.common.collect.Lists;
+import com.google.common.collect.Multiset;
 import com.google.protobuf.ByteString;
 import io.pinlog.api.PinlogException;
 import io.pinlog.api.v1.ArchiveLocation;
@@ -20,6 +21,7 @@ import io.pinlog.api.v1.RetentionPolicy;
 import io.pinlog.api.v1.RetentionState;
 import io.pinlog.api.v1.RetentionStatus;
 import io.pinlog.api.v1.StoredRetention;
+import io.pinlog.api.v1.StreamHead;
 import io.pinlog.api.v1.StreamInspection;
 import io.pinlog.client.ClusterClient;
 import io.pinlog.worker.archive.HistoryArchiver;
@@ -76,6 +78,7 @@ final class PolicyRunner {
   private final RetentionStore store;
   private final DeletionHolds holds;
   private final UnindexedDeliveries unindexedDeliveries;
+  private final Multiset<String> uploadingStreamIds;
   private final RetentionPolicy policy;
   private final Duration pollInterval;
 
@@ -93,12 +96,14 @@ final class PolicyRunner {
       WorkerContext context,
       RetentionStore store,
       DeletionHolds holds,
+      Multiset<String> uploadingStreamIds,
       UnindexedDeliveries unindexedDeliveries,
       RetentionPolicy policy) {
     this.context = context;
     this.environment = context.getEnvironment();
     this.store = store;
     this.holds = holds;
+    this.uploadingStreamIds = uploadingStreamIds;
     this.unindexedDeliveries = unindexedDeliveries;
     this.policy = policy;
     pollInterval =
@@ -256,6 +261,7 @@ final class PolicyRunner {
     for (int index = 0; index < results.size(); index++) {
       if (results.get(index).hasTombstone()) {
         blockedStreams.remove(streams.get(index).getHead().getStreamId());
+        store.eraseQuarantine(streams.get(index));
       } else {
         addBlockedStream(streams.get(index), "");
       }
@@ -276,8 +282,13 @@ final class PolicyRunner {
     if (archiver == null) {
       archiver = new HistoryArchiver(context, RetentionExtension.openArchive(getLocation()));
     }
-    return archiver.archiveHistories(
-        Lists.transform(streams, StreamInspection::getHead), deployment, problems::put);
+    List<StreamHead> heads = Lists.transform(streams, StreamInspection::getHead);
+    heads.forEach(head -> uploadingStreamIds.add(head.getStreamId()));
+    try {
+      return archiver.archiveHistories(heads, deployment, problems::put);
+    } finally {
+      heads.forEach(head -> uploadingStreamIds.remove(head.getStreamId()));
+    }
   }
 
   private void addBlockedStream(StreamInspection stream, String problem) {

@@ -1,5 +1,7 @@
 package io.pinlog.worker.retention;
 
+import com.google.common.collect.ConcurrentHashMultiset;
+import com.google.common.collect.Multiset;
 import io.pinlog.api.FeatureLevels;
 import io.pinlog.api.PinlogException;
 import io.pinlog.api.Protocol;
@@ -11,6 +13,7 @@ import io.pinlog.api.v1.DeleteStreamRequest;
 import io.pinlog.api.v1.DeleteStreamResponse;
 import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.api.v1.LedGroup;
+import io.pinlog.api.v1.PurgeReport;
 import io.pinlog.api.v1.ReadStreamRequest;
 import io.pinlog.api.v1.Request;
 import io.pinlog.api.v1.Response;
@@ -41,6 +44,9 @@ public final class RetentionExtension implements WorkerExtension {
   private final DeletionHolds holds;
   private final UnindexedDeliveries unindexedDeliveries;
 
+  /** The streams that this worker's policies are copying to an archive. */
+  private final Multiset<String> uploadingStreamIds = ConcurrentHashMultiset.create();
+
   /** The keys have no configuration index. */
   private final Map<LedGroup, RetentionJob> jobs = new LinkedHashMap<>();
 
@@ -68,6 +74,11 @@ public final class RetentionExtension implements WorkerExtension {
   @Override
   public Response handleRequest(Request envelope) {
     RetentionRequest request = envelope.getRetention();
+    if (request.hasPreparePurge()) {
+      return Response.newBuilder()
+          .setRetention(RetentionResponse.newBuilder().setPurge(preparePurge(envelope)))
+          .build();
+    }
     RetentionJob job = getJob(envelope);
     RetentionStore store = new RetentionStore(context.getExecutor(), envelope.getPartitionSlots());
     RetentionResponse.Builder response = RetentionResponse.newBuilder();
@@ -95,7 +106,7 @@ public final class RetentionExtension implements WorkerExtension {
       case CREATE_ARCHIVE -> createArchive(job.getGroup(), request.getCreateArchive());
       case CHECK_ARCHIVE -> openArchive(request.getCheckArchive()).checkMarker();
       case HOLD_DELETIONS -> holds.putHold(request.getHoldDeletions());
-      case OPERATION_NOT_SET ->
+      case PREPARE_PURGE, OPERATION_NOT_SET ->
           throw new PinlogException(
               ErrorCode.INVALID_ARGUMENT, "Expected a known retention request, found none");
     }
@@ -112,7 +123,8 @@ public final class RetentionExtension implements WorkerExtension {
         RetentionJob job =
             Objects.requireNonNullElseGet(
                 previous.remove(key),
-                () -> new RetentionJob(context, key, holds, unindexedDeliveries));
+                () ->
+                    new RetentionJob(context, key, holds, uploadingStreamIds, unindexedDeliveries));
         job.observeConfiguration(group.getConfigurationIndex());
         jobs.put(key, job);
       }
@@ -144,6 +156,13 @@ public final class RetentionExtension implements WorkerExtension {
         ErrorCode.NOT_LEADER, "The worker does not own the request's partition");
   }
 
+  private PurgeReport preparePurge(Request request) {
+    PurgePreparation preparation = new PurgePreparation(context.getExecutor());
+    return request.getGroupId() == Protocol.METADATA_GROUP_ID
+        ? preparation.prepareMetadata()
+        : preparation.preparePartition(request.getGroupId(), request.getPartitionSlots());
+  }
+
   private DeleteStreamResponse deleteStream(
       RetentionJob job, DeleteStreamRequest request, boolean expectsWorkflow) {
     if (holds.isHeld()) {
@@ -152,7 +171,7 @@ public final class RetentionExtension implements WorkerExtension {
     }
     try {
       return new StreamEraser(context, job.getGroup(), request.getStreamId())
-          .eraseStream(expectsWorkflow, unindexedDeliveries);
+          .eraseStream(expectsWorkflow, unindexedDeliveries, uploadingStreamIds);
     } finally {
       job.wakeUp();
     }

@@ -2,6 +2,7 @@ package io.pinlog.worker.retention;
 
 import com.google.common.base.Suppliers;
 import com.google.common.collect.Comparators;
+import com.google.common.collect.Multiset;
 import io.pinlog.api.FeatureLevels;
 import io.pinlog.api.PinlogException;
 import io.pinlog.api.RetentionPolicies;
@@ -37,6 +38,7 @@ final class RetentionJob implements AutoCloseable {
   private final LedGroup group;
   private final DeletionHolds holds;
   private final UnindexedDeliveries unindexedDeliveries;
+  private final Multiset<String> uploadingStreamIds;
   private final RetentionStore store;
   private final BackgroundLoop loop;
   private final Map<RetentionPolicy, PolicyRunner> runners = new ConcurrentHashMap<>();
@@ -47,10 +49,12 @@ final class RetentionJob implements AutoCloseable {
       WorkerContext context,
       LedGroup group,
       DeletionHolds holds,
+      Multiset<String> uploadingStreamIds,
       UnindexedDeliveries unindexedDeliveries) {
     this.context = context;
     this.group = group;
     this.holds = holds;
+    this.uploadingStreamIds = uploadingStreamIds;
     this.unindexedDeliveries = unindexedDeliveries;
     store = new RetentionStore(context.getExecutor(), group.getSlots());
     loop =
@@ -130,7 +134,10 @@ final class RetentionJob implements AutoCloseable {
       if (RetentionPolicies.isActive(policy)) {
         PolicyRunner runner =
             runners.computeIfAbsent(
-                policy, _ -> new PolicyRunner(context, store, holds, unindexedDeliveries, policy));
+                policy,
+                _ ->
+                    new PolicyRunner(
+                        context, store, holds, uploadingStreamIds, unindexedDeliveries, policy));
         delay = Comparators.min(delay, runner.applyPolicy(state, type.getStored(), watermark));
       }
       errorsByType.remove(policy.getStreamType());

@@ -116,10 +116,6 @@ record RetentionStore(RequestExecutor executor, SlotRange slots) {
       Map<String, ByteString> archiveHashes) {
     for (StreamInspection stream : streams) {
       String streamId = stream.getHead().getStreamId();
-      if (stream.hasBucketSlot()) {
-        forSlot(executor, stream.getBucketSlot())
-            .executeCommand(RetentionCommand.newBuilder().setEraseQuarantine(streamId));
-      }
       command
           .addTargetsBuilder()
           .setStreamId(streamId)
@@ -129,6 +125,18 @@ record RetentionStore(RequestExecutor executor, SlotRange slots) {
     return executeCommand(RetentionCommand.newBuilder().setDeleteStreams(command))
         .getInspections()
         .getStreamsList();
+  }
+
+  /**
+   * Erases the quarantined changes of a deleted stream, if a split has left them in another
+   * partition. A {@link PurgePreparation} repeats this for a caller that fails.
+   */
+  void eraseQuarantine(StreamInspection stream) {
+    if (stream.hasBucketSlot()) {
+      forSlot(executor, stream.getBucketSlot())
+          .executeCommand(
+              RetentionCommand.newBuilder().setEraseQuarantine(stream.getHead().getStreamId()));
+    }
   }
 
   StoreResponse executeCommand(RetentionCommand.Builder command) {

@@ -1,5 +1,6 @@
 package io.pinlog.worker.retention;
 
+import com.google.common.collect.Multiset;
 import io.pinlog.api.PinlogException;
 import io.pinlog.api.Slots;
 import io.pinlog.api.StreamIds;
@@ -42,7 +43,9 @@ final class StreamEraser {
    * The command has no effect if the stream has changed since its inspection, so both are repeated.
    */
   DeleteStreamResponse eraseStream(
-      boolean expectsWorkflow, UnindexedDeliveries unindexedDeliveries) {
+      boolean expectsWorkflow,
+      UnindexedDeliveries unindexedDeliveries,
+      Multiset<String> uploadingStreamIds) {
     StreamInspection stream = store.inspectStream(streamId);
     checkKind(stream, expectsWorkflow);
     while (!stream.hasTombstone() || stream.getTombstone().getExpired()) {
@@ -54,12 +57,21 @@ final class StreamEraser {
         checkOwnership();
       }
       RetentionState state = store.readState();
+      checkReadOnlyArchives(state);
       int archiveNumber = stream.getTombstone().getArchiveNumber();
       if (archiveNumber > 0) {
         deleteCopy(state, state.getArchives(archiveNumber - 1));
       }
       deleteFromPartition(state, stream);
       stream = store.inspectStream(streamId);
+    }
+    store.eraseQuarantine(stream);
+    // An upload that starts from now on cannot read the records.
+    if (uploadingStreamIds.contains(streamId)) {
+      throw new PinlogException(
+          ErrorCode.UNAVAILABLE,
+          "Stream %s is deleted, but its upload to an archive has not ended; repeat the request"
+              .formatted(streamId));
     }
     deleteUnreferencedCopies(store.readState());
     return DeleteStreamResponse.newBuilder()
@@ -101,7 +113,7 @@ final class StreamEraser {
   /** The command names all of the group's slots, so that a split after the check refuses it. */
   private void deleteFromPartition(RetentionState state, StreamInspection stream) {
     try {
-      if (!stream.hasTombstone()) {
+      if (stream.getHead().getNextPosition() > 0) {
         new SplitRebuildCheck(context.getExecutor(), group).checkDeletable(state, stream);
       }
       new RetentionStore(context.getExecutor(), group.getSlots())
@@ -119,6 +131,29 @@ final class StreamEraser {
               e)
           : e;
     }
+  }
+
+  /** Refuses, before anything is deleted, a stream of which a read-only archive has a copy. */
+  private void checkReadOnlyArchives(RetentionState state) {
+    for (ArchiveLocation location : listArchives(state)) {
+      if (ReadOnlyArchives.isReadOnly(state, location) && hasKnownCopy(location)) {
+        throw ReadOnlyArchives.createRefusal(location);
+      }
+    }
+  }
+
+  private boolean hasKnownCopy(ArchiveLocation location) {
+    try {
+      return RetentionExtension.openArchive(location).hasHistory(streamId);
+    } catch (PinlogException e) {
+      return false; // deleteUnreferencedCopies reports an unreachable archive.
+    }
+  }
+
+  private List<ArchiveLocation> listArchives(RetentionState state) {
+    return state.getArchivesList().stream()
+        .filter(location -> location.getStreamType().equals(StreamIds.getType(streamId)))
+        .toList();
   }
 
   private void deleteCopy(RetentionState state, ArchiveLocation location) {
@@ -149,10 +184,7 @@ final class StreamEraser {
    * only the current one must be reachable.
    */
   private void deleteUnreferencedCopies(RetentionState state) {
-    for (ArchiveLocation location : state.getArchivesList()) {
-      if (!location.getStreamType().equals(StreamIds.getType(streamId))) {
-        continue;
-      }
+    for (ArchiveLocation location : listArchives(state)) {
       try {
         deleteCopy(state, location);
       } catch (PinlogException e) {

@@ -5,13 +5,17 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
+import io.pinlog.api.PinlogException;
 import io.pinlog.api.Slots;
+import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.api.v1.Payload;
 import io.pinlog.api.v1.ProjectionResponse;
+import io.pinlog.api.v1.RetentionPolicy;
 import io.pinlog.client.ClusterClient;
 import io.pinlog.client.DeployClient;
 import io.pinlog.client.ProjectionClient;
 import io.pinlog.client.RetentionClient;
+import io.pinlog.client.StoreClient;
 import io.pinlog.client.WorkflowClient;
 import io.pinlog.local.cluster.Polling;
 import io.pinlog.systemtests.ClusterExtension;
@@ -56,6 +60,35 @@ class BlockedRebuildTest {
 
     await(new ClusterClient(CLUSTER.getClient()).purgeCluster());
     await(retention.deleteWorkflow(second));
+    assertThat(readTotal()).isEqualTo(2);
+  }
+
+  @Test
+  void refusedBuildDelaysNoExpiry() throws IOException {
+    name = "expiring";
+    deployRelease(name, "version = 1", "1");
+    await(retention.deleteWorkflow(completeWorkflow(0)));
+    deployRelease(name, "version = 2", "10");
+    waitUntilBuiltOrRefused(2);
+    String streamId = completeWorkflow(0);
+
+    await(
+        retention.setPolicy(
+            RetentionPolicy.newBuilder().setStreamType(name).setClosedAfterMs(1000).build()));
+    StoreClient store = new StoreClient(CLUSTER.getClient());
+    assertThat(
+            Polling.waitUntil(
+                () ->
+                    await(
+                        store
+                            .loadHead(streamId)
+                            .handle(
+                                (_, error) ->
+                                    error != null
+                                        && PinlogException.from(error).getCode()
+                                            == ErrorCode.STREAM_DELETED)),
+                TIMEOUT))
+        .isTrue();
     assertThat(readTotal()).isEqualTo(2);
   }
 

@@ -131,6 +131,7 @@ class DeletionBackupTest {
     restored.waitForProblem("pinlog retention set ticket");
     await(retention.deleteWorkflow(restored.closeTicket("unarchived")));
     assertErasureIsRefused(retention);
+    assertThat(restored.readDeletionReason("after")).isEmpty();
     assertThat(restored.readDeletionReason("overdue")).isEmpty();
     assertThat(new StoreClient(target.getClient()).scanArchivedRecords("ticket/before", 0))
         .hasSize(2);

@@ -4,10 +4,14 @@ import static io.pinlog.client.Futures.await;
 import static io.pinlog.systemtests.retention.TicketApplication.waitUntilEqual;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.primitives.Bytes;
 import io.pinlog.api.Slots;
+import io.pinlog.api.v1.DeployOptions;
+import io.pinlog.api.v1.GenerationList;
 import io.pinlog.client.ClusterClient;
+import io.pinlog.client.DeployClient;
 import io.pinlog.client.RetentionClient;
 import io.pinlog.local.cluster.LocalCluster;
 import io.pinlog.local.cluster.LocalNode;
@@ -20,6 +24,7 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -113,6 +118,63 @@ final class PurgeTest {
         .containsExactlyInAnyOrder(childIndex, parentIndex, lateIndex);
     assertThat(extension.runCommand("cluster", "scrub").requireSuccess().output())
         .contains(": 0 repaired");
+  }
+
+  @Test
+  void erasesTheReportsOfRolloutsAndTheRowsOfARemovedProjection() throws IOException {
+    DeployClient deploys = new DeployClient(extension.getClient());
+    ClusterClient cluster = new ClusterClient(extension.getClient());
+    String secret = UUID.randomUUID().toString();
+    // The ticket's row is the last of many, and no deletion removes it.
+    String projection =
+        """
+        @Projection(type = "$NAME", name = "$NAME")
+        class Notes implements Projector<Note, String> {
+          public void applyEvent(Note note, RecordInfo record, Rows<String> rows) {
+            rows.putRow(record.streamId(), note.text());
+            for (int index = 0; index < 1000; index++) rows.putRow(record.position() + "/" + index, "");
+          }
+          public String mergeRows(String left, String right) { return left; }
+        }
+        """;
+    tickets.deployVersion(1, projection);
+    Path changed =
+        tickets.buildRelease(
+            1,
+            projection,
+            "if (event instanceof Note note) context.emitEvent(new Send(note.text()));");
+    await(deploys.deployTakeover(changed));
+    // The first attempt reverts the takeover.
+    waitUntilEqual(
+        () ->
+            await(
+                tickets
+                    .startSignal("t0", "start", "Note", "{'text':'" + secret + "'}")
+                    .handle((_, error) -> error == null)),
+        true);
+    waitUntilEqual(() -> await(deploys.listApplications()).getFirst().hasRollout(), false);
+    assertThatThrownBy(() -> await(deploys.deployTakeover(changed))).hasMessageContaining(secret);
+    tickets.closeTicket("t0");
+    for (int index = 0; index < 100; index++) {
+      await(tickets.startSignal("other", "note-" + index, "Note", "{'text':''}"));
+    }
+    await(cluster.purgeCluster());
+    GenerationList history = await(deploys.getHistory("ticket"));
+    assertThat(history.getGenerationsList().toString()).contains(secret);
+    assertThat(history.getFailedRolloutsList().toString()).contains(secret);
+
+    deleteTicket(0);
+    await(
+        deploys.deployRelease(
+            tickets.buildRelease(1, ""),
+            DeployOptions.newBuilder().addRemoveProjections("ticket").build(),
+            /* dryRun= */ false,
+            _ -> {}));
+    await(cluster.purgeCluster());
+    assertThat(findLocations(secret)).allMatch(kind -> kind.endsWith(".log"));
+    assertThat(await(deploys.getHistory("ticket")).toString())
+        .doesNotContain(secret, "ticket/t0")
+        .contains("removed by a purge");
   }
 
   private void deleteTicket(int index) {

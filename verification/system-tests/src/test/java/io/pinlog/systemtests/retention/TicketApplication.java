@@ -77,14 +77,23 @@ record TicketApplication(ClusterExtension cluster, String name) {
           if (event instanceof Send send) {
             context.sendSignal(send.target(), state);
           }
+          $STATEMENT
           return event instanceof Close ? context.completeWorkflow(state) : event instanceof Note note ? note : state;
         }
       }
       """;
 
   Path buildRelease(int version, String projections) throws IOException {
+    return buildRelease(version, projections, "");
+  }
+
+  /** {@code statement} runs in every step. */
+  Path buildRelease(int version, String projections, String statement) throws IOException {
     String source =
-        (LOGIC + projections).replace("$NAME", name).replace("$VERSION", String.valueOf(version));
+        (LOGIC + projections)
+            .replace("$STATEMENT", statement)
+            .replace("$NAME", name)
+            .replace("$VERSION", String.valueOf(version));
     return Files.write(
         Files.createTempFile(cluster.getCluster().getDirectory(), name, ".jar"),
         ReleaseCompiler.compileRelease(source));

@@ -35,6 +35,12 @@ import java.util.Set;
  * or because a rollback replaced the rollout.
  */
 public final class RolloutTransitions {
+  /** Both precede text that quotes a stream. A purge recognizes stored reports by them. */
+  public static final String REVERSAL_MESSAGE_PREFIX =
+      "The rollout was aborted, and the takeover reverted, after a shadow mismatch: ";
+
+  public static final String PARKING_NOTE_PREFIX = "Not parked until its next use: ";
+
   public static final int FORMAT_VERSION = 1;
   private static final Duration MAX_SHADOW_DURATION = Duration.ofHours(24);
 
@@ -95,8 +101,7 @@ public final class RolloutTransitions {
                       .formatted(isUncommitted(state) ? "aborted" : "replaced"))
               : Failures.createFailure(
                   ErrorCode.DIGEST_MISMATCH,
-                  "The rollout was aborted, and the takeover reverted, after a shadow mismatch: "
-                      + request.getShadowMismatch().getDescription());
+                  REVERSAL_MESSAGE_PREFIX + request.getShadowMismatch().getDescription());
       replaced = failRollout(state, failure).finishedRollouts();
     }
     ApplicationState started =
@@ -177,9 +182,7 @@ public final class RolloutTransitions {
       outcome
           .getFailuresList()
           .forEach(
-              failure ->
-                  rollout.addNotes(
-                      "Not parked until its next use: " + failure.getFailure().getMessage()));
+              failure -> rollout.addNotes(PARKING_NOTE_PREFIX + failure.getFailure().getMessage()));
       return finishRollout(installed, attachParking(rollout, outcome));
     }
     boolean preparing = state.getRollout().getPhase() == RolloutPhase.ROLLOUT_PREPARING;

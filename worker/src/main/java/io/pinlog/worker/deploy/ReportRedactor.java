@@ -1,0 +1,106 @@
+package io.pinlog.worker.deploy;
+
+import com.google.common.collect.Streams;
+import io.pinlog.api.RequestExecutor;
+import io.pinlog.api.v1.ApplicationState;
+import io.pinlog.api.v1.FieldChange;
+import io.pinlog.api.v1.GenerationRecord;
+import io.pinlog.api.v1.JobProgress;
+import io.pinlog.api.v1.Rollout;
+import io.pinlog.api.v1.RolloutRequest;
+import io.pinlog.api.v1.ShadowMismatch;
+import io.pinlog.api.v1.StreamFailure;
+import io.pinlog.worker.deploy.plan.RolloutTransitions;
+import java.util.function.Predicate;
+
+/**
+ * Removes the IDs and the data of deleted streams from the stored reports of rollouts. A report
+ * that quotes a stream without naming it may quote a deleted one. Blocks.
+ */
+public final class ReportRedactor {
+  private static final String REPLACEMENT =
+      "The report was removed by a purge, because it may quote a deleted stream";
+
+  private final ApplicationRepository repository;
+  private final Predicate<String> isDeleted;
+
+  public ReportRedactor(RequestExecutor executor, Predicate<String> isDeleted) {
+    repository = new ApplicationRepository(executor);
+    this.isDeleted = streamId -> !streamId.isEmpty() && isDeleted.test(streamId);
+  }
+
+  public void redactReports() {
+    repository.updateReports(this::redactState, this::redactGeneration, this::redactRollout);
+  }
+
+  private ApplicationState redactState(ApplicationState state) {
+    return state.hasRollout()
+        ? state.toBuilder().setRollout(redactRollout(state.getRollout())).build()
+        : state;
+  }
+
+  private GenerationRecord redactGeneration(GenerationRecord generation) {
+    return generation.hasRequest()
+        ? generation.toBuilder().setRequest(redactRequest(generation.getRequest())).build()
+        : generation;
+  }
+
+  private RolloutRequest redactRequest(RolloutRequest request) {
+    String streamId = request.getShadowMismatch().getStreamId();
+    if (!request.hasShadowMismatch() || !(streamId.isEmpty() || isDeleted.test(streamId))) {
+      return request;
+    }
+    ShadowMismatch.Builder mismatch = request.getShadowMismatch().toBuilder();
+    return request.toBuilder()
+        .setShadowMismatch(mismatch.clearStreamId().setDescription(REPLACEMENT))
+        .build();
+  }
+
+  private Rollout redactRollout(Rollout rollout) {
+    Rollout.Builder redacted = rollout.toBuilder().setRequest(redactRequest(rollout.getRequest()));
+    // A failure quotes the first stream that its job lists, or the mismatch that aborted it.
+    boolean quotesDeletedStream =
+        rollout.getFailure().getMessage().startsWith(RolloutTransitions.REVERSAL_MESSAGE_PREFIX);
+    if (rollout.hasPreparation()) {
+      quotesDeletedStream |= redactProgress(redacted.getPreparationBuilder());
+    }
+    if (rollout.hasVerification()) {
+      quotesDeletedStream |= redactProgress(redacted.getVerificationBuilder());
+    }
+    if (rollout.hasParking()) {
+      redactProgress(redacted.getParkingBuilder());
+    }
+    if (quotesDeletedStream && rollout.hasFailure()) {
+      redacted.getFailureBuilder().setMessage(REPLACEMENT);
+    }
+    // Such a note does not always name its stream.
+    return redacted
+        .clearNotes()
+        .addAllNotes(
+            rollout.getNotesList().stream()
+                .map(
+                    note ->
+                        note.startsWith(RolloutTransitions.PARKING_NOTE_PREFIX)
+                            ? REPLACEMENT
+                            : note)
+                .toList())
+        .build();
+  }
+
+  /** Drops the examples if one is of a deleted stream, and returns whether it has. */
+  private boolean redactProgress(JobProgress.Builder progress) {
+    if (Streams.concat(
+            progress.getFailuresList().stream().map(StreamFailure::getStreamId),
+            progress.getFieldChangesList().stream().map(FieldChange::getStreamId),
+            progress.getUnreplayableStreamIdsList().stream(),
+            progress.getDivergedStreamIdsList().stream())
+        .noneMatch(isDeleted)) {
+      return false;
+    }
+    progress.clearFailures().clearUnreplayableStreamIds().clearDivergedStreamIds();
+    progress
+        .getFieldChangesBuilderList()
+        .forEach(change -> change.clearStreamId().clearOldValue().clearNewValue());
+    return true;
+  }
+}

@@ -1,0 +1,278 @@
+package io.pinlog.worker;
+
+import static io.pinlog.client.Futures.await;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.protobuf.ByteString;
+import io.pinlog.api.Digests;
+import io.pinlog.api.FeatureLevels;
+import io.pinlog.api.Slots;
+import io.pinlog.api.v1.AcquireBucketRequest;
+import io.pinlog.api.v1.AppendFeedRequest;
+import io.pinlog.api.v1.Assignment;
+import io.pinlog.api.v1.Delivery;
+import io.pinlog.api.v1.Empty;
+import io.pinlog.api.v1.ErrorCode;
+import io.pinlog.api.v1.FeedRecord;
+import io.pinlog.api.v1.FenceMarker;
+import io.pinlog.api.v1.ImportCommand;
+import io.pinlog.api.v1.ImportNamespace;
+import io.pinlog.api.v1.Pin;
+import io.pinlog.api.v1.Request;
+import io.pinlog.api.v1.Response;
+import io.pinlog.api.v1.RetentionCommand;
+import io.pinlog.api.v1.SlotRange;
+import io.pinlog.api.v1.StoreCommand;
+import io.pinlog.api.v1.StreamInspection;
+import io.pinlog.worker.archive.Archive;
+import io.pinlog.worker.retention.RetentionExtension;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
+import org.awaitility.Awaitility;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** What a deletion removes besides the stream: quarantined changes and archived copies. */
+class ErasureTest extends WorkerTestBase {
+  private static final String IMPORTED_STREAM = "account/legacy:1";
+  private static final String CLUSTER_ID = "cluster";
+
+  private RetentionExtension retention;
+  private long policyRevision;
+
+  @BeforeEach
+  void createExtension() {
+    partition.featureLevel = FeatureLevels.THIRD_LEVEL;
+    partition.sendAssignment();
+    retention = new RetentionExtension(worker.runtime.getContext());
+  }
+
+  @AfterEach
+  void closeExtension() {
+    retention.close();
+  }
+
+  @Test
+  void onlyACommittedExpiryErasesAQuarantinedChangeInAnotherPartition() {
+    closeQuarantinedWorkflow();
+    AtomicInteger deletionCount = new AtomicInteger();
+    AtomicInteger erasureCount = new AtomicInteger();
+    worker.network =
+        request -> {
+          RetentionCommand command = request.getStoreCommand().getRetention();
+          erasureCount.addAndGet(command.hasEraseQuarantine() ? 1 : 0);
+          if (command.hasDeleteStreams() && deletionCount.get() == 0) {
+            setPolicy(0, "");
+            deletionCount.incrementAndGet();
+          }
+          return editInspections(request, stream -> stream.setBucketSlot(0));
+        };
+    setPolicy(1000, "");
+    startJobs(Slots.ALL);
+    waitUntil(() -> deletionCount.get() == 1);
+    assertThat(readQuarantinedKey()).isEqualTo("1");
+
+    setPolicy(1000, "");
+    startJobs(Slots.ALL);
+    waitUntil(() -> erasureCount.get() == 1);
+    assertFailure(partition.store.loadHead(IMPORTED_STREAM), ErrorCode.STREAM_DELETED);
+
+    // A request repeats the erasure, which an earlier attempt may have missed.
+    deleteWorkflow(IMPORTED_STREAM);
+    deleteWorkflow(IMPORTED_STREAM);
+    assertThat(erasureCount).hasValue(3);
+  }
+
+  @Test
+  void purgeErasesTheQuarantinedChangeThatADeletionHasMissed() {
+    closeQuarantinedWorkflow();
+    Request.Builder request =
+        Request.newBuilder()
+            .setGroupId(TestPartition.GROUP_ID)
+            .setPartitionSlots(Slots.createRange(0, 32));
+    request.getRetentionBuilder().getPreparePurgeBuilder();
+    worker.network = sent -> editInspections(sent, stream -> stream.setBucketSlot(0));
+    retention.handleRequest(request.build());
+    assertThat(readQuarantinedKey()).isEqualTo("1");
+
+    worker.network =
+        sent -> editInspections(sent, stream -> stream.setBucketSlot(0).getTombstoneBuilder());
+    retention.handleRequest(request.build());
+    assertThat(readQuarantinedKey()).isEmpty();
+  }
+
+  @Test
+  void workflowOfAnAbandonedImportCanBeDeleted() {
+    startImport();
+    startJobs(Slots.ALL);
+    assertThatThrownBy(() -> deleteWorkflow(IMPORTED_STREAM))
+        .hasMessageContaining("cannot be deleted");
+
+    sendImportCommand(ImportCommand.newBuilder().setAbandonGeneration(0));
+    deleteWorkflow(IMPORTED_STREAM);
+    assertFailure(partition.store.loadHead(IMPORTED_STREAM), ErrorCode.STREAM_DELETED);
+    assertThat(partition.getState().getVersionCountsList())
+        .allMatch(count -> count.getOpenCount() == 0);
+  }
+
+  @Test
+  void receiverThatHasOnlyRefusalsCanBeDeleted() {
+    Delivery.Builder delivery = Delivery.newBuilder().setReceiverId(STREAM);
+    delivery.getIdBuilder().setSenderId(OTHER_STREAM);
+    delivery.getFailureBuilder().setCode(ErrorCode.NOT_FOUND).setMessage("Not started");
+    await(
+        partition.execute(
+            Request.newBuilder()
+                .setSlot(Slots.computeSlot(STREAM))
+                .setStoreCommand(StoreCommand.newBuilder().setRefuseDelivery(delivery))
+                .build()));
+    startJobs(Slots.ALL);
+    deleteWorkflow(STREAM);
+    assertFailure(worker.startDeposit(STREAM, "late", 1), ErrorCode.STREAM_DELETED);
+  }
+
+  @Test
+  void deletionSucceedsOnlyAfterARunningUploadHasEnded(@TempDir Path directory) {
+    Archive archive = new Archive(directory.toUri().toString(), CLUSTER_ID, Map.of());
+    archive.createMarker();
+    worker.sendDeposit(STREAM, 1);
+    worker.sendSignal(STREAM, "Close", "{}");
+    CompletableFuture<Boolean> uploaded = new CompletableFuture<>();
+    CompletableFuture<Response> released = new CompletableFuture<>();
+    worker.network =
+        request -> {
+          if (request.hasCluster()) {
+            Response.Builder response = Response.newBuilder();
+            response.getClusterBuilder().getClusterMapBuilder().setClusterId(CLUSTER_ID);
+            return CompletableFuture.completedFuture(response.build());
+          }
+          // The upload's last step reads the head.
+          return request.getStoreQuery().getLoadStream().getHeadOnly()
+                  && archive.hasHistory(STREAM)
+                  && uploaded.complete(true)
+              ? released
+              : partition.execute(request);
+        };
+    setPolicy(1000, directory.toUri().toString());
+    startJobs(Slots.ALL);
+    await(uploaded);
+    try {
+      assertThatThrownBy(() -> deleteWorkflow(STREAM)).hasMessageContaining("upload");
+    } finally {
+      released.completeExceptionally(new IllegalStateException("Injected failure"));
+    }
+    Awaitility.await()
+        .atMost(Duration.ofMinutes(1))
+        .ignoreExceptions()
+        .untilAsserted(() -> deleteWorkflow(STREAM));
+    assertThat(archive.hasHistory(STREAM)).isFalse();
+  }
+
+  private void startImport() {
+    var namespace =
+        ImportNamespace.newBuilder()
+            .setImportName("legacy")
+            .setStreamPrefix("account/legacy:")
+            .setBucketCount(1)
+            .setPin(
+                Pin.newBuilder()
+                    .setLogicVersion(1)
+                    .setSchemaVersion(1)
+                    .setEngineVersion(Digests.ENGINE_VERSION));
+    sendImportCommand(
+        ImportCommand.newBuilder()
+            .setAcquire(AcquireBucketRequest.newBuilder().setNamespace(namespace)));
+    appendFeed(1, createChange());
+  }
+
+  private void closeQuarantinedWorkflow() {
+    startImport();
+    appendFeed(2, FeedRecord.newBuilder().setFence(FenceMarker.getDefaultInstance()));
+    appendFeed(3, createChange());
+    sendImportCommand(ImportCommand.newBuilder().setComplete(Empty.getDefaultInstance()));
+    await(worker.client.unparkWorkflow(IMPORTED_STREAM));
+    worker.sendSignal(IMPORTED_STREAM, "Close", "{}");
+  }
+
+  private static FeedRecord.Builder createChange() {
+    String change =
+        "{'table':'accounts','operation':'INSERT','before':null,'after':{'balance':50}}";
+    return FeedRecord.newBuilder()
+        .setKey("1")
+        .setData(ByteString.copyFromUtf8(change.replace('\'', '"')));
+  }
+
+  private void appendFeed(long sequence, FeedRecord.Builder record) {
+    record.getPositionBuilder().setOffset(sequence);
+    sendImportCommand(
+        ImportCommand.newBuilder()
+            .setAppendFeed(
+                AppendFeedRequest.newBuilder().setFirstSequence(sequence).addRecords(record)));
+  }
+
+  private void sendImportCommand(ImportCommand.Builder command) {
+    command.setImportName("legacy").setImporterEpoch(1);
+    await(partition.execute(Request.newBuilder().setSlot(0).setImportCommand(command).build()));
+    partition.sendAssignment();
+  }
+
+  private String readQuarantinedKey() {
+    Request.Builder request = Request.newBuilder().setSlot(0);
+    request.getImportQueryBuilder().setImportName("legacy").getReadQuarantineBuilder();
+    return await(partition.execute(request.build()))
+        .getImportResponse()
+        .getQuarantinedChange()
+        .getKey();
+  }
+
+  /** Stands in for a split, after which a stream and its bucket's state are in two partitions. */
+  private CompletableFuture<Response> editInspections(
+      Request request, Consumer<StreamInspection.Builder> edit) {
+    return partition
+        .execute(request)
+        .thenApply(
+            response -> {
+              Response.Builder edited = response.toBuilder();
+              if (request.hasStoreQuery() && response.getStore().hasInspections()) {
+                edited
+                    .getStoreBuilder()
+                    .getInspectionsBuilder()
+                    .getStreamsBuilderList()
+                    .forEach(edit);
+              }
+              return edited.build();
+            });
+  }
+
+  private void setPolicy(long closedAfterMs, String archiveUrl) {
+    Request.Builder request = Request.newBuilder().setSlot(0);
+    request
+        .getStoreCommandBuilder()
+        .getRetentionBuilder()
+        .getSetPolicyBuilder()
+        .setStreamType("account")
+        .setRevision(++policyRevision)
+        .setClosedAfterMs(closedAfterMs)
+        .setArchiveUrl(archiveUrl);
+    await(partition.execute(request.build()));
+  }
+
+  private void startJobs(SlotRange slots) {
+    Assignment.Builder assignment = worker.runtime.getContext().getAssignment().toBuilder();
+    assignment.getGroupsBuilder(0).setSlots(slots).setConfigurationIndex(policyRevision);
+    retention.onAssignmentChanged(assignment.build());
+  }
+
+  private void deleteWorkflow(String streamId) {
+    Request.Builder request = Request.newBuilder().setSlot(Slots.computeSlot(streamId));
+    request.getRetentionBuilder().getDeleteWorkflowBuilder().setStreamId(streamId);
+    retention.handleRequest(request.build());
+  }
+}
