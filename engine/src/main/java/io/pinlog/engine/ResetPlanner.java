@@ -1,5 +1,7 @@
 package io.pinlog.engine;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.protobuf.ByteString;
 import io.pinlog.api.Deliveries;
 import io.pinlog.api.Digests;
@@ -12,6 +14,7 @@ import io.pinlog.api.Tasks;
 import io.pinlog.api.WorkflowRequests;
 import io.pinlog.api.v1.Decision;
 import io.pinlog.api.v1.DecisionKind;
+import io.pinlog.api.v1.DeliveryId;
 import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.api.v1.Failure;
 import io.pinlog.api.v1.RecordKind;
@@ -25,7 +28,6 @@ import io.pinlog.engine.loading.UserCode;
 import io.pinlog.sdk.JsonValue;
 import io.pinlog.sdk.StateReset;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.Deque;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -33,6 +35,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -77,8 +80,13 @@ public final class ResetPlanner {
   private final TaskTable storedTasks = new TaskTable();
   private final TaskTable restoredTasks = new TaskTable();
 
-  /** The effects and signals of the restored state that no stored record has decided. */
-  private final List<Decision> newDecisions = new ArrayList<>();
+  /**
+   * The effects and signals of the restored state that no stored record has decided, by the
+   * position of their step and their index in it.
+   */
+  private final Map<DeliveryId, Decision> newDecisions = new TreeMap<>(Deliveries.ORDER);
+
+  private final SignalOrder signalOrder = new SignalOrder();
 
   /** The effects and signals after the target that no restored step has adopted, by task ID. */
   private final Map<String, UnpairedTask> unpairedTasks = new LinkedHashMap<>();
@@ -133,6 +141,9 @@ public final class ResetPlanner {
     }
     if (record.getPosition() <= target.position()) {
       Tasks.deriveChanges(request.getStreamId(), record, restoredTasks);
+      if (record.getPosition() == target.position()) {
+        restoredTasks.listTasks().forEach(signalOrder::addTask);
+      }
     } else if (record.getTaskId().startsWith(Tasks.TIMER_ID_PREFIX)) {
       addTimerOutcome(record, finished);
     } else if (!record.getTaskId().isEmpty()) {
@@ -157,6 +168,7 @@ public final class ResetPlanner {
    */
   public StreamRecord createRecord(@Nullable WorkflowInstance previous, long timeMs) {
     checkNewDecisions();
+    signalOrder.checkOrder(request.getStreamId(), newDecisions);
     StreamRecord.Builder record =
         StreamRecord.newBuilder()
             .setKind(RecordKind.RESET)
@@ -174,7 +186,7 @@ public final class ResetPlanner {
                     .addDecisionsBuilder()
                     .setKind(DecisionKind.CANCEL_TASK)
                     .setName(task.getTaskId()));
-    record.addAllDecisions(newDecisions);
+    record.addAllDecisions(newDecisions.values());
     if (completed) {
       record.addDecisionsBuilder().setKind(DecisionKind.COMPLETE_WORKFLOW);
     } else {
@@ -231,9 +243,12 @@ public final class ResetPlanner {
     Task task = restoredTasks.findTask(record.getTaskId());
     if (task != null) {
       restoredTasks.deleteTask(task.getTaskId());
+      if (isRefusal(record)) {
+        signalOrder.removeTask(task.getTaskId());
+      }
       if (Inputs.hasEvent(record)) {
         reapplyRecord(record);
-      } else if (record.getKind() == RecordKind.SIGNAL_SENT && !Deliveries.isDelivered(record)) {
+      } else if (record.getKind() == RecordKind.SIGNAL_SENT && isRefusal(record)) {
         reapplyRefusal(task, record);
       }
     } else if (record.getKind() != RecordKind.TASK_CANCELLED) {
@@ -268,7 +283,7 @@ public final class ResetPlanner {
    * again. An effect may have run, and would get another idempotency key.
    */
   private void addEarlierReset(StreamRecord record) {
-    List<Decision> decisions = List.copyOf(newDecisions);
+    Map<DeliveryId, Decision> decisions = new LinkedHashMap<>(newDecisions);
     newDecisions.clear();
     addDecisions(decisions, record);
     Set<String> appliedTaskIds = Set.copyOf(record.getReset().getIrreversibleTaskIdsList());
@@ -280,7 +295,8 @@ public final class ResetPlanner {
       restoredTasks.deleteTask(task.getTaskId());
       if (task.getDecision().getKind() == DecisionKind.SEND_SIGNAL) {
         if (!appliedTaskIds.contains(task.getTaskId())) {
-          newDecisions.add(task.getDecision());
+          newDecisions.put(
+              requireNonNull(signalOrder.removeTask(task.getTaskId())), task.getDecision());
         }
       } else if (!request.getExact()) {
         throw new PinlogException(
@@ -310,7 +326,11 @@ public final class ResetPlanner {
       if (result instanceof StepResult.Accepted accepted) {
         instance = accepted.instance();
         summary.setReappliedCount(summary.getReappliedCount() + 1);
-        addDecisions(accepted.record().getDecisionsList(), record);
+        Map<DeliveryId, Decision> decisions = new LinkedHashMap<>();
+        for (Decision decision : accepted.record().getDecisionsList()) {
+          decisions.put(SignalOrder.createId(record.getPosition(), decisions.size()), decision);
+        }
+        addDecisions(decisions, record);
         return;
       }
       Failure failure = ((StepResult.Refused) result).failure();
@@ -334,7 +354,7 @@ public final class ResetPlanner {
   }
 
   /** Pairs each effect or signal with the next equal one of {@code stored}. */
-  private void addDecisions(List<Decision> decisions, StreamRecord stored) {
+  private void addDecisions(Map<DeliveryId, Decision> decisions, StreamRecord stored) {
     Map<Decision, Deque<Integer>> storedIndexes = new LinkedHashMap<>();
     for (int index = 0; index < stored.getDecisionsCount(); index++) {
       storedIndexes
@@ -342,7 +362,8 @@ public final class ResetPlanner {
           .add(index);
     }
     Set<Decision> newRecipients = new HashSet<>();
-    for (Decision decision : decisions) {
+    for (Map.Entry<DeliveryId, Decision> entry : decisions.entrySet()) {
+      Decision decision = entry.getValue();
       switch (decision.getKind()) {
         case START_TIMER ->
             restoredTasks.putTask(
@@ -352,7 +373,7 @@ public final class ResetPlanner {
         case SCHEDULE_EFFECT, SEND_SIGNAL -> {
           Deque<Integer> indexes = storedIndexes.get(removeDueTime(decision));
           if (indexes == null || indexes.isEmpty()) {
-            newDecisions.add(decision);
+            newDecisions.put(entry.getKey(), decision);
             newRecipients.add(getRecipient(decision));
           } else {
             Task task =
@@ -360,6 +381,7 @@ public final class ResetPlanner {
                     request.getStreamId(), stored.getPosition(), indexes.remove(), decision);
             restoredTasks.putTask(task);
             unpairedTasks.remove(task.getTaskId());
+            signalOrder.addTask(task, entry.getKey());
           }
         }
         // Consumers have already received the events of the stored step.
@@ -378,7 +400,7 @@ public final class ResetPlanner {
 
   /** A refused signal has had no effect, so it may be sent again. */
   private void updateUnpairedTasks(StreamRecord record) {
-    if (record.getKind() == RecordKind.SIGNAL_SENT && !Deliveries.isDelivered(record)) {
+    if (isRefusal(record)) {
       unpairedTasks.remove(record.getTaskId());
     }
     for (int index = 0; index < record.getDecisionsCount(); index++) {
@@ -400,7 +422,7 @@ public final class ResetPlanner {
   private void checkNewDecisions() {
     Set<ByteString> requestHashes = new HashSet<>();
     Set<Decision> recipients = new HashSet<>();
-    for (Decision decision : newDecisions) {
+    for (Decision decision : newDecisions.values()) {
       requestHashes.add(hashRequest(decision));
       recipients.add(getRecipient(decision));
     }
@@ -414,6 +436,11 @@ public final class ResetPlanner {
         throw createChangedRequestException(task);
       }
     }
+  }
+
+  /** The record of a refusal holds {@code SignalFailed}, or the event of a refusal handler. */
+  private static boolean isRefusal(StreamRecord record) {
+    return record.getTaskId().startsWith(Tasks.SIGNAL_ID_PREFIX) && !Deliveries.isDelivered(record);
   }
 
   private static ByteString hashRequest(Decision decision) {

@@ -3,6 +3,8 @@ package io.pinlog.testkit;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.pinlog.api.Deliveries;
+import io.pinlog.api.Tasks;
 import io.pinlog.api.v1.Decision;
 import io.pinlog.api.v1.DecisionKind;
 import io.pinlog.api.v1.ResetWorkflowRequest;
@@ -19,6 +21,7 @@ import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ResetPlannerTest {
   private static final String STREAM = "invoice/1";
@@ -48,6 +51,55 @@ class ResetPlannerTest {
       }
       """;
 
+  /** Each event after the first sends its number to a receiver, unless the stream is muted. */
+  private static final String SENDER_SOURCE =
+      """
+      import io.pinlog.sdk.*;
+      sealed interface Event {}
+      record Open() implements Event {}
+      record Mute() implements Event {}
+      record Unmute() implements Event {}
+      record Send() implements Event {}
+      record SendToOther() implements Event {}
+      record Address(long number) {}
+      class State { boolean muted; long sendCount; }
+      @Workflow(type = "invoice", version = 1, startsOn = Open.class)
+      class SenderLogic implements Logic<State, Event> {
+        public State createInitialState() { return new State(); }
+        public State applyEvent(State state, Event event, Context context) {
+          state.muted = event instanceof Mute || state.muted && !(event instanceof Unmute);
+          if (event instanceof Send || event instanceof SendToOther) {
+            state.sendCount++;
+            if (!state.muted) {
+              context.sendSignal(event instanceof Send ? "shipment/a" : "shipment/b", new Address(state.sendCount));
+            }
+          }
+          return state;
+        }
+      }
+      """;
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", " delivered"})
+  void signalThatWouldArriveAfterItsSuccessorFailsTheReset(String outcome) {
+    assertThatThrownBy(() -> planUndo(SENDER_SOURCE, "Open Mute Send Unmute Send" + outcome))
+        .hasMessageContainingAll("shipment/a", "signal:4:0", "position 2");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "Open Mute Send Unmute Send refused, 1",
+    "Open Mute Send Unmute SendToOther delivered, 1",
+    "Open Mute Send Send, 2"
+  })
+  void signalThatKeepsItsOrderIsSent(String inputs, int expectedCount) {
+    assertThat(planUndo(SENDER_SOURCE, inputs).getDecisionsList())
+        .hasSize(expectedCount)
+        .allMatch(decision -> decision.getKind() == DecisionKind.SEND_SIGNAL)
+        .map(decision -> decision.getPayload().getData().toStringUtf8())
+        .isSorted();
+  }
+
   @ParameterizedTest
   @CsvSource({
     "1, Open Hold Approve Resume",
@@ -67,16 +119,26 @@ class ResetPlannerTest {
   }
 
   private static StreamRecord undoSecondSignal(String reference, String signals) {
-    WorkflowDefinition definition =
-        EngineTest.compileRelease(SOURCE.replace("REFERENCE", reference)).getWorkflow("invoice", 1);
+    return planUndo(SOURCE.replace("REFERENCE", reference), signals);
+  }
+
+  /** Undoes the second input. "delivered" and "refused" end the signal of the preceding step. */
+  private static StreamRecord planUndo(String source, String inputs) {
+    WorkflowDefinition definition = EngineTest.compileRelease(source).getWorkflow("invoice", 1);
     WorkflowInstance instance = definition.createInstance(STREAM);
     List<StepResult.Accepted> steps = new ArrayList<>();
-    for (String type : signals.split(" ", -1)) {
-      steps.add(
-          (StepResult.Accepted)
-              instance.executeInput(
-                  Inputs.createSignal(
-                      "request-" + steps.size(), Ledgers.createPayload(type, 1, "{}"), 0)));
+    for (String type : inputs.split(" ", -1)) {
+      StreamRecord input =
+          Inputs.createSignal("request-" + steps.size(), Ledgers.createPayload(type, 1, "{}"), 0);
+      if (type.equals("delivered") || type.equals("refused")) {
+        StreamRecord last = steps.get(steps.size() - 1).record();
+        input =
+            Inputs.createSignalSent(
+                Tasks.createTask(STREAM, last.getPosition(), 0, last.getDecisions(0)),
+                type.equals("refused") ? Deliveries.createOperatorRefusal("") : null,
+                0);
+      }
+      steps.add((StepResult.Accepted) instance.executeInput(input));
       instance = steps.get(steps.size() - 1).instance();
     }
     var planner =
