@@ -10,6 +10,6 @@ Found by a model tester of deploys.
 
 **Cost.** A live step on a mutable state makes one more copy and compares it, skipping shared immutable parts. The time was not measured.
 
-**What failed, and what remains.** Checking inside each copy was rejected: it would fail the replay of stored histories, and refuse idempotent constructors such as one that sorts. Decoding the state before each replayed step would make `==` consistent, but is a new engine version. The scan does not see `==` between two parts of a state, or with a constant that arrives as a parameter.
+**What failed, and what remains.** Checking inside each copy was rejected: it would fail the replay of stored histories, and refuse idempotent constructors such as one that sorts. Decoding the state before each replayed step would make `==` consistent, but is a new engine version. [A later fix](scan-misses-reference-comparisons.md) covers `==` without a constant.
 
 **Test.** `ReplayEquivalenceTest` and `DeterminismScanTest`.

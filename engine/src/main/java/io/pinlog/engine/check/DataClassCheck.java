@@ -10,7 +10,6 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.regex.Pattern;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.objectweb.asm.Opcodes;
 import org.objectweb.asm.Type;
@@ -19,7 +18,6 @@ import org.objectweb.asm.tree.AnnotationNode;
 import org.objectweb.asm.tree.ClassNode;
 import org.objectweb.asm.tree.FieldInsnNode;
 import org.objectweb.asm.tree.FieldNode;
-import org.objectweb.asm.tree.LdcInsnNode;
 import org.objectweb.asm.tree.MethodInsnNode;
 
 /**
@@ -81,20 +79,8 @@ final class DataClassCheck {
                 values, AbstractValue.Property.NATURAL_ORDER, new HashSet<>()));
   }
 
-  /** Returns whether {@code instruction} tests the identity of a constant that a state can hold. */
-  boolean comparesWithConstant(MethodFlow flow, AbstractInsnNode instruction) {
-    return (instruction.getOpcode() == Opcodes.IF_ACMPEQ
-            || instruction.getOpcode() == Opcodes.IF_ACMPNE)
-        && Stream.of(0, 1)
-            .flatMap(depth -> flow.getOperandSources(instruction, depth).stream())
-            .anyMatch(
-                source ->
-                    (source instanceof LdcInsnNode literal && literal.cst instanceof String)
-                        || (source.getOpcode() == Opcodes.GETSTATIC
-                            && isCopiedOnRestore(flow.getSourceType(source).getInternalName())));
-  }
-
-  private boolean isCopiedOnRestore(String className) {
+  /** Returns whether a state can hold a value of the class, which is not an enum. */
+  boolean isCopiedOnRestore(String className) {
     ClassNode type = dataClasses.get(className);
     return type == null
         ? JDK_VALUE_CLASS.matcher(className).matches()

@@ -58,6 +58,7 @@ final class DeterminismScan {
   private final IdentityHashes identityHashes;
   private final ValueFlow valueFlow;
   private final StaticMutationAnalysis staticMutation;
+  private final ReferenceComparisons referenceComparisons;
 
   /** Skips the code of the classes whose internal names {@code isTrusted} accepts. */
   DeterminismScan(ClassHierarchy hierarchy, List<Class<?>> roots, Predicate<String> isTrusted) {
@@ -72,6 +73,7 @@ final class DeterminismScan {
     identityHashes = new IdentityHashes(hierarchy, reachability);
     valueFlow = new ValueFlow(hierarchy, reachability, identityHashes, flows);
     dataClasses = new DataClassCheck(hierarchy, valueFlow, roots, flows);
+    referenceComparisons = new ReferenceComparisons(hierarchy, dataClasses, valueFlow, flows);
     staticMutation = new StaticMutationAnalysis(hierarchy, flows);
   }
 
@@ -123,8 +125,7 @@ final class DeterminismScan {
           && flow.canReturn(instruction)) {
         return Optional.of(describeViolation(operation, Hazard.EXCEPTION_MESSAGE));
       }
-      if (!method.node().name.equals("equals")
-          && dataClasses.comparesWithConstant(flow, instruction)) {
+      if (referenceComparisons.dependsOnSharing(method, flow, instruction)) {
         return Optional.of(describeViolation("An == or != operator", Hazard.REFERENCE_COMPARISON));
       }
       if (catchesResourceError(method, instruction) && flow.canReturn(instruction)) {

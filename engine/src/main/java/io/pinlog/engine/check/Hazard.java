@@ -13,7 +13,7 @@ enum Hazard {
       "is mutable static state; keep the value in the workflow's state, or make it a constant"),
   IDENTITY_HASH("uses an identity hash code, which differs between JVM runs"),
   REFERENCE_COMPARISON(
-      "compares a reference with a constant, of which a restored state holds a copy; use equals"),
+      "compares references to values of which a restored state holds copies; use equals"),
   DEFAULT_LOCALE("uses the default locale; pass a Locale such as Locale.ROOT"),
   DEFAULT_TIME_ZONE("uses the default time zone; use a ZoneOffset or TimeZones.getRules"),
   TIME_ZONE_RULES(

@@ -110,6 +110,16 @@ final class MethodFlow {
         .anyMatch(opcode -> opcode >= Opcodes.IRETURN && opcode <= Opcodes.RETURN);
   }
 
+  /** Returns whether {@code source} can produce several values in one call of the method. */
+  boolean isInLoop(AbstractInsnNode source) {
+    if (source instanceof ParameterSource) {
+      return false;
+    }
+    int index = method.instructions.indexOf(source);
+    return successors.getOrDefault(index, Set.of()).stream()
+        .anyMatch(successor -> findReachableIndexes(successor).contains(index));
+  }
+
   private Set<Integer> findReachableIndexes(int startIndex) {
     Set<Integer> reachable = new HashSet<>();
     Deque<Integer> pending = new ArrayDeque<>(List.of(startIndex));

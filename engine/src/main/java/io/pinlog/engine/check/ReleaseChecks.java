@@ -18,6 +18,7 @@ import java.net.URL;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Predicate;
@@ -30,6 +31,7 @@ public final class ReleaseChecks {
   /** Lists packages and classes, one a line, that the determinism scan does not report. */
   private static final String TRUSTED_CLASSES_RESOURCE = "META-INF/pinlog/deterministic-classes";
 
+  private static final String NONDETERMINISM_SUMMARY = "is not deterministic";
   private static final int MAX_REPORTED_VIOLATIONS = 20;
 
   private ReleaseChecks() {}
@@ -67,6 +69,13 @@ public final class ReleaseChecks {
   /** Throws {@code RELEASE_REFUSED}, with call paths, if logic can reach nondeterministic code. */
   public static void checkDeterminism(Release release) {
     refuseNondeterminism(findViolations(release));
+  }
+
+  /** Returns the message with which {@link #checkDeterminism} would refuse {@code release}. */
+  public static Optional<String> findNondeterminism(Release release) {
+    return Optional.of(findViolations(release))
+        .filter(violations -> !violations.isEmpty())
+        .map(violations -> formatViolations(NONDETERMINISM_SUMMARY, violations));
   }
 
   /**
@@ -155,7 +164,7 @@ public final class ReleaseChecks {
     if (!violations.isEmpty()) {
       throw new PinlogException(
           ErrorCode.RELEASE_REFUSED,
-          formatViolations("is not deterministic", violations)
+          formatViolations(NONDETERMINISM_SUMMARY, violations)
               + "\nIf this code cannot affect decisions, list its class or package in "
               + TRUSTED_CLASSES_RESOURCE
               + ".");

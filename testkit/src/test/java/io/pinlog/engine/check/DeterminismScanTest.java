@@ -47,6 +47,26 @@ class DeterminismScanTest {
         arguments(Hazard.REFERENCE_COMPARISON, "return context.getKey() != \"none\";", ""),
         arguments(
             Hazard.REFERENCE_COMPARISON,
+            "return isSame(add, NONE);",
+            "static final Add NONE = new Add(0); boolean isSame(Add first, Add second) { return first == second; }"),
+        arguments(
+            Hazard.REFERENCE_COMPARISON,
+            "return isSame(context.getKey(), \"none\");",
+            "<T> boolean isSame(T first, T second) { return first == second; }"),
+        arguments(
+            Hazard.REFERENCE_COMPARISON,
+            "Cart cart = new Cart(List.of(add), add); return cart.items().get(0) == cart.selected();",
+            "record Cart(List<Add> items, Add selected) {}"),
+        arguments(
+            Hazard.REFERENCE_COMPARISON,
+            "String previous = null; for (String name : List.of(context.getKey())) { if (name == previous) return null; previous = name; } return previous;",
+            ""),
+        arguments(
+            Hazard.REFERENCE_COMPARISON,
+            "return clear(add) == add;",
+            "static final Add NONE = new Add(0); Add clear(Add add) { return add.amount() < 0 ? add : NONE; }"),
+        arguments(
+            Hazard.REFERENCE_COMPARISON,
             "return new BigDecimal(add.amount()) == BigDecimal.ZERO;",
             ""),
         arguments(
@@ -278,6 +298,15 @@ class DeterminismScanTest {
         arguments(
             "return Color.values()[add.amount()] == Color.RED && context.getTime().atOffset(ZoneOffset.UTC).getMonth() == Month.MAY;",
             ""),
+        arguments(
+            "return clamp(add) == add;",
+            "Add clamp(Add add) { return add.amount() < 0 ? new Add(0) : add.amount() > 9 ? clamp(new Add(9)) : add; }"),
+        arguments(
+            "Add first = List.of(add).get(0); Add next = first.amount() < 0 ? new Add(0) : first; return next != first;",
+            ""),
+        arguments(
+            "Palette palette = new Palette(List.of(Color.RED), Map.of()); return palette.colors().get(0) == palette.colors().get(add.amount()) || palette.byName().get(\"a\") == palette.byName().get(\"b\") || (Object) add.getClass() == context.getClass();",
+            "record Palette(List<Color> colors, Map<String, Color> byName) {}"),
         arguments(
             "Object value = add; return value == MISSING;",
             "static final Object MISSING = new Object();"),

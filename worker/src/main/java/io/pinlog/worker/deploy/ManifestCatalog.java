@@ -15,6 +15,7 @@ import io.pinlog.api.v1.RolloutRequest;
 import io.pinlog.engine.Release;
 import io.pinlog.engine.check.ReleaseChecks;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -82,14 +83,27 @@ final class ManifestCatalog {
     ReleaseChecks.checkFirstLevel(releases.apply(release));
   }
 
-  /** Scans the releases that {@code request} adds. */
-  void checkDeterminism(RolloutRequest request) {
+  /**
+   * Scans the releases that {@code request} adds, and returns warnings. A release that has a
+   * version in {@code current} may be older than a rule of the scan, and is deployed again to end
+   * its ramp or to resume its streams.
+   */
+  List<String> checkDeterminism(RolloutRequest request, Deployment current) {
     if (request.hasDeploy()) {
-      ReleaseChecks.checkDeterminism(releases.apply(request.getDeploy().getRelease()));
+      ByteString release = request.getDeploy().getRelease();
+      if (current.getStreamTypesList().stream()
+          .flatMap(type -> Deployments.listAssignments(type).stream())
+          .anyMatch(assignment -> assignment.getRelease().equals(release))) {
+        return ReleaseChecks.findNondeterminism(releases.apply(release)).stream()
+            .map(message -> "Warning: " + message)
+            .toList();
+      }
+      ReleaseChecks.checkDeterminism(releases.apply(release));
     }
     for (PatchOptions.Replacement replacement : request.getPatch().getReplacementsList()) {
       ReleaseChecks.checkPatch(
           releases.apply(replacement.getOriginal()), releases.apply(replacement.getPatched()));
     }
+    return List.of();
   }
 }

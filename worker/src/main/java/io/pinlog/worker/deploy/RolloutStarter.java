@@ -31,6 +31,7 @@ import io.pinlog.worker.deploy.plan.Transition;
 import io.pinlog.worker.environment.WorkerEnvironment;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 
 /** Gathers the inputs of a rollout's plan, and stores its start. Thread-safe; blocks. */
 final class RolloutStarter {
@@ -147,13 +148,17 @@ final class RolloutStarter {
       throw new PinlogException(
           ErrorCode.NOT_FOUND, "Application " + application + " is not deployed");
     }
-    catalog.checkDeterminism(request);
+    List<String> warnings = catalog.checkDeterminism(request, state.getDeployment());
     return switch (request.getOperationCase()) {
       case DEPLOY -> {
         Plan plan = DeployPlanner.planDeploy(state, request.getDeploy(), catalog::getManifest);
         // Refuses another application's names before any replay. Only the commit reserves names.
         repository.createReservations(plan.deployment());
-        yield plan;
+        yield new Plan(
+            plan.deployment(),
+            plan.parentGeneration(),
+            plan.changes(),
+            Stream.concat(plan.notes().stream(), warnings.stream()).toList());
       }
       case PATCH -> DeployPlanner.planPatch(state, request.getPatch(), catalog::getManifest);
       case ROLLBACK ->
