@@ -20,6 +20,10 @@ import java.util.TreeMap;
  * segments, and the compaction that allowed the deletion comes later in the log.
  */
 final class GroupIndex {
+  /** All entries of a group that has any. */
+  @SuppressWarnings("ArrayRecordComponent") // It is never compared, and owns its array.
+  record Extent(long firstIndex, long[] locations, long lastSequence, long sizeBytes) {}
+
   private static final byte[] NO_DATA = new byte[0];
 
   /** Keyed by the first index with that term. */
@@ -29,6 +33,7 @@ final class GroupIndex {
   private HardState hardState = HardState.INITIAL;
   private Checkpoint checkpoint = Checkpoint.EMPTY;
   private long[] locations = new long[0];
+  private int[] entrySizes = new int[0];
   private long firstIndex = 1;
   private int entryCount;
 
@@ -47,7 +52,10 @@ final class GroupIndex {
     }
     if (entryCount == locations.length) {
       locations = Arrays.copyOf(locations, Math.max(16, 2 * entryCount));
+      entrySizes = Arrays.copyOf(entrySizes, locations.length);
     }
+    entrySizes[entryCount] =
+        RecordCodec.PREFIX_BYTES + RecordCodec.MAX_FIELD_BYTES + entry.data().length;
     locations[entryCount++] = location;
     if (terms.isEmpty() || requireNonNull(terms.lastEntry()).getValue() != entry.term()) {
       terms.put(index, entry.term());
@@ -72,6 +80,7 @@ final class GroupIndex {
       discardEntries(checkpoint.index() + 1);
     } else if (discardedCount > 0) {
       locations = Arrays.copyOfRange(locations, (int) discardedCount, entryCount);
+      entrySizes = Arrays.copyOfRange(entrySizes, (int) discardedCount, entryCount);
       entryCount = locations.length;
       firstIndex += discardedCount;
       terms.headMap(requireNonNull(terms.floorKey(firstIndex))).clear();
@@ -104,6 +113,23 @@ final class GroupIndex {
     return entryCount == 0 ? Long.MAX_VALUE : Locations.getSequence(locations[0]);
   }
 
+  /** Returns the sequence of the segment with the last entry, or the maximum if there is none. */
+  long getNewestSequence() {
+    return entryCount == 0 ? Long.MAX_VALUE : Locations.getSequence(locations[entryCount - 1]);
+  }
+
+  Extent getExtent() {
+    return new Extent(
+        firstIndex,
+        Arrays.copyOf(locations, entryCount),
+        getNewestSequence(),
+        Arrays.stream(entrySizes, 0, entryCount).asLongStream().sum());
+  }
+
+  void relocateEntries(long[] newLocations) {
+    System.arraycopy(newLocations, 0, locations, 0, entryCount);
+  }
+
   /** Returns the highest index that is stored in a segment before {@code sequence}. */
   long findLastIndexBefore(long sequence) {
     // No record is at offset 0, so the search always yields an insertion point.
@@ -131,6 +157,7 @@ final class GroupIndex {
     firstIndex = nextIndex;
     entryCount = 0;
     locations = new long[0];
+    entrySizes = new int[0];
     terms.clear();
     configurationEntries.clear();
   }

@@ -1,5 +1,7 @@
 package io.pinlog.storage.wal;
 
+import static java.util.Objects.requireNonNull;
+
 import io.pinlog.core.replica.RecoveredGroup;
 import io.pinlog.storage.wal.LogRecord.Append;
 import io.pinlog.storage.wal.LogRecord.Compact;
@@ -9,6 +11,7 @@ import io.pinlog.storage.wal.LogRecord.Reset;
 import io.pinlog.storage.wal.LogRecord.SaveHardState;
 import io.pinlog.storage.wal.LogRecord.SyncMarker;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -86,6 +89,24 @@ final class LogIndex {
           }
         });
     return indexes;
+  }
+
+  /** Returns the groups whose entries all precede {@code sequence}, the oldest entries first. */
+  synchronized List<Integer> listGroupsEndingBefore(long sequence) {
+    return groups.entrySet().stream()
+        .filter(group -> group.getValue().getNewestSequence() < sequence)
+        .sorted(Comparator.comparingLong(group -> group.getValue().getOldestSequence()))
+        .map(Map.Entry::getKey)
+        .toList();
+  }
+
+  synchronized GroupIndex.Extent getExtent(int groupId) {
+    return requireNonNull(groups.get(groupId)).getExtent();
+  }
+
+  /** Records where all entries of the group have been copied to. */
+  synchronized void relocateEntries(int groupId, long[] locations) {
+    requireNonNull(groups.get(groupId)).relocateEntries(locations);
   }
 
   private GroupIndex getOrCreateGroup(int groupId) {

@@ -1,16 +1,22 @@
 package io.pinlog.storage.wal;
 
+import io.pinlog.core.replica.CorruptDataException;
 import io.pinlog.storage.wal.LogRecord.Append;
 import io.pinlog.storage.wal.SegmentPool.Spare;
 import java.io.IOException;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Makes batches durable, one at a time, and maintains the segment pool in the background. */
 final class LogWriter {
+  private static final Logger LOG = LoggerFactory.getLogger(LogWriter.class);
+
   private final LogDirectory directory;
   private final SegmentPool pool;
   private final LogIndex index;
@@ -68,7 +74,7 @@ final class LogWriter {
           || active.getEndOffset() + estimateSize(records) > active.getCapacityBytes()) {
         active = startSegment(active.getSegment().sequence() + 1, active.getEndOffset(), records);
       } else {
-        syncBatch(active, records);
+        syncBatch(active, Map.of(), records);
       }
     } catch (IOException | RuntimeException e) {
       failure = e;
@@ -103,7 +109,7 @@ final class LogWriter {
       try {
         if (failure == null) {
           failure = new IOException("it is closed");
-          syncBatch(active, List.of());
+          syncBatch(active, Map.of(), List.of());
         }
       } finally {
         pool.closeFiles();
@@ -115,26 +121,44 @@ final class LogWriter {
   private SegmentWriter startSegment(long sequence, long previousEndOffset, List<LogRecord> records)
       throws IOException {
     Spare spare = pool.takeSpare();
-    Segment segment = new Segment(spare.file(), sequence, random.nextLong(), previousEndOffset);
-    SegmentWriter writer = new SegmentWriter(segment, spare.capacityBytes());
-    for (LogRecord state : index.createStateRecords()) {
-      writer.writeRecord(state);
+    SegmentWriter writer = writeGroupStates(spare, sequence, previousEndOffset);
+    Map<Integer, long[]> relocations = Map.of();
+    try {
+      relocations = new EntryRelocator(pool, index).copyStalledGroups(writer);
+    } catch (CorruptDataException e) {
+      LOG.warn("Cannot copy the entries of a stalled group: {}", e.getMessage());
+      // The new salt invalidates the partial copy.
+      writer = writeGroupStates(spare, sequence, previousEndOffset);
     }
+    Segment segment = writer.getSegment();
     pool.putSegment(
         segment, Math.max(spare.capacityBytes(), writer.getEndOffset() + estimateSize(records)));
-    syncBatch(writer, records);
+    syncBatch(writer, relocations, records);
     directory.renameFile(spare.name(), segment.getFileName());
     directory.syncDirectory();
     return writer;
   }
 
-  private void syncBatch(SegmentWriter writer, List<LogRecord> records) throws IOException {
+  private SegmentWriter writeGroupStates(Spare spare, long sequence, long previousEndOffset)
+      throws IOException {
+    Segment segment = new Segment(spare.file(), sequence, random.nextLong(), previousEndOffset);
+    SegmentWriter writer = new SegmentWriter(segment, spare.capacityBytes());
+    for (LogRecord state : index.createStateRecords()) {
+      writer.writeRecord(state);
+    }
+    return writer;
+  }
+
+  private void syncBatch(
+      SegmentWriter writer, Map<Integer, long[]> relocations, List<LogRecord> records)
+      throws IOException {
     writer.writeSyncMarker();
     long[] locations = new long[records.size()];
     for (int i = 0; i < locations.length; i++) {
       locations[i] = writer.writeRecord(records.get(i));
     }
     writer.syncRecords();
+    relocations.forEach(index::relocateEntries);
     index.applyRecords(records, locations);
   }
 

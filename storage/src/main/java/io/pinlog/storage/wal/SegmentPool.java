@@ -79,11 +79,26 @@ final class SegmentPool {
    * Returns the first sequence of the newest segments that fit the retention size, or 0 for all.
    */
   long findFirstRetainedSequence() {
+    return findFirstSequenceWithin(options.retentionBytes());
+  }
+
+  /** The entries before this sequence have outlasted their compaction by the retention size. */
+  long findFirstOverdueSequence() {
+    return findFirstSequenceWithin(2 * options.retentionBytes());
+  }
+
+  long sumBytesAfter(long sequence) {
+    return segments.tailMap(sequence, false).values().stream()
+        .mapToLong(SizedSegment::sizeBytes)
+        .sum();
+  }
+
+  private long findFirstSequenceWithin(long maxBytes) {
     long totalBytes = 0;
     for (SizedSegment sized : segments.descendingMap().values()) {
       boolean active = totalBytes == 0;
       totalBytes += sized.sizeBytes();
-      if (!active && totalBytes > options.retentionBytes()) {
+      if (!active && totalBytes > maxBytes) {
         return sized.segment().sequence() + 1;
       }
     }

@@ -30,7 +30,7 @@ import org.slf4j.LoggerFactory;
  */
 public final class SegmentedLog implements WriteAheadLog, Closeable {
   private static final Logger LOG = LoggerFactory.getLogger(SegmentedLog.class);
-  private static final int READ_AHEAD_BYTES = 128 << 10;
+
   private static final int MAX_ENTRIES_PER_READ = 16_384;
 
   private final SegmentPool pool;
@@ -168,7 +168,8 @@ public final class SegmentedLog implements WriteAheadLog, Closeable {
         index.findLocations(
             groupId, firstIndex, Math.min(lastIndex, firstIndex + MAX_ENTRIES_PER_READ - 1));
     return CompletableFuture.supplyAsync(
-        () -> readLocations(groupId, firstIndex, locations, maxBytes), executor);
+        () -> new EntryReader(pool).readEntries(groupId, firstIndex, locations, maxBytes),
+        executor);
   }
 
   @Override
@@ -181,41 +182,5 @@ public final class SegmentedLog implements WriteAheadLog, Closeable {
   @Override
   public void close() throws IOException {
     writer.closeLog();
-  }
-
-  private List<Entry> readLocations(int groupId, long firstIndex, long[] locations, int maxBytes) {
-    List<Entry> entries = new ArrayList<>();
-    SegmentReader reader = null;
-    long sizeBytes = 0;
-    for (long location : locations) {
-      Segment segment = pool.findSegment(Locations.getSequence(location));
-      if (segment == null) {
-        return List.of();
-      }
-      try {
-        if (reader == null || reader.getSequence() != segment.sequence()) {
-          reader = new SegmentReader(segment, READ_AHEAD_BYTES);
-        }
-        if (!(reader.readRecord(Locations.getOffset(location)) instanceof Append append)) {
-          throw new IOException("checksum mismatch");
-        }
-        entries.add(append.entry());
-      } catch (IOException e) {
-        if (pool.findSegment(segment.sequence()) == null) {
-          return List.of(); // The segment was deleted or recycled during the read.
-        }
-        pool.retireSegments(segment.sequence());
-        throw new CorruptDataException(
-            "Cannot read entry %d of group %d from log segment %s: %s"
-                .formatted(
-                    firstIndex + entries.size(), groupId, segment.getFileName(), e.getMessage()),
-            e);
-      }
-      sizeBytes += entries.getLast().getSizeBytes();
-      if (sizeBytes >= maxBytes) {
-        break;
-      }
-    }
-    return entries;
   }
 }

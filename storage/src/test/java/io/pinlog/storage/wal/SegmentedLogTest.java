@@ -20,6 +20,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.concurrent.CompletionException;
 import java.util.stream.LongStream;
 import java.util.zip.CRC32C;
 import org.junit.jupiter.api.Test;
@@ -231,6 +232,47 @@ final class SegmentedLogTest {
   }
 
   @Test
+  void groupThatCannotCompactPinsNoSegmentAndSurvivesEveryCrash() throws IOException {
+    for (int operationCount = 0; ; operationCount++) {
+      PowerLossDirectory directory = new PowerLossDirectory();
+      SegmentedLog log = writeEntries(directory);
+      directory.operationsUntilFailure = operationCount;
+      try {
+        appendToOtherGroup(log);
+      } catch (CompletionException e) {
+        directory.losePower(random);
+        assertThat(readEntries(openLog(directory))).isEqualTo(createEntries(1, ENTRY_COUNT));
+        continue;
+      }
+      directory.operationsUntilFailure = -1;
+      assertThat(listSegments(directory)).hasSizeLessThan(22);
+      assertThat(readEntries(log)).isEqualTo(createEntries(1, ENTRY_COUNT));
+      assertThat(readEntries(openLog(directory))).isEqualTo(createEntries(1, ENTRY_COUNT));
+      return;
+    }
+  }
+
+  @Test
+  void entriesAreNotCopiedOutOfPurgedSegments() throws IOException {
+    SegmentedLog log = writeEntries(new PowerLossDirectory());
+    log.getPurger().startPurge();
+    appendToOtherGroup(log);
+
+    assertThat(log.getPurger().advancePurge()).isFalse();
+  }
+
+  @Test
+  void copyThatMeetsCorruptionTruncatesNothing() throws IOException {
+    PowerLossDirectory directory = new PowerLossDirectory();
+    SegmentedLog log = writeEntries(directory);
+    flipBit(directory, FIRST_SEGMENT, 350);
+    appendToOtherGroup(log);
+    flipBit(directory, FIRST_SEGMENT, 350);
+
+    assertThat(readEntries(openLog(directory))).isEqualTo(createEntries(1, ENTRY_COUNT));
+  }
+
+  @Test
   void segmentsReleasedTogetherAreAllRecycled() throws IOException {
     PowerLossDirectory directory = new PowerLossDirectory();
     SegmentedLog log = openLog(directory);
@@ -353,6 +395,16 @@ final class SegmentedLogTest {
     }
     assertThat(listSegments(directory)).hasSize(3);
     return log;
+  }
+
+  /** Writes about 50 segments. Only the group that writes them compacts. */
+  private static void appendToOtherGroup(SegmentedLog log) {
+    log.resetLog(2, createCheckpoint(0));
+    for (int index = 1; index <= 240; index += 4) {
+      log.appendEntries(2, createEntries(index, index + 3));
+      log.compactLog(2, createCheckpoint(index));
+      log.syncWrites().join();
+    }
   }
 
   private static List<Entry> readEntries(SegmentedLog log) {
