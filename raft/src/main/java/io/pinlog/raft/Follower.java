@@ -83,7 +83,9 @@ final class Follower implements RoleState {
   }
 
   void maybeCampaign(boolean preVote) {
-    if (log.getConfiguration().isVoter(context.nodeId)) {
+    // If every voter has lost its log, the group must stay down instead of starting again empty.
+    boolean logLost = log.getLastIndex() == 0 && context.environment.hasGroupStarted();
+    if (log.getConfiguration().isVoter(context.nodeId) && !logLost) {
       context.becomeCandidate(preVote);
     }
   }

@@ -19,6 +19,9 @@ public interface RaftEnvironment {
 
   boolean isDeclaredLost(long nodeId);
 
+  /** Returns whether a record outside the log shows that the group has committed an entry. */
+  boolean hasGroupStarted();
+
   /** Returns whether this replica campaigns late, and is no successor for a slow leader. */
   boolean isLeadershipAvoided();
 

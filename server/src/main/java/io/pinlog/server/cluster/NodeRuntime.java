@@ -390,6 +390,8 @@ final class NodeRuntime implements ClusterNode, PeerListener {
         });
     threads.repeatWhileActive("Opening replicas", CONTROL_INTERVAL, replicas::openHostedReplicas);
     threads.repeatWhileActive(
+        "Recording started groups", CONTROL_INTERVAL, replicas::recordStartedGroups);
+    threads.repeatWhileActive(
         "Updating the cluster map",
         MapSynchronizer.INTERVAL,
         new MapSynchronizer(membership, transport, maps, gossip)::synchronizeMap);
@@ -428,6 +430,7 @@ final class NodeRuntime implements ClusterNode, PeerListener {
   private void onMembershipChange() {
     threads.reportActivity();
     host.setLostNodes(membership.getLostPeerIds());
+    host.setStartedGroups(membership.getStartedGroupIds());
     leadership.applyPolicy(getClockMs());
     host.setMoveRate(
         (long) ClusterMaps.resolveSettings(membership.getMap()).getMoveMibPerSecond() << 20);

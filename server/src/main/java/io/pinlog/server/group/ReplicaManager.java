@@ -125,6 +125,24 @@ public final class ReplicaManager implements AutoCloseable, SplitHandler {
     }
   }
 
+  /** Records the started groups that {@link #openReplica(GroupInfo)} would bootstrap again. */
+  public void recordStartedGroups() {
+    Set<Integer> recordedIds = membership.getStartedGroupIds();
+    List<Integer> startedIds = new ArrayList<>();
+    for (GroupInfo group : membership.getHostedGroups()) {
+      GroupRuntime runtime = groups.findGroup(group.getGroupId());
+      if (group.getPlacementVersion() == InitialPlacement.MAP_VERSION
+          && !recordedIds.contains(group.getGroupId())
+          && runtime != null
+          && runtime.getStatus().appliedIndex() > 0) {
+        startedIds.add(group.getGroupId());
+      }
+    }
+    if (!startedIds.isEmpty()) {
+      membership.recordStartedGroups(startedIds);
+    }
+  }
+
   /** Returns the open stores by group ID. */
   public synchronized Map<Integer, HistoryStore> getStores() {
     return new TreeMap<>(stores);
@@ -196,6 +214,11 @@ public final class ReplicaManager implements AutoCloseable, SplitHandler {
     Replica<List<Response>> replica =
         threads.callOnLoop(
             () -> host.bootstrapReplica(groupId, origin, stateMachine, threads.getApplyExecutor()));
+    if (replica.getStatus().lastIndex() == 0 && membership.getStartedGroupIds().contains(groupId)) {
+      LOG.warn(
+          "The replica of group {} has lost its log and its store, and waits for a peer that has the data. If none has, restore a backup",
+          groupId);
+    }
     AtomicLong loggedTerm = new AtomicLong();
     replica.addStatusListener(
         status -> {

@@ -279,6 +279,15 @@ public final class Membership {
     }
   }
 
+  public Set<Integer> getStartedGroupIds() {
+    return Set.copyOf(view.file().getStartedGroupIdsList());
+  }
+
+  /** Durably records that these groups have committed an entry. */
+  public synchronized void recordStartedGroups(List<Integer> groupIds) {
+    saveView(new View(view.file().toBuilder().addAllStartedGroupIds(groupIds).build()));
+  }
+
   private static void checkFeatureLevel(NodeFile file) {
     Optional<String> refusal =
         FeatureLevels.findRefusal(FeatureLevels.CURRENT_BUILD, file.getClusterMap());

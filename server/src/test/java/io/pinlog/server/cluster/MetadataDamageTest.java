@@ -2,12 +2,18 @@ package io.pinlog.server.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.io.MoreFiles;
+import io.pinlog.api.v1.NodeFile;
+import io.pinlog.storage.wal.ChecksummedFile;
+import io.pinlog.storage.wal.DiskDirectory;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -47,6 +53,47 @@ class MetadataDamageTest {
         assertThat(cluster.getStatus().getMapVersion()).isEqualTo(1);
         assertThat(partitionFiles).allMatch(Files::exists);
       }
+    }
+  }
+
+  @Test
+  void groupStartsOnlyFromAMemberThatKeptItsData(@TempDir Path directory) throws IOException {
+    try (TestCluster cluster = new TestCluster(directory.resolve("cluster"))) {
+      cluster.startCluster(3);
+      for (TestNode node : cluster.nodes) {
+        ChecksummedFile file =
+            new ChecksummedFile(DiskDirectory.open(node.dataDirectory), "node", 1);
+        TestCluster.awaitCondition()
+            .until(() -> NodeFile.parseFrom(file.loadContent()).getStartedGroupIdsCount() == 3);
+      }
+      cluster.nodes.forEach(TestNode::stop);
+      List<String> names = List.of("wal", "groups");
+      for (TestNode node : cluster.nodes) {
+        Path copy = Files.createDirectory(directory.resolve(node.dataDirectory.getFileName()));
+        for (String name : names) {
+          Files.move(node.dataDirectory.resolve(name), copy.resolve(name));
+        }
+      }
+      cluster.startNodes();
+
+      // The campaigns of a new group start at once, and its election timeout is below 1 s.
+      TestCluster.awaitCondition()
+          .during(Duration.ofSeconds(2))
+          .failFast(
+              () -> assertThat(cluster.nodes).allMatch(node -> node.node.getLedGroups().isEmpty()))
+          .until(() -> true);
+
+      TestNode restored = cluster.nodes.getLast();
+      restored.stop();
+      for (String name : names) {
+        MoreFiles.deleteRecursively(restored.dataDirectory.resolve(name));
+        Files.move(
+            directory.resolve(restored.dataDirectory.getFileName()).resolve(name),
+            restored.dataDirectory.resolve(name));
+      }
+      restored.start();
+      cluster.waitUntilHealthy(3);
+      cluster.assertKeysArePresent();
     }
   }
 

@@ -214,6 +214,11 @@ final class Group implements RaftEnvironment {
     return !host.lostNodeIds.isEmpty() && host.lostNodeIds.contains(nodeId);
   }
 
+  @Override
+  public boolean hasGroupStarted() {
+    return host.startedGroupIds.contains(groupId);
+  }
+
   /** Uses half of the leader's thresholds, so a stall of all replicas causes no transfer. */
   @Override
   public boolean isLeadershipAvoided() {

@@ -33,6 +33,7 @@ final class HostContext {
   /** Advances with ticks and excludes the time during which this process was paused. */
   long timeMs = 1;
 
+  Set<Integer> startedGroupIds = Set.of();
   boolean leadershipAvoided;
   boolean successionAvoided;
   long slowDiskAvoidanceUntilMs;

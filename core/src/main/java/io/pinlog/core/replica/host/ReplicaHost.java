@@ -190,6 +190,14 @@ public final class ReplicaHost {
     context.lostNodeIds.addAll(nodeIds);
   }
 
+  /**
+   * Names groups that have committed an entry. A replica of one whose log is empty has lost it, and
+   * votes but does not campaign.
+   */
+  public void setStartedGroups(Set<Integer> groupIds) {
+    context.startedGroupIds = groupIds;
+  }
+
   /** While set, the node campaigns late and transfers its leaderships to caught-up voters. */
   public void setLeadershipAvoided(boolean avoided) {
     context.leadershipAvoided = avoided;
