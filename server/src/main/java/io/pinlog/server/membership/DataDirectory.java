@@ -130,7 +130,7 @@ public final class DataDirectory implements Closeable {
 
   private boolean isDamaged(ChecksummedFile file) {
     try {
-      return !Arrays.equals(file.loadContent(), savedContent);
+      return !Arrays.equals(file.loadContent(/* uncached= */ true), savedContent);
     } catch (CorruptDataException | UncheckedIOException e) {
       return true;
     }

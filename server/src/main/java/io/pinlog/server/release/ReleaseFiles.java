@@ -15,6 +15,8 @@ import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.api.v1.WriteChunkRequest;
 import io.pinlog.client.ReleaseClient;
 import io.pinlog.storage.DiskSpace;
+import io.pinlog.storage.PageCache;
+import io.pinlog.storage.runs.directory.DiskRunDirectory;
 import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
@@ -106,6 +108,13 @@ final class ReleaseFiles {
       }
     } catch (NoSuchFileException e) {
       return false;
+    }
+  }
+
+  /** Makes the next verification read the JAR from the disk. */
+  void evictRelease(ByteString release) {
+    if (DiskRunDirectory.IS_LINUX) {
+      PageCache.evictFile(getPath(release, ".jar"));
     }
   }
 

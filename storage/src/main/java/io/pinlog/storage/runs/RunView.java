@@ -49,7 +49,7 @@ final class RunView extends RunReader implements HistoryView {
       for (RunFile run : layout.runs.all) {
         run.verifyHeader();
         for (long offset = 0; offset < run.info.sizeBytes(); ) {
-          int length = run.readVerifiedFrames(offset, READ_BYTES).remaining();
+          int length = run.readVerifiedFrames(offset, READ_BYTES, /* uncached= */ true).remaining();
           offset += length;
           throttle.accept(length);
         }

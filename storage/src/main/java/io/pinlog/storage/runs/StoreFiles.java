@@ -170,7 +170,7 @@ final class StoreFiles {
 
   /** Checks that a restart would find the manifest and its runs. */
   synchronized void verifyManifest() throws IOException {
-    if (!Arrays.equals(manifestFile.loadContent(), manifest.encodeManifest())) {
+    if (!Arrays.equals(manifestFile.loadContent(/* uncached= */ true), manifest.encodeManifest())) {
       throw new CorruptDataException(manifestFile + " is missing or outdated");
     }
     List<String> names = directory.listFiles();

@@ -24,11 +24,16 @@ public final class ChecksummedFile {
 
   /** Returns null if the file is absent. Throws {@link CorruptDataException} if it is corrupt. */
   public byte @Nullable [] loadContent() {
+    return loadContent(/* uncached= */ false);
+  }
+
+  /** If {@code uncached}, it reads from the disk even if the page cache has the file. */
+  public byte @Nullable [] loadContent(boolean uncached) {
     try {
       if (!directory.listFiles().contains(name)) {
         return null;
       }
-      try (LogFile file = directory.openFile(name)) {
+      try (LogFile file = uncached ? directory.openUncachedFile(name) : directory.openFile(name)) {
         ByteBuffer buffer = ByteBuffer.allocate(Math.toIntExact(file.getSize()));
         file.readBytes(buffer, 0);
         return decodeContent(buffer.array());

@@ -3,6 +3,7 @@ package io.pinlog.storage.wal;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
+import static java.util.Objects.requireNonNull;
 
 import io.pinlog.api.DurableFiles;
 import io.pinlog.api.PrivateFiles;
@@ -64,19 +65,17 @@ public final class DiskDirectory implements LogDirectory {
 
   @Override
   public LogFile openUncachedFile(String name) throws IOException {
-    try {
-      if (DIRECT_BLOCK_BYTES % Files.getFileStore(path).getBlockSize() == 0) {
-        // jdk.unsupported exports this option, but javac's warning about it cannot be suppressed.
-        OpenOption direct =
-            (OpenOption)
-                Class.forName("com.sun.nio.file.ExtendedOpenOption").getField("DIRECT").get(null);
-        return new DiskFile(
-            path, openChannel(name, CREATE, READ, WRITE, direct), DIRECT_BLOCK_BYTES);
-      }
-    } catch (IOException | ReflectiveOperationException | UnsupportedOperationException e) {
-      LOG.debug("Cannot open {} in {} with O_DIRECT", name, path, e);
-    }
-    return openFile(name);
+    LogFile file = findDirectFile(name, CREATE, READ, WRITE);
+    return file == null ? openFile(name) : file;
+  }
+
+  /**
+   * Opens an existing file for reads that bypass the page cache, if its file system allows that.
+   */
+  public static LogFile openUncachedReader(Path file) throws IOException {
+    DiskDirectory parent = new DiskDirectory(requireNonNull(file.toAbsolutePath().getParent()));
+    LogFile direct = parent.findDirectFile(file.toFile().getName(), READ);
+    return direct == null ? new DiskFile(parent.path, FileChannel.open(file), 1) : direct;
   }
 
   @Override
@@ -107,6 +106,29 @@ public final class DiskDirectory implements LogDirectory {
     if (directory != null && Files.isWritable(directory) && Files.isReadable(directory)) {
       new DiskDirectory(directory).syncDirectory();
     }
+  }
+
+  /** Returns null if the file cannot be opened with O_DIRECT. */
+  private @Nullable LogFile findDirectFile(String name, OpenOption... options) {
+    try {
+      if (DIRECT_BLOCK_BYTES % Files.getFileStore(path).getBlockSize() == 0) {
+        // jdk.unsupported exports this option, but javac's warning about it cannot be suppressed.
+        OpenOption direct =
+            (OpenOption)
+                Class.forName("com.sun.nio.file.ExtendedOpenOption").getField("DIRECT").get(null);
+        OpenOption[] allOptions =
+            Stream.concat(Stream.of(options), Stream.of(direct)).toArray(OpenOption[]::new);
+        // A reader needs no space, so it must not wait for any.
+        FileChannel channel =
+            List.of(options).contains(WRITE)
+                ? openChannel(name, allOptions)
+                : FileChannel.open(path.resolve(name), allOptions);
+        return new DiskFile(path, channel, DIRECT_BLOCK_BYTES);
+      }
+    } catch (IOException | ReflectiveOperationException | UnsupportedOperationException e) {
+      LOG.debug("Cannot open {} in {} with O_DIRECT", name, path, e);
+    }
+    return null;
   }
 
   private FileChannel openChannel(String name, OpenOption... options) throws IOException {

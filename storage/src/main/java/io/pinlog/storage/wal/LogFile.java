@@ -15,6 +15,11 @@ public interface LogFile extends Closeable {
    */
   void readBytes(ByteBuffer target, long offset) throws IOException;
 
+  /** Like {@link #readBytes}, but from the disk even if the page cache has the range. */
+  default void readUncachedBytes(ByteBuffer target, long offset) throws IOException {
+    readBytes(target, offset);
+  }
+
   /** Starts reading a range into the page cache, without waiting for it. */
   default void prefetchBytes(long offset, long length) {}
 

@@ -133,6 +133,19 @@ class RunStoreDamageTest {
   }
 
   @Test
+  void scrubFindsDamageUnderCachedBlocks() {
+    for (String name : directory.listFiles()) {
+      directory.cacheFile(name);
+      directory.setUnreadableOffset(name, 0);
+      assertThat(assertConsistent(store)).isEqualTo(LAST_INDEX);
+      assertThatThrownBy(() -> verifyFiles(store))
+          .isInstanceOf(CorruptDataException.class)
+          .hasMessageContaining(name);
+      directory.setUnreadableOffset(name, -1);
+    }
+  }
+
+  @Test
   void deletedRunsDoNotReturnAfterAPowerLoss() {
     for (int seed = 0; seed < 10; seed++) {
       store.deleteState();

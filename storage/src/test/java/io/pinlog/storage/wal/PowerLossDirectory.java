@@ -47,6 +47,11 @@ public final class PowerLossDirectory implements RunDirectory {
     requireNonNull(files.get(name)).unreadableSector = Math.floorDiv(offset, SECTOR_BYTES);
   }
 
+  /** Makes ordinary reads of the file succeed, until it is opened without the cache. */
+  public void cacheFile(String name) {
+    requireNonNull(files.get(name)).cached = true;
+  }
+
   @Override
   public List<String> listFiles() {
     return List.copyOf(files.keySet());
@@ -89,7 +94,9 @@ public final class PowerLossDirectory implements RunDirectory {
   @Override
   public LogFile openUncachedFile(String name) throws IOException {
     uncachedFileCount++;
-    return openFile(name);
+    MemoryFile file = (MemoryFile) openFile(name);
+    file.cached = false;
+    return file;
   }
 
   @Override
@@ -130,6 +137,7 @@ public final class PowerLossDirectory implements RunDirectory {
     private byte[] content = new byte[0];
     private byte[] durableContent = new byte[0];
     private long unreadableSector = -1;
+    private boolean cached;
 
     void losePower(RandomGenerator random) {
       byte[] result =
@@ -156,7 +164,17 @@ public final class PowerLossDirectory implements RunDirectory {
 
     @Override
     public void readBytes(ByteBuffer target, long offset) throws IOException {
-      if (unreadableSector >= offset / SECTOR_BYTES
+      readContent(target, offset, cached);
+    }
+
+    @Override
+    public void readUncachedBytes(ByteBuffer target, long offset) throws IOException {
+      readContent(target, offset, false);
+    }
+
+    private void readContent(ByteBuffer target, long offset, boolean fromCache) throws IOException {
+      if (!fromCache
+          && unreadableSector >= offset / SECTOR_BYTES
           && unreadableSector * SECTOR_BYTES < offset + target.remaining()) {
         throw UnreadableSectorException.classifyError(new IOException("Input/output error"));
       }

@@ -15,6 +15,7 @@ import java.nio.ByteBuffer;
 import java.nio.channels.AsynchronousFileChannel;
 import java.nio.channels.NonWritableChannelException;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.List;
@@ -30,7 +31,8 @@ public final class DiskRunDirectory implements RunDirectory {
   /** The JDK copies each heap buffer from a cached, per-thread direct buffer of the same size. */
   private static final int MAX_TRANSFER_BYTES = 128 << 10;
 
-  private static final boolean IS_LINUX = System.getProperty("os.name").equals("Linux");
+  /** Whether {@link PageCache} can be used. */
+  public static final boolean IS_LINUX = System.getProperty("os.name").equals("Linux");
 
   // A read that takes longer than this, plus the time to copy, has probably missed the page cache.
   private static final long SLOW_READ_NANOS = 40_000;
@@ -175,6 +177,16 @@ public final class DiskRunDirectory implements RunDirectory {
         target.limit(end);
       }
       recordRead(System.nanoTime() - startNanos, length);
+    }
+
+    @Override
+    public void readUncachedBytes(ByteBuffer target, long offset) throws IOException {
+      try (LogFile file = DiskDirectory.openUncachedReader(path.resolve(name))) {
+        file.readBytes(target, offset);
+      } catch (NoSuchFileException e) {
+        // A merge has replaced the run, so its blocks on the disk no longer matter.
+        readBytes(target, offset);
+      }
     }
 
     @Override

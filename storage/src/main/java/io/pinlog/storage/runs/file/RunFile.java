@@ -181,9 +181,14 @@ public final class RunFile {
 
   /** Returns at least one whole frame from {@code offset}, verified and bypassing the cache. */
   public ByteBuffer readVerifiedFrames(long offset, int targetBytes) {
-    byte[] bytes = readBytes(offset, Math.min(targetBytes, info.sizeBytes() - offset));
+    return readVerifiedFrames(offset, targetBytes, /* uncached= */ false);
+  }
+
+  /** If {@code uncached}, it bypasses the page cache too. */
+  public ByteBuffer readVerifiedFrames(long offset, int targetBytes, boolean uncached) {
+    byte[] bytes = readBytes(offset, Math.min(targetBytes, info.sizeBytes() - offset), uncached);
     if (Frames.getFrameBytes(bytes, 0) > bytes.length) {
-      bytes = readBytes(offset, Frames.getFrameBytes(bytes, 0));
+      bytes = readBytes(offset, Frames.getFrameBytes(bytes, 0), uncached);
     }
     int end = 0;
     do {
@@ -198,6 +203,10 @@ public final class RunFile {
 
   /** Reads unverified bytes. An unreadable sector is corruption, which a peer can repair. */
   public byte[] readBytes(long offset, long length) {
+    return readBytes(offset, length, /* uncached= */ false);
+  }
+
+  private byte[] readBytes(long offset, long length, boolean uncached) {
     if (offset < 0
         || length < 0
         || length > Math.max(MAX_READ_BYTES, info.summaryBytes())
@@ -208,7 +217,11 @@ public final class RunFile {
     byte[] bytes = new byte[(int) length];
     try {
       // If the file has been truncated, the remaining zeros fail their checksum.
-      file.readBytes(ByteBuffer.wrap(bytes), offset);
+      if (uncached) {
+        file.readUncachedBytes(ByteBuffer.wrap(bytes), offset);
+      } else {
+        file.readBytes(ByteBuffer.wrap(bytes), offset);
+      }
     } catch (UnreadableSectorException e) {
       throw new CorruptDataException(
           "Cannot read %s at byte %d: %s".formatted(path, offset, e.getMessage()), e);
