@@ -8,7 +8,7 @@ Found by a model tester of the replicated store, and one of power failures.
 
 **Fix.** A node transfers its leaderships when a JAR does not fit, or its node file has waited for 6 s. An upload moves on to a node with space. A failed fsync in `releases` stops the node.
 
-**Still open.** Drains and joins pass, but the deploy of `power/one-bad-disk-blocks-deploys` still times out. `copyFromAnyPeer` reports the local `DISK_FULL` as `UNAVAILABLE`; why the request stays on that node is unconfirmed.
+That left deploys blocked: any node answers a blob request, so a peer never learned that the full node had stopped leading, and that node failed on its own copy before it asked the others. Now it passes on the source's address, and does not count itself.
 
 **Cost.** A map change can wait 6 s.
 

@@ -21,12 +21,10 @@ public final class FanOutRelay {
 
   private final PinlogClient client;
   private final ReleaseStore releases;
-  private final String address;
 
-  public FanOutRelay(PinlogClient client, ReleaseStore releases, String address) {
+  public FanOutRelay(PinlogClient client, ReleaseStore releases) {
     this.client = client;
     this.releases = releases;
-    this.address = address;
   }
 
   /** The future never fails: an error is a failure response. */
@@ -50,15 +48,18 @@ public final class FanOutRelay {
     if (!blob.hasReplicateInGroup()) {
       return CompletableFuture.completedFuture(request);
     }
-    FanOutRequest.Builder adopted = request.toBuilder();
-    adopted
-        .getTemplateBuilder()
-        .getBlobBuilder()
-        .getReplicateInGroupBuilder()
-        .setSourceAddress(address);
     return releases
-        .storeRelease(blob.getRelease(), blob.getReplicateInGroup().getSourceAddress())
-        .thenApply(_ -> adopted.build());
+        .obtainSource(blob.getRelease(), blob.getReplicateInGroup().getSourceAddress())
+        .thenApply(
+            source -> {
+              FanOutRequest.Builder adopted = request.toBuilder();
+              adopted
+                  .getTemplateBuilder()
+                  .getBlobBuilder()
+                  .getReplicateInGroupBuilder()
+                  .setSourceAddress(source);
+              return adopted.build();
+            });
   }
 
   private CompletableFuture<List<Response>> executeVariants(FanOutRequest request) {

@@ -176,7 +176,7 @@ public final class NodeServer implements AutoCloseable {
             node,
             workerLink,
             releases,
-            new FanOutRelay(client, releases, config.advertisedAddress()),
+            new FanOutRelay(client, releases),
             access,
             metrics.createBudget("store_requests"),
             metrics.getRegistry());

@@ -19,28 +19,35 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BiFunction;
 
 /**
- * Copies a JAR that this node holds to a majority of every group. The request travels down the
- * fan-out tree, where each node fetches the JAR from its parent, and then from one replica of each
- * group to the others. The count of copies that a node serves is thus bounded at any cluster size.
+ * Copies a JAR to a majority of every group. The request travels down the fan-out tree, where each
+ * node fetches the JAR from its parent, and then from one replica of each group to the others. The
+ * count of copies that a node serves is thus bounded at any cluster size.
  */
 final class ReleaseReplicator {
   /** Transfers outlast this timeout, so a repeated request continues where the last one ended. */
   private static final Duration TIMEOUT = Duration.ofSeconds(25);
 
   private final ClusterNode node;
-  private final String address;
-  private final PinlogClient client;
 
-  ReleaseReplicator(ClusterNode node, String address, PinlogClient client) {
+  private final PinlogClient client;
+  private final BiFunction<ByteString, String, CompletableFuture<Boolean>> localStore;
+
+  /** {@code localStore} makes a release from a source address durable on this node. */
+  ReleaseReplicator(
+      ClusterNode node,
+      PinlogClient client,
+      BiFunction<ByteString, String, CompletableFuture<Boolean>> localStore) {
+    this.localStore = localStore;
     this.node = node;
-    this.address = address;
+
     this.client = client;
   }
 
   /** Fails with {@code UNAVAILABLE} unless a majority of every group has synced the JAR. */
-  CompletableFuture<?> replicateInAllGroups(ByteString release) {
+  CompletableFuture<?> replicateInAllGroups(ByteString release, String sourceAddress) {
     List<GroupInfo> groups = node.getClusterMap().getGroupsList();
     if (groups.isEmpty()) {
       throw new PinlogException(ErrorCode.UNAVAILABLE, "The cluster is not initialized");
@@ -51,7 +58,7 @@ final class ReleaseReplicator {
         .getBlobBuilder()
         .setRelease(release)
         .getReplicateInGroupBuilder()
-        .setSourceAddress(address);
+        .setSourceAddress(sourceAddress);
     for (GroupInfo group : groups) {
       fanOut
           .addVariantsBuilder()
@@ -68,14 +75,14 @@ final class ReleaseReplicator {
    * Answers as soon as a majority of {@code replicaIds} has synced the JAR, or all have replied.
    */
   CompletableFuture<BlobResponse.Builder> replicateInGroup(
-      ByteString release, List<Long> replicaIds) {
+      ByteString release, String sourceAddress, List<Long> replicaIds) {
     CompletableFuture<BlobResponse.Builder> result = new CompletableFuture<>();
     AtomicInteger holderCount = new AtomicInteger();
     ClusterMap map = node.getClusterMap();
     List<CompletableFuture<Boolean>> copies = new ArrayList<>();
     for (long replicaId : replicaIds) {
       copies.add(
-          copyToNode(release, map, replicaId)
+          copyToNode(release, sourceAddress, map, replicaId)
               .thenApply(
                   stored ->
                       stored
@@ -94,12 +101,13 @@ final class ReleaseReplicator {
     return result;
   }
 
-  private CompletableFuture<Boolean> copyToNode(ByteString release, ClusterMap map, long nodeId) {
+  private CompletableFuture<Boolean> copyToNode(
+      ByteString release, String sourceAddress, ClusterMap map, long nodeId) {
     if (nodeId == node.getNodeId()) {
-      return CompletableFuture.completedFuture(true);
+      return localStore.apply(release, sourceAddress);
     }
     Request.Builder fetch = Request.newBuilder();
-    fetch.getBlobBuilder().setRelease(release).getFetchBuilder().setSourceAddress(address);
+    fetch.getBlobBuilder().setRelease(release).getFetchBuilder().setSourceAddress(sourceAddress);
     // A node that lost its disk has a new ID at the same address.
     return ClusterMaps.findNode(map, nodeId)
         .map(

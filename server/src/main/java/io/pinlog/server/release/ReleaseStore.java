@@ -93,7 +93,7 @@ public final class ReleaseStore implements ScrubTarget, ReleaseMonitor, AutoClos
     this.address = address;
     this.client = client;
     collector = new ReleaseCollector(files);
-    replicator = new ReleaseReplicator(node, address, client);
+    replicator = new ReleaseReplicator(node, client, this::storeRelease);
     retainedReleases =
         new RetainedReleases(
             node,
@@ -131,10 +131,24 @@ public final class ReleaseStore implements ScrubTarget, ReleaseMonitor, AutoClos
   }
 
   /**
+   * Stores the JAR, and yields the address from which other nodes should fetch it: this node's or,
+   * if it has no space, {@code sourceAddress}. A full node thus blocks no replication.
+   */
+  public CompletableFuture<String> obtainSource(ByteString release, String sourceAddress) {
+    return storeRelease(release, sourceAddress)
+        .thenApply(_ -> address)
+        .exceptionallyCompose(
+            error ->
+                files.isOutOfSpace() && PinlogException.from(error).getCode() != ErrorCode.NOT_FOUND
+                    ? CompletableFuture.completedFuture(sourceAddress)
+                    : CompletableFuture.failedFuture(error));
+  }
+
+  /**
    * Completes when the JAR is durable here, after fetching it if necessary. A deploy asks once for
    * each of the node's groups, so concurrent calls share the verification.
    */
-  public CompletableFuture<Boolean> storeRelease(ByteString release, String sourceAddress) {
+  private CompletableFuture<Boolean> storeRelease(ByteString release, String sourceAddress) {
     collector.markUsed(release);
     return shareTask(
         stores,
@@ -158,6 +172,7 @@ public final class ReleaseStore implements ScrubTarget, ReleaseMonitor, AutoClos
   @Override
   public void scrubFiles(ScrubThrottle throttle, ScrubReport.Builder report) throws IOException {
     for (ByteString release : files.listReleases()) {
+      files.evictRelease(release);
       if (files.verifyRelease(release)) {
         throttle.acquireBytes(files.getSize(release));
         continue;
@@ -197,15 +212,15 @@ public final class ReleaseStore implements ScrubTarget, ReleaseMonitor, AutoClos
           storeRelease(release, request.getFetch().getSourceAddress())
               .thenApply(response::setStored);
       case REPLICATE ->
-          storeRelease(release, "")
-              .thenCompose(_ -> replicator.replicateInAllGroups(release))
+          obtainSource(release, "")
+              .thenCompose(source -> replicator.replicateInAllGroups(release, source))
               .thenApply(_ -> response);
       case REPLICATE_IN_GROUP ->
-          storeRelease(release, request.getReplicateInGroup().getSourceAddress())
+          obtainSource(release, request.getReplicateInGroup().getSourceAddress())
               .thenCompose(
-                  _ ->
+                  source ->
                       replicator.replicateInGroup(
-                          release, request.getReplicateInGroup().getReplicaNodeIdsList()));
+                          release, source, request.getReplicateInGroup().getReplicaNodeIdsList()));
       case OPERATION_NOT_SET -> refuseRequest("The blob request has no known operation");
     };
   }
@@ -292,8 +307,8 @@ public final class ReleaseStore implements ScrubTarget, ReleaseMonitor, AutoClos
           failure =
               new PinlogException(
                   ErrorCode.UNAVAILABLE,
-                  "Cannot fetch release %s: %s"
-                      .formatted(Hashes.formatHex(release), e.getMessage()));
+                  "Node %s cannot fetch release %s: %s"
+                      .formatted(address, Hashes.formatHex(release), e.getMessage()));
         }
       }
     }

@@ -6,11 +6,19 @@ import static io.pinlog.systemtests.disk.DiskTestSupport.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import io.pinlog.api.Hashes;
 import io.pinlog.api.PinlogException;
+import io.pinlog.api.v1.BlobRequest;
+import io.pinlog.api.v1.Empty;
 import io.pinlog.api.v1.ErrorCode;
+import io.pinlog.api.v1.FanOutRequest;
+import io.pinlog.api.v1.GroupInfo;
 import io.pinlog.api.v1.NodeStatus;
 import io.pinlog.api.v1.Payload;
 import io.pinlog.api.v1.ReplicaReport;
+import io.pinlog.api.v1.ReplicateInGroupRequest;
+import io.pinlog.api.v1.Request;
+import io.pinlog.api.v1.Response;
 import io.pinlog.client.ClusterClient;
 import io.pinlog.client.Futures;
 import io.pinlog.client.PinlogClient;
@@ -118,6 +126,7 @@ final class FullDiskTest extends FaultyDiskTestBase {
           releases.uploadRelease(jar.toByteArray()).thenCompose(releases::replicateRelease));
     }
     waitUntil(() -> !isFaultyNodeLeading());
+    assertFaultyNodeRelaysReplication(Hashes.computeSha256(jar.toByteArray()));
     DiskFault.clearFaults(cluster.getNodes());
     waitUntil(this::isFaultyNodeLeading);
 
@@ -130,6 +139,58 @@ final class FullDiskTest extends FaultyDiskTestBase {
       DiskFault.clearFaults(cluster.getNodes());
       Futures.await(nodes.setDraining(nodeIds, false));
     }
+  }
+
+  /** A peer may still take the node for a leader, and a client may ask any node. */
+  private void assertFaultyNodeRelaysReplication(ByteString release) {
+    BlobRequest blob = BlobRequest.newBuilder().setRelease(release).build();
+    GroupInfo group = DiskTestSupport.getStatus(extension).getGroups(1).getGroup();
+    Request inGroup =
+        Request.newBuilder()
+            .setBlob(
+                blob.toBuilder()
+                    .setReplicateInGroup(
+                        ReplicateInGroupRequest.newBuilder()
+                            .addAllReplicaNodeIds(group.getReplicaNodeIdsList())))
+            .build();
+    Request fanOut =
+        Request.newBuilder()
+            .setFanOut(
+                FanOutRequest.newBuilder()
+                    .setTemplate(inGroup)
+                    .addVariants(Request.newBuilder().setGroupId(group.getGroupId()))
+                    .setTimeoutMs(DiskTestSupport.TIMEOUT.toMillis()))
+            .build();
+    assertThat(executeOnFaultyNode(inGroup).getBlob().getStored()).isTrue();
+    assertThat(executeOnFaultyNode(fanOut).getFanOut().getResponses(0).getBlob().getStored())
+        .isTrue();
+    executeOnFaultyNode(
+        Request.newBuilder()
+            .setBlob(blob.toBuilder().setReplicate(Empty.getDefaultInstance()))
+            .build());
+
+    // The node must not count itself toward the majority.
+    Request.Builder withOnePeer = inGroup.toBuilder();
+    long faultyNodeId = getFaultyNodeStatus().getNode().getNodeId();
+    withOnePeer
+        .getBlobBuilder()
+        .getReplicateInGroupBuilder()
+        .clearReplicaNodeIds()
+        .addReplicaNodeIds(faultyNodeId)
+        .addReplicaNodeIds(
+            group.getReplicaNodeIdsList().stream()
+                .filter(id -> id != faultyNodeId)
+                .findFirst()
+                .orElseThrow());
+    assertThat(executeOnFaultyNode(withOnePeer.build()).getBlob().getProblem())
+        .contains("no disk space", faultyNode.getAddress());
+  }
+
+  private Response executeOnFaultyNode(Request request) {
+    return Futures.await(
+        extension
+            .getClient()
+            .executeOnNode(faultyNode.getAddress(), request, DiskTestSupport.TIMEOUT));
   }
 
   private boolean isFaultyNodeLeading() {
