@@ -10,6 +10,6 @@ Found by a model tester of deploys.
 
 **Cost.** A deterministic lambda in such a reduction is refused too; `sorted()` before it passes.
 
-**What failed, and what remains.** The scan still misses an enum that a library hashes as an `Object`, and the default `toString` of a list's elements.
+**What failed, and what remains.** The scan still misses an enum that a library hashes as an `Object`. [A later fix](scan-misses-printed-elements.md) covers the default `toString` of elements.
 
 **Test.** `DeterminismScanTest`.

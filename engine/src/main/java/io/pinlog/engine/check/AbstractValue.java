@@ -33,6 +33,8 @@ final class AbstractValue {
     HASH_MAP,
     /** The hash code differs between JVM runs. */
     IDENTITY_HASH,
+    /** The result of {@code toString} contains an identity hash. */
+    IDENTITY_STRING,
     /** The iteration order differs between JVM runs. */
     UNORDERED
   }

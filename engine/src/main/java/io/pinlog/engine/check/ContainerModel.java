@@ -190,6 +190,8 @@ final class ContainerModel {
         }
       }
       case COLLECTION -> {
+        // A collector may keep only a part of each element, such as its name.
+        elements.removeIf(element -> element.properties.contains(Property.IDENTITY_STRING));
         call.getLastArgument().stream()
             .filter(collector -> !collector.properties.contains(Property.HASH_MAP))
             .forEach(collector -> addValues(collector.elements, elements));

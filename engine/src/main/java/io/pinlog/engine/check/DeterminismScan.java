@@ -3,6 +3,9 @@ package io.pinlog.engine.check;
 import static java.util.Objects.requireNonNull;
 
 import io.pinlog.engine.check.ClassHierarchy.MethodBody;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -258,9 +261,43 @@ final class DeterminismScan {
 
   private boolean printsIdentityHash(
       MethodBody method, MethodFlow flow, AbstractInsnNode instruction, AbstractCall call) {
-    return !hierarchy.isLibraryClass(method.owner().name)
-        && STRING_CONVERSION.matcher(call.formatMember()).lookingAt()
-        && listArgumentTypes(flow, instruction).anyMatch(identityHashes::hasIdentityString);
+    if (hierarchy.isLibraryClass(method.owner().name)) {
+      return false;
+    }
+    boolean isConversion = STRING_CONVERSION.matcher(call.formatMember()).lookingAt();
+    if (isConversion
+        && listArgumentTypes(flow, instruction).anyMatch(identityHashes::hasIdentityString)) {
+      return true;
+    }
+    return (isConversion || call.formatMember().startsWith("java/lang/String.format"))
+        && call.arguments().stream()
+            .anyMatch(
+                argument ->
+                    AbstractValue.containsProperty(
+                        argument, AbstractValue.Property.IDENTITY_STRING, new HashSet<>()))
+        && flow.canReturn(instruction)
+        && !isLogged(method, flow, instruction);
+  }
+
+  /** Returns whether {@code text} becomes a part of a log message, which no record contains. */
+  private static boolean isLogged(MethodBody method, MethodFlow flow, AbstractInsnNode text) {
+    Deque<AbstractInsnNode> pending = new ArrayDeque<>();
+    for (AbstractInsnNode instruction : method.node().instructions) {
+      if (instruction instanceof MethodInsnNode call
+          && (call.owner + "." + call.name).startsWith("io/pinlog/sdk/Context.log")) {
+        pending.add(call);
+      }
+    }
+    Set<AbstractInsnNode> parts = new HashSet<>();
+    while (!pending.isEmpty()) {
+      AbstractInsnNode part = pending.remove();
+      if (parts.add(part)) {
+        for (int index = 0; index < MethodFlow.countArguments(part); index++) {
+          pending.addAll(flow.getArgumentSources(part, index));
+        }
+      }
+    }
+    return parts.contains(text);
   }
 
   private static boolean hasLiteralArgument(

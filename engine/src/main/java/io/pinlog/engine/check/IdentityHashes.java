@@ -23,6 +23,7 @@ final class IdentityHashes {
   private final Reachability reachability;
   private final Set<MethodBody> identityHashMethods = new HashSet<>();
   private final Map<Type, Boolean> results = new HashMap<>();
+  private final Map<Type, Boolean> stringResults = new HashMap<>();
 
   IdentityHashes(ClassHierarchy hierarchy, Reachability reachability) {
     this.hierarchy = hierarchy;
@@ -34,6 +35,7 @@ final class IdentityHashes {
     boolean added = identityHashMethods.add(method);
     if (added) {
       results.clear();
+      stringResults.clear();
     }
     return added;
   }
@@ -70,21 +72,46 @@ final class IdentityHashes {
     if (hashCode == null) {
       return inheritsOnlyFromObject(node);
     }
-    boolean generated =
-        Stream.of(hashCode.node().instructions.toArray())
-            .anyMatch(
-                instruction ->
-                    instruction instanceof InvokeDynamicInsnNode call
-                        && call.name.equals("hashCode"));
-    return generated
-        ? node.fields.stream()
-            .filter(field -> (field.access & Opcodes.ACC_STATIC) == 0)
-            .flatMap(
-                field ->
-                    Stream.concat(
-                        Stream.of(Type.getType(field.desc)), listTypeArguments(field).stream()))
-            .anyMatch(component -> hasIdentityHash(component, visited))
+    return isGenerated(hashCode)
+        ? listComponentTypes(node).anyMatch(component -> hasIdentityHash(component, visited))
         : identityHashMethods.contains(hashCode);
+  }
+
+  /** Like {@link #hasIdentityString}, but also searches the components that a record prints. */
+  boolean containsIdentityString(Type type) {
+    return stringResults.computeIfAbsent(type, key -> containsIdentityString(key, new HashSet<>()));
+  }
+
+  private boolean containsIdentityString(Type type, Set<Type> visited) {
+    if (hasIdentityString(type)) {
+      return true;
+    }
+    MethodBody toString =
+        type.getSort() == Type.OBJECT && visited.add(type)
+            ? hierarchy.resolveMethod(type.getInternalName(), "toString", "()Ljava/lang/String;")
+            : null;
+    return toString != null
+        && isGenerated(toString)
+        && listComponentTypes(toString.owner())
+            .anyMatch(component -> containsIdentityString(component, visited));
+  }
+
+  /** Returns whether {@code method} is one that the compiler has given to a record. */
+  private static boolean isGenerated(MethodBody method) {
+    return Stream.of(method.node().instructions.toArray())
+        .anyMatch(
+            instruction ->
+                instruction instanceof InvokeDynamicInsnNode call
+                    && call.name.equals(method.node().name));
+  }
+
+  private static Stream<Type> listComponentTypes(ClassNode node) {
+    return node.fields.stream()
+        .filter(field -> (field.access & Opcodes.ACC_STATIC) == 0)
+        .flatMap(
+            field ->
+                Stream.concat(
+                    Stream.of(Type.getType(field.desc)), listTypeArguments(field).stream()));
   }
 
   /** Returns whether {@code toString} is that of {@code Object}, and prints an identity hash. */

@@ -37,6 +37,7 @@ final class ValueFlow {
   private final Map<MethodBody, MethodFlow> flows;
   private final ContainerModel model = new ContainerModel();
   private final AbstractValue identityValue = new AbstractValue();
+  private final AbstractValue identityStringValue = new AbstractValue();
 
   /** By holder: an instruction's result, a field, a parameter or a method's result. */
   private final Map<Object, Set<AbstractValue>> valuesByHolder = new HashMap<>();
@@ -59,6 +60,7 @@ final class ValueFlow {
     this.identityHashes = identityHashes;
     this.flows = flows;
     identityValue.properties.add(Property.IDENTITY_HASH);
+    identityStringValue.properties.add(Property.IDENTITY_STRING);
     long previousChangeCount;
     do {
       changed = false;
@@ -274,14 +276,18 @@ final class ValueFlow {
    * An array counts as a container, because the JDK's hash functions for arrays read its elements.
    */
   private Set<AbstractValue> getValuesOfType(Type type) {
-    return type.getSort() == Type.OBJECT && identityHashes.hasIdentityHash(type)
-        ? Set.of(identityValue)
-        : Set.of();
+    if (type.getSort() != Type.OBJECT || !identityHashes.hasIdentityHash(type)) {
+      return Set.of();
+    }
+    return identityHashes.containsIdentityString(type)
+        ? Set.of(identityValue, identityStringValue)
+        : Set.of(identityValue);
   }
 
   private Set<AbstractValue> removeIdentityValue(Set<AbstractValue> values) {
     Set<AbstractValue> remaining = new HashSet<>(values);
     remaining.remove(identityValue);
+    remaining.remove(identityStringValue);
     return remaining;
   }
 

@@ -89,6 +89,20 @@ class DeterminismScanTest {
             Hazard.ITERATION_ORDER,
             "return Set.of(\"a\", \"b\").stream().reduce(String::concat);",
             ""),
+        arguments(
+            Hazard.IDENTITY_HASH,
+            "return \"items \" + new Cart().items;",
+            "static class Item {} static class Cart { List<Item> items = new ArrayList<>(); }"),
+        arguments(
+            Hazard.IDENTITY_HASH,
+            "return Map.of(1, List.of(new Item())).toString();",
+            "static class Item {}"),
+        arguments(
+            Hazard.IDENTITY_HASH, "return \"%s\".formatted(new Item());", "static class Item {}"),
+        arguments(
+            Hazard.IDENTITY_HASH,
+            "return \"\" + new Attachment(new byte[1]);",
+            "record Attachment(byte[] data) {}"),
         arguments(Hazard.CLOCK, "return System.nanoTime();", ""),
         arguments(Hazard.CLOCK, "return LocalDate.now();", ""),
         arguments(Hazard.CLOCK, "return new Date();", ""),
@@ -298,6 +312,12 @@ class DeterminismScanTest {
         arguments(
             "return Color.values()[add.amount()] == Color.RED && context.getTime().atOffset(ZoneOffset.UTC).getMonth() == Month.MAY;",
             ""),
+        arguments(
+            "List<Item> items = List.of(new Item()); return \"%s %s\".formatted(items.get(0).name, List.of(Color.RED)) + items.size() + items.stream().map(item -> item.name).toList() + items.stream().collect(Collectors.mapping(item -> item.name, Collectors.toList())) + new Node(null, List.of(add));",
+            "static class Item { String name; } record Node(Node next, List<Add> adds) {}"),
+        arguments(
+            "Attachment file = new Attachment(new byte[1]); context.logInfo(\"got \" + file); context.logWarning(\"got %s\".formatted(file)); if (add.amount() < 0) throw context.rejectSignal(\"bad \" + file); return null;",
+            "record Attachment(byte[] data) {}"),
         arguments(
             "return clamp(add) == add;",
             "Add clamp(Add add) { return add.amount() < 0 ? new Add(0) : add.amount() > 9 ? clamp(new Add(9)) : add; }"),
