@@ -11,7 +11,7 @@ sealed interface Event {}
 record Approve(long cents) implements Event {}
 @Internal record Paid(long cents) implements Event {}
 @Internal record Declined() implements Event {}
-record Pay(long cents) {}
+@Schema(version = %(request_version)d) record Pay(long cents) {}
 record Claim(long paidCents, boolean declined) {}
 @Workflow(application = "freight", type = "%(stream_type)s", version = %(version)d, startsOn = Approve.class)
 class ClaimLogic implements Logic<Claim, Event> {
@@ -25,7 +25,7 @@ class ClaimLogic implements Logic<Claim, Event> {
 }
 """
 HANDLER_SOURCE = """
-@Effect(type = "%(stream_type)s", name = "pay", maxAttempts = 1, timeoutMs = 120_000)
+@Effect(type = "%(stream_type)s", name = "pay", maxAttempts = %(max_attempt_count)d, timeoutMs = 120_000)
 class PayHandler implements EffectHandler<Pay, Event> {
   public Event runEffect(Pay pay, EffectContext context) throws Exception {
     Path directory = Path.of("%(directory)s");
@@ -36,6 +36,7 @@ class PayHandler implements EffectHandler<Pay, Event> {
         StandardOpenOption.CREATE,
         StandardOpenOption.APPEND);
     while (Files.exists(directory.resolve("block"))) Thread.sleep(50);
+    if (Files.deleteIfExists(directory.resolve("fail-once"))) throw new java.io.IOException("connection reset");
     if (declines) throw new NonRetryableException("declined");
     return new Paid(pay.cents() * %(factor)d);
   }
@@ -45,7 +46,16 @@ class PayHandler implements EffectHandler<Pay, Event> {
 
 
 def build_payout_jar(
-    product_directory, directory, name, version=1, statement="", factor=1, declaration="", stream_type="claim"
+    product_directory,
+    directory,
+    name,
+    version=1,
+    statement="",
+    factor=1,
+    declaration="",
+    stream_type="claim",
+    max_attempt_count=1,
+    request_version=1,
 ):
     """The logic runs statement first. The handler pays factor times the amount; factor None omits the handler."""
     source = (LOGIC_SOURCE + ("" if factor is None else HANDLER_SOURCE)) % locals()
@@ -53,7 +63,7 @@ def build_payout_jar(
 
 
 def set_flag(directory, name, is_set):
-    """The handler fails while the flag "decline" is set, and waits while "block" is set."""
+    """The handler fails finally while "decline" is set, waits while "block" is set, and throws once after "fail-once"."""
     path = os.path.join(directory, name)
     open(path, "w").close() if is_set else os.remove(path)
 
