@@ -3,6 +3,7 @@
 operator runs `import abort` and `import rollback` to void it, as import-changelog.md says, and resumes the writers.
 Neither command voids it. The next cutover goes live at that marker, without asking, while the connector lags.
 
+MODE=resync appends the marker in time, and ends the cutover with `import resync` instead.
 CONTROL=1 appends the marker before the first abort."""
 import os, sys
 
@@ -20,8 +21,12 @@ def check_abort():
     fixture.importer.wait()
     if IS_CONTROL:
         fixture.append_line(marker)
-    cluster.run_checked("import", "abort")
-    if not IS_CONTROL:
+        cluster.run_checked("import", "abort")
+    elif os.environ.get("MODE") == "resync":
+        fixture.append_line(marker)
+        cluster.run_checked("import", "resync", fixture.configuration)
+    else:
+        cluster.run_checked("import", "abort")
         fixture.append_line(marker)
     log_message(cluster.run_checked("import", "abort"))
     log_message(cluster.run_checked("import", "rollback"))
