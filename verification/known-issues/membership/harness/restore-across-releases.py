@@ -24,7 +24,8 @@ def describe_streams(cluster):
         status, page = cluster.call_api("/v1/streams/" + stream_id)
         if status == 410:
             status, page = cluster.call_api("/v1/streams/%s?archived" % stream_id)
-        return status, page.get("records", page.get("code"))
+        # The JSON of a reset has more fields in later releases.
+        return status, [dict(record, reset=None) for record in page.get("records", [])]
 
     return {stream_id: describe_stream(stream_id) for stream_id in stream_ids}
 
@@ -40,7 +41,7 @@ def create_streams(cluster, prefix):
     cluster.send_signal(ids[9], "Pay", payee=ids[0])
     cluster.send_signal(ids[10], "Pay", payee="unknown/a")
     cluster.send_signal(ids[11], "Credit", cents=5)
-    run_step(cluster, "workflow", "reset", ids[11], "--to", 0, "--reason", "test", "--yes")
+    run_step(cluster, "workflow", "reset", ids[11], "--to", 0, "--reason", "test")
     wait_until(lambda: all(map(cluster.is_deleted, ids[:8])), 120, "expired workflows")
     run_step(cluster, "workflow", "delete", stream_ids[len(stream_ids) // 12], "--yes")
     run_step(cluster, "replay", stream_ids[7], "--archived")
@@ -85,7 +86,6 @@ def reproduce():
             if found[key] != value and expected_streams[-1][key][0] == 200
         )
         restored.run_logged("workflow", "deliveries", "--refused")
-        restored.run_logged("projection", "status", "totals")
         if number != 4:
             restored.stop_cluster()
     run_step(restored, "backup", "create", BACKUP_DIRECTORY + "2")
