@@ -10,6 +10,6 @@ Found by a model tester of deploys.
 
 **Cost.** Up to two more migration calls for each probed string.
 
-**What failed, and what remains.** A field that admits no alteration, or whose altered values the migration cannot parse, still counts as used.
+**What failed, and what remains.** A field whose altered values the migration cannot parse still counts as used. [A later fix](migration-drops-typed-field.md) covers dates and enums.
 
 **Test.** `StateComparisonTest.migrationDropsTheFieldsThatItResets`.

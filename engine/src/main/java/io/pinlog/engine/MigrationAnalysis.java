@@ -19,6 +19,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.BiFunction;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 
@@ -44,6 +45,14 @@ final class MigrationAnalysis {
           MigrationAnalysis::resetScalar,
           value ->
               value.isNumber() || value.isBoolean() ? value : JsonValue.of("0" + value.asString()));
+
+  private enum ProbeResult {
+    UNCHANGED,
+    CHANGED,
+    /** The field's type has no such value. */
+    INVALID,
+    THROWN
+  }
 
   private final WorkflowDefinition target;
   private final int sourceVersion;
@@ -112,9 +121,9 @@ final class MigrationAnalysis {
     Map<String, String> valuesByPath = new TreeMap<>();
     root.replaceScalars(
         oldState,
-        (path, value) -> {
-          if (EMPTY_VALUES.contains(valuesByPath.getOrDefault(path, ""))) {
-            valuesByPath.put(path, JsonField.abbreviateValue(value));
+        (field, value) -> {
+          if (EMPTY_VALUES.contains(valuesByPath.getOrDefault(field.path(), ""))) {
+            valuesByPath.put(field.path(), JsonField.abbreviateValue(value));
           }
           return value;
         });
@@ -140,33 +149,57 @@ final class MigrationAnalysis {
   private boolean isIgnored(String path) throws ReflectiveOperationException {
     boolean altered = false;
     for (UnaryOperator<JsonValue> alteration : ALTERATIONS) {
-      JsonValue state =
-          root.replaceScalars(
-              oldState,
-              (other, value) ->
-                  FieldChanges.coversPath(path, other) ? alteration.apply(value) : value);
-      if (state.equals(oldState)) {
-        continue;
-      }
-      try {
-        if (!migrateState(state).equals(newState)) {
-          return false;
-        }
-        altered = true;
-      } catch (JsonException e) {
-        // The field's type has no such value.
-      } catch (ReflectiveOperationException | PinlogException e) {
-        if (e.getCause() instanceof InterruptChecks.DeadlineExceededError
-            || e.getCause() instanceof VirtualMachineError) {
-          throw e;
-        }
+      JsonValue state = alterField(path, (field, value) -> alteration.apply(value));
+      if (!state.equals(oldState)) {
+        ProbeResult result = probeState(state);
         // Any read can throw on null, even one whose result is discarded.
-        if (!alteration.equals(NULL_ALTERATION)) {
+        if (result == ProbeResult.CHANGED
+            || (result == ProbeResult.THROWN && !alteration.equals(NULL_ALTERATION))) {
           return false;
         }
+        altered |= result == ProbeResult.UNCHANGED;
       }
     }
-    return altered;
+    return altered || ignoresOtherValues(path);
+  }
+
+  /** Probes a field whose type admits none of {@link #ALTERATIONS}, such as an enum or a date. */
+  private boolean ignoresOtherValues(String path) throws ReflectiveOperationException {
+    boolean altered = false;
+    for (int count = 0; ; count++) {
+      int index = count;
+      JsonValue state = alterField(path, (field, value) -> field.getOtherValue(value, index));
+      if (state.equals(oldState)) {
+        return altered;
+      }
+      ProbeResult result = probeState(state);
+      if (result == ProbeResult.CHANGED) {
+        return false;
+      }
+      altered |= result == ProbeResult.UNCHANGED;
+    }
+  }
+
+  private JsonValue alterField(
+      String path, BiFunction<JsonField, JsonValue, JsonValue> alteration) {
+    return root.replaceScalars(
+        oldState,
+        (field, value) ->
+            FieldChanges.coversPath(path, field.path()) ? alteration.apply(field, value) : value);
+  }
+
+  private ProbeResult probeState(JsonValue state) throws ReflectiveOperationException {
+    try {
+      return migrateState(state).equals(newState) ? ProbeResult.UNCHANGED : ProbeResult.CHANGED;
+    } catch (JsonException e) {
+      return ProbeResult.INVALID;
+    } catch (ReflectiveOperationException | PinlogException e) {
+      if (e.getCause() instanceof InterruptChecks.DeadlineExceededError
+          || e.getCause() instanceof VirtualMachineError) {
+        throw e;
+      }
+      return ProbeResult.THROWN;
+    }
   }
 
   private ByteString migrateState(JsonValue state) throws ReflectiveOperationException {

@@ -61,6 +61,11 @@ class StateComparisonTest {
           order.status = new Order().status;                                                | DROPPED status
           order.items = order.items.stream().map(i -> { i.name().strip(); return new Item("", i.price()); }).toList(); | DROPPED items.name
           order.fees = Map.of();                                                            | DROPPED fees
+          order.due.toString(); order.due = null;                                           | DROPPED due
+          order.status.name(); order.status = null;                                         | DROPPED status
+          if (order.status == Status.HELD) throw new IllegalStateException(); order.status = null; | DROPPED status
+          order.total += order.status.equals(Status.NEW) ? 1 : 0; order.status = null;      | CHANGED status
+          order.total += order.due.getEpochSecond() % 60; order.due = null;                 | CHANGED due, CHANGED total
           order.items = order.items.stream().map(i -> new Item(null, i.price())).toList();  | DROPPED items.name
           """)
   void migrationDropsTheFieldsThatItResets(String statement, String expectedChanges) {

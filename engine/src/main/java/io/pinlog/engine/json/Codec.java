@@ -116,6 +116,14 @@ public abstract class Codec {
     return null;
   }
 
+  /**
+   * For a type that is written as a string but admits only some: returns texts other than {@code
+   * text}, most of which it admits.
+   */
+  List<String> listOtherTexts(String text) {
+    return List.of();
+  }
+
   /** Returns whether the names in the JSON object are data instead of field names. */
   boolean isMap() {
     return false;

@@ -31,9 +31,9 @@ public record JsonField(String path, @Nullable Codec codec) {
     return List.copyOf(changes.values());
   }
 
-  /** Replaces each string, number and boolean by a function of its path and value. */
+  /** Replaces each string, number and boolean by a function of its field and value. */
   public JsonValue replaceScalars(
-      JsonValue value, BiFunction<String, JsonValue, JsonValue> replacer) {
+      JsonValue value, BiFunction<JsonField, JsonValue, JsonValue> replacer) {
     if (value.isArray()) {
       JsonField element = getElement();
       return JsonValue.of(
@@ -44,7 +44,19 @@ public record JsonField(String path, @Nullable Codec codec) {
       fields.replaceAll((name, field) -> getChild(name).replaceScalars(field, replacer));
       return JsonValue.of(fields);
     }
-    return value.isNull() ? value : replacer.apply(path, value);
+    return value.isNull() ? value : replacer.apply(this, value);
+  }
+
+  /**
+   * Returns another enum constant, time or UUID for each {@code index}, and {@code value} once
+   * there are no more.
+   */
+  public JsonValue getOtherValue(JsonValue value, int index) {
+    List<String> texts =
+        codec == null || value.isNumber() || value.isBoolean()
+            ? List.of()
+            : codec.listOtherTexts(value.asString());
+    return index < texts.size() ? JsonValue.of(texts.get(index)) : value;
   }
 
   private void collectChanges(

@@ -53,6 +53,11 @@ final class NullableCodec extends Codec {
   }
 
   @Override
+  List<String> listOtherTexts(String text) {
+    return delegate.listOtherTexts(text);
+  }
+
+  @Override
   boolean isMap() {
     return delegate.isMap();
   }

@@ -46,6 +46,11 @@ final class OptionalCodec extends Codec {
   }
 
   @Override
+  List<String> listOtherTexts(String text) {
+    return content.listOtherTexts(text);
+  }
+
+  @Override
   boolean isMap() {
     return content.isMap();
   }
