@@ -3,6 +3,7 @@ package io.pinlog.server.http;
 import io.netty.handler.codec.http.HttpRequest;
 import io.pinlog.server.forward.Forwarder;
 import io.pinlog.server.forward.ReleaseUpload;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -10,8 +11,13 @@ import org.jspecify.annotations.Nullable;
  *
  * @param forwarder has the rights of the caller
  * @param upload receives the body if that is a JAR
+ * @param confirmation must succeed before the request executes
  */
-record AdmittedRequest(HttpRequest head, Forwarder forwarder, @Nullable ReleaseUpload upload) {
+record AdmittedRequest(
+    HttpRequest head,
+    Forwarder forwarder,
+    @Nullable ReleaseUpload upload,
+    CompletableFuture<?> confirmation) {
   /** Does not block. */
   void closeUpload() {
     if (upload != null) {

@@ -16,6 +16,8 @@ final class NodeRoutes {
   /** Its labels name every application, so a scoped token must not read it. */
   static final String METRICS_PATH = "/metrics";
 
+  static final String DESCRIPTION_PATH = "/openapi.yaml";
+
   private NodeRoutes() {}
 
   /** Adds the routes. {@code readinessProblem} returns why the node is not ready, if it is not. */
@@ -42,7 +44,7 @@ final class NodeRoutes {
             HttpResponses.createResponse(
                 "text/plain; version=0.0.4; charset=utf-8",
                 ByteString.copyFromUtf8(registry.scrape())));
-    routes.addFileRoute("/openapi.yaml", "openapi.yaml");
+    routes.addFileRoute(DESCRIPTION_PATH, "openapi.yaml");
   }
 
   private static JsonNode formatHealth(String status) {

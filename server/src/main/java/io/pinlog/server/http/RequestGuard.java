@@ -17,6 +17,7 @@ import io.pinlog.server.forward.ReleaseUpload;
 import io.pinlog.server.security.AccessControl;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import javax.net.ssl.SSLSession;
@@ -68,7 +69,12 @@ final class RequestGuard {
       ReleaseUpload.checkSize(HttpUtil.getContentLength(head, 0L));
       upload = forwarders.startUpload(caller);
     }
-    return new AdmittedRequest(head, forwarders.getForwarder(caller), upload);
+    // The forwarder authorizes every other route.
+    CompletableFuture<?> confirmation =
+        path.equals(NodeRoutes.METRICS_PATH) || path.equals(NodeRoutes.DESCRIPTION_PATH)
+            ? access.confirmCaller(caller)
+            : CompletableFuture.completedFuture(caller);
+    return new AdmittedRequest(head, forwarders.getForwarder(caller), upload, confirmation);
   }
 
   /** The authority of an absolute target replaces the Host header (RFC 9112, section 3.2.2). */

@@ -13,6 +13,7 @@ import io.netty.handler.codec.http.QueryStringDecoder;
 import io.pinlog.api.Failures;
 import io.pinlog.api.PinlogException;
 import io.pinlog.api.v1.ErrorCode;
+import io.pinlog.client.Futures;
 import io.pinlog.server.monitoring.ImportMonitor;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -125,6 +126,7 @@ public final class RouteTable {
     HttpMethod method = request.head().method();
     String uri = request.head().uri();
     try {
+      Futures.await(request.confirmation());
       // The codec omits the body of a response to HEAD.
       return runHandler(method.equals(HttpMethod.HEAD) ? HttpMethod.GET : method, request, body);
     } catch (RuntimeException e) {

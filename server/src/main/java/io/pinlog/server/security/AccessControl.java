@@ -58,6 +58,14 @@ public interface AccessControl {
    */
   CompletableFuture<Request> authorizeRequest(Identity caller, Request request);
 
+  /**
+   * For what the node serves without a {@link Request}: fails unless {@code caller} is known not to
+   * be revoked.
+   */
+  default CompletableFuture<?> confirmCaller(Identity caller) {
+    return CompletableFuture.completedFuture(caller);
+  }
+
   /** Executes an authorized request. The future never fails: an error is a failure response. */
   CompletableFuture<Response> handleTokenRequest(TokenRequest request);
 

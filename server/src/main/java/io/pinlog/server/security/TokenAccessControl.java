@@ -6,6 +6,8 @@ import com.google.common.base.Splitter;
 import com.google.common.io.BaseEncoding;
 import io.pinlog.api.PinlogException;
 import io.pinlog.api.Protocol;
+import io.pinlog.api.v1.ClusterRequest;
+import io.pinlog.api.v1.Empty;
 import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.api.v1.Identity;
 import io.pinlog.api.v1.Request;
@@ -30,6 +32,12 @@ import org.jspecify.annotations.Nullable;
 public final class TokenAccessControl implements AccessControl, AutoCloseable {
   private static final Duration METADATA_TIMEOUT = Duration.ofSeconds(5);
   private static final int MAX_LOOKUPS_PER_REQUEST = 64;
+
+  /** Every valid token may send this. */
+  private static final Request STATUS_REQUEST =
+      Request.newBuilder()
+          .setCluster(ClusterRequest.newBuilder().setGetNodeStatus(Empty.getDefaultInstance()))
+          .build();
 
   private final TokenKey key;
   private final String revocationPrefix;
@@ -86,7 +94,7 @@ public final class TokenAccessControl implements AccessControl, AutoCloseable {
       checkNotRevoked(caller);
       Permission permission = AccessPolicy.getPermission(request);
       Identities.checkRole(caller, permission.role());
-      List<String> missingKeys = listMissingKeys(caller, permission);
+      List<String> missingKeys = listMissingKeys(caller, permission, request);
       return missingKeys.isEmpty()
           ? CompletableFuture.completedFuture(admitRequest(caller, permission, request))
           : fetchEntries(missingKeys, request)
@@ -101,6 +109,13 @@ public final class TokenAccessControl implements AccessControl, AutoCloseable {
   }
 
   @Override
+  public CompletableFuture<?> confirmCaller(Identity caller) {
+    return caller.getRole() == TokenRole.ROLE_NODE
+        ? CompletableFuture.completedFuture(caller)
+        : authorizeRequest(caller, STATUS_REQUEST);
+  }
+
+  @Override
   public CompletableFuture<Response> handleTokenRequest(TokenRequest request) {
     return CompletableFuture.supplyAsync(
             () -> tokens.handleRequest(request), Thread::startVirtualThread)
@@ -112,11 +127,14 @@ public final class TokenAccessControl implements AccessControl, AutoCloseable {
     cache.close();
   }
 
-  private List<String> listMissingKeys(Identity caller, Permission permission) {
+  private List<String> listMissingKeys(Identity caller, Permission permission, Request request) {
     List<String> keys = new ArrayList<>(0);
-    // Before initialization there is no metadata group, and so no revocation.
-    if (!cache.isLoaded() && nodeCount.getAsInt() > 0) {
-      keys.add(revocationPrefix + caller.getName());
+    if (!cache.isLoaded()) {
+      if (nodeCount.getAsInt() > 0) {
+        keys.add(revocationPrefix + caller.getName());
+      } else {
+        checkAllowedBeforeJoining(caller, request);
+      }
     }
     if (caller.getApplicationsCount() > 0) {
       for (String reservationKey : permission.reservationKeys()) {
@@ -126,6 +144,22 @@ public final class TokenAccessControl implements AccessControl, AutoCloseable {
       }
     }
     return keys;
+  }
+
+  /**
+   * A node outside any cluster knows no revocations, so it serves only what an initialization
+   * needs. The first token is the only one that exists before its cluster.
+   */
+  private static void checkAllowedBeforeJoining(Identity caller, Request request) {
+    ClusterRequest cluster = request.getCluster();
+    if (!cluster.hasInitializeCluster()
+        && !cluster.hasGetClusterMap()
+        && !(request.hasCluster() && caller.getName().equals(Identities.FIRST_ADMIN.getName()))) {
+      throw new PinlogException(
+          ErrorCode.UNAVAILABLE,
+          "The node has not joined a cluster, so it cannot check whether token %s is revoked. If the cluster is new, run `pinlog cluster init`"
+              .formatted(caller.getName()));
+    }
   }
 
   private CompletableFuture<?> fetchEntries(List<String> keys, Request request) {

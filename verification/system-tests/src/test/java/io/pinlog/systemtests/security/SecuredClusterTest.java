@@ -10,6 +10,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.io.MoreFiles;
 import io.pinlog.api.v1.AppendRequest;
 import io.pinlog.api.v1.ControlRequest;
 import io.pinlog.api.v1.Empty;
@@ -249,6 +250,40 @@ class SecuredClusterTest {
       nodes.getNodes().forEach(LocalNode::start);
       nodes.waitUntilHealthy();
     }
+  }
+
+  @Test
+  void nodeWithoutRevocationsServesNoRevokedToken() throws Exception {
+    String token = CLUSTER.createToken("former-operator", ROLE_ADMIN);
+    await(new TokenClient(EXTENSION.getClient()).revokeToken("former-operator"));
+    LocalCluster nodes = EXTENSION.getCluster();
+    LocalNode node = nodes.getNode(0);
+    Path directory = node.getDataDirectory();
+    Path savedDirectory = directory.resolveSibling("saved");
+    nodes.getNodes().forEach(LocalNode::kill);
+    try {
+      Files.move(directory, savedDirectory);
+      node.start();
+      waitUntil(node::isLive);
+      for (String path : List.of("/metrics", "/openapi.yaml", "/v1/cluster")) {
+        assertThat(CLUSTER.sendGet(token, path).statusCode()).as(path).isEqualTo(503);
+        assertThat(CLUSTER.sendGet(CLUSTER.adminToken, path).statusCode()).as(path).isEqualTo(200);
+      }
+    } finally {
+      node.kill();
+      MoreFiles.deleteRecursively(directory);
+      Files.move(savedDirectory, directory);
+    }
+    try {
+      Files.delete(directory.resolve("access"));
+      node.start();
+      waitUntil(node::isLive);
+      assertThat(CLUSTER.sendGet(token, "/metrics").statusCode()).isEqualTo(503);
+    } finally {
+      nodes.getNodes().forEach(LocalNode::start);
+      nodes.waitUntilHealthy();
+    }
+    waitUntil(() -> CLUSTER.sendGet(token, "/metrics").statusCode() == 401);
   }
 
   @Test
