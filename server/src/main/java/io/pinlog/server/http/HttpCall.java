@@ -2,6 +2,7 @@ package io.pinlog.server.http;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
+import com.google.common.base.Splitter;
 import com.google.protobuf.ByteString;
 import io.netty.handler.codec.http.QueryStringDecoder;
 import io.pinlog.api.PinlogException;
@@ -11,6 +12,7 @@ import io.pinlog.server.forward.ReleaseUpload;
 import java.net.URLDecoder;
 import java.util.List;
 import java.util.regex.MatchResult;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -42,10 +44,18 @@ record HttpCall(
     }
   }
 
-  /** Returns the query parameters, which must be among {@code names}. */
+  /**
+   * Returns the query parameters, which must be among {@code names}. Form encoding, in which a plus
+   * sign is a space, leaves no slash, so a value with a slash is decoded like a path.
+   */
   static InputFields parseQuery(QueryStringDecoder target, List<String> names) {
+    String query =
+        Splitter.on('&')
+            .splitToStream(target.rawQuery())
+            .map(parameter -> parameter.contains("/") ? parameter.replace("+", "%2B") : parameter)
+            .collect(Collectors.joining("&"));
     try {
-      return InputFields.parseQuery(target.parameters(), names);
+      return InputFields.parseQuery(new QueryStringDecoder("?" + query).parameters(), names);
     } catch (IllegalArgumentException e) {
       throw createEncodingError(target.rawQuery(), e);
     }
