@@ -1,9 +1,12 @@
 package io.pinlog.client;
 
+import io.pinlog.api.PinlogException;
 import io.pinlog.api.RequestExecutor;
 import io.pinlog.api.Slots;
+import io.pinlog.api.StateParts;
 import io.pinlog.api.v1.CancelTaskRequest;
 import io.pinlog.api.v1.CancelWorkflowRequest;
+import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.api.v1.GetWorkflowRequest;
 import io.pinlog.api.v1.GetWorkflowResponse;
 import io.pinlog.api.v1.Payload;
@@ -53,6 +56,16 @@ public final class WorkflowClient {
 
   /** With {@code include_tasks}, also returns the pending tasks and their failed attempts. */
   public CompletableFuture<GetWorkflowResponse> getWorkflow(GetWorkflowRequest request) {
+    return executeQuery(request)
+        .exceptionallyCompose(
+            error ->
+                PinlogException.from(error).getCode() == ErrorCode.LIMIT_EXCEEDED
+                        && !request.hasStateOffset()
+                    ? StateParts.readParts(request, this::executeQuery)
+                    : CompletableFuture.failedFuture(error));
+  }
+
+  private CompletableFuture<GetWorkflowResponse> executeQuery(GetWorkflowRequest request) {
     return execute(request.getStreamId(), WorkflowRequest.newBuilder().setGet(request))
         .thenApply(WorkflowResponse::getWorkflow);
   }

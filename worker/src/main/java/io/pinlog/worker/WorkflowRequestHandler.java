@@ -1,6 +1,7 @@
 package io.pinlog.worker;
 
 import io.pinlog.api.PinlogException;
+import io.pinlog.api.StateParts;
 import io.pinlog.api.v1.GetWorkflowResponse;
 import io.pinlog.api.v1.Response;
 import io.pinlog.api.v1.SignalResponse;
@@ -80,6 +81,10 @@ final class WorkflowRequestHandler {
             importedStreams.recoverQuery(streamId, streams.getWorkflow(partition, streamId));
         if (workflow.getGet().getIncludeTasks()) {
           query = tasks.addTasks(query, streamId, workflow.getGet().getFirstTaskId());
+        }
+        if (workflow.getGet().hasStateOffset()) {
+          int offset = workflow.getGet().getStateOffset();
+          query = query.thenApply(whole -> StateParts.selectPart(whole, offset));
         }
         yield query.thenApply(WorkflowRequestHandler::wrapWorkflow);
       }

@@ -7,15 +7,19 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
 import io.pinlog.api.PinlogException;
+import io.pinlog.api.Protocol;
 import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.api.v1.Failure;
+import io.pinlog.api.v1.GetWorkflowResponse;
 import io.pinlog.api.v1.SignalResponse;
 import io.pinlog.client.Futures;
+import io.pinlog.client.WorkflowClient;
 import io.pinlog.worker.extension.WorkerContext;
 import io.pinlog.worker.logic.CpuShare;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -191,6 +195,40 @@ class LogicIsolationTest extends WorkerTestBase {
             assertFailure(worker.startDeposit(STREAM, "r", 1), ErrorCode.STREAM_PARKED)
                 .getMessage())
         .contains("cannot be interrupted");
+  }
+
+  @Test
+  void stateAboveTheMessageLimitIsReadInParts() {
+    // JSON needs six bytes for a control character.
+    String source =
+        AccountReleases.SOURCE.replace(
+            "State(long balance) {}",
+            "State(long balance, String padding) { State(long balance) {"
+                + " this(balance, String.valueOf((char) 1).repeat((int) balance)); } }");
+    partition.deployVersions(assignVersion(1, AccountReleases.compileRelease(source)));
+    worker.sendDeposit(STREAM, 5_600_000);
+    AtomicInteger responseCount = new AtomicInteger();
+    WorkflowClient client =
+        new WorkflowClient(
+            request ->
+                worker
+                    .host
+                    .handleRequest(request)
+                    .thenApplyAsync(
+                        response -> {
+                          if (response.getSerializedSize() > Protocol.MAX_MESSAGE_BYTES) {
+                            throw new PinlogException(ErrorCode.LIMIT_EXCEEDED, "Too large");
+                          } else if (responseCount.incrementAndGet() == 1) {
+                            worker.sendDeposit(STREAM, 1);
+                          }
+                          return response;
+                        }));
+
+    GetWorkflowResponse workflow = Futures.await(client.getWorkflow(STREAM));
+
+    String expected = "{\"balance\":5600001,\"padding\":\"" + "\\u0001".repeat(5_600_001) + "\"}";
+    assertThat(workflow.getState().equals(ByteString.copyFromUtf8(expected))).isTrue();
+    assertThat(workflow.getHead().getNextPosition()).isEqualTo(2);
   }
 
   @Test

@@ -1,0 +1,74 @@
+package io.pinlog.api;
+
+import com.google.protobuf.ByteString;
+import io.pinlog.api.v1.ErrorCode;
+import io.pinlog.api.v1.GetWorkflowRequest;
+import io.pinlog.api.v1.GetWorkflowResponse;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+
+/**
+ * Transfers a workflow's state that exceeds one message. Each part is a query of its own, so parts
+ * are joined only if their whole states have the same hash.
+ */
+public final class StateParts {
+  /** Leaves room in the message for a page of tasks. */
+  private static final int MAX_PART_BYTES = 24 << 20;
+
+  private static final int MAX_ATTEMPT_COUNT = 5;
+
+  private final GetWorkflowRequest request;
+  private final Function<GetWorkflowRequest, CompletableFuture<GetWorkflowResponse>> query;
+  private int attemptCount = 1;
+
+  private StateParts(
+      GetWorkflowRequest request,
+      Function<GetWorkflowRequest, CompletableFuture<GetWorkflowResponse>> query) {
+    this.request = request;
+    this.query = query;
+  }
+
+  /** Returns {@code workflow} with the part of its state that starts at {@code offset}. */
+  public static GetWorkflowResponse selectPart(GetWorkflowResponse workflow, int offset) {
+    ByteString state = workflow.getState();
+    int start = Math.max(0, Math.min(offset, state.size()));
+    return workflow.toBuilder()
+        .setState(state.substring(start, start + Math.min(MAX_PART_BYTES, state.size() - start)))
+        .setStateSize(state.size())
+        .setStateHash(Hashes.computeSha256(state.toByteArray()))
+        .build();
+  }
+
+  /** Executes {@code request} through {@code query}, once for each part of the state. */
+  public static CompletableFuture<GetWorkflowResponse> readParts(
+      GetWorkflowRequest request,
+      Function<GetWorkflowRequest, CompletableFuture<GetWorkflowResponse>> query) {
+    return new StateParts(request, query).readAfter(ByteString.EMPTY, ByteString.EMPTY);
+  }
+
+  private CompletableFuture<GetWorkflowResponse> readAfter(ByteString prefix, ByteString hash) {
+    return query
+        .apply(request.toBuilder().setStateOffset(prefix.size()).build())
+        .thenCompose(
+            part -> {
+              if (!prefix.isEmpty() && !part.getStateHash().equals(hash)) {
+                return restartRead();
+              }
+              ByteString state = prefix.concat(part.getState());
+              return state.size() < part.getStateSize()
+                  ? readAfter(state, part.getStateHash())
+                  : CompletableFuture.completedFuture(
+                      part.toBuilder().setState(state).clearStateSize().clearStateHash().build());
+            });
+  }
+
+  private CompletableFuture<GetWorkflowResponse> restartRead() {
+    if (attemptCount++ == MAX_ATTEMPT_COUNT) {
+      throw new PinlogException(
+          ErrorCode.UNAVAILABLE,
+          "Stream %s: its state needs several messages, and changed during each of %d reads"
+              .formatted(request.getStreamId(), MAX_ATTEMPT_COUNT));
+    }
+    return readAfter(ByteString.EMPTY, ByteString.EMPTY);
+  }
+}
