@@ -146,6 +146,28 @@ class PinlogClientTest {
   }
 
   @Test
+  void replacesAProbeThatStalledBeforeLeadershipReturned() throws Exception {
+    ScriptedNode node = nodes.get(0);
+    node.stopNode();
+    leaderBySlot = slot -> 1;
+    assertAnsweredBy(1, sendRequests(1));
+    node.stallNextStream();
+    int streamCount = node.openedStreamCount.get();
+    node.restartNode();
+    // One report of the leader starts a probe, which gets no further ticks.
+    AtomicInteger reportCount = new AtomicInteger();
+    leaderBySlot = slot -> reportCount.getAndIncrement() == 0 ? 0 : 1;
+    assertAnsweredBy(1, sendRequests(1));
+    await().until(() -> node.openedStreamCount.get() > streamCount);
+    Thread.sleep(1_200);
+
+    leaderBySlot = slot -> 0;
+    // Silence alone replaces a connection only after 10 s.
+    assertAnsweredBy(
+        0, List.of(client.withTimeout(Duration.ofSeconds(6)).execute(createRequest(0))));
+  }
+
+  @Test
   void keepsANewConnectionToALeaderThatAnswersSlowly() throws Exception {
     ScriptedNode node = nodes.get(0);
     node.stopNode();

@@ -57,6 +57,11 @@ public final class ScriptedNode extends ExchangeServiceGrpc.ExchangeServiceImplB
     stalledStreamCount = openedStreamCount.get();
   }
 
+  /** Silences the next stream too, like an address that drops a connection attempt. */
+  void stallNextStream() {
+    stalledStreamCount = openedStreamCount.get() + 1;
+  }
+
   public void stopNode() throws InterruptedException {
     server.shutdownNow().awaitTermination();
   }

@@ -95,6 +95,12 @@ public final class ExchangeService extends ExchangeServiceGrpc.ExchangeServiceIm
             requestNextBatch();
           });
       stream.setOnCancelHandler(this::discardResponses);
+      UploadTracer.setProgressListener(
+          () -> {
+            if (!closed && stream.isReady()) {
+              sendMessage(List.of());
+            }
+          });
       requestNextBatch();
     }
 

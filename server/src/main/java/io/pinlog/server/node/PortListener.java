@@ -35,6 +35,7 @@ import io.netty.util.concurrent.EventExecutor;
 import io.pinlog.api.Protocol;
 import io.pinlog.client.Addresses;
 import io.pinlog.server.grpc.ClientConnections;
+import io.pinlog.server.grpc.UploadTracer;
 import io.pinlog.server.security.NodeSecurity;
 import io.pinlog.server.transport.EventLoops;
 import java.io.IOException;
@@ -108,6 +109,7 @@ final class PortListener implements AutoCloseable {
             .keepAliveTimeout(KEEP_ALIVE_SECONDS, SECONDS)
             .permitKeepAliveTime(1, SECONDS)
             .permitKeepAliveWithoutCalls(true)
+            .addStreamTracerFactory(UploadTracer.FACTORY)
             .addServices(services)
             .build()
             .start();

@@ -4,9 +4,13 @@ import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.google.common.base.Throwables;
+import io.grpc.CallOptions;
+import io.grpc.ClientStreamTracer;
 import io.grpc.ManagedChannel;
+import io.grpc.Metadata;
 import io.grpc.Status;
 import io.grpc.stub.ClientCallStreamObserver;
+import io.grpc.stub.ClientCalls;
 import io.grpc.stub.ClientResponseObserver;
 import io.netty.channel.EventLoop;
 import io.pinlog.api.Failures;
@@ -144,7 +148,10 @@ public final class NodeConnection {
   void probeReportedLeader() {
     loop.execute(
         () -> {
-          boolean silent = stream != null && ticksSinceResponse >= UNRESPONSIVE_TICKS;
+          // A probe gets only one tick, so its silence is measured in time.
+          boolean silent =
+              stream != null
+                  && (ticksSinceResponse >= UNRESPONSIVE_TICKS || stream.hasOverduePing());
           // A connection that falls silent after the first report may be a slow node's handshake.
           silentSinceFirstReport =
               silent
@@ -396,11 +403,30 @@ public final class NodeConnection {
     final ManagedChannel channel;
     private @Nullable ClientCallStreamObserver<RequestBatch> sender;
     private boolean pingOutstanding;
+    private long pingNanos;
     private @Nullable Future<?> idleCheck;
 
     Stream() {
       channel = channelFactory.get();
-      ExchangeServiceGrpc.newStub(channel).exchange(this);
+      CallOptions options = CallOptions.DEFAULT.withStreamTracerFactory(new ReceiveTracerFactory());
+      ClientCalls.asyncBidiStreamingCall(
+          channel.newCall(ExchangeServiceGrpc.getExchangeMethod(), options), this);
+    }
+
+    /** A part of a large response ends the silence, because the answer to a ping is behind it. */
+    private final class ReceiveTracerFactory extends ClientStreamTracer.Factory {
+      @Override
+      public ClientStreamTracer newClientStreamTracer(
+          ClientStreamTracer.StreamInfo info, Metadata headers) {
+        return new ClientStreamTracer() {
+          @Override
+          public void inboundWireSize(long byteCount) {
+            if (Stream.this.equals(stream)) {
+              ticksSinceResponse = 0;
+            }
+          }
+        };
+      }
     }
 
     ClientCallStreamObserver<RequestBatch> getSender() {
@@ -415,8 +441,14 @@ public final class NodeConnection {
     void sendPing() {
       if (!pingOutstanding) {
         pingOutstanding = true;
+        pingNanos = router.environment.getNanoTime();
         writeCalls(List.of());
       }
+    }
+
+    boolean hasOverduePing() {
+      return pingOutstanding
+          && router.environment.getNanoTime() - pingNanos >= LEADER_REPORT_GAP_NANOS;
     }
 
     @Override

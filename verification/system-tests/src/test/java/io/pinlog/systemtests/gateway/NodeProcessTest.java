@@ -26,6 +26,7 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Random;
 import java.util.stream.IntStream;
 import java.util.zip.ZipEntry;
@@ -79,6 +80,33 @@ class NodeProcessTest {
     signalEveryPartition();
     node.pause();
     signalEveryPartition();
+  }
+
+  /** Each transfer lasts longer than the 10 s after which a client closes a silent connection. */
+  @Test
+  void slowTransferOfOneMessageIsNotSilence() throws IOException {
+    byte[] jar = createJar(5, ReleaseClient.CHUNK_BYTES - 1000);
+    ByteString release = await(new ReleaseClient(CLUSTER.getClient()).uploadRelease(jar));
+    Request.Builder download = Request.newBuilder();
+    download.getBlobBuilder().setRelease(release).getReadChunkBuilder();
+    Request.Builder upload = Request.newBuilder();
+    upload
+        .getBlobBuilder()
+        .setRelease(release)
+        .getWriteChunkBuilder()
+        .setTotalSize(jar.length)
+        .setData(ByteString.copyFrom(jar));
+    Duration timeout = Duration.ofMinutes(2);
+
+    try (SlowLink uplink = new SlowLink(node.getAddress(), jar.length / 13);
+        SlowLink downlink = new SlowLink(node.getAddress(), jar.length / 13);
+        PinlogClient client = PinlogClient.connect(node.getAddress())) {
+      var written = client.executeOnNode(uplink.getAddress(), upload.build(), timeout);
+      var read = client.executeOnNode(downlink.getAddress(), download.build(), timeout);
+
+      assertThat(await(read).getBlob().getData().toByteArray()).isEqualTo(jar);
+      assertThat(await(written).getBlob().getStored()).isTrue();
+    }
   }
 
   @Test
