@@ -23,6 +23,7 @@ import io.pinlog.client.DeliveryClient;
 import io.pinlog.client.Futures;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -229,6 +230,31 @@ class DeliveryTest extends WorkerTestBase {
     waitUntil(() -> partition.getHead(STREAM).getNextPosition() == 3);
     assertThat(partition.readRecords(STREAM).getLast()).matches(Deliveries::isDelivered);
     DeletionFenceTest.deleteWorkflow(worker, OTHER_STREAM);
+  }
+
+  @Test
+  void refusedDeliveryInABacklogDoesNotCostEverySignalAnAppend() {
+    startPartition(2, AccountReleases.REFUSAL_HANDLER);
+    Request delivery = holdDelivery();
+    assertFailure(partition.execute(delivery), ErrorCode.REJECTED);
+    Runnable releaseAppend =
+        worker.holdAppend(
+            () -> {
+              var _ = worker.startDeposit(OTHER_STREAM, "first", 50);
+            });
+    CompletableFuture<Response> retry = partition.execute(delivery);
+    worker.awaitLink();
+    var backlog =
+        IntStream.range(0, 500)
+            .mapToObj(index -> worker.startDeposit(OTHER_STREAM, "r" + index, 1))
+            .toList();
+    worker.appendCount.set(0);
+    releaseAppend.run();
+
+    assertFailure(retry, ErrorCode.REJECTED);
+    backlog.forEach(Futures::await);
+    assertThat(worker.appendCount).hasValueLessThan(50);
+    assertThat(worker.getBalance(OTHER_STREAM)).isEqualTo(550);
   }
 
   @Test

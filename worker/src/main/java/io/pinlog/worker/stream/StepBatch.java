@@ -351,6 +351,7 @@ final class StepBatch {
   private boolean commitSteps(StepExecution execution, List<Acceptance> acceptances) {
     try {
       if (execution.finishCommit()) {
+        maxStepCount = Math.min(2 * maxStepCount, MAX_RECORD_COUNT);
         for (Acceptance acceptance : acceptances) {
           boolean answered = session.hasStoreAnswered() && acceptance.step().callId() != 0;
           acceptance.step().result().complete(answered ? ANSWERED_BY_STORE : acceptance.response());
@@ -372,11 +373,14 @@ final class StepBatch {
     return false;
   }
 
-  /** The store has refused a record, so only the step that produced it may fail. */
+  /**
+   * The store has refused a record, so only the step that produced it may fail. Halving the round
+   * finds that step in a logarithmic number of appends, and each commit doubles the round again.
+   */
   private void isolateInvalidStep(List<Acceptance> acceptances, PinlogException error) {
     Step step = acceptances.getFirst().step();
     if (acceptances.size() > 1) {
-      maxStepCount = 1;
+      maxStepCount = acceptances.size() / 2;
     } else if (step.task() != null) {
       throw new ParkingRequiredException(error.getFailure(), false);
     } else {
