@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.ByteString;
 import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.api.v1.Request;
+import io.pinlog.api.v1.ResetWorkflowRequest;
 import io.pinlog.api.v1.Response;
 import io.pinlog.api.v1.SignalResponse;
 import io.pinlog.client.Futures;
@@ -20,6 +21,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class RehydrationTest extends WorkerTestBase {
   private static final int RECORD_COUNT = 3000;
@@ -170,6 +173,30 @@ class RehydrationTest extends WorkerTestBase {
     waitUntil(
         () ->
             Futures.await(worker.startDeposit(STREAM, "r", 1).handle((_, error) -> error == null)));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void migrationOrResetLeavesASnapshotInsteadOfAReadOfTheWholeHistory(boolean migrates) {
+    appendHistory();
+    if (migrates) {
+      partition.deployVersions(assignVersion(1, ORIGINAL), assignVersion(2, SECOND_VERSION));
+      worker.runtime.getContext().migrateStream(STREAM, "m", Set.of(1), 2, false, _ -> {});
+    } else {
+      var reset = ResetWorkflowRequest.newBuilder().setStreamId(STREAM).setRequestId("reset");
+      Futures.await(worker.client.resetWorkflow(reset.setToPosition(RECORD_COUNT - 2).build()));
+    }
+    long expectedBalance = migrates ? 100L * RECORD_COUNT : RECORD_COUNT - 1;
+    worker.readRecordCount.set(0);
+
+    assertThat(worker.getBalance(STREAM)).isEqualTo(expectedBalance);
+    assertThat(worker.readRecordCount).hasValue(0);
+    ByteString release = migrates ? SECOND_VERSION : ORIGINAL;
+    waitUntil(
+        () -> partition.loadStream(STREAM, release).getSnapshot().getPosition() == RECORD_COUNT);
+    restartWorker();
+    assertThat(worker.getBalance(STREAM)).isEqualTo(expectedBalance);
+    assertThat(worker.readRecordCount).hasValue(0);
   }
 
   @Test

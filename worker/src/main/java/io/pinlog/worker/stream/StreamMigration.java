@@ -62,8 +62,14 @@ final class StreamMigration {
     if (!dryRun && StreamActions.replayInstance(session).needsImportCompleted()) {
       importIncomplete = !StreamActions.resumeStream(session);
     }
-    StreamRecord record = createRecord(session, target);
-    if (!dryRun && !session.appendRecords(List.of(record))) {
+    WorkflowInstance source = StreamActions.replayInstance(session);
+    StreamRecord record = createRecord(session, source, target);
+    if (dryRun) {
+      return true;
+    }
+    if (session.appendRecords(List.of(record))) {
+      ReplacedStates.cacheStates(session, source, record, target);
+    } else {
       checkCommitted(session, record);
     }
     return true;
@@ -85,9 +91,9 @@ final class StreamMigration {
     }
   }
 
-  private StreamRecord createRecord(StreamSession session, VersionAssignment target) {
+  private StreamRecord createRecord(
+      StreamSession session, WorkflowInstance source, VersionAssignment target) {
     LogicWatchdog watchdog = session.services.watchdog();
-    WorkflowInstance source = StreamActions.replayInstance(session);
     ShadowQueries.requireSameResult(session);
     WorkflowDefinition definition =
         StepExecution.getDefinition(session, target, target.getRelease());

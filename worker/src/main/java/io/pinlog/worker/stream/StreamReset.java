@@ -91,9 +91,13 @@ final class StreamReset implements ResetPlanner.InputExecutor {
     if (!assignment.getShadowRelease().isEmpty()) {
       checkShadow(target, assignment, record);
     }
-    return ResetWorkflowResponse.newBuilder()
-        .setRecord(request.getDryRun() ? record : commitRecord(record, plan.listDiscardedTasks()))
-        .build();
+    if (!request.getDryRun()) {
+      record = commitRecord(record, plan.listDiscardedTasks());
+      if (previous != null) {
+        ReplacedStates.cacheStates(session, previous, record, assignment);
+      }
+    }
+    return ResetWorkflowResponse.newBuilder().setRecord(record).build();
   }
 
   private ResetWorkflowResponse createOriginalResponse(StreamRecord stored) {
