@@ -1,10 +1,13 @@
 package io.pinlog.server.limits;
 
 import com.google.common.cache.CacheBuilder;
+import com.google.common.cache.CacheLoader;
+import com.google.common.cache.LoadingCache;
 import io.pinlog.api.PinlogException;
 import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.client.Futures;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
@@ -42,6 +45,12 @@ public final class RequestBudgets {
   private final Semaphore executingBytes = new Semaphore(MAX_EXECUTING_BYTES, true);
   private final Map<String, Integer> largeReadBytes =
       CacheBuilder.newBuilder().maximumSize(MAX_READ_KEY_COUNT).<String, Integer>build().asMap();
+
+  /** Limits each read key to one turn in the queue of {@link #executingBytes}. */
+  private final LoadingCache<String, Semaphore> queuedBytesByReadKey =
+      CacheBuilder.newBuilder()
+          .weakValues()
+          .build(CacheLoader.from(() -> new Semaphore(MAX_EXECUTING_BYTES, true)));
 
   // Guarded by this.
   private final Map<String, Long> reservedBytesByType = new HashMap<>();
@@ -110,23 +119,33 @@ public final class RequestBudgets {
    * Like {@link #executeRequest}, with the size that recent reads with {@code readKey} have had.
    */
   public <T> T executeRead(String readKey, Supplier<T> read, ToIntFunction<T> sizeFunction) {
-    T response = executeRequest(largeReadBytes.getOrDefault(readKey, 0), read);
+    int expectedBytes = largeReadBytes.getOrDefault(readKey, 0);
+    T response =
+        expectedBytes < MIN_PACED_BYTES
+            ? read.get()
+            : executeInTurn(
+                List.of(queuedBytesByReadKey.getUnchecked(readKey), executingBytes),
+                expectedBytes,
+                read);
     recordRead(readKey, sizeFunction.applyAsInt(response));
     return response;
   }
 
   /** Blocks for the turn of a request of {@code requestBytes}, and then runs {@code operation}. */
   public <T> T executeRequest(int requestBytes, Supplier<T> operation) {
-    if (requestBytes < MIN_PACED_BYTES) {
-      return operation.get();
-    }
-    int permitCount = Math.min(requestBytes, MAX_EXECUTING_BYTES);
-    executingBytes.acquireUninterruptibly(permitCount);
+    return requestBytes < MIN_PACED_BYTES
+        ? operation.get()
+        : executeInTurn(List.of(executingBytes), requestBytes, operation);
+  }
+
+  private static <T> T executeInTurn(List<Semaphore> queues, int byteCount, Supplier<T> operation) {
+    int permitCount = Math.min(byteCount, MAX_EXECUTING_BYTES);
+    queues.forEach(queue -> queue.acquireUninterruptibly(permitCount));
     CompletableFuture<Boolean> turnEnd = new CompletableFuture<>();
     var _ =
         turnEnd
             .completeOnTimeout(true, TURN_TIMEOUT_MS, TimeUnit.MILLISECONDS)
-            .thenRun(() -> executingBytes.release(permitCount));
+            .thenRun(() -> queues.forEach(queue -> queue.release(permitCount)));
     long startNanos = System.nanoTime();
     try {
       // Parsing would keep a carrier from the virtual threads of small requests.
