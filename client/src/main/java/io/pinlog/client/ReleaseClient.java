@@ -73,6 +73,15 @@ public final class ReleaseClient {
         1);
   }
 
+  /** Returns the JAR's size in bytes. The answering node fetches it from a peer if necessary. */
+  public CompletableFuture<Long> fetchReleaseSize(ByteString release) {
+    // A read at offset 0 would make the node hash the whole file.
+    ReadChunkRequest.Builder chunk = ReadChunkRequest.newBuilder().setOffset(1);
+    Request request = createRequest(release, BlobRequest.newBuilder().setReadChunk(chunk));
+    return retryOperation(() -> client.execute(request), 1)
+        .thenApply(response -> response.getBlob().getTotalSize());
+  }
+
   /** Writes the verified JAR to {@code target}, replacing any file there, and returns it. */
   public CompletableFuture<Path> downloadRelease(ByteString release, Path target) {
     return downloadRelease(release)

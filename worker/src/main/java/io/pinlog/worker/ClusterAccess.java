@@ -1,11 +1,9 @@
 package io.pinlog.worker;
 
-import com.google.protobuf.ByteString;
 import io.pinlog.api.RequestExecutor;
+import io.pinlog.worker.logic.JarSource;
 import java.nio.ByteBuffer;
-import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
-import java.util.function.Function;
 
 /**
  * How a worker reaches the cluster.
@@ -15,6 +13,4 @@ import java.util.function.Function;
  * @param releaseDownloader returns the JAR with a given SHA-256
  */
 public record ClusterAccess(
-    RequestExecutor executor,
-    Consumer<ByteBuffer> linkSender,
-    Function<ByteString, CompletableFuture<byte[]>> releaseDownloader) {}
+    RequestExecutor executor, Consumer<ByteBuffer> linkSender, JarSource releaseDownloader) {}

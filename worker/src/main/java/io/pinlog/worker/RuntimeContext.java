@@ -32,6 +32,7 @@ import io.pinlog.worker.logic.LogicRunner;
 import io.pinlog.worker.logic.LogicRunner.CallKey;
 import io.pinlog.worker.logic.LogicRunner.CallKind;
 import io.pinlog.worker.logic.LogicWatchdog;
+import io.pinlog.worker.logic.ProjectorPermits;
 import io.pinlog.worker.logic.ReleaseCache;
 import io.pinlog.worker.logic.VersionReleases;
 import io.pinlog.worker.ownership.OwnedApplication;
@@ -54,6 +55,7 @@ final class RuntimeContext implements WorkerContext {
   private final AssignedPartitions partitions;
   private final ReleaseCache releases;
   private final LogicWatchdog watchdog;
+  private final ProjectorPermits projectorPermits = new ProjectorPermits();
   private final HandlerExecutors handlers;
   private final StreamService streams;
   // Has permits of its own, so rehydration for a waiting request never queues behind it.
@@ -152,6 +154,11 @@ final class RuntimeContext implements WorkerContext {
   }
 
   @Override
+  public ReleaseCache getReleaseCache() {
+    return releases;
+  }
+
+  @Override
   public byte[] downloadRelease(ByteString release) {
     return Futures.await(releases.downloadJar(release));
   }
@@ -164,6 +171,11 @@ final class RuntimeContext implements WorkerContext {
   @Override
   public <T> T runLogic(Supplier<T> logic) {
     return watchdog.runLogicOnce(logic);
+  }
+
+  @Override
+  public <T> T runProjector(ByteString release, Supplier<T> projector) {
+    return projectorPermits.runWithPermit(release, () -> runLogic(projector));
   }
 
   @Override

@@ -7,6 +7,7 @@ import io.pinlog.client.ReleaseClient;
 import io.pinlog.worker.deploy.BackgroundLoop;
 import io.pinlog.worker.environment.SystemEnvironment;
 import io.pinlog.worker.link.StoreSocket;
+import io.pinlog.worker.logic.JarSource;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -35,7 +36,7 @@ public final class Worker implements AutoCloseable {
         WorkerRuntime.start(
             config,
             new ClusterAccess(
-                client, socket::sendBatch, new ReleaseClient(client)::downloadRelease),
+                client, socket::sendBatch, createJarSource(new ReleaseClient(client))),
             new SystemEnvironment(),
             WorkerExtensions.FACTORIES);
     runtime.setRouteUpdater(
@@ -83,6 +84,21 @@ public final class Worker implements AutoCloseable {
     socket.close();
     runtime.close();
     client.close();
+  }
+
+  private static JarSource createJarSource(ReleaseClient releases) {
+    return new JarSource() {
+      @Override
+      public CompletableFuture<byte[]> downloadJar(ByteString release) {
+        return releases.downloadRelease(release);
+      }
+
+      @Override
+      public CompletableFuture<Long> fetchSize(ByteString release) {
+        // The size of a damaged copy may be unknown, and only the download repairs that copy.
+        return releases.fetchReleaseSize(release).exceptionally(_ -> 0L);
+      }
+    };
   }
 
   /** The result never fails: a release that is slow or refused affects only its own streams. */

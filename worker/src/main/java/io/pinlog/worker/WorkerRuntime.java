@@ -95,7 +95,7 @@ public final class WorkerRuntime implements AutoCloseable {
     HandlerExecutor localExecutor = new LocalHandlerExecutor(releases, watchdog);
     handlers =
         config.startsHandlerProcesses()
-            ? new HandlerProcesses(cluster.releaseDownloader(), config.stepTimeout())
+            ? new HandlerProcesses(releases::downloadJar, config.stepTimeout())
             : _ -> localExecutor;
     effects = new EffectRunner(releases, handlers, environment);
     link =

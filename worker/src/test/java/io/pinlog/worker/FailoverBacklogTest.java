@@ -174,26 +174,26 @@ class FailoverBacklogTest extends WorkerTestBase {
     TestWorker follower = worker;
     partition.startWorker().sendDeposit(STREAM, 1);
     partition.deleteSnapshot(STREAM, ORIGINAL);
-    Response.Builder status = Response.newBuilder();
-    status
-        .getClusterBuilder()
-        .getNodeStatusBuilder()
-        .setMapVersion(1)
-        .addReplicasBuilder()
-        .setGroupId(TestPartition.GROUP_ID)
-        .setLeaderNodeId(2);
-    var statusResponse = CompletableFuture.completedFuture(status.build());
-    RequestExecutor executor =
-        request -> request.hasCluster() ? statusResponse : partition.execute(request);
 
-    try (BackgroundLoop preloader =
-        ReleasePreloader.createLoop(executor, follower.runtime.getContext())) {
+    try (BackgroundLoop preloader = createPreloader(follower)) {
       preloader.start();
       waitUntil(() -> follower.downloadedReleases.contains(ORIGINAL));
       partition.deployVersions(assignVersion(1, ORIGINAL), assignVersion(2, SECOND_VERSION));
       waitUntil(() -> follower.downloadedReleases.contains(SECOND_VERSION));
     }
     assertThat(follower.downloadedReleases).containsExactly(ORIGINAL, SECOND_VERSION);
+  }
+
+  @Test
+  void followerLoadsTheReleasesOfOlderLogicVersions() {
+    TestWorker follower = worker;
+    partition.startWorker().sendDeposit(STREAM, 1);
+    partition.deployVersions(assignVersion(1, ORIGINAL), assignVersion(2, SECOND_VERSION));
+
+    try (BackgroundLoop preloader = createPreloader(follower)) {
+      preloader.start();
+      waitUntil(() -> follower.downloadedReleases.containsAll(List.of(ORIGINAL, SECOND_VERSION)));
+    }
   }
 
   @Test
@@ -206,6 +206,22 @@ class FailoverBacklogTest extends WorkerTestBase {
     assertThat(worker.sendDeposit(STREAM, 4).getPosition()).isEqualTo(2);
     assertThat(worker.appendCount).hasValue(1);
     assertThat(worker.getBalance(STREAM)).isEqualTo(7);
+  }
+
+  private BackgroundLoop createPreloader(TestWorker follower) {
+    Response.Builder status = Response.newBuilder();
+    status
+        .getClusterBuilder()
+        .getNodeStatusBuilder()
+        .setMapVersion(1)
+        .addReplicasBuilder()
+        .setGroupId(TestPartition.GROUP_ID)
+        .setLeaderNodeId(2);
+    var statusResponse = CompletableFuture.completedFuture(status.build());
+    RequestExecutor executor =
+        request -> request.hasCluster() ? statusResponse : partition.execute(request);
+
+    return ReleasePreloader.createLoop(executor, follower.runtime.getContext());
   }
 
   private List<CompletableFuture<SignalResponse>> startTenDeposits() {

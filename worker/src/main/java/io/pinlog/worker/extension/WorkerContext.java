@@ -12,6 +12,7 @@ import io.pinlog.engine.Release;
 import io.pinlog.worker.environment.WorkerEnvironment;
 import io.pinlog.worker.handler.HandlerExecutor;
 import io.pinlog.worker.logic.HydratedState;
+import io.pinlog.worker.logic.ReleaseCache;
 import io.pinlog.worker.logic.VersionReleases;
 import io.pinlog.worker.ownership.OwnedApplication;
 import io.pinlog.worker.stream.Standby;
@@ -55,6 +56,8 @@ public interface WorkerContext {
   /** Returns a release from the cache, and blocks while it loads. The caller must not close it. */
   Release getRelease(ByteString release);
 
+  ReleaseCache getReleaseCache();
+
   /** Returns the JAR of a release that the cluster stores. */
   byte[] downloadRelease(ByteString release);
 
@@ -63,6 +66,9 @@ public interface WorkerContext {
 
   /** Calls user code on the current thread, and interrupts it after the step timeout. */
   <T> T runLogic(Supplier<T> logic);
+
+  /** Like {@link #runLogic}, with a bound on the concurrent projector calls of {@code release}. */
+  <T> T runProjector(ByteString release, Supplier<T> projector);
 
   /**
    * Replays a stream read-only from position 0 and compares every digest. Fails with {@code

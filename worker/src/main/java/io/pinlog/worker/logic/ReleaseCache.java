@@ -3,6 +3,7 @@ package io.pinlog.worker.logic;
 import com.github.benmanes.caffeine.cache.AsyncLoadingCache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.github.benmanes.caffeine.cache.RemovalCause;
+import com.google.common.primitives.Ints;
 import com.google.protobuf.ByteString;
 import io.pinlog.api.Hashes;
 import io.pinlog.api.PinlogException;
@@ -37,7 +38,14 @@ public final class ReleaseCache implements AutoCloseable {
 
   private static final Duration CLEANUP_INTERVAL = Duration.ofSeconds(10);
 
-  private final Function<ByteString, CompletableFuture<byte[]>> downloader;
+  private final JarSource downloader;
+  private final long maxBytes;
+
+  /**
+   * Bounds the JARs in transit, each of which is in memory about three times until it is loaded.
+   */
+  private final Semaphore transitBytes;
+
   private final CompletableFuture<Boolean> closeRequest = new CompletableFuture<>();
   private final LogicWatchdog watchdog;
   private final WorkerEnvironment environment;
@@ -47,11 +55,10 @@ public final class ReleaseCache implements AutoCloseable {
 
   /** Creates a cache that gets the JAR with a given SHA-256 from {@code downloader}. */
   public ReleaseCache(
-      Function<ByteString, CompletableFuture<byte[]>> downloader,
-      LogicWatchdog watchdog,
-      WorkerEnvironment environment,
-      long maxBytes) {
+      JarSource downloader, LogicWatchdog watchdog, WorkerEnvironment environment, long maxBytes) {
     this.downloader = downloader;
+    this.maxBytes = maxBytes;
+    transitBytes = new Semaphore(getMaxTransitBytes());
     this.watchdog = watchdog;
     this.environment = environment;
     releases =
@@ -80,7 +87,13 @@ public final class ReleaseCache implements AutoCloseable {
     return Futures.await(releases.get(id));
   }
 
-  /** Returns whether {@link #getRelease} would return at once. */
+  /** Returns whether the loaded releases use less than half of the size limit. */
+  public boolean hasSpareCapacity() {
+    return releases.synchronous().policy().eviction().orElseThrow().weightedSize().orElseThrow()
+        < maxBytes / 2;
+  }
+
+  /** Returns whether {@link #getRelease} would return at once. It counts as a use. */
   public boolean isLoaded(ByteString id) {
     CompletableFuture<Release> release = releases.getIfPresent(id);
     return release != null && release.isDone();
@@ -106,20 +119,43 @@ public final class ReleaseCache implements AutoCloseable {
     Release evicted = evictedReleases.remove(id);
     return evicted != null
         ? CompletableFuture.completedFuture(evicted)
-        : downloadJar(id).thenApplyAsync(jar -> loadRelease(id, jar), Thread::startVirtualThread);
+        : processJar(id, jar -> loadRelease(id, jar));
   }
 
   public CompletableFuture<byte[]> downloadJar(ByteString id) {
-    return downloader
-        .apply(id)
-        .exceptionally(
-            error -> {
-              throw new PinlogException(
-                  ErrorCode.UNAVAILABLE,
-                  "Cannot download release %s: %s"
-                      .formatted(Hashes.formatHex(id), PinlogException.from(error).getMessage()),
-                  error);
-            });
+    return processJar(id, jar -> jar);
+  }
+
+  private <T> CompletableFuture<T> processJar(ByteString id, Function<byte[], T> processor) {
+    return CompletableFuture.supplyAsync(
+        () -> {
+          // The largest JAR leaves permits free, so that a small one does not wait for it.
+          int byteCount =
+              Math.clamp(
+                  awaitDownload(id, downloader.fetchSize(id)), 0, getMaxTransitBytes() / 8 * 7);
+          transitBytes.acquireUninterruptibly(byteCount);
+          try {
+            return processor.apply(awaitDownload(id, downloader.downloadJar(id)));
+          } finally {
+            transitBytes.release(byteCount);
+          }
+        },
+        Thread::startVirtualThread);
+  }
+
+  private int getMaxTransitBytes() {
+    return Ints.saturatedCast(maxBytes / 3);
+  }
+
+  private static <T> T awaitDownload(ByteString id, CompletableFuture<T> download) {
+    try {
+      return Futures.await(download);
+    } catch (PinlogException e) {
+      throw new PinlogException(
+          ErrorCode.UNAVAILABLE,
+          "Cannot download release %s: %s".formatted(Hashes.formatHex(id), e.getMessage()),
+          e);
+    }
   }
 
   /** Blocks, and does not cache the result. */

@@ -137,7 +137,8 @@ final class RowBatch {
   private Attempt runAttempt(ProjectionStep step) {
     Attempt attempt = new Attempt();
     try {
-      return context.runLogic(
+      return context.runProjector(
+          step.projector().getReleaseId(),
           () -> {
             step.updateRows(attempt);
             return attempt;

@@ -12,8 +12,10 @@ import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.awaitility.Awaitility;
 import org.junit.jupiter.api.Test;
 
 class ReleaseCacheTest {
@@ -26,6 +28,52 @@ class ReleaseCacheTest {
         public String applyEvent(String state, Start start, Context context) { return ""; }
       }
       """;
+
+  @Test
+  void downloadsLargeJarsOneAtATimeWithoutDelayingASmallOne() {
+    byte[] jar = ReleaseCompiler.compileRelease(SOURCE.replace("VERSION", "1"));
+    ByteString smallId = Hashes.computeSha256(jar);
+    AtomicInteger sizeCount = new AtomicInteger();
+    AtomicInteger largeDownloadCount = new AtomicInteger();
+    CompletableFuture<byte[]> largeJar = new CompletableFuture<>();
+    JarSource source =
+        new JarSource() {
+          @Override
+          public CompletableFuture<byte[]> downloadJar(ByteString id) {
+            if (id.equals(smallId)) {
+              return CompletableFuture.completedFuture(jar);
+            }
+            largeDownloadCount.incrementAndGet();
+            return largeJar;
+          }
+
+          @Override
+          public CompletableFuture<Long> fetchSize(ByteString id) {
+            sizeCount.incrementAndGet();
+            return CompletableFuture.completedFuture(id.equals(smallId) ? jar.length : 128L << 20);
+          }
+        };
+    WorkerEnvironment environment = new SystemEnvironment();
+    try (LogicWatchdog watchdog = new LogicWatchdog(Duration.ofMinutes(1), environment);
+        ReleaseCache cache = new ReleaseCache(source, watchdog, environment, 300 << 20)) {
+      var loads =
+          IntStream.range(0, 16)
+              .mapToObj(index -> ByteString.copyFromUtf8("large" + index))
+              .map(
+                  id ->
+                      CompletableFuture.runAsync(
+                          () -> cache.getRelease(id), Thread::startVirtualThread))
+              .toList();
+      Awaitility.await()
+          .atMost(Duration.ofMinutes(1))
+          .until(() -> sizeCount.get() == 16 && largeDownloadCount.get() > 0);
+
+      assertThat(cache.getRelease(smallId).getId()).isEqualTo(smallId);
+      assertThat(largeDownloadCount).hasValue(1);
+      largeJar.complete(jar);
+      loads.forEach(CompletableFuture::join);
+    }
+  }
 
   @Test
   void evictsAboveItsLimitAndNeverLoadsAReleaseThatIsStillInUse() throws Exception {

@@ -1,0 +1,46 @@
+package io.pinlog.worker.logic;
+
+import com.github.benmanes.caffeine.cache.Caffeine;
+import com.github.benmanes.caffeine.cache.LoadingCache;
+import com.google.common.util.concurrent.Uninterruptibles;
+import com.google.protobuf.ByteString;
+import io.pinlog.api.Hashes;
+import io.pinlog.api.PinlogException;
+import io.pinlog.api.v1.ErrorCode;
+import java.time.Duration;
+import java.util.concurrent.Semaphore;
+import java.util.function.Supplier;
+
+/**
+ * Bounds the threads that the row projectors of one release occupy. A call that is stuck in JDK
+ * code keeps its thread, and one for each partition and projection would leave none for steps. A
+ * fix is another release, so it has permits of its own. Thread-safe.
+ */
+public final class ProjectorPermits {
+  /** More calls than cores cannot compute at once, so the bound costs no throughput. */
+  public static final int PERMIT_COUNT = Math.max(4, Runtime.getRuntime().availableProcessors());
+
+  private static final Duration TIMEOUT = Duration.ofSeconds(10);
+
+  private final LoadingCache<ByteString, Semaphore> permitsByRelease =
+      Caffeine.newBuilder()
+          .weakValues()
+          .executor(Runnable::run)
+          .build(_ -> new Semaphore(PERMIT_COUNT));
+
+  /** Runs {@code call} on the current thread, or fails with {@code UNAVAILABLE}. */
+  public <T> T runWithPermit(ByteString release, Supplier<T> call) {
+    Semaphore permits = permitsByRelease.get(release);
+    if (!permits.tryAcquire() && !Uninterruptibles.tryAcquireUninterruptibly(permits, TIMEOUT)) {
+      throw new PinlogException(
+          ErrorCode.UNAVAILABLE,
+          "%d projector calls of release %s have kept their threads for %d s; if they are stuck, deploy a fix"
+              .formatted(PERMIT_COUNT, Hashes.formatHex(release), TIMEOUT.toSeconds()));
+    }
+    try {
+      return call.get();
+    } finally {
+      permits.release();
+    }
+  }
+}
