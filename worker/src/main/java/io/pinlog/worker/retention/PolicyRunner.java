@@ -2,6 +2,7 @@ package io.pinlog.worker.retention;
 
 import static io.pinlog.client.Futures.await;
 
+import com.google.common.collect.Comparators;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Multiset;
 import com.google.protobuf.ByteString;
@@ -59,6 +60,9 @@ final class PolicyRunner {
 
   /** A rescan finds what a slower commit or a clock step has added behind the position. */
   private static final Duration RESCAN_INTERVAL = Duration.ofMinutes(1);
+
+  /** A longer batch has mostly waited, such as for a stalled upload, and needs no equal pause. */
+  private static final Duration MAX_PAUSE = Duration.ofSeconds(10);
 
   /** The log index that the slowest projection has applied, and its name. */
   record Watermark(long logIndex, String projection) {
@@ -205,7 +209,7 @@ final class PolicyRunner {
       Waits.awaitCompletion(
           environment,
           new CompletableFuture<>(),
-          Duration.ofNanos(environment.getNanoTime() - startNanos));
+          Comparators.min(Duration.ofNanos(environment.getNanoTime() - startNanos), MAX_PAUSE));
       if (projected.size() < batch.size()) {
         publishObstacle(batch.get(projected.size()), applied.describeProblem());
         return false;
