@@ -14,6 +14,10 @@ public final class Splits {
   /** No split creates a smaller partition. */
   public static final int MIN_SLOT_COUNT = 4;
 
+  /** Why a partition cancels a requested split. */
+  public static final String CANCELLATION_CAUSES =
+      "it is being restored, is a single bucket of an import that has not completed, or has deleted streams of a keyed projection that does not declare forgetsDeletedStreams";
+
   private Splits() {}
 
   public static boolean isDivisible(SlotRange slots) {

@@ -48,10 +48,7 @@ public final class SplitCommand extends ClientCommand {
                         : describePendingStep(selectGroup(status)));
     if (selectGroup(result).getSlots().equals(parent.getSlots())) {
       throw new PinlogException(
-          ErrorCode.CONFLICT,
-          "Cannot split group "
-              + groupId
-              + ": it is being restored, is a single bucket of an import that has not completed, or has deleted streams of a keyed projection that does not declare forgetsDeletedStreams");
+          ErrorCode.CONFLICT, "Cannot split group " + groupId + ": " + Splits.CANCELLATION_CAUSES);
     }
     GroupInfo child = Splits.listHalves(parent).getLast();
     SlotRange slots = child.getSlots();

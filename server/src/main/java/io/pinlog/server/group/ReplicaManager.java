@@ -111,7 +111,16 @@ public final class ReplicaManager implements AutoCloseable, SplitHandler {
       if (runtime != null) {
         SplitDriver.advanceSplit(
                 membership.getMap(), group, runtime.getReplica(), runtime.getStateMachine())
-            .ifPresent(updates::add);
+            .ifPresent(
+                update -> {
+                  if (update.getSplit().hasCancel()) {
+                    LOG.warn(
+                        "Cannot split group {}: {}",
+                        group.getGroupId(),
+                        Splits.CANCELLATION_CAUSES);
+                  }
+                  updates.add(update);
+                });
       }
     }
     return updates;
