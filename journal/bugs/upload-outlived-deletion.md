@@ -10,6 +10,6 @@ Found by a model tester of S3 archives.
 
 **Cost.** A deletion waits for a running batch of up to 32 uploads.
 
-**Rejected, or still open.** A deposed leader's upload stays if its clean-up fails too, and so does an object that the server stores after the upload has timed out. A restored cluster does not know an archive that the original began to use after the backup.
+**Rejected, or still open.** A deposed leader's upload stays if its clean-up fails too, and so does an object that the server stores after the upload has timed out. A restored cluster does not know an archive that the original began to use after the backup. Searching the original's directory in every archive was rejected: a trial restore whose policy has the same URL would delete the running cluster's only copy, without ever having reported a read-only archive.
 
 **Test.** `ErasureTest.deletionSucceedsOnlyAfterARunningUploadHasEnded` and `DeletionBackupTest.restoredClusterChangesNoArchiveUntilAPolicyNamesItAgain`

@@ -9,6 +9,7 @@ import io.pinlog.api.v1.NodePurgeReport;
 import io.pinlog.api.v1.NodePurgeRequest;
 import io.pinlog.api.v1.PurgeBarriers;
 import io.pinlog.core.history.HistoryStore;
+import io.pinlog.core.replica.CorruptDataException;
 import io.pinlog.server.group.GroupRuntime;
 import io.pinlog.server.group.GroupTable;
 import io.pinlog.server.group.ReplicaManager;
@@ -127,13 +128,16 @@ public final class NodePurger {
     ListMultimap<Phase, Integer> groupIds = ArrayListMultimap.create();
     openStores.forEach(
         (groupId, store) -> {
-          // A group without a barrier comes from a later split, so its first state has the
-          // deletions.
-          PurgeProgress progress =
-              stores.advancePurge(store, purgeNumber, barrierIndexes.getOrDefault(groupId, 1L));
+          PurgeProgress progress = advanceStorePurge(groupId, store);
           groupIds.put(progress.phase(), groupId);
           report.setRemainingBytes(report.getRemainingBytes() + progress.remainingBytes());
         });
+    if (groupIds.containsKey(Phase.OUT_OF_SPACE)) {
+      throw new PinlogException(
+          ErrorCode.CONFLICT,
+          "The disk has too little free space to rewrite the runs of groups "
+              + groupIds.get(Phase.OUT_OF_SPACE));
+    }
     if (groupIds.containsKey(Phase.CATCHING_UP)) {
       return "catching up in groups " + groupIds.get(Phase.CATCHING_UP);
     }
@@ -155,6 +159,20 @@ public final class NodePurger {
       deleteQuarantinedFiles(groupId, openStores.containsKey(groupId));
     }
     return eventCount == stores.getTransferEventCount() ? "" : "transferring a state";
+  }
+
+  private PurgeProgress advanceStorePurge(int groupId, HistoryStore store) {
+    try {
+      // A group without a barrier comes from a later split, so its first state has the deletions.
+      return stores.advancePurge(store, purgeNumber, barrierIndexes.getOrDefault(groupId, 1L));
+    } catch (CorruptDataException e) {
+      // Otherwise only the group's next write would start the repair.
+      GroupRuntime group = groups.findGroup(groupId);
+      if (group != null) {
+        group.getReplica().reportCorruption(e);
+      }
+      return new PurgeProgress(Phase.CATCHING_UP, 0);
+    }
   }
 
   private void deleteQuarantinedFiles(int groupId, boolean open) throws IOException {

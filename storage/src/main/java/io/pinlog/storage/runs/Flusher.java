@@ -55,6 +55,7 @@ final class Flusher {
     RunOrigin origin =
         content.memtable().recordReadExpected ? RunOrigin.FLUSH : RunOrigin.UNREAD_FLUSH;
     List<RunFile> runs = new ArrayList<>();
+    boolean mayBeInManifest = false;
     try {
       // The request IDs read the rows sequentially, which loads them for the records.
       for (RunKind kind : RunKind.ALL.reversed()) {
@@ -70,6 +71,7 @@ final class Flusher {
       }
       synchronized (store.files) {
         store.state.checkUsable();
+        mayBeInManifest = true;
         store.saveRuns(
             new Manifest(
                 frozen.appliedIndex(),
@@ -81,6 +83,9 @@ final class Flusher {
       }
     } catch (IOException | RuntimeException e) {
       RunFile.releaseRuns(runs);
+      if (!mayBeInManifest) {
+        store.files.deleteRuns(runs);
+      }
       throw e;
     }
     content.memtable().flushedRuns = runs;

@@ -47,13 +47,17 @@ final class Merge {
     return store.files.directory.getUsableBytes() > outputBytes + outputBytes / 4;
   }
 
+  static long getStepBytes(RunStore store) {
+    return (long) STEP_BLOCK_COUNT * store.files.environment.options.blockBytes();
+  }
+
   /** Returns the size of the entries that the step has read. */
   synchronized long runStep() {
     if (ended || !store.state.isUsable()) {
       endMerge();
       return 0;
     }
-    long stepLimit = (long) STEP_BLOCK_COUNT * store.files.environment.options.blockBytes();
+    long stepLimit = getStepBytes(store);
     try {
       Work current = work == null ? startWork() : work;
       if (current == null || !hasSpace(store, stepLimit)) {

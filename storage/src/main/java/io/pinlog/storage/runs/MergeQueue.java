@@ -35,6 +35,11 @@ final class MergeQueue {
     }
   }
 
+  boolean isMerging(RunStore store) {
+    Merge merge = current;
+    return merge != null && merge.store.equals(store);
+  }
+
   void cancelMerge(RunStore store) {
     Merge merge = current;
     if (merge != null && merge.store.equals(store)) {

@@ -12,6 +12,8 @@ public record PurgeProgress(Phase phase, long remainingBytes) {
     /** An export or an import is open, which may copy runs that have not been rewritten. */
     TRANSFERRING,
     REWRITING,
+    /** The next rewrite cannot start, because the disk has no space for its output. */
+    OUT_OF_SPACE,
     COMPLETE
   }
 }

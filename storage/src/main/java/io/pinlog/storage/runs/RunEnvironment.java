@@ -1,6 +1,7 @@
 package io.pinlog.storage.runs;
 
 import io.pinlog.core.history.HistoryStore;
+import io.pinlog.core.replica.CorruptDataException;
 import io.pinlog.storage.runs.directory.DiskRunDirectory;
 import io.pinlog.storage.runs.directory.RunDirectory;
 import io.pinlog.storage.runs.file.BlockCache;
@@ -163,6 +164,9 @@ public final class RunEnvironment {
    * Starts or polls the removal of all deleted data from the files of {@code store}. It starts once
    * the store has applied {@code minAppliedIndex}, and again if {@code purgeNumber} changes or the
    * state is replaced.
+   *
+   * @throws CorruptDataException once after a flush or a merge has found damage, which the caller
+   *     must report to the replica
    */
   public PurgeProgress advancePurge(HistoryStore store, long purgeNumber, long minAppliedIndex) {
     return ((RunStore) store).advancePurge(purgeNumber, minAppliedIndex);
@@ -171,6 +175,15 @@ public final class RunEnvironment {
   /** Returns a count that rises when a store opens or is replaced, or a transfer starts or ends. */
   public long getTransferEventCount() {
     return transferEventCount.get();
+  }
+
+  /** Returns whether the next merge of {@code kind} is not running and has too little space. */
+  boolean isAwaitingSpace(RunStore store, RunKind kind) {
+    return !mergeQueues.get(RunKind.ALL.indexOf(kind)).isMerging(store)
+        && !Merge.hasSpace(
+            store,
+            Math.max(
+                store.files.getMergePlan().estimateOutputBytes(kind), Merge.getStepBytes(store)));
   }
 
   synchronized long drawRandomLong() {

@@ -46,6 +46,9 @@ final class RunStore implements HistoryStore {
   private @Nullable RunImport lastImport;
   private boolean closed;
 
+  /** What a flush or a merge has found in the current state. */
+  private volatile @Nullable CorruptDataException backgroundCorruption;
+
   RunStore(StoreFiles files) throws IOException {
     this.files = files;
     RunEnvironment environment = files.environment;
@@ -120,8 +123,14 @@ final class RunStore implements HistoryStore {
     List<RunFile> linked = new ArrayList<>();
     try {
       synchronized (parent.files) {
-        for (RunFile run : parent.files.getManifest().runs().all) {
-          linked.add(files.linkRun(parent.files, run));
+        try {
+          for (RunFile run : parent.files.getManifest().runs().all) {
+            linked.add(files.linkRun(parent.files, run));
+          }
+        } catch (IOException | RuntimeException e) {
+          // A purge rewrites only the runs of the manifest.
+          files.deleteRuns(linked);
+          throw e;
         }
       }
       replaceState(
@@ -196,6 +205,7 @@ final class RunStore implements HistoryStore {
           throw recordFailure(e);
         }
         state.replaceState(manifest);
+        backgroundCorruption = null;
       }
     }
     headCache.clearEntries();
@@ -276,6 +286,11 @@ final class RunStore implements HistoryStore {
   /** See {@link RunEnvironment#advancePurge}. */
   PurgeProgress advancePurge(long purgeNumber, long minAppliedIndex) {
     synchronized (files) {
+      CorruptDataException corruption = backgroundCorruption;
+      if (corruption != null) {
+        backgroundCorruption = null;
+        throw corruption;
+      }
       if (!state.isUsable() || getAppliedIndex() < minAppliedIndex) {
         return new PurgeProgress(Phase.CATCHING_UP, 0);
       }
@@ -288,7 +303,13 @@ final class RunStore implements HistoryStore {
       // Also retries a merge that had no disk space.
       files.environment.startMerges();
       if (!purge.isComplete()) {
-        return new PurgeProgress(Phase.REWRITING, purge.getRemainingBytes());
+        boolean lacksSpace =
+            purge.getRunsToRewrite().stream()
+                .map(run -> run.info.kind())
+                .distinct()
+                .anyMatch(kind -> files.environment.isAwaitingSpace(this, kind));
+        return new PurgeProgress(
+            lacksSpace ? Phase.OUT_OF_SPACE : Phase.REWRITING, purge.getRemainingBytes());
       }
       try {
         files.directory.syncDirectory();
@@ -310,7 +331,8 @@ final class RunStore implements HistoryStore {
   /** Handles a failed flush or merge. The next write throws corruption to the replica. */
   void reportFailure(Exception cause) {
     RuntimeException failure = recordFailure(cause);
-    if (failure instanceof CorruptDataException) {
+    if (failure instanceof CorruptDataException corruption) {
+      backgroundCorruption = corruption;
       LOG.error("The store {} is corrupt", files.directory, failure);
     } else {
       files.environment.reportFatalError(failure);

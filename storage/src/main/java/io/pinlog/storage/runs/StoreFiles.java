@@ -196,7 +196,12 @@ final class StoreFiles {
     } catch (NoSuchFileException e) {
       throw new CorruptDataException(run + " is missing", e);
     }
-    return openRun(fileNumber, run.info);
+    try {
+      return openRun(fileNumber, run.info);
+    } catch (IOException | RuntimeException e) {
+      directory.deleteFile(getName(fileNumber, run.info.kind()));
+      throw e;
+    }
   }
 
   RunFile openRun(long fileNumber, RunInfo info) throws IOException {

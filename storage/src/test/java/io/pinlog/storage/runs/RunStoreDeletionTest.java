@@ -158,6 +158,20 @@ class RunStoreDeletionTest {
   }
 
   @Test
+  void purgeReportsALackOfSpaceAndContinuesAfterIt() {
+    openStore(OPTIONS);
+    createStreams(0, 100);
+    deleteStream(7);
+    directory.usableBytes = 1;
+    fixture.environment.advancePurge(store, 1, 1);
+    fixture.runTasks();
+    assertThat(fixture.environment.advancePurge(store, 1, 1).phase()).isEqualTo(Phase.OUT_OF_SPACE);
+
+    directory.usableBytes = Long.MAX_VALUE;
+    purgeStore(1, new SplittableRandom(1));
+  }
+
+  @Test
   void powerLossAtEachOperationLeavesEveryStreamWholeOrDeleted() {
     SplittableRandom random = new SplittableRandom(1);
     int streamCount = 12;

@@ -56,7 +56,7 @@ class EnvelopeAuthorizationTest {
       DEPLOY APPLICATION projection.rebuild deploy.rollout.retirement
       DEPLOY CLUSTER deploy.job.collect_snapshots
       DEPLOY ANY blob.replicate
-      ADMIN CLUSTER cluster.finalize_upgrade cluster.purge
+      ADMIN CLUSTER cluster.finalize_upgrade cluster.purge retention.prepare_purge
       READ APPLICATION retention.read_archive retention.get_status retention.preview
       DEPLOY APPLICATION retention.replay_archive
       ADMIN APPLICATION retention.delete_workflow retention.delete_stream retention.set_policy
