@@ -55,7 +55,7 @@ final class Applier<R> {
   }
 
   void applyCommittedEntries() {
-    group.applyMs = applying ? group.host.timeMs - batchStartMs : 0;
+    group.applyMs = applying ? group.host.timeMs - batchStartMs : group.splitter.getPreparationMs();
     RaftLog log = group.log;
     long firstIndex = group.dispatchedIndex + 1;
     if (reading

@@ -63,6 +63,11 @@ final class Splitter {
     return preparing;
   }
 
+  /** Returns how long the current preparation has kept the replica from applying, or 0. */
+  long getPreparationMs() {
+    return preparing ? group.host.timeMs - preparationStartMs : 0;
+  }
+
   /** Returns whether a split is between its entry and its completion. */
   boolean isSplitting() {
     return (node.getTerm() == appendedTerm && node.getAppliedIndex() < appendedIndex)
@@ -188,6 +193,7 @@ final class Splitter {
       child.node.skipRecovery();
     }
     child.splitter.preparing = true;
+    child.splitter.preparationStartMs = group.host.timeMs;
     replica.abortTransfers();
     // Queued behind the end of the aborted import.
     child.runOnExecutor(() -> group.host.runOnLoop(() -> copyState(child, origin)));

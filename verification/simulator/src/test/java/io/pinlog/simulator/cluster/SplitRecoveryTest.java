@@ -95,6 +95,24 @@ class SplitRecoveryTest {
   }
 
   @Test
+  void leaderWhosePreparationStallsTransfersItsLeadership() {
+    long lastIndex = leader.findStatus(PARENT_ID).lastIndex();
+    // Until the followers resume, the split entry cannot commit.
+    for (Node node : List.of(follower, target)) {
+      node.pausedUntilMs = scheduler.getTimeMillis() + 400;
+    }
+    repeatUntil(
+        () -> getReplica(leader, PARENT_ID).requestSplit(CHILD_ID),
+        () -> leader.findStatus(PARENT_ID).lastIndex() > lastIndex);
+    leader.stateMachineStalledUntilMs = scheduler.getTimeMillis() + 20_000;
+    scheduler.runFor(10_000);
+
+    assertThat(getSlots(leader)).isEqualTo(Slots.ALL);
+    assertThat(leader.findStatus(PARENT_ID).leaderId()).isIn(follower.nodeId, target.nodeId);
+    checkRecovery();
+  }
+
+  @Test
   void restoredVoterCreatesARecoveringChild() {
     Disk backup = target.disk.createBackup();
     splitParent();
