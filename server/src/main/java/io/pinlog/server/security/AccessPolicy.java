@@ -257,13 +257,14 @@ final class AccessPolicy {
     };
   }
 
+  /** The store acts on a delivery ID and on snapshots, which only workers may set. */
   private static boolean hasOnlyEvents(AppendRequest append) {
     for (StreamRecord record : append.getRecordsList()) {
-      if (record.getKind() != RecordKind.EVENT) {
+      if (record.getKind() != RecordKind.EVENT || record.hasDeliveryId()) {
         return false;
       }
     }
-    return true;
+    return append.getHeadSnapshots().isEmpty();
   }
 
   /** Returns whether {@code entry} reserves a free stream type for use without an application. */
