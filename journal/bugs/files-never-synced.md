@@ -11,4 +11,4 @@ A store syncs its directory when it is emptied, before the log forgets it. A pur
 
 **Cost.** Two fsyncs for each such file, and for each deleted replica.
 
-**Test.** `FileDurabilityTest` and `RunStoreDamageTest.deletedRunsDoNotReturnAfterAPowerLoss`. The calls for `cluster.json` and the JVM cache were checked only by their reproductions, and the two new stops have no test.
+**Test.** `FileDurabilityTest`, `ClusterFileTest` and `RunStoreDamageTest.deletedRunsDoNotReturnAfterAPowerLoss`. The JVM cache was checked only by its reproduction, and the two new stops have no test.
