@@ -136,6 +136,43 @@ final class FenceMarkerTest extends ChangeLogTestBase {
   @Test
   void firstRowOfAnEntityAfterTheCutoverParksItsStream() throws Exception {
     cluster.setFeatureLevel(FeatureLevels.THIRD_LEVEL);
+    cutOverWithoutCompletion();
+    appendText(formatEvent("c", 2, null, "x").replace("\"id\":1", "\"id\":2"));
+    administrator.awaitStatus(status -> status.quarantinedChangeCount() == 1);
+    assertFails(ErrorCode.STREAM_PARKED, "quarantined", () -> appendEvent("2"));
+    assertThat(readEvents("2")).containsExactly(parseJson("{\"tables\":{}}"));
+    assertThat(verifyImport().mismatches()).anyMatch(text -> text.contains("bypassed the fence"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {FeatureLevels.SECOND_LEVEL, FeatureLevels.THIRD_LEVEL})
+  void resynchronizationEndsAQuarantineFromTheThirdLevel(int level) throws Exception {
+    cluster.setFeatureLevel(level);
+    RunningImporter importer = cutOverWithoutCompletion();
+    appendText(UPDATE + formatEvent("c", 3, null, "x").replace("\"id\":1", "\"id\":2"));
+    administrator.awaitStatus(status -> status.quarantinedChangeCount() == 2);
+    importer.stopImporter();
+    administrator.rollBackCutover();
+    resynchronizeImport();
+    cluster.commandInterceptor = _ -> {};
+    startImporter();
+    administrator.requestCutover(256);
+    assertMarkersAreSkipped();
+    appendText(MARKER);
+    ImportStatus status = administrator.cutOverImport(_ -> {});
+    assertThat(readField("1", "/after/note")).endsWith("a", "b");
+    if (level == FeatureLevels.THIRD_LEVEL) {
+      status.requireNoQuarantine();
+      assertVerified();
+      appendEvent("1");
+      appendEvent("2");
+    } else {
+      assertThat(status.quarantinedChangeCount()).isEqualTo(2);
+      assertFails(ErrorCode.STREAM_PARKED, "quarantined", () -> appendEvent("1"));
+    }
+  }
+
+  private RunningImporter cutOverWithoutCompletion() throws Exception {
     appendText(INSERT + MARKER);
     cluster.commandInterceptor =
         command -> {
@@ -143,14 +180,10 @@ final class FenceMarkerTest extends ChangeLogTestBase {
             throw new PinlogException(ErrorCode.CONFLICT, "The test delays the completion");
           }
         };
-    startImporter();
+    RunningImporter importer = startImporter();
     administrator.requestCutover(256);
     administrator.awaitStatus(status -> status.liveBucketCount() == 256);
-    appendText(formatEvent("c", 2, null, "x").replace("\"id\":1", "\"id\":2"));
-    administrator.awaitStatus(status -> status.quarantinedChangeCount() == 1);
-    assertFails(ErrorCode.STREAM_PARKED, "quarantined", () -> appendEvent("2"));
-    assertThat(readEvents("2")).containsExactly(parseJson("{\"tables\":{}}"));
-    assertThat(verifyImport().mismatches()).anyMatch(text -> text.contains("bypassed the fence"));
+    return importer;
   }
 
   /** The feed must pass the log's markers, and apply a change that follows them. */

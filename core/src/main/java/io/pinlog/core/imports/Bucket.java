@@ -173,6 +173,9 @@ final class Bucket {
     }
     if (request.getLast()) {
       deleteGenerationState();
+      if (StoredFeatureLevel.readLevel(context.getTransaction()) >= FeatureLevels.THIRD_LEVEL) {
+        new FeedApplier(this).clearQuarantine();
+      }
       state.setRetracting(false).setRetractionLogIndex(context.getLogIndex());
     }
   }

@@ -16,6 +16,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Applies each of a bucket's feed records once, in sequence. */
 final class FeedApplier {
+  /** No deployment generation is higher, so no deploy unparks the stream. */
+  private static final long QUARANTINE_GENERATION = Long.MAX_VALUE;
+
   private final Bucket bucket;
   private final BucketState.Builder state;
   private final HistoryTransaction transaction;
@@ -54,6 +57,24 @@ final class FeedApplier {
       sequence++;
     }
     totals.storeTotals(bucket);
+  }
+
+  /** For a bucket that is copied again, and so receives the result of its quarantined changes. */
+  void clearQuarantine() {
+    for (long index = 0; index < state.getQuarantinedChangeCount(); index++) {
+      FeedRecord change =
+          findQuarantinedChange(transaction, bucket.getNamespace(), state.getBucket(), index);
+      // The change of a deleted stream is erased, with its key.
+      if (change != null && !change.getData().isEmpty()) {
+        StreamKey stream = bucket.resolveStream(change);
+        if (transaction.getStream(stream).getHead().getParking().getGeneration()
+            == QUARANTINE_GENERATION) {
+          bucket.getContext().unparkStream(stream);
+        }
+      }
+    }
+    transaction.deletePrefix(ImportTables.QUARANTINE, bucket.startKey().build());
+    state.clearQuarantinedChangeCount();
   }
 
   /** Sequence numbers and source positions must order the records alike. */
@@ -138,12 +159,11 @@ final class FeedApplier {
     String reason =
         "Import %s: the legacy change at source position %s bypassed the fence and is quarantined"
             .formatted(state.getImportName(), Imports.formatPosition(change.getPosition()));
-    // No deployment generation is higher, so only an operator unparks the stream.
     bucket.parkStream(
         bucket.resolveStream(change),
         Parking.newBuilder()
             .setReason(reason)
-            .setGeneration(Long.MAX_VALUE)
+            .setGeneration(QUARANTINE_GENERATION)
             .setTimeMs(change.getTimeMs())
             .build());
   }

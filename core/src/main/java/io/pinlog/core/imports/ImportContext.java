@@ -48,4 +48,7 @@ public interface ImportContext {
    * {@code epoch}, or stays unparked below feature level 3.
    */
   void parkStream(StreamKey stream, Parking parking, long epoch, StreamRecord firstRecord);
+
+  /** Unparks the stream, which must exist. */
+  void unparkStream(StreamKey stream);
 }

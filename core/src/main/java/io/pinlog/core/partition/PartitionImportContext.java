@@ -133,6 +133,13 @@ record PartitionImportContext(CommandContext context) implements ImportContext {
     }
   }
 
+  @Override
+  public void unparkStream(StreamKey stream) {
+    StreamWriter writer = new StreamWriter(context, stream);
+    writer.setParking(null);
+    writer.saveStream();
+  }
+
   /** Adds the fence if the catalog does not have it. */
   private static ImportFence.Builder getFence(
       StoredCatalog.Builder catalog, String streamIdPrefix, SlotRange slots) {
