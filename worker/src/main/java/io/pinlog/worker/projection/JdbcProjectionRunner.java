@@ -24,7 +24,6 @@ import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
-import java.util.OptionalLong;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
@@ -98,7 +97,7 @@ final class JdbcProjectionRunner extends ProjectionRunner {
       loop.awaitIteration(MAX_POLL_INTERVAL);
     }
     ProjectionBuild scanned = reportedBuild;
-    OptionalLong reported = reportedWatermark.readWatermark();
+    Optional<ReportedWatermark.Report> reported = reportedWatermark.readReport();
     ProjectionCheckpoint current = builds;
     boolean isLoading = !current.hasLive() && loop.getLastError().isEmpty();
     String loadingMessage = "Projection " + manifest.getName() + " has not read its checkpoint yet";
@@ -106,13 +105,24 @@ final class JdbcProjectionRunner extends ProjectionRunner {
       throw new PinlogException(ErrorCode.UNAVAILABLE, loadingMessage);
     }
     checkOwnership();
-    // Without a checkpoint, the lag has no tighter bound.
-    ProjectionBuild live =
-        current.hasLive()
-            ? current.getLive()
-            : createBuild(ownership.slots()).clearWatermarkTimeMs().build();
+    ProjectionManifest reportedTables =
+        reported
+            .map(ReportedWatermark.Report::build)
+            .orElse(ProjectionManifest.getDefaultInstance());
+    boolean hasKnownTables = reportedTables.getJdbcSecret().equals(manifest.getJdbcSecret());
+    ProjectionBuild live = current.getLive();
+    if (!current.hasLive()) {
+      // Without a checkpoint, the lag has no tighter bound.
+      ProjectionManifest tables = hasKnownTables ? reportedTables : manifest;
+      live =
+          createBuild(ownership.slots())
+              .setVersion(tables.getVersion())
+              .setStreamType(tables.getStreamType())
+              .clearWatermarkTimeMs()
+              .build();
+    }
     long applied = live.getCursor().getLowIndex();
-    long watermark = reported.orElse(applied);
+    long watermark = reported.map(ReportedWatermark.Report::watermark).orElse(applied);
     if (watermark < applied || !current.hasLive()) {
       live =
           live.toBuilder()
@@ -125,6 +135,13 @@ final class JdbcProjectionRunner extends ProjectionRunner {
     }
     ProjectionResponse.Builder response =
         describeProgress(current, live, scanned == null ? live : scanned);
+    if (!current.hasLive() && !hasKnownTables) {
+      response.clearStreamType();
+      if (!reportedTables.getJdbcSecret().isEmpty()) {
+        // The watermark is that of the previous secret, which may name another database.
+        response.setPendingStreamType(manifest.getStreamType());
+      }
+    }
     if (isLoading) {
       response.setError(
           loadingMessage + ": database " + manifest.getJdbcSecret() + " does not answer");
@@ -178,7 +195,7 @@ final class JdbcProjectionRunner extends ProjectionRunner {
   private boolean matchesHistory(ProjectionCheckpoint stored) {
     long appliedIndex = await(store.getPartitionState(ownership.groupId())).getAppliedIndex();
     // Only an owner that has passed this check reports a watermark.
-    long confirmedIndex = reportedWatermark.readWatermark().orElse(0);
+    long confirmedIndex = reportedWatermark.readWatermark();
     // After a split, the last applied record may be in the other half.
     StoreClient clusterStore = new StoreClient(context.getExecutor());
     return Stream.of(stored.getLive(), stored.getPending())
@@ -250,7 +267,13 @@ final class JdbcProjectionRunner extends ProjectionRunner {
           || live.getCursor().getLowIndex() - reportedIndex > MAX_UNREPORTED_ENTRY_COUNT) {
         reportedBuildId = 0;
         reportedIndex = live.getCursor().getLowIndex();
-        reportedWatermark.writeWatermark(reportedIndex);
+        reportedWatermark.writeReport(
+            new ReportedWatermark.Report(
+                reportedIndex,
+                manifest.toBuilder()
+                    .setVersion(live.getVersion())
+                    .setStreamType(live.getStreamType())
+                    .build()));
         reportedBuildId = page.isLast() ? live.getBuildId() : 0;
       }
       reportedBuild = builds.hasLive() ? live : null;
@@ -263,10 +286,15 @@ final class JdbcProjectionRunner extends ProjectionRunner {
   private Page applyPage(ProjectionBuild stored, Optional<ProjectionBuild> pending) {
     ProjectionBuild.Builder next = adoptRelease(stored).toBuilder();
     Page page = readPage(next, pending, MAX_PAGE_RECORD_COUNT);
+    if (mayHaveBeenRemoved(stored)
+        && page.changes().stream().anyMatch(ProjectionRunner::isDeletion)) {
+      next.setOmitsDeletedStreams(true);
+    }
+    next.setLastActiveGeneration(ownership.deployment().getGeneration());
     if (stored.getBuildId() == builds.getPending().getBuildId()) {
       checkPendingPage(builds, next, page);
     } else if (page.changes().stream().anyMatch(ProjectionRunner::isDeletion)
-        && stored.getCursor().getLowIndex() < reportedWatermark.readWatermark().orElse(0)) {
+        && stored.getCursor().getLowIndex() < reportedWatermark.readWatermark()) {
       // The database has lost commits, on which the deletion may have relied.
       next.setOmitsDeletedStreams(true);
     }
@@ -276,6 +304,13 @@ final class JdbcProjectionRunner extends ProjectionRunner {
     catalog.commitPage(stored, next.build(), statements);
     refreshBuilds();
     return page;
+  }
+
+  /** Tables outlive the removal of their projection, and no deletion waits for them meanwhile. */
+  private boolean mayHaveBeenRemoved(ProjectionBuild build) {
+    long changeGeneration = getChangeGeneration();
+    return build.getLastActiveGeneration() > 0
+        && build.getLastActiveGeneration() < changeGeneration - 1;
   }
 
   /** The lock keeps an older read from replacing a newer one. */

@@ -267,6 +267,7 @@ abstract class ProjectionRunner implements AutoCloseable {
         .setVersion(build.getVersion())
         .setWatermark(build.getCursor().getLowIndex())
         .setRelease(build.getRelease())
+        .setStreamType(build.getStreamType())
         .setIsWithdrawn(isWithdrawn(build))
         .setPendingStreamType(build.getStreamType().equals(deployedType) ? "" : deployedType);
   }
@@ -350,10 +351,14 @@ abstract class ProjectionRunner implements AutoCloseable {
   /** Returns whether other code computed {@code build} before the last change of version. */
   boolean isWithdrawn(ProjectionBuild build) {
     return build.getGeneration() > 0
-        && build.getGeneration()
-            < Suppliers.getProjectionChange(ownership.deployment(), manifest.getName())
-                .getGeneration()
+        && build.getGeneration() < getChangeGeneration()
         && !build.getRelease().equals(getProjectorRelease());
+  }
+
+  /** Returns the last generation that added the projection or changed its rows, or 0. */
+  long getChangeGeneration() {
+    return Suppliers.getProjectionChange(ownership.deployment(), manifest.getName())
+        .getGeneration();
   }
 
   /** Moves a build of the deployed version to its supplier. Any other keeps its release. */

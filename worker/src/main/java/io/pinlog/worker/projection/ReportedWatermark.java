@@ -4,9 +4,11 @@ import static io.pinlog.client.Futures.await;
 
 import com.google.common.primitives.Longs;
 import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
 import io.pinlog.api.Slots;
 import io.pinlog.api.v1.GroupInfo;
 import io.pinlog.api.v1.KeyValue;
+import io.pinlog.api.v1.ProjectionManifest;
 import io.pinlog.api.v1.ReadValuesRequest;
 import io.pinlog.api.v1.WriteValuesRequest;
 import io.pinlog.client.ClusterClient;
@@ -14,7 +16,7 @@ import io.pinlog.client.StoreClient;
 import io.pinlog.worker.extension.WorkerContext;
 import io.pinlog.worker.ownership.OwnedApplication;
 import java.util.List;
-import java.util.OptionalLong;
+import java.util.Optional;
 
 /**
  * A copy of a JDBC projection's watermark in the partition. No status exceeds it, so a new owner
@@ -22,6 +24,9 @@ import java.util.OptionalLong;
  */
 final class ReportedWatermark {
   private static final String TABLE = "projection-watermarks";
+
+  /** {@code build} names the tables that have the watermark. It is empty if they are unknown. */
+  record Report(long watermark, ProjectionManifest build) {}
 
   private final StoreClient store;
   private final WorkerContext context;
@@ -37,9 +42,9 @@ final class ReportedWatermark {
   }
 
   /** The new half of a split has the last watermark that an ancestor reported for all its slots. */
-  OptionalLong readWatermark() {
+  Optional<Report> readReport() {
     int firstSlot = ownership.slots().getStart();
-    OptionalLong watermark = readEntry(store, ownership.groupId(), createKey(firstSlot, name));
+    Optional<Report> watermark = readEntry(store, ownership.groupId(), createKey(firstSlot, name));
     if (watermark.isPresent() || firstSlot == 0) {
       return watermark;
     }
@@ -67,16 +72,34 @@ final class ReportedWatermark {
     return KeyValue.newBuilder().setSlot(slot).setKey(ByteString.copyFromUtf8(key));
   }
 
-  private static OptionalLong readEntry(StoreClient store, int groupId, KeyValue.Builder key) {
+  private static Optional<Report> readEntry(StoreClient store, int groupId, KeyValue.Builder key) {
     ReadValuesRequest request = ReadValuesRequest.newBuilder().setTable(TABLE).addKeys(key).build();
     return await(store.readValues(groupId, request)).getEntriesList().stream()
-        .mapToLong(entry -> Longs.fromByteArray(entry.getValue().toByteArray()))
+        .map(entry -> parseReport(entry.getValue()))
         .findFirst();
   }
 
-  void writeWatermark(long watermark) {
+  /** Releases up to 0.2.0 write and read only the first eight bytes. */
+  private static Report parseReport(ByteString value) {
+    try {
+      return new Report(
+          Longs.fromByteArray(value.toByteArray()),
+          ProjectionManifest.parseFrom(value.substring(Long.BYTES)));
+    } catch (InvalidProtocolBufferException e) {
+      throw new IllegalStateException("Cannot parse a reported watermark", e);
+    }
+  }
+
+  /** Returns 0 if no watermark was reported. */
+  long readWatermark() {
+    return readReport().map(Report::watermark).orElse(0L);
+  }
+
+  void writeReport(Report report) {
     int firstSlot = ownership.slots().getStart();
-    ByteString value = ByteString.copyFrom(Longs.toByteArray(watermark));
+    ByteString value =
+        ByteString.copyFrom(Longs.toByteArray(report.watermark()))
+            .concat(report.build().toByteString());
     await(
         store.writeValues(
             ownership.groupId(),

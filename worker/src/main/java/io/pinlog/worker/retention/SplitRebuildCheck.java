@@ -60,9 +60,11 @@ record SplitRebuildCheck(RequestExecutor executor, LedGroup group) {
         new RetentionStore(executor, group.getSlots())
             .readProjectionStatus(group.getGroupId(), projection.getName());
     if (!projection.getStreamType().equals(streamType)) {
-      return status.getRebuilding() || status.getVersion() != projection.getVersion()
-          ? status.getWatermark()
-          : Long.MAX_VALUE;
+      boolean mayReadType =
+          status.getStreamType().isEmpty()
+              ? status.getRebuilding() || status.getVersion() != projection.getVersion()
+              : status.getStreamType().equals(streamType);
+      return mayReadType ? status.getWatermark() : Long.MAX_VALUE;
     }
     if (status.getIsRebuildRefused()) {
       // That build can become live only with forgetsDeletedStreams.

@@ -7,10 +7,12 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.google.protobuf.ByteString;
 import io.pinlog.api.PinlogException;
 import io.pinlog.api.Slots;
+import io.pinlog.api.v1.AppendRequest;
 import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.api.v1.Payload;
 import io.pinlog.api.v1.ProjectionResponse;
 import io.pinlog.api.v1.RetentionPolicy;
+import io.pinlog.api.v1.StreamRecord;
 import io.pinlog.client.ClusterClient;
 import io.pinlog.client.DeployClient;
 import io.pinlog.client.ProjectionClient;
@@ -38,6 +40,12 @@ class BlockedRebuildTest {
       new ClusterExtension(options -> options.setNodeCount(1).setPartitionCount(2));
 
   private static final Duration TIMEOUT = Duration.ofSeconds(60);
+  private static final Payload CLOSE_PAYLOAD =
+      Payload.newBuilder()
+          .setType("Close")
+          .setSchemaVersion(1)
+          .setData(ByteString.copyFromUtf8("{}"))
+          .build();
 
   private final DeployClient deploys = new DeployClient(CLUSTER.getClient());
   private final ProjectionClient projections = new ProjectionClient(CLUSTER.getClient());
@@ -135,6 +143,34 @@ class BlockedRebuildTest {
     assertThat(readTotal()).isEqualTo(1);
   }
 
+  @Test
+  void pendingBuildDelaysNoDeletionOfATypeThatNoBuildReads() throws IOException {
+    name = "former";
+    deployRelease(name, "version = 1", "1");
+    deployRelease("erased-later", "version = 2", "1");
+    waitForPartitions(status -> status.getVersion() == 2 && !status.getRebuilding());
+    StoreClient store = new StoreClient(CLUSTER.getClient());
+    await(store.declareStreamType("erased-later"));
+    String plainId = findStreamId("erased-later", 0);
+    long epoch = await(store.acquireStream(plainId, "writer"));
+    StreamRecord event =
+        StreamRecord.newBuilder().setRequestId("r1").setPayload(CLOSE_PAYLOAD).build();
+    await(
+        store.appendRecords(
+            AppendRequest.newBuilder()
+                .setStreamId(plainId)
+                .setEpoch(epoch)
+                .addRecords(event)
+                .build()));
+    await(retention.deleteStream(plainId));
+    deployRelease("erased-later", "version = 3", "1");
+    waitUntilBuiltOrRefused(3);
+
+    await(retention.deleteWorkflow(completeWorkflow(0)));
+
+    assertThat(readTotal()).isEqualTo(1);
+  }
+
   private void deployRelease(String streamType, String options, String amount) throws IOException {
     String source =
         """
@@ -162,19 +198,16 @@ class BlockedRebuildTest {
 
   /** Returns the ID of a new, closed workflow in the given half of the slots. */
   private String completeWorkflow(int partitionIndex) {
-    String streamId =
-        Stream.generate(() -> name + "/" + nextKey++)
-            .filter(candidate -> 2 * Slots.computeSlot(candidate) / Slots.COUNT == partitionIndex)
-            .findFirst()
-            .orElseThrow();
-    Payload payload =
-        Payload.newBuilder()
-            .setType("Close")
-            .setSchemaVersion(1)
-            .setData(ByteString.copyFromUtf8("{}"))
-            .build();
-    await(new WorkflowClient(CLUSTER.getClient()).sendSignal(streamId, "close", payload));
+    String streamId = findStreamId(name, partitionIndex);
+    await(new WorkflowClient(CLUSTER.getClient()).sendSignal(streamId, "close", CLOSE_PAYLOAD));
     return streamId;
+  }
+
+  private String findStreamId(String streamType, int partitionIndex) {
+    return Stream.generate(() -> streamType + "/" + nextKey++)
+        .filter(candidate -> 2 * Slots.computeSlot(candidate) / Slots.COUNT == partitionIndex)
+        .findFirst()
+        .orElseThrow();
   }
 
   private long readTotal() {

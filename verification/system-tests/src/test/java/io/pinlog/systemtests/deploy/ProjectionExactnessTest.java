@@ -409,6 +409,55 @@ class ProjectionExactnessTest {
     waitForStatus(status -> status.getError().contains("does not answer"));
   }
 
+  @Test
+  void returningTablesReportWhatWasDeletedWhileTheyWereRemoved() throws IOException {
+    name = "resumed";
+    deployRelease(formatLogic(1, "", ""));
+    deployRelease(formatScalingRelease(false, 1, "1"));
+    sendPayment("open", 1);
+    assertThat(readTotal()).isEqualTo(1);
+    await(deploys.rollBackApplication(name));
+    sendPayment("closed", LAST_AMOUNT);
+    await(retention.deleteWorkflow(name + "/closed"));
+
+    deployRelease(formatScalingRelease(false, 1, "1"));
+
+    waitForStatus(status -> status.getError().contains("incomplete"));
+  }
+
+  @Test
+  void watermarkOfAnotherDatabaseCoversNoRecord() throws IOException {
+    name = "moved";
+    deployRelease(formatScalingRelease(false, 1, "1"));
+    sendPayment("a", 1);
+    await(projections.awaitRecord(name, name + "/a", 0, TIMEOUT));
+
+    deployRelease(formatScalingRelease(false, 1, "1").replace("reports", "absent"));
+
+    waitForStatus(status -> status.getError().contains("is not set"));
+    assertThatThrownBy(
+            () -> await(projections.awaitRecord(name, name + "/a", 0, Duration.ofMillis(200))))
+        .hasMessageContaining("Timed out");
+  }
+
+  @Test
+  void statusWithoutACheckpointDescribesTheBuildOfItsWatermark() throws IOException {
+    name = "outage";
+    String release = formatScalingRelease(false, 1, "1");
+    deployRelease(release.replace("@Projection(type = \"outage\"", "@Projection(type = \"other\""));
+    sendPayment("a", 1);
+    long watermark = waitForStatus(status -> status.getWatermark() > 0).getWatermark();
+    changeDatabase(
+        "UPDATE pinlog_projections.projections SET format_version = 99 WHERE name = 'NAME'");
+
+    deployRelease(formatScalingRelease(false, 2, "1"));
+
+    ProjectionResponse status = waitForStatus(other -> other.getError().contains("format version"));
+    assertThat(status.getVersion()).isEqualTo(1);
+    assertThat(status.getPendingStreamType()).isEqualTo(name);
+    assertThat(status.getWatermark()).isGreaterThanOrEqualTo(watermark);
+  }
+
   private String formatLogic(int version, String classes, String statements) {
     return """
         import io.pinlog.sdk.*;
