@@ -60,5 +60,5 @@ found the others, which have tests of their own.
 | A stream that both releases fail on can be skipped whole | `finalize --skip-unreplayable` accepted a release that failed on the records after the reset |
 | Every signal ends with an outcome record | A backup could have a reset without the refusals or deliveries that it reports |
 
-A reset stores its refusals in the receivers' partitions before its own record. If it then fails, those signals stay refused,
-as if an operator had failed them. The other order would let a cancelled signal arrive after the reset.
+A reset stores its refusals in the receivers' partitions before its own record. If it then fails, those signals stayed refused,
+as if an operator had failed them; level 3 [withdraws the refusals](bugs/interrupted-reset-refuses-signals.md). The other order would let a cancelled signal arrive after the reset.

@@ -5,6 +5,7 @@ import io.pinlog.api.v1.Decision;
 import io.pinlog.api.v1.DecisionKind;
 import io.pinlog.api.v1.Delivery;
 import io.pinlog.api.v1.DeliveryId;
+import io.pinlog.api.v1.DeliveryStatus;
 import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.api.v1.FailDeliveryRequest;
 import io.pinlog.api.v1.Failure;
@@ -32,6 +33,7 @@ public final class Deliveries {
   /** The payload type of a sender's record of an applied signal. */
   public static final String DELIVERED_TYPE = "SignalDelivered";
 
+  private static final String OPERATOR_REASON = "FAILED_BY_OPERATOR";
   private static final Pattern ID_PATTERN = Pattern.compile("([0-9]{1,18}):([0-9]{1,9})");
 
   private Deliveries() {}
@@ -108,10 +110,19 @@ public final class Deliveries {
     };
   }
 
+  /** A partition below feature level 3 stores a revocable refusal without a log index. */
+  public static boolean canWithdrawRefusal(Delivery outcome) {
+    return outcome.getStatus() == DeliveryStatus.DELIVERY_REFUSED && outcome.getLogIndex() > 0;
+  }
+
+  public static boolean isOperatorRefusal(Failure failure) {
+    return failure.getReason().equals(OPERATOR_REASON);
+  }
+
   public static Failure createOperatorRefusal(String reason) {
     return Failure.newBuilder()
         .setCode(ErrorCode.REJECTED)
-        .setReason("FAILED_BY_OPERATOR")
+        .setReason(OPERATOR_REASON)
         .setMessage("An operator failed the delivery" + (reason.isEmpty() ? "" : ": " + reason))
         .build();
   }

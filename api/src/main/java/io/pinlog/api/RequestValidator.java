@@ -95,6 +95,7 @@ public final class RequestValidator {
               .forEach(
                   key -> validateStream(key.getStreamId()).checkHash("release", key.getRelease()));
       case REFUSE_DELIVERY -> validateDelivery(command.getRefuseDelivery());
+      case WITHDRAW_REFUSAL -> validateDelivery(command.getWithdrawRefusal());
       case RECORD_ATTEMPTS ->
           validateStream(command.getRecordAttempts().getStreamId())
               .checkLimit(

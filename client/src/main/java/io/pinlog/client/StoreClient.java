@@ -155,6 +155,12 @@ public final class StoreClient {
         StoreResponse::getDelivery);
   }
 
+  public CompletableFuture<Empty> withdrawRefusal(Delivery refusal) {
+    return executeCommand(
+        targetStream(refusal.getReceiverId()),
+        StoreCommand.newBuilder().setWithdrawRefusal(refusal));
+  }
+
   public CompletableFuture<Delivery> getDelivery(Delivery delivery) {
     return executeQuery(
         targetStream(delivery.getReceiverId()),

@@ -4,6 +4,7 @@ import static io.pinlog.worker.TestPartition.assignVersion;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import io.pinlog.api.Deliveries;
 import io.pinlog.api.FeatureLevels;
 import io.pinlog.api.Protocol;
 import io.pinlog.api.v1.CancelTaskRequest;
@@ -174,6 +175,41 @@ class ResetTest extends WorkerTestBase {
     assertThat(listTasks()).map(Task::getTaskId).containsExactly("effect:1:0");
     assertThat(listTasks().getFirst().getAttempts().getFailedCount()).isEqualTo(1);
     assertThat(partition.getState().getRefusedDeliveryCount()).isEqualTo(1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void refusalOfAResetHoldsOnlyIfTheResetIsStored(boolean isInterrupted) {
+    setFeatureLevel(FeatureLevels.THIRD_LEVEL);
+    worker.sendDeposit(STREAM, 0);
+    worker.sendDeposit(OTHER_STREAM, 0);
+    CompletableFuture<Request> held = new CompletableFuture<>();
+    worker.interceptNext(
+        Request::hasWorkflow,
+        request -> {
+          held.complete(request);
+          return new CompletableFuture<>();
+        });
+    worker.sendSignal(STREAM, "Transfer", "{'target':'account/b','count':1}");
+    Request delayedAttempt = Futures.await(held);
+
+    Runnable storeReset =
+        worker.holdAppend(
+            () -> {
+              var _ = startReset(createRequest().setToPosition(0));
+            });
+    assertThat(partition.getState().getRefusedDeliveryCount()).isEqualTo(1);
+    if (isInterrupted) {
+      restartWorker();
+    } else {
+      storeReset.run();
+    }
+    waitUntil(() -> partition.getHead(STREAM).getNextPosition() == 3);
+    Futures.await(partition.execute(delayedAttempt).handle((_, _) -> true));
+
+    assertThat(Deliveries.isDelivered(partition.readRecords(STREAM).getLast()))
+        .isEqualTo(isInterrupted);
+    assertThat(partition.readRecords(OTHER_STREAM)).hasSize(isInterrupted ? 2 : 1);
   }
 
   @Test

@@ -4,6 +4,7 @@ import static io.pinlog.core.partition.Refusals.createRefusal;
 
 import com.google.protobuf.ByteString;
 import io.pinlog.api.Deliveries;
+import io.pinlog.api.FeatureLevels;
 import io.pinlog.api.v1.Delivery;
 import io.pinlog.api.v1.DeliveryId;
 import io.pinlog.api.v1.DeliveryStatus;
@@ -22,7 +23,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Decides each signal from another workflow once, in the receiver's log. A delivery is applied if
  * the receiver has its record, refused if it has a stored refusal, and otherwise pending. Each of
- * the two outcomes excludes the other, so a delayed attempt changes nothing.
+ * the two outcomes excludes the other, so a delayed attempt changes nothing. Only a revocable
+ * refusal, which no sender records as an outcome, can return to pending.
  */
 final class DeliveryOutcomes {
   private DeliveryOutcomes() {}
@@ -51,19 +53,44 @@ final class DeliveryOutcomes {
         id.toBuilder().clearSenderId().build().toByteString());
   }
 
-  /** Stores the refusal of a pending delivery, and returns the outcome that holds. */
+  /**
+   * Stores the refusal of a pending delivery, and returns the outcome that holds. Another reset, or
+   * an operator, invalidates every withdrawal of a revocable refusal that is in flight.
+   */
   static Delivery refuseDelivery(CommandContext context, StreamKey receiver, Delivery delivery) {
     Delivery outcome = getOutcome(context.transaction, receiver, delivery);
-    if (outcome.getStatus() != DeliveryStatus.DELIVERY_PENDING) {
+    boolean hasRevocation = context.featureLevel >= FeatureLevels.THIRD_LEVEL;
+    Delivery.Builder refusal;
+    if (outcome.getStatus() == DeliveryStatus.DELIVERY_PENDING) {
+      refusal = delivery.toBuilder().setStatus(DeliveryStatus.DELIVERY_REFUSED);
+      Statistics.countRefusedDelivery(context);
+    } else if (hasRevocation
+        && Deliveries.canWithdrawRefusal(outcome)
+        && Deliveries.isOperatorRefusal(delivery.getFailure())) {
+      refusal = outcome.toBuilder().setRevocable(delivery.getRevocable()).clearLogIndex();
+    } else {
       return outcome;
     }
-    Delivery refusal = delivery.toBuilder().setStatus(DeliveryStatus.DELIVERY_REFUSED).build();
+    if (hasRevocation && refusal.getRevocable()) {
+      refusal.setLogIndex(context.logIndex);
+    }
     context.transaction.putValue(
         Tables.REFUSED_DELIVERIES,
         createRefusalKey(receiver, delivery.getId()),
-        refusal.toByteString());
-    Statistics.countRefusedDelivery(context);
-    return refusal;
+        refusal.build().toByteString());
+    return refusal.build();
+  }
+
+  /** Deletes {@code refusal} if it is revocable, and no command has stored it again. */
+  static void withdrawRefusal(
+      HistoryTransaction transaction, StreamKey receiver, Delivery refusal) {
+    Delivery stored = findRefusal(transaction, receiver, refusal.getId());
+    if (stored != null
+        && Deliveries.canWithdrawRefusal(stored)
+        && stored.getLogIndex() == refusal.getLogIndex()) {
+      transaction.deleteValue(
+          Tables.REFUSED_DELIVERIES, createRefusalKey(receiver, refusal.getId()));
+    }
   }
 
   /**

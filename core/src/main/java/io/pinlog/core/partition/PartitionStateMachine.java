@@ -237,10 +237,7 @@ public final class PartitionStateMachine extends HistoryStateMachine {
   }
 
   private Response applyRequest(CommandContext context, Request request) {
-    if ((request.getStoreCommand().hasRefuseDelivery()
-            || request.getStoreCommand().hasRecordAttempts()
-            || request.getStoreCommand().hasRetention())
-        && context.featureLevel < FeatureLevels.SECOND_LEVEL) {
+    if (context.featureLevel < getMinFeatureLevel(request.getStoreCommand())) {
       // An older build parses it as a command without an operation.
       request = request.toBuilder().setStoreCommand(StoreCommand.getDefaultInstance()).build();
     }
@@ -259,6 +256,14 @@ public final class PartitionStateMachine extends HistoryStateMachine {
               ErrorCode.INVALID_ARGUMENT,
               "Expected a partition command, found %s",
               request.getOperationCase());
+    };
+  }
+
+  private static int getMinFeatureLevel(StoreCommand command) {
+    return switch (command.getOperationCase()) {
+      case REFUSE_DELIVERY, RECORD_ATTEMPTS, RETENTION -> FeatureLevels.SECOND_LEVEL;
+      case WITHDRAW_REFUSAL -> FeatureLevels.THIRD_LEVEL;
+      default -> 0;
     };
   }
 
@@ -298,6 +303,11 @@ public final class PartitionStateMachine extends HistoryStateMachine {
         Delivery delivery = command.getRefuseDelivery();
         StreamKey receiver = resolveStream(slots, request, delivery.getReceiverId());
         response.setDelivery(DeliveryOutcomes.refuseDelivery(context, receiver, delivery));
+      }
+      case WITHDRAW_REFUSAL -> {
+        Delivery refusal = command.getWithdrawRefusal();
+        StreamKey receiver = resolveStream(slots, request, refusal.getReceiverId());
+        DeliveryOutcomes.withdrawRefusal(context.transaction, receiver, refusal);
       }
       case RECORD_ATTEMPTS ->
           PendingTasks.recordAttempts(

@@ -25,6 +25,7 @@ import io.pinlog.api.v1.StreamChange;
 import io.pinlog.api.v1.StreamRecord;
 import io.pinlog.api.v1.TableEntry;
 import io.pinlog.core.history.keyvalue.InMemoryHistoryStore;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class DeliveryOutcomesTest extends PartitionFixture {
@@ -45,6 +46,45 @@ class DeliveryOutcomesTest extends PartitionFixture {
     assertThat(listRefusals(ListDeliveriesRequest.newBuilder()).getDeliveriesList())
         .containsExactly(refusal);
     assertThat(getPartitionState().getRefusedDeliveryCount()).isEqualTo(1);
+  }
+
+  @Test
+  void withdrawalDeletesOnlyTheRevocableRefusalThatItHasRead() {
+    raiseFeatureLevel(FeatureLevels.THIRD_LEVEL);
+    Request signal = createAppend(CLAIM, epoch, 0, createSignal(1));
+    Delivery first = applySuccessfully(createOperatorRefusal(/* revocable= */ true)).getDelivery();
+    Delivery second = applySuccessfully(createOperatorRefusal(/* revocable= */ true)).getDelivery();
+    applySuccessfully(createRefusal(CLAIM, 1, "an attempt that the refusal has rejected"));
+
+    applySuccessfully(createWithdrawal(first));
+    assertRefused(ErrorCode.REJECTED, signal);
+    applySuccessfully(createWithdrawal(second));
+    applySuccessfully(signal);
+    assertThat(listRefusals(ListDeliveriesRequest.newBuilder()).getDeliveriesList()).isEmpty();
+  }
+
+  @Test
+  void operatorMakesARevocableRefusalFinal() {
+    raiseFeatureLevel(FeatureLevels.THIRD_LEVEL);
+    for (boolean revocable : List.of(true, false, true)) {
+      applySuccessfully(createOperatorRefusal(revocable));
+    }
+
+    applySuccessfully(
+        createWithdrawal(listRefusals(ListDeliveriesRequest.newBuilder()).getDeliveries(0)));
+
+    assertRefused(ErrorCode.REJECTED, createAppend(CLAIM, epoch, 0, createSignal(1)));
+  }
+
+  @Test
+  void secondFeatureLevelHasNoWithdrawal() {
+    raiseFeatureLevel();
+    Response unknownCommand = applyEntry(createRequest(StoreCommand.newBuilder())).getFirst();
+    Delivery refusal =
+        applySuccessfully(createOperatorRefusal(/* revocable= */ true)).getDelivery();
+
+    assertThat(Deliveries.canWithdrawRefusal(refusal)).isFalse();
+    assertThat(applyEntry(createWithdrawal(refusal))).containsExactly(unknownCommand);
   }
 
   @Test
@@ -129,6 +169,20 @@ class DeliveryOutcomesTest extends PartitionFixture {
                     .setId(createId(position))
                     .setReceiverId(receiverId)
                     .setFailure(Failures.createFailure(ErrorCode.REJECTED, message))));
+  }
+
+  static Request createOperatorRefusal(boolean revocable) {
+    Request.Builder request = createRefusal(CLAIM, 1, "").toBuilder();
+    request
+        .getStoreCommandBuilder()
+        .getRefuseDeliveryBuilder()
+        .setFailure(Deliveries.createOperatorRefusal(""))
+        .setRevocable(revocable);
+    return request.build();
+  }
+
+  static Request createWithdrawal(Delivery refusal) {
+    return createRequest(StoreCommand.newBuilder().setWithdrawRefusal(refusal));
   }
 
   private static StreamRecord.Builder createSignal(long position) {

@@ -3,6 +3,7 @@ package io.pinlog.core.partition;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import io.pinlog.api.FeatureLevels;
 import io.pinlog.api.Slots;
 import io.pinlog.api.v1.DecisionKind;
 import io.pinlog.api.v1.ErrorCode;
@@ -91,6 +92,12 @@ class RetryTest extends PartitionFixture {
         yield createRequest(command);
       }
       case REFUSE_DELIVERY -> DeliveryOutcomesTest.createRefusal(CLAIM, 1, "reason");
+      case WITHDRAW_REFUSAL -> {
+        raiseFeatureLevel(FeatureLevels.THIRD_LEVEL);
+        yield DeliveryOutcomesTest.createWithdrawal(
+            applySuccessfully(DeliveryOutcomesTest.createOperatorRefusal(/* revocable= */ true))
+                .getDelivery());
+      }
       case RECORD_ATTEMPTS -> {
         StreamRecord.Builder step = createStep("b");
         step.addDecisionsBuilder()

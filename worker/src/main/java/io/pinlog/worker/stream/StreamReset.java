@@ -270,12 +270,16 @@ final class StreamReset implements ResetPlanner.InputExecutor {
     return record.setEpoch(session.getEpoch()).setLogIndex(session.getEpoch()).build();
   }
 
-  /** The receiver's log decides, so that an attempt in flight cannot be applied after the reset. */
+  /**
+   * The receiver's log decides, so that an attempt in flight cannot be applied after the reset. If
+   * the record is not stored, the task's next attempt withdraws the refusal.
+   */
   private boolean tryRefuseDelivery(Task task) {
     Delivery refusal =
         Deliveries.fromTask(task).toBuilder()
             .setTimeMs(session.getTimeMs())
             .setFailure(Deliveries.createOperatorRefusal("its sender was reset"))
+            .setRevocable(featureLevel >= FeatureLevels.THIRD_LEVEL)
             .build();
     return Futures.await(store.refuseDelivery(refusal)).getStatus()
         != DeliveryStatus.DELIVERY_APPLIED;

@@ -12,7 +12,9 @@ import io.pinlog.api.PinlogException;
 import io.pinlog.api.StreamIds;
 import io.pinlog.api.Tasks;
 import io.pinlog.api.v1.DecisionKind;
+import io.pinlog.api.v1.Delivery;
 import io.pinlog.api.v1.DeliveryId;
+import io.pinlog.api.v1.DeliveryStatus;
 import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.api.v1.Failure;
 import io.pinlog.api.v1.Payload;
@@ -212,6 +214,13 @@ final class TaskRunner {
       lastFailures.invalidate(id);
       return new TaskOutcome.Finished(timeMs -> Inputs.createSignalSent(task, null, timeMs));
     } catch (PinlogException e) {
+      if (Deliveries.isOperatorRefusal(e.getFailure()) && !confirmRefusal(task)) {
+        lastFailures.invalidate(id);
+        return new TaskOutcome.Failed(
+            Failures.createFailure(
+                ErrorCode.UNAVAILABLE, "A reset of the sender has interrupted the delivery"),
+            Duration.ofMillis(SIGNAL_BACKOFF.initialMs()));
+      }
       if (Deliveries.isFinalRefusal(e.getFailure())) {
         lastFailures.invalidate(id);
         logFailure(id, receiverId, "was refused", e);
@@ -229,6 +238,25 @@ final class TaskRunner {
       return new TaskOutcome.Failed(
           e.getFailure(), Duration.ofMillis(computeSignalBackoffMs(attempt)));
     }
+  }
+
+  /**
+   * Returns whether the signal's refusal is final, and withdraws that of an interrupted reset. The
+   * task must be checked after the refusal is read: the check waits for a running reset, and an
+   * earlier one that has not cancelled the task is fenced.
+   */
+  private boolean confirmRefusal(Task task) {
+    if (partition.getFeatureLevel() < FeatureLevels.SECOND_LEVEL) {
+      return true;
+    }
+    Delivery outcome = Futures.await(store.getDelivery(Deliveries.fromTask(task)));
+    if (!Deliveries.canWithdrawRefusal(outcome)) {
+      return outcome.getStatus() == DeliveryStatus.DELIVERY_REFUSED;
+    }
+    if (prepareTask(task).isPresent()) {
+      Futures.await(store.withdrawRefusal(outcome));
+    }
+    return false;
   }
 
   /**
