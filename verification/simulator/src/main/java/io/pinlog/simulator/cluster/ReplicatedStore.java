@@ -138,6 +138,14 @@ public final class ReplicatedStore {
         : request.getGroupId();
   }
 
+  /** Does nothing if the group cannot split now. */
+  public void requestSplit(int groupId) {
+    GroupHistory group = cluster.getGroup(groupId);
+    if (cluster.splits.canSplit(group)) {
+      cluster.splits.requestSplit(group);
+    }
+  }
+
   public boolean haveFaultsEnded() {
     return faults.isFinished();
   }

@@ -144,6 +144,7 @@ final class GroupModel implements Workload {
             + (live ? " is live with an open fence" : " was rolled back after an append"));
     if (live && !Imports.isLive(previous.getPhase())) {
       simulation.worker.checkActivation(state);
+      simulation.scheduleTargetedSplit(groupId);
     }
     if (command.hasAppendFeed()
         && command.getAppendFeed().getFirstSequence() <= previous.getLastSequence()) {

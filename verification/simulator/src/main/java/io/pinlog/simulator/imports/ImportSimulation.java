@@ -125,6 +125,13 @@ public final class ImportSimulation {
     }
   }
 
+  /** The store's own faults rarely split a partition after a bucket has become live. */
+  void scheduleTargetedSplit(int groupId) {
+    if (isInFaultPhase() && scheduler.drawBoolean(0.2)) {
+      scheduler.scheduleTask(scheduler.drawDuration(100), () -> store.requestSplit(groupId));
+    }
+  }
+
   private Coverage runImport() {
     List<ImportProcess> processes =
         new ArrayList<>(
