@@ -309,7 +309,7 @@ public final class ImportAdministrator {
 
   private void resolveAttempts() {
     try (ChangeSource source = environment.createSource(namespace)) {
-      new AttemptResolver(buckets, source.getFence()).resolveAllAttempts();
+      new AttemptResolver(buckets, source.getFence(), buckets.readSourceOwner()).resolveAllAttempts();
     }
   }
 

@@ -1,4 +1,5 @@
 package io.pinlog.importer;
+import io.pinlog.importer.verify.AlteredColumns;
 
 import io.pinlog.api.Deployments;
 import io.pinlog.api.Digests;
@@ -119,8 +120,12 @@ public final class ImportPlanner {
                 + " has passed its fence marker; run pinlog import start to complete it, or roll it back");
       }
       source.removeFeed(setup.getOwner());
-      ImportDefinition next = createDefinition(namespace, source.prepareImport(setup));
-      new AttemptResolver(buckets, source.getFence()).restoreFences();
+      ImportDefinition next =
+          AlteredColumns.recordChanges(
+              previous,
+              createDefinition(namespace, source.prepareImport(setup)),
+              buckets.listBuckets());
+      new AttemptResolver(buckets, source.getFence(), setup.getOwner()).restoreFences();
       registry.replaceDefinition(
           previous,
           next,

@@ -178,4 +178,54 @@ class CutoverVerificationTest extends PostgresTestBase {
         new MetadataClient(cluster)
             .listEntries(Protocol.IMPORT_VERIFICATION_KEY_PREFIX + keySuffix));
   }
+
+
+  @Test
+  void liveBucketsAreComparedWithoutTheColumnsThatDdlChanged() throws Exception {
+    executeSql("ALTER TABLE items ADD COLUMN weight int DEFAULT 1");
+    RunningImporter importer = startStreaming();
+    executeSql("UPDATE claims SET amount = 5");
+    administrator.cutOverBuckets(64, _ -> {});
+    alterAndResynchronize(
+        importer, "ALTER TABLE claims ADD COLUMN extra text, ADD COLUMN rank int DEFAULT 3");
+    importer = startImporter();
+    administrator.awaitStatus(ImportStatus::verified);
+    alterAndResynchronize(
+        importer, "ALTER TABLE items DROP COLUMN weight; ALTER TABLE claims ALTER amount TYPE text");
+
+    startImporter();
+    assertThat(administrator.cutOverImport(_ -> {}).verified()).isTrue();
+    assertVerified();
+
+    int inheritedClaim = findClaim(bucket -> bucket < 64);
+    int copiedClaim = findClaim(bucket -> bucket >= 64);
+    executeSql(
+        "UPDATE pinlog_test.fence SET closed = false; UPDATE claims SET rank = 4 WHERE id = %d; %s"
+            .formatted(copiedClaim, formatUpdate(inheritedClaim, "unfenced")));
+    assertThat(verifyImport().mismatches()).hasSize(2);
+  }
+
+  @Test
+  void rolledBackBucketWithOutdatedColumnsIsCopiedAgain() throws Exception {
+    RunningImporter importer = startStreaming();
+    administrator.cutOverBuckets(64, _ -> {});
+    alterAndResynchronize(importer, "ALTER TABLE claims ADD COLUMN rank int DEFAULT 3");
+    startImporter();
+    administrator.awaitStatus(ImportStatus::verified);
+
+    administrator.rollBackCutover();
+    assertFails(ErrorCode.IMPORT_GAP, "columns changed", () -> administrator.cutOverImport(_ -> {}));
+
+    resynchronizeImport();
+    startImporter();
+    assertThat(administrator.cutOverImport(_ -> {}).verified()).isTrue();
+    assertThat(readField("" + findClaim(bucket -> bucket < 64), "/tables/claims/0/rank")).endsWith("3");
+  }
+
+  private void alterAndResynchronize(RunningImporter importer, String ddl) throws Exception {
+    importer.stopImporter();
+    removeDdlGuard();
+    executeSql(ddl);
+    resynchronizeImport();
+  }
 }

@@ -70,6 +70,10 @@ final class InMemoryCluster implements RequestExecutor, AutoCloseable {
     CompletableFuture.runAsync(() -> map.setFeatureLevel(level), thread).join();
   }
 
+  String getClusterId() {
+    return map.getClusterId();
+  }
+
   Map<Integer, Long> getConfigurationIndexes() {
     return getLedGroups().stream()
         .collect(Collectors.toMap(LedGroup::getGroupId, LedGroup::getConfigurationIndex));

@@ -1,4 +1,6 @@
 package io.pinlog.importer;
+import io.pinlog.importer.source.SourceOwner;
+import java.time.Duration;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
@@ -106,7 +108,7 @@ final class PostgresCutoverTest extends PostgresTestBase {
     cluster.commandInterceptor = _ -> {};
     assertThat(queryLong("SELECT count(*) FROM pinlog_test.fence WHERE closed")).isPositive();
 
-    try (FenceWatchdog _ = FenceWatchdog.start(cluster, cluster::getLedGroups)) {
+    try (FenceWatchdog _ = FenceWatchdog.start(cluster, cluster::getClusterId, cluster::getLedGroups)) {
       await().forever().until(() -> administrator.getStatus().fencedBucketCount() == 0);
     }
     // The aborted attempt's markers precede these changes in the feed, and must activate nothing.
@@ -125,11 +127,12 @@ final class PostgresCutoverTest extends PostgresTestBase {
         List.of(BucketState.newBuilder().setBucket(3).setAttempt(2).build());
     try (ChangeSource source = ChangeSources.createSource(readConfiguration().mapping())) {
       Fence.Automatic fence = (Fence.Automatic) source.getFence();
-      fence.reopenBuckets(firstAttempt);
-      fence.closeBuckets(firstAttempt);
+      SourceOwner owner = new SourceOwner(cluster.getClusterId(), 256);
+      fence.reopenBuckets(owner, firstAttempt);
+      fence.closeBuckets(owner, firstAttempt);
       assertThat(queryLong("SELECT count(*) FROM pinlog_test.fence WHERE closed")).isZero();
-      fence.closeBuckets(secondAttempt);
-      fence.reopenBuckets(firstAttempt);
+      fence.closeBuckets(owner, secondAttempt);
+      fence.reopenBuckets(owner, firstAttempt);
       assertThat(queryLong("SELECT count(*) FROM pinlog_test.fence WHERE closed")).isOne();
     }
   }
@@ -201,7 +204,7 @@ final class PostgresCutoverTest extends PostgresTestBase {
     assertThat(queryLong("SELECT max(attempt) FROM pinlog_test.last_attempt")).isZero();
 
     // The third node stays down, which only delays the cutover.
-    probers.add(SourceProber.start(cluster, 2, cluster::getConfigurationIndexes));
+    probers.add(SourceProber.start(cluster, cluster::getClusterId, 2, cluster::getConfigurationIndexes));
     importer.awaitExit();
   }
 
@@ -280,5 +283,40 @@ final class PostgresCutoverTest extends PostgresTestBase {
     assertSqlState("PL001", () -> executeSql(formatUpdate(1, "late")));
     assertThat(queryLong("SELECT count(*) FROM pg_replication_slots")).isOne();
     assertThat(queryLong("SELECT count(*) FROM pg_publication")).isOne();
+  }
+
+
+  @Test
+  void abortKeepsTheFenceOfAnotherCluster() throws Exception {
+    RunningImporter importer = startStreaming();
+    cluster.commandInterceptor =
+        command -> {
+          if (command.hasAppendFeed()) {
+            throw new PinlogException(ErrorCode.INTERNAL, "Injected failure");
+          }
+        };
+    administrator.requestCutover(256);
+    assertFails(ErrorCode.INTERNAL, "Injected", importer::awaitExit);
+    cluster.commandInterceptor = _ -> {};
+    executeSql(
+        "COMMENT ON SCHEMA pinlog_test IS 'Pinlog cluster other'; UPDATE pinlog_test.fence SET closed = true");
+
+    assertFails(ErrorCode.CONFLICT, "belongs to another import", administrator::abortCutover);
+    assertThat(queryLong("SELECT count(*) FROM pinlog_test.fence WHERE NOT closed")).isZero();
+  }
+
+  @Test
+  void fenceWaitsLongerForABucketWhoseAttemptsKeepFailing() throws Exception {
+    RunningImporter importer = startStreaming();
+    Connection writer = openSession("BEGIN; " + formatUpdate(1, "slow"));
+    administrator.requestCutover(256);
+
+    String longWaits =
+        "SELECT count(*) FROM pg_locks WHERE locktype = 'advisory' AND clock_timestamp() - waitstart > '400 ms'";
+    await().atMost(Duration.ofSeconds(150)).until(() -> queryLong(longWaits) > 0);
+    executeSql(writer, "COMMIT");
+
+    importer.awaitExit();
+    assertThat(readField("1", "/after/note")).endsWith("slow");
   }
 }

@@ -1,4 +1,5 @@
 package io.pinlog.cli.node;
+import java.util.function.Supplier;
 
 import com.google.auto.service.AutoService;
 import io.pinlog.api.JvmOptions;
@@ -142,11 +143,11 @@ public final class NodeCommand implements TopLevelCommand, Callable<Integer> {
             allowedHosts,
             Runtime.getRuntime().maxMemory());
     NodeServer server = startServer(config);
+    Supplier<String> clusterId = () -> server.getClusterNode().getClusterMap().getClusterId();
     server.addResource(
-        FenceWatchdog.start(server.getClient(), server.getClusterNode()::getLedGroups));
+        FenceWatchdog.start(server.getClient(), clusterId, server.getClusterNode()::getLedGroups));
     server.addResource(
-        SourceProber.start(
-            server.getClient(),
+        SourceProber.start(server.getClient(), clusterId,
             server.getClusterNode().getNodeId(),
             server.getClusterNode()::getConfigurationIndexes));
     Runtime.getRuntime().addShutdownHook(new Thread(server::close, "node-shutdown"));

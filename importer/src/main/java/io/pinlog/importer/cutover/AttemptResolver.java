@@ -1,4 +1,5 @@
 package io.pinlog.importer.cutover;
+import io.pinlog.importer.source.SourceOwner;
 
 import io.pinlog.api.Imports;
 import io.pinlog.api.PinlogException;
@@ -28,11 +29,13 @@ public final class AttemptResolver {
   private final ImportEnvironment environment;
   private final BucketClient buckets;
   private final Fence fence;
+  private final SourceOwner owner;
 
-  public AttemptResolver(BucketClient buckets, Fence fence) {
+  public AttemptResolver(BucketClient buckets, Fence fence, SourceOwner owner) {
     this.environment = buckets.getEnvironment();
     this.buckets = buckets;
     this.fence = fence;
+    this.owner = owner;
   }
 
   /**
@@ -50,7 +53,7 @@ public final class AttemptResolver {
     List<BucketState> aborted =
         decided.stream().filter(state -> !Imports.isLive(state.getPhase())).toList();
     if (!aborted.isEmpty() && fence instanceof Fence.Automatic automaticFence) {
-      automaticFence.reopenBuckets(aborted);
+      automaticFence.reopenBuckets(owner, aborted);
     }
     long timeMs = environment.getTimeMs();
     collectResponses(
@@ -83,13 +86,13 @@ public final class AttemptResolver {
   public void restoreFences() {
     if (fence instanceof Fence.Automatic automaticFence) {
       List<BucketState> states = buckets.listBuckets();
-      automaticFence.reopenBuckets(
+      automaticFence.reopenBuckets(owner,
           states.stream()
               .filter(
                   state ->
                       state.getPhase() == BucketPhase.BUCKET_IMPORTING && state.getAttempt() > 0)
               .toList());
-      if (!automaticFence.closeBuckets(
+      if (!automaticFence.closeBuckets(owner,
           states.stream().filter(state -> Imports.isLive(state.getPhase())).toList())) {
         throw new PinlogException(
             ErrorCode.UNAVAILABLE, "Timed out while closing the fences of the live buckets");

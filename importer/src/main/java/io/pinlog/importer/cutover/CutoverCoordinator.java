@@ -1,4 +1,5 @@
 package io.pinlog.importer.cutover;
+import io.pinlog.importer.source.SourceOwner;
 
 import io.pinlog.api.Imports;
 import io.pinlog.api.PinlogException;
@@ -43,6 +44,7 @@ public final class CutoverCoordinator {
   private final ImportConfiguration.Cutover settings;
   private final BucketClient buckets;
   private final Fence fence;
+  private final SourceOwner owner;
   private final Spool spool;
   private final FeedSender sender;
   private final MarkerGate gate;
@@ -67,11 +69,12 @@ public final class CutoverCoordinator {
     this.settings = settings;
     this.buckets = buckets;
     this.fence = fence;
+    this.owner = buckets.readSourceOwner();
     this.spool = spool;
     this.sender = sender;
     this.gate = gate;
     this.verifier = verifier;
-    this.resolver = new AttemptResolver(buckets, fence);
+    this.resolver = new AttemptResolver(buckets, fence, owner);
     this.context = context;
     this.watchdogGate = new WatchdogGate(buckets);
     this.waveSize = settings.bucketsPerWave();
@@ -233,7 +236,7 @@ public final class CutoverCoordinator {
     MarkerGate.Wave markers = gate.expectMarkers(armed);
     boolean approved = false;
     try {
-      if (automaticFence.closeBuckets(armed)) {
+      if (automaticFence.closeBuckets(owner, armed)) {
         environment.awaitCompletion(markers.arrival(), timeout.get());
         approved =
             markers.arrival().isDone()

@@ -123,6 +123,7 @@ public final class CutoverVerifier {
     if (!enabled) {
       discardVerification(importing);
     } else if (!importing.isEmpty()) {
+      comparison.requireCurrentColumns(importing);
       deploymentBucket = importing.getLast().getBucket();
       ParallelTasks.processItems(
           environment,
@@ -159,6 +160,7 @@ public final class CutoverVerifier {
   /** Folds the changes since the last check, and whole buckets whose release has changed. */
   void checkRecentChanges(List<BucketState> states) {
     if (enabled) {
+      comparison.requireCurrentColumns(states);
       mapping.checkBuckets(states, () -> {});
       checkChangedBuckets(states);
     }

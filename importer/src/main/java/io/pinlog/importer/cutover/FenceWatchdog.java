@@ -1,4 +1,5 @@
 package io.pinlog.importer.cutover;
+import io.pinlog.importer.source.SourceOwner;
 
 import io.pinlog.api.FeatureLevels;
 import io.pinlog.api.PinlogException;
@@ -44,6 +45,7 @@ public final class FenceWatchdog implements AutoCloseable {
   }
 
   private final RequestExecutor executor;
+  private final Supplier<String> clusterId;
   private final Supplier<List<LedGroup>> ledGroups;
   private final Map<Integer, PartitionMonitor> monitors = new HashMap<>();
   private final ScheduledExecutorService timer =
@@ -51,17 +53,18 @@ public final class FenceWatchdog implements AutoCloseable {
           Thread.ofPlatform().name("fence-watchdog").daemon().factory());
   private final ExecutorService checkers = Executors.newVirtualThreadPerTaskExecutor();
 
-  private FenceWatchdog(RequestExecutor executor, Supplier<List<LedGroup>> ledGroups) {
+  private FenceWatchdog(RequestExecutor executor, Supplier<String> clusterId, Supplier<List<LedGroup>> ledGroups) {
     this.executor = executor;
+    this.clusterId = clusterId;
     this.ledGroups = ledGroups;
   }
 
   /**
    * Starts a watchdog. It polls only the partitions with an unsettled attempt or, below feature
-   * level 2, with an import in progress.
+   * level 2, with an import in progress. {@code clusterId} must not need the metadata group.
    */
-  public static FenceWatchdog start(RequestExecutor executor, Supplier<List<LedGroup>> ledGroups) {
-    FenceWatchdog watchdog = new FenceWatchdog(executor, ledGroups);
+  public static FenceWatchdog start(RequestExecutor executor, Supplier<String> clusterId, Supplier<List<LedGroup>> ledGroups) {
+    FenceWatchdog watchdog = new FenceWatchdog(executor, clusterId, ledGroups);
     watchdog.timer.scheduleWithFixedDelay(
         watchdog::startChecks, POLL_INTERVAL_MS, POLL_INTERVAL_MS, TimeUnit.MILLISECONDS);
     return watchdog;
@@ -155,7 +158,7 @@ public final class FenceWatchdog implements AutoCloseable {
       try (ChangeSource source = ChangeSources.createSource(namespace)) {
         new AttemptResolver(
                 new BucketClient(SystemImportEnvironment.INSTANCE, executor, namespace),
-                source.getFence())
+                source.getFence(), new SourceOwner(clusterId.get(), namespace.getBucketCount()))
             .resolveAttempts(expired);
       }
       lastWarning = "";

@@ -1,4 +1,5 @@
 package io.pinlog.importer.cutover;
+import io.pinlog.importer.source.SourceOwner;
 
 import io.pinlog.api.Hashes;
 import io.pinlog.api.PinlogException;
@@ -40,6 +41,7 @@ public final class SourceProber implements AutoCloseable {
   private record ProbeResult(SourceProbe probe, long expiryNanos) {}
 
   private final RequestExecutor executor;
+  private final Supplier<String> clusterId;
   private final long nodeId;
   private final Supplier<Map<Integer, Long>> configurationIndexes;
   private final ScheduledExecutorService timer =
@@ -51,17 +53,16 @@ public final class SourceProber implements AutoCloseable {
   private final Map<Integer, Long> reportedConfigurationIndexes = new HashMap<>();
   private final Map<String, ProbeResult> resultsByConfiguration = new HashMap<>();
 
-  private SourceProber(
-      RequestExecutor executor, long nodeId, Supplier<Map<Integer, Long>> configurationIndexes) {
+  private SourceProber(RequestExecutor executor, Supplier<String> clusterId, long nodeId, Supplier<Map<Integer, Long>> configurationIndexes) {
     this.executor = executor;
+    this.clusterId = clusterId;
     this.nodeId = nodeId;
     this.configurationIndexes = configurationIndexes;
   }
 
   /** {@code configurationIndexes} supplies the index of each local replica, by group ID. */
-  public static SourceProber start(
-      RequestExecutor executor, long nodeId, Supplier<Map<Integer, Long>> configurationIndexes) {
-    SourceProber prober = new SourceProber(executor, nodeId, configurationIndexes);
+  public static SourceProber start(RequestExecutor executor, Supplier<String> clusterId, long nodeId, Supplier<Map<Integer, Long>> configurationIndexes) {
+    SourceProber prober = new SourceProber(executor, clusterId, nodeId, configurationIndexes);
     prober.timer.scheduleWithFixedDelay(
         prober::checkPartitions, 0, POLL_INTERVAL.toMillis(), TimeUnit.MILLISECONDS);
     return prober;
@@ -153,7 +154,7 @@ public final class SourceProber implements AutoCloseable {
             .setNodeId(nodeId)
             .setConfigurationChecksum(computeConfigurationChecksum(namespace));
     try (ChangeSource source = ChangeSources.createSource(namespace)) {
-      ((Fence.Automatic) source.getFence()).reopenBuckets(List.of());
+      ((Fence.Automatic) source.getFence()).reopenBuckets(new SourceOwner(clusterId.get(), namespace.getBucketCount()), List.of());
       return new ProbeResult(probe.build(), System.nanoTime() + SUCCESS_VALIDITY.toNanos());
     } catch (PinlogException e) {
       probe.setError(e.getFailure().getMessage()).setTimeMs(System.currentTimeMillis());

@@ -7,16 +7,19 @@ import java.util.Optional;
 
 /** Stops legacy writes. A marker in the feed then follows the last write of each fenced bucket. */
 public sealed interface Fence {
-  /** A fence that Pinlog closes and reopens, per bucket. */
+  /**
+   * A fence that Pinlog closes and reopens, per bucket. Both methods throw {@code CONFLICT}, and
+   * change nothing, if it belongs to another import than that of {@code owner}.
+   */
   non-sealed interface Automatic extends Fence {
     /**
      * Waits briefly for the buckets' open transactions, then closes their fences for their current
      * attempts. An attempt that was already reopened stays open. Returns false on a timeout.
      */
-    boolean closeBuckets(List<BucketState> buckets);
+    boolean closeBuckets(SourceOwner owner, List<BucketState> buckets);
 
     /** Reopens the fences of attempts whose abort or rollback is committed. Safe to repeat. */
-    void reopenBuckets(List<BucketState> buckets);
+    void reopenBuckets(SourceOwner owner, List<BucketState> buckets);
   }
 
   /** A fence that the source's operator closes, once and for all buckets. */

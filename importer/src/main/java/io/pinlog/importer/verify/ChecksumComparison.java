@@ -60,6 +60,7 @@ public final class ChecksumComparison {
   private final VerificationStore store;
   private final RateLimiter rateLimiter;
   private final int connectionCount;
+  private final AlteredColumns alteredColumns;
 
   public ChecksumComparison(
       ImportConfiguration configuration,
@@ -74,9 +75,22 @@ public final class ChecksumComparison {
     this.buckets = buckets;
     this.streams = new BucketStreams(buckets);
     this.store = store;
+    this.alteredColumns = new AlteredColumns(definition);
     this.rateLimiter =
         new RateLimiter(environment, configuration.verification().maxRowsPerSecond());
     this.connectionCount = configuration.copy().connectionCount();
+  }
+
+  /** Throws {@code IMPORT_GAP} if a rollback has returned a bucket whose rows predate DDL. */
+  public void requireCurrentColumns(List<BucketState> importing) {
+    for (BucketState state : importing) {
+      if (alteredColumns.affectsBucket(state.getBucket())) {
+        throw createMismatchError(
+            state,
+            "bucket %d was rolled back, and its rows were copied before the source's columns changed"
+                .formatted(state.getBucket()));
+      }
+    }
   }
 
   /** Reads the chunks that are not scanned yet. The copy must be complete. */
@@ -164,9 +178,9 @@ public final class ChecksumComparison {
     }
   }
 
-  private static long hashRow(String key, ChunkReader.Row row) {
+  private long hashRow(String key, ChunkReader.Row row) {
     byte[] image = row.image().toByteArray();
-    return RowHashes.computeHash(key, row.table(), image, 0, image.length);
+    return RowHashes.computeHash(alteredColumns, key, row.table(), image, 0, image.length);
   }
 
   private static RowChecksum createChecksum(long rowCount, long hashSum) {
@@ -204,7 +218,7 @@ public final class ChecksumComparison {
   private PinlogException createMismatchError(BucketState state, String detail) {
     String remedy =
         Imports.isLive(state.getPhase())
-            ? "The bucket is live, so the source has lost changes, or has taken writes without its fence. To adopt the source's rows, run pinlog import rollback and pinlog import resync. To keep the streams, correct those that pinlog import verify lists, and complete the import with verification.enabled set to false"
+            ? "The bucket is live, so the source has lost changes, has taken writes without its fence, or has had values rewritten by DDL. To adopt the source's rows, run pinlog import rollback and pinlog import resync. To keep the streams, correct those that pinlog import verify lists, and complete the import with verification.enabled set to false"
             : "To copy the rows again, run pinlog import resync";
     return new PinlogException(
         ErrorCode.IMPORT_GAP,
@@ -238,7 +252,7 @@ public final class ChecksumComparison {
         // A resynchronization has retracted the rows of the earlier records.
         if (record.getKind() == RecordKind.IMPORTED
             && record.getLogIndex() > state.getRetractionLogIndex()) {
-          RowHashes event = RowHashes.parseEvent(key, record.getPayload().getData());
+          RowHashes event = RowHashes.parseEvent(alteredColumns, key, record.getPayload().getData());
           checkBeforeImages(head, record.getPosition(), event);
           // The scan follows a live bucket's last change, whose ID may be another server's.
           if (Imports.isLive(state.getPhase())

@@ -17,11 +17,13 @@ final class RowComparison implements SourceComparison {
   private final ChangeSource source;
   private final ChunkReader reader;
   private final int chunkCount;
+  private final AlteredColumns alteredColumns;
   private final List<TransactionSnapshot> snapshots = new ArrayList<>();
 
   /** The connection closes with {@code source}. */
   RowComparison(ChangeSource source, ImportDefinition definition) {
     this.source = source;
+    this.alteredColumns = new AlteredColumns(definition);
     this.reader = source.openChunkReader(definition);
     this.chunkCount = definition.getNamespace().getChunkCount();
   }
@@ -37,7 +39,7 @@ final class RowComparison implements SourceComparison {
                   (key, row) ->
                       files.addFingerprint(
                           key,
-                          RowSet.computeFingerprint(row.table(), RowSet.parseJson(row.image()))))
+                          RowSet.computeFingerprint(row.table(), alteredColumns.removeFromRow(key, row.table(), RowSet.parseJson(row.image())))))
               .orElseThrow();
       snapshots.add(chunk.snapshot());
     }
@@ -53,7 +55,7 @@ final class RowComparison implements SourceComparison {
       public void addRecord(StreamRecord record, JsonNode event) {
         // A baseline has no transaction ID, and every snapshot contains ID 0.
         if (Imports.containsTransaction(snapshot, event.path("transactionId").asLong())) {
-          rows.applyEvent(record.getPayload().getType(), event);
+          rows.applyEvent(record.getPayload().getType(), alteredColumns.omitFromEvent(key, event));
         }
       }
 

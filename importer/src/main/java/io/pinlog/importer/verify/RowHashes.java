@@ -1,4 +1,6 @@
 package io.pinlog.importer.verify;
+import io.pinlog.importer.source.RowSet;
+import com.fasterxml.jackson.databind.JsonNode;
 
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonParser;
@@ -22,13 +24,17 @@ record RowHashes(List<Long> removed, List<Long> added, long transactionId) {
   private static final HashFunction HASH = Hashing.farmHashFingerprint64();
 
   /** Includes the key and the table, so that a sum of hashes changes if a row is misplaced. */
-  static long computeHash(String key, String table, byte[] bytes, int offset, int length) {
+  static long computeHash(AlteredColumns altered, String key, String table, byte[] bytes, int offset, int length) {
     // An odd factor keeps distinct hashes distinct.
     long factor = (((long) key.hashCode() << 32) + 2L * table.hashCode()) | 1;
+    if (altered.affectsRow(key, table)) {
+      JsonNode row = RowSet.parseJson(ByteString.copyFrom(bytes, offset, length));
+      return factor * RowSet.computeFingerprint(table, altered.removeFromRow(key, table, row));
+    }
     return factor * HASH.hashBytes(bytes, offset, length).asLong();
   }
 
-  static RowHashes parseEvent(String key, ByteString event) {
+  static RowHashes parseEvent(AlteredColumns altered, String key, ByteString event) {
     byte[] bytes = event.toByteArray();
     List<Long> removed = new ArrayList<>();
     List<Long> added = new ArrayList<>();
@@ -44,9 +50,9 @@ record RowHashes(List<Long> removed, List<Long> added, long transactionId) {
         switch (field) {
           case "table" -> table = parser.getText();
           case "transactionId" -> transactionId = parser.getLongValue();
-          case "before" -> removed.add(hashRow(parser, key, table, bytes));
-          case "after" -> added.add(hashRow(parser, key, table, bytes));
-          case "tables" -> hashTables(parser, key, bytes, added);
+          case "before" -> removed.add(hashRow(parser, altered, key, table, bytes));
+          case "after" -> added.add(hashRow(parser, altered, key, table, bytes));
+          case "tables" -> hashTables(parser, altered, key, bytes, added);
           default -> parser.skipChildren();
         }
       }
@@ -56,21 +62,21 @@ record RowHashes(List<Long> removed, List<Long> added, long transactionId) {
     return new RowHashes(removed, added, transactionId);
   }
 
-  private static void hashTables(JsonParser parser, String key, byte[] bytes, List<Long> hashes)
+  private static void hashTables(JsonParser parser, AlteredColumns altered, String key, byte[] bytes, List<Long> hashes)
       throws IOException {
     for (String table = parser.nextFieldName(); table != null; table = parser.nextFieldName()) {
       parser.nextToken();
       while (parser.nextToken() == JsonToken.START_OBJECT) {
-        hashes.add(hashRow(parser, key, table, bytes));
+        hashes.add(hashRow(parser, altered, key, table, bytes));
       }
     }
   }
 
   /** Moves {@code parser} from the start of a row's object to its end. */
-  private static long hashRow(JsonParser parser, String key, String table, byte[] bytes)
+  private static long hashRow(JsonParser parser, AlteredColumns altered, String key, String table, byte[] bytes)
       throws IOException {
     int start = (int) parser.currentLocation().getByteOffset() - 1;
     int end = (int) parser.skipChildren().currentLocation().getByteOffset();
-    return computeHash(key, table, bytes, start, end - start);
+    return computeHash(altered, key, table, bytes, start, end - start);
   }
 }

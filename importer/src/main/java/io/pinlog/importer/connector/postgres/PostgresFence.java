@@ -1,4 +1,7 @@
 package io.pinlog.importer.connector.postgres;
+import io.pinlog.api.v1.ErrorCode;
+import io.pinlog.importer.source.SourceOwner;
+import java.util.function.Function;
 
 import io.pinlog.api.PinlogException;
 import io.pinlog.api.v1.BucketState;
@@ -12,22 +15,28 @@ import java.util.List;
  */
 final class PostgresFence implements Fence.Automatic {
 
-  private final Database.Session session;
-  private final String schema;
+  /** After this many attempts, a bucket's transactions are presumed to overlap. */
+  private static final int SHORT_ATTEMPT_COUNT = 3;
 
-  PostgresFence(Database database, String schema) {
-    // The timeout is below the default deadlock_timeout, so the fence fails and not a writer.
-    this.session =
-        database
-            .createSession("statement_timeout = '250ms'")
-            .withNetworkTimeout(Duration.ofSeconds(2));
+  private final Database.Session session;
+  private final Database.Session longTimeoutSession;
+  private final String schema;
+  private final Function<SourceOwner, String> commentByOwner;
+
+  PostgresFence(Database database, String schema, Function<SourceOwner, String> commentByOwner) {
+    // The timeouts are below the default deadlock_timeout, so the fence fails and not a writer.
+    this.session = createSession(database, 250);
+    this.longTimeoutSession = createSession(database, 700);
     this.schema = schema;
+    this.commentByOwner = commentByOwner;
   }
 
+  /** New writers queue behind the wait, so the long one delays only a single bucket. */
   @Override
-  public boolean closeBuckets(List<BucketState> buckets) {
+  public boolean closeBuckets(SourceOwner owner, List<BucketState> buckets) {
+    boolean contended = buckets.size() == 1 && buckets.getFirst().getAttempt() > SHORT_ATTEMPT_COUNT;
     try {
-      executeForBuckets("SELECT " + schema + ".close_fences(?, ?)", buckets);
+      callFunction(contended ? longTimeoutSession : session, "close_fences", owner, buckets);
       return true;
     } catch (PinlogException e) {
       if (Database.isLockContention(e)) {
@@ -38,14 +47,32 @@ final class PostgresFence implements Fence.Automatic {
   }
 
   @Override
-  public void reopenBuckets(List<BucketState> buckets) {
-    executeForBuckets("SELECT " + schema + ".reopen_fences(?, ?)", buckets);
+  public void reopenBuckets(SourceOwner owner, List<BucketState> buckets) {
+    callFunction(session, "reopen_fences", owner, buckets);
   }
 
-  private void executeForBuckets(String sql, List<BucketState> buckets) {
-    session.queryTexts(
-        sql,
-        buckets.stream().mapToInt(BucketState::getBucket).toArray(),
-        buckets.stream().mapToLong(BucketState::getAttempt).toArray());
+  private static Database.Session createSession(Database database, int statementTimeoutMs) {
+    return database
+        .createSession("statement_timeout = " + statementTimeoutMs)
+        .withNetworkTimeout(Duration.ofSeconds(2));
+  }
+
+  /** The statement resolves the function and reads the schema's comment in one transaction. */
+  private void callFunction(
+      Database.Session caller, String function, SourceOwner owner, List<BucketState> buckets) {
+    String comment = commentByOwner.apply(owner);
+    List<String> rows =
+        caller.queryTexts(
+            "SELECT %1$s.%2$s(?, ?) WHERE obj_description('%1$s'::regnamespace, 'pg_namespace') = ?"
+                .formatted(schema, function),
+            buckets.stream().mapToInt(BucketState::getBucket).toArray(),
+            buckets.stream().mapToLong(BucketState::getAttempt).toArray(),
+            comment);
+    if (rows.isEmpty()) {
+      throw new PinlogException(
+          ErrorCode.CONFLICT,
+          "Schema %s belongs to another import, so its fence is left unchanged: expected the comment \"%s\""
+              .formatted(schema, comment));
+    }
   }
 }

@@ -58,7 +58,7 @@ public final class PostgresSource implements ChangeSource {
     this.heartbeatSession = database.createSession().withNetworkTimeout(Duration.ofSeconds(30));
     this.slot = new ReplicationSlot(database, session, objectName);
     this.highWaterMark = new HighWaterMark(objectName);
-    this.fence = new PostgresFence(database, objectName);
+    this.fence = new PostgresFence(database, objectName, this::describeOwner);
   }
 
   @Override

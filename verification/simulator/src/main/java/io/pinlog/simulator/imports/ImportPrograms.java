@@ -113,7 +113,7 @@ final class ImportPrograms {
                     process,
                     process,
                     new ImportRegistry(process).getDefinition(IMPORT_NAME).getNamespace());
-            new AttemptResolver(buckets, process.createSource(MAPPING).getFence())
+            new AttemptResolver(buckets, process.createSource(MAPPING).getFence(), buckets.readSourceOwner())
                 .resolveAttempts(
                     buckets.listBuckets().stream().filter(Imports::hasUnresolvedAttempt).toList());
           }

@@ -194,14 +194,14 @@ final class SourceConnection implements ChangeSource, ChunkReader, Fence.Automat
   }
 
   @Override
-  public boolean closeBuckets(List<BucketState> buckets) {
+  public boolean closeBuckets(SourceOwner owner, List<BucketState> buckets) {
     simulation.scheduleTargetedFault();
     return IntStream.range(0, MAX_LOCK_ATTEMPT_COUNT)
         .anyMatch(_ -> executeCommit(() -> source.closeFences(buckets)));
   }
 
   @Override
-  public void reopenBuckets(List<BucketState> buckets) {
+  public void reopenBuckets(SourceOwner owner, List<BucketState> buckets) {
     executeCommit(
         () -> {
           source.reopenFences(buckets);
