@@ -10,7 +10,7 @@
 | Suspend the version, count, remove | A stream that migrated in between would park |
 | Mark it `retiring` in one generation, count, remove it in the next | Chosen. The handoff fences migrations in flight, the store refuses later ones, and existing streams keep running. |
 
-A rollback or deploy between the two steps clears the mark, and the removal is a compare-and-set that requires it. Earlier segments of migrated streams also need their version. Finding them by scan would read every migrated history, so partitions count migrations from each version. An import that chooses its version before a retirement and registers after it is not fenced; its streams park until the JAR is deployed again.
+A rollback or deploy between the two steps clears the mark, and the removal is a compare-and-set that requires it. Earlier segments of migrated streams also need their version. Finding them by scan would read every migrated history, so partitions count migrations from each version. An import [confirms its version](bugs/import-races-retirement.md) after it has registered.
 
 ## Collecting
 

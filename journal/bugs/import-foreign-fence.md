@@ -10,8 +10,7 @@ then accepted writes to one entity.
 **Fix.** Each transaction that installs or removes the slot, the publication, the schema or a replica identity starts with
 `owner-check.sql`. Its advisory lock excludes a concurrent installation. `rollback` makes the check before it changes a bucket.
 
-**Cost.** One read of the cluster map per command. The watchdog does not check the owner, because it must work without the
-metadata group; it acts only on attempts that its own cluster has armed.
+**Cost.** One read of the cluster map per command.
 
 **Rejected.** A session-level lock around several calls: a paused process would hold it.
 

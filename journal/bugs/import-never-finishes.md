@@ -11,7 +11,7 @@ incomplete line.
 **Fix.** The check's cursor skips those records, because no stream of an unfinished import can be deleted. The status reports an
 incomplete line, and recommends `import marker-sql`.
 
-**Cost.** None. Legacy transactions of more than 250 ms that overlap in one bucket still delay its cutover until they stop.
+**Cost.** None.
 
 **Test.** `ImportRetentionTest.mappingCheckOutlastsTheNoticePeriodOfAnotherStream` and
 `ChangeLogResumeTest.incompleteLastLineIsReported`.

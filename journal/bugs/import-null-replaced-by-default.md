@@ -17,4 +17,4 @@ feature level 3 have no such totals until they are resynchronized, and tables wi
 **Rejected.** Giving the epoch a checksum breaks zero dates, and does nothing for the other types.
 
 **Test.** `FenceMarkerTest.nullThatWasLoggedAsADefaultStopsTheCutover` and
-`PostgresValueTest.markerCountsTheValuesOfEveryNullableColumn`.
+`PostgresValueTest.markerCountsTheValuesOfEveryColumn`.

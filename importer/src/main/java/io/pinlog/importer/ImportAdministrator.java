@@ -309,7 +309,8 @@ public final class ImportAdministrator {
 
   private void resolveAttempts() {
     try (ChangeSource source = environment.createSource(namespace)) {
-      new AttemptResolver(buckets, source.getFence(), buckets.readSourceOwner()).resolveAllAttempts();
+      new AttemptResolver(buckets, source.getFence(), buckets.readSourceOwner())
+          .resolveAllAttempts();
     }
   }
 

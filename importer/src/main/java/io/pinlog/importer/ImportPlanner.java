@@ -1,5 +1,4 @@
 package io.pinlog.importer;
-import io.pinlog.importer.verify.AlteredColumns;
 
 import io.pinlog.api.Deployments;
 import io.pinlog.api.Digests;
@@ -10,7 +9,6 @@ import io.pinlog.api.Protocol;
 import io.pinlog.api.RequestExecutor;
 import io.pinlog.api.Splits;
 import io.pinlog.api.StreamIds;
-import io.pinlog.api.v1.ApplicationOwnership;
 import io.pinlog.api.v1.ClusterMap;
 import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.api.v1.GroupInfo;
@@ -39,8 +37,11 @@ import io.pinlog.importer.source.SourceSetup;
 import io.pinlog.importer.state.BucketClient;
 import io.pinlog.importer.state.BucketPlacement;
 import io.pinlog.importer.state.ImportRegistry;
+import io.pinlog.importer.verify.AlteredColumns;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
 
 /** Checks a configuration against the cluster and the source, and creates its import. */
 public final class ImportPlanner {
@@ -158,7 +159,41 @@ public final class ImportPlanner {
     if (!definition.equals(stored)) {
       registry.replaceDefinition(stored, definition, _ -> {});
     }
-    return definition;
+    return confirmPin(definition);
+  }
+
+  /**
+   * A retirement marks a version in every partition, and removes it unless it then finds a
+   * registered import. A version that is unmarked after the registration therefore stays. A removed
+   * one is replaced, unless a partition has declared the pin.
+   */
+  private ImportDefinition confirmPin(ImportDefinition definition) {
+    ImportNamespace namespace = definition.getNamespace();
+    String streamType = StreamIds.getType(namespace.getStreamPrefix());
+    int logicVersion = namespace.getPin().getLogicVersion();
+    StreamTypeDeployment type = findDeployment(readFirstPartition(), streamType).orElse(null);
+    if (type == null || logicVersion == 0) {
+      return definition;
+    }
+    VersionAssignment version = Deployments.findAssignment(type, logicVersion);
+    if ((version != null && !version.getRetiring())
+        || new BucketClient(environment, executor, namespace)
+            .listBuckets().stream()
+                .anyMatch(state -> state.getGeneration() == namespace.getGeneration())) {
+      return definition;
+    }
+    if (version != null) {
+      throw new PinlogException(
+          ErrorCode.CONFLICT,
+          "Import %s is pinned to %s version %d, whose release is being retired; run pinlog import start again when pinlog release retire has ended"
+              .formatted(mapping.name(), streamType, logicVersion));
+    }
+    ImportDefinition next =
+        definition.toBuilder()
+            .setNamespace(namespace.toBuilder().setPin(selectPin(streamType)))
+            .build();
+    registry.replaceDefinition(definition, next, _ -> {});
+    return confirmPin(next);
   }
 
   private ImportDefinition createImport() {
@@ -276,20 +311,16 @@ public final class ImportPlanner {
 
   /** Every imported stream is pinned to the version on which new streams start now. */
   private Pin selectPin(String streamType) {
-    int groupId =
-        Futures.await(new ClusterClient(executor).listPartitions()).getFirst().getGroupId();
-    PartitionState partition = Futures.await(new StoreClient(executor).getPartitionState(groupId));
+    PartitionState partition = readFirstPartition();
     Pin.Builder pin = Pin.newBuilder().setEngineVersion(Digests.ENGINE_VERSION);
-    for (ApplicationOwnership application : partition.getApplicationsList()) {
-      StreamTypeDeployment type =
-          Deployments.findStreamType(application.getDeploymentsList().getLast(), streamType);
-      VersionAssignment version =
-          type == null ? null : Deployments.findAssignment(type, type.getStartVersion());
-      if (version != null) {
-        return pin.setLogicVersion(version.getLogicVersion())
-            .setSchemaVersion(version.getSchemaVersion())
-            .build();
-      }
+    VersionAssignment version =
+        findDeployment(partition, streamType)
+            .map(type -> Deployments.findAssignment(type, type.getStartVersion()))
+            .orElse(null);
+    if (version != null) {
+      return pin.setLogicVersion(version.getLogicVersion())
+          .setSchemaVersion(version.getSchemaVersion())
+          .build();
     }
     if (partition.getStreamTypesList().stream()
         .noneMatch(type -> type.getStreamType().equals(streamType))) {
@@ -300,5 +331,20 @@ public final class ImportPlanner {
               + " does not exist; deploy its application before the import");
     }
     return pin.setSchemaVersion(Imports.PAYLOAD_SCHEMA_VERSION).build();
+  }
+
+  private PartitionState readFirstPartition() {
+    int groupId =
+        Futures.await(new ClusterClient(executor).listPartitions()).getFirst().getGroupId();
+    return Futures.await(new StoreClient(executor).getPartitionState(groupId));
+  }
+
+  private static Optional<StreamTypeDeployment> findDeployment(
+      PartitionState partition, String streamType) {
+    return partition.getApplicationsList().stream()
+        .map(application -> application.getDeploymentsList().getLast())
+        .flatMap(
+            deployment -> Stream.ofNullable(Deployments.findStreamType(deployment, streamType)))
+        .findFirst();
   }
 }

@@ -66,7 +66,7 @@ final class LogRecovery {
         return definition;
       }
       restartFeed(source, definition);
-      return registry.getDefinition(mapping.name());
+      return new ImportPlanner(environment, executor, configuration).getOrCreateImport();
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     } catch (InterruptedException e) {

@@ -6,15 +6,20 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.pinlog.api.FeatureLevels;
 import io.pinlog.api.PinlogException;
+import io.pinlog.api.RequestExecutor;
 import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.api.v1.FeedRecord;
 import io.pinlog.api.v1.ImportDefinition;
+import io.pinlog.api.v1.Response;
+import io.pinlog.api.v1.VersionAssignment;
 import io.pinlog.importer.state.ImportRegistry;
 import io.pinlog.importer.verify.ImportVerifier;
 import java.nio.file.Files;
 import java.time.Duration;
+import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CopyOnWriteArraySet;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -212,5 +217,46 @@ final class ChangeLogResumeTest extends ChangeLogTestBase {
 
   private static String formatInsert(int id, String note) {
     return formatEvent("c", id, null, note).replace("\"id\":1", "\"id\":" + id);
+  }
+
+  @Test
+  void versionThatIsRetiredBeforeTheRegistrationIsReplaced() throws Exception {
+    VersionAssignment first = VersionAssignment.newBuilder().setLogicVersion(1).build();
+    VersionAssignment second = VersionAssignment.newBuilder().setLogicVersion(2).build();
+    AtomicReference<List<VersionAssignment>> versions = new AtomicReference<>(List.of(first));
+    RequestExecutor executor =
+        request -> {
+          if (request.hasMetadataCommand() && versions.get().equals(List.of(first))) {
+            versions.set(List.of(first.toBuilder().setRetiring(true).build(), second));
+          }
+          return cluster
+              .execute(request)
+              .thenApply(response -> addVersions(response, versions.get()));
+        };
+    ImportPlanner planner = new ImportPlanner(executor, readConfiguration());
+    assertFails(ErrorCode.CONFLICT, "version 1", planner::getOrCreateImport);
+
+    versions.set(List.of(second));
+    ImportDefinition definition = planner.getOrCreateImport();
+
+    assertThat(definition.getNamespace().getPin().getLogicVersion()).isEqualTo(2);
+    assertThat(new ImportRegistry(cluster).getDefinition("test")).isEqualTo(definition);
+  }
+
+  /** Adds a deployment, whose last version gets the new streams, to a partition's state. */
+  private static Response addVersions(Response response, List<VersionAssignment> versions) {
+    Response.Builder altered = response.toBuilder();
+    if (response.getStore().hasPartitionState()) {
+      altered
+          .getStoreBuilder()
+          .getPartitionStateBuilder()
+          .addApplicationsBuilder()
+          .addDeploymentsBuilder()
+          .addStreamTypesBuilder()
+          .setStreamType("claim")
+          .addAllVersions(versions)
+          .setStartVersion(versions.getLast().getLogicVersion());
+    }
+    return altered.build();
   }
 }

@@ -179,7 +179,6 @@ class CutoverVerificationTest extends PostgresTestBase {
             .listEntries(Protocol.IMPORT_VERIFICATION_KEY_PREFIX + keySuffix));
   }
 
-
   @Test
   void liveBucketsAreComparedWithoutTheColumnsThatDdlChanged() throws Exception {
     executeSql("ALTER TABLE items ADD COLUMN weight int DEFAULT 1");
@@ -191,7 +190,8 @@ class CutoverVerificationTest extends PostgresTestBase {
     importer = startImporter();
     administrator.awaitStatus(ImportStatus::verified);
     alterAndResynchronize(
-        importer, "ALTER TABLE items DROP COLUMN weight; ALTER TABLE claims ALTER amount TYPE text");
+        importer,
+        "ALTER TABLE items DROP COLUMN weight; ALTER TABLE claims ALTER amount TYPE text");
 
     startImporter();
     assertThat(administrator.cutOverImport(_ -> {}).verified()).isTrue();
@@ -214,12 +214,14 @@ class CutoverVerificationTest extends PostgresTestBase {
     administrator.awaitStatus(ImportStatus::verified);
 
     administrator.rollBackCutover();
-    assertFails(ErrorCode.IMPORT_GAP, "columns changed", () -> administrator.cutOverImport(_ -> {}));
+    assertFails(
+        ErrorCode.IMPORT_GAP, "columns changed", () -> administrator.cutOverImport(_ -> {}));
 
     resynchronizeImport();
     startImporter();
     assertThat(administrator.cutOverImport(_ -> {}).verified()).isTrue();
-    assertThat(readField("" + findClaim(bucket -> bucket < 64), "/tables/claims/0/rank")).endsWith("3");
+    assertThat(readField("" + findClaim(bucket -> bucket < 64), "/tables/claims/0/rank"))
+        .endsWith("3");
   }
 
   private void alterAndResynchronize(RunningImporter importer, String ddl) throws Exception {

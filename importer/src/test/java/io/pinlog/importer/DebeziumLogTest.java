@@ -3,6 +3,7 @@ package io.pinlog.importer;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import io.pinlog.api.v1.ErrorCode;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -36,7 +37,7 @@ final class DebeziumLogTest extends ChangeLogTestBase {
   @ParameterizedTest
   @ValueSource(strings = {"postgres", "mysql", "mariadb"})
   void completeLogIsImportedAndVerified(String server) throws Exception {
-    Files.write(logFile, readLog(server, 1));
+    Files.write(logFile, exemptColumnsWithoutChecksums(readLog(server, 1)));
     assertCutoverIsVerified();
     assertThat(readField("1", "/after/amount"))
         .filteredOn(amount -> !amount.isEmpty())
@@ -45,9 +46,21 @@ final class DebeziumLogTest extends ChangeLogTestBase {
   }
 
   @Test
-  void logWithoutSchemasIsVerified() throws Exception {
-    Files.write(logFile, removeSchemas(readLog("mysql", 1)));
-    assertCutoverIsVerified();
+  void logWithoutSchemasIsImportedButItsEncodedColumnsAreUnverified() throws Exception {
+    Files.write(logFile, removeSchemas(exemptColumnsWithoutChecksums(readLog("mysql", 1))));
+    completeImport();
+    assertThat(readProgress().getMarkerVerified()).isFalse();
+  }
+
+  @Test
+  void columnWithoutAChecksumLeavesTheCutoverUnverified() throws Exception {
+    List<String> lines = exemptColumnsWithoutChecksums(readLog("postgres", 1));
+    JsonNode marker = parseJson(lines.removeLast());
+    marker.withObject("/tables/claims/values").put("ratio", "1");
+    lines.add(marker.toString());
+    Files.write(logFile, lines);
+    completeImport();
+    assertThat(readProgress().getMarkerVerified()).isFalse();
   }
 
   @Test
@@ -97,7 +110,7 @@ final class DebeziumLogTest extends ChangeLogTestBase {
 
   @Test
   void markerMayBeTheContentOfAMessage() throws Exception {
-    List<String> lines = readLog("postgres", 1);
+    List<String> lines = exemptColumnsWithoutChecksums(readLog("postgres", 1));
     String content = Base64.getEncoder().encodeToString(lines.removeLast().getBytes(UTF_8));
     lines.add(
         "{\"op\":\"m\",\"message\":{\"prefix\":\"pinlog.fence\",\"content\":\"" + content + "\"}}");
@@ -116,6 +129,23 @@ final class DebeziumLogTest extends ChangeLogTestBase {
     String marker =
         lines.stream().filter(line -> line.contains("\"pinlog\"")).toList().get(markerCount - 1);
     return new ArrayList<>(lines.subList(0, lines.indexOf(marker) + 1));
+  }
+
+  /** Edits the marker in the last line as an operator does who accepts those columns unchecked. */
+  private static List<String> exemptColumnsWithoutChecksums(List<String> lines) throws IOException {
+    JsonNode marker = parseJson(lines.removeLast());
+    for (JsonNode table : marker.get("tables")) {
+      table
+          .withObjectProperty("values")
+          .retain(
+              table
+                  .get("checksums")
+                  .propertyStream()
+                  .map(entry -> entry.getKey().replaceFirst(":.*", ""))
+                  .toList());
+    }
+    lines.add(marker.toString());
+    return lines;
   }
 
   private static List<String> removeSchemas(List<String> lines) {

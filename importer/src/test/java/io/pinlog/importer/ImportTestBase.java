@@ -67,7 +67,9 @@ abstract class ImportTestBase {
   void startProbers() {
     InMemoryCluster.NODE_IDS.forEach(
         nodeId ->
-            probers.add(SourceProber.start(cluster, cluster::getClusterId, nodeId, cluster::getConfigurationIndexes)));
+            probers.add(
+                SourceProber.start(
+                    cluster, cluster::getClusterId, nodeId, cluster::getConfigurationIndexes)));
   }
 
   @AfterEach

@@ -1,6 +1,4 @@
 package io.pinlog.importer;
-import io.pinlog.importer.source.SourceOwner;
-import java.time.Duration;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
@@ -16,7 +14,9 @@ import io.pinlog.importer.cutover.FenceWatchdog;
 import io.pinlog.importer.cutover.SourceProber;
 import io.pinlog.importer.source.ChangeSource;
 import io.pinlog.importer.source.Fence;
+import io.pinlog.importer.source.SourceOwner;
 import java.sql.Connection;
+import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -108,7 +108,8 @@ final class PostgresCutoverTest extends PostgresTestBase {
     cluster.commandInterceptor = _ -> {};
     assertThat(queryLong("SELECT count(*) FROM pinlog_test.fence WHERE closed")).isPositive();
 
-    try (FenceWatchdog _ = FenceWatchdog.start(cluster, cluster::getClusterId, cluster::getLedGroups)) {
+    try (FenceWatchdog _ =
+        FenceWatchdog.start(cluster, cluster::getClusterId, cluster::getLedGroups)) {
       await().forever().until(() -> administrator.getStatus().fencedBucketCount() == 0);
     }
     // The aborted attempt's markers precede these changes in the feed, and must activate nothing.
@@ -204,7 +205,8 @@ final class PostgresCutoverTest extends PostgresTestBase {
     assertThat(queryLong("SELECT max(attempt) FROM pinlog_test.last_attempt")).isZero();
 
     // The third node stays down, which only delays the cutover.
-    probers.add(SourceProber.start(cluster, cluster::getClusterId, 2, cluster::getConfigurationIndexes));
+    probers.add(
+        SourceProber.start(cluster, cluster::getClusterId, 2, cluster::getConfigurationIndexes));
     importer.awaitExit();
   }
 
@@ -284,7 +286,6 @@ final class PostgresCutoverTest extends PostgresTestBase {
     assertThat(queryLong("SELECT count(*) FROM pg_replication_slots")).isOne();
     assertThat(queryLong("SELECT count(*) FROM pg_publication")).isOne();
   }
-
 
   @Test
   void abortKeepsTheFenceOfAnotherCluster() throws Exception {

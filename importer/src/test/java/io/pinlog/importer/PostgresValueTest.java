@@ -139,7 +139,7 @@ final class PostgresValueTest extends PostgresTestBase {
   }
 
   @Test
-  void markerCountsTheValuesOfEveryNullableColumn() throws Exception {
+  void markerCountsTheValuesOfEveryColumn() throws Exception {
     executeSql(
         "CREATE TABLE visits (id int PRIMARY KEY, due date DEFAULT now(), duration interval); INSERT INTO visits VALUES (1, NULL, '1 h'), (2, 'epoch', '2 h')");
     Path file =
@@ -157,7 +157,7 @@ final class PostgresValueTest extends PostgresTestBase {
       ResultSet result = statement.getResultSet();
       result.next();
       assertThat(parseJson(result.getString(1)).at("/tables/visits/values"))
-          .isEqualTo(parseJson("{\"due\":\"1\",\"duration\":\"2\"}"));
+          .isEqualTo(parseJson("{\"id\":\"2\",\"due\":\"1\",\"duration\":\"2\"}"));
     }
   }
 }

@@ -1,5 +1,4 @@
 package io.pinlog.cli.node;
-import java.util.function.Supplier;
 
 import com.google.auto.service.AutoService;
 import io.pinlog.api.JvmOptions;
@@ -32,6 +31,7 @@ import java.util.Locale;
 import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
 import picocli.CommandLine.Command;
@@ -147,7 +147,9 @@ public final class NodeCommand implements TopLevelCommand, Callable<Integer> {
     server.addResource(
         FenceWatchdog.start(server.getClient(), clusterId, server.getClusterNode()::getLedGroups));
     server.addResource(
-        SourceProber.start(server.getClient(), clusterId,
+        SourceProber.start(
+            server.getClient(),
+            clusterId,
             server.getClusterNode().getNodeId(),
             server.getClusterNode()::getConfigurationIndexes));
     Runtime.getRuntime().addShutdownHook(new Thread(server::close, "node-shutdown"));

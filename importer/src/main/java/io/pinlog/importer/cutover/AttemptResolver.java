@@ -1,5 +1,4 @@
 package io.pinlog.importer.cutover;
-import io.pinlog.importer.source.SourceOwner;
 
 import io.pinlog.api.Imports;
 import io.pinlog.api.PinlogException;
@@ -12,6 +11,7 @@ import io.pinlog.api.v1.SettleRequest;
 import io.pinlog.client.Futures;
 import io.pinlog.importer.environment.ImportEnvironment;
 import io.pinlog.importer.source.Fence;
+import io.pinlog.importer.source.SourceOwner;
 import io.pinlog.importer.state.BucketClient;
 import java.time.Duration;
 import java.util.List;
@@ -86,14 +86,15 @@ public final class AttemptResolver {
   public void restoreFences() {
     if (fence instanceof Fence.Automatic automaticFence) {
       List<BucketState> states = buckets.listBuckets();
-      automaticFence.reopenBuckets(owner,
+      automaticFence.reopenBuckets(
+          owner,
           states.stream()
               .filter(
                   state ->
                       state.getPhase() == BucketPhase.BUCKET_IMPORTING && state.getAttempt() > 0)
               .toList());
-      if (!automaticFence.closeBuckets(owner,
-          states.stream().filter(state -> Imports.isLive(state.getPhase())).toList())) {
+      if (!automaticFence.closeBuckets(
+          owner, states.stream().filter(state -> Imports.isLive(state.getPhase())).toList())) {
         throw new PinlogException(
             ErrorCode.UNAVAILABLE, "Timed out while closing the fences of the live buckets");
       }

@@ -1,5 +1,4 @@
 package io.pinlog.importer.cutover;
-import io.pinlog.importer.source.SourceOwner;
 
 import io.pinlog.api.Imports;
 import io.pinlog.api.PinlogException;
@@ -15,6 +14,7 @@ import io.pinlog.importer.environment.ImportEnvironment;
 import io.pinlog.importer.feed.FeedSender;
 import io.pinlog.importer.feed.Spool;
 import io.pinlog.importer.source.Fence;
+import io.pinlog.importer.source.SourceOwner;
 import io.pinlog.importer.state.BucketClient;
 import io.pinlog.importer.verify.MappingException;
 import java.time.Duration;

@@ -170,7 +170,8 @@ public final class CutoverVerifier {
    * Must precede each request for a manual marker. From the first request on, the legacy writers
    * may have stopped, and nothing can restart them. The first call therefore covers every stream
    * under the current releases. A later release is checked in the background, and can refuse the
-   * cutover only until the marker arrives. After that, it counts as deployed after the cutover.
+   * cutover only until the marker arrives. A bucket that it has not covered by then is reported as
+   * unverified.
    */
   void checkBeforeMarker(List<BucketState> states) {
     if (!markerRequested) {
@@ -189,9 +190,13 @@ public final class CutoverVerifier {
   void checkAtMarker(List<BucketState> states) {
     if (backgroundCheck != null) {
       backgroundCheck.throwIfFailed();
+      backgroundCheck.copyReleases(states, store);
     }
     stopBackgroundCheck();
     checkRecentChanges(states);
+    if (mapping.hasMixedReleases()) {
+      store.saveState();
+    }
   }
 
   void endMarkerRequest() {

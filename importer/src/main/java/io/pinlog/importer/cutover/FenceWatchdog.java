@@ -1,5 +1,4 @@
 package io.pinlog.importer.cutover;
-import io.pinlog.importer.source.SourceOwner;
 
 import io.pinlog.api.FeatureLevels;
 import io.pinlog.api.PinlogException;
@@ -12,6 +11,7 @@ import io.pinlog.api.v1.LedGroup;
 import io.pinlog.importer.connector.ChangeSources;
 import io.pinlog.importer.environment.SystemImportEnvironment;
 import io.pinlog.importer.source.ChangeSource;
+import io.pinlog.importer.source.SourceOwner;
 import io.pinlog.importer.state.BucketClient;
 import java.util.HashMap;
 import java.util.List;
@@ -53,7 +53,8 @@ public final class FenceWatchdog implements AutoCloseable {
           Thread.ofPlatform().name("fence-watchdog").daemon().factory());
   private final ExecutorService checkers = Executors.newVirtualThreadPerTaskExecutor();
 
-  private FenceWatchdog(RequestExecutor executor, Supplier<String> clusterId, Supplier<List<LedGroup>> ledGroups) {
+  private FenceWatchdog(
+      RequestExecutor executor, Supplier<String> clusterId, Supplier<List<LedGroup>> ledGroups) {
     this.executor = executor;
     this.clusterId = clusterId;
     this.ledGroups = ledGroups;
@@ -63,7 +64,8 @@ public final class FenceWatchdog implements AutoCloseable {
    * Starts a watchdog. It polls only the partitions with an unsettled attempt or, below feature
    * level 2, with an import in progress. {@code clusterId} must not need the metadata group.
    */
-  public static FenceWatchdog start(RequestExecutor executor, Supplier<String> clusterId, Supplier<List<LedGroup>> ledGroups) {
+  public static FenceWatchdog start(
+      RequestExecutor executor, Supplier<String> clusterId, Supplier<List<LedGroup>> ledGroups) {
     FenceWatchdog watchdog = new FenceWatchdog(executor, clusterId, ledGroups);
     watchdog.timer.scheduleWithFixedDelay(
         watchdog::startChecks, POLL_INTERVAL_MS, POLL_INTERVAL_MS, TimeUnit.MILLISECONDS);
@@ -158,7 +160,8 @@ public final class FenceWatchdog implements AutoCloseable {
       try (ChangeSource source = ChangeSources.createSource(namespace)) {
         new AttemptResolver(
                 new BucketClient(SystemImportEnvironment.INSTANCE, executor, namespace),
-                source.getFence(), new SourceOwner(clusterId.get(), namespace.getBucketCount()))
+                source.getFence(),
+                new SourceOwner(clusterId.get(), namespace.getBucketCount()))
             .resolveAttempts(expired);
       }
       lastWarning = "";

@@ -1,5 +1,4 @@
 package io.pinlog.importer.cutover;
-import io.pinlog.importer.source.SourceOwner;
 
 import io.pinlog.api.Hashes;
 import io.pinlog.api.PinlogException;
@@ -13,6 +12,7 @@ import io.pinlog.api.v1.SourceProbe;
 import io.pinlog.importer.connector.ChangeSources;
 import io.pinlog.importer.source.ChangeSource;
 import io.pinlog.importer.source.Fence;
+import io.pinlog.importer.source.SourceOwner;
 import io.pinlog.importer.state.BucketClient;
 import java.time.Duration;
 import java.util.HashMap;
@@ -53,7 +53,11 @@ public final class SourceProber implements AutoCloseable {
   private final Map<Integer, Long> reportedConfigurationIndexes = new HashMap<>();
   private final Map<String, ProbeResult> resultsByConfiguration = new HashMap<>();
 
-  private SourceProber(RequestExecutor executor, Supplier<String> clusterId, long nodeId, Supplier<Map<Integer, Long>> configurationIndexes) {
+  private SourceProber(
+      RequestExecutor executor,
+      Supplier<String> clusterId,
+      long nodeId,
+      Supplier<Map<Integer, Long>> configurationIndexes) {
     this.executor = executor;
     this.clusterId = clusterId;
     this.nodeId = nodeId;
@@ -61,7 +65,11 @@ public final class SourceProber implements AutoCloseable {
   }
 
   /** {@code configurationIndexes} supplies the index of each local replica, by group ID. */
-  public static SourceProber start(RequestExecutor executor, Supplier<String> clusterId, long nodeId, Supplier<Map<Integer, Long>> configurationIndexes) {
+  public static SourceProber start(
+      RequestExecutor executor,
+      Supplier<String> clusterId,
+      long nodeId,
+      Supplier<Map<Integer, Long>> configurationIndexes) {
     SourceProber prober = new SourceProber(executor, clusterId, nodeId, configurationIndexes);
     prober.timer.scheduleWithFixedDelay(
         prober::checkPartitions, 0, POLL_INTERVAL.toMillis(), TimeUnit.MILLISECONDS);
@@ -154,7 +162,8 @@ public final class SourceProber implements AutoCloseable {
             .setNodeId(nodeId)
             .setConfigurationChecksum(computeConfigurationChecksum(namespace));
     try (ChangeSource source = ChangeSources.createSource(namespace)) {
-      ((Fence.Automatic) source.getFence()).reopenBuckets(new SourceOwner(clusterId.get(), namespace.getBucketCount()), List.of());
+      ((Fence.Automatic) source.getFence())
+          .reopenBuckets(new SourceOwner(clusterId.get(), namespace.getBucketCount()), List.of());
       return new ProbeResult(probe.build(), System.nanoTime() + SUCCESS_VALIDITY.toNanos());
     } catch (PinlogException e) {
       probe.setError(e.getFailure().getMessage()).setTimeMs(System.currentTimeMillis());

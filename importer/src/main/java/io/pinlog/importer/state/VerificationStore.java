@@ -38,6 +38,9 @@ public final class VerificationStore {
   /** The chunks whose snapshots share a metadata entry, and the unit in which a scan resumes. */
   public static final int PAGE_CHUNK_COUNT = 64;
 
+  /** The checksum of a version whose streams were folded under several releases. */
+  public static final int MIXED_RELEASES_CHECKSUM = -1;
+
   private static final Duration SAVE_INTERVAL = Duration.ofSeconds(2);
 
   private final ImportEnvironment environment;
@@ -169,7 +172,9 @@ public final class VerificationStore {
       // A live bucket needs no more work, verified or not.
       comparedCount += compared || liveBuckets.get(bucket) ? 1 : 0;
       foldedCount += verification.hasMapping() || liveBuckets.get(bucket) ? 1 : 0;
-      verifiedCount += compared && verification.hasMapping() ? 1 : 0;
+      boolean mixed =
+          verification.getMapping().getReleaseChecksumsMap().containsValue(MIXED_RELEASES_CHECKSUM);
+      verifiedCount += compared && verification.hasMapping() && !mixed ? 1 : 0;
     }
     int percent = 100 * foldedCount / namespace.getBucketCount();
     if (namespace.getChunkCount() > 0) {

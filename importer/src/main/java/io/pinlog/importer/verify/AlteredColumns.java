@@ -16,8 +16,8 @@ import java.util.TreeSet;
 import java.util.stream.Collectors;
 
 /**
- * The columns that DDL has changed since a live bucket was copied. A resynchronization does not copy
- * that bucket again, so its rows are compared without them.
+ * The columns that DDL has changed since a live bucket was copied. A resynchronization does not
+ * copy that bucket again, so its rows are compared without them.
  */
 public final class AlteredColumns {
   private final ImportNamespace namespace;
@@ -64,7 +64,8 @@ public final class AlteredColumns {
   }
 
   boolean affectsRow(String key, String table) {
-    return columnsByTable.containsKey(table) && affectsBucket(Imports.computeBucket(namespace, key));
+    return columnsByTable.containsKey(table)
+        && affectsBucket(Imports.computeBucket(namespace, key));
   }
 
   /** Removes the columns that are not compared from {@code row}, and returns it. */

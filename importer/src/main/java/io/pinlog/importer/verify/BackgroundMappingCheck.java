@@ -10,6 +10,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Folds whole buckets under their current releases on a thread of its own, until it is closed. It
@@ -20,6 +21,7 @@ public final class BackgroundMappingCheck implements AutoCloseable {
 
   private final CompletableFuture<Boolean> outcome = new CompletableFuture<>();
   private final Thread thread;
+  private volatile @Nullable VerificationStore loadedStore;
 
   public BackgroundMappingCheck(
       BucketClient buckets,
@@ -30,6 +32,7 @@ public final class BackgroundMappingCheck implements AutoCloseable {
         () -> {
           VerificationStore store = new VerificationStore(buckets);
           store.loadState(/* sourceIncarnation= */ "");
+          loadedStore = store;
           MappingCheck check = checkFactory.apply(store);
           while (true) {
             check.checkBuckets(states, () -> {});
@@ -44,6 +47,28 @@ public final class BackgroundMappingCheck implements AutoCloseable {
   public void throwIfFailed() {
     if (outcome.isCompletedExceptionally()) {
       Throwables.throwIfUnchecked(outcome.exceptionNow());
+    }
+  }
+
+  /** Records in {@code target} the releases under which this check has folded whole buckets. */
+  public void copyReleases(List<BucketState> states, VerificationStore target) {
+    VerificationStore store = loadedStore;
+    if (store == null) {
+      return;
+    }
+    for (BucketState state : states) {
+      int bucket = state.getBucket();
+      store
+          .findMappingCheckpoint(bucket)
+          .flatMap(
+              folded ->
+                  target
+                      .findMappingCheckpoint(bucket)
+                      .map(
+                          checkpoint ->
+                              checkpoint.toBuilder()
+                                  .putAllReleaseChecksums(folded.getReleaseChecksumsMap())))
+          .ifPresent(checkpoint -> target.setMappingCheckpoint(bucket, checkpoint.build()));
     }
   }
 

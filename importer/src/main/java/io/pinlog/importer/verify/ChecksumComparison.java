@@ -252,7 +252,8 @@ public final class ChecksumComparison {
         // A resynchronization has retracted the rows of the earlier records.
         if (record.getKind() == RecordKind.IMPORTED
             && record.getLogIndex() > state.getRetractionLogIndex()) {
-          RowHashes event = RowHashes.parseEvent(alteredColumns, key, record.getPayload().getData());
+          RowHashes event =
+              RowHashes.parseEvent(alteredColumns, key, record.getPayload().getData());
           checkBeforeImages(head, record.getPosition(), event);
           // The scan follows a live bucket's last change, whose ID may be another server's.
           if (Imports.isLive(state.getPhase())

@@ -43,9 +43,6 @@ public final class MappingCheck {
 
   private static final Duration RETRY_DELAY = Duration.ofMillis(500);
 
-  /** The checksum of a version whose streams were folded under several releases. */
-  private static final int MIXED_RELEASES_CHECKSUM = -1;
-
   private final ImportEnvironment environment;
   private final ImportNamespace namespace;
   private final BucketStreams streams;
@@ -273,7 +270,7 @@ public final class MappingCheck {
             if (checkpoint.getReleaseChecksumsOrDefault(version, checksum) == checksum) {
               checkpoint.putReleaseChecksums(version, checksum);
             } else if (markerExpected) {
-              checkpoint.putReleaseChecksums(version, MIXED_RELEASES_CHECKSUM);
+              checkpoint.putReleaseChecksums(version, VerificationStore.MIXED_RELEASES_CHECKSUM);
               hasMixedReleases = true;
             } else {
               invalidated = true;

@@ -39,7 +39,10 @@ final class RowComparison implements SourceComparison {
                   (key, row) ->
                       files.addFingerprint(
                           key,
-                          RowSet.computeFingerprint(row.table(), alteredColumns.removeFromRow(key, row.table(), RowSet.parseJson(row.image())))))
+                          RowSet.computeFingerprint(
+                              row.table(),
+                              alteredColumns.removeFromRow(
+                                  key, row.table(), RowSet.parseJson(row.image())))))
               .orElseThrow();
       snapshots.add(chunk.snapshot());
     }

@@ -1,13 +1,13 @@
 package io.pinlog.importer.verify;
-import io.pinlog.importer.source.RowSet;
-import com.fasterxml.jackson.databind.JsonNode;
 
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
+import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.hash.HashFunction;
 import com.google.common.hash.Hashing;
 import com.google.protobuf.ByteString;
+import io.pinlog.importer.source.RowSet;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
@@ -24,7 +24,8 @@ record RowHashes(List<Long> removed, List<Long> added, long transactionId) {
   private static final HashFunction HASH = Hashing.farmHashFingerprint64();
 
   /** Includes the key and the table, so that a sum of hashes changes if a row is misplaced. */
-  static long computeHash(AlteredColumns altered, String key, String table, byte[] bytes, int offset, int length) {
+  static long computeHash(
+      AlteredColumns altered, String key, String table, byte[] bytes, int offset, int length) {
     // An odd factor keeps distinct hashes distinct.
     long factor = (((long) key.hashCode() << 32) + 2L * table.hashCode()) | 1;
     if (altered.affectsRow(key, table)) {
@@ -62,7 +63,8 @@ record RowHashes(List<Long> removed, List<Long> added, long transactionId) {
     return new RowHashes(removed, added, transactionId);
   }
 
-  private static void hashTables(JsonParser parser, AlteredColumns altered, String key, byte[] bytes, List<Long> hashes)
+  private static void hashTables(
+      JsonParser parser, AlteredColumns altered, String key, byte[] bytes, List<Long> hashes)
       throws IOException {
     for (String table = parser.nextFieldName(); table != null; table = parser.nextFieldName()) {
       parser.nextToken();
@@ -73,7 +75,8 @@ record RowHashes(List<Long> removed, List<Long> added, long transactionId) {
   }
 
   /** Moves {@code parser} from the start of a row's object to its end. */
-  private static long hashRow(JsonParser parser, AlteredColumns altered, String key, String table, byte[] bytes)
+  private static long hashRow(
+      JsonParser parser, AlteredColumns altered, String key, String table, byte[] bytes)
       throws IOException {
     int start = (int) parser.currentLocation().getByteOffset() - 1;
     int end = (int) parser.skipChildren().currentLocation().getByteOffset();

@@ -94,11 +94,11 @@ final class MarkerCheck {
               + String.join("; ", comparison.mismatches())
               + ". If the marker precedes the source's last change, append a new one and start again. Otherwise a line is missing, or Debezium has omitted a TRUNCATE or a cascaded change, or has replaced NULL with a column's default (set the converter's replace.null.with.default to false), or the log has partial row images (see source.checkBeforeImages)");
     }
-    if (!comparison.uncheckedTables().isEmpty()) {
+    if (!comparison.unchecked().isEmpty()) {
       LOG.warn(
-          "The cutover is not verified: the tables {} have unchecked before-images, or no checksums in the fence marker",
-          comparison.uncheckedTables());
+          "The cutover is not verified: {} have unchecked before-images, or no checksum in the fence marker that the log's encoding can match",
+          comparison.unchecked());
     }
-    return comparison.uncheckedTables().isEmpty();
+    return comparison.unchecked().isEmpty();
   }
 }

@@ -15,7 +15,10 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.ToLongFunction;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -65,9 +68,10 @@ final class TableTotals {
   }
 
   /**
-   * {@code uncheckedTables} have partial row images, so only their counts and keys were compared.
+   * {@code unchecked} names the tables with partial row images, and the columns whose values were
+   * not compared.
    */
-  record Comparison(List<String> mismatches, List<String> uncheckedTables) {}
+  record Comparison(List<String> mismatches, List<String> unchecked) {}
 
   private TableTotals() {}
 
@@ -154,9 +158,10 @@ final class TableTotals {
         comparison.mismatches().addAll(findReplacedNulls(table.name(), expected, imported));
       }
       if (unchecked || expected.path("checksums").isEmpty()) {
-        comparison.uncheckedTables().add(table.name());
+        comparison.unchecked().add(table.name());
       }
       List<String> columns = new ArrayList<>();
+      Set<String> uncheckedColumns = listColumnsWithValues(table.name(), expected);
       expected
           .path("checksums")
           .forEachEntry(
@@ -170,6 +175,11 @@ final class TableTotals {
                         || Stream.of(Encoding.values())
                             .allMatch(
                                 encoding -> imported.applyAsLong(column + encoding.suffix) == 0);
+                if (comparable) {
+                  uncheckedColumns.remove(column);
+                } else {
+                  uncheckedColumns.add(column);
+                }
                 if (parseTotal(checksum, table.name() + ".checksums." + name) != found
                     && comparable
                     && (!unchecked
@@ -177,6 +187,7 @@ final class TableTotals {
                   columns.add(column);
                 }
               });
+      uncheckedColumns.forEach(column -> comparison.unchecked().add(table.name() + "." + column));
       if (!columns.isEmpty()) {
         comparison
             .mismatches()
@@ -186,6 +197,15 @@ final class TableTotals {
       }
     }
     return comparison;
+  }
+
+  private static Set<String> listColumnsWithValues(String table, JsonNode expected) {
+    return expected
+        .path("values")
+        .propertyStream()
+        .filter(count -> parseTotal(count.getValue(), table + ".values." + count.getKey()) > 0)
+        .map(Map.Entry::getKey)
+        .collect(Collectors.toCollection(TreeSet::new));
   }
 
   /** A log may have fewer values than the source, because Debezium omits some, but never more. */

@@ -1,13 +1,13 @@
 package io.pinlog.importer.connector.postgres;
-import io.pinlog.api.v1.ErrorCode;
-import io.pinlog.importer.source.SourceOwner;
-import java.util.function.Function;
 
 import io.pinlog.api.PinlogException;
 import io.pinlog.api.v1.BucketState;
+import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.importer.source.Fence;
+import io.pinlog.importer.source.SourceOwner;
 import java.time.Duration;
 import java.util.List;
+import java.util.function.Function;
 
 /**
  * Closes and reopens rows of the fence table. Each change is a single statement that commits by
@@ -34,7 +34,8 @@ final class PostgresFence implements Fence.Automatic {
   /** New writers queue behind the wait, so the long one delays only a single bucket. */
   @Override
   public boolean closeBuckets(SourceOwner owner, List<BucketState> buckets) {
-    boolean contended = buckets.size() == 1 && buckets.getFirst().getAttempt() > SHORT_ATTEMPT_COUNT;
+    boolean contended =
+        buckets.size() == 1 && buckets.getFirst().getAttempt() > SHORT_ATTEMPT_COUNT;
     try {
       callFunction(contended ? longTimeoutSession : session, "close_fences", owner, buckets);
       return true;

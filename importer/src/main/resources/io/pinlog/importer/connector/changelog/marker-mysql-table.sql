@@ -6,7 +6,7 @@ SELECT COALESCE(GROUP_CONCAT(CONCAT(
   '''', REPLACE(CONVERT(column_name USING utf8mb4), '''', ''''''),
   ''', COUNT(`', REPLACE(CONVERT(column_name USING utf8mb4), '`', '``'), '`)')), '') INTO @pinlog_value_counts
 FROM information_schema.columns
-WHERE table_schema = ${database} AND table_name = ${table} AND is_nullable = 'YES' AND extra NOT LIKE '%VIRTUAL%';
+WHERE table_schema = ${database} AND table_name = ${table} AND extra NOT LIKE '%VIRTUAL%';
 
 SELECT CONCAT(
   'SELECT JSON_OBJECT(''rows'', COUNT(*), ''values'', JSON_OBJECT(', @pinlog_value_counts, '), ''checksums'', JSON_OBJECT(',

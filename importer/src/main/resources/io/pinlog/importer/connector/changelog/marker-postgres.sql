@@ -56,7 +56,7 @@ BEGIN
         convert_to(concat_ws('|', %s) || '|' || %s, 'UTF8')), 'hex'), 15))
         ::bit(60)::bigint), 0)::text$$, name || suffix, parts, expression), ', '),
     (SELECT string_agg(format('%L, count(%I)::text', attname, attname), ', ') FROM pg_attribute
-      WHERE attrelid = relation AND attnum > 0 AND NOT attisdropped AND attgenerated = '' AND NOT attnotnull),
+      WHERE attrelid = relation AND attnum > 0 AND NOT attisdropped AND attgenerated = ''),
     (SELECT 'ONLY' FROM pg_class WHERE oid = relation AND relkind <> 'p'), relation)
   INTO query FROM encoded_columns, row_id;
   EXECUTE query INTO totals;

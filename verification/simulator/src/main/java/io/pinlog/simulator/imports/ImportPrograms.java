@@ -113,7 +113,8 @@ final class ImportPrograms {
                     process,
                     process,
                     new ImportRegistry(process).getDefinition(IMPORT_NAME).getNamespace());
-            new AttemptResolver(buckets, process.createSource(MAPPING).getFence(), buckets.readSourceOwner())
+            new AttemptResolver(
+                    buckets, process.createSource(MAPPING).getFence(), buckets.readSourceOwner())
                 .resolveAttempts(
                     buckets.listBuckets().stream().filter(Imports::hasUnresolvedAttempt).toList());
           }

@@ -17,6 +17,7 @@ import io.pinlog.importer.ImportAdministrator;
 import io.pinlog.importer.ImportStatus;
 import io.pinlog.importer.Importer;
 import io.pinlog.importer.config.ConfigurationParser;
+import io.pinlog.importer.state.ImportRegistry;
 import io.pinlog.local.cluster.CliProcess;
 import io.pinlog.local.postgres.LocalPostgres;
 import io.pinlog.systemtests.ClusterExtension;
@@ -238,6 +239,7 @@ final class MappingVerificationTest {
         .atMost(Duration.ofSeconds(30))
         .until(() -> administrator.getStatus().liveBucketCount() == 256);
     assertThat(urgentStreamIds).containsExactly("redeployed/row:2");
+    assertThat(awaitVerifiedBucketCount(administrator)).isZero();
 
     // As after a deploy that follows the cutover, the shadow reverts the faulty takeover.
     StoreClient store = new StoreClient(CLUSTER.getClient());
@@ -258,6 +260,40 @@ final class MappingVerificationTest {
     administrator.awaitStatus(status -> status.phase() != ImportStatus.Phase.CUTTING_OVER);
     assertThat(directory.resolve("request")).doesNotExist();
     assertRefused(administrator, "awaited/row:7", "bad completion");
+  }
+
+  @Test
+  void deployThatIsCheckedBeforeTheMarkerKeepsTheBucketsVerified() throws Exception {
+    name = "rechecked";
+    AtomicBoolean deploying = new AtomicBoolean();
+    Set<Integer> listedSlots = ConcurrentHashMap.newKeySet();
+    CompletableFuture<Boolean> secondPassStarted = new CompletableFuture<>();
+    ImportAdministrator administrator =
+        startUntilMarkerRequest(
+            request -> {
+              if (deploying.get() && request.getStoreQuery().hasListStreams()) {
+                listedSlots.add(request.getSlot());
+              } else if (listedSlots.size() == 256 && request.getStoreQuery().hasReadChanges()) {
+                secondPassStarted.complete(true);
+              }
+              return CLUSTER.getClient().execute(request);
+            });
+    deploying.set(true);
+    deployMapping(NEVER, "amount == 8", "--takeover");
+    secondPassStarted.get();
+
+    Files.writeString(directory.resolve("log"), MARKER, StandardOpenOption.APPEND);
+
+    assertThat(awaitVerifiedBucketCount(administrator)).isEqualTo(256);
+  }
+
+  private int awaitVerifiedBucketCount(ImportAdministrator administrator)
+      throws InterruptedException {
+    administrator.awaitStatus(status -> status.phase() == ImportStatus.Phase.COMPLETED);
+    return new ImportRegistry(CLUSTER.getClient())
+        .getProgress(name)
+        .getVerification()
+        .getVerifiedBucketCount();
   }
 
   private ImportAdministrator startUntilMarkerRequest(RequestExecutor executor) throws IOException {
