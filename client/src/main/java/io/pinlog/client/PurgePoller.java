@@ -1,5 +1,7 @@
 package io.pinlog.client;
 
+import static java.util.Objects.requireNonNull;
+
 import io.pinlog.api.FeatureLevels;
 import io.pinlog.api.PinlogException;
 import io.pinlog.api.Protocol;
@@ -18,6 +20,7 @@ import io.pinlog.api.v1.RetentionRequest;
 import io.pinlog.client.internal.Partitions;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -48,6 +51,9 @@ final class PurgePoller {
 
   /** The groups whose workers have yet to remove copies of deleted data. */
   private final Set<GroupInfo> unpreparedGroups = ConcurrentHashMap.newKeySet();
+
+  private final Map<GroupInfo, CompletableFuture<PurgeReport>> preparations =
+      new ConcurrentHashMap<>();
 
   /** The time of the last report without a problem. */
   private long progressNanos = System.nanoTime();
@@ -135,22 +141,54 @@ final class PurgePoller {
 
   private CompletableFuture<PurgeReport> pollWorkers() {
     return Futures.collectResults(
-            Stream.concat(
-                    pendingTargets.stream().map(this::pollTarget),
-                    unpreparedGroups.stream().map(this::prepareGroup))
+            Stream.concat(pendingTargets.stream().map(this::pollTarget), Stream.of(pollGroups()))
                 .toList())
         .thenApply(PurgePoller::mergeReports);
   }
 
-  private CompletableFuture<PurgeReport> prepareGroup(GroupInfo group) {
-    return Partitions.callEach(List.of(group), this::requestPreparation)
-        .thenApply(
-            reports -> {
-              PurgeReport report = mergeReports(reports);
-              if (report.getPendingWorkCount() == 0) {
-                unpreparedGroups.remove(group);
+  /** A request outlasts the poll, because it is retried for as long as its group has no leader. */
+  private CompletableFuture<PurgeReport> pollGroups() {
+    unpreparedGroups.forEach(
+        group ->
+            preparations.computeIfAbsent(
+                group,
+                key ->
+                    Partitions.callEach(List.of(group), this::requestPreparation)
+                        .thenApply(PurgePoller::mergeReports)));
+    return CompletableFuture.allOf(preparations.values().toArray(CompletableFuture<?>[]::new))
+        .completeOnTimeout(null, 1, TimeUnit.SECONDS)
+        .thenCompose(
+            ended -> {
+              PurgeReport.Builder total = PurgeReport.newBuilder();
+              for (GroupInfo group : List.copyOf(preparations.keySet())) {
+                if (requireNonNull(preparations.get(group)).isDone()) {
+                  PurgeReport report = requireNonNull(preparations.remove(group)).join();
+                  total.mergeFrom(report);
+                  if (report.getPendingWorkCount() == 0) {
+                    unpreparedGroups.remove(group);
+                  }
+                } else {
+                  total.addPendingWork("Group " + group.getGroupId() + " is preparing");
+                }
               }
-              return report;
+              return preparations.isEmpty()
+                  ? CompletableFuture.completedFuture(total.build())
+                  : addLeaderlessGroups(total);
+            });
+  }
+
+  private CompletableFuture<PurgeReport> addLeaderlessGroups(PurgeReport.Builder report) {
+    return new ClusterClient(executor)
+        .getStatus()
+        .thenApply(
+            status -> {
+              status.getGroupsList().stream()
+                  .filter(group -> !group.getAvailable())
+                  .forEach(
+                      group ->
+                          report.addProblems(
+                              "Group " + group.getGroup().getGroupId() + " has no leader"));
+              return report.build();
             });
   }
 
