@@ -6,8 +6,8 @@ Found by a model tester of deploys.
 
 **Cause.** For a shadow of the source version, only the views were compared.
 
-**Fix.** The shadow's state is migrated too, and a stream whose two results differ is not migrated before finalization.
+**Fix.** If the two states differ in a field of the same name and type, the shadow's state is migrated too. A stream whose two results differ is not migrated before finalization.
 
-**Cost and limits.** One more migration call for each stream under a shadow.
+**Cost and limits.** One more comparison for each stream under a shadow. A renamed or retyped field is not compared. The first fix always migrated the state of the shadow, which refused every takeover that had changed the layout; `RepairTest` found that.
 
-**Test.** `ShadowTest.migrationCommitsOnlyIfTheSourceShadowHasTheSameState`.
+**Test.** `ShadowTest.migrationCommitsOnlyIfTheSourceShadowHasTheSameState` and `StateComparisonTest`.

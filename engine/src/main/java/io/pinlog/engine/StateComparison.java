@@ -5,6 +5,7 @@ import static io.pinlog.engine.json.JsonValueCodec.parseJson;
 import com.google.protobuf.ByteString;
 import io.pinlog.api.PinlogException;
 import io.pinlog.api.v1.FieldChange;
+import io.pinlog.api.v1.FieldChangeKind;
 import io.pinlog.engine.json.JsonField;
 import io.pinlog.engine.loading.InterruptChecks;
 import io.pinlog.engine.loading.UserCode;
@@ -26,12 +27,7 @@ public final class StateComparison {
           LargeStack.callWithRetry(
               () -> UserCode.callLogic(() -> baseline.getDefinition().encodeView(state)));
     } catch (PinlogException e) {
-      // These errors may not recur, so they do not show that the baseline's view is faulty.
-      if (e.getCause() instanceof OutOfMemoryError
-          || e.getCause() instanceof InterruptedException
-          || e.getCause() instanceof InterruptChecks.DeadlineExceededError) {
-        throw e;
-      }
+      rethrowIfTransient(e);
       // The baseline has no query result to preserve, and the other release may be its fix.
       return List.of();
     }
@@ -44,6 +40,34 @@ public final class StateComparison {
                 .compareValues(parseJson(view.json()), parseJson(json)));
   }
 
+  /**
+   * Returns whether two releases' states at the same position differ in a field that has kept its
+   * name and its JSON type. Returns false if the baseline has no JSON form.
+   */
+  public static boolean differInCommonField(WorkflowInstance baseline, WorkflowInstance other) {
+    ByteString baselineJson;
+    try {
+      baselineJson = baseline.encodeState().getData();
+    } catch (PinlogException e) {
+      rethrowIfTransient(e);
+      return false;
+    }
+    return JsonField.createRoot(baseline.getDefinition().getStateCodec())
+        .compareValues(parseJson(baselineJson), parseJson(other.encodeState().getData()))
+        .stream()
+        .anyMatch(change -> change.getKind() == FieldChangeKind.FIELD_CHANGED && keepsType(change));
+  }
+
+  /** The first character tells an object, an array and a string from a number or a boolean. */
+  private static boolean keepsType(FieldChange change) {
+    String oldValue = change.getOldValue();
+    String newValue = change.getNewValue();
+    return !oldValue.isEmpty()
+        && (oldValue.equals("null")
+            || newValue.equals("null")
+            || "{[\"".indexOf(oldValue.charAt(0)) == "{[\"".indexOf(newValue.charAt(0)));
+  }
+
   /** Compares the states before and after a migration, and finds the fields that it drops. */
   public static List<FieldChange> compareMigration(
       WorkflowInstance source, WorkflowInstance migrated) {
@@ -54,6 +78,15 @@ public final class StateComparison {
               () -> new MigrationAnalysis(source, migrated.getDefinition()).listChanges()));
     } catch (PinlogException e) {
       throw UserCode.addLocation(source.getStreamId(), source.getNextPosition(), e);
+    }
+  }
+
+  /** These errors may not recur, so they do not show that the baseline is faulty. */
+  private static void rethrowIfTransient(PinlogException error) {
+    if (error.getCause() instanceof OutOfMemoryError
+        || error.getCause() instanceof InterruptedException
+        || error.getCause() instanceof InterruptChecks.DeadlineExceededError) {
+      throw error;
     }
   }
 

@@ -80,6 +80,23 @@ class StateComparisonTest {
     assertThat(migrateOrder(target)).isEqualTo(expectedChanges);
   }
 
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          long code = 1;  | long code = 1;      | false
+          long code = 1;  | long code = -1;     | true
+          Long code = 1L; | Long code;          | true
+          long code = 1;  | long renamed = 2;   | false
+          long code = 1;  | String code = "a";  | false
+          """)
+  void statesAreComparedOnlyInTheirCommonFields(String oldField, String newField, boolean differ) {
+    assertThat(
+            StateComparison.differInCommonField(startOrder(oldField, ""), startOrder(newField, "")))
+        .isEqualTo(differ);
+  }
+
   @Test
   void migrationDropsNeitherRenamedNorConvertedNorEmptyFields() {
     String changes =

@@ -107,7 +107,7 @@ final class StreamMigration {
     StreamRecord record = migration.record();
     changeCheck.accept(
         watchdog.runLogic(() -> StateComparison.compareMigration(source, migration.instance())));
-    checkSourceShadow(session, migration);
+    checkSourceShadow(session, source, migration);
     if (!target.getShadowRelease().isEmpty()) {
       WorkflowDefinition shadow =
           StepExecution.getDefinition(session, target, target.getShadowRelease());
@@ -126,8 +126,12 @@ final class StreamMigration {
     return record;
   }
 
-  /** A view may omit a field that a takeover computes wrongly, and the migration would store it. */
-  private void checkSourceShadow(StreamSession session, StepResult.Accepted migration) {
+  /**
+   * A view may omit a field that a takeover computes wrongly, and the migration would store it. A
+   * takeover may change the state's layout, so only the fields of both releases are evidence.
+   */
+  private void checkSourceShadow(
+      StreamSession session, WorkflowInstance source, StepResult.Accepted migration) {
     VersionAssignment assignment = session.findAssignment();
     HydratedState state =
         assignment == null || assignment.getShadowRelease().isEmpty()
@@ -138,6 +142,9 @@ final class StreamMigration {
     }
     LogicWatchdog watchdog = session.services.watchdog();
     WorkflowInstance shadow = state.getInstance();
+    if (!watchdog.runLogic(() -> StateComparison.differInCommonField(shadow, source))) {
+      return;
+    }
     WorkflowInstance found = migration.instance();
     StreamRecord record = migration.record();
     switch (watchdog.runLogic(
@@ -149,7 +156,7 @@ final class StreamMigration {
       case StepResult.Refused refused ->
           throw new PinlogException(
               ErrorCode.CONFLICT,
-              "The state of shadow release %s cannot be migrated; run `pinlog finalize` first. %s"
+              "The state of shadow release %s differs, and cannot be migrated; run `pinlog finalize` first. %s"
                   .formatted(shadow.getDefinition().getRelease(), refused.failure().getMessage()));
     }
   }
