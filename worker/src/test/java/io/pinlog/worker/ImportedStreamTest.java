@@ -24,6 +24,7 @@ import io.pinlog.api.v1.RecordKind;
 import io.pinlog.api.v1.Request;
 import io.pinlog.api.v1.SourcePosition;
 import io.pinlog.api.v1.StreamRecord;
+import io.pinlog.api.v1.StreamStatus;
 import io.pinlog.client.Futures;
 import io.pinlog.worker.imports.MappingCheckExtension;
 import java.util.Set;
@@ -164,6 +165,20 @@ class ImportedStreamTest extends WorkerTestBase {
     assertThat(partition.readRecords(FIRST)).hasSize(2);
     worker.sendDeposit(SECOND, 1);
     assertThat(worker.getBalance(SECOND)).isEqualTo(1051);
+  }
+
+  @Test
+  void quarantinedStreamThatCannotReplayCanBeCancelledAfterAnUnpark() {
+    appendChange("1", "null");
+    activateBucket();
+    appendChange("1");
+    assertFailure(worker.client.cancelWorkflow(FIRST, "c", "test"), ErrorCode.STREAM_PARKED);
+
+    assertFailure(worker.client.unparkWorkflow(FIRST), ErrorCode.STREAM_PARKED);
+
+    assertThat(partition.getHead(FIRST).getParking().getReason()).contains("Expected a number");
+    Futures.await(worker.client.cancelWorkflow(FIRST, "c", "test"));
+    assertThat(partition.getHead(FIRST).getStatus()).isEqualTo(StreamStatus.STREAM_CANCELLED);
   }
 
   private CheckMappingResponse checkMapping(int logicVersion) {

@@ -117,9 +117,13 @@ final class StreamActions {
 
   /** Only an explicit unpark may end an import's quarantine of the stream. */
   static void requireNoQuarantine(StreamSession session) {
-    if (session.getHead().getParking().getGeneration() > session.getDeployment().getGeneration()) {
+    if (isQuarantined(session)) {
       throw new PinlogException(session.createParkedFailure());
     }
+  }
+
+  private static boolean isQuarantined(StreamSession session) {
+    return session.getHead().getParking().getGeneration() > session.getDeployment().getGeneration();
   }
 
   static GetWorkflowResponse unparkWorkflow(StreamSession session) {
@@ -128,6 +132,10 @@ final class StreamActions {
       try {
         StepExecution.begin(session);
       } catch (ParkingRequiredException e) {
+        if (isQuarantined(session)) {
+          // Ends the quarantine, which would refuse every repair of the stream.
+          session.parkStream(e);
+        }
         throw new PinlogException(
             ErrorCode.STREAM_PARKED,
             "Stream %s stays parked: %s: %s"

@@ -504,7 +504,7 @@ final class StreamSession {
     headConfirmed = true;
   }
 
-  private void parkStream(ParkingRequiredException cause) {
+  void parkStream(ParkingRequiredException cause) {
     Failure failure = cause.getFailure();
     Deployment deployment = getDeployment();
     if (hasRecords()) {
