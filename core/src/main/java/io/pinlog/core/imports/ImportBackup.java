@@ -1,17 +1,21 @@
 package io.pinlog.core.imports;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.Parser;
 import io.pinlog.api.PinlogException;
 import io.pinlog.api.v1.BackupResponse;
 import io.pinlog.api.v1.BucketPhase;
 import io.pinlog.api.v1.BucketState;
 import io.pinlog.api.v1.ErrorCode;
+import io.pinlog.api.v1.FeedRecord;
+import io.pinlog.api.v1.ImportNamespace;
 import io.pinlog.api.v1.TableEntry;
 import io.pinlog.core.history.HistoryReader;
 import io.pinlog.core.history.HistoryTransaction;
 import io.pinlog.core.history.StoredMessages;
 import io.pinlog.core.history.Table;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.atomic.AtomicLong;
 
 /**
@@ -29,6 +33,19 @@ public final class ImportBackup {
           ImportTables.BUCKETS,
           ImportTables.QUARANTINE,
           ImportTables.NAMESPACES);
+
+  /** The import tables whose restored values are messages, by ID. */
+  public static final Map<Integer, Parser<?>> VALUE_PARSERS =
+      Map.of(
+          ImportTables.BUCKETS.id(),
+          BucketState.parser(),
+          ImportTables.QUARANTINE.id(),
+          FeedRecord.parser(),
+          ImportTables.NAMESPACES.id(),
+          ImportNamespace.parser());
+
+  /** The table whose values {@link #restoreEntry} parses. */
+  public static final Table PARSED_TABLE = ImportTables.BUCKETS;
 
   private ImportBackup() {}
 

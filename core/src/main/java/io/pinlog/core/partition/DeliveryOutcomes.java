@@ -3,6 +3,7 @@ package io.pinlog.core.partition;
 import static io.pinlog.core.partition.Refusals.createRefusal;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
 import io.pinlog.api.Deliveries;
 import io.pinlog.api.FeatureLevels;
 import io.pinlog.api.v1.Delivery;
@@ -105,9 +106,7 @@ final class DeliveryOutcomes {
             .addSlot(receiver.getSlot())
             .build(),
         (key, value) -> {
-          if (StoredMessages.parseMessage(Delivery.parser(), value)
-              .getReceiverId()
-              .equals(receiver.getStreamId())) {
+          if (isRefusalBy(receiver, value)) {
             transaction.deleteValue(Tables.VALUES, key);
           }
           return true;
@@ -159,6 +158,15 @@ final class DeliveryOutcomes {
     return reader.findPosition(receiver, requestId) < 0
         ? delivery.toBuilder().setStatus(DeliveryStatus.DELIVERY_PENDING).build()
         : delivery.toBuilder().setStatus(DeliveryStatus.DELIVERY_APPLIED).clearFailure().build();
+  }
+
+  /** A command can write any bytes to a named table, so malformed ones are not corruption. */
+  private static boolean isRefusalBy(StreamKey receiver, ByteString value) {
+    try {
+      return Delivery.parseFrom(value).getReceiverId().equals(receiver.getStreamId());
+    } catch (InvalidProtocolBufferException e) {
+      return false;
+    }
   }
 
   private static @Nullable Delivery findRefusal(

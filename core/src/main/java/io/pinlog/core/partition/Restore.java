@@ -104,6 +104,7 @@ final class Restore {
   }
 
   private static void loadEntry(CommandContext context, TableEntry entry) {
+    RestoredValues.checkValue(entry, context.featureLevel);
     if (context.featureLevel < FeatureLevels.SECOND_LEVEL
         || !RetentionTables.restoreEntry(context.transaction, entry)) {
       ImportBackup.restoreEntry(context.transaction, entry);
