@@ -200,6 +200,30 @@ class RehydrationTest extends WorkerTestBase {
   }
 
   @Test
+  void slowStepsOfALargeStateBringItsSnapshotForward() {
+    String source =
+        AccountReleases.SOURCE
+            .replace(
+                "State(long balance) {}",
+                "State(long balance, String padding) {"
+                    + " State(long balance) { this(balance, \"x\".repeat(1_000_000)); } }")
+            .replace(
+                "context.emitEvent(new Deposit(deposit.amount()));",
+                "long value = 1; for (long round = 0; round < 10_000_000; round++) value = value * 31 % 1000003;"
+                    + " context.emitEvent(new Deposit(value));");
+    ByteString release = AccountReleases.compileRelease(source);
+    partition.deployVersions(assignVersion(1, release));
+
+    // The first snapshot is due after 20 records. By their bytes, the second needs 2,600 more.
+    for (int count = 0;
+        partition.loadStream(STREAM, release).getSnapshot().getPosition() < 25;
+        count++) {
+      assertThat(count).isLessThan(500);
+      worker.sendDeposit(STREAM, 1);
+    }
+  }
+
+  @Test
   void migrationRaisesTheEpochAndEachSegmentReplaysUnderItsOwnPin() {
     long oldEpoch = worker.sendDeposit(STREAM, 3).getEpoch();
     partition.deployVersions(assignVersion(1, ORIGINAL), assignVersion(2, SECOND_VERSION));

@@ -51,6 +51,7 @@ final class StepExecution {
   private @Nullable WorkflowInstance shadowInstance;
   private long byteCount;
   private long cost;
+  private long executionMicros;
   private ByteString headSnapshots = ByteString.EMPTY;
 
   private StepExecution(
@@ -209,7 +210,9 @@ final class StepExecution {
       }
       return new StepResult.Refused(e.getFailure());
     }
+    long initialCallNanos = session.runner.getCallNanos();
     StepResult result = runStep(servingState.getRelease(), instance, input);
+    long stepMicros = (session.runner.getCallNanos() - initialCallNanos) / 1000;
     if (result instanceof StepResult.Accepted accepted && exceedsStateLimit(accepted.instance())) {
       return new StepResult.Refused(
           Failures.createFailure(
@@ -234,6 +237,7 @@ final class StepExecution {
       records.add(addRelease(accepted.record()));
       accepted.logMessages().forEach(logMessages::add);
       byteCount += accepted.record().getSerializedSize();
+      executionMicros += stepMicros;
     }
     return result;
   }
@@ -256,7 +260,10 @@ final class StepExecution {
 
   /** Sends the append. It first makes every call of user code that {@link #finishCommit} needs. */
   void startCommit(List<StoreLink.Answer> answers) {
-    cost = HydratedState.computeCost(records);
+    // A replayed record may copy the whole state, so a second of steps counts as its size.
+    cost =
+        HydratedState.computeCost(records)
+            + executionMicros * instance.getMeasuredStateBytes() / 1_000_000;
     addUpdate(servingState, instance);
     if (shadowState != null) {
       addUpdate(shadowState, requireNonNull(shadowInstance));
