@@ -10,4 +10,4 @@ Found by a model tester of the user's tasks.
 
 **Cost.** UTF-16 is still refused, with the file's name and the expected encoding.
 
-**Test.** `StreamCommandTest.tokenFileIsUtf8WithOptionalByteOrderMark` and `DeterminismScanTest.skipsClassesDeclaredDeterministic`.
+**Test.** `StreamCommandTest.tokenFileIsUtf8WithOptionalByteOrderMark` and `DeterminismScanTest.skipsClassesDeclaredDeterministic`. `QuotedCommandsTest` checks every quoted command line.
