@@ -182,13 +182,9 @@ public final class ImportAdministrator {
   }
 
   private void stopCutover(String action) {
-    registry.updateProgress(
-        name,
+    withdrawMarkers(
         progress -> {
           requireInProgress(progress.getPhase());
-          if (progress.getPhase() == ImportPhase.IMPORT_PHASE_CUTTING_OVER) {
-            withdrawMarker(progress);
-          }
           recordAction(progress, action, environment)
               .setPhase(ImportPhase.IMPORT_PHASE_IMPORTING)
               .clearCutoverBucketCount()
@@ -217,17 +213,15 @@ public final class ImportAdministrator {
                         state.getBucket(),
                         ImportCommand.newBuilder().setCheckRollback(Empty.getDefaultInstance()))));
     stopCutover("rollback");
+    List<BucketState> live =
+        buckets.listBuckets().stream().filter(state -> Imports.isLive(state.getPhase())).toList();
     List<PinlogException> refusals =
-        BucketClient.awaitAll(
-                buckets.listBuckets().stream()
-                    .filter(state -> Imports.isLive(state.getPhase()))
-                    .map(this::rollBackBucket))
-            .stream()
+        BucketClient.awaitAll(live.stream().map(this::rollBackBucket)).stream()
             .flatMap(Optional::stream)
             .toList();
-    // An importer applies even a void marker for as long as it finds a live bucket.
-    if (hasLiveBucket) {
-      registry.updateProgress(name, this::withdrawMarker);
+    // The importer's session may have started while these buckets were live.
+    if (!live.isEmpty()) {
+      withdrawMarkers(_ -> {});
     }
     resolveAttempts();
     if (!refusals.isEmpty()) {
@@ -301,9 +295,22 @@ public final class ImportAdministrator {
         ImportAction.newBuilder().setAction(action).setTimeMs(environment.getTimeMs()));
   }
 
-  private void withdrawMarker(ImportProgress.Builder progress) {
+  /** Applies {@code update}, and voids a change log's markers, including those in flight. */
+  private void withdrawMarkers(Consumer<ImportProgress.Builder> update) {
     try (ChangeSource source = environment.createSource(namespace)) {
-      VoidMarkers.withdrawMarkers(progress, source);
+      if (source.getFence() instanceof Fence.Manual) {
+        ImporterEpochs.fenceBuckets(
+            buckets,
+            registry.updateProgress(
+                name,
+                progress -> {
+                  update.accept(progress);
+                  VoidMarkers.withdrawMarkers(progress, source);
+                  ImporterEpochs.renewEpoch(progress);
+                }));
+      } else {
+        registry.updateProgress(name, update);
+      }
     }
   }
 

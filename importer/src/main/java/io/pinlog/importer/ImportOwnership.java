@@ -17,22 +17,24 @@ final class ImportOwnership {
   private final ImportRegistry registry;
   private final String importName;
   private final long epoch;
+  private final long ownerEpoch;
 
   /** Raises the importer epoch. */
   ImportOwnership(ImportRegistry registry, ImportNamespace namespace, long nowMs) {
     this.registry = registry;
     this.importName = namespace.getImportName();
-    this.epoch =
-        registry
-            .updateProgress(
-                importName,
-                progress -> {
-                  ImportRegistry.requireGeneration(namespace, progress.getGeneration());
-                  recordTakeover(progress, nowMs);
-                })
-            .getImporterEpoch();
+    ImportProgress acquired =
+        registry.updateProgress(
+            importName,
+            progress -> {
+              ImportRegistry.requireGeneration(namespace, progress.getGeneration());
+              recordTakeover(progress, nowMs);
+            });
+    this.epoch = acquired.getImporterEpoch();
+    this.ownerEpoch = ImporterEpochs.getOwnerEpoch(acquired);
   }
 
+  /** Returns the importer epoch of the takeover. */
   long getEpoch() {
     return epoch;
   }
@@ -43,8 +45,22 @@ final class ImportOwnership {
     return progress;
   }
 
-  void updateProgress(Consumer<ImportProgress.Builder> update) {
-    registry.updateProgress(
+  /**
+   * Also throws {@code STALE_EPOCH} if the importer epoch was renewed after {@code sessionEpoch}.
+   */
+  ImportProgress readProgress(long sessionEpoch) {
+    ImportProgress progress = readProgress();
+    if (progress.getImporterEpoch() != sessionEpoch) {
+      throw new PinlogException(
+          ErrorCode.STALE_EPOCH,
+          "Import %s had its epoch renewed: expected importer epoch %d, found %d"
+              .formatted(importName, sessionEpoch, progress.getImporterEpoch()));
+    }
+    return progress;
+  }
+
+  ImportProgress updateProgress(Consumer<ImportProgress.Builder> update) {
+    return registry.updateProgress(
         importName,
         progress -> {
           requireOwner(progress.build());
@@ -81,7 +97,7 @@ final class ImportOwnership {
           ErrorCode.CONFLICT,
           "Import " + importName + " was abandoned; pinlog import resync starts it over");
     }
-    if (progress.getImporterEpoch() != epoch) {
+    if (ImporterEpochs.getOwnerEpoch(progress) != ownerEpoch) {
       throw new PinlogException(
           ErrorCode.STALE_EPOCH,
           "Import %s was taken over: expected importer epoch %d, found %d"

@@ -101,6 +101,15 @@ public final class ImportPlanner {
    * retracts the rows of every bucket that is not live, and copies it again.
    */
   public void resynchronizeImport() {
+    resynchronizeImport(/* continuesCutover= */ false);
+  }
+
+  /**
+   * Like {@link #resynchronizeImport()}.
+   *
+   * @param continuesCutover keep a requested cutover and its marker, as its writers stay stopped
+   */
+  void resynchronizeImport(boolean continuesCutover) {
     ImportDefinition previous = registry.getDefinition(mapping.name());
     ImportNamespace previousNamespace = previous.getNamespace();
     requireResynchronizable(previous, registry.getProgress(mapping.name()).getPhase());
@@ -112,14 +121,7 @@ public final class ImportPlanner {
     BucketClient buckets = new BucketClient(environment, executor, previousNamespace);
     try (ChangeSource source = environment.createSource(mapping)) {
       source.checkPreconditions(setup).requireNoErrors();
-      if (source.getFence() instanceof Fence.Manual
-          && buckets.listBuckets().stream().anyMatch(state -> Imports.isLive(state.getPhase()))) {
-        throw new PinlogException(
-            ErrorCode.CONFLICT,
-            "Import "
-                + mapping.name()
-                + " has passed its fence marker; run pinlog import start to complete it, or roll it back");
-      }
+      long fencedEpoch = source.getFence() instanceof Fence.Manual ? fenceMarkers(buckets) : 0;
       source.removeFeed(setup.getOwner());
       ImportDefinition next =
           AlteredColumns.recordChanges(
@@ -132,6 +134,13 @@ public final class ImportPlanner {
           next,
           progress -> {
             requireResynchronizable(previous, progress.getPhase());
+            if (fencedEpoch > 0 && ImporterEpochs.getOwnerEpoch(progress) != fencedEpoch) {
+              throw new PinlogException(
+                  ErrorCode.CONFLICT,
+                  "Import "
+                      + mapping.name()
+                      + " was taken over during its resynchronization; run pinlog import resync again");
+            }
             ImportProgress ended =
                 ImportAdministrator.recordAction(progress, "resync", environment).build();
             progress
@@ -140,11 +149,48 @@ public final class ImportPlanner {
                 .setImporterEpoch(ended.getImporterEpoch() + 1)
                 .setGeneration(namespace.getGeneration())
                 .setCheckpoint(next.getSource().getStartOffset());
+            boolean wasCuttingOver = ended.getPhase() == ImportPhase.IMPORT_PHASE_CUTTING_OVER;
+            if (wasCuttingOver && continuesCutover) {
+              progress
+                  .setPhase(ended.getPhase())
+                  .setCutoverBucketCount(ended.getCutoverBucketCount());
+            }
             // The new generation's log may hold the void markers, at any offset.
-            if (VoidMarkers.hasVoidMarkers(ended)) {
+            if (VoidMarkers.hasVoidMarkers(ended) || (wasCuttingOver && !continuesCutover)) {
               VoidMarkers.withdrawMarkers(progress, source);
             }
           });
+    }
+  }
+
+  /**
+   * Takes the import over, so that no marker in flight makes a bucket live, and returns the owner
+   * epoch. Returns 0 for an abandoned import, and throws if a bucket is live.
+   */
+  private long fenceMarkers(BucketClient buckets) {
+    requireNoLiveBucket(buckets);
+    ImportProgress fenced =
+        registry.updateProgress(
+            mapping.name(),
+            progress -> {
+              ImportRegistry.requireGeneration(buckets.getNamespace(), progress.getGeneration());
+              progress.setImporterEpoch(progress.getImporterEpoch() + 1);
+            });
+    if (fenced.getPhase() == ImportPhase.IMPORT_PHASE_ABANDONED) {
+      return 0;
+    }
+    ImporterEpochs.fenceBuckets(buckets, fenced);
+    requireNoLiveBucket(buckets);
+    return ImporterEpochs.getOwnerEpoch(fenced);
+  }
+
+  private void requireNoLiveBucket(BucketClient buckets) {
+    if (buckets.listBuckets().stream().anyMatch(state -> Imports.isLive(state.getPhase()))) {
+      throw new PinlogException(
+          ErrorCode.CONFLICT,
+          "Import "
+              + mapping.name()
+              + " has passed its fence marker; run pinlog import start to complete it, or roll it back");
     }
   }
 

@@ -90,7 +90,8 @@ final class ImportSession implements CutoverContext, AutoCloseable {
     this.spool =
         new Spool(
             environment, configuration.feed(), states, progress.getCheckpoint(), heartbeatTimeMs);
-    source.setFeedTarget(new SessionFeedTarget(ownership, buckets, spool));
+    source.setFeedTarget(
+        new SessionFeedTarget(ownership, progress.getImporterEpoch(), buckets, spool));
     this.sender =
         new FeedSender(spool, buckets, states, configuration.feed().maxChangesPerSecond());
     this.retractor = new RowRetractor(buckets, configuration.copy().maxRowsPerSecond());
@@ -138,7 +139,7 @@ final class ImportSession implements CutoverContext, AutoCloseable {
 
   @Override
   public ImportProgress readProgress() {
-    return ownership.readProgress();
+    return ownership.readProgress(initialProgress.getImporterEpoch());
   }
 
   @Override

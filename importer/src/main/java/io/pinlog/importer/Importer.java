@@ -5,11 +5,13 @@ import io.pinlog.api.RequestExecutor;
 import io.pinlog.api.v1.AcquireBucketRequest;
 import io.pinlog.api.v1.BucketPhase;
 import io.pinlog.api.v1.BucketState;
+import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.api.v1.ImportCommand;
 import io.pinlog.api.v1.ImportDefinition;
 import io.pinlog.api.v1.ImportPhase;
 import io.pinlog.api.v1.ImportProgress;
 import io.pinlog.importer.config.ImportConfiguration;
+import io.pinlog.importer.config.ImportMapping;
 import io.pinlog.importer.environment.ImportEnvironment;
 import io.pinlog.importer.environment.SystemImportEnvironment;
 import io.pinlog.importer.source.ChangeSource;
@@ -34,6 +36,7 @@ public final class Importer {
   private final ImportDefinition definition;
   private final ImportOwnership ownership;
   private boolean tablesRestored;
+  private long sessionEpoch;
 
   /** Is {@link #acquireImport} in a given environment. */
   public Importer(
@@ -79,7 +82,7 @@ public final class Importer {
       throws IOException, InterruptedException {
     while (true) {
       try {
-        runOnce(stopsOnRefusal, liveness);
+        runWithEpochRenewals(stopsOnRefusal, liveness);
         awaitRestoredTables();
         return;
       } catch (PinlogException e) {
@@ -93,6 +96,23 @@ public final class Importer {
         LOG.warn("Resuming the import from its checkpoint: {}", e.getMessage());
         liveness.setWaitDescription("a retry after " + e.getMessage());
         environment.sleepFor(RETRY_DELAY);
+      }
+    }
+  }
+
+  private void runWithEpochRenewals(boolean stopsOnRefusal, LivenessReporter liveness)
+      throws IOException, InterruptedException {
+    while (true) {
+      try {
+        runOnce(stopsOnRefusal, liveness);
+        return;
+      } catch (PinlogException e) {
+        // After a takeover, readProgress throws.
+        if (e.getCode() != ErrorCode.STALE_EPOCH
+            || ownership.readProgress().getImporterEpoch() == sessionEpoch) {
+          throw e;
+        }
+        LOG.info("Resuming the import from its checkpoint after an abort or a rollback");
       }
     }
   }
@@ -121,8 +141,14 @@ public final class Importer {
     if (progress.getPhase() == ImportPhase.IMPORT_PHASE_COMPLETED) {
       return;
     }
+    // The previous session may have a marker in flight, which this one can void.
+    if (progress.getImporterEpoch() == sessionEpoch
+        && configuration.mapping().source() instanceof ImportMapping.ChangeLog) {
+      progress = ownership.updateProgress(ImporterEpochs::renewEpoch);
+    }
+    sessionEpoch = progress.getImporterEpoch();
     BucketClient buckets =
-        new BucketClient(environment, executor, definition.getNamespace(), ownership.getEpoch());
+        new BucketClient(environment, executor, definition.getNamespace(), sessionEpoch);
     List<BucketState> states =
         buckets
             .broadcastCommand(

@@ -9,7 +9,6 @@ import io.pinlog.api.v1.BucketState;
 import io.pinlog.api.v1.ImportCommand;
 import io.pinlog.api.v1.ImportDefinition;
 import io.pinlog.api.v1.ImportNamespace;
-import io.pinlog.api.v1.ImportPhase;
 import io.pinlog.api.v1.ImportProgress;
 import io.pinlog.client.ClusterClient;
 import io.pinlog.client.Futures;
@@ -113,11 +112,8 @@ final class LogRecovery {
       case OUT_OF_ORDER -> {
         LOG.warn(
             "A restored line precedes changes that its stream already has, or the cluster is at feature level 1. Resynchronizing");
-        new ImportPlanner(environment, executor, configuration).resynchronizeImport();
-        if (previous.getPhase() == ImportPhase.IMPORT_PHASE_CUTTING_OVER) {
-          new ImportAdministrator(environment, executor, namespace.getImportName())
-              .requestCutover(previous.getCutoverBucketCount());
-        }
+        new ImportPlanner(environment, executor, configuration)
+            .resynchronizeImport(/* continuesCutover= */ true);
       }
       case REWRITTEN -> LOG.warn("The change log lacks changes that were imported from it");
     }

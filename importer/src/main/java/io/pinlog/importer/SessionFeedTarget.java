@@ -13,11 +13,12 @@ import java.util.Map;
 import java.util.function.Consumer;
 
 /** The {@link FeedTarget} of an {@link ImportSession}. */
-record SessionFeedTarget(ImportOwnership ownership, BucketClient buckets, Spool spool)
+record SessionFeedTarget(
+    ImportOwnership ownership, long sessionEpoch, BucketClient buckets, Spool spool)
     implements FeedTarget {
   @Override
   public ImportProgress readProgress() {
-    return ownership.readProgress();
+    return ownership.readProgress(sessionEpoch);
   }
 
   @Override

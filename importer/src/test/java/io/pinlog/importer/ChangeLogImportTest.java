@@ -188,6 +188,8 @@ final class ChangeLogImportTest extends ChangeLogTestBase {
 
     Files.writeString(logFile, HISTORY + MARKER);
     resynchronizeImport();
+    // The resynchronization has ended the cutover, and voided its marker.
+    appendText(MARKER);
     startImporter();
     administrator.cutOverImport(_ -> {});
     assertVerified();

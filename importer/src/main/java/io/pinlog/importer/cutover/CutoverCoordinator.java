@@ -264,7 +264,11 @@ public final class CutoverCoordinator {
       // The check can fold whole buckets, during which the operator may have aborted.
       if (readRequestedBucketCount() > 0) {
         gate.approveManualMarker();
-        waitUntil(() -> pending.stream().allMatch(this::isActivated), GATE_TIMEOUT);
+        // A refusal could not stop the markers in flight, so nothing is verified until they land.
+        BooleanSupplier applied = () -> pending.stream().allMatch(gate::hasAppliedManualMarker);
+        while (!waitUntil(applied, IDLE_INTERVAL) && readRequestedBucketCount() > 0) {
+          waitDescription = "the partitions to apply the accepted marker";
+        }
       }
     }
   }

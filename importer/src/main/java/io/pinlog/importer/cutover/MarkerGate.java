@@ -120,6 +120,12 @@ public final class MarkerGate implements FeedListener {
     approvedManualMarkerOffset = manualMarkerOffset;
   }
 
+  boolean hasAppliedManualMarker(BucketState state) {
+    BucketState latest = sender.getLatestState(state.getBucket());
+    return latest.getLastSequence() > 0
+        && latest.getLastPosition().getOffset() >= approvedManualMarkerOffset;
+  }
+
   private boolean hasApplied(int bucket, SourcePosition position) {
     BucketState state = sender.getLatestState(bucket);
     return state.getLastSequence() > 0

@@ -206,12 +206,18 @@ final class LogFeed {
             .map(BucketState::getBucket)
             .collect(Collectors.toSet());
     MarkerCheck check = new MarkerCheck(mapping, format, target);
-    // A live or reached bucket shows that an earlier session has accepted the marker.
+    List<BucketState> live =
+        states.stream().filter(state -> Imports.isLive(state.getPhase())).toList();
+    // A skipped marker is void, so the feed passes any other only after it has accepted it.
+    boolean wasAccepted =
+        !reachedBuckets.isEmpty()
+            || live.stream().anyMatch(state -> state.getLastPosition().getOffset() > feedOffset);
+    boolean isNeeded = live.size() < states.size();
     boolean accepted =
-        states.stream().anyMatch(state -> Imports.isLive(state.getPhase()))
-            || (!check.isVoid(feedOffset)
-                && (!reachedBuckets.isEmpty() || acceptMarker(check, target, entry, marker)));
-    if (!accepted) {
+        isNeeded
+            && !check.isVoid(feedOffset)
+            && (wasAccepted || acceptMarker(check, target, entry, marker));
+    if (isNeeded && !accepted) {
       LOG.warn(
           "Skipping the fence marker at offset {} of the change log: a change or another marker follows it, or its cutover was refused or aborted",
           entry.offset());

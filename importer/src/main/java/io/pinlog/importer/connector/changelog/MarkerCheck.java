@@ -54,6 +54,7 @@ final class MarkerCheck {
         }
         Thread.sleep(POLL_INTERVAL_MS);
       } else if (entry.event() instanceof LogEvent.Marker && format != LogFormat.VERSION_1) {
+        voidMarker(feedOffset);
         return false;
       } else if (entry.event() instanceof LogEvent.Change change) {
         while (!target.hasAppliedBelow(feedOffset)) {
@@ -61,14 +62,17 @@ final class MarkerCheck {
         }
         if (!isRedelivery.test(change)) {
           // Once the change is stored, the next session would take it for a redelivery.
-          target.updateProgress(
-              progress ->
-                  progress.setMinMarkerOffset(
-                      Math.max(progress.getMinMarkerOffset(), feedOffset + 1)));
+          voidMarker(feedOffset);
           return false;
         }
       }
     }
+  }
+
+  private void voidMarker(long feedOffset) {
+    target.updateProgress(
+        progress ->
+            progress.setMinMarkerOffset(Math.max(progress.getMinMarkerOffset(), feedOffset + 1)));
   }
 
   /** Throws unless the marker's totals are those of the applied changes, and records the result. */

@@ -1,0 +1,185 @@
+package io.pinlog.importer;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import io.pinlog.api.PinlogException;
+import io.pinlog.api.v1.ErrorCode;
+import io.pinlog.api.v1.FeedRecord;
+import io.pinlog.api.v1.Request;
+import io.pinlog.api.v1.Response;
+import java.nio.file.Files;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Markers that reach the log, or the buckets, after their cutover has ended. */
+final class DelayedMarkerTest extends ChangeLogTestBase {
+  private static final String INSERT = formatEvent("c", 1, null, "a");
+  private static final String UPDATE = formatEvent("u", 2, "a", "b");
+
+  private final Queue<Request> delayedRequests = new ConcurrentLinkedQueue<>();
+  private volatile int firstDelayedBucket;
+
+  @ParameterizedTest
+  @ValueSource(strings = {"abort", "rollback", "resync"})
+  void bucketsRefuseTheMarkerOfAStoppedImporter(String action) throws Exception {
+    delayMarkers(0).stopImporter();
+    runAction(action);
+    deliverDelayedRequests();
+    assertThat(administrator.getStatus().liveBucketCount()).isZero();
+    startImporter();
+    assertNewMarkerIsNeeded(0);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"abort", "rollback"})
+  void runningImporterContinuesAfterItsMarkerIsRefused(String action) throws Exception {
+    RunningImporter importer = delayMarkers(0);
+    runAction(action);
+    deliverDelayedRequests();
+    assertThat(administrator.getStatus().liveBucketCount()).isZero();
+    assertNewMarkerIsNeeded(0);
+    importer.awaitExit();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"abort", "rollback"})
+  void markerOfAPartialCutoverIsVoidForTheOtherBuckets(String action) throws Exception {
+    delayMarkers(1);
+    runAction(action);
+    deliverDelayedRequests();
+    assertNewMarkerIsNeeded(action.equals("abort") ? 1 : 0);
+  }
+
+  @Test
+  void newMarkerIsVerifiedAlthoughABucketIsLive() throws Exception {
+    delayMarkers(1).stopImporter();
+    administrator.abortCutover();
+    appendText("{\"pinlog\":\"fence\",\"tables\":{\"public.claims\":{\"rows\":2}}}\n");
+    RunningImporter importer = startImporter();
+    administrator.requestCutover(256);
+    assertFails(ErrorCode.IMPORT_GAP, "do not match the fence marker", importer::awaitExit);
+    assertThat(administrator.getStatus().liveBucketCount()).isOne();
+  }
+
+  @Test
+  void partialCutoverResumesAlthoughAChangeFollowsItsMarker() throws Exception {
+    delayMarkers(1).stopImporter();
+    appendText(UPDATE);
+    startImporter().awaitExit();
+    assertThat(administrator.getStatus().quarantinedChangeCount()).isOne();
+  }
+
+  /** The new session may void the marker, or refuse the cutover. */
+  @Test
+  void retryOfTheImporterFencesItsEarlierSession() throws Exception {
+    delayMarkers(0);
+    Request stale = delayedRequests.element();
+    cluster.responseInterceptor =
+        request -> {
+          if (request.hasMetadataCommand()) {
+            throw new PinlogException(ErrorCode.UNAVAILABLE, "The test ends the session");
+          }
+        };
+    AtomicBoolean acquired = new AtomicBoolean();
+    cluster.commandInterceptor = command -> acquired.compareAndSet(false, command.hasAcquire());
+    await()
+        .forever()
+        .until(() -> readProgress().getWaitingFor().contains("a retry") || acquired.get());
+    cluster.responseInterceptor = _ -> {};
+    await().forever().until(() -> delayedRequests.size() >= 2 * 256);
+    assertThat(cluster.execute(stale).handle((_, error) -> PinlogException.from(error)).join())
+        .extracting(PinlogException::getCode)
+        .isEqualTo(ErrorCode.STALE_EPOCH);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"abort", "rollback"})
+  void markerThatFollowsAnAbortIsVoidAfterAnotherCommand(String action) throws Exception {
+    appendText(INSERT);
+    startStreaming().stopImporter();
+    administrator.requestCutover(256);
+    administrator.abortCutover();
+    appendText(MARKER);
+    runAction(action);
+    startImporter();
+    assertNewMarkerIsNeeded(0);
+  }
+
+  @Test
+  void markerThatDirectlyFollowsAnAbortServesTheNextCutover() throws Exception {
+    appendText(INSERT);
+    RunningImporter importer = startStreaming();
+    administrator.abortCutover();
+    appendText(MARKER);
+    administrator.cutOverImport(_ -> {});
+    importer.awaitExit();
+  }
+
+  @Test
+  void abortDoesNotHideATakeover() throws Exception {
+    appendText(INSERT);
+    RunningImporter first = startStreaming();
+    administrator.abortCutover();
+    startImporter();
+    administrator.abortCutover();
+    assertFails(ErrorCode.STALE_EPOCH, "was taken over", first::awaitExit);
+    assertNewMarkerIsNeeded(0);
+  }
+
+  /**
+   * Returns when the buckets below {@code firstBucket} are live, and the other markers are sent.
+   */
+  private RunningImporter delayMarkers(int firstBucket) throws Exception {
+    firstDelayedBucket = firstBucket;
+    appendText(INSERT + MARKER);
+    RunningImporter importer = startImporter(this::executeOrDelay);
+    administrator.requestCutover(256);
+    await().forever().until(() -> delayedRequests.size() >= 256 - firstBucket);
+    administrator.awaitStatus(status -> status.liveBucketCount() == firstBucket);
+    return importer;
+  }
+
+  private CompletableFuture<Response> executeOrDelay(Request request) {
+    if (request.getImportCommand().getBucket() >= firstDelayedBucket
+        && request.getImportCommand().getAppendFeed().getRecordsList().stream()
+            .anyMatch(FeedRecord::hasFence)) {
+      delayedRequests.add(request);
+      return new CompletableFuture<>();
+    }
+    return cluster.execute(request);
+  }
+
+  private void deliverDelayedRequests() {
+    firstDelayedBucket = Integer.MAX_VALUE;
+    delayedRequests.forEach(request -> cluster.execute(request).handle((_, _) -> true).join());
+  }
+
+  private void runAction(String action) throws Exception {
+    switch (action) {
+      case "abort" -> administrator.abortCutover();
+      case "rollback" -> administrator.rollBackCutover();
+      default -> resynchronizeImport();
+    }
+  }
+
+  private void assertNewMarkerIsNeeded(int liveBucketCount) throws Exception {
+    administrator.requestCutover(256);
+    long logSize = Files.size(logFile);
+    ImportStatus waiting =
+        administrator.awaitStatus(
+            status ->
+                status.liveBucketCount() > liveBucketCount
+                    || (Long.parseLong(status.watermark()) == logSize
+                        && String.valueOf(status.waitingFor()).contains("fence marker:")));
+    assertThat(waiting.liveBucketCount()).isEqualTo(liveBucketCount);
+    appendText(UPDATE + MARKER);
+    administrator.cutOverImport(_ -> {}).requireNoQuarantine();
+    assertThat(readField("1", "/after/note")).endsWith("a", "b");
+  }
+}
