@@ -4,6 +4,7 @@ import io.pinlog.api.Protocol;
 import io.pinlog.api.v1.ClusterMapDelta;
 import io.pinlog.api.v1.Gossip;
 import io.pinlog.api.v1.GroupInfo;
+import io.pinlog.api.v1.NodeInfo;
 import io.pinlog.api.v1.NodeReport;
 import io.pinlog.core.placement.ControlTree;
 import io.pinlog.core.replica.ReplicaStatus;
@@ -15,6 +16,7 @@ import io.pinlog.server.threads.NodeThreads;
 import io.pinlog.server.transport.PeerTransport;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
@@ -28,7 +30,11 @@ final class GossipService {
   /** A dropped delta is sent again after the node's next report. */
   private static final int MAX_PENDING_DELTAS = 64;
 
+  /** A member's address is dialed unless this many nodes before it in the map are all down. */
+  private static final int SUCCESSOR_COUNT = 3;
+
   private final Membership membership;
+  private final PeerTransport transport;
   private final GroupTable groups;
   private final DiskSupervisor disk;
   private final LeadershipManager leadership;
@@ -47,6 +53,7 @@ final class GossipService {
       PeerTransport transport,
       LongSupplier clockMs) {
     this.membership = membership;
+    this.transport = transport;
     this.groups = groups;
     this.disk = disk;
     this.leadership = leadership;
@@ -84,6 +91,23 @@ final class GossipService {
     return tree.collectReports(clockMs.getAsLong());
   }
 
+  /**
+   * Only a dial tells an empty node that it has a member's address, and nothing else dials a member
+   * without replicas. The empty message keeps an open connection from its idle timeout.
+   */
+  private void connectSuccessors() {
+    List<Long> nodeIds =
+        membership.getMap().getNodesList().stream().map(NodeInfo::getNodeId).toList();
+    int index = nodeIds.indexOf(membership.getNodeId());
+    if (index < 0 || membership.isExcluded(membership.getNodeId())) {
+      return;
+    }
+    for (int offset = 1; offset <= Math.min(SUCCESSOR_COUNT, nodeIds.size() - 1); offset++) {
+      transport.sendGossip(
+          nodeIds.get((index + offset) % nodeIds.size()), Gossip.getDefaultInstance());
+    }
+  }
+
   private void adoptNextDelta() {
     try {
       membership.adoptDelta(deltas.take());
@@ -100,6 +124,7 @@ final class GossipService {
         createReport(nowMs),
         metadata == null ? 0 : metadata.getStatus().leaderId(),
         nowMs);
+    connectSuccessors();
   }
 
   private NodeReport createReport(long nowMs) {

@@ -135,6 +135,28 @@ final class ClusterInitializationTest {
   }
 
   @Test
+  void emptyOnlySeedThatHeldNoReplicaDoesNotCreateASecondCluster() throws IOException {
+    cluster.startCluster(3);
+    String clusterId = cluster.getStatus().getClusterId();
+    TestNode seed = cluster.addNode();
+    cluster.waitUntilHealthy(4);
+    callWithRetries(() -> seed.createClient().setDraining(seed.node.getNodeId(), true));
+    TestCluster.awaitCondition()
+        .until(() -> cluster.getStatus().getHealthy() && seed.node.getHostedGroupIds().isEmpty());
+    // After a restart, no member has a message for the seed.
+    cluster.nodes.forEach(TestNode::stop);
+    seed.deleteData();
+    seed.seedAddresses = List.of(seed.address);
+    cluster.nodes.forEach(node -> node.seedAddresses = List.of(seed.address));
+    cluster.startNodes();
+    TestCluster.awaitCondition()
+        .until(() -> seed.node.getNodeStatus().getDialingClusterId().equals(clusterId));
+
+    assertThatThrownBy(() -> Futures.await(seed.createClient().initializeCluster()))
+        .hasMessageContaining("a member of the running cluster " + clusterId);
+  }
+
+  @Test
   void clientCannotOverwriteTheClusterMap() throws IOException {
     cluster.startCluster(1);
 
