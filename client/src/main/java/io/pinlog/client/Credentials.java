@@ -19,6 +19,9 @@ public final class Credentials {
   /** Plaintext without authentication, for a cluster that is not secured. */
   public static final Credentials NONE = new Credentials(null, null);
 
+  /** Like {@link #NONE}, for nodes and workers, which identify themselves with a header. */
+  public static final Credentials UNSECURED_NODE = new Credentials(null, null);
+
   /**
    * The DNS name in every node certificate. Routing clients verify it instead of an address,
    * because any node of the cluster is an acceptable server.
@@ -30,6 +33,10 @@ public final class Credentials {
   public static final String TOKEN_VARIABLE = "PINLOG_TOKEN";
   public static final Metadata.Key<String> AUTHORIZATION_HEADER =
       Metadata.Key.of("authorization", Metadata.ASCII_STRING_MARSHALLER);
+
+  /** In a cluster that is not secured, exempts a connection from the limit on clients. */
+  public static final Metadata.Key<String> NODE_HEADER =
+      Metadata.Key.of("pinlog-node", Metadata.ASCII_STRING_MARSHALLER);
 
   private final @Nullable SslContext tls;
   private final @Nullable String token;
@@ -72,15 +79,21 @@ public final class Credentials {
   }
 
   NettyChannelBuilder configureChannel(NettyChannelBuilder channel) {
-    if (tls == null) {
-      return channel.usePlaintext();
+    if (equals(UNSECURED_NODE)) {
+      addHeader(channel, NODE_HEADER, "true");
+    } else if (token != null) {
+      addHeader(channel, AUTHORIZATION_HEADER, "Bearer " + token);
     }
-    if (token != null) {
-      Metadata headers = new Metadata();
-      headers.put(AUTHORIZATION_HEADER, "Bearer " + token);
-      channel.intercept(MetadataUtils.newAttachHeadersInterceptor(headers));
-    }
-    return channel.sslContext(tls).overrideAuthority(NODE_NAME);
+    return tls == null
+        ? channel.usePlaintext()
+        : channel.sslContext(tls).overrideAuthority(NODE_NAME);
+  }
+
+  private static void addHeader(
+      NettyChannelBuilder channel, Metadata.Key<String> key, String value) {
+    Metadata headers = new Metadata();
+    headers.put(key, value);
+    channel.intercept(MetadataUtils.newAttachHeadersInterceptor(headers));
   }
 
   private static SslContext buildContext(SslContextBuilder builder) throws SSLException {

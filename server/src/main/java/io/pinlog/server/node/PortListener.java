@@ -110,6 +110,7 @@ final class PortListener implements AutoCloseable {
             .permitKeepAliveTime(1, SECONDS)
             .permitKeepAliveWithoutCalls(true)
             .addStreamTracerFactory(UploadTracer.FACTORY)
+            .intercept(new DeferredAdmission(limiter))
             .addServices(services)
             .build()
             .start();
@@ -252,11 +253,17 @@ final class PortListener implements AutoCloseable {
     }
 
     private boolean admitConnection(Channel channel, String prefix, @Nullable SSLSession session) {
-      if (!prefix.equals(PEER_PREFIX)) {
-        return limiter.admitClient(channel);
+      boolean hasNodeCertificate = session != null && NodeSecurity.isNodeSession(session);
+      if (prefix.equals(PEER_PREFIX) || hasNodeCertificate) {
+        limiter.admitPeer(channel);
+        return security == null || hasNodeCertificate;
+      } else if (limiter.admitClient(channel)) {
+        return true;
+      } else if (security == null && prefix.equals(HTTP2_PREFIX)) {
+        DeferredAdmission.markDeferred(channel);
+        return true;
       }
-      limiter.admitPeer(channel);
-      return security == null || (session != null && NodeSecurity.isNodeSession(session));
+      return false;
     }
 
     private ProtocolNegotiationEvent createNegotiationEvent(

@@ -107,7 +107,7 @@ public final class NodeSecurity {
 
   /** Returns the credentials of a node and its worker; {@code security} is null if not secured. */
   public static Credentials getCredentials(@Nullable NodeSecurity security) {
-    return security == null ? Credentials.NONE : security.credentials;
+    return security == null ? Credentials.UNSECURED_NODE : security.credentials;
   }
 
   /** Returns the TLS session of a connection, or null if it is plaintext. */

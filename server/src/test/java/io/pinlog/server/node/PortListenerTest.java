@@ -2,10 +2,20 @@ package io.pinlog.server.node;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
+import com.google.common.net.HostAndPort;
+import io.grpc.ManagedChannel;
+import io.grpc.health.v1.HealthCheckRequest;
+import io.grpc.health.v1.HealthGrpc;
+import io.grpc.protobuf.services.HealthStatusManager;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelPipeline;
+import io.pinlog.client.Addresses;
+import io.pinlog.client.Credentials;
+import io.pinlog.server.security.NodeSecurity;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -30,7 +40,7 @@ final class PortListenerTest {
   void bindPort() throws IOException {
     listener.bindPort(
         new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
-        List.of(),
+        List.of(new HealthStatusManager().getHealthService().bindService()),
         PortListenerTest::sendByte,
         PortListenerTest::sendByte);
   }
@@ -58,6 +68,16 @@ final class PortListenerTest {
   }
 
   @Test
+  void grpcCallsOfNodesAreServedAtTheClientLimit() throws IOException {
+    for (int index = 0; index < CLIENT_LIMIT; index++) {
+      assertThat(isServed(openSocket("GET "))).isTrue();
+    }
+
+    assertThatCode(() -> checkHealth(NodeSecurity.getCredentials(null))).doesNotThrowAnyException();
+    assertThatThrownBy(() -> checkHealth(Credentials.NONE)).hasMessageStartingWith("UNAVAILABLE");
+  }
+
+  @Test
   void aNewConnectionDisplacesTheOldestSilentOne() throws IOException {
     for (int index = 0; index < FILE_LIMIT / 2; index++) {
       openSocket("");
@@ -66,6 +86,20 @@ final class PortListenerTest {
     assertThat(isServed(openSocket("PLOG"))).isTrue();
 
     assertThat(isServed(sockets.getFirst())).isFalse();
+  }
+
+  private void checkHealth(Credentials credentials) {
+    String address =
+        HostAndPort.fromParts(InetAddress.getLoopbackAddress().getHostAddress(), listener.getPort())
+            .toString();
+    ManagedChannel channel = Addresses.createChannelBuilder(address, credentials).build();
+    try {
+      HealthGrpc.newBlockingStub(channel)
+          .withDeadlineAfter(TIMEOUT)
+          .check(HealthCheckRequest.getDefaultInstance());
+    } finally {
+      channel.shutdownNow();
+    }
   }
 
   private Socket openSocket(String prefix) throws IOException {
