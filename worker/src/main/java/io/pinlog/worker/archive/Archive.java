@@ -47,7 +47,6 @@ public final class Archive {
 
   private final String url;
   private final String clusterId;
-  private final String location;
   private final ObjectStore store;
 
   /** Does no I/O. {@code variables} are the process's environment variables. */
@@ -55,7 +54,6 @@ public final class Archive {
     this.url = url;
     this.clusterId = clusterId;
     Matcher s3 = S3_URL.matcher(url);
-    location = s3.matches() ? s3.group(1) + s3.group(2) : parseDirectory(url).toString();
     store =
         s3.matches()
             ? new S3Store(s3.group(1), (s3.group(2) + "/").substring(1), variables)
@@ -63,8 +61,8 @@ public final class Archive {
   }
 
   /** Returns whether both URLs name one directory, or one bucket and prefix. */
-  public boolean hasSameLocation(Archive other) {
-    return location.equals(other.location);
+  public boolean hasSameLocation(String otherUrl) {
+    return parseLocation(url).equals(parseLocation(otherUrl));
   }
 
   /** Marks the location as an archive, unless it is one. */
@@ -210,6 +208,11 @@ public final class Archive {
       output.write(content);
     }
     return compressed.toByteArray();
+  }
+
+  private static String parseLocation(String url) {
+    Matcher s3 = S3_URL.matcher(url);
+    return s3.matches() ? s3.group(1) + s3.group(2) : parseDirectory(url).toString();
   }
 
   private static Path parseDirectory(String url) {

@@ -184,8 +184,7 @@ public final class RetentionExtension implements WorkerExtension {
     if (Stream.concat(
             state.getArchivesList().stream().map(ArchiveLocation::getUrl),
             state.getTypesList().stream().map(type -> type.getPolicy().getArchiveUrl()))
-        .noneMatch(
-            usedUrl -> !usedUrl.isEmpty() && archive.hasSameLocation(openArchive(usedUrl)))) {
+        .noneMatch(usedUrl -> !usedUrl.isEmpty() && archive.hasSameLocation(usedUrl))) {
       archive.createMarker();
     }
   }

@@ -55,6 +55,14 @@ class ArchiveTest {
   }
 
   @Test
+  void comparesItsLocationWithoutS3Variables() {
+    Archive archive = new Archive("file:///archive", "cluster", Map.of());
+
+    assertThat(archive.hasSameLocation("s3://bucket/archive")).isFalse();
+    assertThat(archive.hasSameLocation("FILE:///other/../archive/")).isTrue();
+  }
+
+  @Test
   void findsAndDeletesVersionsAfterAPageOfDeleteMarkers() throws IOException {
     S3Store store =
         createStore(
