@@ -208,7 +208,7 @@ public final class BackupRestorer {
   private List<MetadataEntry> restoreTokens(int featureLevel, Consumer<String> progress)
       throws IOException {
     if (featureLevel < FeatureLevels.THIRD_LEVEL || manifest.getTokenEntriesCount() == 0) {
-      TokenRevocations.revokeNames(client, manifest.getRevokedTokenNamesList(), progress);
+      TokenRevocations.revokeNames(client, manifest, progress);
       return List.of();
     }
     Set<String> restoredKeys = readMetadataKeys();

@@ -90,11 +90,15 @@ public final class BackupWriter {
             .setStartTimeMs(System.currentTimeMillis());
   }
 
-  public BackupManifest writeBackup() throws IOException, InterruptedException {
+  /** {@code token} is the one with which the client authenticates, or "" without security. */
+  public BackupManifest writeBackup(String token) throws IOException, InterruptedException {
     if (previous.getNumber() > 0) {
       checkPreviousBackup();
     }
     manifest.addAllRevokedTokenNames(TokenRevocations.listRevokedNames(client));
+    if (manifest.getRevokedTokenNamesCount() > 0) {
+      manifest.setTokenKey(TokenRevocations.createFingerprint(token));
+    }
     // An earlier release carries the history tails over without updating them.
     copiedPartitions = previous.getFeatureLevel() == 0 ? List.of() : previous.getPartitionsList();
     boolean pausesDeletions = false;

@@ -2,13 +2,19 @@ package io.pinlog.backup;
 
 import static io.pinlog.client.Futures.await;
 
+import io.pinlog.api.Hashes;
 import io.pinlog.api.PinlogException;
 import io.pinlog.api.RequestExecutor;
+import io.pinlog.api.v1.BackupManifest;
 import io.pinlog.api.v1.Empty;
 import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.api.v1.Request;
+import io.pinlog.api.v1.Response;
+import io.pinlog.api.v1.TokenKeyFingerprint;
+import io.pinlog.api.v1.TokenResponse;
 import io.pinlog.api.v1.TokenRole;
 import io.pinlog.client.TokenClient;
+import java.util.Base64;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -27,21 +33,30 @@ final class TokenRevocations {
         .toList();
   }
 
+  /** An earlier release's node does not name its key, but has accepted {@code token}. */
+  static TokenKeyFingerprint createFingerprint(String token) {
+    int separatorIndex = token.lastIndexOf('.');
+    return TokenKeyFingerprint.newBuilder()
+        .setSignedContent(token.substring(0, separatorIndex))
+        .setSignatureHash(
+            Hashes.computeSha256(
+                Base64.getUrlDecoder().decode(token.substring(separatorIndex + 1))))
+        .build();
+  }
+
   /** Returns nothing on an unsecured cluster. */
   static Optional<String> findCallerName(RequestExecutor executor) {
-    Request.Builder request = Request.newBuilder();
-    request.getTokenBuilder().setList(Empty.getDefaultInstance());
-    return awaitUnlessConflict(executor.execute(request.build()))
-        .map(response -> response.getToken().getCallerName());
+    return requestList(executor, "").map(TokenResponse::getCallerName);
   }
 
   /** Is safe to repeat. Only an existing token can be revoked, so each is created first. */
-  static void revokeNames(RequestExecutor executor, List<String> names, Consumer<String> progress) {
-    TokenClient tokens = new TokenClient(executor);
-    if (awaitUnlessConflict(tokens.listTokens()).isEmpty()) {
+  static void revokeNames(
+      RequestExecutor executor, BackupManifest manifest, Consumer<String> progress) {
+    if (!mayHaveKey(executor, manifest.getTokenKey())) {
       return;
     }
-    for (String name : names) {
+    TokenClient tokens = new TokenClient(executor);
+    for (String name : manifest.getRevokedTokenNamesList()) {
       var _ = awaitUnlessConflict(tokens.createToken(name, TokenRole.ROLE_READ, List.of()));
       if (awaitUnlessConflict(tokens.revokeToken(name)).isEmpty()) {
         progress.accept(
@@ -49,6 +64,25 @@ final class TokenRevocations {
                 .formatted(name));
       }
     }
+  }
+
+  /** In doubt, a needless revocation is safer than a revived token. */
+  private static boolean mayHaveKey(RequestExecutor executor, TokenKeyFingerprint key) {
+    return requestList(executor, key.getSignedContent())
+        .map(TokenResponse::getSignatureHash)
+        .filter(
+            hash ->
+                hash.isEmpty()
+                    || key.getSignatureHash().isEmpty()
+                    || hash.equals(key.getSignatureHash()))
+        .isPresent();
+  }
+
+  private static Optional<TokenResponse> requestList(
+      RequestExecutor executor, String signedContent) {
+    Request.Builder request = Request.newBuilder();
+    request.getTokenBuilder().setList(Empty.getDefaultInstance()).setSignedContent(signedContent);
+    return awaitUnlessConflict(executor.execute(request.build())).map(Response::getToken);
   }
 
   /** {@code CONFLICT} means an unsecured cluster, a name that exists, or the caller's own token. */

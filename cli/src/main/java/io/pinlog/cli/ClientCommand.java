@@ -2,6 +2,7 @@ package io.pinlog.cli;
 
 import io.pinlog.api.Protocol;
 import io.pinlog.client.PinlogClient;
+import java.io.IOException;
 import java.time.Duration;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Mixin;
@@ -43,6 +44,11 @@ public abstract class ClientCommand implements Callable<Integer> {
 
   protected final String getAddress() {
     return address;
+  }
+
+  /** Returns "" for a cluster that is not secured. */
+  protected final String loadToken() throws IOException {
+    return credentials.loadToken();
   }
 
   protected final boolean isJson() {

@@ -23,11 +23,21 @@ public final class CredentialOptions {
       description = "A file that holds the token. Default: the token in PINLOG_TOKEN.")
   private @Nullable Path tokenFile;
 
+  private @Nullable String loadedToken;
+
+  /** Reads the file only once, because it may be a pipe. */
+  String loadToken() throws IOException {
+    if (loadedToken == null) {
+      loadedToken =
+          tokenFile == null
+              ? System.getenv().getOrDefault(Credentials.TOKEN_VARIABLE, "")
+              : TextFiles.decodeText(tokenFile, Files.readAllBytes(tokenFile));
+    }
+    return loadedToken.strip();
+  }
+
   public Credentials loadCredentials() throws IOException {
-    String token =
-        tokenFile == null
-            ? System.getenv().getOrDefault(Credentials.TOKEN_VARIABLE, "")
-            : TextFiles.decodeText(tokenFile, Files.readAllBytes(tokenFile));
+    String token = loadToken();
     if (caFile.isEmpty() != token.isBlank()) {
       throw new PinlogException(
           ErrorCode.INVALID_ARGUMENT,

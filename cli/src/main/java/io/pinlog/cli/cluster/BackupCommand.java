@@ -92,7 +92,7 @@ public final class BackupCommand implements TopLevelCommand {
     protected void runCommand(PinlogClient client) throws IOException, InterruptedException {
       BackupDirectory directory = new BackupDirectory(path);
       try (FileChannel _ = directory.lockDirectory()) {
-        Summary summary = new Summary(new BackupWriter(client, directory).writeBackup());
+        Summary summary = new Summary(new BackupWriter(client, directory).writeBackup(loadToken()));
         printResult(summary, summary.formatText("Created"));
       }
     }

@@ -1,10 +1,13 @@
 package io.pinlog.server.security;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.auth0.jwt.JWT;
 import com.auth0.jwt.JWTVerifier;
 import com.auth0.jwt.algorithms.Algorithm;
 import com.auth0.jwt.interfaces.DecodedJWT;
 import com.google.common.base.Preconditions;
+import com.google.protobuf.ByteString;
 import io.pinlog.api.Hashes;
 import io.pinlog.api.PinlogException;
 import io.pinlog.api.Protocol;
@@ -54,6 +57,11 @@ final class TokenKey {
         .withClaim(ROLE_CLAIM, Identities.formatRole(identity.getRole()))
         .withClaim(APPLICATIONS_CLAIM, List.copyOf(identity.getApplicationsList()))
         .sign(algorithm);
+  }
+
+  /** Lets the holder of a token compare keys. The hash cannot be used as a signature. */
+  ByteString computeSignatureHash(String signedContent) {
+    return Hashes.computeSha256(algorithm.sign(signedContent.getBytes(UTF_8)));
   }
 
   Identity verifyToken(String token) {

@@ -61,7 +61,8 @@ final class TokenService {
       case LIST ->
           response
               .addAllTokens(listTokens(request.getCaller()))
-              .setCallerName(request.getCaller().getName());
+              .setCallerName(request.getCaller().getName())
+              .setSignatureHash(key.computeSignatureHash(request.getSignedContent()));
       case REVOKE -> revokeToken(request.getCaller(), request.getRevoke());
       case OPERATION_NOT_SET ->
           throw new PinlogException(

@@ -3,10 +3,12 @@ package io.pinlog.systemtests.security;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.io.MoreFiles;
+import com.google.protobuf.ByteString;
 import io.pinlog.api.v1.BackupManifest;
 import io.pinlog.api.v1.TokenRole;
 import io.pinlog.backup.BackupDirectory;
 import io.pinlog.backup.BackupRestorer;
+import io.pinlog.client.Futures;
 import io.pinlog.client.PinlogClient;
 import io.pinlog.client.TokenClient;
 import io.pinlog.local.cluster.LocalNode;
@@ -16,6 +18,7 @@ import io.pinlog.systemtests.ClusterExtension;
 import io.pinlog.systemtests.worker.AccountClient;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.extension.RegisterExtension;
@@ -38,13 +41,7 @@ class RestoredTokenTest {
     runCommand("token", "revoke", "leaked");
     runCommand("backup", "create", directory.toString());
     if (!hasEntries) {
-      ChecksummedFile file =
-          new ChecksummedFile(DiskDirectory.open(directory), "000001.manifest", 2);
-      file.saveContent(
-          BackupManifest.parseFrom(file.loadContent()).toBuilder()
-              .clearTokenEntries()
-              .build()
-              .toByteArray());
+      editManifest(directory, BackupManifest.Builder::clearTokenEntries);
     }
     replaceDataDirectory();
 
@@ -57,6 +54,32 @@ class RestoredTokenTest {
     }
     runCommand("token", "revoke", "kept");
     AccountClient.waitUntil(() -> listTokens(keptToken).equals("UNAUTHENTICATED"));
+  }
+
+  @Test
+  void revokedNamesOfAnotherKeyAreNotRestored(@TempDir Path directory) throws Exception {
+    cluster.createToken("billing", TokenRole.ROLE_READ);
+    runCommand("token", "revoke", "billing");
+    runCommand("backup", "create", directory.toString());
+    editManifest(
+        directory,
+        manifest -> {
+          // The hash that another key would give for the same content.
+          byte[] hash = manifest.getTokenKey().getSignatureHash().toByteArray();
+          hash[0] ^= 1;
+          manifest
+              .clearTokenEntries()
+              .getTokenKeyBuilder()
+              .setSignatureHash(ByteString.copyFrom(hash));
+        });
+    replaceDataDirectory();
+    cluster.createToken("billing", TokenRole.ROLE_READ);
+
+    runCommand("backup", "restore", directory.toString());
+
+    assertThat(Futures.await(new TokenClient(extension.getClient()).listTokens()))
+        .hasSize(2)
+        .allMatch(token -> token.getRevokedBy().isEmpty());
   }
 
   @Test
@@ -82,6 +105,14 @@ class RestoredTokenTest {
 
     assertThat(listTokens(probeToken)).isEqualTo("UNAUTHENTICATED");
     AccountClient.waitUntil(() -> listTokens(token).equals("UNAUTHENTICATED"));
+  }
+
+  private static void editManifest(Path directory, Consumer<BackupManifest.Builder> editor)
+      throws IOException {
+    ChecksummedFile file = new ChecksummedFile(DiskDirectory.open(directory), "000001.manifest", 2);
+    BackupManifest.Builder manifest = BackupManifest.parseFrom(file.loadContent()).toBuilder();
+    editor.accept(manifest);
+    file.saveContent(manifest.build().toByteArray());
   }
 
   private void replaceDataDirectory() throws IOException {
