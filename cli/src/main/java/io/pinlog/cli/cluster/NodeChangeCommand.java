@@ -108,10 +108,22 @@ abstract class NodeChangeCommand extends ClientCommand {
             "%d replicas and %d leaderships to move".formatted(replicaCount, leaderCount));
   }
 
-  /** A draining node may hold the last copy of a JAR. One disk without space blocks no drain. */
-  private static Optional<String> describePendingFetch(ClusterStatus status) {
+  /**
+   * A draining node may hold the last copy of a JAR. Neither a disk without space nor a JAR that no
+   * running node has blocks a drain.
+   */
+  static Optional<String> describePendingFetch(ClusterStatus status) {
+    Set<String> unreachableAddresses =
+        status.getNodesList().stream()
+            .filter(node -> !node.getReachable())
+            .map(node -> node.getNode().getAddress())
+            .collect(Collectors.toSet());
     return status.getNodesList().stream()
         .filter(node -> node.getFetchingReleases() && !node.getDisk().getWriteBlocked())
+        .filter(
+            node ->
+                node.getAwaitedReleaseSourcesCount() == 0
+                    || !unreachableAddresses.containsAll(node.getAwaitedReleaseSourcesList()))
         .map(NodeStatus::getNode)
         .filter(node -> !node.getDraining())
         .findFirst()

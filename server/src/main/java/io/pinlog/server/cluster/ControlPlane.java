@@ -11,6 +11,7 @@ import io.pinlog.api.v1.ControlRequest;
 import io.pinlog.api.v1.ControlResponse;
 import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.api.v1.MapVersion;
+import io.pinlog.api.v1.NodeInfo;
 import io.pinlog.api.v1.NodeStatus;
 import io.pinlog.api.v1.RaiseFeatureLevel;
 import io.pinlog.api.v1.Response;
@@ -22,12 +23,14 @@ import io.pinlog.server.purge.NodePurger;
 import io.pinlog.server.scrub.ScrubService;
 import io.pinlog.server.transport.ControlClient;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 
 /**
  * Answers the cluster requests of clients and the control requests of other nodes, without
@@ -175,32 +178,57 @@ final class ControlPlane {
         .setMapDelta(MapDeltas.createDelta(map, request.getCachedMapVersion()));
   }
 
-  /** A node that is down now learns the declaration from its peers' heartbeats. */
+  /**
+   * A node that is down now learns the declaration from its peers' heartbeats. A declaration is in
+   * this node's status before the other statuses are read, so of two concurrent ones at least one
+   * is checked against the other.
+   */
   private ClusterMap declareLost(long nodeId) {
     ClusterMap map = membership.requireMap();
-    List<NodeStatus> reachableNodes =
-        statuses.fetchNodeStatuses(map.getNodesList()).stream()
-            .filter(NodeStatus::getReachable)
-            .toList();
-    if (!membership.isExcluded(nodeId)) {
-      if (ClusterMaps.listHostedGroups(map, nodeId).isEmpty()) {
-        ClusterMaps.requireNode(map, nodeId);
-      }
-      if (reachableNodes.stream().anyMatch(status -> status.getNode().getNodeId() == nodeId)) {
-        throw new PinlogException(
-            ErrorCode.CONFLICT,
-            ("Node %s is running; remove it without --lost. If a group waits for it because it"
-                    + " has no data, stop the node and repeat this command")
-                .formatted(ClusterMaps.describeNode(map, nodeId)));
-      }
-      new LostNodeCheck(map, nodeId, membership::isExcluded).checkMajoritiesRemain(reachableNodes);
-    }
-    membership.recordLostNode(nodeId);
+    List<NodeStatus> reachableNodes = new ArrayList<>();
+    membership.declareLostNode(
+        nodeId,
+        () -> {
+          reachableNodes.addAll(fetchStatusesByAddress(map));
+          if (!membership.isExcluded(nodeId)) {
+            checkDeclaration(map, nodeId, reachableNodes);
+          }
+        });
     control.sendToAll(
-        reachableNodes.stream().map(NodeStatus::getNode).toList(),
+        reachableNodes.stream()
+            .filter(status -> !status.getClusterId().isEmpty())
+            .map(NodeStatus::getNode)
+            .toList(),
         ControlRequest.newBuilder().setRecordLostNode(nodeId),
         DECLARATION_TIMEOUT);
     return map;
+  }
+
+  /** Without a quorum, the map does not show that a member's disk has been replaced. */
+  private List<NodeStatus> fetchStatusesByAddress(ClusterMap map) {
+    List<NodeInfo> addresses =
+        map.getNodesList().stream()
+            .filter(node -> node.getNodeId() != membership.getNodeId())
+            .map(node -> node.toBuilder().clearNodeId().build())
+            .toList();
+    return Stream.concat(
+            statuses.fetchNodeStatuses(addresses).stream(), Stream.of(statuses.createNodeStatus()))
+        .filter(NodeStatus::getReachable)
+        .toList();
+  }
+
+  private void checkDeclaration(ClusterMap map, long nodeId, List<NodeStatus> reachableNodes) {
+    if (ClusterMaps.listHostedGroups(map, nodeId).isEmpty()) {
+      ClusterMaps.requireNode(map, nodeId);
+    }
+    if (reachableNodes.stream().anyMatch(status -> status.getNode().getNodeId() == nodeId)) {
+      throw new PinlogException(
+          ErrorCode.CONFLICT,
+          ("Node %s is running; remove it without --lost. If a group waits for it because it"
+                  + " has no data, stop the node and repeat this command")
+              .formatted(ClusterMaps.describeNode(map, nodeId)));
+    }
+    new LostNodeCheck(map, nodeId, membership::isExcluded, reachableNodes).checkMajoritiesRemain();
   }
 
   private <T> CompletableFuture<T> runOperation(boolean blocking, Supplier<T> operation) {

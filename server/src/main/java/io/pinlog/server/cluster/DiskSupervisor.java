@@ -6,6 +6,7 @@ import io.pinlog.api.v1.ControlRequest;
 import io.pinlog.api.v1.ControlResponse;
 import io.pinlog.api.v1.DiskStatus;
 import io.pinlog.api.v1.DiskUsage;
+import io.pinlog.api.v1.PeerHeartbeat;
 import io.pinlog.api.v1.ReplicaScrubRequest;
 import io.pinlog.api.v1.ReplicaScrubResult;
 import io.pinlog.server.disk.DiskMonitor;
@@ -21,9 +22,12 @@ import io.pinlog.server.transport.ControlClient;
 import io.pinlog.server.transport.PeerTransport;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 
 /** Connects the disk monitor and the scrub service to the node's groups and peers. */
 final class DiskSupervisor implements ScrubHost {
@@ -74,6 +78,10 @@ final class DiskSupervisor implements ScrubHost {
 
   boolean isFetchingReleases() {
     return releases.isFetching();
+  }
+
+  Set<String> getAwaitedReleaseSources() {
+    return releases.getAwaitedSources();
   }
 
   DiskUsage getDiskUsage() {
@@ -133,17 +141,31 @@ final class DiskSupervisor implements ScrubHost {
     return membership.isSaveStalled() || releases.isOutOfSpace();
   }
 
+  /** If no peer can lead either, an ineligible node would only prevent every transfer. */
+  private boolean areAllPeersImpaired(Map<Long, PeerHeartbeat> heartbeats) {
+    List<PeerHeartbeat> peers =
+        membership.getHostedGroups().stream()
+            .flatMap(group -> group.getReplicaNodeIdsList().stream())
+            .flatMap(nodeId -> Stream.ofNullable(heartbeats.get(nodeId)))
+            .toList();
+    return !peers.isEmpty()
+        && peers.stream()
+            .allMatch(peer -> peer.getDisk().getWriteBlocked() || !peer.getLeadershipEligible());
+  }
+
   private void applyDiskStatuses() {
     Map<Long, DiskStatus> disks = new HashMap<>();
-    transport
-        .getHeartbeats()
-        .forEach(
-            (peerId, heartbeat) -> {
-              if (heartbeat.hasDisk()) {
-                disks.put(peerId, heartbeat.getDisk());
-              }
-            });
-    membership.setDiskSlow(monitor.updateLatency(disks.values()) || isWriteBlocked());
+    Map<Long, PeerHeartbeat> heartbeats = transport.getHeartbeats();
+    heartbeats.forEach(
+        (peerId, heartbeat) -> {
+          if (heartbeat.hasDisk()) {
+            disks.put(peerId, heartbeat.getDisk());
+          }
+        });
+    membership.setDiskSlow(
+        monitor.updateLatency(disks.values())
+            || membership.isSaveStalled()
+            || (releases.isOutOfSpace() && !areAllPeersImpaired(heartbeats)));
     if (monitor.isProbeNeeded()) {
       threads.reportActivity();
     }

@@ -5,22 +5,26 @@ import io.pinlog.api.PinlogException;
 import io.pinlog.api.v1.ClusterMap;
 import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.api.v1.GroupInfo;
+import io.pinlog.api.v1.NodeInfo;
 import io.pinlog.api.v1.NodeStatus;
 import io.pinlog.api.v1.ReplicaReport;
 import java.util.List;
 import java.util.function.LongPredicate;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * A declaration is permanent, so one that would leave a group without any quorum is refused. The
  * map lists the voters that a group is moving to, and only its replicas know the current ones.
  *
  * @param excludedNodes the nodes that were declared lost or removed earlier
+ * @param statuses of the nodes that answer at the members' addresses
  */
-record LostNodeCheck(ClusterMap map, long lostNodeId, LongPredicate excludedNodes) {
-  void checkMajoritiesRemain(List<NodeStatus> statuses) {
+record LostNodeCheck(
+    ClusterMap map, long lostNodeId, LongPredicate excludedNodes, List<NodeStatus> statuses) {
+  void checkMajoritiesRemain() {
     List<ReplicaReport> reports =
-        statuses.stream()
-            .filter(status -> !excludedNodes.test(status.getNode().getNodeId()))
+        streamIncludedStatuses()
             .flatMap(status -> status.getReplicasList().stream())
             .filter(report -> report.getVoterNodeIdsCount() > 0)
             .toList();
@@ -53,20 +57,54 @@ record LostNodeCheck(ClusterMap map, long lostNodeId, LongPredicate excludedNode
 
   /** Checks every choice of {@code voterCount} voters from {@code candidateIds}. */
   private void checkVoters(GroupInfo group, List<Long> candidateIds, int voterCount) {
-    long remainingCount =
-        voterCount
-            - candidateIds.stream()
-                .filter(id -> id == lostNodeId || excludedNodes.test(id))
-                .count();
+    List<Long> otherAbsentIds =
+        candidateIds.stream()
+            .filter(id -> id != lostNodeId && (isDeclared(id) || isReplaced(id)))
+            .toList();
+    int remainingCount =
+        voterCount - otherAbsentIds.size() - (candidateIds.contains(lostNodeId) ? 1 : 0);
     if (remainingCount <= voterCount / 2) {
       throw new PinlogException(
           ErrorCode.CONFLICT,
-          "Cannot declare node %s lost: expected a majority of the %d replicas of group %d to remain, found %d"
+          "Cannot declare node %s lost: expected a majority of the %d replicas of group %d to remain, found %d%s"
               .formatted(
                   ClusterMaps.describeNode(map, lostNodeId),
                   voterCount,
                   group.getGroupId(),
-                  remainingCount));
+                  remainingCount,
+                  otherAbsentIds.stream()
+                      .map(this::describeAbsence)
+                      .collect(Collectors.joining())));
     }
+  }
+
+  private String describeAbsence(long nodeId) {
+    return ". Node %s %s"
+        .formatted(
+            ClusterMaps.formatNodeId(nodeId),
+            isDeclared(nodeId) ? "was declared lost, or is being declared" : "has been replaced");
+  }
+
+  /** Another node may know a declaration that has not reached this one, or is still pending. */
+  private boolean isDeclared(long nodeId) {
+    return excludedNodes.test(nodeId)
+        || streamIncludedStatuses()
+            .anyMatch(status -> status.getLostNodeIdsList().contains(nodeId));
+  }
+
+  /** Returns whether the node does not answer, and another ID has taken its address. */
+  private boolean isReplaced(long nodeId) {
+    List<NodeInfo> runningNodes = statuses.stream().map(NodeStatus::getNode).toList();
+    return runningNodes.stream().noneMatch(node -> node.getNodeId() == nodeId)
+        && ClusterMaps.findNode(map, nodeId)
+            .map(NodeInfo::getAddress)
+            .map(
+                address ->
+                    runningNodes.stream().map(NodeInfo::getAddress).anyMatch(address::equals))
+            .orElse(true);
+  }
+
+  private Stream<NodeStatus> streamIncludedStatuses() {
+    return statuses.stream().filter(status -> !excludedNodes.test(status.getNode().getNodeId()));
   }
 }

@@ -1,5 +1,7 @@
 package io.pinlog.server.cluster;
 
+import java.util.Set;
+
 /** What a node's status and leadership depend on in its release store. No method blocks. */
 public interface ReleaseMonitor {
   ReleaseMonitor NONE = new ReleaseMonitor() {};
@@ -9,7 +11,12 @@ public interface ReleaseMonitor {
     return false;
   }
 
-  /** Returns whether a JAR did not fit on the disk, and still would not. */
+  /** Returns the addresses of the silent members, if only they may have the missing JARs. */
+  default Set<String> getAwaitedSources() {
+    return Set.of();
+  }
+
+  /** Returns whether a fetched JAR did not fit on the disk, and still would not. */
   default boolean isOutOfSpace() {
     return false;
   }

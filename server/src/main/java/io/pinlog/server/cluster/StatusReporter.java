@@ -99,6 +99,8 @@ final class StatusReporter {
         .setMapVersion(membership.getMap().getVersion())
         .setLeadershipEligible(membership.isLeadershipEligible())
         .setFetchingReleases(disk.isFetchingReleases())
+        .addAllAwaitedReleaseSources(disk.getAwaitedReleaseSources())
+        .addAllLostNodeIds(membership.listDeclaredNodeIds())
         .setDisk(disk.getDiskStatus())
         .setDiskUsage(disk.getDiskUsage())
         .setScrub(disk.getScrubService().getStatus())

@@ -3,6 +3,8 @@ package io.pinlog.server.membership;
 import static java.util.stream.Collectors.toUnmodifiableMap;
 import static java.util.stream.Collectors.toUnmodifiableSet;
 
+import com.google.common.collect.ConcurrentHashMultiset;
+import com.google.common.collect.Multiset;
 import io.pinlog.api.ClusterMaps;
 import io.pinlog.api.FeatureLevels;
 import io.pinlog.api.MapDeltas;
@@ -18,6 +20,7 @@ import io.pinlog.api.v1.PeerHeartbeat;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -87,6 +90,7 @@ public final class Membership {
   private final NodeInfo localNode;
   private final List<NodeInfo> seedNodes;
   private final boolean listedAsSeed;
+  private final Multiset<Long> pendingLostIds = ConcurrentHashMultiset.create();
   private long saveNanos = System.nanoTime();
   private volatile View view;
   private volatile @Nullable Long saveStartNanos;
@@ -270,6 +274,25 @@ public final class Membership {
 
   public synchronized void adoptDelta(ClusterMapDelta delta) {
     adoptMap(MapDeltas.applyDelta(getMap(), delta));
+  }
+
+  /** Records the node as lost unless {@code check} throws. Meanwhile it is listed as pending. */
+  public void declareLostNode(long nodeId, Runnable check) {
+    pendingLostIds.add(nodeId);
+    try {
+      check.run();
+      recordLostNode(nodeId);
+    } finally {
+      pendingLostIds.remove(nodeId);
+    }
+  }
+
+  /** Returns the nodes that were declared lost, and those with a pending declaration. */
+  public Set<Long> listDeclaredNodeIds() {
+    // In this order, an ID that stops being pending is not missed.
+    Set<Long> nodeIds = new HashSet<>(pendingLostIds.elementSet());
+    nodeIds.addAll(view.file().getLostNodeIdsList());
+    return nodeIds;
   }
 
   public synchronized void recordLostNode(long nodeId) {

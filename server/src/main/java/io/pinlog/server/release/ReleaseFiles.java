@@ -51,7 +51,7 @@ final class ReleaseFiles {
   private final LongSupplier reserveBytes;
   private final Consumer<Throwable> fatalErrorHandler;
 
-  /** The size of the last JAR for which there was no space, or 0 once there is. */
+  /** The size of the last JAR that could not be fetched for lack of space, or 0 once there is. */
   private volatile long refusedBytes;
 
   /** An upload must leave {@code reserveBytes} free. */
@@ -163,10 +163,20 @@ final class ReleaseFiles {
       syncDirectory();
       return true;
     } catch (IOException | PinlogException e) {
-      if (DiskSpace.hasNoSpaceMessage(e)) {
+      Files.deleteIfExists(upload);
+      throw e;
+    }
+  }
+
+  /** The node needs a JAR that it fetches, whereas an uploaded one may never be deployed. */
+  boolean writeFetchedChunk(ByteString release, WriteChunkRequest chunk) throws IOException {
+    try {
+      return writeChunk(release, chunk);
+    } catch (IOException | PinlogException e) {
+      if (DiskSpace.hasNoSpaceMessage(e)
+          || (e instanceof PinlogException refusal && refusal.getCode() == ErrorCode.DISK_FULL)) {
         refusedBytes = chunk.getTotalSize();
       }
-      Files.deleteIfExists(upload);
       throw e;
     }
   }
@@ -203,7 +213,6 @@ final class ReleaseFiles {
       throw createInvalidArgument(release, "a total_size of at least " + end, chunk.getTotalSize());
     }
     if (expectedOffset == 0 && !hasSpace(chunk.getTotalSize())) {
-      refusedBytes = chunk.getTotalSize();
       throw new PinlogException(
           ErrorCode.DISK_FULL,
           "The node has no disk space for a release of %d bytes".formatted(chunk.getTotalSize()));

@@ -26,6 +26,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -56,6 +57,8 @@ public final class ReleaseStore implements ScrubTarget, ReleaseMonitor, AutoClos
   private static final int PLACEMENT_POLL_INTERVAL_MS = 200;
   private static final Duration PEER_TIMEOUT = Duration.ofSeconds(5);
   private static final Duration UPLOAD_TIMEOUT = Duration.ofMinutes(10);
+
+  private record PeerAnswer(String address, CompletableFuture<BlobResponse> response) {}
 
   private final ReleaseFiles files;
   private final ReleaseCollector collector;
@@ -161,6 +164,11 @@ public final class ReleaseStore implements ScrubTarget, ReleaseMonitor, AutoClos
   @Override
   public boolean isFetching() {
     return retainedReleases.isFetching();
+  }
+
+  @Override
+  public Set<String> getAwaitedSources() {
+    return retainedReleases.getAwaitedSources();
   }
 
   @Override
@@ -287,28 +295,36 @@ public final class ReleaseStore implements ScrubTarget, ReleaseMonitor, AutoClos
 
     BlobRequest.Builder status = BlobRequest.newBuilder().setGetStatus(Empty.getDefaultInstance());
     PinlogException failure = createNotFound(release, "any node");
+    Set<String> silentPeers = new HashSet<>();
+    boolean copyFailed = false;
     for (List<String> candidates :
         ReleaseSources.listSearchRounds(node.getClusterMap(), node.getNodeId(), sourceAddress)) {
       // Answers are taken in order of arrival, so a paused peer delays nothing.
-      BlockingQueue<CompletableFuture<BlobResponse>> answers =
-          new ArrayBlockingQueue<>(candidates.size());
+      BlockingQueue<PeerAnswer> answers = new ArrayBlockingQueue<>(candidates.size());
       for (String peer : candidates) {
         CompletableFuture<BlobResponse> answer = callPeer(peer, release, status);
-        answer.whenComplete((response, error) -> answers.add(answer));
+        answer.whenComplete((_, _) -> answers.add(new PeerAnswer(peer, answer)));
       }
       for (int index = 0; index < candidates.size(); index++) {
+        PeerAnswer answer = answers.take();
         try {
-          BlobResponse answer = Futures.await(answers.take());
-          if (answer.getStored()) {
-            copyFromPeer(release, answer.getAddress());
+          BlobResponse response = Futures.await(answer.response());
+          if (response.getStored()) {
+            copyFromPeer(release, response.getAddress());
             return true;
           }
         } catch (PinlogException e) {
+          if (answer.response().isCompletedExceptionally()) {
+            silentPeers.add(answer.address());
+          } else {
+            copyFailed = true;
+          }
           failure =
               new PinlogException(
                   ErrorCode.UNAVAILABLE,
                   "Node %s cannot fetch release %s: %s"
-                      .formatted(address, Hashes.formatHex(release), e.getMessage()));
+                      .formatted(address, Hashes.formatHex(release), e.getMessage()),
+                  copyFailed ? e : new UnansweredSearch(silentPeers));
         }
       }
     }
@@ -324,7 +340,7 @@ public final class ReleaseStore implements ScrubTarget, ReleaseMonitor, AutoClos
       BlobResponse chunk =
           Futures.await(callPeer(peer, release, BlobRequest.newBuilder().setReadChunk(read)));
       write.setOffset(offset).setTotalSize(chunk.getTotalSize()).setData(chunk.getData());
-    } while (!files.writeChunk(release, write.build()));
+    } while (!files.writeFetchedChunk(release, write.build()));
   }
 
   private CompletableFuture<BlobResponse> callPeer(

@@ -1,5 +1,7 @@
 package io.pinlog.server.release;
 
+import static java.util.stream.Collectors.toUnmodifiableSet;
+
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.pinlog.api.Deployments;
@@ -31,6 +33,7 @@ final class RetainedReleases {
   private final MetadataClient metadata;
   private final Function<ByteString, CompletableFuture<Boolean>> fetcher;
   private volatile Set<Integer> fetchedGroupIds = Set.of();
+  private volatile Set<String> awaitedSources = Set.of();
   private long retryNanos = System.nanoTime();
 
   RetainedReleases(
@@ -44,6 +47,11 @@ final class RetainedReleases {
 
   boolean isFetching() {
     return !fetchedGroupIds.containsAll(node.getHostedGroupIds());
+  }
+
+  /** Returns the members whose silence alone has made the last attempt fail. */
+  Set<String> getAwaitedSources() {
+    return awaitedSources;
   }
 
   /** Blocks, and returns the releases that serve, or that a rollback or a replay may need. */
@@ -65,13 +73,26 @@ final class RetainedReleases {
         if (System.nanoTime() - retryNanos < 0 || !knowsLeader()) {
           return;
         }
-        listReleases().stream().map(fetcher).toList().forEach(RetainedReleases::awaitFetch);
+        awaitedSources =
+            listReleases().stream().map(fetcher).toList().stream()
+                .flatMap(fetch -> awaitFetch(fetch).stream())
+                .collect(toUnmodifiableSet());
+        if (!awaitedSources.isEmpty()) {
+          scheduleRetry("only the silent nodes " + awaitedSources + " may have a missing JAR");
+          return;
+        }
       }
+      awaitedSources = Set.of();
       fetchedGroupIds = groupIds;
     } catch (InvalidProtocolBufferException | RuntimeException e) {
-      retryNanos = System.nanoTime() + RETRY_DELAY.toNanos();
-      LOG.info("Cannot fetch the retained releases yet: {}", e.getMessage());
+      awaitedSources = Set.of();
+      scheduleRetry(String.valueOf(e.getMessage()));
     }
+  }
+
+  private void scheduleRetry(String reason) {
+    retryNanos = System.nanoTime() + RETRY_DELAY.toNanos();
+    LOG.info("Cannot fetch the retained releases yet: {}", reason);
   }
 
   private boolean knowsLeader() {
@@ -79,15 +100,22 @@ final class RetainedReleases {
         .anyMatch(replica -> replica.getLeaderNodeId() != 0);
   }
 
-  /** Waiting cannot bring back a JAR that every node reports as missing. */
-  private static void awaitFetch(CompletableFuture<Boolean> fetch) {
+  /**
+   * Returns the silent members, if only they may have the JAR. Waiting cannot bring back a JAR that
+   * every node reports as missing.
+   */
+  private static Set<String> awaitFetch(CompletableFuture<Boolean> fetch) {
     try {
       Futures.await(fetch);
+      return Set.of();
     } catch (PinlogException e) {
-      if (e.getCode() != ErrorCode.NOT_FOUND) {
+      Set<String> silentAddresses = UnansweredSearch.findSilentAddresses(e);
+      if (e.getCode() == ErrorCode.NOT_FOUND) {
+        LOG.warn("{}", e.getMessage());
+      } else if (silentAddresses.isEmpty()) {
         throw e;
       }
-      LOG.warn("{}", e.getMessage());
+      return silentAddresses;
     }
   }
 }

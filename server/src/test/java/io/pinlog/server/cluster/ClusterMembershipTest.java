@@ -6,7 +6,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.io.MoreFiles;
+import io.pinlog.api.v1.ClusterRequest;
 import io.pinlog.api.v1.ClusterStatus;
+import io.pinlog.api.v1.Response;
 import io.pinlog.client.ClusterClient;
 import io.pinlog.client.Futures;
 import io.pinlog.server.membership.ClusterNodeConfig;
@@ -14,7 +16,9 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -87,6 +91,33 @@ final class ClusterMembershipTest {
     node.setLeadershipEligible(true);
     awaitCondition()
         .until(() -> node.getLedGroups().size() == 1 && cluster.getStatus().getBalanced());
+  }
+
+  @Test
+  void nodeWithoutSpaceForAJarYieldsOnlyToAPeerThatCanLead() throws IOException {
+    cluster.startCluster(3);
+    ClusterNode peer = cluster.nodes.getLast().node;
+    List<ClusterNode> fullNodes = List.of(cluster.nodes.get(0).node, cluster.nodes.get(1).node);
+    ReleaseMonitor outOfSpace =
+        new ReleaseMonitor() {
+          @Override
+          public boolean isOutOfSpace() {
+            return true;
+          }
+        };
+
+    fullNodes.forEach(node -> node.setReleaseMonitor(outOfSpace));
+    awaitCondition().until(() -> peer.getLedGroups().size() == 3);
+
+    peer.setLeadershipEligible(false);
+    awaitCondition()
+        .until(() -> peer.getLedGroups().isEmpty() && cluster.getStatus().getAvailable());
+
+    peer.setLeadershipEligible(true);
+    awaitCondition().until(() -> peer.getLedGroups().size() == 3);
+
+    peer.setReleaseMonitor(outOfSpace);
+    awaitCondition().until(() -> cluster.getStatus().getBalanced());
   }
 
   @Test
@@ -218,6 +249,49 @@ final class ClusterMembershipTest {
 
     cluster.startNodes();
     cluster.assertKeysArePresent();
+  }
+
+  @Test
+  void voterWhoseDiskWasReplacedDoesNotCountTowardsTheMajority() throws IOException {
+    cluster.startCluster(3);
+    ClusterClient client = cluster.nodes.getFirst().createClient();
+    TestNode stopped = cluster.nodes.get(1);
+    long stoppedId = stopped.node.getNodeId();
+    TestNode replaced = cluster.nodes.getLast();
+    long formerId = replaced.node.getNodeId();
+    cluster.nodes.forEach(TestNode::stop);
+    replaced.deleteData();
+    cluster.nodes.getFirst().start();
+    replaced.start();
+
+    assertThatThrownBy(() -> Futures.await(client.removeLostNode(stoppedId)))
+        .hasMessageContaining("to remain, found 1");
+
+    stopped.start();
+    callWithRetries(() -> client.removeLostNode(formerId));
+    cluster.waitUntilHealthy(3);
+    cluster.assertKeysArePresent();
+  }
+
+  @Test
+  void concurrentDeclarationsDoNotTakeAMajority() throws IOException {
+    cluster.startCluster(5);
+    List<Long> voterIds = cluster.getStatus().getGroups(0).getGroup().getReplicaNodeIdsList();
+    List<Long> stoppedIds = voterIds.subList(0, 2);
+    cluster.nodes.stream()
+        .filter(node -> stoppedIds.contains(node.node.getNodeId()))
+        .forEach(TestNode::stop);
+    List<TestNode> survivors = cluster.nodes.stream().filter(node -> node.node != null).toList();
+
+    List<CompletableFuture<Response>> responses = new ArrayList<>();
+    for (int i = 0; i < 2; i++) {
+      ClusterRequest request =
+          ClusterRequest.newBuilder().setDeclareLost(stoppedIds.get(i)).build();
+      responses.add(survivors.get(i).node.handleRequest(request));
+    }
+
+    assertThat(Futures.await(Futures.collectResults(responses)))
+        .anyMatch(response -> response.getFailure().getMessage().contains("to remain, found 1"));
   }
 
   @Test

@@ -5,9 +5,11 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.pinlog.api.v1.ClusterMap;
 import io.pinlog.api.v1.GroupInfo;
+import io.pinlog.api.v1.NodeInfo;
 import io.pinlog.api.v1.NodeStatus;
 import io.pinlog.api.v1.ReplicaReport;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** A group moves from the nodes 1, 2 and 3 to the nodes 1, 2 and 4. Node 3 is already lost. */
@@ -15,6 +17,7 @@ final class LostNodeCheckTest {
   private static final String REFUSAL = "of the 3 replicas of group 1 to remain, found 1";
   private static final ClusterMap MAP =
       ClusterMap.newBuilder()
+          .addAllNodes(Stream.of(1L, 2L, 4L).map(LostNodeCheckTest::createNode).toList())
           .addGroups(
               GroupInfo.newBuilder()
                   .setGroupId(1)
@@ -47,12 +50,44 @@ final class LostNodeCheckTest {
     assertThatThrownBy(() -> checkLoss(1, createReport())).hasMessageContaining(REFUSAL);
   }
 
+  @Test
+  void aVoterThatTheMapNoLongerListsAsANodeCountsOnlyWhileItAnswers() {
+    NodeStatus status = NodeStatus.newBuilder().addReplicas(createReport(1L, 2L, 3L)).build();
+    NodeStatus formerDisk = NodeStatus.newBuilder().setNode(createNode(3)).build();
+
+    assertThatThrownBy(() -> checkLoss(1, status)).hasMessageContainingAll(REFUSAL, "replaced");
+    assertThatCode(() -> checkLoss(3, status)).doesNotThrowAnyException();
+    assertThatCode(() -> checkLoss(1, status, formerDisk)).doesNotThrowAnyException();
+  }
+
+  @Test
+  void aDeclarationThatOnlyAnotherNodeKnowsCounts() {
+    NodeStatus status = NodeStatus.newBuilder().addReplicas(createReport(1L, 2L, 4L)).build();
+
+    assertThatThrownBy(() -> checkLoss(1, status.toBuilder().addLostNodeIds(2).build()))
+        .hasMessageContainingAll(REFUSAL, "is being declared");
+    assertThatCode(() -> checkLoss(1, status.toBuilder().addLostNodeIds(1).build()))
+        .doesNotThrowAnyException();
+  }
+
+  private static NodeInfo createNode(long nodeId) {
+    return NodeInfo.newBuilder().setNodeId(nodeId).setAddress("node" + nodeId + ":7400").build();
+  }
+
   private static ReplicaReport.Builder createReport(Long... voterIds) {
     return ReplicaReport.newBuilder().setGroupId(1).addAllVoterNodeIds(List.of(voterIds));
   }
 
   private static void checkLoss(long nodeId, ReplicaReport.Builder report) {
-    new LostNodeCheck(MAP, nodeId, id -> id == 3)
-        .checkMajoritiesRemain(List.of(NodeStatus.newBuilder().addReplicas(report).build()));
+    new LostNodeCheck(
+            MAP,
+            nodeId,
+            id -> id == 3,
+            List.of(NodeStatus.newBuilder().addReplicas(report).build()))
+        .checkMajoritiesRemain();
+  }
+
+  private static void checkLoss(long nodeId, NodeStatus... statuses) {
+    new LostNodeCheck(MAP, nodeId, _ -> false, List.of(statuses)).checkMajoritiesRemain();
   }
 }
