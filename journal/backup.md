@@ -63,3 +63,6 @@ An effect's idempotency key first depended only on its stream, position and deci
 different payout decided at a lost position would have reused a key that the bank had seen, and been dropped
 silently. The key now also covers the handler name and the request. Using the step's digest was rejected: it
 includes the time, so resending a lost signal would always get a new key and pay twice.
+
+A request that contains the time still gets a new key. Deriving the key from the signal's request ID instead was considered, not built:
+a signal that is resent under a new ID would then pay twice, and the same signal on another state would send another request under a used key.

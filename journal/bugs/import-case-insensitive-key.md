@@ -9,7 +9,6 @@ Found by a model tester of imports.
 **Fix.** `check`, `start` and `resync` refuse a stream key with a nondeterministic collation, or one that references such a
 column. PostgreSQL has no canonical spelling for such a key, from which a stream ID could be made.
 
-**Cost.** Such a source must be changed first. A change log does not show collations, so its keys are still compared by their
-spelling.
+**Cost.** Such a source must be changed first.
 
 **Test.** `PostgresSetupTest.caseInsensitiveStreamKeyIsRefused`.

@@ -225,4 +225,12 @@ final class FenceMarkerTest extends ChangeLogTestBase {
   private static String formatMarker(String totals) {
     return "{\"pinlog\":\"fence\",\"tables\":{\"public.claims\":{\"rows\":1," + totals + "}}}\n";
   }
+
+  @Test
+  void markerWithAnAmbiguousKeyCutsNothingOver() throws Exception {
+    appendText(INSERT + "{\"pinlog\":\"fence\",\"ambiguousKey\":\"ABC\"}\n");
+    assertCutoverFails("stream key \"ABC\"");
+    appendText("{\"pinlog\":\"fence\",\"ambiguousKey\":null}\n");
+    completeImport();
+  }
 }

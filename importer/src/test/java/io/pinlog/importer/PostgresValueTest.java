@@ -3,6 +3,7 @@ package io.pinlog.importer;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.api.v1.ImportDefinition;
 import io.pinlog.importer.config.ConfigurationParser;
@@ -142,10 +143,46 @@ final class PostgresValueTest extends PostgresTestBase {
   void markerCountsTheValuesOfEveryColumn() throws Exception {
     executeSql(
         "CREATE TABLE visits (id int PRIMARY KEY, due date DEFAULT now(), duration interval); INSERT INTO visits VALUES (1, NULL, '1 h'), (2, 'epoch', '2 h')");
+    assertThat(computeMarker("[{name: visits, streamKey: id}]").at("/tables/visits/values"))
+        .isEqualTo(parseJson("{\"id\":\"2\",\"due\":\"1\",\"duration\":\"2\"}"));
+  }
+
+  @Test
+  void markerNamesAKeyWithTwoSpellingsThatTheSourceTreatsAsEqual() throws Exception {
+    executeSql(
+        """
+        CREATE COLLATION case_insensitive (provider = icu, locale = 'und-u-ks-level2', deterministic = false);
+        CREATE TABLE codes (code text COLLATE case_insensitive PRIMARY KEY);
+        CREATE TABLE scans (code varchar(9) COLLATE "C");
+        INSERT INTO codes VALUES ('ABC'), ('def');
+        INSERT INTO scans VALUES ('ABC'), ('def'), ('def')
+        """);
+    String scans = "{name: scans, streamKey: code}";
+    String bothTables = "[" + scans + ", {name: codes, streamKey: Code}]";
+    assertThat(computeMarker(bothTables).get("ambiguousKey").isNull()).isTrue();
+
+    executeSql("INSERT INTO scans VALUES ('abc')");
+
+    assertThat(computeMarker(bothTables).get("ambiguousKey").asText()).isEqualTo("ABC");
+    assertThat(computeMarker("[" + scans + "]").get("ambiguousKey").isNull()).isTrue();
+  }
+
+  @Test
+  void markerNamesAnAmbiguousKeyOfTypeCitext() throws Exception {
+    assumeTrue(queryLong("SELECT count(*) FROM pg_available_extensions WHERE name = 'citext'") > 0);
+    executeSql(
+        "CREATE EXTENSION citext; CREATE TABLE scans (code citext); INSERT INTO scans VALUES ('abc'), ('ABC')");
+    assertThat(computeMarker("[{name: scans, streamKey: code}]").get("ambiguousKey").asText())
+        .isEqualTo("ABC");
+  }
+
+  private JsonNode computeMarker(String tables) throws Exception {
     Path file =
         Files.writeString(
             directory.resolve("log.yaml"),
-            "{name: log, streamPrefix: claim/log, source: {type: changelog, path: log}, tables: [{name: visits, streamKey: id}]}");
+            "{name: log, streamPrefix: claim/log, source: {type: changelog, path: log}, tables: "
+                + tables
+                + "}");
     String sql =
         MarkerSql.generateSql(
             ConfigurationParser.parseFile(file).mapping(), MarkerSql.Dialect.POSTGRES);
@@ -156,8 +193,7 @@ final class PostgresValueTest extends PostgresTestBase {
       }
       ResultSet result = statement.getResultSet();
       result.next();
-      assertThat(parseJson(result.getString(1)).at("/tables/visits/values"))
-          .isEqualTo(parseJson("{\"id\":\"2\",\"due\":\"1\",\"duration\":\"2\"}"));
+      return parseJson(result.getString(1));
     }
   }
 }

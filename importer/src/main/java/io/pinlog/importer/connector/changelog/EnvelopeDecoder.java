@@ -65,7 +65,8 @@ final class EnvelopeDecoder {
     }
     String operation = event.path("op").asText().toLowerCase(Locale.ROOT);
     if (event.path("pinlog").asText().equalsIgnoreCase("fence")) {
-      return new LogEvent.Marker(getTimeMs(event), event.path("tables"));
+      return new LogEvent.Marker(
+          getTimeMs(event), event.path("tables"), event.path("ambiguousKey"));
     }
     if (operation.equals("m")) {
       return event.path("message").path("prefix").asText().equals(FENCE_MESSAGE_PREFIX)
@@ -114,7 +115,9 @@ final class EnvelopeDecoder {
             ? EnvelopeParser.parseJson(content)
             : MissingNode.getInstance();
     return new LogEvent.Marker(
-        marker.path("ts_ms").asLong(getTimeMs(event)), marker.path("tables"));
+        marker.path("ts_ms").asLong(getTimeMs(event)),
+        marker.path("tables"),
+        marker.path("ambiguousKey"));
   }
 
   /** A snapshot's schema events drop and create every table, without affecting the source. */

@@ -77,6 +77,12 @@ final class MarkerCheck {
 
   /** Throws unless the marker's totals are those of the applied changes, and records the result. */
   void verifyMarker(LogEvent.Marker marker) {
+    if (marker.ambiguousKey().isTextual()) {
+      throw new PinlogException(
+          ErrorCode.INVALID_ARGUMENT,
+          "expected one spelling of the stream key %.200s, found several that the source treats as equal, so nothing was cut over: they name different streams. Update the rows to one spelling, append a new marker and start again"
+              .formatted(marker.ambiguousKey()));
+    }
     boolean verified = !marker.tables().isMissingNode() && compareTotals(marker);
     target.updateProgress(progress -> progress.setMarkerVerified(verified));
   }

@@ -6,6 +6,7 @@ import io.pinlog.api.PinlogException;
 import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.importer.config.ImportMapping;
 import io.pinlog.importer.source.Templates;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 
@@ -54,12 +55,16 @@ public final class MarkerSql {
                   "tables",
                   mapping.tables().stream()
                       .map(MarkerSql::generateMysqlTable)
-                      .collect(joining("\n"))));
+                      .collect(joining("\n")),
+                  "keys",
+                  mapping.tables().stream()
+                      .map(MarkerSql::generateMysqlKeyScan)
+                      .collect(joining("\n  UNION ALL "))));
     };
   }
 
   private static String generateMysqlTable(ImportMapping.Table table) {
-    List<String> parts = List.of(TableNames.removeQuotes(table.name()).split("\\.", 2));
+    List<String> parts = splitMysqlName(table);
     return Templates.renderResource(
         MarkerSql.class,
         "marker-mysql-table.sql",
@@ -67,13 +72,41 @@ public final class MarkerSql {
             "name", quoteLiteral(table.name()),
             "database", parts.size() == 1 ? "DATABASE()" : quoteLiteral(parts.getFirst()),
             "table", quoteLiteral(parts.getLast()),
-            "sqlName",
-                quoteLiteral(parts.stream().map(MarkerSql::quoteMysqlName).collect(joining("."))),
+            "sqlName", quoteLiteral(formatMysqlTable(table)),
             "key",
                 quoteLiteral(
                     table.streamKey().stream()
                         .map(MarkerSql::formatMysqlKey)
                         .collect(joining(", ")))));
+  }
+
+  /**
+   * Selects each textual key's spelling, and a weight that equal keys share under their collation.
+   */
+  private static String generateMysqlKeyScan(ImportMapping.Table table) {
+    List<String> weights = new ArrayList<>();
+    List<String> conditions = new ArrayList<>();
+    for (String column : table.streamKey()) {
+      String isText = "CHARSET(%s) <> 'binary'".formatted(quoteMysqlName(column));
+      conditions.add(isText);
+      weights.add(
+          "IF(%s, WEIGHT_STRING(%s), CAST(%s AS BINARY))"
+              .formatted(isText, quoteMysqlName(column), formatMysqlKey(column)));
+    }
+    return "SELECT CAST(CONCAT_WS(':', %s) AS BINARY) AS spelling, SHA2(CONCAT_WS(':', %s), 256) AS weight FROM %s WHERE %s"
+        .formatted(
+            table.streamKey().stream().map(MarkerSql::formatMysqlKey).collect(joining(", ")),
+            String.join(", ", weights),
+            formatMysqlTable(table),
+            String.join(" OR ", conditions));
+  }
+
+  private static List<String> splitMysqlName(ImportMapping.Table table) {
+    return List.of(TableNames.removeQuotes(table.name()).split("\\.", 2));
+  }
+
+  private static String formatMysqlTable(ImportMapping.Table table) {
+    return splitMysqlName(table).stream().map(MarkerSql::quoteMysqlName).collect(joining("."));
   }
 
   /** A binary stream key is imported in hexadecimal. The collation of a number is binary too. */

@@ -4,4 +4,8 @@ SET SESSION sql_mode = 'NO_BACKSLASH_ESCAPES', time_zone = '+00:00', group_conca
 SET @pinlog_time_ms = ROUND(UNIX_TIMESTAMP(NOW(3)) * 1000), @pinlog_tables = NULL;
 
 ${tables}
-SELECT CONCAT('{"pinlog":"fence","ts_ms":', @pinlog_time_ms, ',"tables":{', CONVERT(@pinlog_tables USING utf8mb4), '}}');
+SET @pinlog_ambiguous_key = (
+  SELECT CONVERT(MIN(spelling) USING utf8mb4) FROM (${keys}) AS spellings
+  GROUP BY weight HAVING COUNT(DISTINCT spelling) > 1 LIMIT 1);
+SELECT CONCAT('{"pinlog":"fence","ts_ms":', @pinlog_time_ms,
+  ',"ambiguousKey":', COALESCE(CONVERT(JSON_QUOTE(@pinlog_ambiguous_key) USING utf8mb4), 'null'), ',"tables":{', CONVERT(@pinlog_tables USING utf8mb4), '}}');

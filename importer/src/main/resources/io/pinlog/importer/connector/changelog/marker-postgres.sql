@@ -64,8 +64,40 @@ BEGIN
 END
 $function$;
 
+-- Reads the keys only if one of their columns treats different spellings as equal.
+CREATE OR REPLACE FUNCTION pg_temp.pinlog_find_ambiguous_key(keys_by_table jsonb)
+RETURNS text LANGUAGE plpgsql AS $function$
+DECLARE
+  query text;
+  ambiguous_key text;
+BEGIN
+  WITH key_columns AS (
+    SELECT DISTINCT ON (attrelid, ordinal) attrelid, ordinal, attname, atttypid, attcollation
+    FROM jsonb_each(keys_by_table) AS mapped_tables (name, stream_key),
+      jsonb_array_elements_text(stream_key) WITH ORDINALITY AS names (key_column, ordinal), pg_attribute
+    WHERE attrelid = name::regclass AND lower(attname) = lower(key_column)
+    ORDER BY attrelid, ordinal, attname <> key_column
+  ), scans AS (
+    SELECT format($$SELECT concat_ws(':', %s) COLLATE "C" AS spelling FROM %s$$,
+      string_agg(quote_ident(attname), ', ' ORDER BY ordinal), attrelid::regclass) AS scan
+    FROM key_columns GROUP BY attrelid
+  )
+  SELECT format(
+    'SELECT min(spelling) FROM (%s) AS spellings GROUP BY spelling::%s COLLATE %s HAVING count(DISTINCT spelling) > 1 LIMIT 1',
+    (SELECT string_agg(scan, ' UNION ALL ') FROM scans),
+    CASE WHEN typname = 'citext' THEN atttypid::regtype ELSE 'text' END, attcollation::regcollation)
+  INTO query
+  FROM key_columns JOIN pg_type ON pg_type.oid = atttypid JOIN pg_collation ON pg_collation.oid = attcollation
+  WHERE typname = 'citext' OR NOT collisdeterministic;
+  IF query IS NOT NULL THEN
+    EXECUTE query INTO ambiguous_key;
+  END IF;
+  RETURN ambiguous_key;
+END
+$function$;
 SELECT jsonb_build_object(
   'pinlog', 'fence',
+  'ambiguousKey', pg_temp.pinlog_find_ambiguous_key(jsonb_object_agg(name, stream_key)),
   'ts_ms', (extract(epoch FROM statement_timestamp()) * 1000)::bigint,
   'tables', jsonb_object_agg(name, pg_temp.pinlog_compute_totals(name::regclass, stream_key)))
 FROM (VALUES ${tables}) AS mapped_tables (name, stream_key);
