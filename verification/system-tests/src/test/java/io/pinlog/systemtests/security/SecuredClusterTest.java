@@ -17,6 +17,7 @@ import io.pinlog.api.v1.Empty;
 import io.pinlog.api.v1.NodeInfo;
 import io.pinlog.api.v1.Payload;
 import io.pinlog.api.v1.Pin;
+import io.pinlog.api.v1.Request;
 import io.pinlog.api.v1.StreamRecord;
 import io.pinlog.client.ClusterClient;
 import io.pinlog.client.Credentials;
@@ -154,6 +155,15 @@ class SecuredClusterTest {
       assertThat(getOutcome(store.acquireStream("claim/direct", "test"))).isEqualTo("CONFLICT");
       assertThat(getOutcome(store.acquireStreamType("claim", "test"))).isEqualTo("CONFLICT");
       assertThat(getOutcome(store.readStream("claim/direct", 0))).isEqualTo("NOT_FOUND");
+    }
+  }
+
+  @Test
+  void checkBeforeARebuildNeedsTheRoleOfTheRebuild() {
+    Request.Builder check = Request.newBuilder().setGroupId(1);
+    check.getProjectionBuilder().setName("absent").setCheckRebuild(true);
+    try (PinlogClient client = CLUSTER.connectClient(CLUSTER.createToken("writer", ROLE_WRITE))) {
+      assertThat(getOutcome(client.execute(check.build()))).isEqualTo("PERMISSION_DENIED");
     }
   }
 
