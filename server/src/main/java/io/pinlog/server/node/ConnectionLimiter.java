@@ -60,8 +60,9 @@ final class ConnectionLimiter extends ChannelInboundHandlerAdapter {
       return;
     }
     channel.closeFuture().addListener(_ -> removeChannel(channel));
-    context.fireChannelRead(channel);
+    // Counted first, because another loop can identify the channel as soon as it is registered.
     Channel displaced = takeDisplacedChannel();
+    context.fireChannelRead(channel);
     if (displaced != null) {
       displaced.close();
     }
