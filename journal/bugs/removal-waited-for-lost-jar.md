@@ -10,4 +10,4 @@ Found by a model tester of membership.
 
 **Cost and limits.** A JAR whose only copy is on a node that is down is lost with that node's removal.
 
-**Test.** `NodeChangeCommandTest`.
+**Test.** `NodeReplacementTest`, `NodeChangeCommandTest`.

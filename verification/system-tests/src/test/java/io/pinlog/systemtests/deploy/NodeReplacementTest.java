@@ -7,9 +7,12 @@ import com.google.common.io.MoreFiles;
 import com.google.protobuf.ByteString;
 import io.pinlog.api.Hashes;
 import io.pinlog.client.DeployClient;
+import io.pinlog.local.cluster.LocalCluster;
 import io.pinlog.local.cluster.LocalNode;
 import io.pinlog.systemtests.ClusterExtension;
+import io.pinlog.systemtests.worker.AccountClient;
 import java.io.IOException;
+import java.nio.file.Files;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 
@@ -33,7 +36,25 @@ final class NodeReplacementTest {
     node.start();
     CLUSTER.getCluster().waitUntilHealthy();
 
-    assertThat(node.getDataDirectory().resolve("releases/" + Hashes.formatHex(first) + ".jar"))
-        .exists();
+    String jarName = "releases/" + Hashes.formatHex(first) + ".jar";
+    assertThat(node.getDataDirectory().resolve(jarName)).exists();
+
+    assertDeadNodeIsRemovedAfterTheLossOf(jarName);
+  }
+
+  private static void assertDeadNodeIsRemovedAfterTheLossOf(String jarName) throws IOException {
+    LocalCluster cluster = CLUSTER.getCluster();
+    for (LocalNode node : cluster.getNodes()) {
+      Files.deleteIfExists(node.getDataDirectory().resolve(jarName));
+    }
+    LocalNode deadNode = cluster.getNode(1);
+    deadNode.kill();
+    LocalNode addedNode = cluster.addNode(cluster.getNode(0));
+    AccountClient.waitUntil(addedNode::isReady);
+
+    CLUSTER.runCommand("cluster", "remove", deadNode.getAddress()).requireSuccess();
+
+    cluster.waitUntilHealthy();
+    assertThat(addedNode.getDataDirectory().resolve(jarName)).doesNotExist();
   }
 }
