@@ -42,16 +42,33 @@ public final class Suppliers {
       Deployment deployment, String streamType, VersionAssignment assignment, String effectName) {
     Set<ByteString> releases = new LinkedHashSet<>();
     StreamTypeDeployment type = Deployments.findStreamType(deployment, streamType);
-    if (type != null
-        && type.getRampPercent() > 0
-        && type.getRampVersion() == assignment.getLogicVersion()) {
+    int logicVersion = assignment.getLogicVersion();
+    Predicate<Supplier> hasName = matchName(SupplierKind.SUPPLIER_HANDLER, effectName);
+    Predicate<Supplier> isOwn = supplier -> isLimitedToVersion(supplier, streamType, logicVersion);
+    if (type != null && type.getRampPercent() > 0 && type.getRampVersion() == logicVersion) {
       releases.add(assignment.getRelease());
+    } else if (type != null && logicVersion > type.getStartVersion()) {
+      // Another version's ramp has replaced its own.
+      addSuppliers(deployment, hasName.and(isOwn), releases);
     }
     releases.add(deployment.getCurrentRelease());
-    addSuppliers(deployment, matchName(SupplierKind.SUPPLIER_HANDLER, effectName), releases);
+    addSuppliers(
+        deployment, hasName.and(isOwn.or(supplier -> !isLimitedToVersion(supplier))), releases);
     releases.add(assignment.getRelease());
     releases.add(assignment.getShadowRelease());
     return listNonEmpty(releases);
+  }
+
+  /** Returns whether {@code supplier} is a handler that serves only one logic version. */
+  public static boolean isLimitedToVersion(Supplier supplier) {
+    return supplier.getKind() == SupplierKind.SUPPLIER_HANDLER && supplier.getSchemaVersion() != 0;
+  }
+
+  /** Returns whether {@code supplier} is a handler that serves only the given logic version. */
+  public static boolean isLimitedToVersion(Supplier supplier, String streamType, int logicVersion) {
+    return isLimitedToVersion(supplier)
+        && supplier.getSchemaVersion() == logicVersion
+        && supplier.getStreamType().equals(streamType);
   }
 
   /** Returns the release that implements an entry of {@code deployment.projections}. */

@@ -95,26 +95,6 @@ public final class SchemaCheck {
     return logic.getOutputsList().stream().anyMatch(output -> isRequestFor(output, handler));
   }
 
-  /**
-   * Returns whether {@code handler} of {@code release} belongs to another stream type, and only
-   * reuses the name of a handler in {@code ownRelease}, which serves {@code streamType}. Types may
-   * also share a handler.
-   */
-  public static boolean isUnrelatedHandler(
-      ReleaseManifest release,
-      EffectManifest handler,
-      String streamType,
-      ReleaseManifest ownRelease) {
-    return !handler.getStreamType().equals(streamType)
-        && findEffect(ownRelease, handler.getName())
-            .filter(own -> !own.getStreamType().equals(handler.getStreamType()))
-            .isPresent()
-        && release.getLogicList().stream()
-            .noneMatch(
-                logic ->
-                    logic.getStreamType().equals(streamType) && canScheduleEffect(logic, handler));
-  }
-
   /** Returns the requests that {@code logic} can schedule and {@code handler} can read. */
   public static List<SchemaKey> listReadableRequests(LogicManifest logic, EffectManifest handler) {
     return logic.getOutputsList().stream()
@@ -149,20 +129,14 @@ public final class SchemaCheck {
 
   private void checkEffect(DeployedLogic version, OutputManifest output, String name) {
     SchemaKey request = new SchemaKey(output.getSchema());
-    ReleaseManifest ownRelease = environment.getManifest(version.assignment().getRelease());
     List<EffectManifest> handlers =
-        Suppliers.listHandlerReleases(
-                deployment, version.getStreamType(), version.assignment(), name)
-            .stream()
-            .map(environment::getManifest)
-            .flatMap(
-                release ->
-                    findEffect(release, name)
-                        .filter(
-                            handler ->
-                                !isUnrelatedHandler(
-                                    release, handler, version.getStreamType(), ownRelease))
-                        .stream())
+        HandlerReleases.listReleases(
+                deployment,
+                version.getStreamType(),
+                version.assignment(),
+                name,
+                environment::getManifest)
+            .map(release -> findEffect(environment.getManifest(release), name).orElseThrow())
             .toList();
     List<EffectManifest> readers =
         handlers.stream()

@@ -2,7 +2,6 @@ package io.pinlog.worker.task;
 
 import com.google.protobuf.ByteString;
 import io.pinlog.api.StreamIds;
-import io.pinlog.api.Suppliers;
 import io.pinlog.api.v1.Decision;
 import io.pinlog.api.v1.EffectManifest;
 import io.pinlog.api.v1.Task;
@@ -10,11 +9,13 @@ import io.pinlog.api.v1.VersionAssignment;
 import io.pinlog.engine.Release;
 import io.pinlog.engine.WorkflowDefinition;
 import io.pinlog.engine.check.ConverterGraph;
+import io.pinlog.engine.check.HandlerReleases;
 import io.pinlog.engine.check.SchemaCheck;
 import io.pinlog.engine.check.SchemaKey;
 import io.pinlog.worker.logic.ReleaseCache;
 import io.pinlog.worker.stream.TaskContext;
 import io.pinlog.worker.task.EffectRunner.Handler;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Predicate;
@@ -31,11 +32,17 @@ final class HandlerSelection {
   static Optional<Handler> findHandler(ReleaseCache releases, TaskContext context, Task task) {
     String streamType = StreamIds.getType(task.getStreamId());
     Decision decision = task.getDecision();
-    List<ByteString> suppliers =
-        Suppliers.listHandlerReleases(
-            context.deployment(), streamType, context.assignment(), decision.getName());
+    Iterator<ByteString> suppliers =
+        HandlerReleases.listReleases(
+                context.deployment(),
+                streamType,
+                context.assignment(),
+                decision.getName(),
+                id -> releases.getRelease(id).getManifest())
+            .iterator();
     Handler handler = null;
-    for (ByteString id : suppliers) {
+    while (suppliers.hasNext()) {
+      ByteString id = suppliers.next();
       Release release = releases.getRelease(id);
       Optional<Handler> candidate = findInRelease(release, decision);
       if (candidate.isEmpty()) {
@@ -43,18 +50,13 @@ final class HandlerSelection {
       }
       EffectManifest effect =
           SchemaCheck.findEffect(release.getManifest(), decision.getName()).orElseThrow();
-      if (isUnrelated(releases, context, streamType, release, effect)) {
-        continue;
-      }
       handler = candidate.get();
       // A handler may declare results that it never returns to the logic of its own release.
       boolean isOwnAndCurrent =
           id.equals(context.assignment().getRelease())
               && id.equals(context.deployment().getCurrentRelease())
               && context.assignment().getShadowRelease().isEmpty();
-      if (id.equals(suppliers.getLast())
-          || isOwnAndCurrent
-          || canDeliverResults(releases, context, streamType, effect)) {
+      if (isOwnAndCurrent || canDeliverResults(releases, context, streamType, effect)) {
         break;
       }
     }
@@ -66,21 +68,6 @@ final class HandlerSelection {
                 context.assignment().getWithdrawnReleasesList().reversed().stream()
                     .flatMap(id -> findInRelease(releases.getRelease(id), decision).stream())
                     .findFirst());
-  }
-
-  private static boolean isUnrelated(
-      ReleaseCache releases,
-      TaskContext context,
-      String streamType,
-      Release release,
-      EffectManifest effect) {
-    ByteString ownRelease = context.assignment().getRelease();
-    return !ownRelease.isEmpty()
-        && SchemaCheck.isUnrelatedHandler(
-            release.getManifest(),
-            effect,
-            streamType,
-            releases.getRelease(ownRelease).getManifest());
   }
 
   private static Optional<Handler> findInRelease(Release release, Decision decision) {

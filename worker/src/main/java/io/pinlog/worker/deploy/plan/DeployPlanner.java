@@ -17,6 +17,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.stream.Collectors;
@@ -54,7 +55,7 @@ public final class DeployPlanner {
               .formatted(application, release.getApplication()));
     }
     DeploymentEditor editor = new DeploymentEditor(state.getDeployment());
-    assignVersions(editor, release, options, manifests);
+    assignVersions(editor, release, options, rampPercent, manifests);
     routeNewStreams(editor, release, rampPercent);
     return editor.buildPlan(state.getDeployment().getGeneration());
   }
@@ -117,8 +118,10 @@ public final class DeployPlanner {
       DeploymentEditor editor,
       ReleaseManifest release,
       DeployOptions options,
+      int rampPercent,
       Function<ByteString, ReleaseManifest> manifests) {
     Map<VersionKey, ReleaseManifest> takeovers = new TreeMap<>(VersionKey.ORDER);
+    Map<VersionKey, ReleaseManifest> rampTakeovers = new HashMap<>();
     List<VersionKey> keys = new ArrayList<>();
     for (LogicManifest logic : release.getLogicList()) {
       VersionKey key = new VersionKey(logic.getStreamType(), logic.getLogicVersion());
@@ -132,6 +135,18 @@ public final class DeployPlanner {
           .getFingerprint()
           .equals(logic.getFingerprint())) {
         takeovers.put(key, release);
+      } else if (rampPercent < FULL_RAMP_PERCENT
+          && key.logicVersion() == getLatestVersions(release).getOrDefault(key.streamType(), 0)
+          && isRampable(editor.editStreamType(key.streamType()), key.logicVersion())
+          && !haveSameHandlersAndProjectors(release, servingRelease)) {
+        // A ramping JAR does not become current, so its code runs only if it serves the version.
+        rampTakeovers.put(key, release);
+        editor.addNote(
+            "%s version %d is taken over from release %s, whose effect handlers or projectors differ."
+                .formatted(
+                    key.streamType(),
+                    key.logicVersion(),
+                    SupplierNotes.formatRelease(servingRelease.getRelease())));
       }
     }
     if (!takeovers.isEmpty() && !options.getTakeover()) {
@@ -143,21 +158,39 @@ public final class DeployPlanner {
                   .collect(Collectors.joining(", "))
               + ". Give new behavior a new logic version, or pass --takeover if the decisions are unchanged.");
     }
+    takeovers.putAll(rampTakeovers);
     editor.takeOverVersions(takeovers, !options.getSkipShadow());
     keys.forEach(editor::resumeVersion);
   }
 
-  private static void routeNewStreams(
-      DeploymentEditor editor, ReleaseManifest release, int rampPercent) {
+  private static boolean haveSameHandlersAndProjectors(
+      ReleaseManifest left, ReleaseManifest right) {
+    return Set.copyOf(left.getEffectsList()).equals(Set.copyOf(right.getEffectsList()))
+        && Set.copyOf(left.getProjectorsList()).equals(Set.copyOf(right.getProjectorsList()))
+        && (left.getEffectsCount() + left.getProjectorsCount() == 0
+            || left.getLibraryFingerprint().equals(right.getLibraryFingerprint()));
+  }
+
+  private static boolean isRampable(StreamTypeDeployment.Builder type, int logicVersion) {
+    return type.getStartVersion() != 0 && logicVersion > type.getStartVersion();
+  }
+
+  /** Returns the highest logic version of each stream type. */
+  private static Map<String, Integer> getLatestVersions(ReleaseManifest release) {
     Map<String, Integer> latestVersions = new TreeMap<>();
     release
         .getLogicList()
         .forEach(
             logic ->
                 latestVersions.merge(logic.getStreamType(), logic.getLogicVersion(), Math::max));
+    return latestVersions;
+  }
+
+  private static void routeNewStreams(
+      DeploymentEditor editor, ReleaseManifest release, int rampPercent) {
     boolean outdated = false;
     boolean ramping = false;
-    for (Map.Entry<String, Integer> entry : latestVersions.entrySet()) {
+    for (Map.Entry<String, Integer> entry : getLatestVersions(release).entrySet()) {
       StreamTypeDeployment.Builder type = editor.editStreamType(entry.getKey());
       int latestVersion = entry.getValue();
       if (latestVersion < type.getStartVersion()) {
@@ -166,7 +199,7 @@ public final class DeployPlanner {
             "New %s streams stay on version %d, which is newer than this release. Effect handlers and projections stay on the current release."
                 .formatted(entry.getKey(), type.getStartVersion()));
       } else if (latestVersion > type.getStartVersion()) {
-        if (rampPercent < FULL_RAMP_PERCENT && type.getStartVersion() != 0) {
+        if (rampPercent < FULL_RAMP_PERCENT && isRampable(type, latestVersion)) {
           ramping = true;
           type.setRampVersion(latestVersion).setRampPercent(rampPercent);
           editor.addNote(

@@ -141,23 +141,36 @@ public final class PlanChecker {
 
   /** Returns the generation that the request restores, or the current one. */
   private Deployment findBase(Deployment planned, List<GenerationRecord> generations) {
-    long generation = 0;
-    if (request.getRollback().getToGeneration() > 0) {
-      generation = request.getRollback().getToGeneration();
-    } else if (request.hasRollback()) {
-      boolean onlyAborts = RolloutTransitions.isUncommitted(state) && planned.equals(current);
-      generation = onlyAborts ? 0 : state.getParentGeneration();
-    } else if (request.hasShadowMismatch()
-        && !planned.getCurrentRelease().equals(current.getCurrentRelease())) {
-      generation = state.getTakeoverGeneration() - 1;
+    long targetGeneration = request.getRollback().getToGeneration();
+    if (targetGeneration > 0) {
+      return replaceRetiredSuppliers(
+          generations.get(Math.toIntExact(targetGeneration - 1)).getDeployment());
     }
-    return generation <= 0 || generation == current.getGeneration()
-        ? current
-        : replaceRetiredSuppliers(generations.get(Math.toIntExact(generation - 1)).getDeployment());
+    if (request.hasRollback()) {
+      boolean onlyAborts = RolloutTransitions.isUncommitted(state) && planned.equals(current);
+      if (onlyAborts || state.getParentGeneration() == 0) {
+        return current;
+      }
+      RevertedReleases reverted = new RevertedReleases(generations);
+      Deployment target = reverted.findUnrevertedDeployment(state.getParentGeneration());
+      return reverted.replaceSuppliers(replaceRetiredSuppliers(target), state);
+    }
+    if (!request.hasShadowMismatch() || planned.equals(current)) {
+      return current;
+    }
+    RevertedReleases reverted = RevertedReleases.assumeReversal(state, generations);
+    return reverted.replaceSuppliers(
+        planned.getCurrentRelease().equals(current.getCurrentRelease())
+            ? current
+            : replaceRetiredSuppliers(reverted.findUnrevertedDeployment(current.getGeneration())),
+        state);
   }
 
   /** A release retires only when the current generation has its code from other releases. */
   private Deployment replaceRetiredSuppliers(Deployment base) {
+    if (base.getGeneration() == current.getGeneration()) {
+      return current;
+    }
     Set<ByteString> retainedReleases = Deployments.getRetainedReleases(state);
     Deployment.Builder replaced = base.toBuilder().clearSuppliers();
     List<Supplier> replacements = new ArrayList<>();
@@ -185,7 +198,11 @@ public final class PlanChecker {
       return current;
     }
     Deployment.Builder next = assignSuppliers(current, base, planned, request).toBuilder();
-    if (request.hasRetirement()) {
+    boolean undoesDeploy =
+        request.hasRollback()
+            && request.getRollback().getToGeneration() == 0
+            && !planned.equals(current);
+    if (request.hasRetirement() || undoesDeploy) {
       return next.build();
     }
     // The suppliers can be a plan's only change, or undo its only change.

@@ -117,8 +117,12 @@ public final class RetirementPlanner {
       }
     }
     if (RollbackPlanner.findReversalTarget(state, generations)
-        .filter(target -> RollbackPlanner.listRoutedReleases(state, target).contains(release))
-        .isPresent()) {
+            .filter(target -> RollbackPlanner.listRoutedReleases(state, target).contains(release))
+            .isPresent()
+        || (state.getTakeoverGeneration() != 0
+            && RollbackPlanner.findDeploymentAfterReversal(state, generations)
+                .getCurrentRelease()
+                .equals(release))) {
       throw createConflict(
           release, "the reversal of the last takeover needs it; run `pinlog finalize` first");
     }

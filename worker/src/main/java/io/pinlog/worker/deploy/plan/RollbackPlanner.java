@@ -21,6 +21,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -129,12 +130,27 @@ public final class RollbackPlanner {
     restoreRouting(editor, current, target);
     if (options.getToGeneration() == 0) {
       keepReversals(editor, generations, Math.toIntExact(targetGeneration));
+      replaceCurrentRelease(
+          editor,
+          new RevertedReleases(generations).findUnrevertedDeployment(targetGeneration),
+          generations.subList(0, Math.toIntExact(targetGeneration)));
     }
     Plan plan = editor.buildPlan(target.getParentGeneration());
     if (!retainedReleases.contains(plan.deployment().getCurrentRelease())
         || !plan.deployment().getStreamTypesList().stream()
             .allMatch(RollbackPlanner::servesStartVersions)) {
       throw refusal;
+    }
+    if (options.getToGeneration() == 0
+        && plan.deployment().equals(current)
+        && undoneGenerations.size() < current.getGeneration() - targetGeneration) {
+      // A reversal has left nothing to undo, but only a commit moves on to the next target.
+      return new Plan(
+          current.toBuilder().setGeneration(current.getGeneration() + 1).build(),
+          plan.parentGeneration(),
+          plan.changes(),
+          List.of(
+              "A shadow mismatch has already reverted that deploy. Repeat the command to undo the one before."));
     }
     return plan;
   }
@@ -169,6 +185,36 @@ public final class RollbackPlanner {
         excludeFromRouting(editor, withdrawals.keySet(), generations.subList(0, targetGeneration));
       }
     }
+  }
+
+  /** Returns the generation whose current release would stay or return after a reversal. */
+  static Deployment findDeploymentAfterReversal(
+      ApplicationState state, List<GenerationRecord> generations) {
+    return RevertedReleases.assumeReversal(state, generations)
+        .findUnrevertedDeployment(state.getDeployment().getGeneration());
+  }
+
+  /**
+   * Replaces the current release of the last of {@code generations} by that of {@code unreverted}.
+   * As in a whole reversal, a version that the replaced release added gets no more new streams.
+   */
+  private static void replaceCurrentRelease(
+      DeploymentEditor editor, Deployment unreverted, List<GenerationRecord> generations) {
+    ByteString replacedRelease = generations.getLast().getDeployment().getCurrentRelease();
+    if (replacedRelease.equals(unreverted.getCurrentRelease())) {
+      return;
+    }
+    editor.setCurrentRelease(unreverted.getCurrentRelease(), unreverted.getProjectionsList());
+    Set<VersionKey> addedVersions = new TreeSet<>(VersionKey.ORDER);
+    for (VersionKey key : editor.listVersions()) {
+      int earlierStart = getStreamTypeOrEmpty(unreverted, key.streamType()).getStartVersion();
+      if (editor.getAssignment(key).getRelease().equals(replacedRelease)
+          && earlierStart != 0
+          && key.logicVersion() > getLatestStartVersion(unreverted, key.streamType())) {
+        addedVersions.add(key);
+      }
+    }
+    excludeFromRouting(editor, addedVersions, generations);
   }
 
   /**
@@ -270,6 +316,10 @@ public final class RollbackPlanner {
             }
           });
       excludeFromRouting(editor, withdrawals.keySet(), generations);
+      Deployment unreverted = findDeploymentAfterReversal(state, generations);
+      if (Deployments.getRetainedReleases(state).contains(unreverted.getCurrentRelease())) {
+        replaceCurrentRelease(editor, unreverted, generations);
+      }
       return editor.buildPlan(state.getParentGeneration());
     }
     ReplacedReleases replaced =

@@ -44,11 +44,19 @@ final class SupplierNotes {
     changes.describeProjections();
     Set<Supplier> previousSuppliers = new HashSet<>(previous.getSuppliersList());
     for (Supplier supplier : next.getSuppliersList()) {
-      if (!previousSuppliers.contains(supplier)) {
+      if (!previousSuppliers.contains(supplier) && !Suppliers.isLimitedToVersion(supplier)) {
         changes.notes.add(
             "Release %s supplies %s, which the current release cannot."
                 .formatted(formatRelease(supplier.getRelease()), describeSupplier(supplier)));
         changes.warnOfListUpcaster(supplier);
+      } else if (!previousSuppliers.contains(supplier)) {
+        changes.notes.add(
+            "Release %s supplies %s to %s version %d."
+                .formatted(
+                    formatRelease(supplier.getRelease()),
+                    describeSupplier(supplier),
+                    supplier.getStreamType(),
+                    supplier.getSchemaVersion()));
       }
     }
     return changes.notes;
@@ -123,7 +131,9 @@ final class SupplierNotes {
           .forEach(effect -> releases.put(effect.getName(), current));
     }
     for (Supplier supplier : deployment.getSuppliersList()) {
-      if (supplier.getKind() == SupplierKind.SUPPLIER_HANDLER) {
+      if (Suppliers.isLimitedToVersion(supplier)) {
+        releases.putIfAbsent(supplier.getName(), supplier.getRelease());
+      } else if (supplier.getKind() == SupplierKind.SUPPLIER_HANDLER) {
         releases.put(supplier.getName(), supplier.getRelease());
       }
     }

@@ -6,6 +6,7 @@ import io.pinlog.api.Suppliers;
 import io.pinlog.api.v1.Deployment;
 import io.pinlog.api.v1.EffectManifest;
 import io.pinlog.api.v1.LogicManifest;
+import io.pinlog.api.v1.PatchOptions;
 import io.pinlog.api.v1.ProjectionChange;
 import io.pinlog.api.v1.ProjectionManifest;
 import io.pinlog.api.v1.ProjectorManifest;
@@ -17,6 +18,7 @@ import io.pinlog.api.v1.SupplierKind;
 import io.pinlog.api.v1.VersionAssignment;
 import io.pinlog.engine.check.ConverterGraph;
 import io.pinlog.engine.check.DeployedLogic;
+import io.pinlog.engine.check.HandlerReleases;
 import io.pinlog.engine.check.SchemaCheck;
 import io.pinlog.engine.check.SchemaKey;
 import java.util.ArrayList;
@@ -39,9 +41,13 @@ final class SupplierPlanner {
    */
   private record HandlerUse(LogicManifest logic, String effectName, @Nullable SchemaKey request) {}
 
+  /** A release whose handlers may serve every version, or only {@code version}, which it serves. */
+  private record HandlerSource(ByteString release, @Nullable DeployedLogic version) {}
+
   private final Map<String, ConverterGraph> convertersByType = new HashMap<>();
   private final Deployment previous;
   private final Deployment base;
+  private final Deployment planned;
   private final Deployment.Builder next;
   private final RolloutRequest request;
   private final Function<ByteString, ReleaseManifest> manifests;
@@ -57,6 +63,7 @@ final class SupplierPlanner {
       Function<ByteString, ReleaseManifest> manifests) {
     this.previous = previous;
     this.base = base;
+    this.planned = planned;
     this.request = request;
     this.manifests = manifests;
     next = planned.toBuilder().clearSuppliers().clearProjections().clearProjectionChanges();
@@ -124,43 +131,126 @@ final class SupplierPlanner {
    * version's request. It may have fixes that the version's own release lacks.
    */
   private void assignHandlers(ReleaseManifest current) {
-    List<ByteString> releases = new ArrayList<>(List.of(base.getCurrentRelease()));
-    releases.addAll(listSuppliers(base, SupplierKind.SUPPLIER_HANDLER));
+    List<HandlerSource> sources = listHandlerSources();
+    List<ByteString> candidates = new ArrayList<>(List.of(current.getRelease()));
+    sources.stream()
+        .filter(source -> source.version() == null)
+        .forEach(source -> candidates.add(source.release()));
     Set<HandlerUse> suppliedUses = new HashSet<>();
-    current.getEffectsList().forEach(effect -> suppliedUses.addAll(listUses(current, effect)));
-    for (ReleaseManifest release : resolveCandidates(releases)) {
+    for (EffectManifest effect : current.getEffectsList()) {
+      suppliedUses.addAll(listUses(current, effect, versions, candidates));
+    }
+    for (HandlerSource source : sources) {
+      ReleaseManifest release = manifests.apply(source.release());
+      DeployedLogic version = source.version();
       for (EffectManifest effect : release.getEffectsList()) {
-        List<HandlerUse> uses = listUses(release, effect);
+        List<HandlerUse> uses =
+            listUses(release, effect, version == null ? versions : List.of(version), candidates);
+        // A version whose ramp another one has replaced is still newer than the current release.
+        boolean precedesCurrent =
+            version != null && version.isAboveStartVersion() && !isNewCurrentRelease();
         boolean isNeeded =
             uses.stream()
                 .anyMatch(
                     use ->
-                        !suppliedUses.contains(use)
+                        (precedesCurrent || !suppliedUses.contains(use))
                             && SchemaCheck.canScheduleEffect(use.logic(), effect));
         suppliedUses.addAll(uses);
         if (isNeeded) {
-          next.addSuppliers(
+          Supplier.Builder supplier =
               createSupplier(
-                  SupplierKind.SUPPLIER_HANDLER,
-                  effect.getStreamType(),
-                  effect.getName(),
-                  release));
+                  SupplierKind.SUPPLIER_HANDLER, effect.getStreamType(), effect.getName(), release);
+          if (version != null) {
+            supplier
+                .setStreamType(version.getStreamType())
+                .setSchemaVersion(version.logic().getLogicVersion());
+          }
+          next.addSuppliers(supplier);
         }
       }
     }
   }
 
-  private List<HandlerUse> listUses(ReleaseManifest release, EffectManifest effect) {
-    List<HandlerUse> uses = new ArrayList<>();
+  /**
+   * Returns the latest deployed first. A release that has never been current counts only for the
+   * versions that it serves.
+   */
+  private List<HandlerSource> listHandlerSources() {
+    List<HandlerSource> sources = new ArrayList<>();
     for (DeployedLogic version : versions) {
+      if (request.hasDeploy()
+          && (isAssignedByRequest(version) || hasRampedSinceCurrentRelease(version))) {
+        addOwnSource(version, sources);
+      }
+    }
+    sources.add(new HandlerSource(applyPatch(base.getCurrentRelease()), null));
+    for (Supplier supplier : base.getSuppliersList()) {
+      if (Suppliers.isLimitedToVersion(supplier)) {
+        versions.stream()
+            .filter(
+                version ->
+                    Suppliers.isLimitedToVersion(
+                        supplier, version.getStreamType(), version.logic().getLogicVersion()))
+            .forEach(version -> addOwnSource(version, sources));
+      } else if (supplier.getKind() == SupplierKind.SUPPLIER_HANDLER) {
+        sources.add(new HandlerSource(applyPatch(supplier.getRelease()), null));
+      }
+    }
+    return sources.stream()
+        .filter(source -> isCandidate(source.release()))
+        .distinct()
+        .sorted(Comparator.comparing(source -> isBeingRetired(source.release())))
+        .toList();
+  }
+
+  private void addOwnSource(DeployedLogic version, List<HandlerSource> sources) {
+    if (!version.isRamping()) {
+      sources.add(new HandlerSource(version.assignment().getRelease(), version));
+    }
+  }
+
+  private boolean isAssignedByRequest(DeployedLogic version) {
+    VersionAssignment replaced =
+        Deployments.findReplayAssignment(
+            previous, version.getStreamType(), version.logic().getLogicVersion());
+    return !version.isAboveStartVersion()
+        && (replaced == null || !replaced.getRelease().equals(version.assignment().getRelease()));
+  }
+
+  private boolean hasRampedSinceCurrentRelease(DeployedLogic version) {
+    StreamTypeDeployment type = Deployments.findStreamType(previous, version.getStreamType());
+    int logicVersion = version.logic().getLogicVersion();
+    if (type == null || logicVersion <= type.getStartVersion()) {
+      return false;
+    }
+    return (type.getRampPercent() > 0 && type.getRampVersion() == logicVersion)
+        || previous.getSuppliersList().stream()
+            .anyMatch(
+                supplier ->
+                    Suppliers.isLimitedToVersion(supplier, type.getStreamType(), logicVersion));
+  }
+
+  private List<HandlerUse> listUses(
+      ReleaseManifest release,
+      EffectManifest effect,
+      List<DeployedLogic> users,
+      List<ByteString> candidates) {
+    List<HandlerUse> uses = new ArrayList<>();
+    for (DeployedLogic version : users) {
       ByteString ownRelease = version.assignment().getRelease();
-      if (SchemaCheck.isUnrelatedHandler(
-          release, effect, version.getStreamType(), manifests.apply(ownRelease))) {
+      if (!new HandlerReleases(
+              planned,
+              version.getStreamType(),
+              version.assignment(),
+              effect.getName(),
+              candidates,
+              manifests)
+          .hasSuitableHandler(release.getRelease())) {
         continue;
       }
       uses.add(new HandlerUse(version.logic(), effect.getName(), null));
-      if (version.isAboveStartVersion()) {
-        // Its own release is newer than any supplier.
+      if (version.isRamping()) {
+        // It prefers its own release.
         continue;
       }
       if (release.getRelease().equals(ownRelease) || canReceiveResults(version, effect)) {
@@ -313,19 +403,29 @@ final class SupplierPlanner {
 
   /** Applies a patch's replacements, and ranks a release that is being retired last. */
   private List<ReleaseManifest> resolveCandidates(List<ByteString> releases) {
-    Map<ByteString, ByteString> replacements = new HashMap<>();
-    request
-        .getPatch()
-        .getReplacementsList()
-        .forEach(
-            replacement -> replacements.put(replacement.getOriginal(), replacement.getPatched()));
     return releases.stream()
-        .map(release -> replacements.getOrDefault(release, release))
-        .filter(release -> !release.isEmpty() && !release.equals(next.getCurrentRelease()))
+        .map(this::applyPatch)
+        .filter(this::isCandidate)
         .distinct()
-        .sorted(Comparator.comparing(request.getRetirement().getRelease()::equals))
+        .sorted(Comparator.comparing(this::isBeingRetired))
         .map(manifests)
         .toList();
+  }
+
+  private ByteString applyPatch(ByteString release) {
+    return request.getPatch().getReplacementsList().stream()
+        .filter(replacement -> replacement.getOriginal().equals(release))
+        .map(PatchOptions.Replacement::getPatched)
+        .findFirst()
+        .orElse(release);
+  }
+
+  private boolean isCandidate(ByteString release) {
+    return !release.isEmpty() && !release.equals(next.getCurrentRelease());
+  }
+
+  private boolean isBeingRetired(ByteString release) {
+    return request.getRetirement().getRelease().equals(release);
   }
 
   private boolean isRestoring() {

@@ -134,7 +134,7 @@ class RolloutPlanningTest {
 
     model.startRollback(0, false).completeJobs();
 
-    assertThat(model.formatDeployment()).startsWith("1=A 2=B 4=F start=2");
+    assertThat(model.formatDeployment()).isEqualTo("1=A 2=B 4=F start=1 current=A");
   }
 
   @Test
@@ -207,7 +207,7 @@ class RolloutPlanningTest {
     model.startDeploy(fix).completeJobs();
 
     model.reportMismatch(5).completeJobs();
-    assertThat(model.formatDeployment()).isEqualTo(expectedVersions + " current=G");
+    assertThat(model.formatDeployment()).isEqualTo(expectedVersions + " current=A");
 
     model.startRollback(0, false).completeJobs();
     assertThat(model.formatDeployment()).isEqualTo(expectedVersions + " current=A");
@@ -365,6 +365,41 @@ class RolloutPlanningTest {
     model.reportMismatch(4).completeJobs();
 
     assertThat(model.formatDeployment()).isEqualTo("1=A 2=B start=1 current=A");
+  }
+
+  @Test
+  void reversalBelowALaterRampWithdrawsTheCurrentRelease() {
+    model.startDeploy(createRelease("previous", Map.of(1, "original"))).completeJobs();
+    model.startTakeover(releaseB).completeJobs();
+    model
+        .startDeploy(
+            createRelease("F", Map.of(4, "fourth")), DeployOptions.newBuilder().setRampPercent(10))
+        .completeJobs();
+    assertThatThrownBy(() -> model.retireRelease("previous", (_, _) -> Optional.empty()))
+        .hasMessageContaining("pinlog finalize");
+
+    model.reportMismatch(4).completeJobs();
+    assertThat(model.formatDeployment()).isEqualTo("1=A 2=B 4=F start=1 current=previous");
+    assertThat(model.getStreamType().getRampVersion()).isEqualTo(4);
+
+    model.startRollback(0, false).completeJobs();
+    assertThat(model.formatDeployment()).isEqualTo("1=A 2=B 4=F start=1 current=previous");
+    assertThat(model.getStreamType().getRampVersion()).isZero();
+  }
+
+  @Test
+  void rollbackMakesARevertedReleaseCurrentOnlyByItsGeneration() {
+    model.startTakeover(releaseB).completeJobs();
+    model.startDeploy(createRelease("F", Map.of(4, "fourth"))).completeJobs();
+    model.reportMismatch(3).completeJobs();
+
+    model.startRollback(0, false).completeJobs();
+    assertThat(model.formatDeployment()).isEqualTo("1=A 2=B 4=F start=1 current=A");
+
+    model.startRollback(2, false).completeJobs();
+    model.startDeploy(createRelease("G", Map.of(5, "fifth"))).completeJobs();
+    model.startRollback(0, false).completeJobs();
+    assertThat(model.formatDeployment()).isEqualTo("1=B 2=B 4=F 5=G start=2 current=B");
   }
 
   @Test

@@ -1,0 +1,154 @@
+package io.pinlog.worker.deploy.plan;
+
+import com.google.protobuf.ByteString;
+import io.pinlog.api.Deployments;
+import io.pinlog.api.v1.ApplicationState;
+import io.pinlog.api.v1.Deployment;
+import io.pinlog.api.v1.GenerationRecord;
+import io.pinlog.api.v1.PatchOptions;
+import io.pinlog.api.v1.RolloutRequest;
+import io.pinlog.api.v1.StreamTypeDeployment;
+import io.pinlog.api.v1.Supplier;
+import io.pinlog.api.v1.SupplierKind;
+import io.pinlog.api.v1.VersionAssignment;
+import io.pinlog.api.v1.VersionRelease;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Stream;
+
+/**
+ * The releases of reverted takeovers. The generations between a takeover and its reversal may have
+ * one as their current release or as a supplier, which a reversal or a rollback must not keep.
+ */
+final class RevertedReleases {
+  private record Reversal(ByteString release, long takeoverGeneration, long lastGeneration) {}
+
+  private final List<GenerationRecord> generations;
+  private final List<Reversal> reversals = new ArrayList<>();
+
+  /** Finds the reversals in {@code generations}, which has every generation from 1. */
+  RevertedReleases(List<GenerationRecord> generations) {
+    this.generations = generations;
+    for (int index = 0; index < generations.size(); index++) {
+      if (generations.get(index).getRequest().hasShadowMismatch()) {
+        for (VersionRelease replaced : generations.get(index).getPreviousReleasesList()) {
+          addReversal(replaced, index + 1);
+        }
+      }
+    }
+  }
+
+  /** Also counts the takeover that is not finalized in {@code state} as reverted. */
+  static RevertedReleases assumeReversal(
+      ApplicationState state, List<GenerationRecord> generations) {
+    RevertedReleases reverted = new RevertedReleases(generations);
+    long takeoverGeneration = state.getTakeoverGeneration();
+    if (takeoverGeneration != 0) {
+      for (ByteString release : reverted.listDeployedReleases(takeoverGeneration)) {
+        reverted.reversals.add(new Reversal(release, takeoverGeneration, generations.size()));
+      }
+    }
+    return reverted;
+  }
+
+  /** Returns {@code generation}, or its last ancestor whose current release is not reverted. */
+  Deployment findUnrevertedDeployment(long generation) {
+    GenerationRecord record = getGeneration(generation);
+    while (record.getParentGeneration() > 0
+        && findReversal(record.getDeployment(), record.getDeployment().getCurrentRelease())
+            .isPresent()) {
+      record = getGeneration(record.getParentGeneration());
+    }
+    return record.getDeployment();
+  }
+
+  /**
+   * Puts what supplied the code before the takeover in the position of each reverted supplier of
+   * {@code base}. That supplier ranks last, because nothing else may have its code.
+   */
+  Deployment replaceSuppliers(Deployment base, ApplicationState state) {
+    Set<ByteString> retainedReleases = Deployments.getRetainedReleases(state);
+    Deployment.Builder replaced = base.toBuilder().clearSuppliers();
+    List<Supplier> revertedSuppliers = new ArrayList<>();
+    for (Supplier supplier : base.getSuppliersList()) {
+      SupplierKind kind = supplier.getKind();
+      Reversal reversal = findReversal(base, supplier.getRelease()).orElse(null);
+      if (reversal == null
+          || (kind != SupplierKind.SUPPLIER_HANDLER && kind != SupplierKind.SUPPLIER_CONVERTER)) {
+        replaced.addSuppliers(supplier);
+        continue;
+      }
+      Deployment earlier = getGeneration(reversal.takeoverGeneration() - 1).getDeployment();
+      List<Supplier> replacements = new ArrayList<>(earlier.getSuppliersList());
+      replacements.addFirst(
+          Supplier.newBuilder().setKind(kind).setRelease(earlier.getCurrentRelease()).build());
+      replacements.stream()
+          .filter(other -> other.getKind() == kind && retainedReleases.contains(other.getRelease()))
+          .forEach(replaced::addSuppliers);
+      revertedSuppliers.add(supplier);
+    }
+    if (!revertedSuppliers.isEmpty()) {
+      addOwnHandlers(state.getDeployment(), replaced);
+    }
+    return replaced.addAllSuppliers(revertedSuppliers).build();
+  }
+
+  /** The planner resolves each of these suppliers to its version's own release. */
+  private static void addOwnHandlers(Deployment current, Deployment.Builder base) {
+    for (StreamTypeDeployment type : current.getStreamTypesList()) {
+      for (VersionAssignment assignment : type.getVersionsList()) {
+        if (assignment.getLogicVersion() <= type.getStartVersion()) {
+          base.addSuppliersBuilder()
+              .setKind(SupplierKind.SUPPLIER_HANDLER)
+              .setStreamType(type.getStreamType())
+              .setSchemaVersion(assignment.getLogicVersion());
+        }
+      }
+    }
+  }
+
+  /** A reversal also changes versions that its takeover had only resumed. */
+  private void addReversal(VersionRelease replaced, long reversalGeneration) {
+    for (long generation = reversalGeneration - 1; generation > 1; generation--) {
+      if (getGeneration(generation).getPreviousReleasesList().stream()
+          .anyMatch(
+              other ->
+                  other.getStreamType().equals(replaced.getStreamType())
+                      && other.getLogicVersion() == replaced.getLogicVersion())) {
+        if (listDeployedReleases(generation).contains(replaced.getRelease())) {
+          reversals.add(new Reversal(replaced.getRelease(), generation, reversalGeneration));
+        }
+        return;
+      }
+    }
+  }
+
+  private Optional<Reversal> findReversal(Deployment deployment, ByteString release) {
+    return reversals.stream()
+        .filter(
+            reversal ->
+                reversal.release().equals(release)
+                    && reversal.takeoverGeneration() <= deployment.getGeneration()
+                    && deployment.getGeneration() <= reversal.lastGeneration())
+        .findFirst();
+  }
+
+  /** Omits a release that was already current, which a reversal does not change. */
+  private List<ByteString> listDeployedReleases(long generation) {
+    RolloutRequest request = getGeneration(generation).getRequest();
+    ByteString earlierRelease = getGeneration(generation - 1).getDeployment().getCurrentRelease();
+    Stream<ByteString> releases =
+        request.hasDeploy()
+            ? Stream.of(request.getDeploy().getRelease())
+            : request.getPatch().getReplacementsList().stream()
+                .filter(replacement -> !replacement.getPatched().equals(replacement.getOriginal()))
+                .map(PatchOptions.Replacement::getPatched);
+    return releases.filter(release -> !release.equals(earlierRelease)).toList();
+  }
+
+  private GenerationRecord getGeneration(long generation) {
+    return generations.get(Math.toIntExact(generation - 1));
+  }
+}

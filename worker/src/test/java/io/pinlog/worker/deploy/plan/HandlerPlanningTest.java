@@ -1,0 +1,297 @@
+package io.pinlog.worker.deploy.plan;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import io.pinlog.api.Deployments;
+import io.pinlog.api.FeatureLevels;
+import io.pinlog.api.v1.DecisionKind;
+import io.pinlog.api.v1.DeployOptions;
+import io.pinlog.api.v1.Deployment;
+import io.pinlog.api.v1.EventSchema;
+import io.pinlog.api.v1.ReleaseManifest;
+import io.pinlog.api.v1.StreamTypeDeployment;
+import io.pinlog.engine.check.HandlerReleases;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Random;
+import java.util.Set;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Checks which release runs each logic version's effect after a sequence of rollouts. */
+class HandlerPlanningTest {
+  private static final String EFFECT = "pay";
+
+  private final ApplicationModel model = new ApplicationModel();
+
+  /** Its handler cannot read the requests of versions 1 and 2. */
+  private final ReleaseManifest.Builder successor = createRelease("successor", 3, "logic", 2);
+
+  @BeforeEach
+  void deployFirstRelease() {
+    deployRelease(createRelease("first", 1, "logic", 1));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void rampedVersionKeepsItsHandlerAndOlderVersionsDoNotGetIt(boolean rampsSuccessor) {
+    deployRelease(createRelease("fix", 1, "logic", 1));
+    rampRelease(createRelease("ramped", 2, "logic", 1), 10);
+    if (rampsSuccessor) {
+      rampRelease(successor, 10);
+      rampRelease(successor, 20);
+      assertHandlers("fix", "ramped", "successor");
+    }
+
+    deployRelease(successor);
+    assertHandlers("fix", "ramped", "successor");
+    deployRelease(createRelease("fourth", 4, "logic", 2));
+    assertHandlers("fix", "ramped", "fourth");
+    deployRelease(createRelease("compatible", 5, "logic", 1));
+    deployRelease(createRelease("sixth", 6, "logic", 2));
+    assertHandlers("compatible", "compatible", "sixth");
+    model.startRollback(0, false).completeJobs();
+    model.startRollback(0, false).completeJobs();
+    assertHandlers("fix", "ramped", "fourth");
+  }
+
+  @Test
+  void rolledBackVersionDoesNotGetItsOwnHandlerBack() {
+    rampRelease(createRelease("ramped", 2, "logic", 1), 10);
+    model.startRollback(0, false).completeJobs();
+
+    deployRelease(successor);
+
+    assertHandlers("first", "first", "successor");
+  }
+
+  @Test
+  void takeoverOfAnOldVersionReplacesOnlyThatVersionsSupplier() {
+    deployRelease(createRelease("second", 2, "logic", 1));
+    deployRelease(successor);
+
+    model.startTakeover(createRelease("fix", 1, "refactored", 1)).completeJobs();
+    assertHandlers("fix", "second", "successor");
+    model.startFinalization().completeJobs();
+    assertHandlers("fix", "second", "successor");
+    model.startRollback(0, false).completeJobs();
+    assertHandlers("second", "second", "successor");
+  }
+
+  @Test
+  void retirementOfARampedVersionRemovesItsSupplier() {
+    rampRelease(createRelease("ramped", 2, "logic", 1), 10);
+    deployRelease(successor);
+
+    model.retireRelease("ramped", (_, _) -> Optional.empty());
+
+    assertThat(Deployments.getRetainedReleases(model.state))
+        .doesNotContain(ByteString.copyFromUtf8("ramped"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void revertedReleaseDoesNotStayASupplier(boolean isOutdated) {
+    deployRelease(createRelease("fix", 1, "logic", 1));
+    if (isOutdated) {
+      deployRelease(successor);
+    }
+    model.startTakeover(createRelease("faulty", 1, "divergent", 1)).completeJobs();
+    deployRelease(successor);
+    deployRelease(createRelease("fourth", 4, "logic", 2));
+    assertThat(findHandler(1)).isEqualTo("faulty");
+
+    model.reportMismatch(model.generations.size()).completeJobs();
+    assertThat(findHandler(1)).isEqualTo("fix");
+    for (int rollbackCount = 0; rollbackCount < 3; rollbackCount++) {
+      model.startRollback(0, false).completeJobs();
+      assertThat(findHandler(1)).isEqualTo("fix");
+    }
+    model.startRollback(0, false).completeJobs();
+    assertThat(findHandler(1)).isEqualTo("first");
+  }
+
+  @Test
+  void reversalReturnsToTheOwnReleaseOfAGenerationWithoutSuppliers() {
+    model.featureLevel = FeatureLevels.FIRST_LEVEL;
+    deployRelease(successor);
+    model.featureLevel = FeatureLevels.SECOND_LEVEL;
+    model.startTakeover(createRelease("faulty", 1, "divergent", 1)).completeJobs();
+
+    model.reportMismatch(3).completeJobs();
+
+    assertThat(findHandler(1)).isEqualTo("first");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {FeatureLevels.FIRST_LEVEL, FeatureLevels.SECOND_LEVEL})
+  void handlerFixReachesARampingVersionWithUnchangedLogic(int featureLevel) {
+    model.featureLevel = featureLevel;
+    ReleaseManifest.Builder faulty = createRelease("faulty", 2, "logic", 1);
+    rampRelease(faulty, 10);
+    rampRelease(faulty.clone().setRelease(ByteString.copyFromUtf8("rebuilt")), 20);
+    assertHandlers("first", "faulty");
+
+    rampRelease(createRelease("fix", 2, "logic", 1), 50);
+    assertHandlers("first", "fix");
+
+    model.startRollback(0, false).completeJobs();
+    assertHandlers("first", "faulty");
+  }
+
+  @Test
+  void handlerOfAnotherTypeDoesNotReplaceTheSupplierOfAVersionWithoutHandler() {
+    deployRelease(createRelease("fix", 1, "logic", 1));
+    deployRelease(createRelease("second", 2, "logic", 1).clearEffects());
+
+    deployRelease(createShipmentRelease("shipment"));
+    assertHandlers("fix", "fix");
+
+    // Release 0.2.0 planned no supplier for a name that the current release had.
+    model.state =
+        model.state.toBuilder()
+            .setDeployment(model.state.getDeployment().toBuilder().clearSuppliers())
+            .build();
+    assertHandlers("first", "first");
+    deployRelease(createShipmentRelease("later shipment"));
+    assertHandlers("first", "first");
+  }
+
+  @Test
+  void typesShareAHandlerThatOnlyOneOfThemDeclares() {
+    ApplicationModel shared = new ApplicationModel();
+    shared.startDeploy(createShipmentRelease("shipment")).completeJobs();
+    shared.startDeploy(createRelease("claim", 1, "logic", 1).clearEffects()).completeJobs();
+    assertThat(findHandler(shared, 1)).isEqualTo("shipment");
+
+    shared.startDeploy(createShipmentRelease("fix")).completeJobs();
+    assertThat(findHandler(shared, 1)).isEqualTo("fix");
+  }
+
+  @Test
+  void randomRolloutsNeverRunARevertedHandlerOrReturnToAnOlderOne() {
+    int reversalCount = 0;
+    for (int seed = 0; seed < 300; seed++) {
+      try {
+        reversalCount += runRandomRollouts(new Random(seed));
+      } catch (AssertionError | RuntimeException e) {
+        throw new AssertionError("Seed " + seed, e);
+      }
+    }
+    assertThat(reversalCount).isGreaterThan(100);
+  }
+
+  /** Release names ascend with time. Returns the number of reversals. */
+  private static int runRandomRollouts(Random random) {
+    ApplicationModel application = new ApplicationModel();
+    application.startDeploy(createRelease("100", 1, "logic", 1)).completeJobs();
+    Set<String> revertedReleases = new HashSet<>();
+    for (int step = 101; step < 125; step++) {
+      StreamTypeDeployment before = application.getStreamType();
+      Map<Integer, String> earlierHandlers = new HashMap<>();
+      int operation = random.nextInt(6);
+      if (operation == 0 && application.state.getParentGeneration() > 0) {
+        application.startRollback(0, false).completeJobs();
+      } else if (operation == 1) {
+        before.getVersionsList().stream()
+            .filter(assignment -> !assignment.getShadowRelease().isEmpty())
+            .forEach(assignment -> revertedReleases.add(assignment.getRelease().toStringUtf8()));
+        application.reportMismatch(application.generations.size()).completeJobs();
+      } else {
+        int version = 1 + random.nextInt(before.getVersionsCount() + 1);
+        boolean ramps = version > before.getStartVersion() && random.nextBoolean();
+        for (int other = 1; other <= before.getVersionsCount(); other++) {
+          earlierHandlers.put(other, findHandler(application, other));
+        }
+        application
+            .startDeploy(
+                createRelease(
+                    String.valueOf(step), version, "logic" + random.nextInt(2), 1 + version / 3),
+                DeployOptions.newBuilder().setTakeover(true).setRampPercent(ramps ? 10 : 100))
+            .completeJobs();
+      }
+      earlierHandlers.forEach(
+          (version, earlier) ->
+              assertThat(findHandler(application, version))
+                  .as("version %d after %s", version, application.formatDeployment())
+                  .isGreaterThanOrEqualTo(earlier));
+      for (int version = 1; version <= application.getStreamType().getVersionsCount(); version++) {
+        assertThat(revertedReleases)
+            .as(application.formatDeployment())
+            .doesNotContain(findHandler(application, version));
+      }
+    }
+    return revertedReleases.size();
+  }
+
+  private void deployRelease(ReleaseManifest.Builder release) {
+    model.startDeploy(release).completeJobs();
+  }
+
+  private void rampRelease(ReleaseManifest.Builder release, int percent) {
+    model.startDeploy(release, DeployOptions.newBuilder().setRampPercent(percent)).completeJobs();
+  }
+
+  /** {@code expectedReleases} starts with logic version 1. */
+  private void assertHandlers(String... expectedReleases) {
+    for (int version = 1; version <= expectedReleases.length; version++) {
+      assertThat(findHandler(version))
+          .as("version %d", version)
+          .isEqualTo(expectedReleases[version - 1]);
+    }
+  }
+
+  private String findHandler(int logicVersion) {
+    return findHandler(model, logicVersion);
+  }
+
+  private static String findHandler(ApplicationModel application, int logicVersion) {
+    Deployment deployment = application.state.getDeployment();
+    var assignment =
+        Objects.requireNonNull(
+            Deployments.findAssignment(deployment, ApplicationModel.TYPE, logicVersion));
+    EventSchema request =
+        application.getManifest(assignment.getRelease()).getLogic(0).getOutputs(0).getSchema();
+    return HandlerReleases.listReleases(
+            deployment, ApplicationModel.TYPE, assignment, EFFECT, application::getManifest)
+        .filter(id -> application.getManifest(id).getEffects(0).getRequestsList().contains(request))
+        .findFirst()
+        .orElseThrow()
+        .toStringUtf8();
+  }
+
+  private static ReleaseManifest.Builder createShipmentRelease(String name) {
+    ReleaseManifest.Builder release = createRelease(name, 1, "logic", 1);
+    release.getLogicBuilder(0).setStreamType("shipment");
+    release.getEffectsBuilder(0).setStreamType("shipment");
+    return release;
+  }
+
+  /** Defines one logic version, and a handler with code of its own that reads only its request. */
+  private static ReleaseManifest.Builder createRelease(
+      String name, int logicVersion, String logicFingerprint, int requestVersion) {
+    EventSchema request =
+        EventSchema.newBuilder().setType("Pay").setSchemaVersion(requestVersion).build();
+    ReleaseManifest.Builder release =
+        ApplicationModel.createRelease(name, Map.of(logicVersion, logicFingerprint));
+    release
+        .getLogicBuilder(0)
+        .addOutputsBuilder()
+        .setKind(DecisionKind.SCHEDULE_EFFECT)
+        .setTarget(EFFECT)
+        .setSchema(request);
+    release
+        .addEffectsBuilder()
+        .setName(EFFECT)
+        .setStreamType(ApplicationModel.TYPE)
+        .addRequests(request)
+        .setFingerprint(release.getRelease());
+    return release;
+  }
+}
