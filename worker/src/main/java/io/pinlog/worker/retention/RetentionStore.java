@@ -88,7 +88,7 @@ record RetentionStore(RequestExecutor executor, SlotRange slots) {
       pending = findFirstPending(page.getLastDeliveriesList());
     }
     if (pending.isEmpty() && stream.getWorkflow() && !stream.hasTombstone()) {
-      pending = findFirstPending(unindexedDeliveries.listApplied(streamId));
+      pending = findFirstPending(unindexedDeliveries.listApplied(stream.getHead()));
     }
     return pending.map(
         id ->
