@@ -6,10 +6,12 @@ import static io.pinlog.worker.AccountReleases.SECOND_VERSION;
 import static io.pinlog.worker.TestPartition.assignVersion;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
 import io.pinlog.api.FeatureLevels;
 import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.api.v1.ListDueTasksRequest;
 import io.pinlog.api.v1.RecordKind;
+import io.pinlog.api.v1.Request;
 import io.pinlog.api.v1.SignalResponse;
 import io.pinlog.api.v1.StreamRecord;
 import io.pinlog.api.v1.StreamTypeDeployment;
@@ -288,6 +290,82 @@ class TaskTest extends WorkerTestBase {
   }
 
   @Test
+  void keptResultThatParksTheStreamAgainUsesNoAttempt() throws IOException {
+    ByteString faulty = deployFailingLogic();
+    Futures.await(startCall(STREAM, "retried", "succeed"));
+    waitForKeptResult();
+
+    for (int deployCount = 0; deployCount < 2; deployCount++) {
+      restartWorker();
+      CompletableFuture<Request> recorded = new CompletableFuture<>();
+      worker.interceptNext(
+          request -> request.getStoreCommand().hasRecordAttempts(),
+          request -> partition.execute(request).whenComplete((_, _) -> recorded.complete(request)));
+      partition.deployVersions(assignVersion(1, faulty));
+      Futures.await(recorded);
+    }
+
+    assertThat(getFirstTask().getAttempts().getFailedCount()).isOne();
+    assertThat(readLog("succeed")).hasSize(1);
+  }
+
+  @Test
+  void resultIsKeptIfADeployOvertakesItsAttempt() throws IOException {
+    ByteString faulty = deployFailingLogic();
+    Futures.await(startCall(STREAM, "retried", "block"));
+    waitUntil(() -> readLog("block").size() == 1);
+    long epoch = worker.sendDeposit(STREAM, 0).getEpoch();
+    partition.deployVersions(assignVersion(1, faulty));
+    waitUntil(() -> worker.sendDeposit(STREAM, 0).getEpoch() > epoch);
+
+    unblockEffects();
+    waitForKeptResult();
+
+    assertThat(readLog("block")).hasSize(1);
+  }
+
+  @Test
+  void keptResultSurvivesAFixThatAddsAnEventToItsSealedInterface() throws IOException {
+    deployFailingLogic();
+    Futures.await(startCall(STREAM, "retried", "succeed"));
+    waitForKeptResult();
+
+    String eventType = "public sealed interface Event {}";
+    partition.deployVersions(
+        assignVersion(
+            1,
+            AccountReleases.compileRelease(
+                AccountReleases.SOURCE.replace(
+                    eventType, eventType + " public record Reopen() implements Event {}"))));
+
+    waitForBalance(STREAM, 100);
+    assertThat(readLog("succeed")).hasSize(1);
+  }
+
+  @Test
+  void outcomeWithoutAnEventIsKeptWhileItsStreamIsParked() throws IOException {
+    partition.featureLevel = FeatureLevels.THIRD_LEVEL;
+    String source =
+        AccountReleases.SOURCE.replace(
+            "return new Deposit(call.mode()", "return true ? null : new Deposit(call.mode()");
+    partition.deployVersions(assignVersion(1, AccountReleases.compileRelease(source)));
+    restartWorker();
+    Futures.await(startCall(STREAM, "retried", "block"));
+    waitUntil(() -> readLog("block").size() == 1);
+    worker.sendSignal(STREAM, "StartFailingTimer", "{'mode':'throw'}");
+    waitUntil(() -> partition.getHead(STREAM).hasParking());
+
+    unblockEffects();
+    waitForKeptResult();
+    partition.deployVersions(
+        assignVersion(
+            1, AccountReleases.compileRelease(source.replace("causeFailure(fail.mode())", "7"))));
+
+    waitUntil(() -> Futures.await(partition.store.listTasks(STREAM, "", 1)).getTasksCount() == 0);
+    assertThat(readLog("block")).hasSize(1);
+  }
+
+  @Test
   void missingHandlerParksTheStream() {
     Futures.await(startCall(STREAM, "missing", "succeed"));
 
@@ -309,6 +387,27 @@ class TaskTest extends WorkerTestBase {
             IntStream.rangeClosed(1, signalCount)
                 .mapToObj(amount -> "{\"amount\":" + amount + "}")
                 .toList());
+  }
+
+  /** Deploys logic that throws on a successful effect's result, and returns its release. */
+  private ByteString deployFailingLogic() {
+    partition.featureLevel = FeatureLevels.THIRD_LEVEL;
+    ByteString release =
+        AccountReleases.compileRelease(
+            AccountReleases.SOURCE.replace(
+                "context.emitEvent(",
+                "if (deposit.amount() == 100) throw new Error(); context.emitEvent("));
+    partition.deployVersions(assignVersion(1, release));
+    restartWorker();
+    return release;
+  }
+
+  private void waitForKeptResult() {
+    waitUntil(() -> partition.getHead(STREAM).hasParking() && getFirstTask().hasAttempts());
+  }
+
+  private Task getFirstTask() {
+    return Futures.await(partition.store.listTasks(STREAM, "", 1)).getTasks(0);
   }
 
   private void startTimer(String streamId, String name, long delayMs, long amount) {

@@ -30,9 +30,14 @@ final class Fingerprints {
   private Fingerprints() {}
 
   static ByteString computeFingerprint(Reachability reachability, ReleaseArchive archive) {
+    return computeFingerprint(reachability, archive, /* includesPermits= */ true);
+  }
+
+  static ByteString computeFingerprint(
+      Reachability reachability, ReleaseArchive archive, boolean includesPermits) {
     MessageDigest digest = Hashes.createSha256();
     for (ClassNode node : reachability.getClasses()) {
-      updateDigest(digest, normalizeClass(node, reachability));
+      updateDigest(digest, normalizeClass(node, reachability, includesPermits));
     }
     for (String resource : listResources(reachability, archive)) {
       updateDigest(digest, resource.getBytes(UTF_8));
@@ -41,7 +46,8 @@ final class Fingerprints {
     return ByteString.copyFrom(digest.digest());
   }
 
-  private static byte[] normalizeClass(ClassNode original, Reachability reachability) {
+  private static byte[] normalizeClass(
+      ClassNode original, Reachability reachability, boolean includesPermits) {
     Set<String> usedMembers = new HashSet<>();
     original.methods.stream()
         .filter(
@@ -56,6 +62,9 @@ final class Fingerprints {
     node.version = Opcodes.V17;
     node.innerClasses.clear();
     node.nestMembers = new ArrayList<>();
+    if (!includesPermits) {
+      node.permittedSubclasses = new ArrayList<>();
+    }
     node.methods.removeIf(method -> !usedMembers.contains(method.name + method.desc));
     node.methods.sort(Comparator.comparing(method -> method.name + method.desc));
     node.fields.removeIf(field -> !usedMembers.contains(field.name));

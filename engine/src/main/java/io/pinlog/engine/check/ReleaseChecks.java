@@ -66,6 +66,20 @@ public final class ReleaseChecks {
     return manifest.setLibraryFingerprint(release.getArchive().computeLibraryHash()).build();
   }
 
+  /**
+   * Hashes a handler's code and libraries. Unlike the fingerprint of a manifest, which earlier
+   * builds have stored, it stays the same when a sealed interface gains an unrelated event.
+   */
+  public static ByteString computeHandlerFingerprint(Release release, String effectName) {
+    Reachability reachability =
+        new Reachability(
+            new ClassHierarchy(release.getArchive(), /* includesLibraries= */ false),
+            List.of(release.findEffect(effectName).orElseThrow().getHandlerClass()));
+    return Fingerprints.computeFingerprint(
+            reachability, release.getArchive(), /* includesPermits= */ false)
+        .concat(release.getArchive().computeLibraryHash());
+  }
+
   /** Throws {@code RELEASE_REFUSED}, with call paths, if logic can reach nondeterministic code. */
   public static void checkDeterminism(Release release) {
     refuseNondeterminism(findViolations(release));

@@ -1,5 +1,6 @@
 package io.pinlog.worker.task;
 
+import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.github.benmanes.caffeine.cache.LoadingCache;
 import com.google.protobuf.ByteString;
@@ -9,13 +10,11 @@ import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.api.v1.HandlerRequest;
 import io.pinlog.api.v1.HandlerResponse;
 import io.pinlog.api.v1.Payload;
-import io.pinlog.api.v1.ReleaseManifest;
 import io.pinlog.api.v1.Task;
 import io.pinlog.engine.EffectDefinition;
 import io.pinlog.engine.Inputs;
 import io.pinlog.engine.Release;
 import io.pinlog.engine.check.ReleaseChecks;
-import io.pinlog.engine.check.SchemaCheck;
 import io.pinlog.worker.environment.WorkerEnvironment;
 import io.pinlog.worker.handler.HandlerExecutor;
 import io.pinlog.worker.handler.HandlerExecutors;
@@ -65,11 +64,9 @@ public final class EffectRunner {
           .executor(Runnable::run)
           .build(effect -> new Semaphore(effect.getMaxConcurrency(), true));
 
-  /**
-   * Unlike a release's own manifest, these have fingerprints, which take an analysis of its code.
-   */
-  private final LoadingCache<Release, ReleaseManifest> manifests =
-      Caffeine.newBuilder().weakKeys().executor(Runnable::run).build(ReleaseChecks::createManifest);
+  /** A fingerprint takes an analysis of the handler's code. */
+  private final Cache<EffectDefinition, ByteString> fingerprints =
+      Caffeine.newBuilder().weakKeys().executor(Runnable::run).build();
 
   private final Set<TaskKey> quarantinedTasks =
       Collections.newSetFromMap(
@@ -89,11 +86,10 @@ public final class EffectRunner {
 
   /** The result changes with the code of {@code handler}, and with its libraries. */
   ByteString getFingerprint(Handler handler) {
-    ReleaseManifest manifest = manifests.get(releases.getRelease(handler.release()));
-    return SchemaCheck.findEffect(manifest, handler.definition().getName())
-        .orElseThrow()
-        .getFingerprint()
-        .concat(manifest.getLibraryFingerprint());
+    Release release = releases.getRelease(handler.release());
+    return fingerprints.get(
+        handler.definition(),
+        effect -> ReleaseChecks.computeHandlerFingerprint(release, effect.getName()));
   }
 
   Optional<Handler> findHandler(TaskContext context, Task task) {

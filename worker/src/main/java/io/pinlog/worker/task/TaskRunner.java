@@ -143,13 +143,13 @@ final class TaskRunner {
       EffectRunner.Handler handler =
           effects.findHandler(context, task).orElseThrow(() -> createMissingHandlerException(task));
       Supplier<ByteString> fingerprint = () -> effects.getFingerprint(handler);
-      TaskAttempts stored =
-          Objects.requireNonNullElse(
-              keptResults.getIfPresent(Tasks.createIdempotencyKey(task)), task.getAttempts());
+      TaskAttempts kept = getKeptAttempts(task);
       // A deploy during the wait may have replaced the handler.
       TaskOutcome outcome =
-          stored.hasResult() && stored.getHandlerFingerprint().equals(fingerprint.get())
-              ? EffectRunner.finishEffect(task, Optional.of(stored.getResult()))
+          !kept.getHandlerFingerprint().isEmpty()
+                  && kept.getHandlerFingerprint().equals(fingerprint.get())
+              ? EffectRunner.finishEffect(
+                  task, Optional.of(kept.getResult()).filter(_ -> kept.hasResult()))
               : effects.runAttempt(
                   handler,
                   task,
@@ -286,22 +286,42 @@ final class TaskRunner {
     try {
       retryWrite(() -> streams.finishTask(partition, task, outcome.inputFactory()));
     } catch (PinlogException e) {
-      if (e.getCode() == ErrorCode.STREAM_PARKED
+      // A step that a rollout or a migration has overtaken is refused without parking its stream.
+      boolean isRefused =
+          e.getCode() == ErrorCode.STREAM_PARKED
+              || (!partition.isRevoked() && e.getCode() != ErrorCode.STREAM_DELETED);
+      if (isRefused
           && partition.getFeatureLevel() >= FeatureLevels.THIRD_LEVEL
           && outcome.inputFactory() instanceof EffectInputFactory effect) {
-        // Another attempt could end differently, so the task keeps this one's event.
-        StreamRecord input = effect.apply(0);
-        if (Inputs.hasEvent(input)) {
-          TaskAttempts.Builder attempts =
-              TaskAttempts.newBuilder()
-                  .setResult(input.getPayload())
-                  .setHandlerFingerprint(effect.handlerFingerprint().get());
-          keptResults.put(Tasks.createIdempotencyKey(task), attempts.build());
-          recordFailure(task, attempt, e.getFailure(), attempts);
-        }
+        keepResult(task, attempt, effect, e.getFailure());
       }
       throw e;
     }
+  }
+
+  /** Another attempt could end differently, so the task keeps the outcome that was refused. */
+  private void keepResult(Task task, int attempt, EffectInputFactory effect, Failure failure)
+      throws InterruptedException {
+    TaskAttempts earlier = getKeptAttempts(task);
+    ByteString fingerprint = effect.handlerFingerprint().get();
+    // The refusal of a kept outcome is no attempt: its handler has not run again.
+    int attemptCount =
+        fingerprint.equals(earlier.getHandlerFingerprint())
+            ? earlier.getFailedCount()
+            : Math.max(attempt, earlier.getFailedCount() + 1);
+    TaskAttempts.Builder attempts =
+        TaskAttempts.newBuilder().setFailedCount(attemptCount).setHandlerFingerprint(fingerprint);
+    StreamRecord input = effect.apply(0);
+    if (Inputs.hasEvent(input)) {
+      attempts.setResult(input.getPayload());
+    }
+    keptResults.put(Tasks.createIdempotencyKey(task), attempts.build());
+    recordFailure(task, attemptCount, failure, attempts);
+  }
+
+  private TaskAttempts getKeptAttempts(Task task) {
+    return Objects.requireNonNullElse(
+        keptResults.getIfPresent(Tasks.createIdempotencyKey(task)), task.getAttempts());
   }
 
   private void recordFailure(Task task, int attempt, Failure failure, TaskAttempts.Builder attempts)
