@@ -138,3 +138,32 @@ Model testers who had not written these changes read them.
 | `ChangeLogImportTest.changeAfterAnAcceptedMarkerIsQuarantined` waits for the marker | The same assertions. `FenceMarkerTest` covers the old input, which now voids the marker |
 | `ChangeLogResumeTest` uses a redelivery | The same assertions |
 | The transfer model's `Account` and `Customer` | Stricter: refunds are required after resets. The workload has more throwing transfers; no check changed |
+
+Another model, which wrote none of the changes, read every modified or deleted test, model, mutant and fault injector after `773a3414`.
+No seed, seed count, limit or fault duration changed, and no test was deleted or disabled.
+
+| Looser | What it hid | Now |
+|---|---|---|
+| `DebeziumLogTest` expected only "not verified" for a log without schemas | An importer that compares nothing in such a log | Without its encoded columns that log must be verified, and an omitted change must stop the cutover |
+| The script `policy-deletes-during-rebuild` was deleted, and no test covered its fix | A policy that does not read the watermark again after an upload | `ErasureTest.rebuildThatStartsDuringAnUploadDelaysTheExpiry`, which fails without that reading |
+| `restore-across-releases.py` ignored the summaries of resets, and error codes | A restore that damages a summary | It ignores only the three fields that 0.2.0 lacks, and passes |
+| `RolloutSimulationTest` accepts a retryable refusal of a mismatch during a later generation's handoff | A delayed reversal | Still looser: the product now waits on purpose. `RolloutPlanningTest` requires the reversal after the handoff |
+
+| As strict or stricter | Reason |
+|---|---|
+| The audit's and the transfer model's resets and rollouts | Stricter: each accepts only named conflicts. A failed rollout ends its script after the violation is recorded |
+| The import simulation adds splits after activations, and numbers its request IDs | More faults, and the same checks. Like `Customer`'s change, it gives each seed another run; both were made because a coverage check passed only by chance |
+| Two retention mutants quote the new code | Each removes the same safeguard |
+| The Debezium logs were captured again, and the tests exempt columns without a checksum | The same rows and operations. The exemption is the documented edit; without it the cutover must be unverified |
+| `ChangeLogIdentityTest` and `ChangeLogImportTest` append a marker after a resynchronization | That command now voids the old one. The assertions are the same |
+| `PostgresDataTest` serializes its updates | Every chunk's commands still follow an update of all rows |
+| `BackupFailureTest` refuses manifest version 3 | Version 2 now exists. It also requires the refusal of a later feature level |
+| `HttpApiTest` posts one cursor; `DeterminismScanTest` has a byte order mark | `GET` with a cursor, and blank lines, are still covered |
+| `StoredDataTest`, `NodeRemovalTest`, `FailoverBacklogTest`, `EnvelopeAuthorizationTest`, fixtures and signatures | Every old assertion remains |
+| The script `deploys/10` | Stricter: a warning no longer passes |
+| The scripts `k8` and `k51` default to their open modes | The checks are the same. `ProjectionExactnessTest` and `DeletionBackupTest` cover the fixed modes |
+| `DeliveryTest` replaces `k4`, whose refusal handler level 1 now refuses | It requires the refused deletion and the recorded delivery. It uses no node of release 0.1.0 |
+| `ResetPlannerTest` replaces `reset-reorders-signals` | The script required a successful reset, which is now a `CONFLICT`. The test requires that, and success in order where no signal is overtaken |
+| `FenceMarkerTest` replaces `late-insert-is-not-parked` | The script's insert now voids its marker. The test inserts after the cutover and requires `STREAM_PARKED`, at feature level 3 only |
+
+Among the new tests, `ClusterReaderTest` took a poll that timed out for a trimmed deletion. It now also requires the subscription to be caught up.

@@ -11,6 +11,8 @@ from wallets import *
 
 PREVIOUS_DIRECTORY = os.environ["PREVIOUS_INSTALLATION"]
 BACKUP_DIRECTORY = WORK_DIRECTORY + "/backup"
+# The JSON of release 0.2.0 lacks these.
+LATER_RESET_FIELDS = ("omittedRejectedCount", "omittedIrreversibleCount", "operation")
 stream_ids, violations = [], []
 
 
@@ -24,8 +26,10 @@ def describe_streams(cluster):
         status, page = cluster.call_api("/v1/streams/" + stream_id)
         if status == 410:
             status, page = cluster.call_api("/v1/streams/%s?archived" % stream_id)
-        # The JSON of a reset has more fields in later releases.
-        return status, [dict(record, reset=None) for record in page.get("records", [])]
+        for record in page.get("records", []):
+            for field in LATER_RESET_FIELDS:
+                (record.get("reset") or {}).pop(field, None)
+        return status, page.get("records", page.get("code"))
 
     return {stream_id: describe_stream(stream_id) for stream_id in stream_ids}
 

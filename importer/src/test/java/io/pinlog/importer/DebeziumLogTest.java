@@ -53,6 +53,22 @@ final class DebeziumLogTest extends ChangeLogTestBase {
   }
 
   @Test
+  void logWithoutSchemasIsVerifiedWithoutItsEncodedColumns() throws Exception {
+    List<String> lines = readLog("mysql", 1);
+    lines.add(lines.removeLast().replaceAll(", \"\\w+:(time|bytes|decimal)\": \"\\d+\"", ""));
+    Files.write(logFile, removeSchemas(exemptColumnsWithoutChecksums(lines)));
+    assertCutoverIsVerified();
+  }
+
+  @Test
+  void markerRevealsWhatALogWithoutSchemasOmits() throws Exception {
+    List<String> lines = readLog("mysql", 1);
+    lines.removeIf(line -> line.contains("last change"));
+    Files.write(logFile, removeSchemas(lines));
+    assertCutoverFails("table items: the checksums of the columns [note] differ");
+  }
+
+  @Test
   void columnWithoutAChecksumLeavesTheCutoverUnverified() throws Exception {
     List<String> lines = exemptColumnsWithoutChecksums(readLog("postgres", 1));
     JsonNode marker = parseJson(lines.removeLast());

@@ -12,6 +12,7 @@ import io.pinlog.api.v1.AcquireBucketRequest;
 import io.pinlog.api.v1.AppendFeedRequest;
 import io.pinlog.api.v1.Assignment;
 import io.pinlog.api.v1.Delivery;
+import io.pinlog.api.v1.Deployment;
 import io.pinlog.api.v1.Empty;
 import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.api.v1.FeedRecord;
@@ -31,7 +32,9 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.awaitility.Awaitility;
 import org.junit.jupiter.api.AfterEach;
@@ -173,6 +176,51 @@ class ErasureTest extends WorkerTestBase {
         .ignoreExceptions()
         .untilAsserted(() -> deleteWorkflow(STREAM));
     assertThat(archive.hasHistory(STREAM)).isFalse();
+  }
+
+  @Test
+  void rebuildThatStartsDuringAnUploadDelaysTheExpiry(@TempDir Path directory) {
+    Archive archive = new Archive(directory.toUri().toString(), CLUSTER_ID, Map.of());
+    archive.createMarker();
+    Deployment.Builder deployment =
+        partition.getState().getApplications(0).getDeploymentsList().getLast().toBuilder();
+    deployment.setGeneration(deployment.getGeneration() + 1);
+    deployment.addProjectionsBuilder().setName("totals").setStreamType("account").setVersion(1);
+    await(partition.store.installDeployment(TestPartition.GROUP_ID, deployment.build()));
+    partition.sendAssignment();
+    worker.sendDeposit(STREAM, 1);
+    worker.sendSignal(STREAM, "Close", "{}");
+    AtomicBoolean isRebuilt = new AtomicBoolean();
+    AtomicInteger rebuildingStatusCount = new AtomicInteger();
+    worker.network =
+        request -> {
+          Response.Builder response = Response.newBuilder();
+          if (request.hasCluster()) {
+            response.getClusterBuilder().getClusterMapBuilder().setClusterId(CLUSTER_ID);
+          } else if (request.hasProjection()) {
+            boolean isRebuilding = archive.hasHistory(STREAM) && !isRebuilt.get();
+            rebuildingStatusCount.addAndGet(isRebuilding ? 1 : 0);
+            response
+                .getProjectionBuilder()
+                .setSlots(Slots.ALL)
+                .setVersion(1)
+                .setWatermark(Long.MAX_VALUE)
+                .setRebuilding(isRebuilding);
+          } else {
+            return partition.execute(request);
+          }
+          return CompletableFuture.completedFuture(response.build());
+        };
+    BooleanSupplier isDeleted =
+        () -> await(partition.store.loadHead(STREAM).handle((_, error) -> error != null));
+
+    setPolicy(1000, directory.toUri().toString());
+    startJobs(Slots.ALL);
+    waitUntil(() -> rebuildingStatusCount.get() > 1 || isDeleted.getAsBoolean());
+    assertThat(isDeleted.getAsBoolean()).as("deleted during the rebuild").isFalse();
+
+    isRebuilt.set(true);
+    waitUntil(isDeleted::getAsBoolean);
   }
 
   private void startImport() {

@@ -68,9 +68,7 @@ class ClusterReaderTest {
     AccountClient.waitUntil(
         () ->
             reader.readCatalogs(partitions).getFirst().getLastDeletionIndex() > 0
-                && Subscription.open(cluster.getClient(), List.of("account"))
-                    .pollChanges(Duration.ofMillis(500))
-                    .isEmpty());
+                && hasNoChanges("account"));
     long cutIndex = reader.readCatalogs(partitions).getFirst().getLogIndex();
 
     assertThatThrownBy(
@@ -82,5 +80,11 @@ class ClusterReaderTest {
             e ->
                 assertThat(e.getFailure().getReason())
                     .isEqualTo(RetentionPolicies.DELETIONS_MISSED));
+  }
+
+  /** An empty poll alone may have timed out. */
+  private boolean hasNoChanges(String streamType) throws InterruptedException {
+    Subscription subscription = Subscription.open(cluster.getClient(), List.of(streamType));
+    return subscription.pollChanges(Duration.ofMillis(500)).isEmpty() && subscription.isCaughtUp();
   }
 }
