@@ -79,11 +79,11 @@ final class UnindexedDeliveries {
                           && !record.hasDeliveryId()
                           && DELIVERY_REQUEST_ID.matcher(record.getRequestId()).matches());
     } catch (PinlogException e) {
-      if (e.getCode() == ErrorCode.STREAM_DELETED) {
-        // Another request, or a policy, has deleted it since the inspection.
-        return false;
+      if (e.isRetryable()) {
+        throw e;
       }
-      throw e;
+      // A receiver may have only refusals, or be deleted by now. An unreadable one needs the scan.
+      return e.getCode() != ErrorCode.NOT_FOUND && e.getCode() != ErrorCode.STREAM_DELETED;
     }
   }
 
