@@ -153,7 +153,8 @@ No seed, seed count, limit or fault duration changed, and no test was deleted or
 |---|---|
 | The audit's and the transfer model's resets and rollouts | Stricter: each accepts only named conflicts. A failed rollout ends its script after the violation is recorded |
 | The import simulation adds splits after activations, and numbers its request IDs | More faults, and the same checks. Like `Customer`'s change, it gives each seed another run; both were made because a coverage check passed only by chance |
-| Two retention mutants quote the new code | Each removes the same safeguard |
+| Two retention mutants quote the new code | Each removes the same safeguard, and is still detected, within 11 and 209 seeds. The other mutants were not run |
+| `RolloutPlanningTest` expects the earlier release to be current after a reversal | An exact match instead of a prefix. The old expectation, a start on the reverted release's version, was the bug |
 | The Debezium logs were captured again, and the tests exempt columns without a checksum | The same rows and operations. The exemption is the documented edit; without it the cutover must be unverified |
 | `ChangeLogIdentityTest` and `ChangeLogImportTest` append a marker after a resynchronization | That command now voids the old one. The assertions are the same |
 | `PostgresDataTest` serializes its updates | Every chunk's commands still follow an update of all rows |
@@ -167,3 +168,4 @@ No seed, seed count, limit or fault duration changed, and no test was deleted or
 | `FenceMarkerTest` replaces `late-insert-is-not-parked` | The script's insert now voids its marker. The test inserts after the cutover and requires `STREAM_PARKED`, at feature level 3 only |
 
 Among the new tests, `ClusterReaderTest` took a poll that timed out for a trimmed deletion. It now also requires the subscription to be caught up.
+`ErasureTest` failed in one of seven runs on two cores, because it deleted a stream before its worker's handoff. It now waits for that.

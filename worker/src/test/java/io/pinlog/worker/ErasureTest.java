@@ -55,6 +55,7 @@ class ErasureTest extends WorkerTestBase {
     partition.featureLevel = FeatureLevels.THIRD_LEVEL;
     partition.sendAssignment();
     retention = new RetentionExtension(worker.runtime.getContext());
+    waitForHandoff(STREAM);
   }
 
   @AfterEach
@@ -119,6 +120,7 @@ class ErasureTest extends WorkerTestBase {
         .hasMessageContaining("cannot be deleted");
 
     sendImportCommand(ImportCommand.newBuilder().setAbandonGeneration(0));
+    waitForHandoff(IMPORTED_STREAM);
     deleteWorkflow(IMPORTED_STREAM);
     assertFailure(partition.store.loadHead(IMPORTED_STREAM), ErrorCode.STREAM_DELETED);
     assertThat(partition.getState().getVersionCountsList())
@@ -221,6 +223,13 @@ class ErasureTest extends WorkerTestBase {
 
     isRebuilt.set(true);
     waitUntil(isDeleted::getAsBoolean);
+  }
+
+  /** A deletion fails with {@code UNAVAILABLE} until the worker owns the stream. */
+  private void waitForHandoff(String streamId) {
+    String owner = worker.runtime.getContext().getOwner();
+    waitUntil(
+        () -> await(partition.store.loadHead(streamId)).getOwnership().getOwner().equals(owner));
   }
 
   private void startImport() {
