@@ -16,4 +16,4 @@ marker proves its acceptance. For that, a superseded marker is now stored as voi
 **Cost.** After any abort, a resynchronization needs a new marker. A marker that reaches the log after the last abort still counts
 as new, because nothing in it names its cutover. Comparing its optional `ts_ms` with the abort's time would depend on two hosts' clocks.
 
-**Test.** `DelayedMarkerTest`.
+**Test.** `DelayedMarkerTest`. The case `sources/marker-after-last-abort-loses-updates.py` shows what remains.
