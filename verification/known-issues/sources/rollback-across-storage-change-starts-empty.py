@@ -1,6 +1,6 @@
 #!/usr/bin/env python3
-"""A keyed projection moves to PostgreSQL, and that deploy is rolled back. Reads return a part of the total, with
-`rebuilding` false, until the rows have been computed again.
+"""A keyed projection moves to PostgreSQL, and that deploy is rolled back. Reads return a part of the total
+until the rows have been computed again.
 
 CONTROL=1 changes the version instead of the storage.
 """
