@@ -36,7 +36,9 @@ class ClaimLogic implements Logic<Claim, Event> {
 """
 MIGRATION = "@Migration(from = 1) static Claim migrateState(Claim old) { return old; }"
 OPTIONAL = ("Optional<Long>", "Optional.empty()", "claim.discount().orElse(0L)")
-VARIANT_CENTS = "switch (claim.discount()) { case Rebate rebate -> rebate.cents(); case Surcharge fee -> -fee.cents(); }"
+VARIANT_CENTS = (
+    "switch (claim.discount()) { case Rebate rebate -> rebate.cents(); case Surcharge fee -> -fee.cents(); }"
+)
 # The field's type, its initial value, its amount, the correct value, the faulty value, and the expected payment.
 CASES = {
     "": (*OPTIONAL, "Optional.of(30L)", "Optional.empty()", 70),
