@@ -2,7 +2,8 @@
 """Runs abort, rollback and cutover at random against a change log import that keeps receiving updates, then cuts over
 and checks that each stream has each update once. NODE_INSTALLATION runs the node of another release. ENDING=abandon
 abandons and resynchronizes the import first, and ENDING=resync only resynchronizes it.
-ENDING=continue cuts over again, without a rollback, if an abort has left live buckets."""
+ENDING=continue cuts over again, without a rollback, if an abort has left live buckets.
+SKIP_VERIFICATION=1 is needed for a node of 0.1.0."""
 import os, random, sys
 
 sys.dont_write_bytecode = True
@@ -30,8 +31,13 @@ def check_import():
         "INSERT INTO claims SELECT generate_series(1, %d), 0" % KEY_COUNT,
         "id",
     )
-    totals, positions = dict.fromkeys(range(1, KEY_COUNT + 1), 0), iter(range(2, 10**9))
     marker_sql = cluster.run_checked("import", "marker-sql", fixture.configuration, "--dialect", "postgres")
+    if os.environ.get("SKIP_VERIFICATION"):
+        marker_sql = """SELECT '{"pinlog":"fence"}'"""
+        with open(fixture.configuration, "a") as file:
+            file.write("verification: {enabled: false}\n")
+        fixture.wait_until_verified = lambda _: wait_until(fixture.get_import_status, 40, "an import")
+    totals, positions = dict.fromkeys(range(1, KEY_COUNT + 1), 0), iter(range(2, 10**9))
 
     def write_updates():
         for key in random.sample(list(totals), 100):
@@ -96,7 +102,11 @@ def check_import():
         if fixture.query_entity(key).get("state", {}).get("rows") != {"claims/%d" % key: {"id": key, "total": total}}
     ]
     status = fixture.get_import_status()
-    return exit_code == 0 and not wrong_keys and status["verified"], "current rows", (exit_code, wrong_keys, status)
+    return (
+        exit_code == 0 and not wrong_keys and (status["verified"] or "SKIP_VERIFICATION" in os.environ),
+        "current rows",
+        (exit_code, wrong_keys, status),
+    )
 
 
 run_reproduction(check_import)
