@@ -12,7 +12,7 @@ All checkpoints were in one schema, which belonged to the first user.
 
 ## Fix
 
-A user without `CREATE` on that schema gets its own, and its own names for builds. Granting the shared one to everybody would have let any user change any checkpoint.
+A user without `CREATE` on that schema gets its own, and its own names for builds. Granting the shared one to everybody would have let any user change any checkpoint. A model tester then showed that a rotation to a member role selected an empty schema, so a projection now stays in any usable schema that has its builds.
 
 ## Cost
 

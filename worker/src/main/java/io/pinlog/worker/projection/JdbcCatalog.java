@@ -97,7 +97,7 @@ final class JdbcCatalog {
   /** Creates the catalog and the projection's row if needed, and returns the row's cluster ID. */
   private String registerProjection(String ownClusterId) {
     clusterId = ownClusterId;
-    schema.selectAndCreate();
+    schema.selectAndCreate(name);
     return session.callInTransaction(
         () -> {
           schema.executeSql(

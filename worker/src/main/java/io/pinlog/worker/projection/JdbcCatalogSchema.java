@@ -23,6 +23,16 @@ final class JdbcCatalogSchema {
       FROM (SELECT '_' || left(encode(sha256(convert_to(current_user::text, 'UTF8')), 'hex'), 8)) AS own (suffix)
       """;
 
+  private static final String USABLE_SUFFIXES_SQL =
+      """
+      SELECT substr(nspname, length('pinlog_projections') + 1) FROM pg_namespace
+      JOIN pg_class ON relnamespace = pg_namespace.oid AND relname = 'builds'
+      WHERE nspname ~ '^pinlog_projections(_[0-9a-f]{8})?$'
+        AND has_schema_privilege(pg_namespace.oid, 'USAGE')
+        AND has_table_privilege(pg_class.oid, 'SELECT')
+      ORDER BY 1
+      """;
+
   private static final String CATALOG_DDL =
       """
       CREATE TABLE IF NOT EXISTS pinlog_projections.projections (
@@ -49,15 +59,26 @@ final class JdbcCatalogSchema {
     this.session = session;
   }
 
-  /** Selects the user's schema, and creates it and its tables if needed. */
-  void selectAndCreate() {
+  /** Selects the schema of a projection, and creates it and its tables if needed. */
+  void selectAndCreate(String projectionName) {
     session.runInTransaction(
         () -> {
           session.executeSql("SELECT pg_advisory_xact_lock(hashtext('pinlog_projections'))");
-          suffix = session.queryRows(row -> row.getString(1), SUFFIX_SQL).getFirst();
+          suffix = selectSuffix(projectionName);
           session.executeSql("CREATE SCHEMA IF NOT EXISTS " + SHARED_NAME + suffix);
           executeSql(CATALOG_DDL);
         });
+  }
+
+  /** A projection stays in its schema when its user is renamed, or replaced by a member role. */
+  private String selectSuffix(String projectionName) throws SQLException {
+    for (String candidate : session.queryRows(row -> row.getString(1), USABLE_SUFFIXES_SQL)) {
+      String sql = "SELECT build_id FROM " + SHARED_NAME + candidate + ".builds WHERE name = ?";
+      if (!session.queryLongs(sql, projectionName).isEmpty()) {
+        return candidate;
+      }
+    }
+    return session.queryRows(row -> row.getString(1), SUFFIX_SQL).getFirst();
   }
 
   /** Build IDs are unique only within one catalog. */

@@ -55,6 +55,8 @@ class JdbcProjectionTest {
                       POSTGRES.getJdbcUrl() + "?user=" + LocalPostgres.USER)
                   .putEnvironmentVariable(
                       "PINLOG_SECRET_OTHER", POSTGRES.getJdbcUrl() + "?user=other")
+                  .putEnvironmentVariable(
+                      "PINLOG_SECRET_MEMBER", POSTGRES.getJdbcUrl() + "?user=member")
                   .putEnvironmentVariable("PINLOG_SECRET_MALFORMED", "password=confidential"));
 
   private final ProjectionClient projections = new ProjectionClient(CLUSTER.getClient());
@@ -260,6 +262,11 @@ class JdbcProjectionTest {
             ledger.queryColumn(
                 "SELECT has_schema_privilege('other', 'pinlog_projections', 'USAGE')::text"))
         .containsExactly("false");
+
+    ledger.queryColumn("CREATE ROLE member LOGIN IN ROLE other");
+    deployLedger(1, "member", "?");
+    sendAndAwait("0", 5);
+    assertThat(ledger.readTotal()).isEqualTo(15);
   }
 
   private void injectFaults() throws IOException, SQLException {
