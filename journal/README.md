@@ -92,6 +92,7 @@ Each entry records a decision, its options and its failed attempts. Its figures 
 |---|---|
 | [The promise audit](promise-audit.md) | Holds |
 | [Review of the changed fault tests](test-review.md) | Review record |
+| [What the fixes of 0.3.0 cost](fix-costs.md) | Measurements |
 | [Simulating the worker](workflow-simulation.md) | Holds |
 | [A model of what applications see](transfer-model.md) | Holds |
 | [Fault runs with fresh seeds](fault-runs.md) | Past measurements |
